@@ -1,0 +1,45 @@
+package raft
+
+import "time"
+
+// EntryType selects the interpretation of Entry.Data.
+type EntryType uint8
+
+// The values are part of the disk and peer formats.
+const (
+	// EntryCommands holds one proposal: a ProposalID and an opaque payload.
+	EntryCommands EntryType = iota
+	// EntryTick is empty and only advances log time.
+	EntryTick
+	// EntryTermStart is a leader's first entry. It holds the membership.
+	EntryTermStart
+	// EntryAdmission names the incarnation of an unverified member.
+	EntryAdmission
+	// EntryMembership holds a proposed change's outcome and the resulting membership.
+	EntryMembership
+)
+
+// Entry is one log entry. Data is immutable once the entry exists.
+type Entry struct {
+	Index uint64
+	Term  uint64
+	// LogTime never decreases along a log, and never advances faster than real time.
+	LogTime time.Duration
+	Type    EntryType
+	Data    []byte
+}
+
+// Position identifies a log entry.
+type Position struct {
+	Index   uint64
+	Term    uint64
+	LogTime time.Duration
+}
+
+// HardState is the state besides entries that a replica saves.
+type HardState struct {
+	Term uint64
+	Vote MemberID
+	// Commit is a lower bound of the commit index. It is saved only along with other changes.
+	Commit uint64
+}

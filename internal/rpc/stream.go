@@ -1,0 +1,86 @@
+// Package rpc implements gRPC over HTTP/2 with callbacks instead of a goroutine per call.
+//
+// Handlers and receivers run on I/O goroutines and must not block. A message
+// passed to one is valid only until it returns. Sending copies the message into
+// the connection's buffer and registers the connection in a Batch; the socket
+// is written once, when that Batch is flushed.
+package rpc
+
+import "crypto/tls"
+
+// CallInfo describes a call that a server received. Its methods are safe for concurrent use.
+type CallInfo interface {
+	// GetMetadata returns the first value of the lower-case metadata key, or "".
+	GetMetadata(key string) string
+	// VisitMetadata calls visit for each application metadata pair.
+	VisitMetadata(visit func(key, value string))
+	// GetTLSState returns nil for a plaintext connection.
+	GetTLSState() *tls.ConnectionState
+	// GetConnectionID is equal for the calls of one connection, and unique in the process.
+	GetConnectionID() uint64
+}
+
+// Call is the server side of a unary call. The handler completes it exactly once,
+// from any goroutine and even if the client has gone, and must not use it afterwards.
+type Call interface {
+	CallInfo
+	// Reply sends the response message and the OK status.
+	Reply(batch *Batch, message []byte)
+	// Fail sends err, converted by status.Convert.
+	Fail(batch *Batch, err error)
+}
+
+// UnaryHandler starts to serve a unary call.
+type UnaryHandler func(batch *Batch, call Call, request []byte)
+
+// Sender is the sending half of a stream. Its methods are safe for concurrent
+// use, never block, never call the Receiver, and do nothing once the stream has ended.
+type Sender interface {
+	// Send queues one message, the concatenation of parts. It never drops a
+	// message: callers bound memory by pausing while IsWritable is false.
+	Send(batch *Batch, parts ...[]byte)
+	// IsWritable reports whether the unsent bytes of the stream and its connection
+	// are below their limits. After it returns false, Receiver.HandleWritable
+	// is called when it becomes true.
+	IsWritable() bool
+}
+
+// ServerStream is the server side of a streaming call.
+type ServerStream interface {
+	CallInfo
+	Sender
+	// Finish ends the stream after the queued messages, with the status of err (nil is OK).
+	Finish(batch *Batch, err error)
+	// SetReceivePaused withholds or resumes flow-control credit for the client's messages.
+	SetReceivePaused(batch *Batch, isPaused bool)
+}
+
+// Receiver handles the events of one stream. HandleMessage, HandleHalfClose and
+// HandleClose are serialized; HandleWritable may run concurrently with them.
+// No transport lock is held during a callback.
+type Receiver interface {
+	HandleMessage(batch *Batch, message []byte)
+	// HandleHalfClose reports that the client will send no more messages. Only servers get it.
+	HandleHalfClose(batch *Batch)
+	HandleWritable(batch *Batch)
+	// HandleClose is called exactly once, however the stream ended. On a client,
+	// err is the call's status error, or nil for OK.
+	HandleClose(batch *Batch, err error)
+}
+
+// StreamHandler accepts a streaming call and returns its non-nil Receiver.
+type StreamHandler func(batch *Batch, stream ServerStream) Receiver
+
+// ClientStream is the client side of a streaming call.
+type ClientStream interface {
+	Sender
+	CloseSend(batch *Batch)
+	Cancel(batch *Batch)
+	// SetReceivePaused withholds or resumes flow-control credit for the server's messages.
+	SetReceivePaused(batch *Batch, isPaused bool)
+}
+
+// ResponseHandler receives the outcome of a client's unary call, exactly once.
+type ResponseHandler interface {
+	HandleResponse(batch *Batch, response []byte, err error)
+}
