@@ -1,0 +1,107 @@
+version: "2"
+
+run:
+  timeout: 10m
+  allow-parallel-runners: true
+
+linters:
+  default: standard
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errname
+    - errorlint
+    - forbidigo
+    - funlen
+    - gocognit
+    - gocritic
+    - intrange
+    - misspell
+    - modernize
+    - nolintlint
+    - predeclared
+    - revive
+    - unconvert
+    - unparam
+    - usestdlibvars
+    - wastedassign
+  settings:
+    funlen:
+      lines: 90
+      statements: 60
+    gocognit:
+      min-complexity: 35
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      rules:
+        - name: context-as-argument
+          arguments: [{ allowTypesBefore: "*testing.T,testing.TB" }]
+        - name: error-return
+        - name: error-strings
+        - name: exported
+          arguments: [disableStutteringCheck]
+        - name: file-length-limit
+          arguments: [{ max: 600 }]
+        - name: indent-error-flow
+        - name: package-comments
+        - name: receiver-naming
+        - name: superfluous-else
+        - name: unreachable-code
+        - name: var-naming
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until)$
+          msg: wall time decides nothing; use internal/clock
+        - pattern: ^(time\.(Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.(Int|IntN|Int64|Int64N|Uint32|Uint64|Uint64N|Float64|N|Perm|Shuffle))$
+          msg: deterministic packages take time and randomness as inputs
+    depguard:
+      rules:
+        deterministic:
+          files:
+            - "**/internal/raft/**"
+            - "**/internal/fsm/**"
+            - "**/internal/mvcc/**"
+            - "**/internal/lease/**"
+            - "**/internal/auth/**"
+            - "!$test"
+          deny:
+            - { pkg: os, desc: deterministic packages do no I/O }
+            - { pkg: net, desc: deterministic packages do no I/O }
+            - { pkg: syscall, desc: deterministic packages do no I/O }
+            - { pkg: quorate/internal/vfs, desc: deterministic packages do no I/O }
+            - { pkg: quorate/internal/clock, desc: deterministic packages take time as an input }
+            - { pkg: quorate/internal/replica, desc: imports point from replica to fsm to mvcc }
+            - { pkg: quorate/internal/api, desc: imports point from api to replica to fsm }
+        own-consensus:
+          files: ["**/internal/**", "**/cmd/**"]
+          deny:
+            - { pkg: go.etcd.io/raft, desc: Quorate has its own Raft core }
+            - { pkg: go.etcd.io/etcd/server/v3/storage, desc: Quorate links no etcd server logic }
+            - { pkg: go.etcd.io/etcd/server/v3/embed, desc: Quorate links no etcd server logic }
+  exclusions:
+    presets:
+      - std-error-handling
+    rules:
+      # Tests, the load generator and the command line are not part of a replica's decisions.
+      - path: (_test\.go$|^test/|^tools/|^cmd/|^internal/(clock|cli|bench)/)
+        linters: [forbidigo]
+      - path-except: ^internal/(raft|fsm|mvcc|lease|auth)/
+        linters: [forbidigo]
+        text: deterministic packages
+      - path: _test\.go$
+        linters: [funlen, gocognit, unparam]
+    paths:
+      - journal/experiments
+
+formatters:
+  enable:
+    - gofmt
+    - goimports
+  settings:
+    goimports:
+      local-prefixes: [quorate]

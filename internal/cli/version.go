@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/version"
+)
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version",
+		Args:  cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintf(command.OutOrStdout(), "quorate %s (etcd API %s, %s, %s/%s)\n",
+				version.GetRelease(), version.EtcdAPI, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}
