@@ -1,0 +1,188 @@
+// Package auth holds the replicated users, roles and permissions, and signs tokens.
+//
+// A State is immutable. A change produces a new State that shares the unchanged
+// users and roles, so a permission check takes no lock and a snapshot copies nothing.
+package auth
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// RootName is the name of the user that must exist while auth is enabled, and of the role that may do everything.
+const RootName = "root"
+
+// Identity is a caller whose token or certificate was verified. The zero value is an anonymous caller.
+type Identity struct {
+	Name string
+	// CredentialVersion is the State.Version at which a token was issued, or 0 for a certificate.
+	CredentialVersion uint64
+}
+
+// User is an immutable account.
+type User struct {
+	Name          string   `json:"name"`
+	PasswordHash  []byte   `json:"passwordHash,omitempty"`
+	HasNoPassword bool     `json:"hasNoPassword,omitempty"`
+	Roles         []string `json:"roles,omitempty"` // sorted
+	// PasswordVersion is the State.Version that created the user or set its password. Older tokens are invalid.
+	PasswordVersion uint64 `json:"passwordVersion"`
+
+	isRoot             bool
+	readable, writable intervalSet
+}
+
+// unrestrictedUser stands for every caller while auth is disabled.
+var unrestrictedUser = &User{isRoot: true}
+
+// IsRoot reports whether the user may do everything.
+func (u *User) IsRoot() bool {
+	return u.isRoot
+}
+
+// HasRole reports whether the role was granted to the user.
+func (u *User) HasRole(role string) bool {
+	_, isFound := slices.BinarySearch(u.Roles, role)
+	return isFound
+}
+
+// CanRead reports whether the user may read the whole range.
+func (u *User) CanRead(key, end []byte) bool {
+	return u.isRoot || u.readable.containsRange(key, end)
+}
+
+// CanWrite reports whether the user may write the whole range.
+func (u *User) CanWrite(key, end []byte) bool {
+	return u.isRoot || u.writable.containsRange(key, end)
+}
+
+// Role is an immutable set of permissions.
+type Role struct {
+	Name        string       `json:"name"`
+	Permissions []Permission `json:"permissions,omitempty"` // sorted by key
+}
+
+// Settings is the part of a State besides users and roles.
+type Settings struct {
+	IsEnabled bool `json:"isEnabled"`
+	// Version grows with every change.
+	Version uint64 `json:"version"`
+	// Revision is etcd's auth revision, which enabling does not raise.
+	Revision uint64 `json:"revision"`
+	// EnableVersion is the Version that last enabled auth. Older tokens are invalid.
+	EnableVersion uint64 `json:"enableVersion"`
+	// SigningKey authenticates tokens.
+	SigningKey []byte `json:"signingKey,omitempty"`
+}
+
+// State is the whole auth state. Its JSON encoding is part of the snapshot format.
+type State struct {
+	Settings
+	Users map[string]*User `json:"users"`
+	Roles map[string]*Role `json:"roles"`
+
+	// hash is the XOR of the hashes of Settings and of every user and role.
+	hash uint64
+}
+
+// NewState returns the state of a new cluster, with auth disabled.
+func NewState() *State {
+	return buildState(Settings{Revision: 1}, nil, nil)
+}
+
+// DecodeState decodes the result of Encode.
+func DecodeState(data []byte) (*State, error) {
+	var decoded State
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return nil, fmt.Errorf("decode auth state: %w", err)
+	}
+	if slices.Contains(slices.Collect(maps.Values(decoded.Users)), nil) ||
+		slices.Contains(slices.Collect(maps.Values(decoded.Roles)), nil) {
+		return nil, fmt.Errorf("decode auth state of version %d: a user or role is null", decoded.Version)
+	}
+	return buildState(decoded.Settings, decoded.Users, decoded.Roles), nil
+}
+
+func buildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
+	state := &State{Settings: settings, Users: map[string]*User{}, Roles: map[string]*Role{}, hash: computeHash(&settings)}
+	for name, role := range roles {
+		replaceEntry(state, state.Roles, name, role)
+	}
+	for _, user := range users {
+		state.putUser(*user)
+	}
+	return state
+}
+
+// Encode returns the state's snapshot form.
+func (s *State) Encode() []byte {
+	return encodeJSON(s)
+}
+
+// GetHash returns a hash of the whole state.
+func (s *State) GetHash() uint64 {
+	return s.hash
+}
+
+// ResolveUser returns the user whose permissions apply to identity, or etcd's error.
+func (s *State) ResolveUser(identity Identity) (*User, error) {
+	if !s.IsEnabled {
+		return unrestrictedUser, nil
+	}
+	if identity.Name == "" {
+		return nil, rpctypes.ErrGRPCUserEmpty
+	}
+	user := s.Users[identity.Name]
+	if identity.CredentialVersion == 0 {
+		if user == nil {
+			return nil, rpctypes.ErrGRPCPermissionDenied
+		}
+	} else if user == nil || identity.CredentialVersion < max(user.PasswordVersion, s.EnableVersion) {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return user, nil
+}
+
+// putUser stores user with the permissions of its roles compiled. The state must not be published yet.
+func (s *State) putUser(user User) {
+	var permissions []Permission
+	for _, name := range user.Roles {
+		if role := s.Roles[name]; role != nil {
+			permissions = append(permissions, role.Permissions...)
+		}
+	}
+	user.isRoot = user.HasRole(RootName)
+	user.readable = buildIntervalSet(permissions, authpb.Permission_READ)
+	user.writable = buildIntervalSet(permissions, authpb.Permission_WRITE)
+	replaceEntry(s, s.Users, user.Name, &user)
+}
+
+// replaceEntry sets entries[name], or deletes it if entry is nil, and updates the hash of state.
+func replaceEntry[Entry User | Role](state *State, entries map[string]*Entry, name string, entry *Entry) {
+	if previous := entries[name]; previous != nil {
+		state.hash ^= computeHash(previous)
+		delete(entries, name)
+	}
+	if entry != nil {
+		state.hash ^= computeHash(entry)
+		entries[name] = entry
+	}
+}
+
+func computeHash[Value Settings | User | Role](value *Value) uint64 {
+	return xxh3.Hash(encodeJSON(value))
+}
+
+func encodeJSON[Value State | Settings | User | Role | Change](value *Value) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}

@@ -1,0 +1,163 @@
+package wire
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// Field numbers of the KV responses.
+const (
+	RangeKeyValuesField      = 2
+	RangeMoreField           = 3
+	RangeCountField          = 4
+	RangeStreamResponseField = 1
+	PutPreviousField         = 2
+	DeleteCountField         = 2
+	DeletePreviousField      = 3
+	TxnSucceededField        = 2
+	TxnResponsesField        = 3
+)
+
+// RangeRequest is etcdserverpb.RangeRequest.
+type RangeRequest struct {
+	Key, End                                []byte
+	Limit, Revision                         int64
+	MinModRevision, MaxModRevision          int64
+	MinCreateRevision, MaxCreateRevision    int64
+	SortOrder                               pb.RangeRequest_SortOrder
+	SortTarget                              pb.RangeRequest_SortTarget
+	IsSerializable, IsKeysOnly, IsCountOnly bool
+}
+
+// Decode replaces r with the content of message.
+func (r *RangeRequest) Decode(message []byte) error {
+	*r = RangeRequest{}
+	reader := NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case 1<<3 | BytesType:
+			r.Key = reader.Bytes
+		case 2<<3 | BytesType:
+			r.End = reader.Bytes
+		case 3<<3 | VarintType:
+			r.Limit = int64(reader.Varint)
+		case 4<<3 | VarintType:
+			r.Revision = int64(reader.Varint)
+		case 5<<3 | VarintType:
+			r.SortOrder = pb.RangeRequest_SortOrder(reader.Varint)
+		case 6<<3 | VarintType:
+			r.SortTarget = pb.RangeRequest_SortTarget(reader.Varint)
+		case 7<<3 | VarintType:
+			r.IsSerializable = reader.Varint != 0
+		case 8<<3 | VarintType:
+			r.IsKeysOnly = reader.Varint != 0
+		case 9<<3 | VarintType:
+			r.IsCountOnly = reader.Varint != 0
+		case 10<<3 | VarintType:
+			r.MinModRevision = int64(reader.Varint)
+		case 11<<3 | VarintType:
+			r.MaxModRevision = int64(reader.Varint)
+		case 12<<3 | VarintType:
+			r.MinCreateRevision = int64(reader.Varint)
+		case 13<<3 | VarintType:
+			r.MaxCreateRevision = int64(reader.Varint)
+		}
+	}
+	return reader.GetError()
+}
+
+// Validate returns etcd's error for a request that is invalid in every state.
+func (r *RangeRequest) Validate() error {
+	if len(r.Key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	if r.SortOrder < pb.RangeRequest_NONE || r.SortOrder > pb.RangeRequest_DESCEND ||
+		r.SortTarget < pb.RangeRequest_KEY || r.SortTarget > pb.RangeRequest_VALUE {
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+// HasRevisionFilters reports whether any revision bound is set.
+func (r *RangeRequest) HasRevisionFilters() bool {
+	return r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0
+}
+
+// IsKeyOrder reports whether the result is in ascending key order.
+func (r *RangeRequest) IsKeyOrder() bool {
+	return r.SortTarget == pb.RangeRequest_KEY && r.SortOrder != pb.RangeRequest_DESCEND
+}
+
+// PutRequest is etcdserverpb.PutRequest.
+type PutRequest struct {
+	Key, Value                                  []byte
+	Lease                                       int64
+	ReturnsPrevious, IgnoresValue, IgnoresLease bool
+}
+
+// Decode replaces r with the content of message.
+func (r *PutRequest) Decode(message []byte) error {
+	*r = PutRequest{}
+	reader := NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case 1<<3 | BytesType:
+			r.Key = reader.Bytes
+		case 2<<3 | BytesType:
+			r.Value = reader.Bytes
+		case 3<<3 | VarintType:
+			r.Lease = int64(reader.Varint)
+		case 4<<3 | VarintType:
+			r.ReturnsPrevious = reader.Varint != 0
+		case 5<<3 | VarintType:
+			r.IgnoresValue = reader.Varint != 0
+		case 6<<3 | VarintType:
+			r.IgnoresLease = reader.Varint != 0
+		}
+	}
+	return reader.GetError()
+}
+
+// Validate returns etcd's error for a request that is invalid in every state.
+func (r *PutRequest) Validate() error {
+	switch {
+	case len(r.Key) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case r.IgnoresValue && len(r.Value) != 0:
+		return rpctypes.ErrGRPCValueProvided
+	case r.IgnoresLease && r.Lease != 0:
+		return rpctypes.ErrGRPCLeaseProvided
+	}
+	return nil
+}
+
+// DeleteRequest is etcdserverpb.DeleteRangeRequest.
+type DeleteRequest struct {
+	Key, End        []byte
+	ReturnsPrevious bool
+}
+
+// Decode replaces r with the content of message.
+func (r *DeleteRequest) Decode(message []byte) error {
+	*r = DeleteRequest{}
+	reader := NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case 1<<3 | BytesType:
+			r.Key = reader.Bytes
+		case 2<<3 | BytesType:
+			r.End = reader.Bytes
+		case 3<<3 | VarintType:
+			r.ReturnsPrevious = reader.Varint != 0
+		}
+	}
+	return reader.GetError()
+}
+
+// Validate returns etcd's error for a request that is invalid in every state.
+func (r *DeleteRequest) Validate() error {
+	if len(r.Key) == 0 {
+		return rpctypes.ErrGRPCEmptyKey
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package wire
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const (
+	// MaxTxnOperations limits the compares and each branch of a transaction. A nested
+	// transaction gets what its parent's longest list leaves, which also limits the depth.
+	MaxTxnOperations = 128
+	// maxTxnElements limits the compares and operations of all nesting levels together.
+	maxTxnElements = MaxTxnOperations * MaxTxnOperations
+)
+
+// Compare is etcdserverpb.Compare.
+type Compare struct {
+	Key, End []byte
+	Result   pb.Compare_CompareResult
+	Target   pb.Compare_CompareTarget
+	// Value and Number hold the operand. Both are zero unless the operand's field matches Target.
+	Value  []byte
+	Number int64
+}
+
+func (c *Compare) decode(message []byte) error {
+	// The operand fields have consecutive numbers, in the order of the targets.
+	const firstOperandField = 4
+	*c = Compare{}
+	var operandField uint64
+	reader := NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case 1<<3 | VarintType:
+			c.Result = pb.Compare_CompareResult(reader.Varint)
+		case 2<<3 | VarintType:
+			c.Target = pb.Compare_CompareTarget(reader.Varint)
+		case 3<<3 | BytesType:
+			c.Key = reader.Bytes
+		case 4<<3 | VarintType, 5<<3 | VarintType, 6<<3 | VarintType, 8<<3 | VarintType:
+			operandField, c.Number = reader.Tag>>3, int64(reader.Varint)
+		case 7<<3 | BytesType:
+			operandField, c.Value = reader.Tag>>3, reader.Bytes
+		case 64<<3 | BytesType:
+			c.End = reader.Bytes
+		}
+	}
+	if operandField != firstOperandField+uint64(c.Target) {
+		c.Value, c.Number = nil, 0
+	}
+	return reader.GetError()
+}
+
+// OperationKind is the field number of an operation in both RequestOp and ResponseOp.
+type OperationKind byte
+
+// The zero OperationKind is an empty RequestOp.
+const (
+	OperationRange OperationKind = iota + 1
+	OperationPut
+	OperationDelete
+	OperationTxn
+)
+
+// Operation is etcdserverpb.RequestOp. Only the field that Kind selects is meaningful.
+type Operation struct {
+	Kind   OperationKind
+	Range  RangeRequest
+	Put    PutRequest
+	Delete DeleteRequest
+	Txn    *TxnRequest
+}
+
+func (o *Operation) decode(message []byte, depth int, elementCount *int) error {
+	o.Kind, o.Txn = 0, nil
+	reader := NewReader(message)
+	for reader.Next() {
+		var err error
+		switch reader.Tag {
+		case 1<<3 | BytesType:
+			o.Kind, err = OperationRange, o.Range.Decode(reader.Bytes)
+		case 2<<3 | BytesType:
+			o.Kind, err = OperationPut, o.Put.Decode(reader.Bytes)
+		case 3<<3 | BytesType:
+			o.Kind, err = OperationDelete, o.Delete.Decode(reader.Bytes)
+		case 4<<3 | BytesType:
+			o.Kind, o.Txn = OperationTxn, new(TxnRequest)
+			err = o.Txn.decode(reader.Bytes, depth+1, elementCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return reader.GetError()
+}
+
+// TxnRequest is etcdserverpb.TxnRequest. Decoding into a reused value allocates only for nested transactions.
+type TxnRequest struct {
+	Compares         []Compare
+	Success, Failure []Operation
+}
+
+// Decode replaces t with the content of message.
+func (t *TxnRequest) Decode(message []byte) error {
+	elementCount := 0
+	err := t.decode(message, 0, &elementCount)
+	if err != nil {
+		*t = TxnRequest{}
+	}
+	return err
+}
+
+func (t *TxnRequest) decode(message []byte, depth int, elementCount *int) error {
+	if depth > MaxTxnOperations {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	t.Compares, t.Success, t.Failure = t.Compares[:0], t.Success[:0], t.Failure[:0]
+	reader := NewReader(message)
+	for reader.Next() {
+		var err error
+		switch reader.Tag {
+		case 1<<3 | BytesType:
+			err = appendElement(&t.Compares).decode(reader.Bytes)
+		case 2<<3 | BytesType:
+			err = appendElement(&t.Success).decode(reader.Bytes, depth, elementCount)
+		case 3<<3 | BytesType:
+			err = appendElement(&t.Failure).decode(reader.Bytes, depth, elementCount)
+		}
+		if err != nil {
+			return err
+		}
+		if *elementCount++; *elementCount > maxTxnElements || t.getLongestListLength() > MaxTxnOperations {
+			return rpctypes.ErrGRPCTooManyOps
+		}
+	}
+	return reader.GetError()
+}
+
+// appendElement extends list by one element, which may hold an earlier request's content.
+func appendElement[Element Compare | Operation](list *[]Element) *Element {
+	length := len(*list)
+	if length < cap(*list) {
+		*list = (*list)[:length+1]
+	} else {
+		var zero Element
+		*list = append(*list, zero)
+	}
+	return &(*list)[length]
+}
+
+func (t *TxnRequest) getLongestListLength() int {
+	return max(len(t.Compares), len(t.Success), len(t.Failure))
+}
+
+// GetBranches returns the success and the failure branch.
+func (t *TxnRequest) GetBranches() [2][]Operation {
+	return [2][]Operation{t.Success, t.Failure}
+}
+
+// Validate returns etcd's error for a request that is invalid in every state, except for duplicate keys.
+func (t *TxnRequest) Validate() error {
+	return t.validate(MaxTxnOperations)
+}
+
+func (t *TxnRequest) validate(maxOperations int) error {
+	remainingOperations := maxOperations - t.getLongestListLength()
+	if remainingOperations < 0 {
+		return rpctypes.ErrGRPCTooManyOps
+	}
+	for index := range t.Compares {
+		if len(t.Compares[index].Key) == 0 {
+			return rpctypes.ErrGRPCEmptyKey
+		}
+	}
+	for _, branch := range t.GetBranches() {
+		for index := range branch {
+			if err := branch[index].validate(remainingOperations); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *Operation) validate(maxOperations int) error {
+	switch o.Kind {
+	case OperationRange:
+		return o.Range.Validate()
+	case OperationPut:
+		return o.Put.Validate()
+	case OperationDelete:
+		return o.Delete.Validate()
+	case OperationTxn:
+		return o.Txn.validate(maxOperations)
+	}
+	return rpctypes.ErrGRPCKeyNotFound
+}
+
+// TxnSummary says what a transaction may do, in any branch and at any depth.
+type TxnSummary struct {
+	PutCount, DeleteCount int
+	// IsSerializable is true if there are ranges and all of them are serializable.
+	IsSerializable bool
+}
+
+// Summarize classifies the operations of t.
+func (t *TxnRequest) Summarize() TxnSummary {
+	var summary TxnSummary
+	var hasLinearizableRange bool
+	t.visitOperations(func(operation *Operation) {
+		switch operation.Kind {
+		case OperationPut:
+			summary.PutCount++
+		case OperationDelete:
+			summary.DeleteCount++
+		case OperationRange:
+			hasLinearizableRange = hasLinearizableRange || !operation.Range.IsSerializable
+			summary.IsSerializable = !hasLinearizableRange
+		}
+	})
+	return summary
+}
+
+// visitOperations visits every range, put and delete of both branches, at any depth.
+func (t *TxnRequest) visitOperations(visit func(*Operation)) {
+	for _, branch := range t.GetBranches() {
+		for index := range branch {
+			if operation := &branch[index]; operation.Kind == OperationTxn {
+				operation.Txn.visitOperations(visit)
+			} else {
+				visit(operation)
+			}
+		}
+	}
+}
