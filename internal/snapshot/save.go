@@ -1,0 +1,121 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/vfs"
+)
+
+const (
+	// maxPacedSeconds makes the rate follow the write load: the more has changed, the faster it is saved.
+	maxPacedSeconds   = 20
+	unpacedWriteBytes = 1 << 20
+	// removalCostBytes is charged to the pacer for the removal of one file.
+	removalCostBytes = 64 << 10
+)
+
+// Save durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
+// If isPaced, it limits its I/O so that the WAL's syncs stay fast. After an error, including the
+// end of ctx, the store holds the old or the new snapshot. A snapshot below the saved index is
+// ignored, because the log that follows it may have been released.
+func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if snapshot.Position.Index < s.savedIndex {
+		return nil
+	}
+	if err := s.saveSnapshot(ctx, snapshot, isPaced); err != nil {
+		return fmt.Errorf("save snapshot at index %d: %w", snapshot.Position.Index, err)
+	}
+	return nil
+}
+
+func (s *Store) saveSnapshot(ctx context.Context, snapshot *Snapshot, isPaced bool) error {
+	manifest, blobs := snapshot.buildDescription(), snapshot.listBlobs()
+	previousFileNumber := s.lastFileNumber
+	var newIndexes []int
+	var newBytes, maxBlobBytes int
+	for index, blob := range blobs {
+		if len(blob) == 0 {
+			continue
+		}
+		if saved, isSaved := s.savedChunks[makeChunkKey(blob)]; isSaved {
+			manifest.Blobs[index] = saved
+			continue
+		}
+		s.lastFileNumber++
+		manifest.Blobs[index].FileNumber = s.lastFileNumber
+		newIndexes, newBytes, maxBlobBytes = append(newIndexes, index), newBytes+len(blob), max(maxBlobBytes, len(blob))
+	}
+
+	bytesPerSecond, writeBytes := int64(0), unpacedWriteBytes
+	if isPaced {
+		bytesPerSecond, writeBytes = max(s.bytesPerSecond, int64(newBytes/maxPacedSeconds)), vfs.PacedWriteBytes
+	}
+	pacer, buffer := vfs.NewPacer(s.fileSystem, bytesPerSecond), vfs.AllocateBlocks(min(writeBytes, maxBlobBytes))
+	for _, index := range newIndexes {
+		blob := &manifest.Blobs[index]
+		blob.Checksum = xxh3.Hash(blobs[index])
+		if err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, pacer); err != nil {
+			isObsolete := func(fileNumber uint64) bool { return fileNumber > previousFileNumber }
+			s.removeBlobs(context.WithoutCancel(ctx), vfs.NewPacer(s.fileSystem, 0), isObsolete)
+			return err
+		}
+	}
+
+	// The blobs' names must be durable before the manifest that refers to them.
+	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
+		return err
+	}
+	// After an error here either manifest may be the durable one, so the files of both stay.
+	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, manifestName), encodeHeader(manifestMagic, manifest)); err != nil {
+		return err
+	}
+	s.recordSavedSnapshot(manifest, blobs)
+
+	isReferenced := make(map[uint64]bool, len(blobs))
+	for _, blob := range manifest.Blobs {
+		isReferenced[blob.FileNumber] = true
+	}
+	s.removeBlobs(ctx, pacer, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
+	return nil
+}
+
+// writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.
+func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffer []byte, pacer *vfs.Pacer) (err error) {
+	file, err := s.fileSystem.CreateFile(s.getBlobPath(fileNumber))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for offset := 0; offset < len(content); offset += len(buffer) {
+		byteCount := copy(buffer, content[offset:])
+		blocks := buffer[:vfs.RoundUpToBlock(byteCount)]
+		clear(blocks[byteCount:])
+		if err := pacer.WaitForBudget(ctx, len(blocks)); err != nil {
+			return err
+		}
+		if _, err := file.WriteAt(blocks, int64(offset)); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// removeBlobs stops at the first error, which costs only space: the next Save removes the remaining files.
+func (s *Store) removeBlobs(ctx context.Context, pacer *vfs.Pacer, isObsolete func(fileNumber uint64) bool) {
+	names, _ := s.fileSystem.ListDirectory(s.directory)
+	for _, name := range names {
+		if fileNumber := parseFileNumber(name); fileNumber == 0 || !isObsolete(fileNumber) {
+			continue
+		}
+		if pacer.WaitForBudget(ctx, removalCostBytes) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"weak"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/vfs"
+)
+
+const (
+	manifestName = "manifest"
+	blobSuffix   = ".chunk"
+
+	defaultBytesPerSecond = 16 << 20
+)
+
+// Options configures a store.
+type Options struct {
+	// BytesPerSecond is the rate of a paced Save. The default is 16 MiB/s.
+	// A Save that would take longer than 20 s at this rate runs faster.
+	BytesPerSecond int64
+}
+
+// chunkKey identifies an immutable chunk without keeping it alive. Unlike an
+// address, a weak pointer differs from that of a later allocation at the same address.
+type chunkKey struct {
+	firstByte weak.Pointer[byte]
+	length    int
+}
+
+func makeChunkKey(chunk []byte) chunkKey { return chunkKey{weak.Make(&chunk[0]), len(chunk)} }
+
+// Store keeps one snapshot in a directory: a file per blob, and a manifest whose atomic
+// replacement commits a snapshot. Its methods exclude each other.
+type Store struct {
+	fileSystem     vfs.FS
+	directory      string
+	bytesPerSecond int64
+
+	mutex          sync.Mutex
+	lastFileNumber uint64
+	// savedIndex and savedChunks describe the snapshot that was last loaded or saved.
+	savedIndex  uint64
+	savedChunks map[chunkKey]blobInfo
+}
+
+// Open returns the store in directory, which it creates if necessary.
+func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) {
+	if err := fileSystem.MakeDirectory(directory); err != nil {
+		return nil, fmt.Errorf("open snapshot store: %w", err)
+	}
+	names, err := fileSystem.ListDirectory(directory)
+	// The previous process may have died between renaming the manifest and syncing the directory.
+	if err := errors.Join(err, fileSystem.SyncDirectory(directory)); err != nil {
+		return nil, fmt.Errorf("open snapshot store: %w", err)
+	}
+	s := &Store{fileSystem: fileSystem, directory: directory, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)}
+	for _, name := range names {
+		s.lastFileNumber = max(s.lastFileNumber, parseFileNumber(name))
+	}
+	return s, nil
+}
+
+func (s *Store) getBlobPath(fileNumber uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", fileNumber, blobSuffix))
+}
+
+// parseFileNumber returns 0 unless name is that of a blob file.
+func parseFileNumber(name string) uint64 {
+	digits, hasSuffix := strings.CutSuffix(name, blobSuffix)
+	number, err := strconv.ParseUint(digits, 16, 64)
+	if !hasSuffix || err != nil {
+		return 0
+	}
+	return number
+}
+
+// Load returns the saved snapshot, or nil if there is none. After ErrDamaged, call Discard.
+func (s *Store) Load() (*Snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	manifestPath := filepath.Join(s.directory, manifestName)
+	content, err := vfs.ReadFile(s.fileSystem, manifestPath, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load snapshot: %w", err)
+	}
+	manifest, err := decodeHeader(manifestMagic, content)
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", manifestPath, err)
+	}
+	blobs := make([][]byte, len(manifest.Blobs))
+	err = vfs.RunParallel(s.fileSystem, len(blobs), func(index int) (err error) {
+		blobs[index], err = s.readBlob(manifest.Blobs[index])
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load snapshot: %w", err)
+	}
+	s.recordSavedSnapshot(manifest, blobs)
+	return manifest.buildSnapshot(blobs), nil
+}
+
+func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
+	if blob.Length == 0 {
+		return nil, nil
+	}
+	path := s.getBlobPath(blob.FileNumber)
+	content, err := vfs.ReadFile(s.fileSystem, path, nil)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
+	case err != nil:
+		return nil, err
+	case len(content) < blob.Length || xxh3.Hash(content[:blob.Length]) != blob.Checksum:
+		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrDamaged, path)
+	}
+	return content[:blob.Length:blob.Length], nil
+}
+
+func (s *Store) recordSavedSnapshot(manifest *description, blobs [][]byte) {
+	s.savedIndex, s.savedChunks = manifest.Position.Index, make(map[chunkKey]blobInfo, len(blobs))
+	for index := 1; index < len(blobs); index++ {
+		if len(blobs[index]) > 0 {
+			s.savedChunks[makeChunkKey(blobs[index])] = manifest.Blobs[index]
+		}
+	}
+}
+
+// Discard renames the saved snapshot's files to NAME.damaged, which leaves the store empty.
+func (s *Store) Discard() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedIndex, s.savedChunks = 0, nil
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err == nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return name != manifestName && parseFileNumber(name) == 0 })
+		err = vfs.QuarantineFiles(s.fileSystem, s.directory, names)
+	}
+	if err != nil {
+		return fmt.Errorf("discard snapshot: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package vfs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// TemporarySuffix marks a file that ReplaceFile has not renamed yet.
+	TemporarySuffix = ".tmp"
+	damagedSuffix   = ".damaged"
+
+	readBytes   = 2 << 20
+	parallelism = 8
+)
+
+// RunParallel calls task for every index below taskCount with bounded concurrency, and returns the
+// first error. On a simulated file system the calls are sequential.
+func RunParallel(fileSystem FS, taskCount int, task func(index int) error) error {
+	if fileSystem.IsSimulated() || taskCount == 1 {
+		for index := range taskCount {
+			if err := task(index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(parallelism)
+	for index := 0; index < taskCount && ctx.Err() == nil; index++ {
+		group.Go(func() error { return task(index) })
+	}
+	return group.Wait()
+}
+
+// ReadFile returns the content of a file. It reuses buffer, which is nil or an earlier result, if it fits.
+func ReadFile(fileSystem FS, path string, buffer []byte) (content []byte, err error) {
+	file, err := fileSystem.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	paddedBytes := RoundUpToBlock(int(size))
+	if cap(buffer) < paddedBytes {
+		buffer = AllocateBlocks(paddedBytes)
+	}
+	err = RunParallel(fileSystem, (paddedBytes+readBytes-1)/readBytes, func(index int) error {
+		start := index * readBytes
+		byteCount, err := file.ReadAt(buffer[start:min(start+readBytes, paddedBytes)], int64(start))
+		if errors.Is(err, io.EOF) && int64(start+byteCount) == size {
+			return nil
+		}
+		return err
+	})
+	return buffer[:size], err
+}
+
+// ReplaceFile atomically and durably replaces path by content, padded with zeros to whole blocks.
+func ReplaceFile(fileSystem FS, path string, content []byte) error {
+	file, err := fileSystem.CreateFile(path + TemporarySuffix)
+	if err != nil {
+		return err
+	}
+	blocks := AllocateBlocks(len(content))
+	copy(blocks, content)
+	if _, err = file.WriteAt(blocks, 0); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+TemporarySuffix, path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// QuarantineFiles durably renames the named files of directory to NAME.damaged, for inspection.
+// It first removes the files of the previous quarantine, which bounds the disk use.
+func QuarantineFiles(fileSystem FS, directory string, names []string) error {
+	existingNames, err := fileSystem.ListDirectory(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range existingNames {
+		if strings.HasSuffix(name, damagedSuffix) {
+			if err := fileSystem.Remove(filepath.Join(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if err := fileSystem.Rename(path, path+damagedSuffix); err != nil {
+			return err
+		}
+	}
+	return fileSystem.SyncDirectory(directory)
+}

@@ -1,0 +1,230 @@
+package vfs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// Operation is a kind of call that a FaultHook can intercept.
+type Operation string
+
+// The intercepted operations.
+const (
+	OperationCreate        Operation = "create"
+	OperationRead          Operation = "read"
+	OperationWrite         Operation = "write"
+	OperationSync          Operation = "sync"
+	OperationRename        Operation = "rename"
+	OperationRemove        Operation = "remove"
+	OperationSyncDirectory Operation = "sync directory"
+)
+
+// FaultHook runs before each operation and may call the file system. An error fails the operation:
+// a failed write stores a random prefix, and a failed sync loses data as a power loss does.
+type FaultHook func(operation Operation, path string) error
+
+// Memory is a deterministic in-memory FS that tracks which changes are durable.
+// It is safe for concurrent use.
+type Memory struct {
+	mutex       sync.Mutex
+	random      *rand.Rand
+	faultHook   FaultHook
+	directories map[string]*memoryDirectory
+	// processNumber invalidates the files and locks of earlier processes.
+	processNumber int
+}
+
+type memoryDirectory struct {
+	files        map[string]*inode
+	durableFiles map[string]*inode
+	// unsyncedChanges turn durableFiles into files.
+	unsyncedChanges []directoryChange
+	isLocked        bool
+}
+
+// directoryChange is a creation (no oldName), a removal (no newName) or a rename.
+type directoryChange struct {
+	oldName, newName string
+	inode            *inode
+}
+
+func (c directoryChange) applyTo(files map[string]*inode) {
+	if files[c.oldName] == c.inode {
+		delete(files, c.oldName)
+	}
+	if c.newName != "" {
+		files[c.newName] = c.inode
+	}
+}
+
+func (d *memoryDirectory) recordChange(change directoryChange) {
+	change.applyTo(d.files)
+	d.unsyncedChanges = append(d.unsyncedChanges, change)
+}
+
+// NewMemory returns an empty file system that draws all its choices from random.
+func NewMemory(random *rand.Rand) *Memory {
+	return &Memory{random: random, directories: map[string]*memoryDirectory{}}
+}
+
+// SetFaultHook installs hook, or removes the current one if hook is nil.
+func (m *Memory) SetFaultHook(hook FaultHook) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.faultHook = hook
+}
+
+func (m *Memory) runFaultHook(operation Operation, path string) error {
+	m.mutex.Lock()
+	hook := m.faultHook
+	m.mutex.Unlock()
+	if hook != nil {
+		if err := hook(operation, path); err != nil {
+			return &fs.PathError{Op: string(operation), Path: path, Err: err}
+		}
+	}
+	return nil
+}
+
+// accessDirectory calls access with the mutex held. An empty operation skips the fault hook.
+func (m *Memory) accessDirectory(operation Operation, path, directoryPath string, access func(*memoryDirectory) error) error {
+	if operation != "" {
+		if err := m.runFaultHook(operation, path); err != nil {
+			return err
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := fs.ErrNotExist
+	if directory := m.directories[filepath.Clean(directoryPath)]; directory != nil {
+		err = access(directory)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "access", Path: path, Err: err}
+	}
+	return nil
+}
+
+func (m *Memory) accessFile(operation Operation, path string, access func(*memoryDirectory, *inode)) error {
+	return m.accessDirectory(operation, path, filepath.Dir(path), func(directory *memoryDirectory) error {
+		node := directory.files[filepath.Base(path)]
+		if node == nil {
+			return fs.ErrNotExist
+		}
+		access(directory, node)
+		return nil
+	})
+}
+
+// MakeDirectory implements FS.
+func (m *Memory) MakeDirectory(path string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for path = filepath.Clean(path); m.directories[path] == nil; path = filepath.Dir(path) {
+		m.directories[path] = &memoryDirectory{files: map[string]*inode{}, durableFiles: map[string]*inode{}}
+	}
+	return nil
+}
+
+// ListDirectory implements FS.
+func (m *Memory) ListDirectory(path string) (names []string, err error) {
+	err = m.accessDirectory("", path, path, func(directory *memoryDirectory) error {
+		names = slices.Sorted(maps.Keys(directory.files))
+		return nil
+	})
+	return names, err
+}
+
+// SyncDirectory implements FS.
+func (m *Memory) SyncDirectory(path string) error {
+	return m.accessDirectory(OperationSyncDirectory, path, path, func(directory *memoryDirectory) error {
+		for _, change := range directory.unsyncedChanges {
+			change.applyTo(directory.durableFiles)
+		}
+		directory.unsyncedChanges = nil
+		return nil
+	})
+}
+
+// LockDirectory implements FS.
+func (m *Memory) LockDirectory(path string) (lock io.Closer, err error) {
+	err = m.accessDirectory("", path, path, func(directory *memoryDirectory) error {
+		if directory.isLocked {
+			return ErrLocked
+		}
+		directory.isLocked = true
+		lock = memoryLock{memory: m, directory: directory, processNumber: m.processNumber}
+		return nil
+	})
+	return lock, err
+}
+
+type memoryLock struct {
+	memory        *Memory
+	directory     *memoryDirectory
+	processNumber int
+}
+
+func (l memoryLock) Close() error {
+	l.memory.mutex.Lock()
+	defer l.memory.mutex.Unlock()
+	if l.processNumber == l.memory.processNumber {
+		l.directory.isLocked = false
+	}
+	return nil
+}
+
+// CreateFile implements FS.
+func (m *Memory) CreateFile(path string) (file File, err error) {
+	err = m.accessDirectory(OperationCreate, path, filepath.Dir(path), func(directory *memoryDirectory) error {
+		node := &inode{}
+		directory.recordChange(directoryChange{newName: filepath.Base(path), inode: node})
+		file = &memoryFile{memory: m, path: path, inode: node, processNumber: m.processNumber}
+		return nil
+	})
+	return file, err
+}
+
+// OpenFile implements FS.
+func (m *Memory) OpenFile(path string) (file File, err error) {
+	err = m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
+		file = &memoryFile{memory: m, path: path, inode: node, processNumber: m.processNumber}
+	})
+	return file, err
+}
+
+// Rename implements FS.
+func (m *Memory) Rename(oldPath, newPath string) error {
+	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
+		panic(fmt.Sprintf("rename %s to %s: directories differ", oldPath, newPath))
+	}
+	return m.accessFile(OperationRename, oldPath, func(directory *memoryDirectory, node *inode) {
+		directory.recordChange(directoryChange{oldName: filepath.Base(oldPath), newName: filepath.Base(newPath), inode: node})
+	})
+}
+
+// Remove implements FS.
+func (m *Memory) Remove(path string) error {
+	return m.accessFile(OperationRemove, path, func(directory *memoryDirectory, node *inode) {
+		directory.recordChange(directoryChange{oldName: filepath.Base(path), inode: node})
+	})
+}
+
+// GenerateID implements FS.
+func (m *Memory) GenerateID() (id [16]byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	binary.LittleEndian.PutUint64(id[:], m.random.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], m.random.Uint64())
+	return id
+}
+
+// IsSimulated implements FS.
+func (*Memory) IsSimulated() bool { return true }
