@@ -7,14 +7,12 @@ type EntryType uint8
 
 // The values are part of the disk and peer formats.
 const (
-	// EntryCommands holds one proposal: a ProposalID and an opaque payload.
+	// EntryCommands holds one proposal with an opaque payload.
 	EntryCommands EntryType = iota
-	// EntryTick is empty and only advances log time.
+	// EntryTick is empty. It advances log time, or admits an unverified member.
 	EntryTick
 	// EntryTermStart is a leader's first entry. It holds the membership.
 	EntryTermStart
-	// EntryAdmission names the incarnation of an unverified member.
-	EntryAdmission
 	// EntryMembership holds a proposed change's outcome and the resulting membership.
 	EntryMembership
 )

@@ -25,3 +25,37 @@ func (m Membership) FindMember(id MemberID) (Member, bool) {
 	}
 	return m[index], true
 }
+
+// IsVoter reports whether id is a member and not a learner.
+func (m Membership) IsVoter(id MemberID) bool {
+	for index := range m {
+		if m[index].ID == id {
+			return !m[index].IsLearner
+		}
+	}
+	return false
+}
+
+// CountVoters returns the number of members that are not learners.
+func (m Membership) CountVoters() int {
+	return m.countVotersWhere(func(MemberID) bool { return true })
+}
+
+// GetQuorumSize returns the size of the smallest majority of the voters.
+func (m Membership) GetQuorumSize() int {
+	return m.CountVoters()/2 + 1
+}
+
+func (m Membership) countVotersWhere(isCounted func(MemberID) bool) int {
+	count := 0
+	for index := range m {
+		if !m[index].IsLearner && isCounted(m[index].ID) {
+			count++
+		}
+	}
+	return count
+}
+
+func (m Membership) hasQuorumWhere(isCounted func(MemberID) bool) bool {
+	return m.countVotersWhere(isCounted) >= m.GetQuorumSize()
+}

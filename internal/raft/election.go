@@ -1,0 +1,241 @@
+package raft
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// maxPromise bounds every vote promise. It is a constant so that a restarted
+// node can outwait a promise that it made under any configuration.
+const maxPromise = time.Second
+
+// ballot is one voter's response to a campaign.
+type ballot struct {
+	incarnation                    Incarnation
+	isGranted, isVerified, isEmpty bool
+}
+
+type electionState struct {
+	deadline time.Duration
+	// leaderAliveUntil protects a working leader from disruption. It is not needed for safety.
+	leaderAliveUntil time.Duration
+	// promisedUntil backs the leader's lease. restartHoldUntil stands for the promises of the previous incarnation.
+	promisedUntil, restartHoldUntil time.Duration
+	// failedCampaignCount lengthens the retry delay, so that slow disks cannot prevent an election.
+	failedCampaignCount int
+	nonce               uint64
+	ballots             map[MemberID]ballot
+	// waitReason explains why the last PreVote failed.
+	waitReason string
+}
+
+func (n *Node) startElectionTimer() {
+	if n.log.getMembership().CountVoters() == 1 && n.log.getMembership().IsVoter(n.config.ID) {
+		return
+	}
+	if n.isVerified {
+		n.election.restartHoldUntil = n.now.Boot + maxPromise
+	}
+	n.scheduleElection(n.getHeartbeatInterval())
+}
+
+// scheduleElection sets the deadline to minDelay plus up to 30%.
+func (n *Node) scheduleElection(minDelay time.Duration) {
+	n.election.deadline = n.now.Boot + minDelay + n.drawDelay(minDelay*3/10)
+}
+
+func (n *Node) drawDelay(maxDelay time.Duration) time.Duration {
+	return time.Duration(n.config.Random.Int64N(int64(maxDelay) + 1))
+}
+
+func (n *Node) isBoundByPromise() bool {
+	return n.now.Boot < max(n.election.promisedUntil, n.election.restartHoldUntil)
+}
+
+// mayCampaign includes a voter whose removal is uncommitted: its log may be the only one that can win.
+func (n *Node) mayCampaign() bool {
+	id := n.config.ID
+	return !n.isDiskStalled() && (n.log.getMembership().IsVoter(id) || n.log.getMembershipAt(n.commitIndex).IsVoter(id))
+}
+
+// ReportPeerDown reports evidence that the process of id has ended. If id is the leader, an election starts early.
+func (n *Node) ReportPeerDown(id MemberID) {
+	if id == n.leaderID && n.role == roleFollower {
+		n.abandonLeader()
+	}
+}
+
+func (n *Node) handleResign() {
+	n.election.promisedUntil = 0
+	n.follower.hasLeaderResigned = true
+	if n.role == roleFollower {
+		n.abandonLeader()
+	}
+}
+
+func (n *Node) abandonLeader() {
+	n.leaderID, n.election.leaderAliveUntil = 0, 0
+	n.election.deadline = max(n.now.Boot, n.election.promisedUntil) + n.drawDelay(n.getHeartbeatInterval()/2)
+}
+
+func (n *Node) handleTimeoutNow() {
+	if n.role != roleLeader && n.isVerified && n.mayCampaign() {
+		n.startCampaign(true)
+	}
+}
+
+func (n *Node) startPreVote() {
+	if n.role == rolePreCandidate {
+		n.election.waitReason = n.explainFailedPreVote()
+	}
+	n.becomeFollower()
+	interval := n.getHeartbeatInterval()
+	n.election.deadline = n.now.Boot + interval/2 + n.drawDelay(interval/2)
+	if n.isBoundByPromise() || !n.mayCampaign() {
+		return
+	}
+	n.role = rolePreCandidate
+	n.election.nonce = n.config.Random.Uint64()
+	n.election.ballots = map[MemberID]ballot{n.config.ID: {
+		incarnation: n.config.Incarnation, isGranted: true, isVerified: n.isVerified, isEmpty: n.log.lastIndex == 0,
+	}}
+	for _, member := range n.log.getMembership() {
+		if !member.IsLearner && member.ID != n.config.ID {
+			request := n.buildVoteRequest(MessagePreVote, member.ID)
+			request.Term = n.term + 1
+			n.send(request)
+		}
+	}
+	n.concludePreVote()
+}
+
+func (n *Node) buildVoteRequest(messageType MessageType, to MemberID) Message {
+	last := n.log.getLastEntry()
+	return Message{Type: messageType, To: to, Index: last.Index, LogTerm: last.Term, Nonce: n.election.nonce}
+}
+
+func (n *Node) handlePreVoteResponse(m *Message) {
+	if m.IsRejected && m.Term > n.term {
+		n.adoptTerm(m.Term)
+	} else if n.role == rolePreCandidate && m.Nonce == n.election.nonce {
+		n.recordBallot(m)
+		n.concludePreVote()
+	}
+}
+
+func (n *Node) concludePreVote() {
+	if hasWon, _ := n.countBallots(); hasWon {
+		n.startCampaign(false)
+	}
+}
+
+func (n *Node) startCampaign(isTransfer bool) {
+	preVotes := n.election.ballots
+	n.adoptTerm(n.term + 1)
+	n.role, n.vote = roleCandidate, n.config.ID
+	n.election.nonce = n.config.Random.Uint64()
+	n.election.ballots = map[MemberID]ballot{}
+	n.scheduleElection(n.getHeartbeatInterval() << min(n.election.failedCampaignCount, 5))
+	n.election.failedCampaignCount++
+	for _, member := range n.log.getMembership() {
+		if !member.IsLearner && member.ID != n.config.ID {
+			request := n.buildVoteRequest(MessageVote, member.ID)
+			request.Target, request.IsTransfer = preVotes[member.ID].incarnation, isTransfer
+			n.sendAfterSave(request)
+		}
+	}
+	n.sendAfterSave(Message{Type: MessageVoteResponse, To: n.config.ID, Nonce: n.election.nonce, IsEmpty: n.log.lastIndex == 0})
+}
+
+func (n *Node) handleVoteRequest(m *Message) {
+	// The leader that started a transfer gave up its lease, which releases the promises.
+	isLeaderProtected := !m.IsTransfer &&
+		(n.role == roleLeader || n.now.Boot < n.election.leaderAliveUntil || n.isBoundByPromise())
+	last := n.log.getLastEntry()
+	isLogCurrent := m.LogTerm > last.Term || (m.LogTerm == last.Term && m.Index >= last.Index)
+	response := Message{To: m.From, Nonce: m.Nonce, IsEmpty: last.Index == 0}
+
+	if m.Type == MessagePreVote {
+		response.Type = MessagePreVoteResponse
+		response.IsRejected = isLeaderProtected || !isLogCurrent || m.Term <= n.term
+		if !response.IsRejected {
+			response.Term = m.Term
+		}
+		n.send(response)
+		return
+	}
+	if isLeaderProtected || !n.acceptTerm(m) {
+		return
+	}
+	// A request that does not name this incarnation may predate a vote that the disk has lost.
+	isRequestFresh := n.isVerified || m.Target == n.config.Incarnation
+	if isRequestFresh && isLogCurrent && (n.vote == 0 || n.vote == m.From) {
+		n.vote = m.From
+		n.becomeFollower()
+		n.scheduleElection(3 * n.getHeartbeatInterval())
+		response.Type = MessageVoteResponse
+		n.sendAfterSave(response)
+	}
+}
+
+func (n *Node) handleVoteResponse(m *Message) {
+	if n.role != roleCandidate || m.Nonce != n.election.nonce {
+		return
+	}
+	n.recordBallot(m)
+	if hasWon, isUnanimous := n.countBallots(); hasWon {
+		n.becomeLeader(isUnanimous)
+	}
+}
+
+func (n *Node) recordBallot(m *Message) {
+	n.election.ballots[m.From] = ballot{
+		incarnation: m.Incarnation, isGranted: !m.IsRejected, isVerified: m.IsVerified, isEmpty: m.IsEmpty,
+	}
+}
+
+// countBallots reports a win by a verified majority or by every voter.
+func (n *Node) countBallots() (hasWon, isUnanimous bool) {
+	membership, ballots := n.log.getMembership(), n.election.ballots
+	grantCount := membership.countVotersWhere(func(id MemberID) bool { return ballots[id].isGranted })
+	if grantCount == membership.CountVoters() && !n.hasMajorityLostData() {
+		return true, true
+	}
+	return n.isVerified && membership.hasQuorumWhere(func(id MemberID) bool {
+		return ballots[id].isGranted && ballots[id].isVerified
+	}), false
+}
+
+// hasMajorityLostData reports whether committed entries may be gone from every disk.
+func (n *Node) hasMajorityLostData() bool {
+	isEmpty := func(id MemberID) bool { return n.election.ballots[id].isEmpty }
+	return n.log.getMembership().hasQuorumWhere(isEmpty) && n.log.hasProposals()
+}
+
+func (n *Node) explainFailedPreVote() string {
+	membership, ballots := n.log.getMembership(), n.election.ballots
+	if n.hasMajorityLostData() {
+		return "a majority of the members have empty disks while this one has data, so acknowledged writes may be lost; " +
+			"restore a new cluster from this member's data directory"
+	}
+	var silentNames []string
+	for _, member := range membership {
+		if _, hasResponded := ballots[member.ID]; !hasResponded && !member.IsLearner {
+			silentNames = append(silentNames, fmt.Sprintf("%s (%s)", member.Name, member.PeerAddress))
+		}
+	}
+	silentList := strings.Join(silentNames, ", ")
+	verifiedCount := membership.countVotersWhere(func(id MemberID) bool { return ballots[id].isVerified })
+	switch {
+	case len(silentNames) == 0:
+		return ""
+	case membership.CountVoters()-len(silentNames) < membership.GetQuorumSize():
+		return "a majority of the voters is unreachable; waiting for " + silentList
+	case verifiedCount < membership.GetQuorumSize():
+		return fmt.Sprintf("only %d of %d voters are known to have current disks, so an election needs every voter; "+
+			"waiting for %s. If a replica's disk is known to be current, stop that replica and run `quorate recover trust-disk`",
+			verifiedCount, membership.CountVoters(), silentList)
+	}
+	return ""
+}

@@ -1,0 +1,139 @@
+package raft
+
+import (
+	"fmt"
+	"time"
+)
+
+// backlogFactor times Config.MaxInflightBytes limits the committed entries that wait to be applied.
+const backlogFactor = 8
+
+// followerState is valid for one term.
+type followerState struct {
+	// matchIndex is the highest index known to match the leader's log, saved or not.
+	matchIndex uint64
+	round      uint64
+	sendTime   time.Duration
+	// admissionIndex is zero until the leader has named this incarnation.
+	admissionIndex    uint64
+	isUnanimous       bool
+	hasLeaderResigned bool
+
+	// rejection, if its IsRejected is set, holds the fields of the next response.
+	rejection    Message
+	lastResponse responseSummary
+}
+
+// responseSummary holds the values whose change is worth a response.
+type responseSummary struct {
+	matchIndex, round, readSequence uint64
+	isVerified, isBacklogged        bool
+}
+
+// followLeader records contact with the leader of the current term, and reports whether it still leads.
+func (n *Node) followLeader(m *Message) bool {
+	if n.role == roleLeader {
+		panic(fmt.Sprintf("members %x and %x both lead term %d", n.config.ID, m.From, n.term))
+	}
+	if n.follower.hasLeaderResigned {
+		return false
+	}
+	n.role, n.leaderID = roleFollower, m.From
+	e := &n.election
+	e.failedCampaignCount, e.waitReason = 0, ""
+	// Followers hear the last heartbeat at different times; the margin lets the first PreVote succeed.
+	e.leaderAliveUntil = n.now.Boot + n.config.ElectionTimeout - n.getHeartbeatInterval()
+	e.promisedUntil = max(e.promisedUntil, n.now.Boot+n.getPromise())
+	n.scheduleElection(n.config.ElectionTimeout)
+	return true
+}
+
+func (n *Node) getPromise() time.Duration {
+	if !n.config.UseLeaderLease {
+		return 0
+	}
+	return min(n.config.ElectionTimeout, maxPromise)
+}
+
+func (n *Node) handleAppend(m *Message) {
+	if !n.followLeader(m) {
+		return
+	}
+	f := &n.follower
+	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
+	if m.Target == n.config.Incarnation {
+		n.confirmRead(m.ReadSequence, m.ReadIndex)
+		n.acknowledgeProposals(m.AcceptedSequence)
+		if m.AdmissionIndex != 0 && f.admissionIndex == 0 {
+			f.admissionIndex, f.isUnanimous = m.AdmissionIndex, m.IsUnanimous
+		}
+	}
+	if m.Index > n.commitIndex && !n.log.hasEntry(m.Index, m.LogTerm) {
+		hintIndex := max(n.log.findPossibleMatch(m.Index, m.LogTerm), n.commitIndex)
+		f.rejection = Message{IsRejected: true, Epoch: m.Epoch, Index: hintIndex, LogTerm: n.log.getTerm(hintIndex)}
+		return
+	}
+	for _, entry := range m.Entries {
+		n.acceptEntry(entry)
+	}
+	f.matchIndex = max(f.matchIndex, m.Index+uint64(len(m.Entries)))
+	n.commitIndex = max(n.commitIndex, min(m.Commit, f.matchIndex))
+}
+
+func (n *Node) acceptEntry(entry Entry) {
+	if entry.Index <= n.log.baseIndex || n.log.hasEntry(entry.Index, entry.Term) {
+		return
+	}
+	if entry.Index <= n.commitIndex {
+		panic(fmt.Sprintf("entry %d of term %d conflicts with the committed entry of term %d",
+			entry.Index, entry.Term, n.log.getTerm(entry.Index)))
+	}
+	if entry.Index <= n.log.lastIndex {
+		n.log.truncateAfter(entry.Index - 1)
+		n.storage.forgetAfter(entry.Index - 1)
+	}
+	n.log.appendEntry(entry)
+}
+
+// HandleSnapshot processes a received snapshot with its header. If it returns true, the
+// driver must restore the state machine from the snapshot, and a later Write names it.
+func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
+	if !n.acceptTerm(header) || !n.followLeader(header) {
+		return false
+	}
+	n.follower.matchIndex = max(n.follower.matchIndex, position.Index)
+	if position.Index <= n.commitIndex || n.log.hasEntry(position.Index, position.Term) {
+		n.commitIndex = max(n.commitIndex, position.Index)
+		return false
+	}
+	n.storage.forgetAfter(n.commitIndex)
+	n.storage.issuedIndex, n.storage.pendingSnapshot = position.Index, position
+	n.storage.markDirty()
+	n.log.reset(position, membership)
+	n.commitIndex, n.deliveredIndex = position.Index, position.Index
+	return true
+}
+
+func (n *Node) flushFollower() {
+	f := &n.follower
+	savedMatchIndex := min(f.matchIndex, n.storage.savedIndex)
+	if f.admissionIndex != 0 && savedMatchIndex >= f.admissionIndex && (f.isUnanimous || n.commitIndex >= f.admissionIndex) {
+		n.markVerified()
+	}
+	summary := responseSummary{
+		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
+		isBacklogged: n.log.countBytes(n.appliedIndex, n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
+	}
+	proposals := n.takeProposalsToForward()
+	if summary == f.lastResponse && !f.rejection.IsRejected && len(proposals) == 0 {
+		return
+	}
+	response := f.rejection
+	f.rejection, f.lastResponse = Message{}, summary
+	response.Type, response.To, response.Proposals = MessageAppendResponse, n.leaderID, proposals
+	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
+	response.Commit = n.commitIndex
+	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
+	response.ReadSequence = summary.readSequence
+	n.send(response)
+}

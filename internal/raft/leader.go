@@ -1,0 +1,168 @@
+package raft
+
+import (
+	"slices"
+	"time"
+)
+
+// leaderState is valid for one term.
+type leaderState struct {
+	// peers holds every other member, in a deterministic order.
+	peers          []*progress
+	termStartIndex uint64
+	electionTime   time.Duration
+
+	// round numbers the broadcasts that confirm leadership. A heartbeat is a round.
+	round         uint64
+	roundSendTime time.Duration
+	isRoundNeeded bool
+	ownReads      readQueue
+
+	// acceptedSequences holds the last accepted proposal of each incarnation.
+	acceptedSequences map[Incarnation]uint64
+	// stampSampleTime is the raw clock reading behind the latest log time.
+	stampSampleTime time.Duration
+
+	transferTarget   MemberID
+	transferDeadline time.Duration
+	hasSentTimeout   bool
+	// isLeaseDisabled is set for the rest of a term by a transfer, whose votes ignore promises.
+	isLeaseDisabled bool
+}
+
+func (l *leaderState) findPeer(id MemberID) *progress {
+	for _, peer := range l.peers {
+		if peer.id == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (n *Node) becomeLeader(isUnanimous bool) {
+	n.markVerified()
+	n.role, n.leaderID = roleLeader, n.config.ID
+	n.election.failedCampaignCount, n.election.waitReason = 0, ""
+	n.leader = leaderState{
+		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, stampSampleTime: n.now.Raw,
+		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{},
+	}
+	n.addMissingPeers()
+	for _, peer := range n.leader.peers {
+		if vote, hasVoted := n.election.ballots[peer.id]; hasVoted && isUnanimous {
+			peer.incarnation, peer.admissionIndex, peer.isUnanimous = vote.incarnation, n.leader.termStartIndex, true
+		}
+	}
+	n.appendOwnEntry(EntryTermStart, appendJSON(nil, ChangeOutcome{Membership: n.log.getMembership()}))
+}
+
+// addMissingPeers includes members whose removal is uncommitted, so that they learn of it.
+func (n *Node) addMissingPeers() {
+	for _, member := range slices.Concat(n.log.getMembership(), n.log.getMembershipAt(n.commitIndex)) {
+		if member.ID != n.config.ID && n.leader.findPeer(member.ID) == nil {
+			peer := &progress{id: member.ID}
+			peer.rewind(n.log.lastIndex)
+			n.leader.peers = append(n.leader.peers, peer)
+		}
+	}
+}
+
+func (n *Node) appendOwnEntry(entryType EntryType, data []byte) {
+	n.log.appendEntry(Entry{Index: n.log.lastIndex + 1, Term: n.term, LogTime: n.stampLogTime(), Type: entryType, Data: data})
+}
+
+func (n *Node) flushLeader() {
+	l := &n.leader
+	hasLostQuorum := n.now.Boot-max(n.getQuorumContactTime(), l.electionTime) > n.config.ElectionTimeout
+	if hasLostQuorum || (n.isDiskStalled() && n.log.getMembership().CountVoters() > 1) {
+		n.resign()
+		return
+	}
+	n.advanceCommitIndex()
+	n.advanceTransfer()
+	n.acceptOwnProposals()
+	n.serveReads()
+	if n.shouldStartRound() {
+		l.round++
+		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
+	}
+	for _, peer := range l.peers {
+		n.replicate(peer)
+	}
+	if membership := n.log.getMembership(); n.commitIndex >= n.log.getMembershipIndex() {
+		l.peers = slices.DeleteFunc(l.peers, func(peer *progress) bool {
+			return peer.sentCommitIndex >= n.log.getMembershipIndex() &&
+				!slices.ContainsFunc(membership, func(member Member) bool { return member.ID == peer.id })
+		})
+		if !membership.IsVoter(n.config.ID) {
+			n.resign()
+		}
+	}
+}
+
+// shouldStartRound keeps one round for reads in flight, so that batches grow with the round trip time.
+func (n *Node) shouldStartRound() bool {
+	l := &n.leader
+	if n.now.Boot-l.roundSendTime >= n.getHeartbeatInterval() {
+		return true
+	}
+	return l.isRoundNeeded && n.isRoundConfirmed(l.round, 0)
+}
+
+// resign steps down and tells the followers, which then need not wait for their election timeout.
+func (n *Node) resign() {
+	for _, peer := range n.leader.peers {
+		n.send(Message{Type: MessageResign, To: peer.id})
+	}
+	n.becomeFollower()
+}
+
+// getQuorumValue returns the highest value that a majority of the voters has reached.
+// Unverified peers count as zero.
+func getQuorumValue[T uint64 | time.Duration](n *Node, ownValue T, getValue func(*progress) T) T {
+	var buffer [MaxMembers]T
+	values := buffer[:0]
+	membership := n.log.getMembership()
+	for index := range membership {
+		switch member := &membership[index]; {
+		case member.IsLearner:
+		case member.ID == n.config.ID:
+			values = append(values, ownValue)
+		default:
+			var value T
+			if peer := n.leader.findPeer(member.ID); peer.isVerified {
+				value = getValue(peer)
+			}
+			values = append(values, value)
+		}
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// getQuorumContactTime returns the send time of the latest message that a majority answered.
+// Send times, unlike arrival times, stay old when responses wait in a socket during a pause.
+func (n *Node) getQuorumContactTime() time.Duration {
+	return getQuorumValue(n, n.now.Boot, func(peer *progress) time.Duration { return peer.contactTime })
+}
+
+func (n *Node) advanceCommitIndex() {
+	index := getQuorumValue(n, n.storage.savedIndex, func(peer *progress) uint64 { return peer.matchIndex })
+	if index >= n.leader.termStartIndex {
+		n.commitIndex = max(n.commitIndex, index)
+	}
+}
+
+// isHealthy reports whether id is verified, responsive and close to the end of the log.
+func (n *Node) isHealthy(id MemberID) bool {
+	if id == n.config.ID {
+		return true
+	}
+	peer := n.leader.findPeer(id)
+	return peer != nil && peer.isVerified && n.isResponsive(peer) && !peer.isBacklogged &&
+		peer.matchIndex >= n.log.baseIndex && n.log.countBytes(peer.matchIndex, n.commitIndex) <= n.config.MaxInflightBytes
+}
+
+func (n *Node) isResponsive(peer *progress) bool {
+	return peer.contactTime != 0 && n.now.Boot-peer.contactTime < n.config.ElectionTimeout/2
+}

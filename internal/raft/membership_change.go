@@ -1,0 +1,151 @@
+package raft
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// ChangeKind selects the operation of a MembershipChange.
+type ChangeKind uint8
+
+// The values are part of the peer format.
+const (
+	// ChangeAdd adds Member. Its ID must never have been used in the cluster.
+	ChangeAdd ChangeKind = iota + 1
+	// ChangePromote turns the learner Member.ID into a voter.
+	ChangePromote
+	// ChangeUpdate replaces the name and addresses of Member.ID by those that are not empty.
+	ChangeUpdate
+	// ChangeRemove removes Member.ID.
+	ChangeRemove
+)
+
+// MembershipChange is a request to change one member.
+type MembershipChange struct {
+	Kind   ChangeKind `json:"kind"`
+	Member Member     `json:"member"`
+}
+
+// ChangeError is the reason for which a leader refused a MembershipChange.
+type ChangeError string
+
+func (e ChangeError) Error() string { return string(e) }
+
+// The texts are part of the disk and peer formats.
+const (
+	ErrChangeInProgress ChangeError = "another membership change is not yet committed"
+	ErrChangeMalformed  ChangeError = "membership change is malformed"
+	ErrMemberNotFound   ChangeError = "member not found"
+	ErrMemberExists     ChangeError = "a member with this ID or name exists"
+	ErrAddressExists    ChangeError = "a member with this peer address exists"
+	ErrTooManyMembers   ChangeError = "the cluster has the maximum number of members"
+	ErrNotLearner       ChangeError = "member is not a learner"
+	ErrLearnerNotReady  ChangeError = "learner has not caught up with the leader"
+	ErrQuorumAtRisk     ChangeError = "too few healthy voters would remain for a quorum"
+	ErrSingleReplica    ChangeError = "a one-replica cluster cannot grow in place; back it up and restore it as a larger cluster"
+)
+
+// MaxMembers limits voters and learners together.
+const MaxMembers = 16
+
+// ChangeOutcome is the content of EntryTermStart and EntryMembership.
+type ChangeOutcome struct {
+	// Membership is nil if the change was refused.
+	Membership Membership  `json:"membership,omitempty"`
+	Error      ChangeError `json:"error,omitempty"`
+}
+
+// DecodeChangeOutcome returns the zero value for entries of other types.
+func DecodeChangeOutcome(entry *Entry) ChangeOutcome {
+	var outcome ChangeOutcome
+	data := entry.Data
+	switch entry.Type {
+	case EntryCommands, EntryTick:
+		return outcome
+	case EntryMembership:
+		_, data = DecodeProposal(entry)
+	case EntryTermStart:
+	}
+	if err := json.Unmarshal(data, &outcome); err != nil {
+		panic(fmt.Sprintf("decode membership of entry %d: %v", entry.Index, err))
+	}
+	return outcome
+}
+
+func appendJSON[T ChangeOutcome | MembershipChange](buffer []byte, value T) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return append(buffer, encoded...)
+}
+
+// decideChange validates an encoded MembershipChange on the leader.
+func (n *Node) decideChange(encodedChange []byte) ChangeOutcome {
+	var change MembershipChange
+	if json.Unmarshal(encodedChange, &change) != nil || change.Member.ID == 0 {
+		return ChangeOutcome{Error: ErrChangeMalformed}
+	}
+	// Majorities of consecutive memberships intersect only if changes commit one at a time.
+	if n.log.getMembershipIndex() > n.commitIndex {
+		return ChangeOutcome{Error: ErrChangeInProgress}
+	}
+	current := n.log.getMembership()
+	changed, refusal := applyChange(current, change)
+	switch {
+	case refusal != "":
+		return ChangeOutcome{Error: refusal}
+	case change.Kind == ChangePromote && !n.isHealthy(change.Member.ID):
+		return ChangeOutcome{Error: ErrLearnerNotReady}
+	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(n.isHealthy):
+		return ChangeOutcome{Error: ErrQuorumAtRisk}
+	}
+	return ChangeOutcome{Membership: changed}
+}
+
+func applyChange(current Membership, change MembershipChange) (Membership, ChangeError) {
+	member := change.Member
+	for _, other := range current {
+		switch {
+		case other.ID == member.ID || change.Kind == ChangePromote || change.Kind == ChangeRemove:
+		case member.PeerAddress != "" && other.PeerAddress == member.PeerAddress:
+			return nil, ErrAddressExists
+		case member.Name != "" && other.Name == member.Name:
+			return nil, ErrMemberExists
+		}
+	}
+	index := slices.IndexFunc(current, func(other Member) bool { return other.ID == member.ID })
+	if index < 0 && change.Kind != ChangeAdd {
+		return nil, ErrMemberNotFound
+	}
+	changed := slices.Clone(current)
+	switch change.Kind {
+	case ChangeAdd:
+		switch {
+		case index >= 0:
+			return nil, ErrMemberExists
+		case len(current) == 1:
+			return nil, ErrSingleReplica
+		case len(current) >= MaxMembers:
+			return nil, ErrTooManyMembers
+		}
+		return append(changed, member), ""
+	case ChangePromote:
+		if !changed[index].IsLearner {
+			return nil, ErrNotLearner
+		}
+		changed[index].IsLearner = false
+	case ChangeUpdate:
+		target := &changed[index]
+		target.Name = cmp.Or(member.Name, target.Name)
+		target.PeerAddress = cmp.Or(member.PeerAddress, target.PeerAddress)
+		target.ClientAddress = cmp.Or(member.ClientAddress, target.ClientAddress)
+	case ChangeRemove:
+		changed = slices.Delete(changed, index, index+1)
+	default:
+		return nil, ErrChangeMalformed
+	}
+	return changed, ""
+}

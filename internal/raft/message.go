@@ -1,0 +1,77 @@
+package raft
+
+import "time"
+
+// Incarnation identifies one run of a replica's process. It is drawn at random.
+type Incarnation [16]byte
+
+// MessageType selects the meaning of a Message.
+type MessageType uint8
+
+// The values are part of the peer format.
+const (
+	// MessageAppend carries everything that a leader tells a follower; without entries it is a heartbeat.
+	MessageAppend MessageType = iota + 1
+	// MessageAppendResponse carries everything that a follower tells its leader.
+	MessageAppendResponse
+	MessagePreVote
+	MessagePreVoteResponse
+	MessageVote
+	MessageVoteResponse
+	// MessageSnapshot is the header of a snapshot transfer.
+	MessageSnapshot
+	// MessageTimeoutNow asks the target of a leadership transfer to campaign.
+	MessageTimeoutNow
+	// MessageResign announces that the leader of Term has stepped down.
+	MessageResign
+)
+
+// Message is the unit of communication between nodes. The counters in appends and
+// their responses are cumulative, so the next heartbeat repairs any loss.
+type Message struct {
+	Type     MessageType
+	From, To MemberID
+	// Term is the sender's term; in a PreVote and its grant, the proposed term.
+	Term        uint64
+	Incarnation Incarnation
+	IsVerified  bool
+	// Target is the recipient's incarnation as the sender knows it. AdmissionIndex,
+	// AcceptedSequence and a confirmed read are valid for that incarnation alone.
+	Target Incarnation
+
+	// Index and LogTerm are the position before Entries in an append, the last position
+	// in a vote request, and the highest position that may match in a rejection.
+	Index, LogTerm uint64
+	Entries        []Entry
+	Commit         uint64
+	// MatchIndex is the highest index that the follower has saved and knows to match the leader's.
+	MatchIndex uint64
+	IsRejected bool
+	// Epoch is echoed by a rejected append, and changes whenever the leader rewinds.
+	Epoch uint64
+	// IsBacklogged asks the leader to withhold entries until the follower has applied more.
+	IsBacklogged bool
+
+	// Round and SendTime are set by the leader and echoed by followers.
+	Round    uint64
+	SendTime time.Duration
+	// Promise is how long after the echoed message the follower refuses to vote.
+	Promise time.Duration
+	// ReadSequence is a follower's latest read request, or the latest that the leader confirmed at ReadIndex.
+	ReadSequence, ReadIndex uint64
+
+	// Proposals are forwarded entries; their Index is the proposal's sequence number.
+	Proposals        []Entry
+	AcceptedSequence uint64
+
+	// AdmissionIndex is an entry that was created after the Target incarnation started.
+	AdmissionIndex uint64
+	// IsUnanimous means that Target voted in a unanimous election, so AdmissionIndex need not commit.
+	IsUnanimous bool
+
+	// Nonce ties a vote to one campaign.
+	Nonce      uint64
+	IsTransfer bool
+	// IsEmpty reports that the voter has no log.
+	IsEmpty bool
+}

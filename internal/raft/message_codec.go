@@ -1,0 +1,133 @@
+package raft
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// An encoded message is:
+//
+//	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals
+//
+// Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise.
+// An entry list is a count, then index, term, log time, type, length and data for each.
+// The transport supplies From and To.
+const (
+	messageFormatVersion = 1
+	messageHeaderBytes   = 3 + 2*len(Incarnation{})
+	minEntryBytes        = 5
+)
+
+var errMalformedMessage = errors.New("message is truncated or malformed")
+
+func (m *Message) listFlags() [6]*bool {
+	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty}
+}
+
+func (m *Message) listNumbers() [12]*uint64 {
+	return [...]*uint64{
+		&m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.MatchIndex, &m.Epoch, &m.Round,
+		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.AdmissionIndex, &m.Nonce,
+	}
+}
+
+// AppendEncoded appends the encoding of m to buffer.
+func (m *Message) AppendEncoded(buffer []byte) []byte {
+	var flags byte
+	for bit, flag := range m.listFlags() {
+		if *flag {
+			flags |= 1 << bit
+		}
+	}
+	buffer = append(buffer, messageFormatVersion, byte(m.Type), flags)
+	buffer = append(buffer, m.Incarnation[:]...)
+	buffer = append(buffer, m.Target[:]...)
+	for _, number := range m.listNumbers() {
+		buffer = binary.AppendUvarint(buffer, *number)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(m.SendTime))
+	buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
+	return appendEntries(appendEntries(buffer, m.Entries), m.Proposals)
+}
+
+func appendEntries(buffer []byte, entries []Entry) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
+	for index := range entries {
+		entry := &entries[index]
+		for _, number := range [...]uint64{
+			entry.Index, entry.Term, uint64(entry.LogTime), uint64(entry.Type), uint64(len(entry.Data)),
+		} {
+			buffer = binary.AppendUvarint(buffer, number)
+		}
+		buffer = append(buffer, entry.Data...)
+	}
+	return buffer
+}
+
+// Decode replaces m, reusing the capacity of its entry lists. Entry data aliases encoded.
+func (m *Message) Decode(encoded []byte) error {
+	if len(encoded) < messageHeaderBytes {
+		return errMalformedMessage
+	}
+	if encoded[0] != messageFormatVersion {
+		return fmt.Errorf("message format version is %d, expected %d", encoded[0], messageFormatVersion)
+	}
+	*m = Message{Type: MessageType(encoded[1]), Entries: m.Entries[:0], Proposals: m.Proposals[:0]}
+	for bit, flag := range m.listFlags() {
+		*flag = encoded[2]&(1<<bit) != 0
+	}
+	copy(m.Incarnation[:], encoded[3:])
+	copy(m.Target[:], encoded[3+len(m.Incarnation):])
+	decoder := messageDecoder{remaining: encoded[messageHeaderBytes:]}
+	for _, number := range m.listNumbers() {
+		*number = decoder.readNumber()
+	}
+	m.SendTime = time.Duration(decoder.readNumber())
+	m.Promise = time.Duration(decoder.readNumber())
+	m.Entries = decoder.readEntries(m.Entries)
+	m.Proposals = decoder.readEntries(m.Proposals)
+	if decoder.hasFailed || len(decoder.remaining) > 0 {
+		return errMalformedMessage
+	}
+	return nil
+}
+
+type messageDecoder struct {
+	remaining []byte
+	hasFailed bool
+}
+
+func (d *messageDecoder) readNumber() uint64 {
+	number, length := binary.Uvarint(d.remaining)
+	if length <= 0 {
+		d.hasFailed = true
+		return 0
+	}
+	d.remaining = d.remaining[length:]
+	return number
+}
+
+// readCount reads the number of items that follow, each of at least itemBytes.
+func (d *messageDecoder) readCount(itemBytes int) int {
+	count := d.readNumber()
+	if count > uint64(len(d.remaining)/itemBytes) {
+		d.hasFailed = true
+		return 0
+	}
+	return int(count)
+}
+
+func (d *messageDecoder) readEntries(entries []Entry) []Entry {
+	for range d.readCount(minEntryBytes) {
+		entry := Entry{
+			Index: d.readNumber(), Term: d.readNumber(),
+			LogTime: time.Duration(d.readNumber()), Type: EntryType(d.readNumber()),
+		}
+		length := d.readCount(1)
+		entry.Data, d.remaining = d.remaining[:length:length], d.remaining[length:]
+		entries = append(entries, entry)
+	}
+	return entries
+}

@@ -1,0 +1,223 @@
+// Package raft is the consensus core. It has no I/O, clock, goroutine or global
+// randomness: its driver supplies time and messages, and carries out its output.
+//
+// The driver repeats these steps: collect inputs; sample the clock and call SetTime;
+// deliver the inputs; call Flush; act on the Take methods. The sample must be taken
+// after the inputs arrived, because vote promises, the leader lease and log time rely on it.
+//
+// A node is unverified until it has proof that its disk is not older than what it
+// once acknowledged. It then counts toward no majority. docs/architecture.md gives the rules.
+package raft
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"quorate/internal/clock"
+)
+
+// Config holds the constant parameters of a Node.
+type Config struct {
+	ID              MemberID
+	Incarnation     Incarnation
+	ElectionTimeout time.Duration
+	// UseLeaderLease lets the leader confirm reads without a quorum round while it holds vote promises.
+	UseLeaderLease bool
+	// RetainedLogBytes is the size of the applied entries that stay in memory for lagging followers.
+	RetainedLogBytes int64
+	// MaxInflightBytes limits the entries sent to one follower and not yet saved by it.
+	MaxInflightBytes int64
+	Random           *rand.Rand
+}
+
+// RecoveredState is what a replica found on its disk.
+type RecoveredState struct {
+	HardState HardState
+	// Base and Membership come from the snapshot. Without one, Membership is the initial membership.
+	Base       Position
+	Membership Membership
+	Entries    []Entry
+	// IsVerified means that the witness vouches for the disk.
+	IsVerified bool
+}
+
+type role uint8
+
+const (
+	roleFollower role = iota
+	rolePreCandidate
+	roleCandidate
+	roleLeader
+)
+
+// Node is one member's consensus state. It is not safe for concurrent use.
+type Node struct {
+	config Config
+	now    clock.Sample
+
+	term       uint64
+	vote       MemberID
+	role       role
+	leaderID   MemberID
+	isVerified bool
+
+	log memoryLog
+	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
+	commitIndex, deliveredIndex uint64
+	appliedIndex                uint64
+
+	storage   storageState
+	election  electionState
+	follower  followerState
+	leader    leaderState
+	proposals proposalState
+	reads     readState
+
+	messages []Message
+	// entryBuffer backs the Entries of messages.
+	entryBuffer []Entry
+}
+
+// NewNode returns a follower.
+func NewNode(config Config, state RecoveredState, now clock.Sample) *Node {
+	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
+	n.log.reset(state.Base, state.Membership)
+	for _, entry := range state.Entries {
+		n.log.appendEntry(entry)
+	}
+	// A snapshot can be saved before the WAL has recorded its term.
+	if lastTerm := n.log.getLastEntry().Term; lastTerm > n.term {
+		n.term, n.vote = lastTerm, 0
+		n.storage.markDirty()
+	}
+	n.deliveredIndex, n.appliedIndex = state.Base.Index, state.Base.Index
+	n.commitIndex = max(state.Base.Index, min(state.HardState.Commit, n.log.lastIndex))
+	n.storage.issuedIndex, n.storage.savedIndex = n.log.lastIndex, n.log.lastIndex
+	n.startElectionTimer()
+	return n
+}
+
+// SetTime sets the time of the inputs that follow.
+func (n *Node) SetTime(now clock.Sample) { n.now = now }
+
+// HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
+func (n *Node) HandleMessage(m *Message) {
+	switch m.Type {
+	case MessagePreVote, MessageVote:
+		n.handleVoteRequest(m)
+		return
+	case MessagePreVoteResponse:
+		n.handlePreVoteResponse(m)
+		return
+	default:
+	}
+	if !n.acceptTerm(m) {
+		return
+	}
+	switch m.Type {
+	case MessageAppend:
+		n.handleAppend(m)
+	case MessageAppendResponse:
+		n.handleAppendResponse(m)
+	case MessageVoteResponse:
+		n.handleVoteResponse(m)
+	case MessageTimeoutNow:
+		n.handleTimeoutNow()
+	case MessageResign:
+		n.handleResign()
+	default:
+	}
+}
+
+// acceptTerm adopts a higher term and reports whether m belongs to the current one.
+func (n *Node) acceptTerm(m *Message) bool {
+	if m.Term > n.term {
+		n.adoptTerm(m.Term)
+	}
+	if m.Term < n.term && m.Type == MessageAppend {
+		n.send(Message{Type: MessageAppendResponse, To: m.From})
+	}
+	return m.Term == n.term
+}
+
+// adoptTerm enters term as a follower without a leader.
+func (n *Node) adoptTerm(term uint64) {
+	if term <= n.term {
+		panic(fmt.Sprintf("adopt term %d: current term is %d", term, n.term))
+	}
+	n.term, n.vote = term, 0
+	n.storage.markDirty()
+	n.follower = followerState{}
+	n.proposals = proposalState{}
+	n.becomeFollower()
+}
+
+func (n *Node) becomeFollower() {
+	if n.role == roleLeader {
+		n.leader = leaderState{}
+		n.scheduleElection(n.config.ElectionTimeout)
+	}
+	n.role, n.leaderID = roleFollower, 0
+}
+
+func (n *Node) markVerified() {
+	if !n.isVerified {
+		n.isVerified = true
+		// The forced write creates the witness.
+		n.storage.markDirty()
+	}
+}
+
+// Flush acts on expired timers and turns the accumulated inputs into messages.
+func (n *Node) Flush() {
+	if n.role != roleLeader && n.now.Boot >= n.election.deadline {
+		n.startPreVote()
+	}
+	if n.role == roleLeader {
+		n.flushLeader()
+	} else if n.leaderID != 0 {
+		n.flushFollower()
+	}
+}
+
+func (n *Node) addSender(m Message) Message {
+	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
+	if m.Term == 0 {
+		m.Term = n.term
+	}
+	return m
+}
+
+func (n *Node) send(m Message) { n.messages = append(n.messages, n.addSender(m)) }
+
+// TakeMessages returns the messages to send. They are valid until the next call of another method.
+func (n *Node) TakeMessages() []Message {
+	messages := n.messages
+	n.messages, n.entryBuffer = n.messages[:0], n.entryBuffer[:0]
+	return messages
+}
+
+// TakeCommittedEntries appends the newly committed entries to entries. They may be
+// applied before this node has saved them, since a majority has.
+func (n *Node) TakeCommittedEntries(entries []Entry) []Entry {
+	entries = n.log.copyEntries(entries, n.deliveredIndex, n.commitIndex)
+	n.deliveredIndex = n.commitIndex
+	return entries
+}
+
+// ReportApplied records the applied index and discards entries that are no longer needed.
+func (n *Node) ReportApplied(index uint64) {
+	n.appliedIndex = max(n.appliedIndex, index)
+	discardableIndex := min(n.appliedIndex, n.storage.issuedIndex)
+	retainedBytes := n.config.RetainedLogBytes
+	if n.leader.hasRecoveringFollower() {
+		retainedBytes *= recoveryRetentionFactor
+	}
+	// Discard in steps, so that most calls do nothing.
+	if excessBytes := n.log.countBytes(0, discardableIndex) - retainedBytes; excessBytes > retainedBytes/256 {
+		n.log.discardThrough(min(discardableIndex, n.log.findIndexWithinBytes(n.log.baseIndex, excessBytes)))
+	}
+}
+
+func (n *Node) getHeartbeatInterval() time.Duration { return n.config.ElectionTimeout / 10 }

@@ -1,0 +1,116 @@
+package raft
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// ProposalID identifies a proposal. A proposal is appended at most once, and only in
+// Term, so one that is not applied before an entry of a higher term is known to be lost.
+type ProposalID struct {
+	Incarnation Incarnation
+	Term        uint64
+	Sequence    uint64
+}
+
+// The data of a proposal's entry is incarnation (16) | sequence (8) | payload.
+const proposalHeaderBytes = len(Incarnation{}) + 8
+
+// proposalState is valid for one term. The leader accepts each incarnation's
+// proposals strictly in sequence, which makes retransmission safe.
+type proposalState struct {
+	lastSequence uint64
+	// unaccepted holds entries whose Index is the sequence number.
+	unaccepted     []Entry
+	forwardedCount int
+	retransmitTime time.Duration
+}
+
+// DecodeProposal splits an entry of type EntryCommands or EntryMembership.
+func DecodeProposal(entry *Entry) (ProposalID, []byte) {
+	return ProposalID{
+		Incarnation: Incarnation(entry.Data), Term: entry.Term,
+		Sequence: binary.LittleEndian.Uint64(entry.Data[len(Incarnation{}):]),
+	}, entry.Data[proposalHeaderBytes:]
+}
+
+// CanPropose reports whether the node is verified and knows a leader.
+func (n *Node) CanPropose() bool { return n.isVerified && n.leaderID != 0 }
+
+// Propose copies payload into a proposal. The caller bounds the proposals that are not yet applied.
+func (n *Node) Propose(entryType EntryType, payload []byte) ProposalID {
+	p := &n.proposals
+	p.lastSequence++
+	data := make([]byte, 0, proposalHeaderBytes+len(payload))
+	data = append(data, n.config.Incarnation[:]...)
+	data = binary.LittleEndian.AppendUint64(data, p.lastSequence)
+	if len(p.unaccepted) == 0 {
+		n.delayRetransmission()
+	}
+	p.unaccepted = append(p.unaccepted, Entry{Index: p.lastSequence, Type: entryType, Data: append(data, payload...)})
+	return ProposalID{Incarnation: n.config.Incarnation, Term: n.term, Sequence: p.lastSequence}
+}
+
+// EncodeChange returns the payload of a proposal of type EntryMembership.
+func EncodeChange(change MembershipChange) []byte { return appendJSON(nil, change) }
+
+func (n *Node) delayRetransmission() {
+	n.proposals.retransmitTime = n.now.Boot + 2*n.getHeartbeatInterval()
+}
+
+// takeProposalsToForward keeps at most Config.MaxInflightBytes, plus one proposal, unacknowledged.
+func (n *Node) takeProposalsToForward() []Entry {
+	p := &n.proposals
+	if n.now.Boot >= p.retransmitTime {
+		p.forwardedCount = 0
+		n.delayRetransmission()
+	}
+	if p.forwardedCount == len(p.unaccepted) {
+		return nil
+	}
+	start, byteCount := p.forwardedCount, int64(0)
+	for index := 0; index < len(p.unaccepted) && byteCount < n.config.MaxInflightBytes; index++ {
+		byteCount += int64(len(p.unaccepted[index].Data))
+		p.forwardedCount = max(p.forwardedCount, index+1)
+	}
+	return p.unaccepted[start:p.forwardedCount]
+}
+
+func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
+	p := &n.proposals
+	count := 0
+	for count < len(p.unaccepted) && p.unaccepted[count].Index <= acceptedSequence {
+		count++
+	}
+	if count > 0 {
+		p.unaccepted = slices.Delete(p.unaccepted, 0, count)
+		p.forwardedCount = max(p.forwardedCount-count, 0)
+		n.delayRetransmission()
+	}
+}
+
+func (n *Node) acceptOwnProposals() {
+	for _, proposal := range n.proposals.unaccepted {
+		n.acceptProposal(n.config.Incarnation, proposal)
+	}
+	n.acknowledgeProposals(n.leader.acceptedSequences[n.config.Incarnation])
+}
+
+// acceptProposal ignores what it cannot append now; the proposer retransmits it.
+func (n *Node) acceptProposal(proposer Incarnation, proposal Entry) {
+	l := &n.leader
+	// In a new or restored cluster, no proposal may exist before a majority has a log: see hasMajorityLostData.
+	isEstablished := n.commitIndex > 1 || n.commitIndex >= l.termStartIndex
+	if !isEstablished || l.transferTarget != 0 || proposal.Index != l.acceptedSequences[proposer]+1 {
+		return
+	}
+	l.acceptedSequences[proposer]++
+	if proposal.Type != EntryMembership {
+		n.appendOwnEntry(EntryCommands, proposal.Data)
+		return
+	}
+	outcome := n.decideChange(proposal.Data[proposalHeaderBytes:])
+	n.appendOwnEntry(EntryMembership, appendJSON(slices.Clone(proposal.Data[:proposalHeaderBytes]), outcome))
+	n.addMissingPeers()
+}

@@ -1,0 +1,171 @@
+package raft
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxMessageBytes limits the entries of one message, unless a single entry is larger.
+	maxMessageBytes = 1 << 20
+	// recoveryRetentionFactor multiplies the retained log while a follower installs a snapshot.
+	recoveryRetentionFactor = 4
+)
+
+// progress is the leader's knowledge of one incarnation of a peer.
+type progress struct {
+	id          MemberID
+	incarnation Incarnation
+	isVerified  bool
+	// admissionIndex is an entry that was appended after the leader learned of the incarnation.
+	admissionIndex uint64
+	isUnanimous    bool
+
+	// Entries up to sentIndex are assumed to arrive; a rejection rewinds it.
+	matchIndex, sentIndex uint64
+	// rewindIndex is where the flow-control window starts while matchIndex is lower.
+	rewindIndex  uint64
+	epoch        uint64
+	isBacklogged bool
+
+	sentCommitIndex, sentRound, sentReadSequence uint64
+	round                                        uint64
+	contactTime, leaseEndTime                    time.Duration
+	reads                                        readQueue
+
+	snapshot snapshotTransfer
+}
+
+type snapshotTransfer struct {
+	isNeeded, isSending bool
+	// index is that of the last snapshot sent, until the peer has saved it.
+	index uint64
+	// retryTime is the earliest start of another transfer.
+	retryTime time.Duration
+}
+
+func (p *progress) rewind(index uint64) {
+	p.sentIndex, p.rewindIndex = index, index
+	p.epoch++
+}
+
+func (l *leaderState) hasRecoveringFollower() bool {
+	return slices.ContainsFunc(l.peers, func(peer *progress) bool {
+		return peer.snapshot.isSending || peer.snapshot.index != 0
+	})
+}
+
+func (n *Node) handleAppendResponse(m *Message) {
+	peer := n.leader.findPeer(m.From)
+	// A response without a round only carried the term to a stale leader.
+	if peer == nil || m.Round == 0 {
+		return
+	}
+	if m.Incarnation != peer.incarnation {
+		// Nothing that another incarnation acknowledged is known to be on this one's disk.
+		*peer = progress{
+			id: peer.id, incarnation: m.Incarnation, sentIndex: peer.sentIndex, rewindIndex: peer.rewindIndex,
+			epoch: peer.epoch, sentRound: peer.sentRound, snapshot: peer.snapshot,
+		}
+	}
+	// A response that was sent while unverified carries no promise or confirmation, however late it arrives.
+	if m.IsVerified {
+		peer.isVerified = true
+		peer.round = max(peer.round, m.Round)
+		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
+		n.enqueueRead(&peer.reads, m.ReadSequence)
+	} else if peer.admissionIndex == 0 && !peer.isVerified {
+		n.appendOwnEntry(EntryTick, nil)
+		peer.admissionIndex = n.log.lastIndex
+	}
+	peer.contactTime = max(peer.contactTime, m.SendTime)
+	peer.isBacklogged = m.IsBacklogged
+	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
+	if m.IsRejected && m.Epoch == peer.epoch {
+		peer.rewind(n.log.findPossibleMatch(m.Index, m.LogTerm))
+	}
+	// Committed entries match whether or not the peer has saved them, as after a snapshot.
+	if knownIndex := max(peer.matchIndex, m.Commit); knownIndex > peer.sentIndex {
+		peer.rewind(min(knownIndex, n.log.lastIndex))
+	}
+	if peer.matchIndex >= peer.snapshot.index {
+		peer.snapshot.index = 0
+	}
+	for _, proposal := range m.Proposals {
+		n.acceptProposal(m.Incarnation, proposal)
+	}
+}
+
+// replicate sends peer whatever it has not been told.
+func (n *Node) replicate(peer *progress) {
+	hasEntries := peer.sentIndex >= n.log.baseIndex
+	transfer := &peer.snapshot
+	if !n.isResponsive(peer) {
+		transfer.index = 0
+	}
+	transfer.isNeeded = !hasEntries && !transfer.isSending && n.isResponsive(peer) && n.now.Boot >= transfer.retryTime
+	for hasEntries && peer.sentIndex < n.log.lastIndex && !peer.isBacklogged {
+		windowBytes := n.config.MaxInflightBytes - n.log.countBytes(max(peer.matchIndex, peer.rewindIndex), peer.sentIndex)
+		if windowBytes <= 0 {
+			break
+		}
+		n.sendAppend(peer, max(peer.sentIndex+1, n.log.findIndexWithinBytes(peer.sentIndex, min(windowBytes, maxMessageBytes))))
+	}
+	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence ||
+		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) {
+		n.sendAppend(peer, peer.sentIndex)
+	}
+}
+
+// sendAppend sends the entries after peer.sentIndex up to lastIndex, which may be none.
+func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
+	m := Message{
+		Type: MessageAppend, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex,
+		Round: n.leader.round, SendTime: n.now.Boot,
+		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
+		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
+	}
+	if !peer.isVerified {
+		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
+	}
+	// A peer that needs a snapshot gets position zero, which matches every log.
+	if peer.sentIndex >= n.log.baseIndex {
+		m.Index, m.LogTerm = peer.sentIndex, n.log.getTerm(peer.sentIndex)
+		start := len(n.entryBuffer)
+		n.entryBuffer = n.log.copyEntries(n.entryBuffer, peer.sentIndex, lastIndex)
+		m.Entries = n.entryBuffer[start:]
+	}
+	peer.sentIndex, peer.sentCommitIndex = lastIndex, n.commitIndex
+	peer.sentRound, peer.sentReadSequence = m.Round, m.ReadSequence
+	n.send(m)
+}
+
+// TakeSnapshotRequest returns the header for a snapshot that a peer needs.
+// The driver sends the applied state and then calls ReportSnapshotSent.
+func (n *Node) TakeSnapshotRequest() (Message, bool) {
+	for _, peer := range n.leader.peers {
+		if peer.snapshot.isNeeded {
+			peer.snapshot = snapshotTransfer{isSending: true}
+			return n.addSender(Message{Type: MessageSnapshot, To: peer.id}), true
+		}
+	}
+	return Message{}, false
+}
+
+// ReportSnapshotSent ends the transfer that header started, successful or not.
+func (n *Node) ReportSnapshotSent(header *Message, index uint64) {
+	if peer := n.leader.findPeer(header.To); peer != nil && header.Term == n.term {
+		// On success the peer's next response moves sentIndex, well before retryTime.
+		peer.snapshot = snapshotTransfer{index: index, retryTime: n.now.Boot + n.config.ElectionTimeout}
+	}
+}
+
+// ReportPeerConnected reports a new connection to id; earlier messages may be lost.
+func (n *Node) ReportPeerConnected(id MemberID) {
+	if peer := n.leader.findPeer(id); peer != nil {
+		peer.sentRound = 0
+	} else if id == n.leaderID {
+		n.follower.lastResponse = responseSummary{}
+		n.proposals.forwardedCount = 0
+	}
+}

@@ -1,0 +1,43 @@
+package raft
+
+// Status is a summary of a Node.
+type Status struct {
+	LeaderID                           MemberID
+	Term                               uint64
+	CommitIndex, LastIndex, SavedIndex uint64
+	IsVerified                         bool
+	// WaitReason says what a node without a leader is waiting for, if it knows.
+	WaitReason string
+}
+
+// PeerStatus is the leader's view of another member.
+type PeerStatus struct {
+	ID         MemberID
+	MatchIndex uint64
+	IsVerified bool
+	IsHealthy  bool
+}
+
+// GetStatus returns a summary of the node.
+func (n *Node) GetStatus() Status {
+	return Status{
+		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerified, WaitReason: n.election.waitReason,
+		CommitIndex: n.commitIndex, LastIndex: n.log.lastIndex, SavedIndex: n.storage.savedIndex,
+	}
+}
+
+// ListPeers returns nil unless the node leads.
+func (n *Node) ListPeers() []PeerStatus {
+	var peers []PeerStatus
+	for _, peer := range n.leader.peers {
+		peers = append(peers, PeerStatus{
+			ID: peer.id, MatchIndex: peer.matchIndex, IsVerified: peer.isVerified, IsHealthy: n.isHealthy(peer.id),
+		})
+	}
+	return peers
+}
+
+// GetMemberships returns the committed membership and the latest one, which is already in effect.
+func (n *Node) GetMemberships() (committed, latest Membership) {
+	return n.log.getMembershipAt(n.commitIndex), n.log.getMembership()
+}

@@ -1,0 +1,85 @@
+package raft
+
+import "time"
+
+// Write is the state that the driver must save durably before it calls ReportSaved.
+type Write struct {
+	HardState HardState
+	// Snapshot, if its Index is not zero, is an accepted snapshot that replaces the log before Entries.
+	Snapshot Position
+	// Entries replace any saved entries at and after their first index.
+	Entries []Entry
+	// IsVerified allows the driver to update the witness.
+	IsVerified bool
+}
+
+// storageState tracks the one outstanding Write. Everything that arrives
+// meanwhile joins the next one, which is the group commit.
+type storageState struct {
+	// Invariant: savedIndex <= issuedIndex <= log.lastIndex.
+	savedIndex, issuedIndex uint64
+	// writeIndex is the value of savedIndex once the outstanding write completes.
+	writeIndex      uint64
+	isDirty         bool
+	pendingSnapshot Position
+	isWriting       bool
+	writeStartTime  time.Duration
+	// Votes wait in nextMessages until their write is issued, then in writeMessages until it completes.
+	nextMessages, writeMessages []Message
+}
+
+func (s *storageState) markDirty() { s.isDirty = true }
+
+// forgetAfter records that the entries after index are no longer part of the log.
+func (s *storageState) forgetAfter(index uint64) {
+	s.savedIndex = min(s.savedIndex, index)
+	s.writeIndex = min(s.writeIndex, index)
+	s.issuedIndex = min(s.issuedIndex, index)
+}
+
+// sendAfterSave sends m once the current term and vote are durable.
+func (n *Node) sendAfterSave(m Message) {
+	n.storage.markDirty()
+	n.storage.nextMessages = append(n.storage.nextMessages, n.addSender(m))
+}
+
+// TakeWrite returns the next write, unless one is outstanding or nothing has changed.
+// Its Entries reuse the capacity of buffer.
+func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
+	s := &n.storage
+	if s.isWriting || (!s.isDirty && s.issuedIndex == n.log.lastIndex) {
+		return Write{}, false
+	}
+	write := Write{
+		// After a crash during this write, the entries that it replaces may remain,
+		// so the commit index covers only what was saved before.
+		HardState:  HardState{Term: n.term, Vote: n.vote, Commit: min(n.commitIndex, s.savedIndex)},
+		Snapshot:   s.pendingSnapshot,
+		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, n.log.lastIndex),
+		IsVerified: n.isVerified,
+	}
+	s.issuedIndex, s.writeIndex = n.log.lastIndex, n.log.lastIndex
+	s.isDirty, s.pendingSnapshot = false, Position{}
+	s.isWriting, s.writeStartTime = true, n.now.Boot
+	s.writeMessages, s.nextMessages = s.nextMessages, nil
+	return write, true
+}
+
+// ReportSaved reports that the outstanding write is durable.
+func (n *Node) ReportSaved() {
+	s := &n.storage
+	s.isWriting, s.savedIndex = false, s.writeIndex
+	messages := s.writeMessages
+	s.writeMessages = nil
+	for index := range messages {
+		if messages[index].To == n.config.ID {
+			n.HandleMessage(&messages[index])
+		} else {
+			n.messages = append(n.messages, messages[index])
+		}
+	}
+}
+
+func (n *Node) isDiskStalled() bool {
+	return n.storage.isWriting && n.now.Boot-n.storage.writeStartTime > n.config.ElectionTimeout
+}
