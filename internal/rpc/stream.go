@@ -84,3 +84,11 @@ type ClientStream interface {
 type ResponseHandler interface {
 	HandleResponse(batch *Batch, response []byte, err error)
 }
+
+// ResponseHandlerFunc adapts a function to a ResponseHandler.
+type ResponseHandlerFunc func(batch *Batch, response []byte, err error)
+
+// HandleResponse calls f.
+func (f ResponseHandlerFunc) HandleResponse(batch *Batch, response []byte, err error) {
+	f(batch, response, err)
+}

@@ -1,0 +1,160 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// blockingTransport is the server side of a call whose operations block:
+// a grpc-go stream or an in-process one.
+type blockingTransport interface {
+	// receiveRequest returns io.EOF after the last request. It must return when the call ends.
+	receiveRequest() ([]byte, error)
+	sendResponse(message []byte) error
+}
+
+// bridgedCall presents a blockingTransport to raw handlers as a Call or ServerStream.
+type bridgedCall struct {
+	*callDescription
+	ctx       context.Context
+	responses *messageQueue
+
+	isFull          atomic.Bool
+	needsWritable   atomic.Bool
+	isReceivePaused atomic.Bool
+	resumeSignal    wakeSignal
+
+	// receiverMutex serializes the receiver's callbacks and guards isClosed.
+	receiverMutex sync.Mutex
+	isClosed      bool
+}
+
+// serveBridgedCall runs one call to its end and returns its status.
+// If shutdownCtx ends, a streaming call ends with Unavailable.
+func serveBridgedCall(ctx, shutdownCtx context.Context, target route, description *callDescription, transport blockingTransport) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call := &bridgedCall{callDescription: description, ctx: ctx, resumeSignal: newWakeSignal()}
+	call.responses = newMessageQueue(func(_ *Batch, isFull bool) { call.isFull.Store(isFull) })
+	if target.unaryHandler != nil {
+		return call.serveUnary(target.unaryHandler, transport)
+	}
+	if !target.isUnary {
+		defer context.AfterFunc(shutdownCtx, func() { call.responses.close(errShuttingDown) })()
+	}
+	var batch Batch
+	receiver := target.streamHandler(&batch, call)
+	batch.Flush()
+	go call.forwardRequests(transport, receiver)
+	err := call.forwardResponses(transport, receiver)
+	call.responses.close(err)
+	call.receiverMutex.Lock()
+	call.isClosed = true
+	receiver.HandleClose(&batch, err)
+	call.receiverMutex.Unlock()
+	batch.Flush()
+	return err
+}
+
+func (c *bridgedCall) serveUnary(handler UnaryHandler, transport blockingTransport) error {
+	request, err := transport.receiveRequest()
+	if errors.Is(err, io.EOF) {
+		return errMissingRequest
+	} else if err != nil {
+		return err
+	}
+	if _, err := transport.receiveRequest(); err == nil {
+		return errExtraRequest
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	var batch Batch
+	handler(&batch, c, request)
+	batch.Flush()
+	return c.forwardResponses(transport, nil)
+}
+
+func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver Receiver) {
+	var batch Batch
+	for {
+		for c.isReceivePaused.Load() {
+			if c.resumeSignal.wait(c.ctx) != nil {
+				return
+			}
+		}
+		request, err := transport.receiveRequest()
+		c.receiverMutex.Lock()
+		isClosed := c.isClosed
+		switch {
+		case isClosed:
+		case err == nil:
+			receiver.HandleMessage(&batch, request)
+		case errors.Is(err, io.EOF):
+			receiver.HandleHalfClose(&batch)
+		default:
+			c.responses.close(err)
+		}
+		c.receiverMutex.Unlock()
+		batch.Flush()
+		if isClosed || err != nil {
+			return
+		}
+	}
+}
+
+// forwardResponses returns the call's status. receiver is nil for a unary call.
+func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver Receiver) error {
+	var batch Batch
+	for {
+		response, err := c.responses.pop(c.ctx)
+		if err == io.EOF { //nolint:errorlint // A handler's error that wraps io.EOF is a failure.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := transport.sendResponse(response); err != nil {
+			return err
+		}
+		if receiver != nil && !c.isFull.Load() && c.needsWritable.Swap(false) {
+			receiver.HandleWritable(&batch)
+			batch.Flush()
+		}
+	}
+}
+
+func (c *bridgedCall) Send(batch *Batch, parts ...[]byte) {
+	c.responses.push(batch, bytes.Join(parts, nil))
+}
+
+func (c *bridgedCall) IsWritable() bool {
+	if !c.isFull.Load() {
+		return true
+	}
+	// The second load covers a queue that drained before needsWritable was set.
+	c.needsWritable.Store(true)
+	return !c.isFull.Load()
+}
+
+func (c *bridgedCall) Finish(_ *Batch, err error) { c.responses.close(convertToStatus(err).Err()) }
+
+func (c *bridgedCall) Reply(batch *Batch, message []byte) {
+	c.Send(batch, message)
+	c.Finish(batch, nil)
+}
+
+func (c *bridgedCall) Fail(batch *Batch, err error) { c.Finish(batch, err) }
+
+func (c *bridgedCall) SetReceivePaused(_ *Batch, isPaused bool) {
+	c.isReceivePaused.Store(isPaused)
+	c.resumeSignal.notify()
+}
+
+func (c *bridgedCall) getRemainingTime() (time.Duration, bool) {
+	deadline, hasDeadline := c.ctx.Deadline()
+	return time.Until(deadline), hasDeadline
+}

@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// generatedStream presents a ServerStream as the blocking grpc.ServerStream of generated code.
+type generatedStream struct {
+	stream         ServerStream
+	ctx            context.Context
+	cancel         context.CancelFunc
+	requests       *messageQueue
+	writableSignal wakeSignal
+	// batch belongs to the handler's sending goroutine.
+	batch Batch
+}
+
+func adaptGeneratedHandler(implementation any, handler grpc.StreamHandler) StreamHandler {
+	return func(_ *Batch, stream ServerStream) Receiver {
+		adapter := &generatedStream{stream: stream, requests: newMessageQueue(stream.SetReceivePaused), writableSignal: newWakeSignal()}
+		adapter.ctx, adapter.cancel = newCallContext(stream)
+		go func() {
+			err := handler(implementation, adapter)
+			var batch Batch
+			stream.Finish(&batch, err)
+			batch.Flush()
+		}()
+		return adapter
+	}
+}
+
+func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
+	return func(implementation any, stream grpc.ServerStream) error {
+		decodeRequest := func(request any) error {
+			err := stream.RecvMsg(request)
+			if errors.Is(err, io.EOF) {
+				return errMissingRequest
+			}
+			return err
+		}
+		response, err := handler(implementation, stream.Context(), decodeRequest, nil)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(response)
+	}
+}
+
+func (g *generatedStream) HandleMessage(batch *Batch, message []byte) {
+	g.requests.push(batch, bytes.Clone(message))
+}
+
+func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.close(nil) }
+
+func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.notify() }
+
+func (g *generatedStream) HandleClose(*Batch, error) { g.cancel() }
+
+func (g *generatedStream) Context() context.Context { return g.ctx }
+
+func (g *generatedStream) RecvMsg(message any) error {
+	encoded, err := g.requests.pop(g.ctx)
+	if err != nil {
+		return err
+	}
+	return unmarshalMessage(encoded, message)
+}
+
+func (g *generatedStream) SendMsg(message any) error {
+	encoded, err := marshalMessage(message)
+	if err != nil {
+		return err
+	}
+	for !g.stream.IsWritable() {
+		if err := g.writableSignal.wait(g.ctx); err != nil {
+			return err
+		}
+	}
+	if err := g.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	g.stream.Send(&g.batch, encoded)
+	g.batch.Flush()
+	return nil
+}
+
+// SetHeader rejects response metadata, which no etcd service sends.
+func (g *generatedStream) SetHeader(header metadata.MD) error {
+	if len(header) > 0 {
+		return status.Error(codes.Internal, "rpc: response metadata is not supported")
+	}
+	return nil
+}
+
+func (g *generatedStream) SendHeader(header metadata.MD) error { return g.SetHeader(header) }
+
+// SetTrailer discards the trailer; see SetHeader.
+func (g *generatedStream) SetTrailer(metadata.MD) {}

@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// route is the handler of one method. Exactly one of unaryHandler and streamHandler is set.
+type route struct {
+	unaryHandler  UnaryHandler
+	streamHandler StreamHandler
+	// isUnary is also true for a generated unary method, which uses streamHandler
+	// to observe cancellation. Shutdown waits for unary calls and ends all others.
+	isUnary     bool
+	isGenerated bool
+}
+
+// Router maps method paths, such as "/etcdserverpb.KV/Range", to handlers.
+// All registrations must precede the first call.
+type Router struct {
+	routes             map[string]route
+	findUnknownHandler func(method string) StreamHandler
+}
+
+// NewRouter returns a Router without methods.
+func NewRouter() *Router {
+	return &Router{routes: make(map[string]route)}
+}
+
+// HandleUnary registers a raw unary handler. It replaces any handler of method.
+func (r *Router) HandleUnary(method string, handler UnaryHandler) {
+	r.routes[method] = route{unaryHandler: handler, isUnary: true}
+}
+
+// HandleStream registers a raw stream handler. It replaces any handler of method.
+// It also suits a unary method that must observe cancellation.
+func (r *Router) HandleStream(method string, handler StreamHandler) {
+	r.routes[method] = route{streamHandler: handler}
+}
+
+// HandleUnknown registers the source of handlers for all other methods.
+// If findHandler returns nil, the call fails with Unimplemented.
+func (r *Router) HandleUnknown(findHandler func(method string) StreamHandler) {
+	r.findUnknownHandler = findHandler
+}
+
+// RegisterService implements grpc.ServiceRegistrar. Each call runs on its own goroutine, with a
+// context that carries metadata, peer, deadline and cancellation. Raw handlers take precedence.
+func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	addRoute := func(name string, isUnary bool, handler grpc.StreamHandler) {
+		method := "/" + description.ServiceName + "/" + name
+		if existing, exists := r.routes[method]; !exists || existing.isGenerated {
+			r.routes[method] = route{streamHandler: adaptGeneratedHandler(implementation, handler), isUnary: isUnary, isGenerated: true}
+		}
+	}
+	for _, method := range description.Methods {
+		addRoute(method.MethodName, true, convertUnaryToStream(method.Handler))
+	}
+	for _, stream := range description.Streams {
+		addRoute(stream.StreamName, false, stream.Handler)
+	}
+}
+
+// ListMethods returns the registered method paths in sorted order.
+func (r *Router) ListMethods() []string {
+	return slices.Sorted(maps.Keys(r.routes))
+}
+
+// findRoute returns the route of method, or an Unimplemented error with grpc-go's text.
+func (r *Router) findRoute(method string) (route, error) {
+	if found, exists := r.routes[method]; exists {
+		return found, nil
+	}
+	if r.findUnknownHandler != nil {
+		if handler := r.findUnknownHandler(method); handler != nil {
+			return route{streamHandler: handler}, nil
+		}
+	}
+	separatorIndex := strings.LastIndexByte(method, '/')
+	if separatorIndex <= 0 || method[0] != '/' {
+		return route{}, status.Errorf(codes.Unimplemented, "malformed method name: %q", method)
+	}
+	service := method[1:separatorIndex]
+	for registered := range r.routes {
+		if strings.HasPrefix(registered, method[:separatorIndex+1]) {
+			return route{}, status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method[separatorIndex+1:], service)
+		}
+	}
+	return route{}, status.Errorf(codes.Unimplemented, "unknown service %s", service)
+}
