@@ -55,7 +55,9 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Read and write data:")
-	addCommandGroup(root, "Operate a cluster:")
+	addCommandGroup(root, "Operate a cluster:",
+		newTLSCommand(),
+	)
 	return root
 }
 

@@ -1,0 +1,146 @@
+// Package certs generates TLS certificates and reloads them from files.
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+)
+
+// Files names PEM files. The zero value means plaintext.
+type Files struct {
+	Certificate string
+	Key         string
+	// TrustedCA verifies the other side. A server that has it requires client certificates.
+	TrustedCA string
+}
+
+// IsEnabled reports whether any file is named.
+func (f Files) IsEnabled() bool { return f != Files{} }
+
+// Store holds the content of Files. It reads them for every handshake and parses
+// them when they have changed, so a rotation needs neither a restart nor a signal.
+type Store struct {
+	files  Files
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	// contents is what the files held at the last read, whether or not it was valid.
+	contents    [][]byte
+	certificate tls.Certificate
+	trustedCAs  *x509.CertPool
+}
+
+// Open loads files, which must name a certificate and its key.
+func Open(files Files, logger *slog.Logger) (*Store, error) {
+	if files.Certificate == "" || files.Key == "" {
+		return nil, errors.New("TLS needs both a certificate file and a key file")
+	}
+	store := &Store{files: files, logger: logger}
+	if _, err := store.reloadFiles(); err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
+// reloadFiles keeps the previous credentials if the new ones are invalid, as
+// they are between the replacement of a certificate and that of its key.
+func (s *Store) reloadFiles() (hasChanged bool, err error) {
+	contents := make([][]byte, 3)
+	for index, path := range []string{s.files.Certificate, s.files.Key, s.files.TrustedCA} {
+		if path != "" {
+			var readErr error
+			contents[index], readErr = os.ReadFile(path)
+			err = errors.Join(err, readErr)
+		}
+	}
+	if slices.EqualFunc(contents, s.contents, bytes.Equal) {
+		return false, nil
+	}
+	s.contents = contents
+	if err != nil {
+		return false, err
+	}
+	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	if err != nil {
+		return false, fmt.Errorf("load %s and %s: %w", s.files.Certificate, s.files.Key, err)
+	}
+	var trustedCAs *x509.CertPool
+	if s.files.TrustedCA != "" {
+		if trustedCAs = x509.NewCertPool(); !trustedCAs.AppendCertsFromPEM(contents[2]) {
+			return false, fmt.Errorf("%s holds no PEM certificate", s.files.TrustedCA)
+		}
+	}
+	s.certificate, s.trustedCAs = certificate, trustedCAs
+	return true, nil
+}
+
+// buildConfig returns the part of a configuration that both sides share, and the trusted CAs.
+func (s *Store) buildConfig() (*tls.Config, *x509.CertPool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if hasChanged, err := s.reloadFiles(); err != nil {
+		s.logger.Error("cannot reload TLS files; the previous ones stay in use", "error", err)
+	} else if hasChanged {
+		s.logger.Info("reloaded TLS files", "certificate", s.files.Certificate, "not_after", s.certificate.Leaf.NotAfter)
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.certificate}}, s.trustedCAs
+}
+
+// BuildClientConfig returns the configuration for one connection to serverName.
+func (s *Store) BuildClientConfig(serverName string) *tls.Config {
+	config, trustedCAs := s.buildConfig()
+	config.ServerName, config.RootCAs = serverName, trustedCAs
+	return config
+}
+
+// BuildServerConfig returns the configuration of a client port, which serves gRPC and HTTP/1.1.
+func (s *Store) BuildServerConfig() *tls.Config {
+	return s.buildReloadingConfig(func(config *tls.Config, hello *tls.ClientHelloInfo) {
+		// gRPC clients offer only h2. Browsers and curl offer both, and the port speaks only gRPC over h2.
+		config.NextProtos = []string{"h2"}
+		if slices.Contains(hello.SupportedProtos, "http/1.1") {
+			config.NextProtos = []string{"http/1.1"}
+		}
+	})
+}
+
+// BuildPeerServerConfig returns the configuration of a peer port. It accepts only certificates
+// that are valid for servers too, so that a client of a shared CA cannot pose as a replica.
+func (s *Store) BuildPeerServerConfig() *tls.Config {
+	return s.buildReloadingConfig(func(config *tls.Config, _ *tls.ClientHelloInfo) {
+		config.MinVersion = tls.VersionTLS13
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return errors.New("peer sent no certificate")
+			}
+			leaf := state.PeerCertificates[0]
+			if !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+				return fmt.Errorf("peer certificate %q lacks the serverAuth extended key usage", leaf.Subject.CommonName)
+			}
+			return nil
+		}
+	})
+}
+
+func (s *Store) buildReloadingConfig(adjust func(*tls.Config, *tls.ClientHelloInfo)) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			config, trustedCAs := s.buildConfig()
+			// A resumed session would outlive the CA that verified it.
+			config.SessionTicketsDisabled = true
+			if trustedCAs != nil {
+				config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, trustedCAs
+			}
+			adjust(config, hello)
+			return config, nil
+		},
+	}
+}

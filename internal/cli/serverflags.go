@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"quorate/internal/listener"
+)
+
+// logFlags are the logging flags of the commands that run a server.
+type logFlags struct {
+	level  slog.Level
+	format string
+}
+
+func (f *logFlags) addFlags(flags *pflag.FlagSet) {
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	addChoiceFlag(flags, &f.format, "log-format", "log format", "text", "json")
+}
+
+func (f *logFlags) buildLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.level}
+	if f.format == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// addListenerFlags adds the flags that protect a client port.
+func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowedHosts *[]string) {
+	flags.StringVar(&security.TLS.Certificate, "cert-file", "", "TLS certificate of the client port")
+	flags.StringVar(&security.TLS.Key, "key-file", "", "key of --cert-file")
+	flags.StringVar(&security.TLS.TrustedCA, "trusted-ca-file", "", "require client certificates that this CA signed")
+	flags.BoolVar(&security.IsInsecure, "insecure", false, "allow a non-loopback listener without authenticated TLS")
+	flags.StringSliceVar(allowedHosts, "allowed-hosts", nil, "further DNS names that plaintext HTTP requests may use in Host")
+}
+
+// choiceFlag is a string flag with a fixed set of values.
+type choiceFlag struct {
+	value   *string
+	choices []string
+}
+
+// addChoiceFlag adds a flag whose default is its first choice.
+func addChoiceFlag(flags *pflag.FlagSet, value *string, name, usage string, choices ...string) {
+	*value = choices[0]
+	flags.Var(choiceFlag{value: value, choices: choices}, name, usage)
+}
+
+func (f choiceFlag) String() string { return *f.value }
+func (f choiceFlag) Type() string   { return strings.Join(f.choices, "|") }
+
+func (f choiceFlag) Set(text string) error {
+	if !slices.Contains(f.choices, text) {
+		return fmt.Errorf("expected %s", strings.Join(f.choices, " or "))
+	}
+	*f.value = text
+	return nil
+}
+
+// byteSize is a flag value such as 512MiB.
+type byteSize int64
+
+var byteUnits = []string{"B", "KiB", "MiB", "GiB", "TiB"}
+
+func (s *byteSize) Type() string { return "size" }
+
+func (s *byteSize) String() string {
+	value, unit := float64(*s), 0
+	for ; value >= 1024 && unit < len(byteUnits)-1; unit++ {
+		value /= 1024
+	}
+	return strings.TrimSuffix(fmt.Sprintf("%.1f", value), ".0") + byteUnits[unit]
+}
+
+func (s *byteSize) Set(text string) error {
+	number := strings.TrimRight(text, "BKMGTi")
+	unit := slices.Index(byteUnits, cmp.Or(text[len(number):], "B"))
+	value, err := strconv.ParseFloat(number, 64)
+	value = math.Ldexp(value, 10*unit)
+	if unit < 0 || err != nil || !(value >= 1 && value < 1<<62) {
+		return fmt.Errorf("expected a positive number with an optional unit (%s)", strings.Join(byteUnits, ", "))
+	}
+	*s = byteSize(value)
+	return nil
+}
+
+func formatBytes(byteCount int64) string { return (*byteSize)(&byteCount).String() }

@@ -1,0 +1,52 @@
+// Package memory paces the garbage collector for a heap that is mostly pointer-free slabs.
+package memory
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	minGrowthBytes   = 256 << 20
+	minGrowthPercent = 15
+	ballastBytes     = 128 << 20
+	tuneInterval     = 100 * time.Millisecond
+)
+
+// TuneCollector lets the heap grow by max(256 MiB, 15%) per cycle, until ctx ends. The default
+// of 100% would double a large store's memory, and collect a small one many times a second.
+// Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides this.
+func TuneCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	// The ballast is never touched, so it is not resident. It counts as live heap, which keeps the
+	// percentage low: a high one would overshoot when the heap grows between two adjustments.
+	ballast := make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
+
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	ticker := time.NewTicker(tuneInterval)
+	defer ticker.Stop()
+	for appliedPercent := 0; ; {
+		metrics.Read(samples)
+		// SetGCPercent stops the world, so small differences are ignored.
+		if percent := computeGrowthPercent(samples[0].Value.Uint64()); 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
+			debug.SetGCPercent(percent)
+			appliedPercent = percent
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func computeGrowthPercent(liveBytes uint64) int {
+	return max(minGrowthPercent, int(100*minGrowthBytes/max(liveBytes, ballastBytes)))
+}
