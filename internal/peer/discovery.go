@@ -1,0 +1,173 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/raft"
+)
+
+const (
+	discoveryInterval = 50 * time.Millisecond
+	// bootstrapRoundCount rounds take several redial delays. That lets the members of an
+	// existing cluster dial in, even if every seed has lost its disk.
+	bootstrapRoundCount = 6
+	maxRecordedCallers  = 64
+)
+
+// Discover finds the identity of a replica that has none, and passes it to save before
+// peers can see it. If a peer's committed membership holds this replica, it is that member.
+// If every seed is without identity and has the same seeds, they form a new cluster.
+// Otherwise Discover logs what it waits for, until ctx ends.
+func (t *Transport) Discover(ctx context.Context, save func(Identity) error) (Identity, error) {
+	waitLog := rate.Sometimes{Interval: 5 * time.Second}
+	for round := 0; ; round++ {
+		mayBootstrap := round >= bootstrapRoundCount || len(t.options.Seeds) == 1
+		identity, err := t.chooseIdentity(t.queryPeers(), mayBootstrap)
+		if err == nil {
+			if err := save(identity); err != nil {
+				return Identity{}, err
+			}
+			t.mutex.Lock()
+			t.identity, t.callers = identity, nil
+			t.mutex.Unlock()
+			return identity, nil
+		}
+		if mayBootstrap {
+			waitLog.Do(func() { t.options.Logger.Warn("data directory is empty; waiting to join a cluster", "reason", err) })
+		}
+		select {
+		case <-ctx.Done():
+			return Identity{}, ctx.Err()
+		case <-time.After(discoveryInterval):
+		}
+	}
+}
+
+// recordCaller requires mutex.
+func (t *Transport) recordCaller(remote hello) {
+	if remote.ClusterID != 0 && len(t.callers) < maxRecordedCallers {
+		t.callers[remote.MemberID] = remote
+	}
+}
+
+// observations is what one round of discovery learned.
+type observations struct {
+	// responses and failures are keyed by the address that was dialed.
+	responses map[string]hello
+	failures  map[string]error
+	callers   []hello
+}
+
+// listMembers returns the hellos of the peers that have an identity.
+func (o *observations) listMembers() []hello {
+	hellos := slices.AppendSeq(slices.Clone(o.callers), maps.Values(o.responses))
+	return slices.DeleteFunc(hellos, func(remote hello) bool { return remote.ClusterID == 0 })
+}
+
+// queryPeers asks the seeds, and then the members that they name, which may know a newer membership.
+func (t *Transport) queryPeers() *observations {
+	o := &observations{responses: map[string]hello{}, failures: map[string]error{}}
+	t.queryMembers(o, t.options.Seeds)
+	t.mutex.Lock()
+	o.callers = slices.Collect(maps.Values(t.callers))
+	clear(t.callers)
+	t.mutex.Unlock()
+	var members raft.Membership
+	for _, remote := range o.listMembers() {
+		members = append(members, remote.Membership...)
+	}
+	t.queryMembers(o, members)
+	return o
+}
+
+func (t *Transport) queryMembers(o *observations, members raft.Membership) {
+	addresses := map[string]bool{}
+	for _, member := range members {
+		address := StripScheme(member.PeerAddress)
+		if _, hasResponse := o.responses[address]; !hasResponse && o.failures[address] == nil && address != t.options.PeerAddress {
+			addresses[address] = true
+		}
+	}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for address := range addresses {
+		queries.Go(func() {
+			c, err := t.dial(address, purposeDiscovery, 0)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				o.failures[address] = err
+				return
+			}
+			c.cancel(nil)
+			o.responses[address] = c.remote
+		})
+	}
+	queries.Wait()
+}
+
+// chooseIdentity returns an error that says what is missing if it cannot decide yet.
+func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity, error) {
+	if members := o.listMembers(); len(members) > 0 {
+		return t.adoptIdentity(o, members)
+	}
+	if !mayBootstrap {
+		return Identity{}, errors.New("an existing cluster may still dial in")
+	}
+	seeds := slices.Clone(t.options.Seeds)
+	seedList := FormatSeeds(seeds)
+	for index, seed := range seeds {
+		remote, hasResponse := o.responses[seed.PeerAddress]
+		switch {
+		case seed.Name == t.options.Name:
+			remote.ClientAddress = t.options.ClientAddress
+		case !hasResponse:
+			return Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
+		case remote.Name != seed.Name:
+			return Identity{}, fmt.Errorf("the replica at %s has --name %q, expected %q", seed.PeerAddress, remote.Name, seed.Name)
+		case FormatSeeds(remote.Seeds) != seedList:
+			return Identity{}, fmt.Errorf("%s has --cluster %s, expected %s", seed.Name, FormatSeeds(remote.Seeds), seedList)
+		}
+		seeds[index].ClientAddress = remote.ClientAddress
+	}
+	return DeriveIdentity(deriveID(seedList), seeds, t.options.Name), nil
+}
+
+// adoptIdentity looks for this replica in the newest membership that members report.
+func (t *Transport) adoptIdentity(o *observations, members []hello) (Identity, error) {
+	newest := slices.MaxFunc(members, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	for _, remote := range members {
+		if remote.ClusterID != newest.ClusterID {
+			return Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",
+				newest.Name, newest.ClusterID, remote.Name, remote.ClusterID)
+		}
+	}
+	index := slices.IndexFunc(newest.Membership, func(member raft.Member) bool {
+		return StripScheme(member.PeerAddress) == t.options.PeerAddress
+	})
+	if index < 0 {
+		index = slices.IndexFunc(newest.Membership, func(member raft.Member) bool { return member.Name == t.options.Name })
+	}
+	if index < 0 {
+		return Identity{}, fmt.Errorf("cluster %x has no member with name %q or peer address %s: run `quorate member add`",
+			newest.ClusterID, t.options.Name, t.options.PeerAddress)
+	}
+	member := newest.Membership[index]
+	// Two processes must never act as one member.
+	if remote, ok := o.responses[StripScheme(member.PeerAddress)]; ok && remote.ProcessID != t.processID {
+		return Identity{}, fmt.Errorf("member %q already runs at %s", member.Name, member.PeerAddress)
+	}
+	if slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }) {
+		return Identity{}, fmt.Errorf("another replica already runs as member %q", member.Name)
+	}
+	return Identity{ClusterID: newest.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: newest.Membership}, nil
+}

@@ -1,0 +1,90 @@
+// Package peer carries frames and snapshots between the replicas of a cluster,
+// and lets a replica with an empty data directory discover its identity.
+//
+// Both sides of a connection begin with the preamble and a hello frame. The hello's
+// purpose selects what follows: frames in both directions, one snapshot, or nothing.
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+// A frame, in little-endian order:
+//
+//	0: payload length (4 bytes)
+//	4: kind (1 byte)
+//	5: CRC-32C of bytes 0-4 and the payload (4 bytes)
+//	9: payload
+const (
+	checksumOffset   = 5
+	frameHeaderBytes = 9
+	maxFrameBytes    = 128 << 20
+)
+
+type frameKind uint8
+
+// The values are part of the peer protocol.
+const (
+	kindHello frameKind = iota + 1
+	// kindData holds a replica's frame, or the header of a snapshot.
+	kindData
+	// kindPing shows that an idle connection works.
+	kindPing
+	// kindRemoved tells the receiver that its removal has committed.
+	kindRemoved
+	// kindSnapshotReceived acknowledges a complete snapshot.
+	kindSnapshotReceived
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(header, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header[:checksumOffset], castagnoliTable), castagnoliTable, payload)
+}
+
+func appendFrame(buffer []byte, kind frameKind, payload []byte) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = append(buffer, byte(kind))
+	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payload))
+	return append(buffer, payload...)
+}
+
+// frameReader reads frames, and nothing beyond them, from source.
+type frameReader struct {
+	source io.Reader
+	header [frameHeaderBytes]byte
+}
+
+// readFrame returns a newly allocated payload of at most maxBytes.
+func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
+	header := r.header[:]
+	if _, err := io.ReadFull(r.source, header); err != nil {
+		return 0, nil, err
+	}
+	length := int(binary.LittleEndian.Uint32(header))
+	if length > maxBytes {
+		return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
+	}
+	payload := make([]byte, length)
+	if _, err := io.ReadFull(r.source, payload); err != nil {
+		return 0, nil, err
+	}
+	actual, expected := computeChecksum(header, payload), binary.LittleEndian.Uint32(header[checksumOffset:])
+	if actual != expected {
+		return 0, nil, fmt.Errorf("frame checksum is %08x, expected %08x", actual, expected)
+	}
+	return frameKind(header[checksumOffset-1]), payload, nil
+}
+
+// readFrameOfKind reads a frame that must have expectedKind.
+func readFrameOfKind(source io.Reader, expectedKind frameKind, maxBytes int) ([]byte, error) {
+	kind, payload, err := (&frameReader{source: source}).readFrame(maxBytes)
+	if err == nil && kind != expectedKind {
+		return nil, fmt.Errorf("frame kind is %d, expected %d", kind, expectedKind)
+	}
+	return payload, err
+}

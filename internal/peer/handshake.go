@@ -1,0 +1,196 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"quorate/internal/raft"
+)
+
+const (
+	// preamble ends with the protocol version.
+	preamble      = "QUORATE-PEER\x01"
+	maxHelloBytes = 1 << 20
+)
+
+type purpose string
+
+const (
+	purposeFrames    purpose = "frames"
+	purposeSnapshot  purpose = "snapshot"
+	purposeDiscovery purpose = "discovery"
+)
+
+// hello describes its sender.
+type hello struct {
+	// Identity has a zero ClusterID while the sender has none. Its Membership is committed.
+	Identity
+	// AppliedIndex tells which of two peers has the newer Membership.
+	AppliedIndex uint64 `json:"appliedIndex"`
+	// Seeds and ClientAddress are the sender's Options.
+	Seeds         raft.Membership `json:"seeds"`
+	ClientAddress string          `json:"clientAddress"`
+	// ProcessID is random per Transport.
+	ProcessID uint64 `json:"processID"`
+
+	// Purpose and Target are set by the side that dials.
+	Purpose purpose       `json:"purpose,omitempty"`
+	Target  raft.MemberID `json:"target,omitempty"`
+
+	// Refusal and IsReceiverRemoved are set by the side that accepts.
+	Refusal           string `json:"refusal,omitempty"`
+	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
+}
+
+// StripScheme returns the HOST:PORT part of an address that may begin with SCHEME://.
+func StripScheme(address string) string {
+	if _, hostPort, hasScheme := strings.Cut(address, "://"); hasScheme {
+		return hostPort
+	}
+	return address
+}
+
+func writeHello(stream io.Writer, message hello) error {
+	payload, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = stream.Write(appendFrame([]byte(preamble), kindHello, payload))
+	return err
+}
+
+func readHello(stream io.Reader) (hello, error) {
+	var message hello
+	actual := make([]byte, len(preamble))
+	if _, err := io.ReadFull(stream, actual); err != nil {
+		return message, fmt.Errorf("read preamble: %w", err)
+	}
+	if string(actual) != preamble {
+		return message, fmt.Errorf("preamble is %q, expected %q: not a peer port, another protocol version, or TLS on one side only", actual, preamble)
+	}
+	payload, err := readFrameOfKind(stream, kindHello, maxHelloBytes)
+	if err != nil {
+		return message, fmt.Errorf("read hello: %w", err)
+	}
+	return message, json.Unmarshal(payload, &message)
+}
+
+func (t *Transport) buildHello() hello {
+	t.mutex.Lock()
+	identity, handler := t.identity, t.handler
+	t.mutex.Unlock()
+	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, ProcessID: t.processID}
+	message.Name = t.options.Name
+	if handler != nil {
+		message.Membership, message.AppliedIndex = handler.GetAppliedMembership()
+	}
+	return message
+}
+
+// limitHandshake closes c unless the returned timer is stopped in time.
+func (t *Transport) limitHandshake(c *connection) *time.Timer {
+	timeout := 2 * t.options.Timeout
+	return time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("handshake exceeded %v", timeout)) })
+}
+
+// dial connects to address and exchanges hellos. Unless purpose is discovery,
+// the peer must be the member target of this replica's cluster.
+func (t *Transport) dial(address string, purpose purpose, target raft.MemberID) (*connection, error) {
+	address = StripScheme(address)
+	// A new attempt sends a SYN sooner than the kernel would repeat a lost one.
+	dialer := net.Dialer{Timeout: t.options.Timeout / 2}
+	conn, err := dialer.DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c, err := newConnection(t.ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	defer t.limitHandshake(c).Stop()
+	if t.options.BuildClientTLS != nil {
+		host, _, _ := net.SplitHostPort(address)
+		c.stream = tls.Client(c.socket, t.options.BuildClientTLS(host))
+	}
+	local := t.buildHello()
+	local.Purpose, local.Target = purpose, target
+	if err = writeHello(c.stream, local); err == nil {
+		c.remote, err = readHello(c.stream)
+	}
+	if err == nil && purpose != purposeDiscovery {
+		err = t.checkResponse(local, c.remote)
+	}
+	if err != nil {
+		c.cancel(err)
+		return nil, context.Cause(c.ctx)
+	}
+	return c, nil
+}
+
+func (t *Transport) checkResponse(local, remote hello) error {
+	switch {
+	case remote.ClusterID == local.ClusterID && remote.IsReceiverRemoved:
+		t.handler.ReportRemoved()
+		return errors.New("this member was removed")
+	case remote.Refusal != "":
+		return fmt.Errorf("refused by the peer: %s", remote.Refusal)
+	}
+	return nil
+}
+
+// accept exchanges hellos on an incoming connection.
+func (t *Transport) accept(c *connection) (err error) {
+	defer t.limitHandshake(c).Stop()
+	if t.options.ServerTLS != nil {
+		c.stream = tls.Server(c.socket, t.options.ServerTLS)
+	}
+	if c.remote, err = readHello(c.stream); err != nil {
+		return err
+	}
+	local := t.buildHello()
+	var refusal error
+	if c.remote.Purpose != purposeDiscovery {
+		refusal = t.checkRequest(c.remote)
+	}
+	if refusal != nil {
+		local.Refusal, local.IsReceiverRemoved = refusal.Error(), errors.Is(refusal, errMemberRemoved)
+	}
+	return errors.Join(refusal, writeHello(c.stream, local))
+}
+
+var (
+	errNotStarted    = errors.New("replica is starting")
+	errMemberRemoved = errors.New("member was removed from the cluster")
+)
+
+// checkRequest decides whether remote may send frames or a snapshot. A member that
+// the local membership lacks is accepted, because that membership may be stale.
+func (t *Transport) checkRequest(remote hello) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.identity.ClusterID == 0:
+		t.recordCaller(remote)
+		return errNotStarted
+	case remote.ClusterID != t.identity.ClusterID:
+		return fmt.Errorf("cluster ID of %q is %x, expected %x", remote.Name, remote.ClusterID, t.identity.ClusterID)
+	case t.removedIDs[remote.MemberID]:
+		return errMemberRemoved
+	case remote.Target != t.identity.MemberID:
+		return fmt.Errorf("%q dialed member %x, but reached member %x", remote.Name, remote.Target, t.identity.MemberID)
+	case remote.MemberID == 0 || remote.MemberID == t.identity.MemberID:
+		return fmt.Errorf("%q has the invalid member ID %x", remote.Name, remote.MemberID)
+	case remote.Purpose != purposeFrames && remote.Purpose != purposeSnapshot:
+		return fmt.Errorf("unknown connection purpose %q", remote.Purpose)
+	case t.handler == nil:
+		return errNotStarted
+	}
+	return nil
+}

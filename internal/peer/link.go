@@ -1,0 +1,225 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/raft"
+)
+
+const (
+	minRedialDelay  = 2 * time.Millisecond
+	maxRedialDelay  = 100 * time.Millisecond
+	readBufferBytes = 256 << 10
+)
+
+type direction int
+
+const (
+	directionIncoming direction = iota
+	directionOutgoing
+)
+
+// link holds the connections to one peer. Either side dials when it has none, so there
+// may be two. Both sides then send on the one that the lower member ID dialed, which lets
+// TCP acknowledgements ride on responses.
+type link struct {
+	transport *Transport
+	id        raft.MemberID
+	logger    *slog.Logger
+	preferred direction
+	// active is the connection that Send uses, or nil.
+	active atomic.Pointer[connection]
+	// disconnected is signaled when active becomes nil.
+	disconnected chan struct{}
+
+	mutex       sync.Mutex
+	connections [2]*connection
+	// isDownReportPending is true from a connection's start until ReportPeerDown.
+	isDownReportPending atomic.Bool
+	// lastAddress is the peer's most recent known address.
+	lastAddress string
+}
+
+// newLink requires the transport's mutex.
+func newLink(t *Transport, id raft.MemberID) *link {
+	l := &link{
+		transport:    t,
+		id:           id,
+		logger:       t.options.Logger.With("peer_id", fmt.Sprintf("%x", id)),
+		disconnected: make(chan struct{}, 1),
+	}
+	if t.identity.MemberID < id {
+		l.preferred = directionOutgoing
+	}
+	return l
+}
+
+func (l *link) listConnections() []*connection {
+	l.mutex.Lock()
+	connections := l.connections
+	l.mutex.Unlock()
+	return slices.DeleteFunc(connections[:], func(c *connection) bool { return c == nil })
+}
+
+// getAddress returns the address from the local membership, or else from the peer's own.
+func (l *link) getAddress() string {
+	if member, isMember := l.transport.findMember(l.id); isMember {
+		return member.PeerAddress
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastAddress
+}
+
+// maintainConnection dials a member while there is no connection, and checks whether a non-member was removed.
+func (l *link) maintainConnection() {
+	failureLog := rate.Sometimes{Interval: 10 * time.Second}
+	delay := minRedialDelay
+	for {
+		member, isMember := l.transport.findMember(l.id)
+		switch isConnected := l.active.Load() != nil; {
+		case isMember && !isConnected:
+			if err := l.connect(member.PeerAddress); err != nil && delay == maxRedialDelay {
+				failureLog.Do(func() {
+					l.logger.Warn("cannot connect to peer", "peer_name", member.Name, "address", member.PeerAddress, "error", err)
+				})
+			}
+		case !isMember && isConnected && l.confirmRemoval():
+			l.disconnectRemovedMember()
+			return
+		}
+		delay = min(2*delay, maxRedialDelay)
+		select {
+		case <-l.transport.ctx.Done():
+			return
+		case <-l.disconnected:
+			delay = minRedialDelay
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (l *link) connect(address string) error {
+	c, err := l.transport.dial(address, purposeFrames, l.id)
+	if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) && l.active.Load() == nil && l.isDownReportPending.Swap(false) {
+			l.transport.handler.ReportPeerDown(l.id)
+		}
+		return err
+	}
+	l.attach(c, directionOutgoing)
+	l.transport.goroutines.Go(func() { l.readUntilClosed(c, directionOutgoing) })
+	return nil
+}
+
+// confirmRemoval reports whether the peer's removal has committed. A peer has an identity
+// only after its addition committed, so absence after a read barrier proves the removal.
+func (l *link) confirmRemoval() bool {
+	ctx, cancel := context.WithTimeout(l.transport.ctx, l.transport.options.Timeout)
+	defer cancel()
+	if l.transport.handler.WaitForReadBarrier(ctx) != nil {
+		return false
+	}
+	membership, _ := l.transport.handler.GetAppliedMembership()
+	_, isMember := membership.FindMember(l.id)
+	return !isMember
+}
+
+// disconnectRemovedMember gives the peer one timeout to answer its clients and hand over
+// leadership. Then it gets the notice, or a refusal with the same meaning when it redials.
+func (l *link) disconnectRemovedMember() {
+	select {
+	case <-l.transport.ctx.Done():
+	case <-time.After(l.transport.options.Timeout):
+	}
+	l.transport.retireLink(l.id)
+	for _, c := range l.listConnections() {
+		c.sendFrame(kindRemoved, nil)
+		c.cancel(errMemberRemoved)
+	}
+}
+
+func (l *link) serveConnection(c *connection, direction direction) {
+	l.attach(c, direction)
+	l.readUntilClosed(c, direction)
+}
+
+func (l *link) attach(c *connection, direction direction) {
+	c.socket.enableQueue()
+	l.isDownReportPending.Store(true)
+	l.updateConnections(func() {
+		if previous := l.connections[direction]; previous != nil {
+			previous.cancel(errors.New("replaced by a newer connection"))
+		}
+		l.connections[direction] = c
+		if member, ok := c.remote.Membership.FindMember(l.id); ok {
+			l.lastAddress = member.PeerAddress
+		}
+	}, c)
+}
+
+func (l *link) readUntilClosed(c *connection, direction direction) {
+	c.cancel(l.deliverFrames(c))
+	l.updateConnections(func() {
+		if l.connections[direction] == c {
+			l.connections[direction] = nil
+		}
+	}, c)
+}
+
+// updateConnections runs update, which adds or removes changed, and selects the active connection.
+func (l *link) updateConnections(update func(), changed *connection) {
+	l.mutex.Lock()
+	update()
+	active := l.connections[l.preferred]
+	if active == nil {
+		active = l.connections[1-l.preferred]
+	}
+	previous := l.active.Swap(active)
+	l.mutex.Unlock()
+
+	switch {
+	case l.transport.ctx.Err() != nil:
+	case active == nil && previous != nil:
+		l.logger.Info("peer disconnected", "peer_name", changed.remote.Name, "error", context.Cause(changed.ctx))
+		select {
+		case l.disconnected <- struct{}{}:
+		default:
+		}
+	case active != previous:
+		if previous == nil {
+			l.logger.Info("peer connected", "peer_name", changed.remote.Name)
+		}
+		l.transport.handler.ReportPeerConnected(l.id)
+	}
+}
+
+func (l *link) deliverFrames(c *connection) error {
+	reader := frameReader{source: bufio.NewReaderSize(c.stream, readBufferBytes)}
+	for {
+		kind, payload, err := reader.readFrame(maxFrameBytes)
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case kindData:
+			l.transport.handler.ReceiveFrame(l.id, payload)
+		case kindRemoved:
+			l.transport.handler.ReportRemoved()
+		case kindPing:
+		default:
+			return fmt.Errorf("unexpected frame kind %d", kind)
+		}
+	}
+}
