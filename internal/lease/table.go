@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -21,12 +22,21 @@ type Table struct {
 	hash uint64
 }
 
-// NewTable returns a table with the given leases and no attached keys.
-func NewTable(records []Record) (*Table, error) {
-	table := &Table{leases: make(map[int64]*Lease, len(records))}
-	for _, record := range records {
+// NewTable returns an empty table.
+func NewTable() *Table {
+	return &Table{leases: map[int64]*Lease{}}
+}
+
+// DecodeTable returns a table with no attached keys from a sequence of encoded records.
+func DecodeTable(data []byte) (*Table, error) {
+	if len(data)%RecordBytes != 0 {
+		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), RecordBytes)
+	}
+	table := NewTable()
+	for encoded := range slices.Chunk(data, RecordBytes) {
+		record := decodeRecord(encoded)
 		if record.ID == 0 || table.Find(record.ID) != nil {
-			return nil, fmt.Errorf("lease ID %d is zero or occurs twice", record.ID)
+			return nil, fmt.Errorf("decode leases: ID %x is zero or occurs twice", record.ID)
 		}
 		table.insert(record)
 	}
@@ -100,6 +110,15 @@ func (t *Table) CopyRecords() []Record {
 	return records
 }
 
+// CopyKeys returns the keys of all leases.
+func (t *Table) CopyKeys() []string {
+	var keys []string
+	for _, entry := range t.queue {
+		keys = append(keys, entry.lease.keys...)
+	}
+	return keys
+}
+
 // GetHash returns a hash of all records.
 func (t *Table) GetHash() uint64 {
 	return t.hash
@@ -119,8 +138,7 @@ func AppendRecord(buffer []byte, record Record) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(record.Deadline))
 }
 
-// DecodeRecord decodes the first RecordBytes of data.
-func DecodeRecord(data []byte) Record {
+func decodeRecord(data []byte) Record {
 	return Record{
 		ID:         int64(binary.LittleEndian.Uint64(data)),
 		TTLSeconds: int64(binary.LittleEndian.Uint64(data[8:])),

@@ -1,0 +1,210 @@
+// Package fsm is the replicated state machine: keys, leases and auth. Its state
+// depends only on the sequence of entries and commands, never on a clock.
+//
+// The store has no rollback, so every command is authorized and checked in full
+// before its first write.
+package fsm
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/auth"
+	"quorate/internal/lease"
+	"quorate/internal/mvcc"
+	"quorate/internal/wire"
+)
+
+// Result is the outcome of a command.
+type Result struct {
+	// Response is the encoded etcd response. It is valid until the next Apply.
+	Response []byte
+	// Err, if not nil, is a gRPC status error. The command then changed nothing, except with ErrWriteResponseTooLarge.
+	Err error
+	// Revision is the store's revision after the command.
+	Revision int64
+}
+
+// Machine is the state machine. Its methods run on the apply goroutine, unless they say otherwise.
+type Machine struct {
+	store     *mvcc.Store
+	authState atomic.Pointer[auth.State]
+	logTime   atomic.Int64
+
+	// leaseMutex is held while a command or expiry runs, and while a lease query copies its result.
+	leaseMutex   sync.Mutex
+	leases       *lease.Table
+	expiredCount atomic.Uint64
+
+	// Scratch space of the command being applied.
+	executor executor
+	txn      wire.TxnRequest
+}
+
+// New returns an empty machine.
+func New() *Machine {
+	machine := &Machine{store: mvcc.New(), leases: lease.NewTable()}
+	machine.authState.Store(auth.NewState())
+	machine.executor.initialize(machine)
+	return machine
+}
+
+// GetStore returns the key-value store, which stays the same across Restore. Any goroutine may call it.
+func (m *Machine) GetStore() *mvcc.Store {
+	return m.store
+}
+
+// GetAuthState returns the current auth state. Any goroutine may call it. An auth
+// change is visible here before any later write is visible in the store.
+func (m *Machine) GetAuthState() *auth.State {
+	return m.authState.Load()
+}
+
+// GetLogTime returns the log time of the last entry. Any goroutine may call it.
+func (m *Machine) GetLogTime() time.Duration {
+	return time.Duration(m.logTime.Load())
+}
+
+// SetIdentity sets the IDs that response headers carry.
+func (m *Machine) SetIdentity(clusterID, memberID uint64) {
+	m.executor.header.ClusterID, m.executor.header.MemberID = clusterID, memberID
+}
+
+// BeginEntry must be called for every entry, before its commands. It expires up
+// to MaxExpiriesPerEntry leases that are due at logTime.
+func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
+	if previous := m.GetLogTime(); logTime < previous {
+		panic(fmt.Sprintf("begin entry %d: logTime is %v, expected at least %v", index, logTime, previous))
+	}
+	m.executor.header.Term = term
+	m.logTime.Store(int64(logTime))
+	m.expireLeases(logTime)
+}
+
+// Apply executes a command. result is nil if no local client waits; no response is built then.
+func (m *Machine) Apply(command []byte, result *Result) {
+	m.executor.reset(result != nil, UnlimitedBudget)
+	m.leaseMutex.Lock()
+	err := m.executeCommand(command)
+	m.leaseMutex.Unlock()
+	if result == nil {
+		return
+	}
+	if err == nil && m.executor.isOverBudget {
+		err = ErrWriteResponseTooLarge
+	}
+	*result = Result{Err: err, Revision: m.store.GetRevision()}
+	if err == nil {
+		result.Response = m.executor.response
+	}
+}
+
+func (m *Machine) executeCommand(command []byte) error {
+	if len(command) == 0 {
+		return wire.ErrMalformed
+	}
+	kind := Kind(command[0])
+	if kind < KindPut || kind > KindAuthChange {
+		// Clients do not choose the kind. Skipping the command would make this replica diverge.
+		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", kind))
+	}
+	name, credentialVersion, request, err := decodeCaller(command[1:])
+	if err != nil {
+		return err
+	}
+	if kind == KindAutoCompact {
+		return m.applyCompact(request)
+	}
+	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: string(name), CredentialVersion: credentialVersion})
+	if err != nil {
+		return err
+	}
+	m.executor.user = user
+	switch kind {
+	case KindPut:
+		return m.applyPut(request)
+	case KindDelete:
+		return m.applyDelete(request)
+	case KindTxn:
+		return m.applyTxn(request)
+	case KindLeaseGrant:
+		return m.applyLeaseGrant(request)
+	case KindLeaseRevoke:
+		return m.applyLeaseRevoke(request)
+	case KindLeaseRenew:
+		return m.applyLeaseRenew(request)
+	}
+	if !user.IsRoot() {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	if kind == KindCompact {
+		return m.applyCompact(request)
+	}
+	return m.applyAuthChange(request)
+}
+
+func (m *Machine) applyCompact(request []byte) error {
+	revision, err := wire.DecodeInt(request, wire.CompactRevisionField)
+	if err != nil {
+		return err
+	}
+	// etcd accepts revision 0 on a store that was never compacted.
+	if revision != 0 || m.store.GetCompactRevision() != 0 {
+		if err := m.store.Compact(revision); err != nil {
+			return convertStoreError(err)
+		}
+	}
+	m.executor.appendHeader(m.store.GetRevision())
+	return nil
+}
+
+func (m *Machine) applyAuthChange(request []byte) error {
+	change, err := auth.DecodeChange(request)
+	if err != nil {
+		return wire.ErrMalformed
+	}
+	next, err := m.GetAuthState().ApplyChange(change)
+	if err != nil {
+		return err
+	}
+	m.authState.Store(next)
+	m.executor.appendHeader(m.store.GetRevision())
+	return nil
+}
+
+// GetExpiryDeadline returns a lower bound of the log time at which the next lease
+// expires. hasLeases tells the leader to keep log time advancing. It is also true
+// while auth is enabled, because tokens expire on log time.
+func (m *Machine) GetExpiryDeadline() (logTime time.Duration, hasLeases bool) {
+	if deadline, hasLeases := m.leases.GetEarliestDeadline(); hasLeases {
+		return deadline, true
+	}
+	return math.MaxInt64, m.GetAuthState().IsEnabled
+}
+
+// BuildCompactionCommand returns the command that brings the history within historyBudgetBytes,
+// or nil if it is. It compacts a sixteenth further, so that compactions are infrequent.
+func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
+	if m.store.FindCompactionRevision(historyBudgetBytes) == 0 {
+		return nil
+	}
+	revision := m.store.FindCompactionRevision(historyBudgetBytes - historyBudgetBytes/16)
+	return AppendCommand(nil, KindAutoCompact, auth.Identity{}, wire.AppendInt(nil, wire.CompactRevisionField, revision))
+}
+
+// Maintain does a bounded amount of memory reclamation and reports whether more is due.
+func (m *Machine) Maintain() (hasMore bool) {
+	return m.store.Maintain()
+}
+
+// GetHash returns a hash of the keys, leases and auth state, in constant time.
+// It is equal on all replicas at one applied index.
+func (m *Machine) GetHash() uint64 {
+	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42)
+}

@@ -1,0 +1,186 @@
+package fsm
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/mvcc"
+	"quorate/internal/wire"
+)
+
+func (m *Machine) applyTxn(message []byte) error {
+	if err := m.txn.Decode(message); err != nil {
+		return err
+	}
+	if err := m.txn.Validate(); err != nil {
+		return err
+	}
+	e := &m.executor
+	e.transaction = m.store.Begin()
+	err := e.runTxn(e.transaction, &m.txn)
+	e.transaction.Commit()
+	return err
+}
+
+// runTxn authorizes, plans and executes a transaction. In a write, only the first two steps can fail.
+func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
+	if !e.user.IsRoot() && !e.isTxnPermitted(request) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
+	if err := e.planTxn(source, request); err != nil {
+		return err
+	}
+	if err := e.executeTxn(source, request); err != nil {
+		return err
+	}
+	e.appendHeader(source.GetRevision())
+	return nil
+}
+
+func selectBranch(request *wire.TxnRequest, isSuccess bool) []wire.Operation {
+	if isSuccess {
+		return request.Success
+	}
+	return request.Failure
+}
+
+// planTxn evaluates the compares of every level against the state before the
+// transaction, as etcd does, and checks the operations that will run.
+func (e *executor) planTxn(source keySource, request *wire.TxnRequest) error {
+	isSuccess := true
+	for index := 0; index < len(request.Compares) && isSuccess; index++ {
+		isSuccess = e.evaluateCompare(source, &request.Compares[index])
+	}
+	if e.isOverBudget {
+		return ErrOverBudget
+	}
+	e.outcomes = append(e.outcomes, isSuccess)
+	branch := selectBranch(request, isSuccess)
+	for index := range branch {
+		var err error
+		switch operation := &branch[index]; operation.Kind {
+		case wire.OperationRange:
+			err = e.checkRevision(source, operation.Range.Revision)
+		case wire.OperationPut:
+			err = e.preparePut(&operation.Put)
+		case wire.OperationTxn:
+			err = e.planTxn(source, operation.Txn)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *executor) checkRevision(source keySource, revision int64) error {
+	if revision == 0 {
+		return nil
+	}
+	if revision > source.GetRevision() {
+		return rpctypes.ErrGRPCFutureRev
+	}
+	// etcd's compaction revision is -1 before the first compaction.
+	if revision < cmp.Or(e.machine.store.GetCompactRevision(), -1) {
+		return rpctypes.ErrGRPCCompacted
+	}
+	return nil
+}
+
+func (e *executor) executeTxn(source keySource, request *wire.TxnRequest) error {
+	isSuccess := e.outcomes[e.outcomeIndex]
+	e.outcomeIndex++
+	if e.isResponding {
+		e.response = wire.AppendBool(e.response, wire.TxnSucceededField, isSuccess)
+	}
+	branch := selectBranch(request, isSuccess)
+	for index := range branch {
+		listOffset := e.beginMessage(wire.TxnResponsesField)
+		responseOffset := e.beginMessage(byte(branch[index].Kind))
+		if err := e.executeOperation(source, &branch[index]); err != nil {
+			return err
+		}
+		e.endMessage(responseOffset)
+		e.endMessage(listOffset)
+	}
+	return nil
+}
+
+// executeOperation fails only in a read, if a compaction ran since planTxn.
+func (e *executor) executeOperation(source keySource, operation *wire.Operation) (err error) {
+	// etcd's inner headers hold only the revision, and that of a nested transaction is empty.
+	var header wire.Header
+	switch operation.Kind {
+	case wire.OperationRange:
+		if e.isResponding {
+			err = e.executeRange(source, &operation.Range)
+		}
+	case wire.OperationPut:
+		e.executePut(&operation.Put)
+	case wire.OperationDelete:
+		e.executeDelete(&operation.Delete)
+	case wire.OperationTxn:
+		err = e.executeTxn(source, operation.Txn)
+	}
+	if e.isResponding {
+		if operation.Kind != wire.OperationTxn {
+			header.Revision = source.GetRevision()
+		}
+		e.response = wire.AppendHeader(e.response, header)
+	}
+	return err
+}
+
+// evaluateCompare reports whether compare holds for every key of its range. An
+// empty range counts as one key with zero fields, for which value compares fail.
+func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool {
+	if len(compare.End) == 0 {
+		if keyValue, isFound := source.Get(compare.Key); isFound {
+			return matchesCompare(compare, &keyValue)
+		}
+	} else {
+		e.compare, e.compareKeyCount = compare, 0
+		if source.Scan(compare.Key, compare.End, e.compareVisitor); e.compareKeyCount > 0 {
+			return e.isCompareTrue
+		}
+	}
+	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &mvcc.KeyValue{})
+}
+
+func (e *executor) visitComparedKey(keyValue mvcc.KeyValue) bool {
+	e.compareKeyCount++
+	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
+	return e.isCompareTrue && e.chargeKeys(1)
+}
+
+// matchesCompare follows etcd for unknown enum values: such a target is equal, and such a result is true.
+func matchesCompare(compare *wire.Compare, keyValue *mvcc.KeyValue) bool {
+	var order int
+	switch compare.Target {
+	case pb.Compare_VERSION:
+		order = cmp.Compare(keyValue.Version, compare.Number)
+	case pb.Compare_CREATE:
+		order = cmp.Compare(keyValue.CreateRevision, compare.Number)
+	case pb.Compare_MOD:
+		order = cmp.Compare(keyValue.ModRevision, compare.Number)
+	case pb.Compare_VALUE:
+		order = bytes.Compare(keyValue.Value, compare.Value)
+	case pb.Compare_LEASE:
+		order = cmp.Compare(keyValue.Lease, compare.Number)
+	}
+	switch compare.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}

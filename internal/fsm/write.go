@@ -1,0 +1,107 @@
+package fsm
+
+import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/mvcc"
+	"quorate/internal/wire"
+)
+
+func (m *Machine) applyPut(message []byte) error {
+	var request wire.PutRequest
+	if err := request.Decode(message); err != nil {
+		return err
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	e := &m.executor
+	if !e.isPutPermitted(&request) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	e.transaction = m.store.Begin()
+	err := e.preparePut(&request)
+	if err == nil {
+		e.executePut(&request)
+	}
+	e.appendHeader(e.transaction.Commit())
+	return err
+}
+
+func (m *Machine) applyDelete(message []byte) error {
+	var request wire.DeleteRequest
+	if err := request.Decode(message); err != nil {
+		return err
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	e := &m.executor
+	if !e.isDeletePermitted(&request) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	e.transaction = m.store.Begin()
+	e.executeDelete(&request)
+	e.appendHeader(e.transaction.Commit())
+	return nil
+}
+
+// preparePut checks request against the state before the command, and fills
+// in the value and lease that it keeps. executePut cannot fail afterwards.
+func (e *executor) preparePut(request *wire.PutRequest) error {
+	if request.Lease != 0 && e.machine.leases.Find(request.Lease) == nil {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	if !request.IgnoresValue && !request.IgnoresLease {
+		return nil
+	}
+	previous, isFound := e.transaction.Get(request.Key)
+	if !isFound {
+		return rpctypes.ErrGRPCKeyNotFound
+	}
+	if request.IgnoresValue {
+		request.Value = previous.Value
+	}
+	if request.IgnoresLease {
+		request.Lease = previous.Lease
+	}
+	return nil
+}
+
+func (e *executor) executePut(request *wire.PutRequest) {
+	previous := e.transaction.Put(request.Key, request.Value, request.Lease)
+	if previous.Lease != request.Lease {
+		e.detachKey(&previous)
+		if request.Lease != 0 {
+			target := e.machine.leases.Find(request.Lease)
+			target.AttachKey(request.Key)
+			if target.AuthorizedWriter != e.user {
+				target.AuthorizedWriter = nil
+			}
+		}
+	}
+	if request.ReturnsPrevious && previous.Version != 0 {
+		e.appendKeyValue(wire.PutPreviousField, &previous)
+	}
+}
+
+func (e *executor) executeDelete(request *wire.DeleteRequest) {
+	e.returnsDeleted = request.ReturnsPrevious
+	count := e.transaction.DeleteRange(request.Key, request.End, e.deleteVisitor)
+	if e.isResponding {
+		e.response = wire.AppendInt(e.response, wire.DeleteCountField, count)
+	}
+}
+
+func (e *executor) visitDeletedKey(deleted mvcc.KeyValue) {
+	e.detachKey(&deleted)
+	if e.returnsDeleted {
+		e.appendKeyValue(wire.DeletePreviousField, &deleted)
+	}
+}
+
+func (e *executor) detachKey(keyValue *mvcc.KeyValue) {
+	if keyValue.Lease != 0 {
+		e.machine.leases.Find(keyValue.Lease).DetachKey(keyValue.Key)
+	}
+}
