@@ -54,7 +54,10 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Run replicas:",
 		newVersionCommand(),
 	)
-	addCommandGroup(root, "Read and write data:")
+	addCommandGroup(root, "Read and write data:",
+		newGetCommand(), newPutCommand(), newDeleteCommand(), newWatchCommand(),
+		newLockCommand(), newLocksCommand(), newElectCommand(),
+	)
 	addCommandGroup(root, "Operate a cluster:",
 		newTLSCommand(),
 	)

@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/term"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	defaultClientPort = "2379"
+	// keepAliveInterval is the shortest ping interval that grpc-go allows.
+	keepAliveInterval = 10 * time.Second
+	keepAliveTimeout  = 3 * time.Second
+)
+
+// connectionOptions holds the flags of every command that connects to a cluster.
+type connectionOptions struct {
+	endpoints string
+	caFile    string
+	certFile  string
+	keyFile   string
+	user      string
+	password  string
+	// timeout limits one request, not the command.
+	timeout time.Duration
+	isJSON  bool
+}
+
+// addConnectionFlags adds the connection flags and --json to command and its subcommands.
+func addConnectionFlags(command *cobra.Command) *connectionOptions {
+	options := &connectionOptions{}
+	flags := command.PersistentFlags()
+	flags.StringVar(&options.endpoints, "endpoints", "127.0.0.1:"+defaultClientPort, "client addresses of the replicas, separated by commas or spaces")
+	flags.StringVar(&options.caFile, "cacert", "", "PEM `file` of the CA that signed the replicas' certificates; enables TLS")
+	flags.StringVar(&options.certFile, "cert", "", "PEM `file` of the client certificate; enables TLS")
+	flags.StringVar(&options.keyFile, "key", "", "PEM `file` of the client certificate's private key")
+	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
+	flags.StringVar(&options.password, "password", "", "password of --user; prefer QUORATE_PASSWORD or the prompt")
+	flags.DurationVar(&options.timeout, "timeout", 5*time.Second, "timeout of each request")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	return options
+}
+
+// parseEndpoints returns the HOST:PORT addresses in list, and whether they have the https scheme.
+func parseEndpoints(list string) (addresses []string, isHTTPS bool, err error) {
+	hasHTTP := false
+	for _, endpoint := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+		address := endpoint
+		if scheme, remainder, hasScheme := strings.Cut(endpoint, "://"); hasScheme {
+			if scheme != "http" && scheme != "https" {
+				return nil, false, fmt.Errorf("endpoint %q has scheme %q, expected http, https or none", endpoint, scheme)
+			}
+			isHTTPS, hasHTTP = isHTTPS || scheme == "https", hasHTTP || scheme == "http"
+			address = remainder
+		}
+		address = strings.TrimSuffix(address, "/")
+		if !strings.Contains(address, ":") || strings.HasSuffix(address, "]") {
+			address += ":" + defaultClientPort
+		}
+		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || strings.Contains(address, "/") {
+			return nil, false, fmt.Errorf("endpoint %q is invalid, expected HOST:PORT", endpoint)
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) == 0 {
+		return nil, false, errors.New("--endpoints is empty, expected HOST:PORT[,HOST:PORT...]")
+	}
+	if isHTTPS && hasHTTP {
+		return nil, false, fmt.Errorf("--endpoints %q mixes http and https", list)
+	}
+	return addresses, isHTTPS, nil
+}
+
+// loadTransport returns the endpoints as HOST:PORT, and their TLS configuration or nil for plaintext.
+func (o *connectionOptions) loadTransport() ([]string, *tls.Config, error) {
+	addresses, isHTTPS, err := parseEndpoints(o.endpoints)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !isHTTPS && o.caFile == "" && o.certFile == "" && o.keyFile == "" {
+		return addresses, nil, nil
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if o.caFile != "" {
+		pemBytes, err := os.ReadFile(o.caFile)
+		if err != nil {
+			return nil, nil, fmt.Errorf("read --cacert: %w", err)
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(pemBytes) {
+			return nil, nil, fmt.Errorf("--cacert %s contains no PEM certificate", o.caFile)
+		}
+	}
+	if o.certFile != "" || o.keyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(o.certFile, o.keyFile)
+		if err != nil {
+			return nil, nil, fmt.Errorf("load --cert %q and --key %q: %w", o.certFile, o.keyFile, err)
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
+	return addresses, config, nil
+}
+
+// resolvePassword completes o.password from --user name:password or a terminal prompt.
+func (o *connectionOptions) resolvePassword() error {
+	if o.user == "" || o.password != "" {
+		return nil
+	}
+	var hasPassword bool
+	if o.user, o.password, hasPassword = strings.Cut(o.user, ":"); hasPassword {
+		return nil
+	}
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return fmt.Errorf("user %q has no password: set QUORATE_PASSWORD", o.user)
+	}
+	fmt.Fprintf(os.Stderr, "Password for %s: ", o.user)
+	password, err := term.ReadPassword(int(os.Stdin.Fd()))
+	fmt.Fprintln(os.Stderr)
+	o.password = string(password)
+	return err
+}
+
+// openClient returns a client that the caller must close. The client outlives ctx,
+// so that a command can release what it holds after a signal.
+func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, error) {
+	addresses, tlsConfig, err := o.loadTransport()
+	if err != nil {
+		return nil, err
+	}
+	if err := o.resolvePassword(); err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{
+		Context:              context.WithoutCancel(ctx),
+		Endpoints:            addresses,
+		TLS:                  tlsConfig,
+		Username:             o.user,
+		Password:             o.password,
+		DialTimeout:          o.timeout,
+		DialKeepAliveTime:    keepAliveInterval,
+		DialKeepAliveTimeout: keepAliveTimeout,
+		Logger:               zap.NewNop(),
+	})
+}
+
+// runWithClient calls run with an open client, and adds advice to the error that it returns.
+func (o *connectionOptions) runWithClient(ctx context.Context, run func(client *clientv3.Client) error) error {
+	client, err := o.openClient(ctx)
+	if err != nil {
+		return o.explainError(err)
+	}
+	defer client.Close()
+	return o.explainError(run(client))
+}
+
+// newRequestContext returns a context for one request, limited by --timeout.
+func (o *connectionOptions) newRequestContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, o.timeout)
+}
+
+// explainError adds the user's next action to the errors that have one.
+func (o *connectionOptions) explainError(err error) error {
+	if err == nil {
+		return nil
+	}
+	var advice string
+	switch typedErr := rpctypes.Error(err); {
+	case errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded:
+		advice = fmt.Sprintf("no answer from %s within %v: check --endpoints and the TLS flags, "+
+			"and run `quorate status` to see whether a majority is up", o.endpoints, o.timeout)
+	case errors.Is(typedErr, rpctypes.ErrUserEmpty):
+		advice = "authentication is enabled: pass --user, or --cert and --key"
+	case errors.Is(typedErr, rpctypes.ErrAuthFailed):
+		advice = "check --user and QUORATE_PASSWORD"
+	case errors.Is(typedErr, rpctypes.ErrPermissionDenied):
+		advice = "grant the user a role that permits this operation"
+	case errors.Is(typedErr, rpctypes.ErrCompacted):
+		advice = "the revision has left the history: read the current revision instead"
+	case errors.Is(typedErr, rpctypes.ErrTooManyRequests):
+		advice = "the cluster is overloaded and did not apply the request: retry later"
+	case isUnavailable(err):
+		advice = "run `quorate status` to see whether a majority is up"
+	default:
+		return err
+	}
+	return fmt.Errorf("%w\n  %s", err, advice)
+}
+
+// isUnavailable reports whether err is gRPC's Unavailable, as a status or as clientv3's typed error.
+func isUnavailable(err error) bool {
+	if etcdErr, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		return etcdErr.Code() == codes.Unavailable
+	}
+	return status.Code(err) == codes.Unavailable
+}

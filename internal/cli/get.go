@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const pageKeyCount = 10000
+
+// getResultJSON is the output of get --json.
+type getResultJSON struct {
+	// Revision is that of the whole result; watch --after-revision continues from it.
+	Revision int64          `json:"revision"`
+	Keys     []keyValueJSON `json:"keys"`
+}
+
+type getOptions struct {
+	*connectionOptions
+	query      rangeQuery
+	isKeysOnly bool
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY",
+		Short: "Print a key's value, or the keys under a prefix",
+		Long: "Print a key's value, or with --prefix one line for each key. The read is linearizable.\n" +
+			"The exit code is 2 if KEY does not exist.",
+		Example: "  quorate get config/mode\n  quorate get --prefix config/ --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	options := &getOptions{connectionOptions: addConnectionFlags(command)}
+	command.Flags().BoolVar(&options.query.isPrefix, "prefix", false, "read every key that starts with KEY")
+	command.Flags().Int64Var(&options.query.revision, "revision", 0, "read at this past revision")
+	command.Flags().Uint32Var(&options.query.limit, "limit", 0, "print at most this many keys")
+	command.Flags().BoolVar(&options.isKeysOnly, "keys-only", false, "omit the values")
+	options.setKeyCompletion(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.query.key = arguments[0]
+		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runGet(command, client) })
+	}
+	return command
+}
+
+func (o *getOptions) runGet(command *cobra.Command, client *clientv3.Client) (err error) {
+	output := command.OutOrStdout()
+	result, keyCount := getResultJSON{Keys: []keyValueJSON{}}, 0
+	result.Revision, err = o.scanRange(command.Context(), client, o.query, func(keyValue *mvccpb.KeyValue) {
+		keyCount++
+		switch {
+		case o.isJSON:
+			result.Keys = append(result.Keys, convertKeyValue(keyValue, !o.isKeysOnly))
+		case o.isKeysOnly:
+			fmt.Fprintln(output, quoteUnprintable(keyValue.Key))
+		case o.query.isPrefix:
+			fmt.Fprintf(output, "%s\t%s\n", quoteUnprintable(keyValue.Key), quoteUnprintable(keyValue.Value))
+		default:
+			fmt.Fprintf(output, "%s\n", keyValue.Value)
+		}
+	})
+	if err == nil && o.isJSON {
+		err = printJSON(output, result)
+	}
+	if err == nil && keyCount == 0 && !o.query.isPrefix {
+		return reportFailure(command, exitConditionFailed, "key %q does not exist", o.query.key)
+	}
+	return err
+}
+
+// rangeQuery selects one key or a prefix. A zero revision is the current one, and a zero limit is none.
+type rangeQuery struct {
+	key      string
+	isPrefix bool
+	revision int64
+	limit    uint32
+}
+
+// scanRange visits the keys of query in order, reading pages at one revision, which it returns.
+func (o *connectionOptions) scanRange(ctx context.Context, client *clientv3.Client, query rangeQuery, visit func(*mvccpb.KeyValue)) (int64, error) {
+	startKey, endKey := query.key, ""
+	if query.isPrefix {
+		startKey, endKey = max(query.key, "\x00"), clientv3.GetPrefixRangeEnd(query.key)
+	}
+	for visitedCount := int64(0); ; {
+		pageLimit := int64(pageKeyCount)
+		if query.limit > 0 {
+			pageLimit = min(pageLimit, int64(query.limit)-visitedCount)
+		}
+		requestCtx, cancel := o.newRequestContext(ctx)
+		response, err := client.Get(requestCtx, startKey, clientv3.WithRange(endKey), clientv3.WithRev(query.revision), clientv3.WithLimit(pageLimit))
+		cancel()
+		if err != nil {
+			return 0, err
+		}
+		if query.revision <= 0 {
+			query.revision = response.Header.Revision
+		}
+		for _, keyValue := range response.Kvs {
+			visit(keyValue)
+		}
+		visitedCount += int64(len(response.Kvs))
+		if !response.More || visitedCount == int64(query.limit) {
+			return query.revision, nil
+		}
+		startKey = string(response.Kvs[len(response.Kvs)-1].Key) + "\x00"
+	}
+}
+
+// setKeyCompletion makes the shell complete command's first argument with stored keys.
+func (o *connectionOptions) setKeyCompletion(command *cobra.Command) {
+	const maxCompletionCount = 200
+	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, partialKey string) ([]cobra.Completion, cobra.ShellCompDirective) {
+		var keys []cobra.Completion
+		// A completion has no means to report an error or to prompt for a password.
+		if len(arguments) == 0 && applyEnvironment(command.Flags()) == nil && (o.user == "" || o.password != "") {
+			_ = o.runWithClient(command.Context(), func(client *clientv3.Client) error {
+				_, err := o.scanRange(command.Context(), client, rangeQuery{key: partialKey, isPrefix: true, limit: maxCompletionCount},
+					func(keyValue *mvccpb.KeyValue) { keys = append(keys, quoteUnprintable(keyValue.Key)) })
+				return err
+			})
+		}
+		return keys, cobra.ShellCompDirectiveNoFileComp
+	}
+}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Exit codes of the client commands. Every other failure exits with 1.
+const (
+	exitConditionFailed exitCodeError = 2
+	exitWatchCutOff     exitCodeError = 3
+	exitLockTimeout     exitCodeError = 75
+	exitLockLost        exitCodeError = 76
+	exitCommandNotFound exitCodeError = 127
+)
+
+// reportFailure prints a message to the standard error and returns exitCode.
+func reportFailure(command *cobra.Command, exitCode exitCodeError, format string, arguments ...any) error {
+	fmt.Fprintf(command.ErrOrStderr(), "quorate: "+format+"\n", arguments...)
+	return exitCode
+}
+
+// printJSON writes value as one line of JSON.
+func printJSON[T any](output io.Writer, value T) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// quoteUnprintable returns data as it is if it is printable, and otherwise as a quoted
+// string, so that stored bytes cannot break a line or control the terminal.
+func quoteUnprintable(data []byte) string {
+	text := string(data)
+	if utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return text
+	}
+	return strconv.Quote(text)
+}
+
+// formatLease returns a lease ID in hexadecimal, as etcdctl does, or "" for no lease.
+func formatLease(leaseID int64) string {
+	if leaseID == 0 {
+		return ""
+	}
+	return strconv.FormatInt(leaseID, 16)
+}
+
+// keyValueJSON is the JSON form of a key. Bytes that are not UTF-8 go in the base64 fields.
+type keyValueJSON struct {
+	Key            *string `json:"key,omitempty"`
+	KeyBase64      []byte  `json:"key_base64,omitempty"`
+	Value          *string `json:"value,omitempty"`
+	ValueBase64    []byte  `json:"value_base64,omitempty"`
+	CreateRevision int64   `json:"create_revision,omitempty"`
+	ModRevision    int64   `json:"mod_revision"`
+	Version        int64   `json:"version,omitempty"`
+	Lease          string  `json:"lease,omitempty"`
+}
+
+func convertKeyValue(keyValue *mvccpb.KeyValue, hasValue bool) keyValueJSON {
+	converted := keyValueJSON{
+		CreateRevision: keyValue.CreateRevision,
+		ModRevision:    keyValue.ModRevision,
+		Version:        keyValue.Version,
+		Lease:          formatLease(keyValue.Lease),
+	}
+	converted.Key, converted.KeyBase64 = selectEncoding(keyValue.Key)
+	if hasValue {
+		converted.Value, converted.ValueBase64 = selectEncoding(keyValue.Value)
+	}
+	return converted
+}
+
+func selectEncoding(data []byte) (text *string, binary []byte) {
+	if utf8.Valid(data) {
+		return new(string(data)), nil
+	}
+	return nil, data
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+type putOptions struct {
+	*writeOptions
+	ttl   time.Duration
+	lease string
+}
+
+type putResultJSON struct {
+	Revision int64  `json:"revision"`
+	Lease    string `json:"lease,omitempty"`
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY VALUE",
+		Short: "Write a key and print the new revision",
+		Long: "Write a key and print the new revision. The VALUE - reads the standard input.\n" +
+			"The exit code is 2 if a condition is false, and 76 if the lock is no longer held.",
+		Example: "  quorate put config/mode fast\n  quorate put config/mode safe --if-value fast\n  quorate put workers/w1 idle --ttl 30s",
+		Args:    cobra.ExactArgs(2),
+	}
+	options := &putOptions{writeOptions: addWriteFlags(command)}
+	command.Flags().BoolVar(&options.isAbsentExpected, "if-absent", false, "write only if the key does not exist")
+	command.Flags().DurationVar(&options.ttl, "ttl", 0, "delete the key after this time, rounded up to seconds")
+	command.Flags().StringVar(&options.lease, "lease", "", "attach the key to this existing lease (hexadecimal `ID`)")
+	command.MarkFlagsMutuallyExclusive("ttl", "lease")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		key, value := arguments[0], arguments[1]
+		if value == "-" {
+			input, err := io.ReadAll(command.InOrStdin())
+			if err != nil {
+				return fmt.Errorf("read the value from the standard input: %w", err)
+			}
+			value = string(input)
+		}
+		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runPut(command, client, key, value) })
+	}
+	return command
+}
+
+func (o *putOptions) runPut(command *cobra.Command, client *clientv3.Client, key, value string) error {
+	var leaseID int64
+	var err error
+	switch {
+	case o.lease != "":
+		if leaseID, err = strconv.ParseInt(o.lease, 16, 64); err != nil {
+			return fmt.Errorf("--lease %q is not a hexadecimal lease ID", o.lease)
+		}
+	case command.Flags().Changed("ttl"):
+		// If the write fails, the empty lease expires by itself.
+		lease, err := o.grantLease(command.Context(), client, o.ttl)
+		if err != nil {
+			return err
+		}
+		leaseID = int64(lease.ID)
+	}
+	response, err := o.executeWrite(command, client, key, clientv3.OpPut(key, value, clientv3.WithLease(clientv3.LeaseID(leaseID))))
+	if err != nil {
+		return err
+	}
+	if o.isJSON {
+		return printJSON(command.OutOrStdout(), putResultJSON{Revision: response.Header.Revision, Lease: formatLease(leaseID)})
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), response.Header.Revision)
+	return err
+}
+
+// grantLease grants a lease of at least ttl.
+func (o *connectionOptions) grantLease(ctx context.Context, client *clientv3.Client, ttl time.Duration) (*clientv3.LeaseGrantResponse, error) {
+	if ttl <= 0 {
+		return nil, fmt.Errorf("--ttl is %v, expected a positive duration such as 10s", ttl)
+	}
+	ctx, cancel := o.newRequestContext(ctx)
+	defer cancel()
+	return client.Grant(ctx, int64((ttl-1)/time.Second)+1)
+}

@@ -1,0 +1,112 @@
+package lock
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+)
+
+// Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.
+func (s *Service) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (*v3electionpb.CampaignResponse, error) {
+	c, err := s.acquire(ctx, request.Name, request.Lease, request.Value)
+	if err != nil {
+		return nil, err
+	}
+	return &v3electionpb.CampaignResponse{
+		Header: c.header,
+		Leader: &v3electionpb.LeaderKey{Name: request.Name, Key: c.key, Rev: c.createRevision, Lease: request.Lease},
+	}, nil
+}
+
+// Proclaim replaces the leader's value if its key still exists.
+func (s *Service) Proclaim(ctx context.Context, request *v3electionpb.ProclaimRequest) (*v3electionpb.ProclaimResponse, error) {
+	leader := request.Leader
+	if leader == nil {
+		return nil, errMissingLeaderKey
+	}
+	// Revision 0 would match an absent key and create it.
+	if leader.Rev <= 0 {
+		return nil, errNotLeader
+	}
+	// The key keeps the lease of its campaign, whatever the request names.
+	put := newPutOperation(leader.Key, request.Value, 0)
+	put.GetRequestPut().IgnoreLease = true
+	response, err := s.executeIfLeader(ctx, leader, put)
+	if err != nil {
+		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, errNotLeader
+	}
+	return &v3electionpb.ProclaimResponse{Header: response.Header}, nil
+}
+
+// Resign deletes the leader's key. It succeeds if the key is already gone.
+func (s *Service) Resign(ctx context.Context, request *v3electionpb.ResignRequest) (*v3electionpb.ResignResponse, error) {
+	if request.Leader == nil {
+		return nil, errMissingLeaderKey
+	}
+	response, err := s.executeIfLeader(ctx, request.Leader, newDeleteOperation(request.Leader.Key))
+	if err != nil {
+		return nil, err
+	}
+	return &v3electionpb.ResignResponse{Header: response.Header}, nil
+}
+
+func (s *Service) executeIfLeader(ctx context.Context, leader *v3electionpb.LeaderKey, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+	return s.kv.Txn(ctx, &etcdserverpb.TxnRequest{
+		Compare: compareCreateRevision(leader.Key, leader.Rev),
+		Success: []*etcdserverpb.RequestOp{operation},
+	})
+}
+
+// Leader returns the current leader's key and value.
+func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderRequest) (*v3electionpb.LeaderResponse, error) {
+	if len(request.Name) == 0 {
+		return nil, errMissingName
+	}
+	response, err := s.kv.Range(ctx, newHolderRequest(getPrefix(request.Name)))
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Kvs) == 0 {
+		return nil, errNoLeader
+	}
+	return &v3electionpb.LeaderResponse{Header: response.Header, Kv: response.Kvs[0]}, nil
+}
+
+// Observe sends the current leader, and then each new leader and proclaimed value in order.
+func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
+	if len(request.Name) == 0 {
+		return errMissingName
+	}
+	return s.followQueue(stream.Context(), getPrefix(request.Name), &leaderObserver{stream: stream})
+}
+
+// leaderObserver sends a queue's holder to an Observe stream whenever it changes.
+type leaderObserver struct {
+	stream   v3electionpb.Election_ObserveServer
+	queue    *queue
+	lastSent *mvccpb.KeyValue
+}
+
+func (o *leaderObserver) resetQueue(current *queue) error {
+	o.queue = current
+	return o.sendChangedLeader()
+}
+
+func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error {
+	o.queue.applyRevision(header, events)
+	return o.sendChangedLeader()
+}
+
+func (o *leaderObserver) sendChangedLeader() error {
+	leader := o.queue.getHolder()
+	if leader == nil || o.lastSent != nil && compareContenders(leader, o.lastSent) == 0 && leader.ModRevision == o.lastSent.ModRevision {
+		return nil
+	}
+	o.lastSent = leader
+	return o.stream.Send(&v3electionpb.LeaderResponse{Header: o.queue.header, Kv: leader})
+}
