@@ -80,7 +80,7 @@ func encodeBatch(blocks []byte, b *batch) {
 	if b.isReset {
 		flags = 1
 	}
-	header := append(blocks[:0], batchMagic...)
+	header := blocks[:copy(blocks, batchMagic)]
 	header = binary.LittleEndian.AppendUint16(header, formatVersion)
 	header = binary.LittleEndian.AppendUint16(header, flags)
 	header = append(header, b.diskID[:]...)

@@ -1,0 +1,220 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"quorate/internal/raft"
+	"quorate/internal/vfs"
+)
+
+const testDirectory = "/data/snapshot"
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func makeChunk(random *rand.Rand, byteCount int) []byte {
+	chunk := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}).Read(chunk)
+	return chunk
+}
+
+func makeSnapshot(random *rand.Rand, index uint64, chunkLengths ...int) *Snapshot {
+	s := &Snapshot{
+		Position:   raft.Position{Index: index, Term: math.MaxUint64, LogTime: 5},
+		Membership: raft.Membership{{ID: math.MaxUint64, Name: "n1", PeerAddress: "a:1", ClientAddress: "a:2", IsLearner: true}},
+		Image:      Image{Metadata: makeChunk(random, 40)},
+	}
+	for _, length := range chunkLengths {
+		s.Image.Chunks = append(s.Image.Chunks, makeChunk(random, length))
+	}
+	return s
+}
+
+func areSnapshotsEqual(a, b *Snapshot) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.Position == b.Position && slices.Equal(a.Membership, b.Membership) && slices.EqualFunc(a.listBlobs(), b.listBlobs(), bytes.Equal)
+}
+
+func openStore(t testing.TB, fileSystem vfs.FS, directory string) *Store {
+	t.Helper()
+	store, err := Open(fileSystem, directory, Options{})
+	requireNoError(t, err)
+	return store
+}
+
+func loadSnapshot(t testing.TB, store *Store) *Snapshot {
+	t.Helper()
+	loaded, err := store.Load()
+	requireNoError(t, err)
+	return loaded
+}
+
+func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		memory := vfs.NewMemory(random)
+		store := openStore(t, memory, testDirectory)
+		// candidates are the last saved snapshot and those whose Save failed or is running.
+		candidates := []*Snapshot{nil}
+		checkCrashRecovery := func() {
+			clone := memory.Clone()
+			clone.Crash()
+			loaded := loadSnapshot(t, openStore(t, clone, testDirectory))
+			if !slices.ContainsFunc(candidates, func(s *Snapshot) bool { return areSnapshotsEqual(s, loaded) }) {
+				t.Fatalf("seed %d: crash left neither the old nor the new snapshot", seed)
+			}
+		}
+		memory.SetFaultHook(func(vfs.Operation, string) error {
+			if checkCrashRecovery(); random.IntN(40) == 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		var chunks [][]byte
+		for index := range uint64(15) {
+			next := makeSnapshot(random, index, random.IntN(10000), random.IntN(2))
+			chunks = append(slices.Clone(chunks[random.IntN(len(chunks)+1):]), next.Image.Chunks...)
+			next.Image.Chunks, candidates = chunks, append(candidates, next)
+			if err := store.Save(t.Context(), next, true); err == nil {
+				candidates = []*Snapshot{next}
+			} else if !errors.Is(err, syscall.ENOSPC) {
+				t.Fatal(err)
+			}
+			checkCrashRecovery()
+		}
+	}
+}
+
+func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	memory := vfs.NewMemory(random)
+	requireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000), false))
+	store := openStore(t, memory, testDirectory)
+	next := loadSnapshot(t, store)
+	next.Position.Index++
+	next.Image.Chunks = [][]byte{next.Image.Chunks[3], next.Image.Chunks[0], next.Image.Chunks[1][:100], makeChunk(random, 5000)}
+	runtime.GC()
+	creationCount := 0
+	memory.SetFaultHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationCreate && strings.HasSuffix(path, blobSuffix) {
+			creationCount++
+		}
+		return nil
+	})
+	requireNoError(t, store.Save(t.Context(), next, true))
+	if fileCount := len(memory.ListAllFiles()); creationCount != 3 || fileCount != 6 {
+		t.Fatalf("created %d blob files and left %d files, expected 3 and 6", creationCount, fileCount)
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := store.Save(ctx, makeSnapshot(random, 3, 100), true); !errors.Is(err, context.Canceled) || len(memory.ListAllFiles()) != 6 {
+		t.Fatalf("canceled Save returned %v and left %v", err, memory.ListAllFiles())
+	}
+	requireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100), true))
+	if !areSnapshotsEqual(loadSnapshot(t, store), next) {
+		t.Fatal("loaded snapshot differs from the newest saved one")
+	}
+}
+
+func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	directory := t.TempDir()
+	store := openStore(t, vfs.OS, directory)
+	for index := range uint64(10) {
+		runtime.GC()
+		expected := makeSnapshot(random, index, 300_000, 0, 1)
+		requireNoError(t, store.Save(t.Context(), expected, index%2 == 0))
+		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
+			t.Fatalf("snapshot %d differs after loading", index)
+		}
+	}
+}
+
+func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	original := vfs.NewMemory(random)
+	requireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100), false))
+	for _, path := range original.ListAllFiles() {
+		for name, damage := range map[string]func([]byte) []byte{
+			"bit flip":   func(content []byte) []byte { content[9] ^= 1; return content },
+			"truncation": func(content []byte) []byte { return content[:20] },
+			"empty file": func([]byte) []byte { return nil },
+		} {
+			memory := original.Clone()
+			requireNoError(t, memory.DamageFile(path, damage))
+			store := openStore(t, memory, testDirectory)
+			if _, err := store.Load(); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("%s in %s: Load returned %v, expected ErrDamaged", name, path, err)
+			}
+			requireNoError(t, store.Discard())
+			memory.Crash()
+			if loadSnapshot(t, openStore(t, memory, testDirectory)) != nil {
+				t.Fatalf("%s in %s: store is not empty after Discard", name, path)
+			}
+		}
+	}
+}
+
+func encodeStream(t testing.TB, s *Snapshot) []byte {
+	var stream bytes.Buffer
+	requireNoError(t, Write(&stream, s))
+	return stream.Bytes()
+}
+
+func TestStreamRoundTripsWithBackupTrailer(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, expected := range []*Snapshot{{}, makeSnapshot(random, 1, 0, 511, 1), makeSnapshot(random, 2, maxUnbackedBytes+7)} {
+		stream := encodeStream(t, expected)
+		digest := sha256.Sum256(stream[:len(stream)-sha256.Size])
+		if len(stream)%512 != 32 || !bytes.HasSuffix(stream, digest[:]) || GetStreamSize(expected) != int64(len(stream)) {
+			t.Fatalf("stream has %d bytes, GetStreamSize is %d, expected equal sizes and a SHA-256 trailer", len(stream), GetStreamSize(expected))
+		}
+		reader := bytes.NewReader(append(stream, 1))
+		actual, err := Read(reader)
+		if err != nil || !areSnapshotsEqual(actual, expected) || reader.Len() != 1 {
+			t.Fatalf("Read returned error %v or another snapshot, and left %d bytes", err, reader.Len())
+		}
+	}
+}
+
+func TestReadRefusesEveryTruncationAndBitFlip(t *testing.T) {
+	stream := encodeStream(t, makeSnapshot(rand.New(rand.NewPCG(1, 0)), 1, 300, 300))
+	for offset := range stream {
+		damaged := bytes.Clone(stream)
+		damaged[offset] ^= 0x80
+		for _, input := range [][]byte{damaged, stream[:offset]} {
+			if _, err := Read(bytes.NewReader(input)); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("damage at offset %d of %d bytes: Read returned %v", offset, len(input), err)
+			}
+		}
+	}
+}
+
+func TestReadDoesNotAllocateDeclaredLengths(t *testing.T) {
+	for _, blobs := range [][]blobInfo{nil, {{Length: -1}}, {{Length: math.MaxInt}}, {{Length: 1 << 36}}} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Read(bytes.NewReader(encodeHeader(streamMagic, &description{Blobs: blobs})))
+		runtime.ReadMemStats(&after)
+		if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrDamaged) || allocatedBytes > 2*maxUnbackedBytes {
+			t.Fatalf("blobs %v: Read returned %v and allocated %d bytes", blobs, err, allocatedBytes)
+		}
+	}
+}

@@ -1,0 +1,3 @@
+module walsync
+
+go 1.26
