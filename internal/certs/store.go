@@ -100,46 +100,35 @@ func (s *Store) BuildClientConfig(serverName string) *tls.Config {
 	return config
 }
 
-// BuildServerConfig returns the configuration of a client port, which serves gRPC and HTTP/1.1.
-func (s *Store) BuildServerConfig() *tls.Config {
-	return s.buildReloadingConfig(func(config *tls.Config, hello *tls.ClientHelloInfo) {
-		// gRPC clients offer only h2. Browsers and curl offer both, and the port speaks only gRPC over h2.
-		config.NextProtos = []string{"h2"}
-		if slices.Contains(hello.SupportedProtos, "http/1.1") {
-			config.NextProtos = []string{"http/1.1"}
-		}
-	})
-}
+// BuildServerConfig returns the configuration of a client port.
+func (s *Store) BuildServerConfig() *tls.Config { return s.buildReloadingConfig(nil) }
 
 // BuildPeerServerConfig returns the configuration of a peer port. It accepts only certificates
 // that are valid for servers too, so that a client of a shared CA cannot pose as a replica.
 func (s *Store) BuildPeerServerConfig() *tls.Config {
-	return s.buildReloadingConfig(func(config *tls.Config, _ *tls.ClientHelloInfo) {
-		config.MinVersion = tls.VersionTLS13
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return errors.New("peer sent no certificate")
-			}
-			leaf := state.PeerCertificates[0]
-			if !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
-				return fmt.Errorf("peer certificate %q lacks the serverAuth extended key usage", leaf.Subject.CommonName)
-			}
-			return nil
+	return s.buildReloadingConfig(func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return errors.New("peer sent no certificate")
 		}
+		leaf := state.PeerCertificates[0]
+		if !slices.Contains(leaf.ExtKeyUsage, x509.ExtKeyUsageServerAuth) {
+			return fmt.Errorf("peer certificate %q lacks the serverAuth extended key usage", leaf.Subject.CommonName)
+		}
+		return nil
 	})
 }
 
-func (s *Store) buildReloadingConfig(adjust func(*tls.Config, *tls.ClientHelloInfo)) *tls.Config {
+func (s *Store) buildReloadingConfig(verifyConnection func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			config, trustedCAs := s.buildConfig()
-			// A resumed session would outlive the CA that verified it.
+			// A resumed TLS session would outlive the CA that verified it.
 			config.SessionTicketsDisabled = true
+			config.VerifyConnection = verifyConnection
 			if trustedCAs != nil {
 				config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, trustedCAs
 			}
-			adjust(config, hello)
 			return config, nil
 		},
 	}

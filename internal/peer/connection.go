@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -85,12 +84,4 @@ func (c *connection) checkLiveness() {
 	if isIdle {
 		c.sendFrame(kindPing, nil)
 	}
-}
-
-// closeWrite ends the sending half of a connection whose queue is not enabled.
-func (c *connection) closeWrite() error {
-	if tlsConn, isTLS := c.stream.(*tls.Conn); isTLS {
-		return tlsConn.CloseWrite()
-	}
-	return c.socket.Conn.(*net.TCPConn).CloseWrite()
 }

@@ -79,9 +79,6 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 		err = snapshot.Write(stream, s)
 	}
 	if err == nil {
-		err = c.closeWrite()
-	}
-	if err == nil {
 		_, err = readFrameOfKind(stream, kindSnapshotReceived, 0)
 	}
 	return stream.finish(err)

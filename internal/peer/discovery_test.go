@@ -1,0 +1,111 @@
+package peer
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/raft"
+)
+
+func (n *testNode) openEmpty(t *testing.T, seeds raft.Membership) {
+	n.options.Seeds, n.options.ClientAddress = seeds, n.member.Name+":1"
+	n.open(t)
+}
+
+func (n *testNode) discoverIdentity(t *testing.T) (Identity, error) {
+	return n.Discover(t.Context(), func(Identity) error { return nil })
+}
+
+func (n *testNode) requireWaitReason(t *testing.T, expected string) {
+	t.Helper()
+	if identity, err := n.chooseIdentity(n.queryPeers(), true); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("discovery gave %+v, %v; expected a wait reason with %q", identity, err, expected)
+	}
+}
+
+func TestEmptySeedsFormOneCluster(t *testing.T) {
+	nodes, seeds := newNodes(t, 3)
+	identities := make([]Identity, len(nodes))
+	var group errgroup.Group
+	for index, node := range nodes {
+		node.openEmpty(t, seeds)
+		group.Go(func() (err error) {
+			identities[index], err = node.discoverIdentity(t)
+			return err
+		})
+	}
+	requireNoError(t, group.Wait())
+	for index, identity := range identities {
+		member := identities[0].Membership[index]
+		if identity.ClusterID != identities[0].ClusterID || !slices.Equal(identity.Membership, identities[0].Membership) ||
+			identity.MemberID != member.ID || member.ClientAddress != member.Name+":1" {
+			t.Errorf("identity %d is %+v, which disagrees with %+v", index, identity, identities[0])
+		}
+	}
+}
+
+func TestNewClusterNeedsEverySeedWithTheSameList(t *testing.T) {
+	nodes, seeds := newNodes(t, 3)
+	nodes[0].openEmpty(t, seeds)
+	nodes[1].openEmpty(t, seeds)
+	nodes[2].openEmpty(t, seeds[1:])
+	nodes[0].requireWaitReason(t, "n3 has --cluster")
+	nodes[2].Close()
+	nodes[0].requireWaitReason(t, "n3 does not answer")
+}
+
+func TestEmptyReplicaAdoptsNewestMembership(t *testing.T) {
+	nodes, old := newNodes(t, 3)
+	current := slices.Clone(old)
+	current[2].ID, current[2].Name = 9, ""
+	nodes[0].start(t, testClusterID, old)
+	nodes[1].state.appliedIndex = 5
+	nodes[1].start(t, testClusterID, current)
+	// The only other seed is the stale member.
+	nodes[2].openEmpty(t, raft.Membership{old[0], old[2]})
+	identity, err := nodes[2].discoverIdentity(t)
+	if err != nil || identity.ClusterID != testClusterID || identity.MemberID != 9 {
+		t.Fatalf("identity is %+v, %v; expected member 9 of cluster %d", identity, err, testClusterID)
+	}
+}
+
+func TestEmptySeedsJoinMemberThatDialsIn(t *testing.T) {
+	nodes, membership := newNodes(t, 3)
+	nodes[0].openEmpty(t, membership[:2])
+	nodes[1].openEmpty(t, membership[:2])
+	nodes[2].start(t, testClusterID, membership)
+	waitUntil(t, "the member has dialed in", func() bool {
+		nodes[0].Transport.mutex.Lock()
+		defer nodes[0].Transport.mutex.Unlock()
+		return len(nodes[0].callers) > 0
+	})
+	if identity, err := nodes[0].discoverIdentity(t); err != nil || identity.ClusterID != testClusterID {
+		t.Fatalf("identity is %+v, %v; expected cluster %d", identity, err, testClusterID)
+	}
+}
+
+func TestEmptyReplicaWaitsUnlessItIsAnAbsentMember(t *testing.T) {
+	nodes, membership := newNodes(t, 4)
+	nodes[0].start(t, testClusterID, membership[:2])
+	nodes[1].start(t, testClusterID, membership[:2])
+	nodes[2].openEmpty(t, raft.Membership{membership[0], membership[2]})
+	nodes[2].requireWaitReason(t, "quorate member add")
+	nodes[3].options.Name = "n2"
+	nodes[3].openEmpty(t, raft.Membership{membership[0], {Name: "n2", PeerAddress: membership[3].PeerAddress}})
+	nodes[3].requireWaitReason(t, "already runs")
+}
+
+func TestParseSeeds(t *testing.T) {
+	seeds, err := ParseSeeds([]string{"b=https://b.example:2", "a=[::1]:1"})
+	if actual := FormatSeeds(seeds); err != nil || actual != "a=[::1]:1,b=b.example:2" {
+		t.Errorf("seeds are %q, %v", actual, err)
+	}
+	for _, list := range []string{"a", "=h:1", "a=h", "a=h:0", "a=h:x", "a=:1", "a=0.0.0.0:1", "a=h:1,a=h:2", "a=h:1,b=h:1"} {
+		if _, err := ParseSeeds(strings.Split(list, ",")); err == nil {
+			t.Errorf("%q was accepted", list)
+		}
+	}
+}

@@ -1,0 +1,271 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"quorate/internal/certs"
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+)
+
+func TestFrameRejectsEveryBitFlipAndTruncation(t *testing.T) {
+	frame := appendFrame(nil, kindData, []byte("payload"))
+	if payload, err := readFrameOfKind(bytes.NewReader(frame), kindData, 64); err != nil || string(payload) != "payload" {
+		t.Fatalf("intact frame gave %q, %v", payload, err)
+	}
+	for bit := range 8 * len(frame) {
+		damaged := slices.Clone(frame)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		for _, input := range [][]byte{damaged, frame[:bit/8]} {
+			if _, _, err := (&frameReader{source: bytes.NewReader(input)}).readFrame(64); err == nil {
+				t.Fatalf("frame %x was accepted", input)
+			}
+		}
+	}
+}
+
+func TestHelloRejectsOtherProtocolVersion(t *testing.T) {
+	var buffer bytes.Buffer
+	requireNoError(t, writeHello(&buffer, hello{}))
+	buffer.Bytes()[len(preamble)-1]++
+	if _, err := readHello(&buffer); err == nil || !strings.Contains(err.Error(), "protocol version") {
+		t.Fatalf("error is %v, expected a version mismatch", err)
+	}
+}
+
+func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, useTLS bool) {
+		first, second := startPair(t, useTLS, nil)
+		random := rand.NewChaCha8([32]byte{})
+		var expected [][]byte
+		for index := range 600 {
+			frame := make([]byte, index)
+			if index%100 == 50 {
+				frame = make([]byte, 6<<20)
+			}
+			_, _ = random.Read(frame)
+			expected = append(expected, slices.Clone(frame))
+			first.Send(2, frame)
+			second.Send(1, frame)
+			clear(frame)
+		}
+		for _, node := range []*testNode{first, second} {
+			waitUntil(t, "all frames arrive", func() bool { return len(node.getState().frames) == len(expected) })
+			if !slices.EqualFunc(node.getState().frames, expected, bytes.Equal) {
+				t.Fatalf("%s received other frames than were sent", node.member.Name)
+			}
+		}
+	})
+}
+
+func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
+	released := make(chan struct{})
+	first, _ := startPair(t, false, func(_, second *testNode) {
+		second.handleFrame = func(raft.MemberID, []byte) { <-released }
+	})
+	defer close(released)
+	connection := (*first.links.Load())[2].active.Load()
+	frame := make([]byte, 1<<20)
+	for range 3 * maxQueuedBytes / len(frame) {
+		connection.sendFrame(kindData, frame)
+	}
+	if cause := context.Cause(connection.ctx); !errors.Is(cause, errQueueFull) {
+		t.Fatalf("connection ended with %v, expected %v", cause, errQueueFull)
+	}
+	waitUntil(t, "a new connection is reported", func() bool { return first.getState().connectedCount >= 2 })
+}
+
+func TestClosedPeerIsReportedDownAndReconnects(t *testing.T) {
+	first, second := startPair(t, false, nil)
+	second.Close()
+	waitUntil(t, "the peer is reported down", func() bool { return slices.Contains(first.getState().downIDs, 2) })
+
+	var err error
+	second.listener, err = net.Listen("tcp", second.member.PeerAddress)
+	requireNoError(t, err)
+	second.start(t, testClusterID, raft.Membership{first.member, second.member})
+	first.waitForDelivery(t, second, "request")
+	second.waitForDelivery(t, first, "response")
+}
+
+// startRelay forwards to target. A connection discards all bytes for good once the generation changes.
+func startRelay(t *testing.T, target string, generation *atomic.Int64) string {
+	listener := listenOnLoopback(t)
+	forward := func(from, to net.Conn, acceptedGeneration int64) {
+		buffer := make([]byte, 4096)
+		for {
+			byteCount, err := from.Read(buffer)
+			if err != nil {
+				from.Close()
+				return
+			}
+			if generation.Load() == acceptedGeneration {
+				_, _ = to.Write(buffer[:byteCount])
+			}
+		}
+	}
+	go func() {
+		for {
+			incoming, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if outgoing, err := net.Dial("tcp", target); err == nil {
+				go forward(incoming, outgoing, generation.Load())
+				go forward(outgoing, incoming, generation.Load())
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestSilentConnectionIsReplacedWithoutDownReport(t *testing.T) {
+	nodes, membership := newNodes(t, 2)
+	var generation atomic.Int64
+	for index, node := range nodes {
+		membership[index].PeerAddress = startRelay(t, node.member.PeerAddress, &generation)
+		node.options.Timeout = 300 * time.Millisecond
+	}
+	for _, node := range nodes {
+		node.start(t, testClusterID, membership)
+	}
+	nodes[0].waitForDelivery(t, nodes[1], "before")
+	generation.Add(1)
+	nodes[0].waitForDelivery(t, nodes[1], "after")
+	if downIDs := nodes[0].getState().downIDs; len(downIDs) > 0 {
+		t.Fatalf("peers %v were reported down, expected none", downIDs)
+	}
+}
+
+func TestSnapshotTransfer(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, useTLS bool) {
+		first, second := startPair(t, useTLS, nil)
+		expected := &snapshot.Snapshot{
+			Position:   raft.Position{Index: 9, Term: 2},
+			Membership: raft.Membership{first.member},
+			Image:      snapshot.Image{Metadata: []byte("metadata"), Chunks: [][]byte{bytes.Repeat([]byte("chunk"), 1<<18)}},
+		}
+		results := make(chan error)
+		first.SendSnapshot(2, []byte("header"), expected, func(err error) { results <- err })
+		requireNoError(t, <-results)
+		difference := cmp.Diff([]*snapshot.Snapshot{expected}, second.getState().snapshots, cmp.Comparer(bytes.Equal))
+		if difference != "" || !second.hasFrame("header") {
+			t.Fatalf("snapshot or header differs: %s", difference)
+		}
+		second.Close()
+		first.SendSnapshot(2, nil, expected, func(err error) { results <- err })
+		if <-results == nil {
+			t.Fatal("transfer to a closed peer succeeded")
+		}
+	})
+}
+
+func TestHandshakeRefusals(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterID uint64
+		target    raft.MemberID
+		expected  string
+	}{
+		"other cluster": {testClusterID + 1, 2, "cluster ID"},
+		"other member":  {testClusterID, 3, "reached member 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes, membership := newNodes(t, 2)
+			nodes[0].start(t, test.clusterID, membership[:1])
+			nodes[1].start(t, testClusterID, membership[1:])
+			_, err := nodes[0].dial(membership[1].PeerAddress, purposeFrames, test.target)
+			if err == nil || !strings.Contains(err.Error(), test.expected) || nodes[1].IsConnected(1) {
+				t.Fatalf("error is %v, expected a refusal with %q", err, test.expected)
+			}
+		})
+	}
+}
+
+func TestPeerPortRefusesUntrustedCertificates(t *testing.T) {
+	nodes, membership := newNodes(t, 5)
+	directory := t.TempDir()
+	generator := certs.Generator{Directory: directory, Now: time.Now(), Validity: time.Hour}
+	clientFiles, err := generator.IssueClient("user")
+	requireNoError(t, err)
+	// The port trusts the clients' CA too, as if the operator had only one.
+	serverFiles := nodes[0].issueCertificate(t, directory)
+	var bundle []byte
+	for _, path := range []string{serverFiles.TrustedCA, clientFiles.TrustedCA} {
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		bundle = append(bundle, content...)
+	}
+	serverFiles.TrustedCA = directory + "/bundle.crt"
+	requireNoError(t, os.WriteFile(serverFiles.TrustedCA, bundle, 0o600))
+	nodes[0].enableTLS(t, serverFiles)
+	nodes[0].start(t, testClusterID, membership[:1])
+
+	// The last node uses plaintext.
+	for index, files := range []certs.Files{nodes[1].issueCertificate(t, directory), clientFiles, nodes[3].issueCertificate(t, t.TempDir())} {
+		files.TrustedCA = serverFiles.TrustedCA
+		nodes[index+1].enableTLS(t, files)
+	}
+	for index, node := range nodes[1:] {
+		node.start(t, testClusterID, raft.Membership{node.member})
+		_, err := node.dial(membership[0].PeerAddress, purposeDiscovery, 0)
+		if isExpectedToPass := index == 0; (err == nil) != isExpectedToPass {
+			t.Errorf("%s: error is %v, expected success: %v", node.member.Name, err, isExpectedToPass)
+		}
+	}
+}
+
+func TestStaleMemberAnswersNewMemberAndNeverReportsRemoval(t *testing.T) {
+	nodes, membership := newNodes(t, 2)
+	stale, added := nodes[0], nodes[1]
+	stale.start(t, testClusterID, membership[:1])
+	added.start(t, testClusterID, membership)
+	added.waitForDelivery(t, stale, "request")
+	stale.waitForDelivery(t, added, "response")
+	waitUntil(t, "barriers have failed", func() bool { return stale.getState().barrierCount >= 3 })
+
+	// The barrier applies the addition before SetMembership reports it.
+	stale.updateState(func(state *nodeState) { state.hasQuorum, state.membership, state.barrierCount = true, membership, 0 })
+	waitUntil(t, "barriers have succeeded", func() bool { return stale.getState().barrierCount >= 3 })
+	if added.getState().isRemoved {
+		t.Fatal("a current member was told that it was removed")
+	}
+}
+
+func TestRemovedMemberIsToldAndRefused(t *testing.T) {
+	first, second := startPair(t, false, nil)
+	remaining := raft.Membership{first.member}
+	first.updateState(func(state *nodeState) { state.hasQuorum, state.membership = true, remaining })
+	first.SetMembership(remaining)
+	waitUntil(t, "the removal is reported", func() bool { return second.getState().isRemoved })
+
+	second.updateState(func(state *nodeState) { state.isRemoved = false })
+	waitUntil(t, "a redial reports the removal", func() bool { return second.getState().isRemoved })
+	if first.IsConnected(2) {
+		t.Fatal("the removed member is connected")
+	}
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	responses := make(chan struct{}, 1)
+	first, _ := startPair(b, false, func(first, second *testNode) {
+		first.handleFrame = func(raft.MemberID, []byte) { responses <- struct{}{} }
+		second.handleFrame = func(from raft.MemberID, frame []byte) { second.Send(from, frame) }
+	})
+	frame := make([]byte, 200)
+	for b.Loop() {
+		first.Send(2, frame)
+		<-responses
+	}
+}
