@@ -5,6 +5,8 @@ import "time"
 const (
 	// TickInterval is the longest gap between entries while the state machine has deadlines.
 	TickInterval = 100 * time.Millisecond
+	// minTickInterval lets one entry serve deadlines that are close together.
+	minTickInterval = 20 * time.Millisecond
 	// maxLogTimeStep bounds the log time that one entry can add, so that a pause is not charged to leases.
 	maxLogTimeStep = 250 * time.Millisecond
 )
@@ -28,8 +30,9 @@ func (n *Node) AdvanceLogTime(deadline time.Duration, appliedIndex uint64) {
 		return
 	}
 	elapsed := n.now.Raw - n.leader.stampSampleTime
-	isDue := appliedIndex == n.log.lastIndex && n.log.getLastEntry().LogTime+elapsed*999/1000 >= deadline
-	if isDue || elapsed >= TickInterval {
+	remaining := deadline - n.log.getLastEntry().LogTime
+	isDue := remaining <= 0 || elapsed*999/1000 >= max(remaining, minTickInterval)
+	if (isDue && appliedIndex == n.log.lastIndex) || elapsed >= TickInterval {
 		n.appendOwnEntry(EntryTick, nil)
 	}
 }

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// command is one item of a proposal's payload, encoded as uvarint(length<<1 | isHashReport) | data.
+type command struct {
+	data []byte
+	// isHashReport marks a command for the replica itself rather than the state machine.
+	isHashReport bool
+}
+
+func appendCommand(payload []byte, c command) []byte {
+	header := uint64(len(c.data)) << 1
+	if c.isHashReport {
+		header |= 1
+	}
+	return append(binary.AppendUvarint(payload, header), c.data...)
+}
+
+// cutCommand returns the first command of payload and the remainder.
+func cutCommand(payload []byte) (command, []byte) {
+	header, headerLength := binary.Uvarint(payload)
+	if headerLength <= 0 || header>>1 > uint64(len(payload)-headerLength) {
+		panic(fmt.Sprintf("command header %d does not fit a payload of %d bytes", header, len(payload)))
+	}
+	end := headerLength + int(header>>1)
+	return command{data: payload[headerLength:end:end], isHashReport: header&1 != 0}, payload[end:]
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"quorate/internal/clock"
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+	"quorate/internal/vfs"
+	"quorate/internal/wal"
+)
+
+// Transport carries frames and snapshots to other replicas.
+type Transport interface {
+	// Send must not block or keep frame. It may drop it.
+	Send(to raft.MemberID, frame []byte)
+	// SendSnapshot transfers s in the background and then calls done.
+	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
+	// SetMembership names the members to connect to.
+	SetMembership(membership raft.Membership)
+}
+
+// Config holds the parameters of a Replica. Zero values of the fields after Transport select defaults.
+type Config struct {
+	ClusterID uint64
+	MemberID  raft.MemberID
+	// InitialMembership applies until the log or a snapshot defines one.
+	InitialMembership raft.Membership
+	FS                vfs.FS
+	DataDirectory     string
+	Witness           wal.Witness
+	Transport         Transport
+
+	Clock  clock.Clock
+	Random *rand.Rand
+	Logger *slog.Logger
+
+	ElectionTimeout time.Duration
+	// UseLeaderLease saves the quorum round of reads. It is off by default because a hypervisor
+	// that freezes every clock makes it unsafe; turn it on where that cannot happen and the
+	// round trip between replicas dominates read latency. See journal/read-barrier.md.
+	UseLeaderLease bool
+	// HistoryBytes is the budget that automatic compaction enforces.
+	HistoryBytes int64
+	// SnapshotLogBytes is the WAL growth that triggers a snapshot, and so bounds the replay at restart.
+	SnapshotLogBytes int64
+	// RetainedLogBytes and MaxInflightBytes are described in raft.Config.
+	RetainedLogBytes int64
+	MaxInflightBytes int64
+	WAL              wal.Options
+	Snapshots        snapshot.Options
+
+	// ObserveSync, if set, receives the duration of every WAL write.
+	ObserveSync func(time.Duration)
+}
+
+func (c *Config) applyDefaults() {
+	if c.Clock == nil {
+		c.Clock = clock.System{}
+	}
+	if c.Random == nil {
+		c.Random = rand.New(systemRandomSource{})
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
+	c.HistoryBytes = cmp.Or(c.HistoryBytes, 1<<30)
+	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, 192<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)
+	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 8<<20)
+}
+
+// getRequestTimeout leaves room for two elections.
+func (c *Config) getRequestTimeout() time.Duration { return 5*time.Second + 2*c.ElectionTimeout }
+
+// systemRandomSource is the runtime's ChaCha8 generator, which the kernel seeds.
+type systemRandomSource struct{}
+
+func (systemRandomSource) Uint64() uint64 { return rand.Uint64() }

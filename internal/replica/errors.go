@@ -1,0 +1,18 @@
+package replica
+
+import "errors"
+
+var (
+	// ErrOverloaded means that the request was refused before it was proposed. A retry is safe.
+	ErrOverloaded = errors.New("request refused: too many requests are pending")
+	// ErrTimeout means that the request did not complete in time. A write may still commit.
+	ErrTimeout = errors.New("request timed out")
+	// ErrOutcomeUnknown means that a snapshot replaced the entries that could hold the write.
+	ErrOutcomeUnknown = errors.New("write outcome unknown: a snapshot was installed over it")
+	// ErrStopped means that the replica is stopping. A pending write may still commit.
+	ErrStopped = errors.New("replica stopped")
+	// ErrRemoved is returned by Run when the cluster has removed this member.
+	ErrRemoved = errors.New("this member was removed from the cluster")
+	// ErrDiverged is returned by Run when the state differs from that of a majority.
+	ErrDiverged = errors.New("state differs from the other replicas; delete the data directory and restart to rebuild it")
+)

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"sync"
+
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+)
+
+// maxInboxReads bounds the read barriers that wait for the consensus stage.
+const maxInboxReads = 1 << 20
+
+type receivedFrame struct {
+	from raft.MemberID
+	data []byte
+	// snapshot is set if data is its header.
+	snapshot *snapshot.Snapshot
+	// report, if set, replaces the other fields. It is ordered with the frames.
+	report func(*raft.Node)
+}
+
+// inputs are the arrivals of one consensus step.
+type inputs struct {
+	frames []receivedFrame
+	reads  []ReadWaiter
+}
+
+type inbox struct {
+	mutex    sync.Mutex
+	inputs   inputs
+	isClosed bool
+}
+
+// swap exchanges the arrivals for the buffers of previous, which the caller has consumed.
+func (b *inbox) swap(previous inputs) inputs {
+	clear(previous.frames)
+	clear(previous.reads)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	arrived := b.inputs
+	b.inputs = inputs{previous.frames[:0], previous.reads[:0]}
+	return arrived
+}
+
+// Flow control in the consensus protocol bounds the frames.
+func (r *Replica) enqueueFrame(frame receivedFrame) {
+	r.inbox.mutex.Lock()
+	if !r.inbox.isClosed {
+		r.inbox.inputs.frames = append(r.inbox.inputs.frames, frame)
+	}
+	r.inbox.mutex.Unlock()
+	r.signal(StageConsensus)
+}
+
+func (r *Replica) enqueueReport(report func(*raft.Node)) {
+	r.enqueueFrame(receivedFrame{report: report})
+}
+
+// ReceiveFrame delivers a frame from a peer. The replica keeps frame.
+func (r *Replica) ReceiveFrame(from raft.MemberID, frame []byte) {
+	r.enqueueFrame(receivedFrame{from: from, data: frame})
+}
+
+// ReceiveSnapshot delivers a complete snapshot from a peer.
+func (r *Replica) ReceiveSnapshot(from raft.MemberID, header []byte, s *snapshot.Snapshot) {
+	r.enqueueFrame(receivedFrame{from: from, data: header, snapshot: s})
+}
+
+// ReportPeerDown reports that the connection to id closed and a new one was refused.
+func (r *Replica) ReportPeerDown(id raft.MemberID) {
+	r.enqueueReport(func(node *raft.Node) { node.ReportPeerDown(id) })
+}
+
+// ReportPeerConnected reports a new connection to id; earlier frames may be lost.
+func (r *Replica) ReportPeerConnected(id raft.MemberID) {
+	r.enqueueReport(func(node *raft.Node) { node.ReportPeerConnected(id) })
+}
+
+// ReportRemoved stops the replica because a peer knows that it is no longer a member.
+func (r *Replica) ReportRemoved() { r.stop(ErrRemoved) }

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/fsm"
+	"quorate/internal/raft"
+)
+
+// ProposeChange submits a membership change like Propose. A refusal is a result with a raft.ChangeError.
+func (r *Replica) ProposeChange(change raft.MembershipChange, waiter ProposalWaiter) error {
+	return r.enqueueProposal(raft.EntryMembership, command{data: raft.EncodeChange(change)}, PriorityNormal, waiter)
+}
+
+// ChangeMembership commits change, after any that is in progress, and returns the applied membership.
+func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipChange) (raft.Membership, error) {
+	for {
+		_, err := r.waitForProposal(ctx, raft.EntryMembership, raft.EncodeChange(change))
+		if !errors.Is(err, raft.ErrChangeInProgress) {
+			return *r.appliedMembership.Load(), err
+		}
+	}
+}
+
+func (r *Replica) applyMembership(entry *raft.Entry) error {
+	outcome := raft.DecodeChangeOutcome(entry)
+	_, wasMember := r.appliedMembership.Load().FindMember(r.config.MemberID)
+	var result fsm.Result
+	if outcome.Membership != nil {
+		r.appliedMembership.Store(&outcome.Membership)
+	} else {
+		result.Err = outcome.Error
+	}
+	if entry.Type == raft.EntryTermStart {
+		return nil
+	}
+	id, _ := raft.DecodeProposal(entry)
+	if batch := r.takeOwnBatch(id); batch != nil {
+		completeAll(batch.waiters, &result)
+		r.proposals.release(batch)
+	}
+	if _, isMember := r.appliedMembership.Load().FindMember(r.config.MemberID); wasMember && !isMember {
+		return ErrRemoved
+	}
+	return nil
+}
+
+// StartTransfer starts to move leadership to target, or to the best voter if target is zero.
+func (r *Replica) StartTransfer(target raft.MemberID) error {
+	r.nodeMutex.Lock()
+	defer r.nodeMutex.Unlock()
+	r.signal(StageConsensus)
+	return r.consensus.node.TransferLeadership(target)
+}
+
+// TransferLeadership is StartTransfer, and waits until the new leader is known.
+func (r *Replica) TransferLeadership(ctx context.Context, target raft.MemberID) error {
+	if err := r.StartTransfer(target); err != nil {
+		return err
+	}
+	transferContext, cancel := context.WithTimeout(ctx, r.config.ElectionTimeout+100*time.Millisecond)
+	defer cancel()
+	err := r.waitUntil(transferContext, func() bool {
+		if target == 0 {
+			return r.HasLeader() && !r.isLeader()
+		}
+		return raft.MemberID(r.leaderID.Load()) == target
+	})
+	if ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+		return ErrTimeout
+	}
+	return err
+}
+
+// HandOverLeadership moves leadership elsewhere if this replica leads and a healthy voter exists.
+func (r *Replica) HandOverLeadership() {
+	err := r.TransferLeadership(context.Background(), 0)
+	if errors.Is(err, ErrTimeout) {
+		r.config.Logger.Warn("leadership was not handed over within an election timeout")
+	}
+}

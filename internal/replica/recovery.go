@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"quorate/internal/fsm"
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+	"quorate/internal/vfs"
+	"quorate/internal/wal"
+)
+
+// The subdirectories of a data directory.
+const (
+	WALDirectoryName      = "wal"
+	SnapshotDirectoryName = "snapshot"
+)
+
+// diskState is the content of a data directory, read without modifying it.
+type diskState struct {
+	snapshots *snapshot.Store
+	log       *wal.Log
+	// saved is nil if there is no intact snapshot.
+	saved             *snapshot.Snapshot
+	recovered         wal.Recovered
+	isSnapshotDamaged bool
+	damage            error
+}
+
+func readDisk(config *Config) (*diskState, error) {
+	var disk diskState
+	var err error
+	disk.snapshots, err = snapshot.Open(config.FS, filepath.Join(config.DataDirectory, SnapshotDirectoryName), config.Snapshots)
+	if err != nil {
+		return nil, fmt.Errorf("open snapshot store: %w", err)
+	}
+	var base raft.Position
+	switch disk.saved, err = disk.snapshots.Load(); {
+	case errors.Is(err, snapshot.ErrDamaged):
+		disk.isSnapshotDamaged, disk.damage = true, err
+	case err != nil:
+		return nil, fmt.Errorf("load snapshot: %w", err)
+	case disk.saved != nil:
+		base = disk.saved.Position
+	}
+	disk.log, disk.recovered, err = wal.Open(config.FS, filepath.Join(config.DataDirectory, WALDirectoryName), config.WAL, base)
+	if err != nil {
+		return nil, fmt.Errorf("open WAL: %w", err)
+	}
+	if disk.recovered.IsDamaged {
+		disk.damage = errors.Join(disk.damage, fmt.Errorf("WAL is damaged: %s", disk.recovered.Damage))
+	}
+	return &disk, nil
+}
+
+// Open recovers a replica from its data directory, which the caller must have locked.
+func Open(config Config) (*Replica, error) {
+	config.applyDefaults()
+	disk, err := readDisk(&config)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{config: config, machine: fsm.New(), log: disk.log, snapshots: disk.snapshots}
+	if err := r.restoreFromDisk(disk); err != nil {
+		return nil, errors.Join(err, disk.log.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) restoreFromDisk(disk *diskState) error {
+	config := &r.config
+	r.lifetime, r.stop = context.WithCancelCause(context.Background())
+	for stage := range r.signals {
+		r.signals[stage] = make(chan struct{}, 1)
+	}
+	r.subscribers.Store(new([]func()))
+	binary.LittleEndian.PutUint64(r.incarnation[:], config.Random.Uint64())
+	binary.LittleEndian.PutUint64(r.incarnation[8:], config.Random.Uint64())
+	r.machine.SetIdentity(config.ClusterID, uint64(config.MemberID))
+
+	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
+	r.appliedMembership.Store(&config.InitialMembership)
+	if disk.saved != nil {
+		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
+		if err := r.restoreMachine(disk.saved); err != nil {
+			return err
+		}
+	}
+	r.publishApplied()
+	diskID, sequence, hasWitness := config.Witness.Load()
+	state.IsVerified = hasWitness && disk.damage == nil && diskID == r.log.GetDiskID() && sequence <= r.log.GetSequence()
+	r.consensus.node = raft.NewNode(raft.Config{
+		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
+		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,
+		RetainedLogBytes: config.RetainedLogBytes, MaxInflightBytes: config.MaxInflightBytes,
+	}, state, config.Clock.ReadSample())
+
+	if disk.damage != nil {
+		if _, membership := r.consensus.node.GetMemberships(); membership.CountVoters() <= 1 {
+			return fmt.Errorf("data directory %s has no peer to repair it from; restore a backup: %w", config.DataDirectory, disk.damage)
+		}
+		config.Logger.Warn("setting damaged files aside; the other replicas will repair this one", "damage", disk.damage)
+	}
+	if !state.IsVerified {
+		config.Logger.Info("no witness vouches for the disk; this replica counts toward no majority until it is verified",
+			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", r.log.GetSequence())
+		// A leftover witness would be overtaken during catch-up, and then vouch for an incomplete log.
+		if err := config.Witness.Remove(); err != nil {
+			return fmt.Errorf("remove witness: %w", err)
+		}
+	}
+	if disk.isSnapshotDamaged {
+		if err := r.snapshots.Discard(); err != nil {
+			return fmt.Errorf("set damaged snapshot aside: %w", err)
+		}
+	}
+	if err := r.log.Prepare(); err != nil {
+		return fmt.Errorf("prepare WAL: %w", err)
+	}
+	r.apply.scheduleSnapshot(config, 0, r.incarnation)
+	r.signal(StageConsensus)
+	return nil
+}
+
+// TrustDisk writes the witness of a stopped replica whose disk the operator knows to be current.
+func TrustDisk(fileSystem vfs.FS, dataDirectory string, witness wal.Witness) (err error) {
+	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.log.Close()) }()
+	if disk.damage != nil {
+		return fmt.Errorf("data directory %s cannot be current: %w", dataDirectory, disk.damage)
+	}
+	if disk.recovered.HardState.Term == 0 {
+		return fmt.Errorf("data directory %s cannot be current: it holds no log", dataDirectory)
+	}
+	return witness.Store(disk.log.GetDiskID(), disk.log.GetSequence())
+}
+
+// ReadDataDirectory returns the state that a stopped replica would reach if its whole log were
+// committed. It serves to restore a cluster that has lost a majority of its disks.
+func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ snapshot.Image, err error) {
+	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
+	if err != nil {
+		return snapshot.Image{}, err
+	}
+	defer func() { err = errors.Join(err, disk.log.Close()) }()
+	if disk.damage != nil {
+		return snapshot.Image{}, fmt.Errorf("read data directory %s: %w", dataDirectory, disk.damage)
+	}
+	machine := fsm.New()
+	if disk.saved != nil {
+		if err := machine.Restore(disk.saved.Image); err != nil {
+			return snapshot.Image{}, fmt.Errorf("restore snapshot: %w", err)
+		}
+	} else if len(disk.recovered.Entries) == 0 {
+		return snapshot.Image{}, fmt.Errorf("data directory %s holds no data", dataDirectory)
+	}
+	for _, entry := range disk.recovered.Entries {
+		machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
+		if entry.Type != raft.EntryCommands {
+			continue
+		}
+		for _, payload := raft.DecodeProposal(&entry); len(payload) > 0; {
+			var next command
+			if next, payload = cutCommand(payload); !next.isHashReport {
+				machine.Apply(next.data, nil)
+			}
+		}
+	}
+	return machine.Capture().BuildImage(), nil
+}

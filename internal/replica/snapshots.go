@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"quorate/internal/clock"
+	"quorate/internal/fsm"
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+)
+
+// capturedState is the applied state at one position. Taking it does not pause apply.
+type capturedState struct {
+	position   raft.Position
+	membership raft.Membership
+	capture    *fsm.Capture
+}
+
+func (r *Replica) captureState() *capturedState {
+	return &capturedState{r.apply.position, *r.appliedMembership.Load(), r.machine.Capture()}
+}
+
+// buildSnapshot must be called exactly once, and not by the apply stage.
+func (s *capturedState) buildSnapshot() *snapshot.Snapshot {
+	return &snapshot.Snapshot{Position: s.position, Membership: s.membership, Image: s.capture.BuildImage()}
+}
+
+type snapshotTask struct {
+	state *capturedState
+	// header is set if the snapshot is for a peer; otherwise it is for the disk.
+	header *raft.Message
+}
+
+type snapshotStage struct {
+	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
+	unsaved *snapshot.Snapshot
+	// isSaving is set by the apply stage and cleared once the snapshot is saved.
+	isSaving atomic.Bool
+	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
+	cancelSave atomic.Pointer[context.CancelFunc]
+}
+
+// scheduleSnapshot adds up to 25%, different for each replica, so that they do not write at the same time.
+func (a *applyStage) scheduleSnapshot(config *Config, appendedBytes int64, incarnation raft.Incarnation) {
+	a.snapshotLogBytes = appendedBytes + config.SnapshotLogBytes + config.SnapshotLogBytes*int64(incarnation[0])/1024
+}
+
+func (r *Replica) startSnapshotIfDue() {
+	appendedBytes := r.log.GetAppendedBytes()
+	if appendedBytes >= r.apply.snapshotLogBytes && r.apply.position.Index > 0 && r.snapshotting.isSaving.CompareAndSwap(false, true) {
+		r.apply.scheduleSnapshot(&r.config, appendedBytes, r.incarnation)
+		r.enqueueSnapshotTask(snapshotTask{state: r.captureState()})
+	}
+}
+
+func (r *Replica) enqueueSnapshotTask(task snapshotTask) {
+	r.snapshotTasks.push(task)
+	r.signal(StageSnapshot)
+}
+
+// sendSnapshot sends the applied state from memory; the snapshot on disk is not involved.
+func (r *Replica) sendSnapshot(header raft.Message) {
+	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) {
+		r.enqueueSnapshotTask(snapshotTask{state: state, header: &header})
+		r.interruptSave()
+	}})
+}
+
+func (r *Replica) interruptSave() {
+	if cancel := r.snapshotting.cancelSave.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+func (r *Replica) stepSnapshot() error {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	r.snapshotting.cancelSave.Store(&cancel)
+	tasks := r.snapshotTasks.takeAll()
+	for _, task := range tasks {
+		if task.header != nil {
+			r.startSnapshotTransfer(task.header, task.state.buildSnapshot())
+		} else {
+			r.snapshotting.unsaved = task.state.buildSnapshot()
+		}
+	}
+	clear(tasks)
+	unsaved := r.snapshotting.unsaved
+	if unsaved == nil || unsaved.Position.Index > r.savedIndex.Load() {
+		return nil
+	}
+	startTime := clock.ReadMonotonic()
+	if err := r.snapshots.Save(ctx, unsaved, true); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return fmt.Errorf("save snapshot at index %d: %w", unsaved.Position.Index, err)
+	}
+	r.log.Release(unsaved.Position.Index)
+	r.config.Logger.Info("snapshot saved", "index", unsaved.Position.Index, "duration", clock.ReadMonotonic()-startTime)
+	r.snapshotting.unsaved = nil
+	r.snapshotting.isSaving.Store(false)
+	return nil
+}
+
+func (r *Replica) startSnapshotTransfer(header *raft.Message, s *snapshot.Snapshot) {
+	index := s.Position.Index
+	logger := r.config.Logger.With("member", formatID(header.To), "index", index)
+	logger.Info("sending a snapshot")
+	r.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), s, func(err error) {
+		if err != nil {
+			logger.Warn("snapshot transfer failed", "error", err)
+		}
+		r.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header, index) })
+	})
+}
+
+// CaptureSnapshot returns the state after a read barrier, for a backup.
+func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Snapshot, error) {
+	if err := r.WaitForReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	captured := make(chan *capturedState, 1)
+	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
+	select {
+	case state := <-captured:
+		return state.buildSnapshot(), nil
+	case <-r.lifetime.Done():
+		return nil, ErrStopped
+	}
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"strconv"
+
+	"quorate/internal/raft"
+)
+
+// Status is a summary of a replica.
+type Status struct {
+	raft.Status
+	ClusterID    uint64
+	MemberID     raft.MemberID
+	AppliedIndex uint64
+	IsAvailable  bool
+	// Membership is the applied membership.
+	Membership raft.Membership
+	// Peers is empty unless this replica leads.
+	Peers []raft.PeerStatus
+	// LeaderChangeCount counts the leaders that this process has seen.
+	LeaderChangeCount uint64
+}
+
+// GetStatus returns a summary of the replica.
+func (r *Replica) GetStatus() Status {
+	appliedIndex := r.appliedIndex.Load()
+	r.nodeMutex.Lock()
+	defer r.nodeMutex.Unlock()
+	return Status{
+		Status: r.consensus.node.GetStatus(), ClusterID: r.config.ClusterID, MemberID: r.config.MemberID,
+		AppliedIndex: appliedIndex, IsAvailable: r.IsAvailable(), Membership: *r.appliedMembership.Load(),
+		Peers: r.consensus.node.ListPeers(), LeaderChangeCount: r.consensus.leaderChangeCount,
+	}
+}
+
+// GetTerm returns the current Raft term.
+func (r *Replica) GetTerm() uint64 { return r.term.Load() }
+
+// HasLeader reports whether the replica knows a leader.
+func (r *Replica) HasLeader() bool { return r.leaderID.Load() != 0 }
+
+// IsVerified reports whether the replica's disk is known to be current.
+func (r *Replica) IsVerified() bool { return r.isVerified.Load() }
+
+// IsAvailable reports whether a read barrier succeeded within the last three election timeouts.
+func (r *Replica) IsAvailable() bool { return r.isAvailable.Load() }
+
+func (r *Replica) isLeader() bool { return raft.MemberID(r.leaderID.Load()) == r.config.MemberID }
+
+func (r *Replica) publishStatus() {
+	c := &r.consensus
+	previous, status := c.status, c.node.GetStatus()
+	c.status = status
+	if status.SavedIndex != previous.SavedIndex {
+		r.savedIndex.Store(status.SavedIndex)
+	}
+	logger := r.config.Logger
+	if status.Term != previous.Term || status.LeaderID != previous.LeaderID {
+		r.term.Store(status.Term)
+		r.leaderID.Store(uint64(status.LeaderID))
+		if status.LeaderID != 0 {
+			c.leaderChangeCount++
+			leader, _ := c.latestMembership.FindMember(status.LeaderID)
+			logger.Info("leader elected", "leader", leader.Name, "member", formatID(status.LeaderID), "term", status.Term)
+		} else if previous.LeaderID != 0 {
+			logger.Warn("leader lost", "member", formatID(previous.LeaderID), "term", previous.Term)
+		}
+	}
+	if status.IsVerified && !previous.IsVerified {
+		r.isVerified.Store(true)
+		logger.Info("disk is verified", "index", status.SavedIndex)
+	}
+	if status.WaitReason != previous.WaitReason && status.WaitReason != "" {
+		logger.Warn("no leader can be elected", "reason", status.WaitReason)
+	}
+}
+
+func formatID(id raft.MemberID) string { return strconv.FormatUint(uint64(id), 16) }

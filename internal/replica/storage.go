@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+
+	"quorate/internal/clock"
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+)
+
+type storageTask struct {
+	write raft.Write
+	// snapshot is the one that write names, if any.
+	snapshot *snapshot.Snapshot
+}
+
+// stepStorage never retries: after a failed sync, the kernel may have dropped the unsaved pages.
+func (r *Replica) stepStorage() error {
+	tasks := r.writes.takeAll()
+	defer clear(tasks)
+	for index := range tasks {
+		if err := r.saveWrite(&tasks[index]); err != nil {
+			return err
+		}
+		r.enqueueReport((*raft.Node).ReportSaved)
+	}
+	return nil
+}
+
+func (r *Replica) saveWrite(task *storageTask) error {
+	write := &task.write
+	if task.snapshot != nil {
+		r.interruptSave()
+		if err := r.snapshots.Save(r.lifetime, task.snapshot, true); err != nil {
+			return fmt.Errorf("save received snapshot: %w", err)
+		}
+		if err := r.log.Reset(write.HardState, write.Snapshot); err != nil {
+			return fmt.Errorf("reset WAL: %w", err)
+		}
+	}
+	startTime := clock.ReadMonotonic()
+	if err := r.log.Append(write.HardState, write.Entries); err != nil {
+		return fmt.Errorf("append to WAL: %w", err)
+	}
+	if r.config.ObserveSync != nil {
+		r.config.ObserveSync(clock.ReadMonotonic() - startTime)
+	}
+	if write.IsVerified {
+		if err := r.config.Witness.Store(r.log.GetDiskID(), r.log.GetSequence()); err != nil {
+			return fmt.Errorf("update witness: %w", err)
+		}
+	}
+	return nil
+}
