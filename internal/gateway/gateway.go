@@ -1,0 +1,122 @@
+// Package gateway serves etcd's HTTP interface: the v3 API as JSON, the version and the health checks.
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdgateway "go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	electiongateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	lockgateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"quorate/internal/rpc"
+)
+
+// maxBodyBytes is well above the base64 form of the largest request.
+const maxBodyBytes = 8 << 20
+
+// apiPrefixes includes the prefixes of etcd 3.2 and 3.3, which some libraries still use by default.
+var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
+
+// Register adds the JSON API, /version, /health and /livez to mux. The API calls conn,
+// which must pass on the identity in a call's context, as rpc.NewLocalConn does.
+func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
+	api := newAPIMux(conn)
+	for _, prefix := range apiPrefixes {
+		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
+			request = request.Clone(rpc.WithCallInfo(request.Context(), rpc.NewCallInfo(nil, request.TLS)))
+			request.URL.Path, request.URL.RawPath = apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix), ""
+			serveAPI(api, writer, request)
+		})
+	}
+	mux.HandleFunc("GET /version", serveVersion)
+	mux.HandleFunc("GET /health", checkReady.serveHealth)
+	mux.HandleFunc("GET /livez", serveLiveness)
+}
+
+func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
+	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}))
+	ctx := context.Background()
+	if err := errors.Join(
+		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(conn)),
+		etcdgateway.RegisterWatchHandlerClient(ctx, mux, etcdserverpb.NewWatchClient(conn)),
+		etcdgateway.RegisterLeaseHandlerClient(ctx, mux, etcdserverpb.NewLeaseClient(conn)),
+		etcdgateway.RegisterClusterHandlerClient(ctx, mux, etcdserverpb.NewClusterClient(conn)),
+		etcdgateway.RegisterMaintenanceHandlerClient(ctx, mux, etcdserverpb.NewMaintenanceClient(conn)),
+		etcdgateway.RegisterAuthHandlerClient(ctx, mux, etcdserverpb.NewAuthClient(conn)),
+		lockgateway.RegisterLockHandlerClient(ctx, mux, v3lockpb.NewLockClient(conn)),
+		electiongateway.RegisterElectionHandlerClient(ctx, mux, v3electionpb.NewElectionClient(conn)),
+	); err != nil {
+		panic(fmt.Sprintf("register the generated gateway routes: %v", err))
+	}
+	return mux
+}
+
+func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Request) {
+	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyBytes)
+	isBidirectional := request.URL.Path == "/v3/watch" || request.URL.Path == "/v3/lease/keepalive"
+	if isBidirectional && request.ContentLength < 0 {
+		// The client may keep sending. The generated handler can return while its
+		// goroutine still reads the body, so the connection cannot be reused.
+		writer.Header().Set("Connection", "close")
+		// Only HTTP/2 lacks the option, and it is always full duplex.
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+	} else {
+		// net/http discards an unread body at the first response, and detects a
+		// client that has gone only after the body has been read.
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			statusCode := http.StatusBadRequest
+			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+				statusCode = http.StatusRequestEntityTooLarge
+			}
+			http.Error(writer, fmt.Sprintf("read the request body (at most %d bytes): %v", maxBodyBytes, err), statusCode)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	buffered := &messageWriter{ResponseWriter: writer}
+	api.ServeHTTP(buffered, request)
+	// A write error means that the client has gone.
+	_ = buffered.writeMessage()
+}
+
+// messageWriter makes each flushed message one HTTP chunk. The generated handlers write a message
+// and its newline separately, and libraries such as etcd3gw parse every chunk as one JSON document.
+type messageWriter struct {
+	http.ResponseWriter
+	message []byte
+}
+
+func (w *messageWriter) Write(data []byte) (int, error) {
+	w.message = append(w.message, data...)
+	return len(data), nil
+}
+
+// FlushError is called by http.ResponseController.
+func (w *messageWriter) FlushError() error {
+	if err := w.writeMessage(); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w *messageWriter) writeMessage() error {
+	_, err := w.ResponseWriter.Write(w.message)
+	w.message = nil
+	return err
+}
