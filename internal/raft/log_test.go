@@ -1,0 +1,64 @@
+package raft
+
+import (
+	"reflect"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestMemoryLogMatchesSlice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var log memoryLog
+		baseIndex := rapid.Uint64Range(0, 600).Draw(t, "baseIndex")
+		log.reset(Position{Index: baseIndex}, nil)
+		var expected []Entry
+		drawCount := func(t *rapid.T) int { return rapid.IntRange(0, len(expected)).Draw(t, "count") }
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				for count := range rapid.IntRange(1, 300).Draw(t, "count") {
+					entry := Entry{Index: baseIndex + uint64(len(expected)) + 1, Data: make([]byte, count%7)}
+					log.appendEntry(entry)
+					expected = append(expected, entry)
+				}
+			},
+			"truncate": func(t *rapid.T) {
+				expected = expected[:drawCount(t)]
+				log.truncateAfter(baseIndex + uint64(len(expected)))
+			},
+			"discard": func(t *rapid.T) {
+				count := drawCount(t)
+				expected, baseIndex = expected[count:], baseIndex+uint64(count)
+				log.discardThrough(baseIndex)
+			},
+			"": func(t *rapid.T) {
+				actual := log.copyEntries(nil, baseIndex, log.lastIndex)
+				if len(actual) != len(expected) || (len(actual) > 0 && !reflect.DeepEqual(actual, expected)) {
+					t.Fatalf("log has %d entries that differ from the %d expected", len(actual), len(expected))
+				}
+				count, byteCount := drawCount(t), int64(0)
+				for _, entry := range expected[:count] {
+					byteCount += int64(len(entry.Data)) + entryOverheadBytes
+				}
+				if index := log.findIndexWithinBytes(baseIndex, byteCount); index != baseIndex+uint64(count) {
+					t.Fatalf("index within %d bytes is %d, expected %d", byteCount, index, baseIndex+uint64(count))
+				}
+			},
+		})
+	})
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	entries := []Entry{{Index: 7, Term: 2, LogTime: 3, Type: EntryTick, Data: []byte("data")}}
+	f.Add((&Message{Type: MessageAppend, Term: 2, IsVerified: true, Entries: entries, Proposals: entries}).AppendEncoded(nil))
+	f.Add([]byte{messageFormatVersion})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second Message
+		if first.Decode(encoded) != nil {
+			return
+		}
+		if err := second.Decode(first.AppendEncoded(nil)); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("round trip gave %+v, %v; expected %+v", second, err, first)
+		}
+	})
+}
