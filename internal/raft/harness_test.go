@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"quorate/internal/clock"
 )
 
 const testElectionTimeout = time.Second
@@ -38,7 +36,7 @@ func newTestCluster(t *testing.T, nodeCount int, useLeaderLease bool) *testClust
 			ID: member.ID, Incarnation: Incarnation{byte(member.ID)}, ElectionTimeout: testElectionTimeout,
 			UseLeaderLease: useLeaderLease, RetainedLogBytes: 1 << 20, MaxInflightBytes: 1 << 16,
 			Random: rand.New(rand.NewPCG(uint64(member.ID), 0)),
-		}, RecoveredState{Membership: membership}, clock.Sample{Boot: c.now, Raw: c.now})})
+		}, RecoveredState{Membership: membership}, Time{Boot: c.now, Raw: c.now})})
 	}
 	c.advanceTime(testElectionTimeout)
 	for _, node := range c.nodes {
@@ -59,7 +57,7 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 // deliverMessages runs the nodes until they are idle, without advancing time.
 func (c *testCluster) deliverMessages() {
 	for _, node := range c.nodes {
-		node.SetTime(clock.Sample{Boot: c.now, Raw: c.now})
+		node.SetTime(Time{Boot: c.now, Raw: c.now})
 	}
 	for isBusy := true; isBusy; {
 		isBusy = false

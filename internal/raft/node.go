@@ -13,9 +13,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
-
-	"quorate/internal/clock"
 )
+
+// Time has the fields of clock.Sample. Log time uses Raw, and everything else uses Boot.
+type Time struct {
+	Boot time.Duration
+	Raw  time.Duration
+}
 
 // Config holds the constant parameters of a Node.
 type Config struct {
@@ -54,7 +58,7 @@ const (
 // Node is one member's consensus state. It is not safe for concurrent use.
 type Node struct {
 	config Config
-	now    clock.Sample
+	now    Time
 
 	term       uint64
 	vote       MemberID
@@ -80,7 +84,7 @@ type Node struct {
 }
 
 // NewNode returns a follower.
-func NewNode(config Config, state RecoveredState, now clock.Sample) *Node {
+func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
 	n.log.reset(state.Base, state.Membership)
 	for _, entry := range state.Entries {
@@ -99,7 +103,7 @@ func NewNode(config Config, state RecoveredState, now clock.Sample) *Node {
 }
 
 // SetTime sets the time of the inputs that follow.
-func (n *Node) SetTime(now clock.Sample) { n.now = now }
+func (n *Node) SetTime(now Time) { n.now = now }
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {

@@ -34,6 +34,7 @@ func TestEntryCommitsOnlyWhenMajorityHasSavedIt(t *testing.T) {
 	if actual := leader.listAppliedPayloads(); len(actual) != 0 {
 		t.Fatalf("leader applied %q, which one of three nodes has saved", actual)
 	}
+	follower.isDiskStuck = false
 	follower.ReportSaved()
 	c.deliverMessages()
 	if actual := leader.listAppliedPayloads(); len(actual) != 1 {
@@ -117,6 +118,7 @@ func TestLogTimeExcludesTimeWithoutLeader(t *testing.T) {
 			for _, node := range c.nodes {
 				node.AdvanceLogTime(time.Hour, 0)
 			}
+			c.deliverMessages()
 		}
 	}
 	advanceWithTicks(time.Second)

@@ -36,7 +36,7 @@ func (r *Replica) stepConsensus() error {
 	c.inputs = r.inbox.swap(c.inputs)
 	r.proposals.sealOpenBatch()
 	now := r.config.Clock.ReadSample()
-	c.node.SetTime(now)
+	c.node.SetTime(raft.Time(now))
 
 	for index := range c.inputs.frames {
 		r.handleFrame(&c.inputs.frames[index])

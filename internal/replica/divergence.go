@@ -23,8 +23,9 @@ type checkpoint struct {
 // recordCheckpoint proposes a hash report: member ID (8) | index (8) | hash (8).
 func (r *Replica) recordCheckpoint() {
 	own := checkpoint{index: r.apply.position.Index, hash: r.machine.GetHash()}
-	checkpoints := r.apply.checkpoints
-	r.apply.checkpoints = append(checkpoints[max(len(checkpoints)+1-maxCheckpoints, 0):], own)
+	if r.apply.checkpoints = append(r.apply.checkpoints, own); len(r.apply.checkpoints) > maxCheckpoints {
+		r.apply.checkpoints = r.apply.checkpoints[1:]
+	}
 	// While it replays old entries, a replica only compares.
 	if !r.IsAvailable() {
 		return

@@ -97,7 +97,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
 		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,
 		RetainedLogBytes: config.RetainedLogBytes, MaxInflightBytes: config.MaxInflightBytes,
-	}, state, config.Clock.ReadSample())
+	}, state, raft.Time(config.Clock.ReadSample()))
 
 	if disk.damage != nil {
 		if _, membership := r.consensus.node.GetMemberships(); membership.CountVoters() <= 1 {
