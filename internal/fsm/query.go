@@ -9,7 +9,7 @@ import (
 )
 
 // Query evaluates reads concurrently with apply. One goroutine at a time may use a Query,
-// and a response is valid until its next call. Requests must have passed Validate.
+// and a response is valid until its next call.
 //
 // Permissions are checked against an auth state at least as new as the data, so
 // nothing that was written after a revocation is returned.

@@ -15,9 +15,6 @@ func (m *Machine) applyTxn(message []byte) error {
 	if err := m.txn.Decode(message); err != nil {
 		return err
 	}
-	if err := m.txn.Validate(); err != nil {
-		return err
-	}
 	e := &m.executor
 	e.transaction = m.store.Begin()
 	err := e.runTxn(e.transaction, &m.txn)

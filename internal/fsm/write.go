@@ -12,9 +12,6 @@ func (m *Machine) applyPut(message []byte) error {
 	if err := request.Decode(message); err != nil {
 		return err
 	}
-	if err := request.Validate(); err != nil {
-		return err
-	}
 	e := &m.executor
 	if !e.isPutPermitted(&request) {
 		return rpctypes.ErrGRPCPermissionDenied
@@ -31,9 +28,6 @@ func (m *Machine) applyPut(message []byte) error {
 func (m *Machine) applyDelete(message []byte) error {
 	var request wire.DeleteRequest
 	if err := request.Decode(message); err != nil {
-		return err
-	}
-	if err := request.Validate(); err != nil {
 		return err
 	}
 	e := &m.executor

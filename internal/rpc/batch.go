@@ -8,6 +8,9 @@ type Flusher interface {
 // Batch collects work so that each connection is written once for many messages.
 // The zero value is ready for use. One goroutine owns a Batch.
 type Batch struct {
+	// ReadGroup is deferred work that handlers extend with the reads of this batch. Its FlushBatch resets it.
+	ReadGroup Flusher
+
 	flushers []Flusher
 }
 

@@ -29,8 +29,15 @@ type RangeRequest struct {
 	IsSerializable, IsKeysOnly, IsCountOnly bool
 }
 
-// Decode replaces r with the content of message.
+// Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *RangeRequest) Decode(message []byte) error {
+	if err := r.decode(message); err != nil {
+		return err
+	}
+	return r.validate()
+}
+
+func (r *RangeRequest) decode(message []byte) error {
 	*r = RangeRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -66,8 +73,7 @@ func (r *RangeRequest) Decode(message []byte) error {
 	return reader.GetError()
 }
 
-// Validate returns etcd's error for a request that is invalid in every state.
-func (r *RangeRequest) Validate() error {
+func (r *RangeRequest) validate() error {
 	if len(r.Key) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}
@@ -95,8 +101,15 @@ type PutRequest struct {
 	ReturnsPrevious, IgnoresValue, IgnoresLease bool
 }
 
-// Decode replaces r with the content of message.
+// Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *PutRequest) Decode(message []byte) error {
+	if err := r.decode(message); err != nil {
+		return err
+	}
+	return r.validate()
+}
+
+func (r *PutRequest) decode(message []byte) error {
 	*r = PutRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -118,8 +131,7 @@ func (r *PutRequest) Decode(message []byte) error {
 	return reader.GetError()
 }
 
-// Validate returns etcd's error for a request that is invalid in every state.
-func (r *PutRequest) Validate() error {
+func (r *PutRequest) validate() error {
 	switch {
 	case len(r.Key) == 0:
 		return rpctypes.ErrGRPCEmptyKey
@@ -137,8 +149,15 @@ type DeleteRequest struct {
 	ReturnsPrevious bool
 }
 
-// Decode replaces r with the content of message.
+// Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *DeleteRequest) Decode(message []byte) error {
+	if err := r.decode(message); err != nil {
+		return err
+	}
+	return r.validate()
+}
+
+func (r *DeleteRequest) decode(message []byte) error {
 	*r = DeleteRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -154,8 +173,7 @@ func (r *DeleteRequest) Decode(message []byte) error {
 	return reader.GetError()
 }
 
-// Validate returns etcd's error for a request that is invalid in every state.
-func (r *DeleteRequest) Validate() error {
+func (r *DeleteRequest) validate() error {
 	if len(r.Key) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}

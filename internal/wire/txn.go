@@ -78,11 +78,11 @@ func (o *Operation) decode(message []byte, depth int, elementCount *int) error {
 		var err error
 		switch reader.Tag {
 		case 1<<3 | BytesType:
-			o.Kind, err = OperationRange, o.Range.Decode(reader.Bytes)
+			o.Kind, err = OperationRange, o.Range.decode(reader.Bytes)
 		case 2<<3 | BytesType:
-			o.Kind, err = OperationPut, o.Put.Decode(reader.Bytes)
+			o.Kind, err = OperationPut, o.Put.decode(reader.Bytes)
 		case 3<<3 | BytesType:
-			o.Kind, err = OperationDelete, o.Delete.Decode(reader.Bytes)
+			o.Kind, err = OperationDelete, o.Delete.decode(reader.Bytes)
 		case 4<<3 | BytesType:
 			o.Kind, o.Txn = OperationTxn, new(TxnRequest)
 			err = o.Txn.decode(reader.Bytes, depth+1, elementCount)
@@ -100,14 +100,14 @@ type TxnRequest struct {
 	Success, Failure []Operation
 }
 
-// Decode replaces t with the content of message.
+// Decode replaces t with the content of message. It returns etcd's error for a request
+// that is invalid in every state, except for what CheckDuplicateKeys finds.
 func (t *TxnRequest) Decode(message []byte) error {
 	elementCount := 0
-	err := t.decode(message, 0, &elementCount)
-	if err != nil {
-		*t = TxnRequest{}
+	if err := t.decode(message, 0, &elementCount); err != nil {
+		return err
 	}
-	return err
+	return t.validate(MaxTxnOperations)
 }
 
 func (t *TxnRequest) decode(message []byte, depth int, elementCount *int) error {
@@ -157,11 +157,6 @@ func (t *TxnRequest) GetBranches() [2][]Operation {
 	return [2][]Operation{t.Success, t.Failure}
 }
 
-// Validate returns etcd's error for a request that is invalid in every state, except for duplicate keys.
-func (t *TxnRequest) Validate() error {
-	return t.validate(MaxTxnOperations)
-}
-
 func (t *TxnRequest) validate(maxOperations int) error {
 	remainingOperations := maxOperations - t.getLongestListLength()
 	if remainingOperations < 0 {
@@ -185,11 +180,11 @@ func (t *TxnRequest) validate(maxOperations int) error {
 func (o *Operation) validate(maxOperations int) error {
 	switch o.Kind {
 	case OperationRange:
-		return o.Range.Validate()
+		return o.Range.validate()
 	case OperationPut:
-		return o.Put.Validate()
+		return o.Put.validate()
 	case OperationDelete:
-		return o.Delete.Validate()
+		return o.Delete.validate()
 	case OperationTxn:
 		return o.Txn.validate(maxOperations)
 	}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/auth"
+	"quorate/internal/rpc"
+)
+
+// errAuthStateBehind means that this replica's auth state does not accept the caller, but may be out of date.
+var errAuthStateBehind = errors.New("the auth state needs a read barrier")
+
+// identifyCaller returns the caller's identity without a barrier. Its only error is
+// errAuthStateBehind: the caller must then take the barrier and use confirmCaller.
+func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
+	state := b.machine.GetAuthState()
+	if !state.IsEnabled {
+		// A token that is newer than the state shows that auth was enabled meanwhile.
+		if token := getToken(info); token != "" {
+			if claims, _ := b.tokens.VerifyToken(state, token); claims.Identity.CredentialVersion > state.Version {
+				return auth.Identity{}, errAuthStateBehind
+			}
+		}
+		return auth.Identity{}, nil
+	}
+	identity, err := b.confirmCaller(info)
+	if err != nil {
+		return auth.Identity{}, errAuthStateBehind
+	}
+	return identity, nil
+}
+
+// confirmCaller returns the caller's identity or etcd's error. A refusal is final only after a barrier.
+// A token takes precedence over the common name of a client certificate.
+func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
+	state := b.machine.GetAuthState()
+	var identity auth.Identity
+	if !state.IsEnabled {
+		return identity, nil
+	}
+	if token := getToken(info); token != "" {
+		claims, isValid := b.tokens.VerifyToken(state, token)
+		if !isValid || claims.Expiry <= b.machine.GetLogTime() {
+			return identity, rpctypes.ErrGRPCInvalidAuthToken
+		}
+		identity = claims.Identity
+	} else if tlsState := info.GetTLSState(); tlsState != nil && len(tlsState.VerifiedChains) > 0 {
+		identity.Name = tlsState.VerifiedChains[0][0].Subject.CommonName
+	}
+	_, err := state.ResolveUser(identity)
+	return identity, err
+}
+
+func getToken(info rpc.CallInfo) string {
+	token := info.GetMetadata(rpctypes.TokenFieldNameGRPC)
+	if token == "" {
+		token = info.GetMetadata(rpctypes.TokenFieldNameSwagger)
+	}
+	return strings.TrimPrefix(token, "Bearer ")
+}
+
+// authorizeRead returns etcd's error unless identity may read the range now.
+func (b *Backend) authorizeRead(identity auth.Identity, key, end []byte) error {
+	user, err := b.machine.GetAuthState().ResolveUser(identity)
+	if err == nil && !user.CanRead(key, end) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return err
+}
+
+// getAuthVersion returns a number that changes with every auth change, before any later write is visible.
+func (b *Backend) getAuthVersion() uint64 {
+	return b.machine.GetAuthState().Version
+}
+
+// accessLevel is what a call requires while auth is enabled.
+type accessLevel int
+
+const (
+	accessUser accessLevel = iota // any user
+	accessRoot                    // a user with the root role
+)
+
+// authorizeCall admits and authorizes the call of a generated handler. It may block.
+//
+// accessRoot always takes the barrier while auth is enabled, so that a lagging replica does not honor a
+// revoked role. Otherwise only a refusal takes it, so that status calls work without a quorum.
+func (b *Backend) authorizeCall(ctx context.Context, level accessLevel) error {
+	info := rpc.GetCallInfo(ctx)
+	if err := b.admitCall(info); err != nil {
+		return err
+	}
+	if _, err := b.identifyCaller(info); err == nil && (level == accessUser || !b.machine.GetAuthState().IsEnabled) {
+		return nil
+	}
+	caller, err := b.confirmCall(ctx)
+	if err == nil && level == accessRoot && !caller.user.IsRoot() {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return err
+}
+
+// confirmedCaller is a caller that was accepted by the auth state after a barrier.
+type confirmedCaller struct {
+	identity auth.Identity
+	user     *auth.User
+	state    *auth.State
+}
+
+// waitForBarrier admits the call of a generated handler and takes the read barrier.
+func (b *Backend) waitForBarrier(ctx context.Context) error {
+	if err := b.admitCall(rpc.GetCallInfo(ctx)); err != nil {
+		return err
+	}
+	return convertError(b.replica.WaitForReadBarrier(ctx))
+}
+
+// confirmCall is waitForBarrier followed by the identification of the caller.
+func (b *Backend) confirmCall(ctx context.Context) (caller confirmedCaller, err error) {
+	if err := b.waitForBarrier(ctx); err != nil {
+		return caller, err
+	}
+	if caller.identity, err = b.confirmCaller(rpc.GetCallInfo(ctx)); err != nil {
+		return caller, err
+	}
+	caller.state = b.machine.GetAuthState()
+	caller.user, err = caller.state.ResolveUser(caller.identity)
+	return caller, err
+}

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/fsm"
+	"quorate/internal/rpc"
+	"quorate/internal/wire"
+)
+
+const (
+	// maxPendingReadBytes admits about 120,000 small reads.
+	maxPendingReadBytes = 128 << 20
+	// readOverheadBytes estimates the memory of a pending read besides its request, transport included.
+	readOverheadBytes = 1 << 10
+
+	maxQueuedReadsPerTier = 4096
+	tierQueueTimeout      = 30 * time.Second
+)
+
+// inlineBudget is the work that a read may do on a shared worker, about 100 µs.
+var inlineBudget = fsm.Budget{KeyCount: 256, ResponseBytes: 128 << 10}
+
+// readTier runs reads that exceeded a smaller budget. A read's size is not known in advance,
+// so it starts inline and is evaluated again in each next tier until it fits. The abandoned
+// attempts are much smaller than the last one, and a read never queues behind a far larger one.
+type readTier struct {
+	budget fsm.Budget
+	// slots bounds the concurrency, and so the memory of the responses being built.
+	slots       chan struct{}
+	queuedCount atomic.Int64
+}
+
+func buildReadTiers(processorCount int) []*readTier {
+	return []*readTier{
+		{budget: fsm.Budget{KeyCount: 32 << 10, ResponseBytes: 8 << 20}, slots: make(chan struct{}, max(processorCount*3/4, 1))},
+		{budget: fsm.UnlimitedBudget, slots: make(chan struct{}, min(max(processorCount/4, 1), 2))},
+	}
+}
+
+// acquireSlot waits for a slot and reports whether it got one. The caller must then call releaseSlot.
+func (t *readTier) acquireSlot() bool {
+	defer t.queuedCount.Add(-1)
+	if t.queuedCount.Add(1) > maxQueuedReadsPerTier {
+		return false
+	}
+	select {
+	case t.slots <- struct{}{}:
+		return true
+	case <-time.After(tierQueueTimeout):
+		return false
+	}
+}
+
+func (t *readTier) releaseSlot() {
+	<-t.slots
+}
+
+// reserveRead counts request toward maxPendingReadBytes and reports whether it fits.
+func (b *Backend) reserveRead(request []byte) bool {
+	if b.pendingReadBytes.Add(int64(len(request))+readOverheadBytes) > maxPendingReadBytes {
+		b.releaseRead(request)
+		return false
+	}
+	return true
+}
+
+func (b *Backend) releaseRead(request []byte) {
+	b.pendingReadBytes.Add(-int64(len(request)) - readOverheadBytes)
+}
+
+// pendingRead is a Range or a read-only Txn call.
+type pendingRead struct {
+	backend *Backend
+	call    rpc.Call
+	// request is a copy of the validated message. It is decoded again when it runs, which
+	// costs less than keeping the decoded form of every pending transaction.
+	request []byte
+	isTxn   bool
+	options fsm.QueryOptions
+}
+
+var (
+	pendingReadPool = sync.Pool{New: func() any { return new(pendingRead) }}
+	txnPool         = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
+)
+
+// startRead answers a validated read, after a barrier unless it is serializable.
+func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, isTxn, isSerializable bool) {
+	if err := b.admitCall(call); err != nil {
+		call.Fail(batch, err)
+		return
+	}
+	if !b.reserveRead(request) {
+		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	read := pendingReadPool.Get().(*pendingRead)
+	read.backend, read.call, read.isTxn, read.request = b, call, isTxn, append(read.request, request...)
+	if isSerializable {
+		if _, err := b.identifyCaller(call); err == nil {
+			read.executeRead(batch, nil)
+			return
+		}
+	}
+	b.deferRead(batch, read)
+}
+
+func (r *pendingRead) executeRead(batch *rpc.Batch, err error) {
+	if err == nil {
+		r.options.Identity, err = r.backend.confirmCaller(r.call)
+	}
+	if err != nil {
+		r.finishRead(batch, nil, err)
+	} else if !r.tryRead(batch, inlineBudget) {
+		go r.runLargeRead()
+	}
+}
+
+// runLargeRead always answers, because the last tier's ErrOverBudget goes to the client.
+func (r *pendingRead) runLargeRead() {
+	var batch rpc.Batch
+	defer batch.Flush()
+	for _, tier := range r.backend.largeReads {
+		if !tier.acquireSlot() {
+			r.finishRead(&batch, nil, rpctypes.ErrGRPCRequestTooManyRequests)
+			return
+		}
+		isFinished := r.tryRead(&batch, tier.budget)
+		tier.releaseSlot()
+		if isFinished {
+			return
+		}
+	}
+}
+
+// tryRead answers the call and returns true, unless the read needs a larger budget that exists.
+func (r *pendingRead) tryRead(batch *rpc.Batch, budget fsm.Budget) (isFinished bool) {
+	backend := r.backend
+	r.options.Budget, r.options.Header = budget, backend.getQueryHeader()
+	query := backend.queries.Get().(*fsm.Query)
+	response, err := r.evaluateRequest(query)
+	if isFinished = err != fsm.ErrOverBudget || budget == fsm.UnlimitedBudget; isFinished { //nolint:errorlint // errors.Is compares status messages by reflection
+		r.finishRead(batch, response, err)
+	}
+	backend.releaseQuery(query)
+	return isFinished
+}
+
+func (r *pendingRead) evaluateRequest(query *fsm.Query) ([]byte, error) {
+	if r.isTxn {
+		txn := txnPool.Get().(*wire.TxnRequest)
+		defer txnPool.Put(txn)
+		if err := txn.Decode(r.request); err != nil {
+			return nil, err
+		}
+		return query.ReadTxn(&r.options, txn)
+	}
+	var request wire.RangeRequest
+	if err := request.Decode(r.request); err != nil {
+		return nil, err
+	}
+	return query.ReadRange(&r.options, &request)
+}
+
+func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
+	completeCall(batch, r.call, response, err)
+	r.backend.releaseRead(r.request)
+	if cap(r.request) <= maxPooledBufferBytes {
+		*r = pendingRead{request: r.request[:0]}
+		pendingReadPool.Put(r)
+	}
+}
+
+// getQueryHeader returns a header whose revision the query fills in.
+func (b *Backend) getQueryHeader() wire.Header {
+	return wire.Header{ClusterID: b.clusterID, MemberID: b.memberID, Term: b.replica.GetTerm()}
+}
+
+func (b *Backend) releaseQuery(query *fsm.Query) {
+	query.ReleaseResponse()
+	b.queries.Put(query)
+}

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/auth"
+	"quorate/internal/fsm"
+	"quorate/internal/replica"
+	"quorate/internal/rpc"
+)
+
+// maxPooledBufferBytes is the capacity above which a request buffer is not reused.
+const maxPooledBufferBytes = 16 << 10
+
+// pendingWrite is a unary call that waits for its proposal.
+type pendingWrite struct {
+	backend *Backend
+	call    rpc.Call
+}
+
+var (
+	pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
+	commandPool      = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// startWrite proposes a validated request and answers call with the result.
+func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, request []byte) {
+	if len(request) > MaxRequestBytes {
+		call.Fail(batch, rpctypes.ErrGRPCRequestTooLarge)
+		return
+	}
+	if err := b.admitCall(call); err != nil {
+		call.Fail(batch, err)
+		return
+	}
+	identity, err := b.identifyCaller(call)
+	switch {
+	case err == nil:
+		b.proposeWrite(batch, call, kind, identity, request)
+	case b.reserveRead(request):
+		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, kind: kind, request: slices.Clone(request)})
+	default:
+		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+}
+
+func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, identity auth.Identity, request []byte) {
+	write := pendingWritePool.Get().(*pendingWrite)
+	write.backend, write.call = b, call
+	if err := b.proposeCommand(kind, identity, request, write); err != nil {
+		write.releaseWrite()
+		call.Fail(batch, err)
+	}
+}
+
+// proposeCommand gives renewals priority, so that overload costs no live client its lease.
+func (b *Backend) proposeCommand(kind fsm.Kind, identity auth.Identity, request []byte, waiter replica.ProposalWaiter) error {
+	priority := replica.PriorityNormal
+	if kind == fsm.KindLeaseRenew {
+		priority = replica.PriorityHigh
+	}
+	command := commandPool.Get().(*[]byte)
+	*command = fsm.AppendCommand((*command)[:0], kind, identity, request)
+	err := b.replica.Propose(*command, priority, waiter)
+	commandPool.Put(command)
+	return convertError(err)
+}
+
+// CompleteProposal implements replica.ProposalWaiter.
+func (w *pendingWrite) CompleteProposal(result *fsm.Result) {
+	completeCall(w.backend.completions.getBatch(), w.call, result.Response, convertError(result.Err))
+	w.releaseWrite()
+}
+
+func (w *pendingWrite) releaseWrite() {
+	*w = pendingWrite{}
+	pendingWritePool.Put(w)
+}
+
+func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {
+	if err != nil {
+		call.Fail(batch, err)
+	} else {
+		call.Reply(batch, response)
+	}
+}
+
+// unidentifiedWrite waits for a barrier, because the local auth state did not accept its caller.
+// Unauthenticated requests therefore never reach the log.
+type unidentifiedWrite struct {
+	backend *Backend
+	call    rpc.Call
+	kind    fsm.Kind
+	request []byte
+}
+
+func (w *unidentifiedWrite) executeRead(batch *rpc.Batch, err error) {
+	w.backend.releaseRead(w.request)
+	var identity auth.Identity
+	if err == nil {
+		identity, err = w.backend.confirmCaller(w.call)
+	}
+	if err != nil {
+		w.call.Fail(batch, err)
+		return
+	}
+	w.backend.proposeWrite(batch, w.call, w.kind, identity, w.request)
+}
