@@ -70,7 +70,7 @@ func measureAppends(ctx context.Context, log *wal.Log) (latencies []time.Duratio
 // BenchmarkAppendDuringSave reports the append latency of five logs while stores on the same disk
 // continuously replace a snapshot of 32 MiB. Run it with -benchtime=1x.
 func BenchmarkAppendDuringSave(b *testing.B) {
-	for _, load := range []struct{ storeCount, mebibytesPerSecond int }{{0, 0}, {1, 16}, {5, 16}, {1, 64}, {1, 0}} {
+	for _, load := range []struct{ storeCount, mebibytesPerSecond int }{{0, 0}, {1, 8}, {5, 8}, {5, 16}, {5, 0}} {
 		b.Run(fmt.Sprintf("stores=%d/MiBps=%d", load.storeCount, load.mebibytesPerSecond), func(b *testing.B) {
 			ctx, cancel := context.WithTimeout(b.Context(), 6*time.Second)
 			defer cancel()

@@ -16,7 +16,7 @@ const (
 	maxPacedSeconds   = 20
 	unpacedWriteBytes = 1 << 20
 	// removalCostBytes is charged to the pacer for the removal of one file.
-	removalCostBytes = 64 << 10
+	removalCostBytes = 128 << 10
 )
 
 // Save durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.

@@ -21,12 +21,12 @@ const (
 	manifestName = "manifest"
 	blobSuffix   = ".chunk"
 
-	defaultBytesPerSecond = 16 << 20
+	defaultBytesPerSecond = 8 << 20
 )
 
 // Options configures a store.
 type Options struct {
-	// BytesPerSecond is the rate of a paced Save. The default is 16 MiB/s.
+	// BytesPerSecond is the rate of a paced Save. The default is 8 MiB/s.
 	// A Save that would take longer than 20 s at this rate runs faster.
 	BytesPerSecond int64
 }

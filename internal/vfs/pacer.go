@@ -9,7 +9,7 @@ import (
 
 // PacedWriteBytes is the size of one background write. A WAL sync can queue behind one
 // such write, so this bounds the added latency (journal/snapshots.md).
-const PacedWriteBytes = 128 << 10
+const PacedWriteBytes = 64 << 10
 
 // Pacer limits the rate of background I/O. It is not safe for concurrent use.
 type Pacer struct {
