@@ -1,0 +1,266 @@
+package codec
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// ErrMalformed means that a response is not valid protobuf.
+var ErrMalformed = errors.New("response is not valid protobuf")
+
+// KeyValue is a decoded mvccpb.KeyValue. Its slices alias the message.
+type KeyValue struct {
+	Key, Value                                    []byte
+	CreateRevision, ModRevision, Version, LeaseID int64
+}
+
+// Response holds the fields that the checks use of any unary response. Each
+// Decode method overwrites it, and its slices alias the decoded message.
+type Response struct {
+	Revision int64
+	// KeyValues concatenates the results of all ranges in the response.
+	KeyValues []KeyValue
+	// Succeeded and DeletedCount are set by DecodeTxn.
+	Succeeded    bool
+	DeletedCount int64
+	// LeaseID and TTLSeconds are set by DecodeLease.
+	LeaseID, TTLSeconds int64
+	// LockKey is set by DecodeLock.
+	LockKey []byte
+
+	// reader is a field so that passing it to a function value does not allocate.
+	reader fieldReader
+}
+
+// DecodeHeader decodes the header of any response.
+func (r *Response) DecodeHeader(message []byte) error {
+	return r.decode(message, func(*fieldReader) {})
+}
+
+// DecodeRange decodes a RangeResponse.
+func (r *Response) DecodeRange(message []byte) error {
+	return r.decode(message, r.readRangeField)
+}
+
+// DecodeTxn decodes a TxnResponse without nested transactions.
+func (r *Response) DecodeTxn(message []byte) error {
+	return r.decode(message, func(field *fieldReader) {
+		switch field.number {
+		case 2:
+			r.Succeeded = field.integer != 0
+		case 3:
+			r.readOperation(field)
+		}
+	})
+}
+
+// DecodeLease decodes a LeaseGrantResponse or a LeaseKeepAliveResponse.
+func (r *Response) DecodeLease(message []byte) error {
+	return r.decode(message, func(field *fieldReader) {
+		switch field.number {
+		case 2:
+			r.LeaseID = field.integer
+		case 3:
+			r.TTLSeconds = field.integer
+		}
+	})
+}
+
+// DecodeLock decodes a LockResponse.
+func (r *Response) DecodeLock(message []byte) error {
+	return r.decode(message, func(field *fieldReader) {
+		if field.number == 2 {
+			r.LockKey = field.bytes
+		}
+	})
+}
+
+func (r *Response) decode(message []byte, readField func(*fieldReader)) error {
+	*r = Response{KeyValues: r.KeyValues[:0], reader: fieldReader{rest: message}}
+	for r.reader.readField() {
+		if r.reader.number == 1 {
+			r.Revision = r.reader.readNestedInteger(3)
+		} else {
+			readField(&r.reader)
+		}
+	}
+	return r.reader.err
+}
+
+func (r *Response) readRangeField(field *fieldReader) {
+	if field.number == 2 {
+		r.KeyValues = append(r.KeyValues, KeyValue{})
+		field.readKeyValue(&r.KeyValues[len(r.KeyValues)-1])
+	}
+}
+
+func (r *Response) readOperation(parent *fieldReader) {
+	operation := fieldReader{rest: parent.bytes}
+	for operation.readField() {
+		switch operation.number {
+		case 1:
+			result := fieldReader{rest: operation.bytes}
+			for result.readField() {
+				r.readRangeField(&result)
+			}
+			operation.inheritError(&result)
+		case 3:
+			r.DeletedCount += operation.readNestedInteger(2)
+		}
+	}
+	parent.inheritError(&operation)
+}
+
+// WatchResponse is a decoded etcdserverpb.WatchResponse.
+type WatchResponse struct {
+	Revision, WatchID, CompactRevision int64
+	IsCreated, IsCanceled              bool
+	CancelReason                       []byte
+	// Events holds the encoded events, for Event.Decode.
+	Events []byte
+}
+
+const watchEventsField = 11
+
+// Decode overwrites r with message. It does not read past the first event: encoders
+// write fields in ascending order, and the events have the highest number.
+func (r *WatchResponse) Decode(message []byte) error {
+	*r = WatchResponse{}
+	field := fieldReader{rest: message}
+	for rest := message; field.readField(); rest = field.rest {
+		switch field.number {
+		case 1:
+			r.Revision = field.readNestedInteger(3)
+		case 2:
+			r.WatchID = field.integer
+		case 3:
+			r.IsCreated = field.integer != 0
+		case 4:
+			r.IsCanceled = field.integer != 0
+		case 5:
+			r.CompactRevision = field.integer
+		case 6:
+			r.CancelReason = field.bytes
+		case watchEventsField:
+			r.Events = rest
+			return nil
+		}
+	}
+	return field.err
+}
+
+// Event is a decoded mvccpb.Event.
+type Event struct {
+	KeyValue
+	IsDelete bool
+}
+
+// Decode overwrites e with the first event of WatchResponse.Events and returns the others.
+func (e *Event) Decode(events []byte) (rest []byte, err error) {
+	*e = Event{}
+	outer := fieldReader{rest: events}
+	if !outer.readField() || outer.number != watchEventsField {
+		return nil, ErrMalformed
+	}
+	field := fieldReader{rest: outer.bytes}
+	for field.readField() {
+		switch field.number {
+		case 1:
+			e.IsDelete = field.integer != 0
+		case 2:
+			field.readKeyValue(&e.KeyValue)
+		}
+	}
+	return outer.rest, field.err
+}
+
+// fieldReader iterates over the fields of one message.
+type fieldReader struct {
+	rest    []byte
+	err     error
+	number  protowire.Number
+	integer int64
+	bytes   []byte
+}
+
+// readField advances to the next field. It returns false at the end and after an error.
+func (f *fieldReader) readField() bool {
+	if len(f.rest) == 0 || f.err != nil {
+		return false
+	}
+	// Most fields have a one-byte tag followed by a one-byte integer or length.
+	if len(f.rest) >= 2 && f.rest[0]|f.rest[1] < 0x80 {
+		tag, value := f.rest[0], int(f.rest[1])
+		f.number = protowire.Number(tag >> 3)
+		if wireType := protowire.Type(tag & 7); wireType == protowire.VarintType {
+			f.integer, f.bytes, f.rest = int64(value), nil, f.rest[2:]
+			return true
+		} else if wireType == protowire.BytesType && 2+value <= len(f.rest) {
+			f.integer, f.bytes, f.rest = 0, f.rest[2:2+value], f.rest[2+value:]
+			return true
+		}
+	}
+	number, wireType, tagLength := protowire.ConsumeTag(f.rest)
+	if tagLength < 0 {
+		f.err = ErrMalformed
+		return false
+	}
+	content := f.rest[tagLength:]
+	var integer uint64
+	var length int
+	f.bytes = nil
+	switch wireType {
+	case protowire.VarintType:
+		integer, length = protowire.ConsumeVarint(content)
+	case protowire.BytesType:
+		f.bytes, length = protowire.ConsumeBytes(content)
+	default:
+		length = protowire.ConsumeFieldValue(number, wireType, content)
+	}
+	if length < 0 {
+		f.err = ErrMalformed
+		return false
+	}
+	f.number, f.integer, f.rest = number, int64(integer), content[length:]
+	return true
+}
+
+func (f *fieldReader) inheritError(nested *fieldReader) {
+	if nested.err != nil {
+		f.err = nested.err
+	}
+}
+
+// readNestedInteger returns the integer field number of the message in the current field.
+func (f *fieldReader) readNestedInteger(number protowire.Number) (value int64) {
+	nested := fieldReader{rest: f.bytes}
+	for nested.readField() {
+		if nested.number == number {
+			value = nested.integer
+		}
+	}
+	f.inheritError(&nested)
+	return value
+}
+
+func (f *fieldReader) readKeyValue(keyValue *KeyValue) {
+	nested := fieldReader{rest: f.bytes}
+	for nested.readField() {
+		switch nested.number {
+		case 1:
+			keyValue.Key = nested.bytes
+		case 2:
+			keyValue.CreateRevision = nested.integer
+		case 3:
+			keyValue.ModRevision = nested.integer
+		case 4:
+			keyValue.Version = nested.integer
+		case 5:
+			keyValue.Value = nested.bytes
+		case 6:
+			keyValue.LeaseID = nested.integer
+		}
+	}
+	f.inheritError(&nested)
+}

@@ -1,0 +1,212 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/bench/report"
+	"quorate/internal/clock"
+	"quorate/internal/rpc"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// closeDelay lets the calls on a replaced connection finish.
+	closeDelay = time.Second
+)
+
+// Link is one client's connection. When that fails, or its endpoint freezes,
+// the link connects to another endpoint and reopens its streams. Calls made in
+// between wait. Its methods must be called in a callback of its shard.
+type Link struct {
+	Shard *Shard
+	// transport is nil while the link is connecting.
+	transport    transport
+	waitingCalls []*Call
+	streams      []*Stream
+	// replaceRequests holds at most one request to replace the connection.
+	replaceRequests   chan struct{}
+	stop              context.CancelFunc
+	streamWindowBytes int
+}
+
+// NewLink starts to connect to the endpoint clientIndex modulo the endpoint count.
+func (s *Shard) NewLink(clientIndex int) *Link {
+	return s.NewLinkWithWindow(clientIndex, 0)
+}
+
+// NewLinkWithWindow is NewLink with the lean client's flow-control window per stream. Zero selects the default.
+func (s *Shard) NewLinkWithWindow(clientIndex, streamWindowBytes int) *Link {
+	s.Run.startProbes()
+	ctx, stop := context.WithCancel(s.Run.ctx)
+	link := &Link{Shard: s, replaceRequests: make(chan struct{}, 1), stop: stop, streamWindowBytes: streamWindowBytes}
+	s.Run.goroutines.Go(func() { link.maintainConnection(ctx, s.Run.endpoints.getInitial(clientIndex)) })
+	return link
+}
+
+// IsConnected reports whether the link has a connection.
+func (l *Link) IsConnected() bool {
+	return l.transport != nil
+}
+
+// Reconnect moves the link to another endpoint.
+func (l *Link) Reconnect() {
+	if l.transport != nil {
+		l.detachTransport()
+		l.replaceRequests <- struct{}{}
+	}
+}
+
+// Close ends the link. Calls already sent have closeDelay to finish.
+func (l *Link) Close() {
+	l.stop()
+}
+
+func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
+	run := l.Shard.Run
+	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.pickOther(target) {
+		dialTime := clock.ReadMonotonic()
+		connection, err := run.dialer.dial(ctx, target.address, l.streamWindowBytes)
+		if err == nil {
+			l.useConnection(ctx, connection, target)
+		} else if ctx.Err() == nil {
+			run.Findings.ReportError(err)
+		}
+		if clock.ReadMonotonic()-dialTime > maxRetryDelay {
+			retryDelay = minRetryDelay
+		} else {
+			Sleep(ctx, rand.N(retryDelay))
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+	}
+	l.Shard.Execute(func() {
+		for _, call := range l.takeWaitingCalls() {
+			call.complete(nil, errLinkClosed)
+		}
+	})
+}
+
+var errLinkClosed = errors.New("link closed before it connected")
+
+func (l *Link) useConnection(ctx context.Context, connection transport, target *endpoint) {
+	l.Shard.Execute(func() {
+		l.transport = connection
+		for _, stream := range l.streams {
+			stream.open()
+		}
+		for _, call := range l.takeWaitingCalls() {
+			connection.call(l.Shard.batch, call.method, call.Request, call)
+		}
+	})
+	select {
+	case <-ctx.Done():
+	case <-l.replaceRequests:
+	case <-connection.getDone():
+	case <-target.getFrozenSignal():
+	}
+	l.Shard.Execute(func() {
+		l.detachTransport()
+		if len(l.replaceRequests) > 0 {
+			<-l.replaceRequests
+		}
+		if ctx.Err() == nil {
+			l.Shard.AddCount(report.Reconnects, 1)
+		}
+	})
+	run := l.Shard.Run
+	run.goroutines.Go(func() {
+		Sleep(run.ctx, closeDelay)
+		connection.close()
+	})
+}
+
+func (l *Link) detachTransport() {
+	l.transport = nil
+	for _, stream := range l.streams {
+		stream.abandonAttempt()
+	}
+}
+
+func (l *Link) takeWaitingCalls() []*Call {
+	calls := l.waitingCalls
+	l.waitingCalls = nil
+	return calls
+}
+
+// Completer receives the outcome of a call, exactly once. The driver has already counted a non-nil err.
+type Completer interface {
+	CompleteCall(response []byte, err error)
+}
+
+// CompleterFunc adapts a function to Completer.
+type CompleterFunc func(response []byte, err error)
+
+// CompleteCall calls f.
+func (f CompleterFunc) CompleteCall(response []byte, err error) { f(response, err) }
+
+// Call is the reusable state of a unary call.
+type Call struct {
+	// Request is the encoded message. It must not change until the call completes.
+	Request   []byte
+	shard     *Shard
+	method    Method
+	completer Completer
+}
+
+// Send starts call. It is never retried.
+func (l *Link) Send(call *Call, method Method, completer Completer) {
+	call.shard, call.method, call.completer = l.Shard, method, completer
+	l.Shard.outstandingCount++
+	if l.transport == nil {
+		l.waitingCalls = append(l.waitingCalls, call)
+		return
+	}
+	l.transport.call(l.Shard.batch, method, call.Request, call)
+}
+
+// HandleResponse implements rpc.ResponseHandler.
+func (c *Call) HandleResponse(batch *rpc.Batch, response []byte, err error) {
+	shard := c.shard
+	shard.enter(batch)
+	c.complete(response, err)
+	shard.leave()
+}
+
+func (c *Call) complete(response []byte, err error) {
+	c.shard.outstandingCount--
+	if err != nil {
+		c.shard.CountError(err)
+	}
+	c.completer.CompleteCall(response, err)
+}
+
+// CountError counts err as a refusal or as an error.
+func (s *Shard) CountError(err error) {
+	if IsRefusal(err) {
+		s.AddCount(report.Refusals, 1)
+	} else {
+		s.AddCount(report.Errors, 1)
+		s.Run.Findings.ReportError(err)
+	}
+}
+
+// IsRefusal reports whether err means that the server rejected a request as overload, without executing it.
+func IsRefusal(err error) bool {
+	if err == nil {
+		return false
+	}
+	errorStatus := status.Convert(err)
+	return errorStatus.Code() == codes.ResourceExhausted && errorStatus.Message() == "etcdserver: too many requests"
+}
+
+// ScheduleRetry runs timer after a short random delay.
+func (s *Shard) ScheduleRetry(timer Timer) {
+	const retryJitter = 5 * minRetryDelay
+	s.Schedule(s.Now+minRetryDelay+time.Duration(s.Random.Int64N(int64(retryJitter))), timer)
+}

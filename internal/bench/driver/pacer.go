@@ -1,0 +1,62 @@
+package driver
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/bench/report"
+	"quorate/internal/clock"
+	"quorate/internal/rpc"
+)
+
+const (
+	// maxSendsPerFlush bounds how long a request waits for the encoding of later ones when the pacer is behind.
+	maxSendsPerFlush = 16
+	// maxPacerSleep bounds the lateness of a timer that is scheduled while the pacer sleeps.
+	maxPacerSleep = time.Millisecond
+)
+
+// runPacer sends the shard's requests at their scheduled times until ctx ends.
+func (s *Shard) runPacer(ctx context.Context, sleeper *Sleeper) {
+	var batch rpc.Batch
+	var flushTime time.Duration
+	for ctx.Err() == nil {
+		s.enter(&batch)
+		for _, scheduledTime := range s.sentTimes {
+			s.recorder.RecordLatency(report.SendLag, flushTime-scheduledTime, 1)
+		}
+		s.sentTimes = s.sentTimes[:0]
+		wakeTime := s.runDueWork()
+		s.leave()
+		batch.Flush()
+		flushTime = clock.ReadMonotonic()
+		sleeper.Sleep(wakeTime - flushTime)
+	}
+}
+
+// runDueWork runs arrivals and timers in the order of their scheduled times, and returns when to run it again.
+func (s *Shard) runDueWork() time.Duration {
+	for range maxSendsPerFlush {
+		dueTime, isTimer := s.Now+maxPacerSleep, false
+		if s.IsLoading && s.arrivals.send != nil {
+			dueTime = min(dueTime, s.arrivals.nextTime)
+		}
+		if len(s.timers) > 0 && s.timers[0].dueTime < dueTime {
+			dueTime, isTimer = s.timers[0].dueTime, true
+		}
+		switch {
+		case dueTime > s.Now:
+			return dueTime
+		case isTimer:
+			s.timers.removeFirst().timer.HandleTimer(dueTime)
+		case s.outstandingCount >= s.arrivals.maxOutstanding:
+			s.AddCount(report.Dropped, 1)
+			s.arrivals.advance()
+		default:
+			s.arrivals.send(dueTime, s.arrivals.random)
+			s.sentTimes = append(s.sentTimes, dueTime)
+			s.arrivals.advance()
+		}
+	}
+	return s.Now
+}

@@ -1,0 +1,250 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"quorate/internal/bench/procfs"
+	"quorate/internal/bench/report"
+	"quorate/internal/clock"
+)
+
+// Workload sets up its clients, calls Run.Measure once and makes its final checks.
+type Workload interface {
+	Execute(ctx context.Context, run *Run) error
+}
+
+// Run is one execution of a workload in one process.
+type Run struct {
+	Options  Options
+	Shards   []*Shard
+	Findings report.Findings
+	// Result is completed after the workload returns. A workload may set HasObjective.
+	Result report.Result
+	// Control serves setup and final checks.
+	Control *Control
+
+	_ [cacheLineBytes]byte
+	// ObservedRevision is the highest revision in any answer or event so far.
+	ObservedRevision Maximum
+	_                [cacheLineBytes]byte
+	writeGaps        writeGapTracker
+
+	// ctx ends when the workload has returned; goroutines then exit.
+	ctx        context.Context
+	goroutines sync.WaitGroup
+	endpoints  *endpointSet
+	dialer     *dialer
+	total      *report.Recorder
+	// spare is swapped with each shard's recorder in turn.
+	spare *report.Recorder
+}
+
+const (
+	cacheLineBytes = 64
+	pollInterval   = 5 * time.Millisecond
+)
+
+// Execute runs workload and returns its result. If ctx ends during the measurement, the result covers the time until then.
+func Execute(ctx context.Context, name string, options Options, workload Workload) (*report.Result, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	run := &Run{Options: options, ctx: lifetime, total: report.NewRecorder(), spare: report.NewRecorder()}
+	defer run.goroutines.Wait()
+	defer cancel()
+	run.Result.Workload = name
+	run.endpoints = newEndpointSet(options.Endpoints)
+	run.dialer = newDialer(&run.Options)
+	run.Control = &Control{run: run}
+	defer run.Control.close()
+	for index := range options.ShardCount {
+		sleeper, err := NewSleeper()
+		if err != nil {
+			return nil, err
+		}
+		shard := &Shard{Index: index, Run: run, Random: run.newRandom(index, shardStream), recorder: report.NewRecorder()}
+		run.Shards = append(run.Shards, shard)
+		run.goroutines.Go(func() {
+			defer sleeper.Close()
+			shard.runPacer(lifetime, sleeper)
+		})
+	}
+	if err := run.startAuthentication(ctx); err != nil {
+		return nil, err
+	}
+	if err := workload.Execute(ctx, run); err != nil {
+		return nil, err
+	}
+	run.addLateMeasurements()
+	return &run.Result, run.Result.Complete(run.total, &run.Findings)
+}
+
+// The random streams of a shard.
+const (
+	shardStream = iota
+	arrivalStream
+)
+
+func (r *Run) newRandom(shardIndex, stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(r.Options.Seed, uint64(r.Options.ProcessIndex<<32|shardIndex<<1|stream)))
+}
+
+// Logf prints a line of progress.
+func (r *Run) Logf(format string, arguments ...any) {
+	if r.Options.Progress != nil {
+		fmt.Fprintf(r.Options.Progress, format+"\n", arguments...)
+	}
+}
+
+// GetShare returns the part [first, end) of count items that belongs to shard, among all shards of all processes.
+func (r *Run) GetShare(shard *Shard, count int) (first, end int) {
+	processFirst := count * r.Options.ProcessIndex / r.Options.ProcessCount
+	processSize := count*(r.Options.ProcessIndex+1)/r.Options.ProcessCount - processFirst
+	return processFirst + processSize*shard.Index/len(r.Shards), processFirst + processSize*(shard.Index+1)/len(r.Shards)
+}
+
+// VisitShards runs visit as a callback of each shard in turn.
+func (r *Run) VisitShards(visit func(*Shard)) {
+	for _, shard := range r.Shards {
+		shard.Execute(func() { visit(shard) })
+	}
+}
+
+// WaitUntilZero polls the sum of getCount over the shards. It returns the last sum
+// when that is zero, when it has not reached a new minimum for timeout, or when ctx ends.
+func (r *Run) WaitUntilZero(ctx context.Context, timeout time.Duration, getCount func(*Shard) int) int {
+	minSum, progressTime := -1, time.Duration(0)
+	for {
+		sum := 0
+		r.VisitShards(func(shard *Shard) { sum += getCount(shard) })
+		now := clock.ReadMonotonic()
+		if minSum < 0 || sum < minSum {
+			minSum, progressTime = sum, now
+		}
+		if sum == 0 || now-progressTime > timeout || !Sleep(ctx, pollInterval) {
+			return sum
+		}
+	}
+}
+
+// SetupTimeout is how long setup may make no progress.
+const SetupTimeout = 30 * time.Second
+
+// WaitForSetup is WaitUntilZero for a step of setup that must complete. subject names what getCount counts.
+func (r *Run) WaitForSetup(ctx context.Context, subject string, getCount func(*Shard) int) error {
+	if count := r.WaitUntilZero(ctx, SetupTimeout, getCount); count > 0 {
+		return fmt.Errorf("setup ended with %d %s not ready; errors: %v", count, subject, r.Findings.GetErrorCounts())
+	}
+	return nil
+}
+
+// Sleep waits for duration and returns true, or returns false when ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// Measure runs the warm-up and the measurement, and then waits for outstanding requests.
+// It calls startLoad for each shard at the start. Latencies and errors during the
+// drain are part of the result, but only the measurement counts toward rates.
+func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
+	// Collecting the garbage of setup now leaves the heap room to last the measurement.
+	runtime.GC()
+	if startTime := r.Options.StartTime; !startTime.IsZero() {
+		if lateness := time.Since(startTime); lateness > 0 {
+			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
+		}
+		Sleep(ctx, time.Until(startTime))
+	}
+	r.VisitShards(func(shard *Shard) {
+		shard.recorder.Reset()
+		shard.IsLoading = true
+		startLoad(shard)
+	})
+	r.runIntervals(ctx, -r.Options.Warmup, 0, func(*report.Recorder, report.Interval) {})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+
+	r.writeGaps.longestGap.value.Store(0)
+	generator := procfs.StartMeter([]int{os.Getpid()})
+	servers, proxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs)
+	r.runIntervals(ctx, 0, r.Options.Duration, func(recorder *report.Recorder, interval report.Interval) {
+		generator.Sample()
+		servers.Sample()
+		proxies.Sample()
+		r.total.Add(recorder)
+		r.Result.Timeline = append(r.Result.Timeline, interval)
+		r.Result.DurationSeconds = interval.EndSeconds
+	})
+	r.VisitShards(func(shard *Shard) { shard.IsLoading = false })
+	r.Result.Generators, r.Result.Servers, r.Result.Proxies = convertUsages(generator), convertUsages(servers), convertUsages(proxies)
+	if r.writeGaps.lastWriteTime.Load() != 0 {
+		r.writeGaps.recordWrite(clock.ReadMonotonic())
+	}
+	r.Result.WriteGapMilliseconds = time.Duration(r.writeGaps.longestGap.Load()).Seconds() * 1000
+
+	unansweredCount := r.WaitUntilZero(r.ctx, r.Options.DrainTimeout, func(shard *Shard) int { return shard.outstandingCount })
+	if unansweredCount > 0 {
+		r.total.Counters[report.Errors] += int64(unansweredCount)
+		r.Findings.ReportError(fmt.Errorf("%d requests were unanswered after the drain timeout", unansweredCount))
+	}
+	return nil
+}
+
+// runIntervals collects and prints one interval per second. start and end count from the start of the measurement.
+func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit func(*report.Recorder, report.Interval)) {
+	origin := clock.ReadMonotonic() - start
+	recorder := report.NewRecorder()
+	previousEnd := start
+	for deadline := start; deadline < end && ctx.Err() == nil; {
+		deadline = min(deadline+time.Second, end)
+		Sleep(ctx, origin+deadline-clock.ReadMonotonic())
+		intervalEnd := clock.ReadMonotonic() - origin
+		outstandingCount := r.collectMeasurements(recorder)
+		interval := recorder.BuildInterval(intervalEnd.Seconds())
+		visit(recorder, interval)
+		r.Logf("%s", interval.FormatProgress((intervalEnd-previousEnd).Seconds(), outstandingCount, r.Findings.GetViolationCount()))
+		previousEnd = intervalEnd
+	}
+}
+
+// collectMeasurements replaces the content of recorder with what the shards recorded since the last call.
+func (r *Run) collectMeasurements(recorder *report.Recorder) (outstandingCount int) {
+	recorder.Reset()
+	for _, shard := range r.Shards {
+		shard.Execute(func() {
+			shard.recorder, r.spare = r.spare, shard.recorder
+			outstandingCount += shard.outstandingCount
+		})
+		recorder.Add(r.spare)
+		r.spare.Reset()
+	}
+	return outstandingCount
+}
+
+// addLateMeasurements adds the latencies and failures since the end of the measurement to the total.
+func (r *Run) addLateMeasurements() {
+	recorder := report.NewRecorder()
+	r.collectMeasurements(recorder)
+	recorder.ResetThroughput()
+	r.total.Add(recorder)
+}
+
+func convertUsages(meter *procfs.Meter) (usages []report.ProcessUsage) {
+	for _, usage := range meter.GetUsages() {
+		usages = append(usages, report.ProcessUsage{CPUSeconds: usage.CPUTime.Seconds(), ResidentBytes: usage.ResidentBytes})
+	}
+	return usages
+}

@@ -1,0 +1,146 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/rpc"
+)
+
+func newStockClient(options *Options, endpoints []string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
+		Endpoints: endpoints, TLS: options.TLSConfig, Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))},
+	})
+}
+
+// stockTransport sends already encoded messages through the connection of etcd's
+// Go client. The server sees that client's frames, pings and flow control.
+type stockTransport struct {
+	dialer *dialer
+	client *clientv3.Client
+}
+
+func newStockTransport(dialer *dialer, address string) (transport, error) {
+	client, err := newStockClient(dialer.options, []string{address})
+	if err != nil {
+		return nil, err
+	}
+	return &stockTransport{dialer: dialer, client: client}, nil
+}
+
+// rawCodec passes *[]byte messages through.
+type rawCodec struct{}
+
+func (rawCodec) Name() string                        { return "proto" }
+func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
+func (rawCodec) Unmarshal(data []byte, message any) error {
+	*message.(*[]byte) = data
+	return nil
+}
+
+var rawCallOptions = []grpc.CallOption{grpc.ForceCodec(rawCodec{}), grpc.WaitForReady(true)}
+
+func (t *stockTransport) newContext(method Method) context.Context {
+	ctx := t.dialer.attachToken(t.client.Ctx())
+	if pairs := methodDescriptions[method].metadata; pairs != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, pairs...)
+	}
+	return ctx
+}
+
+func (t *stockTransport) call(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+	// grpc-go may still read the request after a failed call has returned.
+	request = bytes.Clone(request)
+	go func() {
+		var response []byte
+		err := t.client.ActiveConnection().Invoke(t.newContext(method), methodDescriptions[method].path, &request, &response, rawCallOptions...)
+		deliverResponse(handler, response, err)
+	}()
+}
+
+func deliverResponse(handler rpc.ResponseHandler, response []byte, err error) {
+	var batch rpc.Batch
+	handler.HandleResponse(&batch, response, err)
+	batch.Flush()
+}
+
+func (t *stockTransport) openStream(_ *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
+	ctx, cancel := context.WithCancel(t.newContext(method))
+	stream := &stockStream{cancel: cancel, sendSignal: make(chan struct{}, 1)}
+	go func() {
+		defer cancel()
+		var batch rpc.Batch
+		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+		call, err := t.client.ActiveConnection().NewStream(ctx, description, methodDescriptions[method].path, rawCallOptions...)
+		if err == nil {
+			go stream.sendMessages(ctx, call)
+		}
+		for err == nil {
+			var message []byte
+			if err = call.RecvMsg(&message); err == nil {
+				receiver.HandleMessage(&batch, message)
+				batch.Flush()
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		receiver.HandleClose(&batch, err)
+		batch.Flush()
+	}()
+	return stream
+}
+
+func (t *stockTransport) getDone() <-chan struct{} { return nil }
+func (t *stockTransport) close()                   { _ = t.client.Close() }
+
+// stockStream implements the part of rpc.ClientStream that Stream uses, except pausing.
+type stockStream struct {
+	rpc.ClientStream
+	cancel     context.CancelFunc
+	sendSignal chan struct{}
+	mutex      sync.Mutex
+	// queue is bounded by the workloads, which limit their unanswered messages per stream.
+	queue [][]byte
+}
+
+func (s *stockStream) Send(_ *rpc.Batch, parts ...[]byte) {
+	s.mutex.Lock()
+	s.queue = append(s.queue, bytes.Join(parts, nil))
+	s.mutex.Unlock()
+	select {
+	case s.sendSignal <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stockStream) Cancel(*rpc.Batch) { s.cancel() }
+
+func (s *stockStream) sendMessages(ctx context.Context, call grpc.ClientStream) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.sendSignal:
+		}
+		s.mutex.Lock()
+		messages := s.queue
+		s.queue = nil
+		s.mutex.Unlock()
+		for _, message := range messages {
+			if call.SendMsg(&message) != nil {
+				return
+			}
+		}
+	}
+}

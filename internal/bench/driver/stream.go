@@ -1,0 +1,122 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/rpc"
+)
+
+// StreamOwner receives the events of a Stream.
+type StreamOwner interface {
+	// HandleOpen is called for the first call and for each that replaces a broken one. The owner sends its state.
+	HandleOpen(stream *Stream)
+	HandleMessage(message []byte)
+}
+
+// Stream is a streaming call that is reopened, after any failure, until Close.
+// Its methods must be called in a callback of its shard.
+type Stream struct {
+	// BreakTime is when the last call ended, or 0.
+	BreakTime time.Duration
+	link      *Link
+	method    Method
+	owner     StreamOwner
+	// attempt is nil between calls. Events of any other attempt are ignored.
+	attempt  *streamAttempt
+	isClosed bool
+}
+
+type streamAttempt struct {
+	stream *Stream
+	call   rpc.ClientStream
+}
+
+// OpenStream opens a stream of method, at once if the link is connected.
+func (l *Link) OpenStream(method Method, owner StreamOwner) *Stream {
+	stream := &Stream{link: l, method: method, owner: owner}
+	l.streams = append(l.streams, stream)
+	stream.open()
+	return stream
+}
+
+// Send sends message, or discards it if the stream is between calls.
+func (s *Stream) Send(message []byte) {
+	if s.attempt != nil {
+		s.attempt.call.Send(s.link.Shard.batch, message)
+	}
+}
+
+// SetReceivePaused withholds or resumes flow-control credit for the current call.
+func (s *Stream) SetReceivePaused(isPaused bool) {
+	if s.attempt != nil {
+		s.attempt.call.SetReceivePaused(s.link.Shard.batch, isPaused)
+	}
+}
+
+// Restart cancels the current call, and opens another after a short delay.
+func (s *Stream) Restart() {
+	s.abandonAttempt()
+	s.link.Shard.ScheduleRetry(TimerFunc(func(time.Duration) { s.open() }))
+}
+
+// Close cancels the stream. The owner gets no more events. A nil Stream is already closed.
+func (s *Stream) Close() {
+	if s == nil || s.isClosed {
+		return
+	}
+	s.isClosed = true
+	s.abandonAttempt()
+	index := slices.Index(s.link.streams, s)
+	s.link.streams = slices.Delete(s.link.streams, index, index+1)
+}
+
+func (s *Stream) open() {
+	if s.isClosed || s.attempt != nil || s.link.transport == nil {
+		return
+	}
+	s.attempt = &streamAttempt{stream: s}
+	s.attempt.call = s.link.transport.openStream(s.link.Shard.batch, s.method, s.attempt)
+	s.owner.HandleOpen(s)
+}
+
+func (s *Stream) abandonAttempt() {
+	if s.attempt != nil {
+		s.attempt.call.Cancel(s.link.Shard.batch)
+		s.attempt, s.BreakTime = nil, s.link.Shard.Now
+	}
+}
+
+func (a *streamAttempt) HandleMessage(batch *rpc.Batch, message []byte) {
+	shard := a.stream.link.Shard
+	shard.enter(batch)
+	if a.stream.attempt == a {
+		a.stream.owner.HandleMessage(message)
+	}
+	shard.leave()
+}
+
+func (a *streamAttempt) HandleClose(batch *rpc.Batch, err error) {
+	stream, shard := a.stream, a.stream.link.Shard
+	shard.enter(batch)
+	defer shard.leave()
+	if stream.attempt != a || shard.Run.ctx.Err() != nil {
+		return
+	}
+	stream.Restart()
+	if err == nil {
+		err = status.Error(codes.Unknown, "server ended a stream with status OK")
+	}
+	if status.Code(err) == codes.Unavailable {
+		// The replica is gone, shutting down or cut off. Stock clients also resume silently.
+		stream.link.Reconnect()
+	} else {
+		shard.CountError(err)
+	}
+}
+
+func (*streamAttempt) HandleHalfClose(*rpc.Batch) {}
+func (*streamAttempt) HandleWritable(*rpc.Batch)  {}

@@ -1,0 +1,170 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/rpc"
+)
+
+// ClientKind selects the client stack.
+type ClientKind string
+
+// The client stacks.
+const (
+	// LeanClient is Quorate's own gRPC client.
+	LeanClient ClientKind = "lean"
+	// StockClient is etcd's Go client, with a goroutine per call.
+	StockClient ClientKind = "stock"
+	// JSONClient posts to the JSON gateway over HTTP/1.1. It has no streams.
+	JSONClient ClientKind = "json"
+)
+
+// Method identifies an RPC.
+type Method int
+
+// The RPCs that workloads use.
+const (
+	Range Method = iota
+	Put
+	Txn
+	LeaseGrant
+	LeaseRevoke
+	LeaseKeepAlive
+	Watch
+	// WatchFeed and WatchCompressedFeed are Watch as a host proxy calls it.
+	WatchFeed
+	WatchCompressedFeed
+	Lock
+	Unlock
+	methodCount
+)
+
+var methodDescriptions = [methodCount]struct {
+	path     string
+	metadata []string
+}{
+	Range:               {path: etcdserverpb.KV_Range_FullMethodName},
+	Put:                 {path: etcdserverpb.KV_Put_FullMethodName},
+	Txn:                 {path: etcdserverpb.KV_Txn_FullMethodName},
+	LeaseGrant:          {path: etcdserverpb.Lease_LeaseGrant_FullMethodName},
+	LeaseRevoke:         {path: etcdserverpb.Lease_LeaseRevoke_FullMethodName},
+	LeaseKeepAlive:      {path: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName},
+	Watch:               {path: etcdserverpb.Watch_Watch_FullMethodName},
+	WatchFeed:           {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "plain"}},
+	WatchCompressedFeed: {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "zstd"}},
+	Lock:                {path: "/v3lockpb.Lock/Lock"},
+	Unlock:              {path: "/v3lockpb.Lock/Unlock"},
+}
+
+// transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
+type transport interface {
+	call(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler)
+	openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream
+	// getDone returns a channel that is closed when the connection has failed, or nil if the stack reconnects by itself.
+	getDone() <-chan struct{}
+	close()
+}
+
+const (
+	dialTimeout          = 3 * time.Second
+	maxConcurrentDials   = 256
+	tokenRefreshInterval = time.Minute
+)
+
+// dialer creates transports, and holds the authentication token that they share.
+type dialer struct {
+	options     *Options
+	dialPermits chan struct{}
+	credentials atomic.Pointer[credentials]
+}
+
+type credentials struct {
+	// token is empty without authentication.
+	token   string
+	methods [methodCount]*rpc.Method
+}
+
+func newDialer(options *Options) *dialer {
+	d := &dialer{options: options, dialPermits: make(chan struct{}, maxConcurrentDials)}
+	d.setToken("")
+	return d
+}
+
+func (d *dialer) setToken(token string) {
+	updated := &credentials{token: token}
+	for method, description := range methodDescriptions {
+		pairs := description.metadata
+		if token != "" {
+			pairs = append([]string{rpctypes.TokenFieldNameGRPC, token}, pairs...)
+		}
+		updated.methods[method] = rpc.NewMethod(description.path, pairs...)
+	}
+	d.credentials.Store(updated)
+}
+
+func (d *dialer) attachToken(ctx context.Context) context.Context {
+	if token := d.credentials.Load().token; token != "" {
+		return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+	}
+	return ctx
+}
+
+// startAuthentication gets one token for all connections, and replaces it before it can expire.
+func (r *Run) startAuthentication(ctx context.Context) error {
+	if r.Options.User == "" {
+		return nil
+	}
+	if err := r.Control.authenticate(ctx); err != nil {
+		return fmt.Errorf("authenticate as %q: %w", r.Options.User, err)
+	}
+	r.goroutines.Go(func() {
+		for Sleep(r.ctx, tokenRefreshInterval) {
+			if err := r.Control.authenticate(r.ctx); err != nil {
+				r.Findings.ReportError(err)
+			}
+		}
+	})
+	return nil
+}
+
+func (d *dialer) dial(ctx context.Context, address string, streamWindowBytes int) (transport, error) {
+	d.dialPermits <- struct{}{}
+	defer func() { <-d.dialPermits }()
+	switch d.options.Client {
+	case StockClient:
+		return newStockTransport(d, address)
+	case JSONClient:
+		return newJSONTransport(d, address), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := rpc.Dial(ctx, address, rpc.ClientOptions{TLSConfig: d.options.TLSConfig, StreamWindowBytes: streamWindowBytes, MaxMessageBytes: math.MaxInt32})
+	if err != nil {
+		return nil, err
+	}
+	return &leanTransport{dialer: d, connection: connection}, nil
+}
+
+type leanTransport struct {
+	dialer     *dialer
+	connection *rpc.ClientConn
+}
+
+func (t *leanTransport) call(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+	t.connection.Call(batch, t.dialer.credentials.Load().methods[method], request, handler)
+}
+
+func (t *leanTransport) openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
+	return t.connection.OpenStream(batch, t.dialer.credentials.Load().methods[method], receiver)
+}
+
+func (t *leanTransport) getDone() <-chan struct{} { return t.connection.Done() }
+func (t *leanTransport) close()                   { t.connection.Close() }

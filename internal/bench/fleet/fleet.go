@@ -1,0 +1,175 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"quorate/internal/bench/driver"
+	"quorate/internal/bench/sample"
+)
+
+// The configuration classes. Each is also the ID of a worker's watch on it, minus one.
+const (
+	globalClass = iota
+	poolClass
+	hostClass
+	configClassCount
+)
+
+// fleet is the state that all shards of a process share.
+type fleet struct {
+	Config
+	run          *driver.Run
+	shards       []*fleetShard
+	hostCount    int
+	hotLockCount int
+	// leaseTTL and renewalInterval follow from Config.TTL and Config.Rate.
+	leaseTTL, renewalInterval time.Duration
+
+	configs  [configClassCount]*keySet
+	records  *keySet
+	lockKeys *keySet
+	locks    []lockState
+
+	lockZipf, configZipf, recordZipf sample.Zipf
+	// operations holds each kind of arrival with its rate for the whole fleet. The most frequent is first.
+	operations []operation
+	totalRate  float64
+}
+
+type operation struct {
+	ratePerSecond float64
+	send          func(shard *fleetShard, scheduledTime time.Duration, random *rand.Rand)
+}
+
+// Execute implements driver.Workload.
+func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
+	if err := c.validate(); err != nil {
+		return err
+	}
+	if run.Options.Client == driver.JSONClient {
+		return errors.New("fleet needs streams, which the JSON client lacks")
+	}
+	run.Result.HasObjective = true
+	run.Result.AllowanceMilliseconds = c.LatencyAllowance.Seconds() * 1000
+	f := newFleet(*c, run)
+	if err := f.setUp(ctx); err != nil {
+		return err
+	}
+	defer f.revokeLeases(context.WithoutCancel(ctx))
+
+	scenario := scenarios[c.Scenario]
+	if scenario.prepare != nil {
+		if err := scenario.prepare(ctx, f); err != nil {
+			return fmt.Errorf("prepare scenario %s: %w", c.Scenario, err)
+		}
+	}
+	var scenarioGroup sync.WaitGroup
+	var scenarioError error
+	scenarioCtx, cancelScenario := context.WithCancel(ctx)
+	err := run.Measure(ctx, func(shard *driver.Shard) {
+		f.shards[shard.Index].startLoad()
+		if shard.Index == 0 && scenario.execute != nil {
+			scenarioGroup.Go(func() { scenarioError = f.runScenario(scenarioCtx, scenario) })
+		}
+	})
+	cancelScenario()
+	scenarioGroup.Wait()
+	if err != nil {
+		return err
+	}
+	f.countFailure(scenarioError)
+	f.countFailure(f.checkFinalState(context.WithoutCancel(ctx)))
+	return nil
+}
+
+func newFleet(config Config, run *driver.Run) *fleet {
+	f := &fleet{
+		Config: config, run: run,
+		hostCount: config.scaleCount(baseHostCount), hotLockCount: config.scaleCount(baseHotLockCount),
+		leaseTTL: config.getLeaseTTL(), renewalInterval: config.getRenewalInterval(),
+	}
+	poolCount := (f.hostCount + hostsPerPool - 1) / hostsPerPool
+	f.configs = [configClassCount]*keySet{
+		globalClass: newKeySet("global", keysPerPrefix, getConfigSize),
+		poolClass:   newKeySet("pool", poolCount*keysPerPrefix, getConfigSize),
+		hostClass:   newKeySet("host", f.hostCount*keysPerPrefix, getConfigSize),
+	}
+	f.records = newKeySet("rec", config.getRecordCount(), getRecordSize)
+	f.lockKeys = newKeySet("lock", max(config.scaleCount(baseLockCount), f.hotLockCount+1), nil)
+	f.locks = newLockStates(f.lockKeys.Count, f.hotLockCount)
+	f.lockZipf = sample.NewZipf(f.lockKeys.Count)
+	f.configZipf = sample.NewZipf((1 + poolCount + f.hostCount) * keysPerPrefix)
+	f.recordZipf = sample.NewZipf(f.records.Count)
+
+	load := config.Scale * config.Rate
+	f.operations = []operation{
+		{baseReadRate * load, (*fleetShard).sendRead},
+		{(baseColdLockRate + baseHotLockRate) * load, (*fleetShard).sendLockAttempt},
+		{baseHostPutRate * load, newConfigPutSender(f.configs[hostClass])},
+		{baseRecordPutRate * load, (*fleetShard).sendRecordPut},
+		{basePoolPutRate * load, newConfigPutSender(f.configs[poolClass])},
+		{baseChurnRate * config.Scale, (*fleetShard).replaceWorker},
+		// The fan-out of a global put grows with the scale, so its rate does not.
+		{baseGlobalPutRate * config.Rate, newConfigPutSender(f.configs[globalClass])},
+	}
+	for _, operation := range f.operations {
+		f.totalRate += operation.ratePerSecond
+	}
+	return f
+}
+
+func (f *fleet) setUp(ctx context.Context) error {
+	for _, keys := range append(f.configs[:], f.records) {
+		if err := f.run.Control.Preload(ctx, keys.Dataset); err != nil {
+			return err
+		}
+	}
+	startTime := time.Now()
+	f.shards = make([]*fleetShard, len(f.run.Shards))
+	f.run.VisitShards(func(shard *driver.Shard) { f.shards[shard.Index] = newFleetShard(f, shard) })
+	getWorkerCount := func(shard *driver.Shard) int { return len(f.shards[shard.Index].workers) }
+	// Watches come first, while nothing is written: etcd admits only about 5,000 watches a second that start in the past.
+	err := f.run.RunSetup(ctx, "watch streams", getWorkerCount, func(shard *driver.Shard, index int, finish func()) {
+		f.shards[shard.Index].startWatcher(index, finish)
+	})
+	if err != nil {
+		return err
+	}
+	err = f.run.RunSetup(ctx, "leases", getWorkerCount, func(shard *driver.Shard, index int, finish func()) {
+		f.shards[shard.Index].startWorkerLease(index, finish)
+	})
+	if err != nil {
+		return err
+	}
+	f.run.Logf("fleet of %d hosts, %d workers, %d locks and %d records; this process's share started in %.1f s",
+		f.hostCount, f.hostCount*workersPerHost, f.lockKeys.Count, f.records.Count, time.Since(startTime).Seconds())
+	return nil
+}
+
+func (f *fleet) visitShards(visit func(*fleetShard)) {
+	f.run.VisitShards(func(shard *driver.Shard) { visit(f.shards[shard.Index]) })
+}
+
+// countFailure adds a non-nil err to the result, which is still worth reporting.
+func (f *fleet) countFailure(err error) {
+	if err != nil {
+		shard := f.run.Shards[0]
+		shard.Execute(func() { shard.CountError(err) })
+	}
+}
+
+func (f *fleet) revokeLeases(ctx context.Context) {
+	var leaseIDs []int64
+	f.visitShards(func(shard *fleetShard) {
+		for index := range shard.workers {
+			shard.workers[index].watcher.stop()
+		}
+		leaseIDs = shard.registry.endLeases(leaseIDs)
+	})
+	f.run.RevokeLeases(ctx, leaseIDs)
+}

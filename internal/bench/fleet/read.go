@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"quorate/internal/bench/codec"
+	"quorate/internal/bench/driver"
+	"quorate/internal/bench/report"
+)
+
+// knowledge is what the process knew about a key before a request was sent. The answer may not be older.
+type knowledge struct {
+	revision, modRevision int64
+	// heldToken is lockState.heldToken, for a lock.
+	heldToken int64
+}
+
+func (f *fleet) getKnowledge(keys *keySet, index int) knowledge {
+	known := knowledge{revision: f.run.ObservedRevision.Load(), modRevision: keys.knownRevisions[index].Load()}
+	if keys == f.lockKeys {
+		known.heldToken = f.locks[index].heldToken.Load()
+	}
+	return known
+}
+
+type readRequest struct {
+	call          driver.Call
+	shard         *fleetShard
+	keys          *keySet
+	index, count  int
+	scheduledTime time.Duration
+	known         knowledge
+}
+
+func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
+	f, read := s.fleet, s.reads.Get()
+	read.shard, read.scheduledTime, read.count = s, scheduledTime, 1
+	switch choice := random.Float64(); {
+	case choice < lockReadFraction:
+		read.keys, read.index = f.lockKeys, f.lockZipf.DrawRank(random)
+	case choice < lockReadFraction+configReadFraction:
+		// The global keys are the most read, then those of the pools.
+		read.index = f.configZipf.DrawRank(random)
+		for _, read.keys = range f.configs {
+			if read.index < read.keys.Count {
+				break
+			}
+			read.index -= read.keys.Count
+		}
+	default:
+		read.keys, read.index = f.records, f.recordZipf.DrawScatteredIndex(random)
+		if choice >= 1-listReadFraction {
+			read.index, read.count = min(read.index, f.records.Count-listKeyCount), listKeyCount
+		}
+	}
+	read.known = f.getKnowledge(read.keys, read.index)
+	read.call.Request = codec.AppendRange(read.call.Request[:0], s.getRange(read.keys, read.index, read.count))
+	s.drawLink(random).Send(&read.call, driver.Range, read)
+}
+
+// getRange returns the range of count keys from firstIndex on. It is valid until the next call.
+func (s *fleetShard) getRange(keys *keySet, firstIndex, count int) codec.Range {
+	s.keyBuffer = keys.appendKey(s.keyBuffer[:0], firstIndex)
+	keyLength := len(s.keyBuffer)
+	if count > 1 {
+		s.keyBuffer = keys.appendKey(s.keyBuffer, firstIndex+count)
+	}
+	return codec.Range{Key: s.keyBuffer[:keyLength], End: s.keyBuffer[keyLength:]}
+}
+
+func (r *readRequest) CompleteCall(message []byte, err error) {
+	s, response := r.shard, &r.shard.Response
+	if err == nil && s.CheckDecoding(response.DecodeRange(message)) {
+		s.RecordRequest(report.Read, r.scheduledTime)
+		s.CheckReadRevision(response.Revision, r.known.revision)
+		if r.keys == s.fleet.lockKeys {
+			s.checkLockRead(r.index, response.KeyValues, response.Revision, r.known)
+		} else {
+			r.keys.checkConsecutiveKeys(s.Shard, response.KeyValues, r.index, r.count, response.Revision, r.known.modRevision)
+		}
+	}
+	s.reads.Put(r)
+}

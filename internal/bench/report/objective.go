@@ -1,0 +1,40 @@
+package report
+
+import "fmt"
+
+// The latency objective on loopback, in milliseconds.
+var p99Limits = []struct {
+	kind  Latency
+	limit float64
+}{{Read, 5}, {Write, 10}, {Watch, 50}}
+
+const p999Limit = 100
+
+// findObjectiveMisses describes each way in which the run missed the objective.
+func (r *Result) findObjectiveMisses() []string {
+	misses := []string{}
+	if !r.HasObjective {
+		return misses
+	}
+	for _, objective := range p99Limits {
+		distribution := r.GetLatency(objective.kind)
+		if distribution.Count == 0 {
+			misses = append(misses, fmt.Sprintf("no %s samples", objective.kind))
+		}
+		if limit := objective.limit + r.AllowanceMilliseconds; distribution.P99 > limit {
+			misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %g ms", objective.kind, distribution.P99, limit))
+		}
+		if limit := p999Limit + r.AllowanceMilliseconds; distribution.P999 > limit {
+			misses = append(misses, fmt.Sprintf("%s p99.9 %.2f ms > %g ms", objective.kind, distribution.P999, limit))
+		}
+	}
+	for _, counter := range []Counter{Errors, Refusals, Dropped, WatchCutoffs, LeasesLost} {
+		if count := r.GetCount(counter); count > 0 {
+			misses = append(misses, fmt.Sprintf("%s %d", counter, count))
+		}
+	}
+	if count := r.GetViolationCount(); count > 0 {
+		misses = append(misses, fmt.Sprintf("violations %d", count))
+	}
+	return misses
+}

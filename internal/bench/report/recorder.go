@@ -1,0 +1,122 @@
+// Package report records measurements, merges them across processes and prints them.
+package report
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Latency identifies a histogram.
+type Latency int
+
+// The histograms. Write also contains every Lock and Renewal sample.
+const (
+	Read Latency = iota
+	Write
+	Lock
+	Renewal
+	Watch
+	WatchResume
+	ExpiryDelay
+	Scenario
+	SendLag
+	latencyCount
+)
+
+var latencyNames = [latencyCount]string{
+	"read", "write", "lock", "renewal", "watch", "watch_resume", "expiry_delay", "scenario", "send_lag",
+}
+
+func (l Latency) String() string { return latencyNames[l] }
+
+// Counter identifies an event count.
+type Counter int
+
+// The counters.
+const (
+	// Requests counts successful requests.
+	Requests Counter = iota
+	Deliveries
+	WatchBytes
+	Acquisitions
+	Releases
+	// Refusals counts requests that the server rejected as overload, without executing them.
+	Refusals
+	// Errors counts all other failed requests, and requests still unanswered after the drain timeout.
+	Errors
+	// Dropped counts requests that were not sent because too many were outstanding.
+	Dropped
+	Reconnects
+	// WatchCutoffs counts watches that the server canceled with a compact revision.
+	WatchCutoffs
+	// StalledCutoffs counts the cut-offs of streams that the workload stalled on purpose.
+	StalledCutoffs
+	// LeasesLost counts leases that ended while their owner was renewing them.
+	LeasesLost
+	counterCount
+)
+
+var counterNames = [counterCount]string{
+	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "refusals", "errors",
+	"dropped", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost",
+}
+
+func (c Counter) String() string { return counterNames[c] }
+
+// Histograms store microseconds with a relative error below 1%.
+const (
+	maxLatency        = time.Hour
+	significantDigits = 2
+)
+
+// Recorder holds the measurements of one interval. It is not safe for concurrent use.
+type Recorder struct {
+	Counters   [counterCount]int64
+	histograms [latencyCount]*hdrhistogram.Histogram
+}
+
+// NewRecorder returns an empty Recorder.
+func NewRecorder() *Recorder {
+	recorder := &Recorder{}
+	for index := range recorder.histograms {
+		recorder.histograms[index] = hdrhistogram.New(1, maxLatency.Microseconds(), significantDigits)
+	}
+	return recorder
+}
+
+// RecordLatency adds count samples of latency, clamped to the histogram's range.
+func (r *Recorder) RecordLatency(kind Latency, latency time.Duration, count int64) {
+	if err := r.histograms[kind].RecordValues(min(max(latency, 0), maxLatency).Microseconds(), count); err != nil {
+		panic(err)
+	}
+}
+
+// Add adds the measurements of other.
+func (r *Recorder) Add(other *Recorder) {
+	for index, histogram := range other.histograms {
+		if histogram.TotalCount() > 0 {
+			r.histograms[index].Merge(histogram)
+		}
+	}
+	for index, count := range other.Counters {
+		r.Counters[index] += count
+	}
+}
+
+// Reset removes all measurements.
+func (r *Recorder) Reset() {
+	for _, histogram := range r.histograms {
+		histogram.Reset()
+	}
+	clear(r.Counters[:])
+}
+
+// ResetThroughput zeroes the counters that are reported as rates.
+func (r *Recorder) ResetThroughput() {
+	clear(r.Counters[:Refusals])
+}
+
+func getPercentileMilliseconds(histogram *hdrhistogram.Histogram, percentile float64) float64 {
+	return float64(histogram.ValueAtPercentile(percentile)) / 1000
+}

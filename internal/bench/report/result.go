@@ -1,0 +1,235 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Result is the outcome of a run, and the format of the JSON output.
+type Result struct {
+	Workload string `json:"workload"`
+	// Arguments is the command line of the first process.
+	Arguments       []string `json:"arguments,omitempty"`
+	DurationSeconds float64  `json:"duration_seconds"`
+
+	Counters    map[string]int64         `json:"counters"`
+	Latencies   map[string]*Distribution `json:"latencies"`
+	Violations  map[Violation]int64      `json:"violations"`
+	Examples    []string                 `json:"violation_examples,omitempty"`
+	ErrorCounts map[string]int64         `json:"error_counts,omitempty"`
+	// WriteGapMilliseconds is the longest time in which one process saw no acknowledged write.
+	WriteGapMilliseconds float64 `json:"write_gap_ms"`
+
+	Generators []ProcessUsage `json:"generators"`
+	Servers    []ProcessUsage `json:"servers,omitempty"`
+	Proxies    []ProcessUsage `json:"proxies,omitempty"`
+
+	// HasObjective is set for workloads that the latency objective applies to.
+	HasObjective bool `json:"has_objective"`
+	// AllowanceMilliseconds is added to each latency limit of the objective.
+	AllowanceMilliseconds float64 `json:"allowance_ms"`
+
+	// The next fields derive from those above.
+	RequestsPerSecond   float64  `json:"requests_per_second"`
+	DeliveriesPerSecond float64  `json:"deliveries_per_second"`
+	ObjectiveMisses     []string `json:"objective_misses"`
+
+	Timeline []Interval `json:"timeline"`
+}
+
+// Distribution summarizes a histogram in milliseconds.
+type Distribution struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+	// Histogram is in HdrHistogram's compressed V2 encoding, in microseconds.
+	Histogram string `json:"histogram"`
+}
+
+// ProcessUsage is what one process consumed during the measurement.
+type ProcessUsage struct {
+	CPUSeconds    float64 `json:"cpu_seconds"`
+	ResidentBytes int64   `json:"resident_bytes"`
+}
+
+// Interval is one progress line.
+type Interval struct {
+	// EndSeconds counts from the start of the measurement.
+	EndSeconds float64            `json:"end_seconds"`
+	Counters   map[string]int64   `json:"counters"`
+	P99        map[string]float64 `json:"p99_ms"`
+}
+
+// BuildInterval summarizes the recorder as the interval that ends at endSeconds.
+func (r *Recorder) BuildInterval(endSeconds float64) Interval {
+	interval := Interval{EndSeconds: endSeconds, Counters: map[string]int64{}, P99: map[string]float64{}}
+	for index, count := range r.Counters {
+		if count != 0 {
+			interval.Counters[counterNames[index]] = count
+		}
+	}
+	for index, histogram := range r.histograms {
+		if histogram.TotalCount() > 0 {
+			interval.P99[latencyNames[index]] = getPercentileMilliseconds(histogram, 99)
+		}
+	}
+	return interval
+}
+
+// Complete stores the measurements and findings in r, and computes the derived fields.
+func (r *Result) Complete(recorder *Recorder, findings *Findings) error {
+	findings.mutex.Lock()
+	r.Violations, r.ErrorCounts = map[Violation]int64{}, map[string]int64{}
+	maps.Copy(r.Violations, findings.violations)
+	maps.Copy(r.ErrorCounts, findings.errorCounts)
+	r.Examples = slices.Clone(findings.examples)
+	findings.mutex.Unlock()
+
+	r.Counters, r.Latencies = map[string]int64{}, map[string]*Distribution{}
+	for index, count := range recorder.Counters {
+		r.Counters[counterNames[index]] = count
+	}
+	for index, histogram := range recorder.histograms {
+		if histogram.TotalCount() == 0 {
+			continue
+		}
+		encoded, err := histogram.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+		if err != nil {
+			return fmt.Errorf("encode %s histogram: %w", latencyNames[index], err)
+		}
+		r.Latencies[latencyNames[index]] = &Distribution{
+			Count:     histogram.TotalCount(),
+			P50:       getPercentileMilliseconds(histogram, 50),
+			P99:       getPercentileMilliseconds(histogram, 99),
+			P999:      getPercentileMilliseconds(histogram, 99.9),
+			Max:       getPercentileMilliseconds(histogram, 100),
+			Histogram: string(encoded),
+		}
+	}
+	if r.DurationSeconds > 0 {
+		r.RequestsPerSecond = float64(r.GetCount(Requests)) / r.DurationSeconds
+		r.DeliveriesPerSecond = float64(r.GetCount(Deliveries)) / r.DurationSeconds
+	}
+	r.ObjectiveMisses = r.findObjectiveMisses()
+	return nil
+}
+
+// GetCount returns the value of counter.
+func (r *Result) GetCount(counter Counter) int64 {
+	return r.Counters[counter.String()]
+}
+
+// GetLatency returns the distribution of kind, which is zero if it has no samples.
+func (r *Result) GetLatency(kind Latency) Distribution {
+	if distribution := r.Latencies[kind.String()]; distribution != nil {
+		return *distribution
+	}
+	return Distribution{}
+}
+
+// GetViolationCount returns the number of failed checks.
+func (r *Result) GetViolationCount() int64 {
+	return sumValues(r.Violations)
+}
+
+// Merge combines the results of processes that ran one workload at the same time.
+// Histograms merge exactly. The timeline keeps the highest p99 of any process.
+func Merge(results []*Result) (*Result, error) {
+	if len(results) == 0 {
+		return nil, errors.New("no results to merge")
+	}
+	first := results[0]
+	merged := &Result{
+		Workload: first.Workload, Arguments: first.Arguments,
+		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds,
+	}
+	recorder := NewRecorder()
+	findings := &Findings{violations: map[Violation]int64{}, errorCounts: map[string]int64{}}
+	for _, result := range results {
+		if result.Workload != first.Workload {
+			return nil, fmt.Errorf("workload is %q, expected %q", result.Workload, first.Workload)
+		}
+		if err := recorder.addResult(result); err != nil {
+			return nil, err
+		}
+		addCounts(findings.violations, result.Violations)
+		addCounts(findings.errorCounts, result.ErrorCounts)
+		findings.examples = append(findings.examples, result.Examples...)
+		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
+		merged.WriteGapMilliseconds = max(merged.WriteGapMilliseconds, result.WriteGapMilliseconds)
+		merged.Generators = append(merged.Generators, result.Generators...)
+		// Processes that measure servers measure the same ones.
+		if len(merged.Servers) == 0 {
+			merged.Servers, merged.Proxies = result.Servers, result.Proxies
+		}
+		merged.addTimeline(result.Timeline)
+	}
+	return merged, merged.Complete(recorder, findings)
+}
+
+func (r *Recorder) addResult(result *Result) error {
+	for index, name := range counterNames {
+		r.Counters[index] += result.Counters[name]
+	}
+	for index, name := range latencyNames {
+		if distribution := result.Latencies[name]; distribution != nil {
+			histogram, err := hdrhistogram.Decode([]byte(distribution.Histogram))
+			if err != nil {
+				return fmt.Errorf("decode %s histogram: %w", name, err)
+			}
+			r.histograms[index].Merge(histogram)
+		}
+	}
+	return nil
+}
+
+func (r *Result) addTimeline(timeline []Interval) {
+	for index, interval := range timeline {
+		if index == len(r.Timeline) {
+			r.Timeline = append(r.Timeline, Interval{interval.EndSeconds, map[string]int64{}, map[string]float64{}})
+		}
+		addCounts(r.Timeline[index].Counters, interval.Counters)
+		for name, p99 := range interval.P99 {
+			r.Timeline[index].P99[name] = max(r.Timeline[index].P99[name], p99)
+		}
+	}
+}
+
+func addCounts[Key comparable](sums, counts map[Key]int64) {
+	for key, count := range counts {
+		sums[key] += count
+	}
+}
+
+// WriteFile stores r as JSON.
+func (r *Result) WriteFile(path string) error {
+	encoded, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o644)
+}
+
+// MergeFiles reads the files that WriteFile stored and merges them.
+func MergeFiles(paths []string) (*Result, error) {
+	results := make([]*Result, len(paths))
+	for index, path := range paths {
+		encoded, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		results[index] = &Result{}
+		if err := json.Unmarshal(encoded, results[index]); err != nil {
+			return nil, fmt.Errorf("parse %s: %w", path, err)
+		}
+	}
+	return Merge(results)
+}
