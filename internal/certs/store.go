@@ -88,7 +88,7 @@ func (s *Store) buildConfig() (*tls.Config, *x509.CertPool) {
 	if hasChanged, err := s.reloadFiles(); err != nil {
 		s.logger.Error("cannot reload TLS files; the previous ones stay in use", "error", err)
 	} else if hasChanged {
-		s.logger.Info("reloaded TLS files", "certificate", s.files.Certificate, "not_after", s.certificate.Leaf.NotAfter)
+		s.logger.Info("reloaded TLS files", "certificate", s.files.Certificate, "notAfter", s.certificate.Leaf.NotAfter)
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.certificate}}, s.trustedCAs
 }

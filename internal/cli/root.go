@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	addCommandGroup(root, "Run replicas:",
+		newDevCommand(), newServeCommand(),
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Read and write data:",
@@ -59,7 +60,7 @@ func newRootCommand() *cobra.Command {
 		newLockCommand(), newLocksCommand(), newElectCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
-		newTLSCommand(),
+		newRecoverCommand(), newTLSCommand(),
 	)
 	return root
 }

@@ -29,7 +29,7 @@ const maxBodyBytes = 8 << 20
 // apiPrefixes includes the prefixes of etcd 3.2 and 3.3, which some libraries still use by default.
 var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
 
-// Register adds the JSON API, /version, /health and /livez to mux. The API calls conn,
+// Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as rpc.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
 	api := newAPIMux(conn)
@@ -42,6 +42,7 @@ func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady Read
 	}
 	mux.HandleFunc("GET /version", serveVersion)
 	mux.HandleFunc("GET /health", checkReady.serveHealth)
+	mux.HandleFunc("GET /readyz", checkReady.serveReadiness)
 	mux.HandleFunc("GET /livez", serveLiveness)
 }
 

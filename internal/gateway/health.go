@@ -61,6 +61,14 @@ func (check ReadinessCheck) serveHealth(writer http.ResponseWriter, request *htt
 	WriteJSON(writer, http.StatusOK, healthResponse{Health: "true"})
 }
 
+func (check ReadinessCheck) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := check.runWithTimeout(request.Context()); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
 // serveLiveness ignores the quorum, because restarting a replica cannot restore one.
 func serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(writer, "ok")

@@ -24,7 +24,7 @@ const (
 )
 
 // Discover finds the identity of a replica that has none, and passes it to save before
-// peers can see it. If a peer's committed membership holds this replica, it is that member.
+// peers can see it. If a peer's committed membership holds this replica's peer address, it is that member.
 // If every seed is without identity and has the same seeds, they form a new cluster.
 // Otherwise Discover logs what it waits for, until ctx ends.
 func (t *Transport) Discover(ctx context.Context, save func(Identity) error) (Identity, error) {
@@ -118,7 +118,7 @@ func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 // chooseIdentity returns an error that says what is missing if it cannot decide yet.
 func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity, error) {
 	if members := o.listMembers(); len(members) > 0 {
-		return t.adoptIdentity(o, members)
+		return t.adoptIdentity(members)
 	}
 	if !mayBootstrap {
 		return Identity{}, errors.New("an existing cluster may still dial in")
@@ -143,7 +143,7 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 }
 
 // adoptIdentity looks for this replica in the newest membership that members report.
-func (t *Transport) adoptIdentity(o *observations, members []hello) (Identity, error) {
+func (t *Transport) adoptIdentity(members []hello) (Identity, error) {
 	newest := slices.MaxFunc(members, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
 	for _, remote := range members {
 		if remote.ClusterID != newest.ClusterID {
@@ -154,20 +154,15 @@ func (t *Transport) adoptIdentity(o *observations, members []hello) (Identity, e
 	index := slices.IndexFunc(newest.Membership, func(member raft.Member) bool {
 		return StripScheme(member.PeerAddress) == t.options.PeerAddress
 	})
+	// A matching name is not enough: the member may still run at its old address, behind
+	// a partition, and two processes must never act as one member.
 	if index < 0 {
-		index = slices.IndexFunc(newest.Membership, func(member raft.Member) bool { return member.Name == t.options.Name })
-	}
-	if index < 0 {
-		return Identity{}, fmt.Errorf("cluster %x has no member with name %q or peer address %s: run `quorate member add`",
-			newest.ClusterID, t.options.Name, t.options.PeerAddress)
+		return Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
+			newest.ClusterID, t.options.PeerAddress)
 	}
 	member := newest.Membership[index]
-	// Two processes must never act as one member.
-	if remote, ok := o.responses[StripScheme(member.PeerAddress)]; ok && remote.ProcessID != t.processID {
-		return Identity{}, fmt.Errorf("member %q already runs at %s", member.Name, member.PeerAddress)
-	}
 	if slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }) {
-		return Identity{}, fmt.Errorf("another replica already runs as member %q", member.Name)
+		return Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
 	}
 	return Identity{ClusterID: newest.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: newest.Membership}, nil
 }

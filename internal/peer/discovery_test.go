@@ -95,7 +95,14 @@ func TestEmptyReplicaWaitsUnlessItIsAnAbsentMember(t *testing.T) {
 	nodes[2].requireWaitReason(t, "quorate member add")
 	nodes[3].options.Name = "n2"
 	nodes[3].openEmpty(t, raft.Membership{membership[0], {Name: "n2", PeerAddress: membership[3].PeerAddress}})
-	nodes[3].requireWaitReason(t, "already runs")
+	nodes[3].requireWaitReason(t, "quorate member replace")
+
+	// The address of a running member was updated to that of an empty replica.
+	moved := slices.Clone(membership[:2])
+	moved[1].PeerAddress = membership[2].PeerAddress
+	moved = append(moved, raft.Member{ID: 9, PeerAddress: membership[1].PeerAddress})
+	nodes[0].updateState(func(state *nodeState) { state.membership, state.appliedIndex = moved, 5 })
+	nodes[2].requireWaitReason(t, "already runs")
 }
 
 func TestParseSeeds(t *testing.T) {

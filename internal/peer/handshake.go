@@ -37,8 +37,6 @@ type hello struct {
 	// Seeds and ClientAddress are the sender's Options.
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
-	// ProcessID is random per Transport.
-	ProcessID uint64 `json:"processID"`
 
 	// Purpose and Target are set by the side that dials.
 	Purpose purpose       `json:"purpose,omitempty"`
@@ -86,7 +84,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Lock()
 	identity, handler := t.identity, t.handler
 	t.mutex.Unlock()
-	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, ProcessID: t.processID}
+	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress}
 	message.Name = t.options.Name
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetAppliedMembership()

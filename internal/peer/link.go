@@ -56,7 +56,7 @@ func newLink(t *Transport, id raft.MemberID) *link {
 	l := &link{
 		transport:    t,
 		id:           id,
-		logger:       t.options.Logger.With("peer_id", fmt.Sprintf("%x", id)),
+		logger:       t.options.Logger.With("member", fmt.Sprintf("%x", id)),
 		disconnected: make(chan struct{}, 1),
 	}
 	if t.identity.MemberID < id {
@@ -92,7 +92,7 @@ func (l *link) maintainConnection() {
 		case isMember && !isConnected:
 			if err := l.connect(member.PeerAddress); err != nil && delay == maxRedialDelay {
 				failureLog.Do(func() {
-					l.logger.Warn("cannot connect to peer", "peer_name", member.Name, "address", member.PeerAddress, "error", err)
+					l.logger.Warn("cannot connect to peer", "peer", member.Name, "address", member.PeerAddress, "error", err)
 				})
 			}
 		case !isMember && isConnected && l.confirmRemoval():
@@ -192,14 +192,14 @@ func (l *link) updateConnections(update func(), changed *connection) {
 	switch {
 	case l.transport.ctx.Err() != nil:
 	case active == nil && previous != nil:
-		l.logger.Info("peer disconnected", "peer_name", changed.remote.Name, "error", context.Cause(changed.ctx))
+		l.logger.Info("peer disconnected", "peer", changed.remote.Name, "error", context.Cause(changed.ctx))
 		select {
 		case l.disconnected <- struct{}{}:
 		default:
 		}
 	case active != previous:
 		if previous == nil {
-			l.logger.Info("peer connected", "peer_name", changed.remote.Name)
+			l.logger.Info("peer connected", "peer", changed.remote.Name)
 		}
 		l.transport.handler.ReportPeerConnected(l.id)
 	}

@@ -95,7 +95,7 @@ func (t *Transport) receiveSnapshot(c *connection) {
 
 	stream := t.newProgressStream(c)
 	if err := stream.finish(t.deliverSnapshot(c.remote.MemberID, stream)); err != nil {
-		t.options.Logger.Warn("cannot receive snapshot", "peer_name", c.remote.Name, "error", err)
+		t.options.Logger.Warn("cannot receive snapshot", "peer", c.remote.Name, "error", err)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -58,11 +57,10 @@ type Options struct {
 
 // Transport connects one replica to its peers. It implements replica.Transport.
 type Transport struct {
-	options   Options
-	processID uint64
-	listener  net.Listener
-	ctx       context.Context
-	cancel    context.CancelFunc
+	options  Options
+	listener net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
 	// goroutines holds every goroutine that may call the handler.
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
@@ -85,7 +83,6 @@ type Transport struct {
 func NewTransport(listener net.Listener, options Options) *Transport {
 	t := &Transport{
 		options:    options,
-		processID:  rand.Uint64(),
 		listener:   listener,
 		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
 		identity:   options.Identity,
@@ -211,7 +208,7 @@ func (t *Transport) serveIncoming(conn net.Conn) {
 	if err := t.accept(c); err != nil {
 		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {
 			t.refusalLog.Do(func() {
-				t.options.Logger.Warn("refused a peer connection", "remote_address", conn.RemoteAddr().String(), "error", err)
+				t.options.Logger.Warn("refused a peer connection", "remoteAddress", conn.RemoteAddr().String(), "error", err)
 			})
 		}
 		return

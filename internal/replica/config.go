@@ -13,6 +13,12 @@ import (
 	"quorate/internal/wal"
 )
 
+// Defaults of Config.
+const (
+	DefaultHistoryBytes     = 1 << 30
+	DefaultSnapshotLogBytes = 192 << 20
+)
+
 // Transport carries frames and snapshots to other replicas.
 type Transport interface {
 	// Send must not block or keep frame. It may drop it.
@@ -66,8 +72,8 @@ func (c *Config) applyDefaults() {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
-	c.HistoryBytes = cmp.Or(c.HistoryBytes, 1<<30)
-	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, 192<<20)
+	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
+	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 8<<20)
 }

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"quorate/internal/api"
+	"quorate/internal/replica"
+	"quorate/internal/server"
+)
+
+const (
+	defaultMemberName    = "n1"
+	defaultDataDirectory = "quorate-data"
+	defaultPeerAddress   = "127.0.0.1:2380"
+	// exitMemberRemoved is EX_CONFIG: restarting the process cannot help.
+	exitMemberRemoved exitCodeError = 78
+)
+
+func newServeCommand() *cobra.Command {
+	config := server.Config{HistoryBytes: replica.DefaultHistoryBytes, QuotaBytes: api.DefaultQuotaBytes, SnapshotLogBytes: replica.DefaultSnapshotLogBytes}
+	var logging logFlags
+	var readMode, transport string
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one replica",
+		Long: "Run one replica.\n\n" +
+			"The same command starts a new cluster, joins one, and restarts a replica whatever happened to its disk.",
+		Example: "  quorate serve --name n1 --data-dir /var/lib/quorate --insecure \\\n" +
+			"    --listen-client 10.0.0.1:2379 --listen-peer 10.0.0.1:2380 \\\n" +
+			"    --cluster n1=10.0.0.1:2380,n2=10.0.0.2:2380,n3=10.0.0.3:2380",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.Logger = logging.buildLogger()
+			config.UseLeaderLease, config.UseGRPCGo = readMode == "lease", transport == "grpc-go"
+			err := server.Run(command.Context(), config)
+			if errors.Is(err, replica.ErrRemoved) {
+				return reportFailure(command, exitMemberRemoved, "%v; to rejoin, delete %s and run `quorate member add`", err, config.DataDirectory)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	addMemberFlags(flags, &config.Name, &config.DataDirectory, &config.Cluster)
+	flags.StringVar(&config.ListenClient, "listen-client", "127.0.0.1:"+defaultClientPort, "address for gRPC and HTTP clients")
+	flags.StringVar(&config.ListenPeer, "listen-peer", defaultPeerAddress, "address for other replicas")
+	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
+	addWitnessFlag(flags, &config.WitnessDirectory)
+
+	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "silence of the leader after which an election starts")
+	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need")
+	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail")
+	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots")
+	flags.DurationVar(&config.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "time after which a watch stream that accepts nothing is cut off")
+	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
+	addChoiceFlag(flags, &transport, "transport", "gRPC server; grpc-go is slower and serves to isolate transport problems", "native", "grpc-go")
+
+	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
+	flags.StringVar(&config.PeerTLS.Certificate, "peer-cert-file", "", "TLS certificate for connections between replicas")
+	flags.StringVar(&config.PeerTLS.Key, "peer-key-file", "", "key of --peer-cert-file")
+	flags.StringVar(&config.PeerTLS.TrustedCA, "peer-trusted-ca-file", "", "CA of the other replicas' peer certificates")
+
+	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ on the client port")
+	logging.addFlags(flags)
+	return command
+}
+
+func addMemberFlags(flags *pflag.FlagSet, name, dataDirectory *string, cluster *[]string) {
+	flags.StringVar(name, "name", defaultMemberName, "name of this member")
+	flags.StringVar(dataDirectory, "data-dir", defaultDataDirectory, "data directory of this member")
+	flags.StringSliceVar(cluster, "cluster", nil, "`NAME=HOST:PEERPORT,...` of the members, this one included (default: only this one)")
+}
+
+func addWitnessFlag(flags *pflag.FlagSet, witnessDirectory *string) {
+	flags.StringVar(witnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
+}

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"quorate/internal/certs"
+	"quorate/internal/listener"
+	"quorate/internal/peer"
+	"quorate/internal/raft"
+)
+
+const (
+	minElectionTimeout = 50 * time.Millisecond
+	maxElectionTimeout = time.Minute
+)
+
+// Config holds the flags of `quorate serve`, which docs/configuration.md describes.
+type Config struct {
+	Name             string
+	DataDirectory    string
+	WitnessDirectory string
+
+	ListenClient    string
+	ListenPeer      string
+	AdvertiseClient string
+	// Cluster holds NAME=HOST:PORT entries. If it is empty, the replica is its own cluster.
+	Cluster []string
+
+	Security     listener.Security
+	PeerTLS      certs.Files
+	AllowedHosts []string
+
+	ElectionTimeout   time.Duration
+	UseLeaderLease    bool
+	UseGRPCGo         bool
+	HistoryBytes      int64
+	QuotaBytes        int64
+	SnapshotLogBytes  int64
+	WatchStallTimeout time.Duration
+	TokenTTL          time.Duration
+	EnablePprof       bool
+
+	Logger *slog.Logger
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout:
+		return fmt.Errorf("--election-timeout is %v, expected %v to %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
+	case c.WatchStallTimeout <= 0 || c.TokenTTL <= 0:
+		return errors.New("--watch-stall-timeout and --auth-token-ttl must be positive")
+	case c.PeerTLS.IsEnabled() && c.PeerTLS.TrustedCA == "":
+		return errors.New("peer TLS is always mutual, so it needs --peer-trusted-ca-file")
+	}
+	if err := c.Security.CheckExposure(c.ListenClient); err != nil {
+		return fmt.Errorf("--listen-client: %w", err)
+	}
+	peerSecurity := listener.Security{TLS: c.PeerTLS, IsInsecure: c.Security.IsInsecure}
+	if err := peerSecurity.CheckExposure(c.ListenPeer); err != nil {
+		return fmt.Errorf("--listen-peer: %w", err)
+	}
+	return nil
+}
+
+// buildPeerOptions returns the transport's options without an identity.
+func (c *Config) buildPeerOptions() (peer.Options, error) {
+	options := peer.Options{Name: c.Name, Timeout: max(c.ElectionTimeout, time.Second), Logger: c.Logger}
+	entries := c.Cluster
+	if len(entries) == 0 {
+		entries = []string{c.Name + "=" + replaceUnspecifiedHost(c.ListenPeer, "127.0.0.1:")}
+	}
+	var err error
+	if options.Seeds, err = peer.ParseSeeds(entries); err != nil {
+		return options, fmt.Errorf("--cluster: %w", err)
+	}
+	index := slices.IndexFunc(options.Seeds, func(seed raft.Member) bool { return seed.Name == c.Name })
+	if index < 0 {
+		return options, fmt.Errorf("--cluster has no entry for --name %q", c.Name)
+	}
+	options.PeerAddress = options.Seeds[index].PeerAddress
+	options.ClientAddress = cmp.Or(peer.StripScheme(c.AdvertiseClient), replaceUnspecifiedHost(c.ListenClient, options.PeerAddress))
+	if err := peer.ValidateAddress(options.ClientAddress); err != nil {
+		return options, fmt.Errorf("--advertise-client or --listen-client: %w", err)
+	}
+	if c.PeerTLS.IsEnabled() {
+		store, err := certs.Open(c.PeerTLS, c.Logger)
+		if err != nil {
+			return options, fmt.Errorf("peer TLS: %w", err)
+		}
+		options.ServerTLS, options.BuildClientTLS = store.BuildPeerServerConfig(), store.BuildClientConfig
+	}
+	return options, nil
+}
+
+// replaceUnspecifiedHost gives a wildcard address the host of fallback.
+func replaceUnspecifiedHost(address, fallback string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || (host != "" && !net.ParseIP(host).IsUnspecified()) {
+		return address
+	}
+	host, _, _ = net.SplitHostPort(fallback)
+	return net.JoinHostPort(host, port)
+}

@@ -1,0 +1,214 @@
+// Package server assembles one replica process: data directory, peer transport, replica and client port.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/datadir"
+	"quorate/internal/listener"
+	"quorate/internal/memory"
+	"quorate/internal/peer"
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/rpc"
+	"quorate/internal/version"
+	"quorate/internal/vfs"
+	"quorate/internal/wal"
+)
+
+// drainTimeout bounds the wait for unary calls at shutdown. A queued Lock call would never end.
+const drainTimeout = time.Second
+
+// server holds the parts of a running replica process.
+type server struct {
+	config      Config
+	peerOptions peer.Options
+	clientTLS   *tls.Config
+	transport   *peer.Transport
+	replica     *replica.Replica
+}
+
+// Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
+// It returns early after a disk error, divergence or the member's removal.
+func Run(ctx context.Context, config Config) error {
+	s := &server{config: config}
+	err := config.validate()
+	if err != nil {
+		return err
+	}
+	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
+		return err
+	}
+	if s.clientTLS, err = config.Security.BuildTLSConfig(config.Logger); err != nil {
+		return fmt.Errorf("client TLS: %w", err)
+	}
+	directory, err := datadir.Create(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if s.peerOptions.Identity, err = s.loadIdentity(directory); err != nil {
+		return err
+	}
+	peerListener, err := net.Listen("tcp", config.ListenPeer)
+	if err != nil {
+		return fmt.Errorf("--listen-peer: %w", err)
+	}
+	s.transport = peer.NewTransport(peerListener, s.peerOptions)
+	defer s.transport.Close()
+	config.Logger.Info("starting", "version", version.GetRelease(), "name", config.Name,
+		"dataDirectory", config.DataDirectory, "peerAddress", s.peerOptions.PeerAddress)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go memory.TuneCollector(ctx)
+	identity := s.peerOptions.Identity
+	if identity.ClusterID == 0 {
+		if identity, err = s.transport.Discover(ctx, directory.SaveIdentity); errors.Is(err, context.Canceled) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("save identity: %w", err)
+		}
+	}
+	if err := s.openReplica(identity); err != nil {
+		return err
+	}
+	return s.serve(ctx)
+}
+
+// loadIdentity returns the zero value if the identity must be discovered.
+func (s *server) loadIdentity(directory *datadir.Directory) (peer.Identity, error) {
+	identity, err := directory.LoadIdentity()
+	switch {
+	case errors.Is(err, datadir.ErrIdentityDamaged):
+		s.config.Logger.Warn("identity file is damaged; discovering the identity again")
+		return peer.Identity{}, nil
+	case err != nil:
+		return identity, fmt.Errorf("load identity: %w", err)
+	case identity.ClusterID != 0 && identity.Name != s.config.Name:
+		return identity, fmt.Errorf("data directory %s belongs to member %q, but --name is %q", directory.Path, identity.Name, s.config.Name)
+	}
+	return identity, nil
+}
+
+func (s *server) openReplica(identity peer.Identity) error {
+	witness, err := wal.OpenWitness(s.config.WitnessDirectory, s.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	s.replica, err = replica.Open(replica.Config{
+		ClusterID:         identity.ClusterID,
+		MemberID:          identity.MemberID,
+		InitialMembership: identity.Membership,
+		FS:                vfs.OS,
+		DataDirectory:     s.config.DataDirectory,
+		Witness:           witness,
+		Transport:         s.transport,
+		Logger:            s.config.Logger,
+		ElectionTimeout:   s.config.ElectionTimeout,
+		UseLeaderLease:    s.config.UseLeaderLease,
+		HistoryBytes:      s.config.HistoryBytes,
+		SnapshotLogBytes:  s.config.SnapshotLogBytes,
+	})
+	return err
+}
+
+// serve opens the client port only now, so that clients try another replica while this one loads its data.
+func (s *server) serve(ctx context.Context) error {
+	clientListener, err := net.Listen("tcp", s.config.ListenClient)
+	if err != nil {
+		return errors.Join(fmt.Errorf("--listen-client: %w", err), s.replica.Close())
+	}
+	router, mux := rpc.NewRouter(), http.NewServeMux()
+	closeServices := s.registerServices(router, mux)
+	defer closeServices()
+	clientServer := rpc.NewServer(router, rpc.ServerOptions{
+		TLSConfig:   s.clientTLS,
+		HTTPHandler: listener.GuardHTTP(mux, append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...)),
+		UseGRPCGo:   s.config.UseGRPCGo,
+		Logger:      s.config.Logger,
+	})
+
+	// The replica outlives ctx, because draining calls need it.
+	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, beginShutdown := context.WithCancel(ctx)
+	var tasks errgroup.Group
+	tasks.Go(func() error {
+		defer beginShutdown()
+		return s.replica.Run(replicaCtx)
+	})
+	tasks.Go(func() error {
+		defer beginShutdown()
+		return clientServer.Serve(clientListener)
+	})
+	s.transport.Start(peerHandler{s.replica})
+	go s.publishMember(ctx)
+	status := s.replica.GetStatus()
+	s.config.Logger.Info("serving clients", "address", s.config.ListenClient,
+		"cluster", fmt.Sprintf("%x", status.ClusterID), "member", fmt.Sprintf("%x", status.MemberID))
+
+	<-ctx.Done()
+	s.config.Logger.Info("shutting down")
+	s.replica.HandOverLeadership()
+	drainCtx, cancelDrain := context.WithTimeout(replicaCtx, drainTimeout)
+	defer cancelDrain()
+	if clientServer.Shutdown(drainCtx) != nil {
+		s.config.Logger.Info("closed the connections of unfinished calls")
+	}
+	stopReplica()
+	return tasks.Wait()
+}
+
+// publishMember keeps this replica's name and client address in the membership current.
+func (s *server) publishMember(ctx context.Context) {
+	ticker := time.NewTicker(100 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !s.replica.IsAvailable() {
+			continue
+		}
+		status := s.replica.GetStatus()
+		member, isMember := status.Membership.FindMember(status.MemberID)
+		if isMember && member.Name == s.config.Name && member.ClientAddress == s.peerOptions.ClientAddress {
+			return
+		}
+		update := member
+		update.ClientAddress = s.peerOptions.ClientAddress
+		// A replacement takes the name when its predecessor has been removed.
+		if !slices.ContainsFunc(status.Membership, func(other raft.Member) bool { return other.Name == s.config.Name }) {
+			update.Name = s.config.Name
+		}
+		if !isMember || update == member {
+			continue
+		}
+		// An empty peer address keeps the one that a concurrent update may set.
+		update.PeerAddress = ""
+		if _, err := s.replica.ChangeMembership(ctx, raft.MembershipChange{Kind: raft.ChangeUpdate, Member: update}); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot publish the name and client address", "error", err)
+		}
+	}
+}
+
+// peerHandler adapts a replica to peer.Handler.
+type peerHandler struct {
+	*replica.Replica
+}
+
+func (h peerHandler) GetAppliedMembership() (raft.Membership, uint64) {
+	status := h.GetStatus()
+	return status.Membership, status.AppliedIndex
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"google.golang.org/grpc/metadata"
+
+	"quorate/internal/api"
+	"quorate/internal/gateway"
+	"quorate/internal/lock"
+	"quorate/internal/rpc"
+)
+
+// registerServices adds every gRPC service and HTTP path of the client port, and returns their cleanup.
+func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (closeServices func()) {
+	backend := api.NewBackend(s.replica, api.Options{
+		QuotaBytes:      s.config.QuotaBytes,
+		ElectionTimeout: s.config.ElectionTimeout,
+		TokenTTL:        s.config.TokenTTL,
+	})
+	localConn := rpc.NewLocalConn(router)
+	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
+
+	api.RegisterKV(router, backend)
+	api.RegisterLease(router, backend)
+	api.RegisterAuth(router, backend)
+	api.RegisterMaintenance(router, backend)
+	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
+	lock.Register(router, localConn)
+	gateway.RegisterHealth(router, checkReady)
+
+	gateway.Register(mux, localConn, checkReady)
+	if s.config.EnablePprof {
+		mux.Handle("/debug/pprof/", newPprofHandler(backend))
+	}
+	return backend.Close
+}
+
+// checkReady takes a read barrier, unless it is certain to wait.
+func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
+	err := errors.New("not ready")
+	if s.replica.HasLeader() && s.replica.IsVerified() {
+		if err = s.replica.WaitForReadBarrier(ctx); err == nil {
+			return nil
+		}
+	}
+	if problem := backend.DescribeProblem(); problem != "" {
+		return fmt.Errorf("%w: %s", err, problem)
+	}
+	return err
+}
+
+// newPprofHandler requires the root role while auth is enabled.
+func newPprofHandler(backend *api.Backend) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		info := rpc.NewCallInfo(metadata.Pairs("authorization", request.Header.Get("Authorization")), request.TLS)
+		if err := backend.CheckRootAccess(info); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
