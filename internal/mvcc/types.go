@@ -33,10 +33,11 @@ type Event struct {
 
 // Sizes describes the memory use of a store.
 type Sizes struct {
-	// LiveBytes is the size of the current keys and values with a fixed overhead per key.
+	// LiveBytes is the size of the current keys and values plus 64 bytes per key.
 	// It depends on logical content only, so apply may base a quota decision on it.
 	LiveBytes int64
-	// HistoryBytes is the memory that compaction at the current revision would release.
+	// HistoryBytes is the memory held by the events from the compaction revision on,
+	// including the versions that they replaced and all per-event overhead.
 	HistoryBytes int64
 	// AllocatedBytes is all memory that the store references. It differs between replicas.
 	AllocatedBytes int64

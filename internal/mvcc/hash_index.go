@@ -1,0 +1,165 @@
+package mvcc
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+)
+
+// The hash index maps keys to key IDs by extendible hashing. The top bits of a key's hash
+// select a shard, and its low 32 bits are its tag. The tag's high bits select a segment in
+// the shard's directory, and its low bits the first slot of a linear probe. Growth copies
+// one segment and reads no key. A replaced segment stays valid for its current readers: it
+// lacks only keys that were created after their revision.
+const (
+	hashShardBits  = 4
+	hashShardCount = 1 << hashShardBits
+	minSegmentSize = 8
+	hashSlotBytes  = 8
+
+	// A slot is tag<<32 | keyID.
+	emptySlot   = 0
+	deletedSlot = 1 << 32
+)
+
+// keyHashSeed is random so that clients cannot choose colliding keys.
+// It affects only the memory layout, never a result or an image.
+var keyHashSeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(keyHashSeed, key) }
+
+func getShardIndex(keyHash uint64) int { return int(keyHash >> (64 - hashShardBits)) }
+
+type hashDirectory struct {
+	// depth is the number of tag bits that index segments.
+	depth    uint
+	segments []atomic.Pointer[hashSegment]
+}
+
+type hashSegment struct {
+	// slots has a power-of-two length, and is accessed atomically once published.
+	slots []uint64
+	// depth is the number of high tag bits that all keys of the segment share.
+	depth uint
+	// occupiedCount includes deleted slots; keyCount does not.
+	occupiedCount, keyCount int
+}
+
+func (d *hashDirectory) getSegment(tag uint32) *hashSegment {
+	return d.segments[tag>>(32-d.depth)].Load()
+}
+
+// findKey returns the ID and entry of key, or 0 and nil.
+func (s *state) findKey(key []byte, keyHash uint64) (keyID, *keyEntry) {
+	return s.findEntry(keyHash, func(head recordRef) bool { return bytes.Equal(decodeKey(s.getRecord(head)), key) })
+}
+
+// findRecordKey is findKey for the key of the record at ref. It reads no record unless a tag matches.
+func (s *state) findRecordKey(ref recordRef, keyHash uint64) (keyID, *keyEntry) {
+	return s.findEntry(keyHash, func(head recordRef) bool {
+		return head == ref || bytes.Equal(decodeKey(s.getRecord(head)), decodeKey(s.getRecord(ref)))
+	})
+}
+
+func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (keyID, *keyEntry) {
+	directory := s.hashShards[getShardIndex(keyHash)].Load()
+	if directory == nil {
+		return 0, nil
+	}
+	tag := uint32(keyHash)
+	slots := directory.getSegment(tag).slots
+	for position := int(tag); ; position++ {
+		slot := atomic.LoadUint64(&slots[position&(len(slots)-1)])
+		if slot == emptySlot {
+			return 0, nil
+		}
+		if id := keyID(slot); uint32(slot>>32) == tag && id != 0 {
+			if entry := s.getEntry(id); isMatch(entry.getHead()) {
+				return id, entry
+			}
+		}
+	}
+}
+
+// insertHashSlot adds an absent key, whose entry must already have its head.
+// Calls for different shards may run concurrently.
+func (s *state) insertHashSlot(keyHash uint64, id keyID) {
+	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
+	if shard.Load() == nil {
+		directory := &hashDirectory{segments: make([]atomic.Pointer[hashSegment], 1)}
+		directory.segments[0].Store(s.allocateSegment(minSegmentSize, 0))
+		shard.Store(directory)
+	}
+	segment := shard.Load().getSegment(tag)
+	for (segment.occupiedCount+1)*5 > len(segment.slots)*4 {
+		s.rebuildSegment(shard, tag)
+		segment = shard.Load().getSegment(tag)
+	}
+	atomic.StoreUint64(segment.reserveSlot(tag), uint64(tag)<<32|uint64(id))
+}
+
+func (g *hashSegment) reserveSlot(tag uint32) *uint64 {
+	for position := int(tag); ; position++ {
+		if slot := &g.slots[position&(len(g.slots)-1)]; keyID(*slot) == 0 {
+			if *slot == emptySlot {
+				g.occupiedCount++
+			}
+			g.keyCount++
+			return slot
+		}
+	}
+}
+
+// removeHashSlot removes a key that is present.
+func (s *state) removeHashSlot(keyHash uint64, id keyID) {
+	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
+	segment := shard.Load().getSegment(tag)
+	position, mask := int(tag), len(segment.slots)-1
+	for keyID(segment.slots[position&mask]) != id {
+		position++
+	}
+	atomic.StoreUint64(&segment.slots[position&mask], deletedSlot)
+	if segment.keyCount--; segment.keyCount < len(segment.slots)/16 {
+		s.rebuildSegment(shard, tag)
+	}
+}
+
+func (s *state) allocateSegment(size int, depth uint) *hashSegment {
+	s.allocatedBytes.Add(int64(size) * hashSlotBytes)
+	return &hashSegment{slots: make([]uint64, size), depth: depth}
+}
+
+// rebuildSegment replaces the segment of tag by one of a size that suits its keys and
+// without deleted slots, or by two if that size would exceed maxSegmentSize.
+func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32) {
+	directory := shard.Load()
+	old := directory.getSegment(tag)
+	var halves [2]*hashSegment
+	if size := max(minSegmentSize, 1<<bits.Len(uint(old.keyCount*3/2))); size <= s.limits.maxSegmentSize {
+		halves[0] = s.allocateSegment(size, old.depth)
+		halves[1] = halves[0]
+	} else {
+		halves[0] = s.allocateSegment(len(old.slots), old.depth+1)
+		halves[1] = s.allocateSegment(len(old.slots), old.depth+1)
+	}
+	s.allocatedBytes.Add(-int64(len(old.slots)) * hashSlotBytes)
+	for _, slot := range old.slots {
+		if keyID(slot) != 0 {
+			*halves[slot>>(63-old.depth)&1].reserveSlot(uint32(slot >> 32)) = slot
+		}
+	}
+	if halves[0].depth > directory.depth {
+		doubled := &hashDirectory{directory.depth + 1, make([]atomic.Pointer[hashSegment], 2*len(directory.segments))}
+		for i := range doubled.segments {
+			doubled.segments[i].Store(directory.segments[i/2].Load())
+		}
+		directory = doubled
+		shard.Store(directory)
+	}
+	span := 1 << (directory.depth - old.depth)
+	first := int(tag>>(32-directory.depth)) &^ (span - 1)
+	for i := range span {
+		directory.segments[first+i].Store(halves[2*i/span])
+	}
+}

@@ -1,0 +1,96 @@
+package mvcc
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+)
+
+// keyID identifies a key that exists or has a retained event. Both indexes store key IDs,
+// so a write to a known key changes the structure of neither. 0 is no key.
+type keyID uint32
+
+const (
+	keyChunkLength = 256
+	keyEntryBytes  = 16
+	chainDepthBits = 16
+)
+
+// keyEntry is the mutable state of a key. The writer stores lastEvent before head, and
+// readers load them in the opposite order.
+type keyEntry struct {
+	// head is the recordRef of the newest version, which may be uncommitted or a tombstone.
+	head atomic.Uint64
+	// lastEvent is the sequence of the key's newest event (0 if none), followed by
+	// the low chainDepthBits bits of the number of its events.
+	lastEvent atomic.Uint64
+}
+
+func (e *keyEntry) getHead() recordRef      { return recordRef(e.head.Load()) }
+func (e *keyEntry) getLastSequence() uint64 { return e.lastEvent.Load() >> chainDepthBits }
+
+// keyTable maps key IDs to entries. It keeps the size of the highest key count so far.
+type keyTable struct {
+	chunks  pagedTable[[keyChunkLength]keyEntry]
+	freeIDs keyIDPool
+	// growthMutex guards chunkCount and the growth of chunks among the workers of Restore.
+	growthMutex sync.Mutex
+	chunkCount  uint64
+}
+
+// keyIDPool is a stack of unused IDs, in nonempty batches.
+type keyIDPool [][]keyID
+
+func (p *keyIDPool) addIDs(ids []keyID) {
+	if len(ids) > 0 {
+		*p = append(*p, ids)
+	}
+}
+
+func (s *state) getEntry(id keyID) *keyEntry {
+	return &s.keys.chunks.get(uint64(id / keyChunkLength))[id%keyChunkLength]
+}
+
+func (s *state) getKey(id keyID) []byte { return decodeKey(s.getRecord(s.getEntry(id).getHead())) }
+
+// allocateKey takes an ID from pool and returns it with its zeroed entry.
+func (s *state) allocateKey(pool *keyIDPool) (keyID, *keyEntry) {
+	if len(*pool) == 0 {
+		pool.addIDs(s.addKeyChunk())
+	}
+	top := len(*pool) - 1
+	batch := (*pool)[top]
+	if (*pool)[top] = batch[1:]; len(batch) == 1 {
+		(*pool)[top], *pool = nil, (*pool)[:top]
+	}
+	entry := s.getEntry(batch[0])
+	*entry = keyEntry{}
+	return batch[0], entry
+}
+
+func (s *state) addKeyChunk() []keyID {
+	s.keys.growthMutex.Lock()
+	defer s.keys.growthMutex.Unlock()
+	firstID := s.keys.chunkCount * keyChunkLength
+	if firstID > math.MaxUint32 {
+		panic("mvcc: key count exceeds the 32-bit key ID range")
+	}
+	s.keys.chunks.set(s.keys.chunkCount, new([keyChunkLength]keyEntry))
+	s.keys.chunkCount++
+	s.allocatedBytes.Add(keyChunkLength * keyEntryBytes)
+	ids := make([]keyID, 0, keyChunkLength)
+	for id := max(firstID, 1); id < firstID+keyChunkLength; id++ {
+		ids = append(ids, keyID(id))
+	}
+	return ids
+}
+
+// resolveEntry returns the version that the key had before the event at endSequence.
+// The result is a value only if the key existed then.
+func (s *state) resolveEntry(entry *keyEntry, endSequence uint64) recordRef {
+	head := entry.getHead()
+	if lastSequence := entry.getLastSequence(); lastSequence >= endSequence {
+		return s.findFirstEvent(lastSequence, endSequence).getPrevious()
+	}
+	return head
+}

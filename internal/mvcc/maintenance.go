@@ -1,0 +1,194 @@
+package mvcc
+
+import "fmt"
+
+// workUnits estimates time in nanoseconds, because the store must not read a clock.
+type workUnits int64
+
+const (
+	costInspectSlab  workUnits = 20
+	costSkipRecord   workUnits = 30
+	costExpireRecord workUnits = 80
+	costMoveRecord   workUnits = 400
+	costRemoveKey    workUnits = 700
+)
+
+const (
+	bytesPerWorkUnit = 4
+
+	// While reclamation is behind, each new event extends the budget, up to a limit.
+	// Otherwise a saturated writer with large batches would outrun it indefinitely.
+	catchUpBudgetPerEvent = 3000
+	maxCatchUpEventCount  = 4096
+	// Reclamation is behind if dead and compacted bytes exceed this share of all record
+	// bytes by more than toleratedSlabCount slabs.
+	toleratedPercent   = 15
+	toleratedSlabCount = 32
+
+	// A slab that is at least half dead is always cleaned. Others are cleaned, most dead first,
+	// while more than 1/deadBytesDivisor of all record bytes are dead.
+	deadBytesDivisor = 10
+)
+
+// cleaner is the progress of the incremental search for a slab to clean, and of its cleaning.
+type cleaner struct {
+	// isSearchDue means that a slab may have become worth cleaning since the last search started.
+	isSearchDue bool
+	// searchID is the next slab that the search inspects, or 0 if no search is running.
+	searchID  uint32
+	candidate *slab
+
+	source                    *slab
+	sourceOffset, sourceIndex int
+
+	// lastNextSequence is history.nextSequence at the previous call of Maintain.
+	lastNextSequence uint64
+}
+
+// Maintain reclaims memory for about 100 µs: it expires compacted events and moves live records
+// out of partly dead slabs. It reports whether another call can make progress at once. Work
+// that an open view delays does not count, so the writer must also call it periodically.
+// If reclamation is behind, a call takes longer in proportion to the writes since the last one.
+func (s *Store) Maintain() (hasMore bool) {
+	current := s.getCommittedState()
+	current.releaseEpochs()
+	budget := current.getMaintenanceBudget()
+	// Half of the budget is reserved so that a long expiry does not starve cleaning.
+	budget = budget/2 + current.expireEvents(budget-budget/2)
+	budget = current.expireEvents(current.cleanSlabs(budget))
+	current.releaseEpochs()
+	c := &current.cleaner
+	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence
+}
+
+func (s *state) getMaintenanceBudget() workUnits {
+	newEventCount := s.history.nextSequence - s.cleaner.lastNextSequence
+	s.cleaner.lastNextSequence = s.history.nextSequence
+	_, expiredBytes := s.getChunkEnd(s.history.firstSequence / eventChunkLength)
+	reclaimableBytes := s.slabs.deadBytes + max(s.history.compactedBytes-expiredBytes, 0)
+	if reclaimableBytes > s.slabs.usedBytes*toleratedPercent/100+toleratedSlabCount*int64(s.limits.maxSlabBytes) {
+		return s.limits.maintenanceBudget + catchUpBudgetPerEvent*workUnits(min(newEventCount, maxCatchUpEventCount))
+	}
+	return s.limits.maintenanceBudget
+}
+
+// expireEvents drops the events that no reader can need, and returns the remaining budget.
+func (s *state) expireEvents(budget workUnits) workUnits {
+	h := &s.history
+	var kv KeyValue
+	for budget > 0 && h.firstSequence < s.oldestEpoch.firstSequence {
+		e := s.getEvent(h.firstSequence)
+		budget -= costSkipRecord
+		if previous := e.getPrevious(); previous != 0 {
+			s.markRecordDead(previous, len(s.readRecord(previous, &kv)))
+			budget -= costExpireRecord
+		}
+		if e.record.isTombstone() {
+			budget -= s.expireTombstone(e.record)
+		}
+		if h.firstSequence++; h.firstSequence%eventChunkLength == 0 {
+			h.chunks.trim(h.firstSequence/eventChunkLength - 1)
+			s.allocatedBytes.Add(-eventChunkBytes)
+		}
+		s.cleaner.isSearchDue = true
+	}
+	return budget
+}
+
+// expireTombstone drops a tombstone, and its key if that was not created again.
+func (s *state) expireTombstone(ref recordRef) (cost workUnits) {
+	var kv KeyValue
+	size := len(s.readRecord(ref, &kv))
+	keyHash := hashKey(kv.Key)
+	cost = 2*costExpireRecord + workUnits(size/bytesPerWorkUnit)
+	if id, entry := s.findRecordKey(ref, keyHash); entry.getHead() == ref {
+		s.removeHashSlot(keyHash, id)
+		s.removeTreeKey(kv.Key, id)
+		current := s.epoch.Load()
+		current.retiredKeyIDs = append(current.retiredKeyIDs, id)
+		cost += costRemoveKey
+	}
+	s.markRecordDead(ref, size)
+	return cost
+}
+
+// cleanSlabs returns the remaining budget, which is positive only if no work is left.
+func (s *state) cleanSlabs(budget workUnits) workUnits {
+	for c := &s.cleaner; budget > 0; {
+		switch {
+		case c.source != nil:
+			budget -= s.cleanNextRecord()
+		case c.searchID != 0:
+			s.inspectNextSlab()
+			budget -= costInspectSlab
+		case c.isSearchDue:
+			c.isSearchDue, c.searchID = false, 1
+		default:
+			return budget
+		}
+	}
+	return budget
+}
+
+// inspectNextSlab continues the search for the slab with the highest share of dead bytes.
+func (s *state) inspectNextSlab() {
+	c := &s.cleaner
+	if c.searchID <= s.slabs.lastID {
+		b := s.slabs.table.get(uint64(c.searchID))
+		c.searchID++
+		if b != nil && b.isSealed && !b.isRetired && b.deadBytes > 0 && b.lastSequence < s.history.firstSequence &&
+			(c.candidate == nil || b.deadBytes*c.candidate.usedBytes > c.candidate.deadBytes*b.usedBytes) {
+			c.candidate = b
+		}
+		return
+	}
+	best := c.candidate
+	c.searchID, c.candidate = 0, nil
+	if best == nil {
+		return
+	}
+	// The dead bytes may be in slabs that cannot be cleaned yet; copying a nearly live one would not help.
+	isOverTarget := s.slabs.deadBytes*deadBytesDivisor > s.slabs.usedBytes && best.deadBytes*deadBytesDivisor > best.usedBytes
+	if isOverTarget || 2*best.deadBytes >= best.usedBytes {
+		c.source, c.sourceOffset, c.sourceIndex = best, 0, 0
+	}
+}
+
+// cleanNextRecord moves the next record of the source slab if it is live.
+func (s *state) cleanNextRecord() (cost workUnits) {
+	c := &s.cleaner
+	if c.source.isRetired {
+		c.source, c.isSearchDue = nil, true
+		return costInspectSlab
+	}
+	var kv KeyValue
+	ref := makeRecordRef(c.source.id, c.sourceIndex, c.sourceOffset)
+	record := s.readRecord(ref, &kv)
+	c.sourceOffset += len(record)
+	c.sourceIndex++
+	if c.source.isDead(ref.getRecordIndex()) {
+		return costSkipRecord
+	}
+	s.moveRecord(ref, record, kv.Key)
+	return costMoveRecord + workUnits(len(record)/bytesPerWorkUnit)
+}
+
+// moveRecord copies a live record whose own event has expired. Exactly one reference to it
+// remains: the key's head, or the previous value of the key's first retained event.
+func (s *state) moveRecord(ref recordRef, record, key []byte) {
+	_, entry := s.findRecordKey(ref, hashKey(key))
+	if entry.getHead() == ref {
+		entry.head.Store(uint64(s.copyRecord(streamSurvivor, record)))
+	} else if e := s.findFirstEvent(entry.getLastSequence(), s.history.firstSequence); e.getPrevious() == ref {
+		e.setPrevious(s.copyRecord(streamReplaced, record))
+	} else {
+		panic(fmt.Sprintf("mvcc: live record %#x of key %q has no reference", ref, key))
+	}
+	s.markRecordDead(ref, len(record))
+}
+
+func (s *state) copyRecord(stream appendStream, record []byte) recordRef {
+	ref, destination := s.allocateRecord(stream, len(record), decodeSequence(record))
+	copy(destination, record)
+	return ref
+}

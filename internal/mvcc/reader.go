@@ -1,0 +1,147 @@
+package mvcc
+
+import (
+	"bytes"
+	"runtime"
+)
+
+// reader reads the store as it was before the event at endSequence.
+// Except on the writer's goroutine, its caller must have pinned an epoch.
+type reader struct {
+	state       *state
+	endSequence uint64
+}
+
+// GetLatest returns the version of key at the current revision, and that revision.
+func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) {
+	current, keyHash := s.state.Load(), hashKey(key)
+	pinned, readerCount := current.pinEpoch(keyHash)
+	revision = current.revision.Load()
+	if _, entry := current.findKey(key, keyHash); entry != nil {
+		ref := entry.getHead()
+		if current.readRecord(ref, &kv); kv.ModRevision > revision || ref.isTombstone() {
+			if kv.ModRevision > revision {
+				ref = current.resolveEntry(entry, current.findSequenceAfter(revision, pinned.firstSequence))
+			}
+			current.readValue(ref, &kv)
+		}
+	}
+	readerCount.Add(-1)
+	return kv, kv.Version != 0, revision
+}
+
+// readValue is readRecord, except that it clears kv and returns nil if ref is not a value.
+func (s *state) readValue(ref recordRef, kv *KeyValue) []byte {
+	if !ref.isValue() {
+		*kv = KeyValue{}
+		return nil
+	}
+	return s.readRecord(ref, kv)
+}
+
+// Get returns the version of key, and whether the key exists.
+func (r *reader) Get(key []byte) (kv KeyValue, found bool) {
+	if _, entry := r.state.findKey(key, hashKey(key)); entry != nil {
+		r.state.readValue(r.state.resolveEntry(entry, r.endSequence), &kv)
+	}
+	return kv, kv.Version != 0
+}
+
+// parseRange converts a range with a nonempty end from etcd's convention.
+func parseRange(key, end []byte) (r keyRange, isEmpty bool) {
+	if len(end) == 1 && end[0] == 0 {
+		return keyRange{start: key}, false
+	}
+	return keyRange{key, end}, bytes.Compare(key, end) >= 0
+}
+
+// Scan visits the keys of the range in ascending order until visit returns false.
+// visit must not write to the store.
+func (r *reader) Scan(key, end []byte, visit func(KeyValue) bool) {
+	if len(end) == 0 {
+		if kv, found := r.Get(key); found {
+			visit(kv)
+		}
+	} else if bounds, isEmpty := parseRange(key, end); !isEmpty {
+		r.scanNode(r.state.root.Load(), bounds, visit)
+	}
+}
+
+func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) bool {
+	if keyCount, isKnown := n.getKeyCount(r.endSequence); isKnown && keyCount == 0 {
+		return true
+	}
+	if !n.isLeaf() {
+		return n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
+			return r.scanNode(child, childBounds, visit)
+		})
+	}
+	var kv KeyValue
+	var buffer [prefetchLength]recordRef
+	for slotIndexes := r.state.findLeafSlots(n, bounds); len(slotIndexes) > 0; {
+		refs := r.resolveSlots(buffer[:0], n, slotIndexes[:min(len(slotIndexes), prefetchLength)])
+		slotIndexes = slotIndexes[len(refs):]
+		r.state.prefetchRecords(refs)
+		for _, ref := range refs {
+			if r.state.readValue(ref, &kv) != nil && !visit(kv) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// prefetchLength is the number of keys whose cache misses a scan overlaps.
+const prefetchLength = 16
+
+// resolveSlots appends the result of resolveEntry for each of the leaf's slotIndexes to refs.
+func (r *reader) resolveSlots(refs []recordRef, leaf *node, slotIndexes []uint8) []recordRef {
+	for _, slotIndex := range slotIndexes {
+		refs = append(refs, r.state.resolveEntry(r.state.getEntry(leaf.slots[slotIndex].id), r.endSequence))
+	}
+	return refs
+}
+
+// prefetchRecords loads the first byte of each value. The loads are independent, so their
+// cache misses overlap, unlike those of decoding one record after another.
+func (s *state) prefetchRecords(refs []recordRef) {
+	var sum byte
+	for _, ref := range refs {
+		if ref.isValue() {
+			sum += s.getRecord(ref)[0]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// Count returns the number of keys in the range.
+func (r *reader) Count(key, end []byte) int64 {
+	if len(end) == 0 {
+		if _, found := r.Get(key); found {
+			return 1
+		}
+	} else if bounds, isEmpty := parseRange(key, end); !isEmpty {
+		return r.countNode(r.state.root.Load(), bounds)
+	}
+	return 0
+}
+
+func (r *reader) countNode(n *node, bounds keyRange) (count int64) {
+	if keyCount, isKnown := n.getKeyCount(r.endSequence); isKnown && len(bounds.start)+len(bounds.end) == 0 {
+		return keyCount
+	}
+	if !n.isLeaf() {
+		n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
+			count += r.countNode(child, childBounds)
+			return true
+		})
+		return count
+	}
+	var buffer [leafCapacity]recordRef
+	for _, ref := range r.resolveSlots(buffer[:0], n, r.state.findLeafSlots(n, bounds)) {
+		if ref.isValue() {
+			count++
+		}
+	}
+	return count
+}

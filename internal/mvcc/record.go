@@ -1,0 +1,145 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A record is one immutable version of a key:
+//
+//	sequence      6 bytes, little endian: the event that wrote it, or 0 if imported
+//	keyLength     uvarint
+//	key
+//	modRevision   uvarint
+//	version       uvarint; 0 marks a tombstone, which ends here
+//	age           uvarint: modRevision - createRevision
+//	lease         uvarint
+//	valueLength   uvarint
+//	value
+//
+// Records contain no references, so that cleaning can move them and an image can
+// consist of the slabs themselves. A change of the layout changes imageVersion.
+const (
+	sequenceBytes  = 6
+	maxSequence    = 1<<(8*sequenceBytes) - 1
+	minRecordBytes = sequenceBytes + 3
+)
+
+// recordRef locates a record; 0 is no record. From the most significant bit:
+// tombstone flag (1), slab ID (22), index of the record in the slab (20), byte offset (21).
+type recordRef uint64
+
+const (
+	offsetBits      = 21
+	recordIndexBits = 20
+	maxSlabID       = 1<<22 - 1
+	tombstoneFlag   = recordRef(1) << 63
+)
+
+func makeRecordRef(slabID uint32, recordIndex, offset int) recordRef {
+	return recordRef(slabID)<<(recordIndexBits+offsetBits) | recordRef(recordIndex)<<offsetBits | recordRef(offset)
+}
+
+func (r recordRef) getSlabID() uint32   { return uint32(r>>(recordIndexBits+offsetBits)) & maxSlabID }
+func (r recordRef) getRecordIndex() int { return int(r>>offsetBits) & (1<<recordIndexBits - 1) }
+func (r recordRef) getOffset() int      { return int(r) & (1<<offsetBits - 1) }
+func (r recordRef) isTombstone() bool   { return r&tombstoneFlag != 0 }
+
+// isValue reports whether r refers to a record that is not a tombstone.
+func (r recordRef) isValue() bool { return int64(r) > 0 }
+
+func getUvarintSize(value int64) int { return (bits.Len64(uint64(value)|1) + 6) / 7 }
+
+func getRecordSize(kv *KeyValue) int {
+	size := sequenceBytes + getUvarintSize(int64(len(kv.Key))) + len(kv.Key) +
+		getUvarintSize(kv.ModRevision) + getUvarintSize(kv.Version)
+	if kv.Version == 0 {
+		return size
+	}
+	return size + getUvarintSize(kv.ModRevision-kv.CreateRevision) + getUvarintSize(kv.Lease) +
+		getUvarintSize(int64(len(kv.Value))) + len(kv.Value)
+}
+
+// encodeRecord fills record, whose length must be getRecordSize(kv).
+func encodeRecord(record []byte, sequence uint64, kv *KeyValue) {
+	// The key length and modRevision overwrite the two excess bytes.
+	binary.LittleEndian.PutUint64(record, sequence)
+	offset := sequenceBytes + binary.PutUvarint(record[sequenceBytes:], uint64(len(kv.Key)))
+	offset += copy(record[offset:], kv.Key)
+	offset += binary.PutUvarint(record[offset:], uint64(kv.ModRevision))
+	offset += binary.PutUvarint(record[offset:], uint64(kv.Version))
+	if kv.Version == 0 {
+		return
+	}
+	offset += binary.PutUvarint(record[offset:], uint64(kv.ModRevision-kv.CreateRevision))
+	offset += binary.PutUvarint(record[offset:], uint64(kv.Lease))
+	offset += binary.PutUvarint(record[offset:], uint64(len(kv.Value)))
+	copy(record[offset:], kv.Value)
+}
+
+// decodeRecord decodes the record at the start of data into kv, and returns its size,
+// or 0 if it is malformed.
+func decodeRecord(data []byte, kv *KeyValue) int {
+	d := decoder{data: data, offset: sequenceBytes}
+	kv.Key = d.readBytes()
+	kv.ModRevision = int64(d.readUvarint())
+	kv.Version = int64(d.readUvarint())
+	if kv.Version == 0 {
+		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil
+	} else {
+		kv.CreateRevision = kv.ModRevision - int64(d.readUvarint())
+		kv.Lease = int64(d.readUvarint())
+		kv.Value = d.readBytes()
+	}
+	if d.isMalformed {
+		return 0
+	}
+	return d.offset
+}
+
+// decodeKey returns the key of the valid record at the start of data.
+func decodeKey(data []byte) []byte {
+	if length := int(data[sequenceBytes]); length < 0x80 {
+		return data[sequenceBytes+1 : sequenceBytes+1+length]
+	}
+	d := decoder{data: data, offset: sequenceBytes}
+	return d.readBytes()
+}
+
+func decodeSequence(data []byte) uint64 { return binary.LittleEndian.Uint64(data) & maxSequence }
+
+// hashRecord hashes the logical content of record, which excludes its sequence.
+func hashRecord(record []byte) uint64 { return xxh3.Hash(record[sequenceBytes:]) }
+
+// decoder reads uvarints and length-prefixed byte strings. isMalformed stays set after a failure.
+type decoder struct {
+	data        []byte
+	offset      int
+	isMalformed bool
+}
+
+func (d *decoder) readUvarint() (value uint64) {
+	for offset, shift := d.offset, uint(0); offset < len(d.data); offset, shift = offset+1, shift+7 {
+		next := d.data[offset]
+		value |= uint64(next&0x7f) << (shift & 63)
+		if next < 0x80 {
+			d.offset = offset + 1
+			return value
+		}
+	}
+	d.isMalformed = true
+	return 0
+}
+
+func (d *decoder) readBytes() []byte {
+	length := d.readUvarint()
+	if d.isMalformed || length > uint64(len(d.data)-d.offset) {
+		d.isMalformed = true
+		return nil
+	}
+	start := d.offset
+	d.offset += int(length)
+	return d.data[start:d.offset:d.offset]
+}

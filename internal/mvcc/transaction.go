@@ -1,0 +1,144 @@
+package mvcc
+
+import (
+	"fmt"
+	"math"
+)
+
+// Transaction is the writer's access to the store. It reads its own writes, which share one
+// revision and become visible to readers at Commit. There is no rollback.
+type Transaction struct{ reader }
+
+// Begin starts a transaction, which is valid until Commit. Between a write and Commit,
+// the writer must not call Begin or another of the store's writer methods.
+func (s *Store) Begin() *Transaction { return &s.getCommittedState().transaction }
+
+func newTransaction(s *state) Transaction { return Transaction{reader{s, math.MaxUint64}} }
+
+func (s *state) hasUncommittedEvents() bool {
+	return s.history.nextSequence != s.committedEndSequence.Load()
+}
+
+// GetRevision returns the revision that Commit would return now.
+func (t *Transaction) GetRevision() int64 {
+	if t.state.hasUncommittedEvents() {
+		return t.state.revision.Load() + 1
+	}
+	return t.state.revision.Load()
+}
+
+// Commit publishes the writes and returns the store's revision, which is unchanged if there were none.
+func (t *Transaction) Commit() int64 {
+	s, revision := t.state, t.GetRevision()
+	if s.hasUncommittedEvents() {
+		s.committedEndSequence.Store(s.history.nextSequence)
+		s.revision.Store(revision)
+		s.publishSizes()
+	}
+	return revision
+}
+
+// Put copies key and value into the store and returns the version that it replaced,
+// whose Version is 0 if the key did not exist.
+func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
+	s, keyHash := t.state, hashKey(key)
+	revision, sequence := s.revision.Load()+1, s.history.nextSequence
+	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
+	_, entry := s.findKey(key, keyHash)
+	if entry == nil {
+		id, entry := s.allocateKey(&s.keys.freeIDs)
+		s.totals.addValue(s.appendEvent(entry, &kv, 0), &kv, 1)
+		s.insertHashSlot(keyHash, id)
+		s.insertTreeKey(key, id, sequence)
+		return previous
+	}
+	previousRecord := s.readValue(entry.getHead(), &previous)
+	if previousRecord == nil {
+		s.updateTreeCounts(key, 1, sequence)
+	} else {
+		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
+		s.totals.addValue(previousRecord, &previous, -1)
+	}
+	s.totals.addValue(s.appendEvent(entry, &kv, len(previousRecord)), &kv, 1)
+	return previous
+}
+
+// DeleteRange deletes the keys of the range and returns their number. visit, which may be
+// nil, receives each deleted version in ascending key order and must not use the transaction.
+func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
+	s := t.state
+	if len(end) == 0 {
+		if _, entry := s.findKey(key, hashKey(key)); entry != nil && entry.getHead().isValue() {
+			s.deleteEntry(entry, visit)
+			s.updateTreeCounts(key, -1, s.history.nextSequence-1)
+			return 1
+		}
+	} else if bounds, isEmpty := parseRange(key, end); !isEmpty {
+		return t.deleteBelow(s.root.Load(), bounds, visit)
+	}
+	return 0
+}
+
+func (t *Transaction) deleteBelow(n *node, bounds keyRange, visit func(KeyValue)) (count int64) {
+	s := t.state
+	switch {
+	case n.keyCount.Load() == 0:
+	case n.isLeaf():
+		var buffer [leafCapacity]recordRef
+		slotIndexes := s.findLeafSlots(n, bounds)
+		refs := t.resolveSlots(buffer[:0], n, slotIndexes)
+		s.prefetchRecords(refs)
+		for i, ref := range refs {
+			if ref.isValue() {
+				s.deleteEntry(s.getEntry(n.slots[slotIndexes[i]].id), visit)
+				count++
+			}
+		}
+	default:
+		n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
+			count += t.deleteBelow(child, childBounds, visit)
+			return true
+		})
+	}
+	if count > 0 {
+		n.addKeyCount(-count, s.history.nextSequence-1)
+	}
+	return count
+}
+
+// deleteEntry appends a tombstone for an existing key. The caller updates the tree's counts.
+func (s *state) deleteEntry(entry *keyEntry, visit func(KeyValue)) {
+	var previous KeyValue
+	previousRecord := s.readRecord(entry.getHead(), &previous)
+	s.totals.addValue(previousRecord, &previous, -1)
+	s.appendEvent(entry, &KeyValue{Key: previous.Key, ModRevision: s.revision.Load() + 1}, len(previousRecord))
+	if visit != nil {
+		visit(previous)
+	}
+}
+
+// Import sets a key with the revisions of kv and without an event. The store must have had
+// no write other than imports. Afterwards, call AdvanceRevision with a revision above every
+// imported ModRevision. A Version below 1 is stored as 1.
+func (s *Store) Import(kv KeyValue) {
+	current, keyHash := s.state.Load(), hashKey(kv.Key)
+	if eventCount := current.history.nextSequence - 1; eventCount != 0 {
+		panic(fmt.Sprintf("mvcc: Import after %d events, expected 0", eventCount))
+	}
+	kv.Version = max(kv.Version, 1)
+	ref, record := current.writeRecord(0, &kv)
+	current.totals.addValue(record, &kv, 1)
+	if _, entry := current.findKey(kv.Key, keyHash); entry == nil {
+		id, entry := current.allocateKey(&current.keys.freeIDs)
+		entry.head.Store(uint64(ref))
+		current.insertHashSlot(keyHash, id)
+		current.insertTreeKey(kv.Key, id, 0)
+	} else {
+		var previous KeyValue
+		previousRef := recordRef(entry.head.Swap(uint64(ref)))
+		previousRecord := current.readRecord(previousRef, &previous)
+		current.totals.addValue(previousRecord, &previous, -1)
+		current.markRecordDead(previousRef, len(previousRecord))
+	}
+	current.publishSizes()
+}
