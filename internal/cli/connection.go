@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -45,15 +46,20 @@ type connectionOptions struct {
 func addConnectionFlags(command *cobra.Command) *connectionOptions {
 	options := &connectionOptions{}
 	flags := command.PersistentFlags()
-	flags.StringVar(&options.endpoints, "endpoints", "127.0.0.1:"+defaultClientPort, "client addresses of the replicas, separated by commas or spaces")
-	flags.StringVar(&options.caFile, "cacert", "", "PEM `file` of the CA that signed the replicas' certificates; enables TLS")
-	flags.StringVar(&options.certFile, "cert", "", "PEM `file` of the client certificate; enables TLS")
-	flags.StringVar(&options.keyFile, "key", "", "PEM `file` of the client certificate's private key")
+	options.addTransportFlags(flags, "127.0.0.1:"+defaultClientPort)
 	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
 	flags.StringVar(&options.password, "password", "", "password of --user; prefer QUORATE_PASSWORD or the prompt")
 	flags.DurationVar(&options.timeout, "timeout", 5*time.Second, "timeout of each request")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return options
+}
+
+// addTransportFlags adds the flags that loadTransport reads.
+func (o *connectionOptions) addTransportFlags(flags *pflag.FlagSet, defaultEndpoints string) {
+	flags.StringVar(&o.endpoints, "endpoints", defaultEndpoints, "client addresses of the replicas, separated by commas or spaces")
+	flags.StringVar(&o.caFile, "cacert", "", "PEM `file` of the CA that signed the replicas' certificates; enables TLS")
+	flags.StringVar(&o.certFile, "cert", "", "PEM `file` of the client certificate; enables TLS")
+	flags.StringVar(&o.keyFile, "key", "", "PEM `file` of the client certificate's private key")
 }
 
 // parseEndpoints returns the HOST:PORT addresses in list, and whether they have the https scheme.

@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	addCommandGroup(root, "Run replicas:",
-		newDevCommand(), newServeCommand(),
+		newDevCommand(), newServeCommand(), newProxyCommand(),
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Read and write data:",

@@ -56,7 +56,7 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need")
 	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail")
 	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots")
-	flags.DurationVar(&config.WatchStallTimeout, "watch-stall-timeout", 30*time.Second, "time after which a watch stream that accepts nothing is cut off")
+	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
 	addChoiceFlag(flags, &transport, "transport", "gRPC server; grpc-go is slower and serves to isolate transport problems", "native", "grpc-go")
 

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"quorate/internal/listener"
+	"quorate/internal/watch"
 )
 
 // logFlags are the logging flags of the commands that run a server.
@@ -41,6 +43,11 @@ func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowed
 	flags.StringVar(&security.TLS.TrustedCA, "trusted-ca-file", "", "require client certificates that this CA signed")
 	flags.BoolVar(&security.IsInsecure, "insecure", false, "allow a non-loopback listener without authenticated TLS")
 	flags.StringSliceVar(allowedHosts, "allowed-hosts", nil, "further DNS names that plaintext HTTP requests may use in Host")
+}
+
+func addWatchFlags(flags *pflag.FlagSet, stallTimeout, progressInterval *time.Duration) {
+	flags.DurationVar(stallTimeout, "watch-stall-timeout", watch.DefaultStallTimeout, "time after which a watch stream that accepts nothing is cut off")
+	flags.DurationVar(progressInterval, "watch-progress-interval", watch.DefaultProgressInterval, "period of progress notices for idle watches that ask for them")
 }
 
 // choiceFlag is a string flag with a fixed set of values.

@@ -10,7 +10,10 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/watch"
 )
 
 // queue is a copy of the keys under one name's prefix at one revision.
@@ -108,7 +111,7 @@ func (s *Service) followQueue(ctx context.Context, prefix []byte, follower queue
 func (s *Service) watchQueue(ctx context.Context, prefix []byte, startRevision int64, follower queueFollower) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := s.watch.Watch(ctx)
+	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
 	if err != nil {
 		return err
 	}

@@ -36,15 +36,16 @@ type Config struct {
 	PeerTLS      certs.Files
 	AllowedHosts []string
 
-	ElectionTimeout   time.Duration
-	UseLeaderLease    bool
-	UseGRPCGo         bool
-	HistoryBytes      int64
-	QuotaBytes        int64
-	SnapshotLogBytes  int64
-	WatchStallTimeout time.Duration
-	TokenTTL          time.Duration
-	EnablePprof       bool
+	ElectionTimeout       time.Duration
+	UseLeaderLease        bool
+	UseGRPCGo             bool
+	HistoryBytes          int64
+	QuotaBytes            int64
+	SnapshotLogBytes      int64
+	WatchStallTimeout     time.Duration
+	WatchProgressInterval time.Duration
+	TokenTTL              time.Duration
+	EnablePprof           bool
 
 	Logger *slog.Logger
 }
@@ -53,8 +54,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v, expected %v to %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
-	case c.WatchStallTimeout <= 0 || c.TokenTTL <= 0:
-		return errors.New("--watch-stall-timeout and --auth-token-ttl must be positive")
+	case c.WatchStallTimeout <= 0 || c.WatchProgressInterval <= 0 || c.TokenTTL <= 0:
+		return errors.New("--watch-stall-timeout, --watch-progress-interval and --auth-token-ttl must be positive")
 	case c.PeerTLS.IsEnabled() && c.PeerTLS.TrustedCA == "":
 		return errors.New("peer TLS is always mutual, so it needs --peer-trusted-ca-file")
 	}

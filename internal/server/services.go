@@ -13,6 +13,7 @@ import (
 	"quorate/internal/gateway"
 	"quorate/internal/lock"
 	"quorate/internal/rpc"
+	"quorate/internal/watch"
 )
 
 // registerServices adds every gRPC service and HTTP path of the client port, and returns their cleanup.
@@ -27,6 +28,11 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 
 	api.RegisterKV(router, backend)
 	api.RegisterLease(router, backend)
+	watchHub := api.RegisterWatch(router, backend, watch.Options{
+		StallTimeout:     s.config.WatchStallTimeout,
+		ProgressInterval: s.config.WatchProgressInterval,
+		Logger:           s.config.Logger,
+	})
 	api.RegisterAuth(router, backend)
 	api.RegisterMaintenance(router, backend)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
@@ -37,7 +43,12 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	if s.config.EnablePprof {
 		mux.Handle("/debug/pprof/", newPprofHandler(backend))
 	}
-	return backend.Close
+	watchCtx, stopWatches := context.WithCancel(context.Background())
+	go watchHub.Run(watchCtx)
+	return func() {
+		stopWatches()
+		backend.Close()
+	}
 }
 
 // checkReady takes a read barrier, unless it is certain to wait.

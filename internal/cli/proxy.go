@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/proxy"
+)
+
+func newProxyCommand() *cobra.Command {
+	var config proxy.Config
+	var connection connectionOptions
+	var logging logFlags
+	var compression string
+	historyBytes := byteSize(proxy.DefaultHistoryBytes)
+	command := &cobra.Command{
+		Use:   "proxy",
+		Short: "Serve the workers of one host over one connection",
+		Long: "Serve the workers of one host over one connection.\n\n" +
+			"The proxy has the same API as a replica. It shares watches, batches renewals,\n" +
+			"and moves to another replica within a second when its own fails. It has no data.",
+		Example: "  quorate proxy --listen 127.0.0.1:2379 --endpoints 10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if min(config.StallTimeout, config.ProgressInterval, config.RebalanceInterval) <= 0 {
+				return errors.New("--watch-stall-timeout, --watch-progress-interval and --rebalance-interval must be positive")
+			}
+			config.Logger = logging.buildLogger()
+			config.HistoryBytes, config.DisablesCompression = int(historyBytes), compression == "none"
+			endpoints, tlsConfig, err := connection.loadTransport()
+			if err != nil {
+				return err
+			}
+			rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+			if config.Endpoints = endpoints; tlsConfig != nil {
+				config.BuildTLSConfig = func(endpoint string) *tls.Config {
+					return connection.reloadTLSConfig(endpoint, tlsConfig, config.Logger)
+				}
+			}
+			// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.
+			if os.Getenv("GOMAXPROCS") == "" {
+				runtime.GOMAXPROCS(1)
+			}
+			return proxy.Serve(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:"+defaultClientPort, "address for gRPC and HTTP clients: HOST:PORT or unix:PATH")
+	connection.addTransportFlags(flags, "")
+	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
+	addChoiceFlag(flags, &compression, "compression", "compression of the events that replicas send", "zstd", "none")
+	flags.Var(&historyBytes, "history-size", "recent events kept for watches that lag or resume")
+	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between attempts to return to the preferred replica")
+	addWatchFlags(flags, &config.StallTimeout, &config.ProgressInterval)
+	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to every client")
+	logging.addFlags(flags)
+	return command
+}
+
+// reloadTLSConfig reads the TLS files again, so that a rotation needs no restart. It uses initial while they are invalid.
+func (o *connectionOptions) reloadTLSConfig(endpoint string, initial *tls.Config, logger *slog.Logger) *tls.Config {
+	_, config, err := o.loadTransport()
+	if err != nil {
+		logger.Warn("cannot reload the TLS files", "error", err)
+	}
+	config = cmp.Or(config, initial).Clone()
+	config.ServerName, _, _ = net.SplitHostPort(endpoint)
+	return config
+}

@@ -1,0 +1,34 @@
+package proxy
+
+import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/rpc"
+	"quorate/internal/wire"
+)
+
+// identity holds a call's credentials. The proxy cannot verify them, so it shares an
+// upstream stream only between calls whose credentials are equal byte for byte.
+type identity struct {
+	token, authorization string
+}
+
+func getIdentity(info rpc.CallInfo) identity {
+	return identity{token: info.GetMetadata(rpctypes.TokenFieldNameGRPC), authorization: info.GetMetadata(rpctypes.TokenFieldNameSwagger)}
+}
+
+// newMethod returns a method whose calls carry the credentials and metadataPairs.
+func (i identity) newMethod(path string, metadataPairs ...string) *rpc.Method {
+	metadataPairs = append(metadataPairs, wire.ProxiedMetadataKey, "true")
+	if i.token != "" {
+		metadataPairs = append(metadataPairs, rpctypes.TokenFieldNameGRPC, i.token)
+	}
+	if i.authorization != "" {
+		metadataPairs = append(metadataPairs, rpctypes.TokenFieldNameSwagger, i.authorization)
+	}
+	return rpc.NewMethod(path, metadataPairs...)
+}
+
+func requiresLeader(info rpc.CallInfo) bool {
+	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+}

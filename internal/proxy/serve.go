@@ -1,0 +1,118 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quorate/internal/gateway"
+	"quorate/internal/listener"
+	"quorate/internal/rpc"
+)
+
+// drainTimeout bounds the wait for unary calls at shutdown.
+const drainTimeout = time.Second
+
+// Config holds the flags of `quorate proxy`, which docs/proxy.md describes.
+type Config struct {
+	Options
+	// Listen is HOST:PORT or unix:PATH.
+	Listen       string
+	Security     listener.Security
+	AllowedHosts []string
+	EnablePprof  bool
+}
+
+// Serve runs a proxy on config.Listen until ctx ends, and then drains its clients.
+func Serve(ctx context.Context, config Config) error {
+	tlsConfig, err := config.Security.BuildTLSConfig(config.Logger)
+	if err != nil {
+		return fmt.Errorf("client TLS: %w", err)
+	}
+	clientListener, err := openListener(config.Listen, config.Security)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	router := rpc.NewRouter()
+	p := New(router, config.Options)
+	gateway.RegisterHealth(router, p.CheckReady)
+	// Most proxies never see an HTTP request, so they do not pay for the routes.
+	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getMux().ServeHTTP(writer, request) })
+	server := rpc.NewServer(router, rpc.ServerOptions{
+		TLSConfig:   tlsConfig,
+		HTTPHandler: listener.GuardHTTP(handler, append([]string{config.Listen}, config.AllowedHosts...)),
+		Logger:      config.Logger,
+	})
+
+	// The upstream connection outlives ctx, because draining calls need it.
+	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	defer stopProxy()
+	waitGroup.Go(func() { p.Run(proxyCtx) })
+	serveErrors := make(chan error, 1)
+	waitGroup.Go(func() { serveErrors <- server.Serve(clientListener) })
+	config.Logger.Info("serving clients", "address", config.Listen)
+	select {
+	case err = <-serveErrors:
+	case <-ctx.Done():
+	}
+	drainCtx, cancelDrain := context.WithTimeout(proxyCtx, drainTimeout)
+	defer cancelDrain()
+	if server.Shutdown(drainCtx) != nil {
+		config.Logger.Info("closed the connections of unfinished calls")
+	}
+	return err
+}
+
+// openListener replaces a Unix socket that a killed process left behind, and no other file.
+func openListener(address string, security listener.Security) (net.Listener, error) {
+	path, isUnix := strings.CutPrefix(address, "unix:")
+	if !isUnix {
+		if err := security.CheckExposure(address); err != nil {
+			return nil, err
+		}
+		return net.Listen("tcp", address)
+	}
+	path = strings.TrimPrefix(path, "//")
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if conn, err := net.Dial("unix", path); err == nil {
+			_ = conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			// If the removal fails, Listen reports that the address is in use.
+			_ = os.Remove(path)
+		}
+	}
+	return net.Listen("unix", path)
+}
+
+func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
+	mux := http.NewServeMux()
+	gateway.Register(mux, rpc.NewLocalConn(router), p.CheckReady)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(p.hub.BuildCollectors()...)
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "quorate_proxy_upstream_connections_total", Help: "Connections to replicas that the proxy has used."},
+		func() float64 { return float64(p.connectionCount.Load()) }))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	if enablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	}
+	return mux
+}

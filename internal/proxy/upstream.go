@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/clock"
+	"quorate/internal/rpc"
+	"quorate/internal/wire"
+)
+
+// maxWaitingCalls bounds the calls that wait for a connection.
+const maxWaitingCalls = 4096
+
+// errNoReplica means that the call was not sent.
+var errNoReplica = status.Error(codes.Unavailable, "quorate proxy: no replica is available")
+
+// link is one connection to a replica. It is closed when its last reference is released.
+type link struct {
+	conn *rpc.ClientConn
+	// endpointIndex is the index in Options.Endpoints.
+	endpointIndex  int
+	referenceCount atomic.Int64
+}
+
+func (l *link) release() {
+	if l.referenceCount.Add(-1) == 0 {
+		l.conn.Close()
+	}
+}
+
+func (l *link) isDone() bool {
+	select {
+	case <-l.conn.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+// linkUser receives a link that it must release, or nil if no replica became available.
+type linkUser func(batch *rpc.Batch, l *link)
+
+// upstream publishes the link that new calls use.
+type upstream struct {
+	unavailableTimeout time.Duration
+	// lastProbeTime is the clock.ReadMonotonic of the last successful probe, or of the start.
+	lastProbeTime atomic.Int64
+	header        atomic.Pointer[wire.Header]
+
+	mutex   sync.Mutex
+	current *link
+	waiters []linkUser
+}
+
+// isAvailable reports whether some replica has passed a read barrier within unavailableTimeout.
+func (u *upstream) isAvailable() bool {
+	return clock.ReadMonotonic()-time.Duration(u.lastProbeTime.Load()) < u.unavailableTimeout
+}
+
+func (u *upstream) recordProbe(header wire.Header) {
+	u.header.Store(&header)
+	u.lastProbeTime.Store(int64(clock.ReadMonotonic()))
+}
+
+// acquireLink returns the current link, which the caller must release, or nil.
+func (u *upstream) acquireLink() *link {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.current == nil || u.current.isDone() {
+		return nil
+	}
+	u.current.referenceCount.Add(1)
+	return u.current
+}
+
+// waitForLink calls use exactly once: at once if there is a link, and otherwise when the failover has ended.
+func (u *upstream) waitForLink(batch *rpc.Batch, use linkUser) {
+	u.mutex.Lock()
+	l := u.current
+	switch {
+	case l != nil && !l.isDone():
+		l.referenceCount.Add(1)
+	case u.isAvailable() && len(u.waiters) < maxWaitingCalls:
+		u.waiters = append(u.waiters, use)
+		u.mutex.Unlock()
+		return
+	default:
+		l = nil
+	}
+	u.mutex.Unlock()
+	use(batch, l)
+}
+
+// replaceLink takes over the caller's reference to next, and passes next to the waiting calls. next may be nil.
+func (u *upstream) replaceLink(next *link) {
+	u.mutex.Lock()
+	previous, waiters := u.current, u.waiters
+	u.current, u.waiters = next, nil
+	u.mutex.Unlock()
+	var batch rpc.Batch
+	for _, use := range waiters {
+		if next != nil {
+			next.referenceCount.Add(1)
+		}
+		use(&batch, next)
+	}
+	batch.Flush()
+	if previous != nil {
+		previous.release()
+	}
+}
+
+var probeMethod = rpc.NewMethod(wire.ProbeMethod)
+
+// probeReplica returns nil if the replica of l passed a read barrier.
+func (u *upstream) probeReplica(ctx context.Context, l *link) error {
+	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
+	if err != nil {
+		return err
+	}
+	header, err := wire.DecodeResponseHeader(response)
+	if err == nil {
+		u.recordProbe(header)
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/wire"
+)
+
+const (
+	// maxFragmentBytes is the size at which responses are split for watchers that allow it.
+	maxFragmentBytes = 3 << 19
+	// maxCoalescingInterval bounds the time between two sends of a busy group.
+	maxCoalescingInterval = 25 * time.Millisecond
+	// minFeedInterval is the least time between two sends of a group of proxies, each of which fans out again.
+	minFeedInterval = 5 * time.Millisecond
+	// maxRetainedEvents bounds the capacity that an idle group keeps.
+	maxRetainedEvents = 16
+)
+
+// sendHeldGroups sends the live groups that are due or full, and returns the time at which the next one is due, or 0.
+// A group's first event after a pause is due at once. Later ones wait in proportion to the cost of sending.
+func (h *Hub) sendHeldGroups() (nextSendTime time.Duration) {
+	h.heldGroups = slices.DeleteFunc(h.heldGroups, func(g *group) bool {
+		if g.nextSendTime > h.now && g.pendingBytes < maxResponseBytes {
+			nextSendTime = min(cmp.Or(nextSendTime, g.nextSendTime), g.nextSendTime)
+			return false
+		}
+		interval := time.Duration(len(g.watchers)) * h.options.IntervalPerWatcher
+		if g.feedMode != feedNone {
+			interval = max(interval, minFeedInterval)
+		}
+		g.nextSendTime = h.now + min(interval, maxCoalescingInterval)
+		h.sendGroup(g)
+		return true
+	})
+	return nextSendTime
+}
+
+func (h *Hub) sendGroup(g *group) {
+	h.payload.reset(g.feedMode == feedCompressed)
+	// The order is descending because a blocked watcher is replaced by the last one.
+	for index := len(g.watchers) - 1; index >= 0; index-- {
+		h.sendGroupEvents(g.watchers[index])
+	}
+	if cap(g.pending) > maxRetainedEvents && len(g.pending) <= cap(g.pending)/8 {
+		g.pending = nil
+	}
+	clear(g.pending)
+	g.pending, g.pendingBytes, g.isQueued = g.pending[:0], 0, false
+}
+
+// sendPendingEvents sends w its group's events ahead of the other watchers.
+// They are not compressed, because no other watcher would share that work.
+func (h *Hub) sendPendingEvents(w *watcher) {
+	if w.group != nil {
+		h.payload.reset(false)
+		h.sendGroupEvents(w)
+	}
+}
+
+// sendGroupEvents sends w the events that its group holds for it, or blocks w if its stream is not writable.
+func (h *Hub) sendGroupEvents(w *watcher) {
+	g := w.group
+	if len(g.pending) == 0 || w.nextRevision > g.pending[len(g.pending)-1].revision {
+		return
+	}
+	if !h.checkWritable(w.stream) {
+		w.leaveGroup()
+		w.stream.blockWatcher(w)
+		return
+	}
+	events, payload := g.pending, h.payload.joinEvents(g.pending)
+	for events[0].revision < w.nextRevision {
+		events, payload = events[1:], payload[len(events[0].data):]
+	}
+	response := wire.WatchResponse{Header: h.header, WatchID: w.id}
+	switch {
+	case w.feedMode != feedNone:
+		response.Header.Revision = g.cohort.position - 1
+	case w.isLive():
+		response.Header.Revision = events[len(events)-1].revision
+	default:
+		response.Header.Revision = w.feed.getRevision()
+	}
+	h.statistics.eventCount.Add(uint64(len(events)))
+	for w.allowsFragments && len(payload) > maxFragmentBytes && len(events) > 1 {
+		size := 0
+		for size == 0 || size+len(events[0].data) <= maxFragmentBytes {
+			events, size = events[1:], size+len(events[0].data)
+		}
+		response.IsFragment = true
+		h.sendResponse(w.stream, &response, payload[:size], false)
+		payload = payload[size:]
+	}
+	if len(events) == len(g.pending) {
+		payload = h.payload.compressEvents(payload)
+	}
+	response.IsFragment = false
+	h.sendResponse(w.stream, &response, payload, w.isLive() && !w.stream.isLatencySensitive)
+	w.nextRevision, w.hasRecentEvents = g.cohort.position, true
+}
+
+func (h *Hub) sendResponse(s *stream, response *wire.WatchResponse, payload []byte, canDefer bool) {
+	h.parts[0], h.parts[1] = response.AppendPrefix(h.parts[0][:0]), payload
+	s.transport.Send(h.writer.getBatch(h.now, len(payload), canDefer), h.parts[:]...)
+	h.parts[1] = nil
+	h.statistics.responseCount.Add(1)
+}
+
+// sendControl sends a response without events, at revision.
+func (h *Hub) sendControl(s *stream, revision int64, response wire.WatchResponse) {
+	response.Header = h.header
+	response.Header.Revision = revision
+	h.sendResponse(s, &response, nil, false)
+}
+
+// payloadCache concatenates and compresses one group's events once for all its watchers.
+type payloadCache struct {
+	shouldCompress    bool
+	plain, compressed []byte
+}
+
+func (p *payloadCache) reset(shouldCompress bool) {
+	if cap(p.plain) > 4*maxResponseBytes {
+		p.plain, p.compressed = nil, nil
+	}
+	p.shouldCompress, p.plain, p.compressed = shouldCompress, p.plain[:0], p.compressed[:0]
+}
+
+func (p *payloadCache) joinEvents(events []encodedEvent) []byte {
+	if len(events) == 1 {
+		return events[0].data
+	}
+	if len(p.plain) == 0 {
+		for _, event := range events {
+			p.plain = append(p.plain, event.data...)
+		}
+	}
+	return p.plain
+}
+
+// compressEvents returns the smaller encoding of plain, the result of joinEvents.
+func (p *payloadCache) compressEvents(plain []byte) []byte {
+	if !p.shouldCompress || !wire.IsCompressible(plain) {
+		return plain
+	}
+	if len(p.compressed) == 0 {
+		p.compressed = wire.AppendCompressedEvents(p.compressed, plain)
+	}
+	if len(p.compressed) >= len(plain) {
+		return plain
+	}
+	return p.compressed
+}

@@ -1,0 +1,149 @@
+package watch
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// unboundedEnd is the range end that means "no upper bound". An empty end means one key.
+const unboundedEnd = "\x00"
+
+// rangeIndex finds the groups whose range contains a key: single keys through a
+// hash table, and intervals through a treap that stores each subtree's largest end.
+type rangeIndex struct {
+	groupsByKey map[string][]*group
+	root        *intervalNode
+}
+
+type intervalNode struct {
+	key, end string
+	// maxEnd is the largest end in this subtree.
+	maxEnd      string
+	priority    uint32
+	left, right *intervalNode
+	// groups differ in their options. It is never empty.
+	groups []*group
+}
+
+func (x *rangeIndex) isEmpty() bool {
+	return x.root == nil && len(x.groupsByKey) == 0
+}
+
+func (x *rangeIndex) insertGroup(inserted *group) {
+	if inserted.end != "" {
+		x.root = x.root.insertGroup(inserted)
+		return
+	}
+	if x.groupsByKey == nil {
+		x.groupsByKey = map[string][]*group{}
+	}
+	x.groupsByKey[inserted.key] = append(x.groupsByKey[inserted.key], inserted)
+}
+
+func (x *rangeIndex) removeGroup(removed *group) {
+	if removed.end != "" {
+		x.root = x.root.removeGroup(removed)
+	} else if remaining := deleteGroup(x.groupsByKey[removed.key], removed); len(remaining) > 0 {
+		x.groupsByKey[removed.key] = remaining
+	} else {
+		delete(x.groupsByKey, removed.key)
+	}
+}
+
+// appendMatches appends the groups whose range contains key.
+func (x *rangeIndex) appendMatches(matches []*group, key []byte) []*group {
+	return x.root.appendMatches(append(matches, x.groupsByKey[string(key)]...), key)
+}
+
+func (n *intervalNode) appendMatches(matches []*group, key []byte) []*group {
+	for n != nil && isBelowEnd(key, n.maxEnd) {
+		if string(key) < n.key {
+			n = n.left
+			continue
+		}
+		matches = n.left.appendMatches(matches, key)
+		if isBelowEnd(key, n.end) {
+			matches = append(matches, n.groups...)
+		}
+		n = n.right
+	}
+	return matches
+}
+
+func (n *intervalNode) insertGroup(inserted *group) *intervalNode {
+	if n == nil {
+		return &intervalNode{key: inserted.key, end: inserted.end, maxEnd: inserted.end, priority: rand.Uint32(), groups: []*group{inserted}}
+	}
+	switch order := n.compareGroup(inserted); {
+	case order == 0:
+		n.groups = append(n.groups, inserted)
+	case order < 0:
+		n.left = n.left.insertGroup(inserted)
+		if child := n.left; child.priority > n.priority {
+			n.left = child.right
+			child.right, n = n.updateMaxEnd(), child
+		}
+	default:
+		n.right = n.right.insertGroup(inserted)
+		if child := n.right; child.priority > n.priority {
+			n.right = child.left
+			child.left, n = n.updateMaxEnd(), child
+		}
+	}
+	return n.updateMaxEnd()
+}
+
+func (n *intervalNode) removeGroup(removed *group) *intervalNode {
+	switch order := n.compareGroup(removed); {
+	case order == 0:
+		if n.groups = deleteGroup(n.groups, removed); len(n.groups) == 0 {
+			return joinSubtrees(n.left, n.right)
+		}
+	case order < 0:
+		n.left = n.left.removeGroup(removed)
+	default:
+		n.right = n.right.removeGroup(removed)
+	}
+	return n.updateMaxEnd()
+}
+
+// joinSubtrees requires that every interval of left sorts before every interval of right.
+func joinSubtrees(left, right *intervalNode) *intervalNode {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	case left.priority > right.priority:
+		left.right = joinSubtrees(left.right, right)
+		return left.updateMaxEnd()
+	default:
+		right.left = joinSubtrees(left, right.left)
+		return right.updateMaxEnd()
+	}
+}
+
+// compareGroup is negative if other's interval sorts before the node's.
+func (n *intervalNode) compareGroup(other *group) int {
+	return cmp.Or(strings.Compare(other.key, n.key), strings.Compare(other.end, n.end))
+}
+
+func (n *intervalNode) updateMaxEnd() *intervalNode {
+	n.maxEnd = n.end
+	for _, child := range [...]*intervalNode{n.left, n.right} {
+		if child != nil && n.maxEnd != unboundedEnd && (child.maxEnd == unboundedEnd || child.maxEnd > n.maxEnd) {
+			n.maxEnd = child.maxEnd
+		}
+	}
+	return n
+}
+
+func isBelowEnd(key []byte, end string) bool {
+	return end == unboundedEnd || string(key) < end
+}
+
+func deleteGroup(groups []*group, removed *group) []*group {
+	return slices.DeleteFunc(groups, func(candidate *group) bool { return candidate == removed })
+}

@@ -1,0 +1,90 @@
+package watch
+
+import (
+	"runtime"
+	"time"
+
+	"quorate/internal/rpc"
+)
+
+const (
+	// sendsPerBatch bounds the socket writes between two yields of the processor.
+	sendsPerBatch = 32
+	// loadWindow is the period over which sends are counted.
+	loadWindow = 50 * time.Millisecond
+	// minLoadedSends per loadWindow (10,000 a second, a tenth of a core in socket writes) turn deferral on.
+	minLoadedSends = 500
+	// maxDeferredPayloadBytes excludes responses whose cost is mostly bytes, not the system call.
+	maxDeferredPayloadBytes = 1 << 10
+)
+
+// socketWriter decides when queued responses are written. Under load it defers the
+// flush of small responses: most of them then leave in a write that the connection
+// makes anyway, for another response, and cost no system call of their own.
+type socketWriter struct {
+	// flushDelay is 0 if flushes are never deferred.
+	flushDelay time.Duration
+	// immediate and deferred are in order of flushTime.
+	immediate, deferred []*timedBatch
+	free                []*timedBatch
+
+	windowEndTime   time.Duration
+	windowSendCount int
+	isLoaded        bool
+}
+
+type timedBatch struct {
+	rpc.Batch
+	flushTime time.Duration
+	sendCount int
+}
+
+// getBatch returns the batch for one send.
+func (w *socketWriter) getBatch(now time.Duration, payloadBytes int, canDefer bool) *rpc.Batch {
+	if now >= w.windowEndTime {
+		w.isLoaded = w.windowSendCount >= minLoadedSends && now < w.windowEndTime+loadWindow
+		w.windowEndTime, w.windowSendCount = now+loadWindow, 0
+	}
+	queue, flushTime := &w.immediate, now
+	if canDefer && payloadBytes <= maxDeferredPayloadBytes && w.flushDelay > 0 {
+		w.windowSendCount++
+		if w.isLoaded {
+			queue, flushTime = &w.deferred, now+w.flushDelay
+		}
+	}
+	if count := len(*queue); count == 0 || (*queue)[count-1].sendCount == sendsPerBatch {
+		*queue = append(*queue, w.allocateBatch(flushTime))
+	}
+	last := (*queue)[len(*queue)-1]
+	last.sendCount++
+	return &last.Batch
+}
+
+func (w *socketWriter) allocateBatch(flushTime time.Duration) *timedBatch {
+	if len(w.free) == 0 {
+		return &timedBatch{flushTime: flushTime}
+	}
+	batch := w.free[len(w.free)-1]
+	w.free = w.free[:len(w.free)-1]
+	batch.flushTime, batch.sendCount = flushTime, 0
+	return batch
+}
+
+// flushBatches flushes the batches that are due at now, and returns the time at which the next one is due, or 0.
+func (w *socketWriter) flushBatches(now time.Duration) (nextFlushTime time.Duration) {
+	for _, queue := range [...]*[]*timedBatch{&w.immediate, &w.deferred} {
+		count := 0
+		for ; count < len(*queue) && (*queue)[count].flushTime <= now; count++ {
+			if count > 0 {
+				runtime.Gosched()
+			}
+			(*queue)[count].Flush()
+		}
+		w.free = append(w.free, (*queue)[:count]...)
+		*queue = (*queue)[:copy(*queue, (*queue)[count:])]
+	}
+	if len(w.deferred) == 0 {
+		return 0
+	}
+	return w.deferred[0].flushTime
+}
