@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/api"
@@ -40,6 +42,9 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	gateway.RegisterHealth(router, checkReady)
 
 	gateway.Register(mux, localConn, checkReady)
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(watchHub.BuildCollectors()...)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	if s.config.EnablePprof {
 		mux.Handle("/debug/pprof/", newPprofHandler(backend))
 	}

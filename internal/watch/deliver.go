@@ -41,8 +41,8 @@ func (h *Hub) sendHeldGroups() (nextSendTime time.Duration) {
 func (h *Hub) sendGroup(g *group) {
 	h.payload.reset(g.feedMode == feedCompressed)
 	// The order is descending because a blocked watcher is replaced by the last one.
-	for index := len(g.watchers) - 1; index >= 0; index-- {
-		h.sendGroupEvents(g.watchers[index])
+	for _, w := range slices.Backward(g.watchers) {
+		h.sendGroupEvents(w)
 	}
 	if cap(g.pending) > maxRetainedEvents && len(g.pending) <= cap(g.pending)/8 {
 		g.pending = nil

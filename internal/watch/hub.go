@@ -19,7 +19,7 @@ import (
 	"quorate/internal/wire"
 )
 
-// LowLatencyMetadataKey, with the value "true", exempts a stream from Options.FlushDelay.
+// LowLatencyMetadataKey with the value "true" exempts a stream from Options.FlushDelay.
 const LowLatencyMetadataKey = "quorate-low-latency"
 
 // Defaults of Options.

@@ -180,7 +180,7 @@ func TestRandomSchedulesDeliverEveryEventOnceInOrder(t *testing.T) {
 			m.streams = append(m.streams, &modelStream{fakeStream: m.openStream(feedMode), watches: map[int64]*modelWatch{}})
 		}
 		runRound := func(t *rapid.T) {
-			m.runRound(rapid.SampledFrom([]time.Duration{0, 0, 1, 1, 5, 60, 1100}).Draw(t, "elapsed") * time.Millisecond)
+			m.runRound(time.Duration(rapid.SampledFrom([]int{0, 0, 1, 1, 5, 60, 1100}).Draw(t, "elapsed")) * time.Millisecond)
 			m.checkResponses()
 		}
 		actions := []func(*rapid.T){
