@@ -141,6 +141,7 @@ func BenchmarkRead(b *testing.B) {
 		{"Scan1000", func() { scanKeys(0, w.drawDataKey(), 1000) }},
 		{"ScanLocksAtOldRevision", func() { scanKeys(oldest+w.random.Int64N(current-oldest), []byte(lockPrefix), math.MaxInt) }},
 		{"CountCurrent", func() { readView(0, countData) }},
+		{"Count20000RevisionsOld", func() { readView(current-20_000, countData) }},
 		{"CountAtOldestRevision", func() { readView(oldest, countData) }},
 		{"HistoryNewest10", func() { readEvents(current-9, 10) }},
 		{"History1000", func() { readEvents(oldest+w.random.Int64N(current-oldest), 1000) }},

@@ -82,14 +82,26 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (ke
 	}
 }
 
+// createShard allocates an empty shard that holds keyCount keys without growing.
+func (s *state) createShard(shardIndex, keyCount int) {
+	slotCount := getSlotCount(keyCount)
+	size := min(slotCount, s.limits.maxSegmentSize)
+	directory := &hashDirectory{uint(bits.Len(uint(slotCount/size)) - 1), make([]atomic.Pointer[hashSegment], slotCount/size)}
+	for i := range directory.segments {
+		directory.segments[i].Store(s.allocateSegment(size, directory.depth))
+	}
+	s.hashShards[shardIndex].Store(directory)
+}
+
+// getSlotCount returns a power of two that keyCount keys fill to at most two thirds.
+func getSlotCount(keyCount int) int { return max(minSegmentSize, 1<<bits.Len(uint(keyCount*3/2))) }
+
 // insertHashSlot adds an absent key, whose entry must already have its head.
 // Calls for different shards may run concurrently.
 func (s *state) insertHashSlot(keyHash uint64, id keyID) {
 	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
 	if shard.Load() == nil {
-		directory := &hashDirectory{segments: make([]atomic.Pointer[hashSegment], 1)}
-		directory.segments[0].Store(s.allocateSegment(minSegmentSize, 0))
-		shard.Store(directory)
+		s.createShard(getShardIndex(keyHash), 1)
 	}
 	segment := shard.Load().getSegment(tag)
 	for (segment.occupiedCount+1)*5 > len(segment.slots)*4 {
@@ -136,7 +148,7 @@ func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32)
 	directory := shard.Load()
 	old := directory.getSegment(tag)
 	var halves [2]*hashSegment
-	if size := max(minSegmentSize, 1<<bits.Len(uint(old.keyCount*3/2))); size <= s.limits.maxSegmentSize {
+	if size := getSlotCount(old.keyCount); size <= s.limits.maxSegmentSize {
 		halves[0] = s.allocateSegment(size, old.depth)
 		halves[1] = halves[0]
 	} else {

@@ -239,6 +239,9 @@ func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, visit
 	var decoded Event
 	sequence := s.findSequenceAfter(fromRevision-1, pinned.firstSequence)
 	for endSequence := s.committedEndSequence.Load(); sequence < endSequence; sequence++ {
+		if sequence%prefetchLength == 0 {
+			s.prefetchEvents(sequence, endSequence)
+		}
 		e := s.getEvent(sequence)
 		if s.readRecord(e.record, &decoded.KeyValue); decoded.ModRevision > toRevision {
 			break

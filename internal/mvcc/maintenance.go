@@ -77,6 +77,9 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 	h := &s.history
 	var kv KeyValue
 	for budget > 0 && h.firstSequence < s.oldestEpoch.firstSequence {
+		if h.firstSequence%prefetchLength == 0 {
+			s.prefetchEvents(h.firstSequence, h.nextSequence)
+		}
 		e := s.getEvent(h.firstSequence)
 		budget -= costSkipRecord
 		if previous := e.getPrevious(); previous != 0 {

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"runtime"
 )
 
 // reader reads the store as it was before the event at endSequence.
@@ -91,27 +90,12 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 	return true
 }
 
-// prefetchLength is the number of keys whose cache misses a scan overlaps.
-const prefetchLength = 16
-
 // resolveSlots appends the result of resolveEntry for each of the leaf's slotIndexes to refs.
 func (r *reader) resolveSlots(refs []recordRef, leaf *node, slotIndexes []uint8) []recordRef {
 	for _, slotIndex := range slotIndexes {
 		refs = append(refs, r.state.resolveEntry(r.state.getEntry(leaf.slots[slotIndex].id), r.endSequence))
 	}
 	return refs
-}
-
-// prefetchRecords loads the first byte of each value. The loads are independent, so their
-// cache misses overlap, unlike those of decoding one record after another.
-func (s *state) prefetchRecords(refs []recordRef) {
-	var sum byte
-	for _, ref := range refs {
-		if ref.isValue() {
-			sum += s.getRecord(ref)[0]
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 // Count returns the number of keys in the range.

@@ -1,8 +1,10 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,16 +27,17 @@ func (s *Store) Restore(image snapshot.Image) error {
 type restorer struct {
 	*state
 	workerCount int
-	// baseRecords lists, per chunk and hash shard, the values that precede the retained events.
-	baseRecords [][hashShardCount][]baseRecord
+	// pools has each worker's unused key IDs.
+	pools []keyIDPool
+	// baseKeys lists, per chunk and hash shard, the keys that exist before the retained events.
+	baseKeys [][hashShardCount][]baseKey
 	// eventKeyHashes is indexed by sequence - history.firstSequence.
 	eventKeyHashes []uint64
-	shardKeyIDs    [hashShardCount][]keyID
 }
 
-type baseRecord struct {
-	ref     recordRef
-	keyHash uint64
+type baseKey struct {
+	id  keyID
+	tag uint32
 }
 
 func restoreState(storeLimits limits, image snapshot.Image) (*state, error) {
@@ -45,16 +48,18 @@ func restoreState(storeLimits limits, image snapshot.Image) (*state, error) {
 	r := &restorer{
 		state:          newState(storeLimits, metadata.revision, metadata.firstSequence, metadata.nextSequence),
 		workerCount:    min(runtime.GOMAXPROCS(0), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
-		baseRecords:    make([][hashShardCount][]baseRecord, len(image.Chunks)),
+		baseKeys:       make([][hashShardCount][]baseKey, len(image.Chunks)),
 		eventKeyHashes: make([]uint64, metadata.nextSequence-metadata.firstSequence),
 	}
+	r.pools = make([]keyIDPool, r.workerCount)
 	if err := r.adoptChunks(image.Chunks, metadata.deadRecords); err != nil {
 		return nil, err
 	}
-	if err := r.buildHashIndex(); err != nil {
+	if err := r.runFallibleTasks(hashShardCount, r.buildShard); err != nil {
 		return nil, err
 	}
-	r.baseRecords, r.eventKeyHashes = nil, nil
+	r.keys.freeIDs = slices.Concat(r.pools...)
+	r.baseKeys, r.eventKeyHashes = nil, nil
 	if err := r.sumEventCosts(); err != nil {
 		return nil, err
 	}
@@ -114,7 +119,14 @@ func (r *restorer) adoptChunks(chunks, deadRecords [][]byte) error {
 		slabs[i] = r.addSlab(chunk)
 		slabs[i].isSealed, slabs[i].deadRecords, slabs[i].isBitmapShared = true, deadRecords[i], true
 	}
-	err := r.runFallibleTasks(len(slabs), func(_, i int) error { return r.parseSlab(slabs[i], &r.baseRecords[i]) })
+	buffers := make([][hashShardCount][]baseKey, r.workerCount)
+	err := r.runFallibleTasks(len(slabs), func(worker, i int) error {
+		err := r.parseSlab(slabs[i], &r.pools[worker], &buffers[worker])
+		for shard, buffer := range buffers[worker] {
+			r.baseKeys[i][shard], buffers[worker][shard] = slices.Clone(buffer), buffer[:0]
+		}
+		return err
+	})
 	for _, b := range slabs {
 		r.slabs.usedBytes += int64(b.usedBytes)
 		r.slabs.deadBytes += int64(b.deadBytes)
@@ -123,8 +135,8 @@ func (r *restorer) adoptChunks(chunks, deadRecords [][]byte) error {
 	return err
 }
 
-// parseSlab validates the records of b, and assigns the live ones to events and to baseRecords.
-func (r *restorer) parseSlab(b *slab, baseRecords *[hashShardCount][]baseRecord) error {
+// parseSlab validates the records of b, and assigns the live ones to events and to new baseKeys.
+func (r *restorer) parseSlab(b *slab, pool *keyIDPool, baseKeys *[hashShardCount][]baseKey) error {
 	var kv KeyValue
 	var size int
 	for ; b.usedBytes < len(b.data); b.usedBytes, b.recordCount = b.usedBytes+size, b.recordCount+1 {
@@ -145,7 +157,9 @@ func (r *restorer) parseSlab(b *slab, baseRecords *[hashShardCount][]baseRecord)
 		switch {
 		case sequence < r.history.firstSequence && ref.isValue():
 			shard := getShardIndex(keyHash)
-			baseRecords[shard] = append(baseRecords[shard], baseRecord{ref, keyHash})
+			id, entry := r.allocateKey(pool)
+			entry.head.Store(uint64(ref))
+			baseKeys[shard] = append(baseKeys[shard], baseKey{id, uint32(keyHash)})
 		case sequence >= r.history.firstSequence && sequence < r.history.nextSequence &&
 			atomic.CompareAndSwapUint64((*uint64)(&r.getEvent(sequence).record), 0, uint64(ref)):
 			r.eventKeyHashes[sequence-r.history.firstSequence] = keyHash
@@ -156,54 +170,78 @@ func (r *restorer) parseSlab(b *slab, baseRecords *[hashShardCount][]baseRecord)
 	return nil
 }
 
-func (r *restorer) buildHashIndex() error {
-	pools := make([]keyIDPool, r.workerCount)
-	err := r.runFallibleTasks(hashShardCount, func(worker, shard int) error { return r.buildShard(shard, &pools[worker]) })
-	for _, pool := range pools {
-		r.keys.freeIDs = append(r.keys.freeIDs, pool...)
+// buildShard indexes the base keys of one hash shard and replays the shard's events.
+func (r *restorer) buildShard(worker, shard int) error {
+	if err := r.insertBaseKeys(shard); err != nil {
+		return err
 	}
-	return err
+	var sequences, keyHashes [prefetchLength]uint64
+	var refs [prefetchLength]recordRef
+	for next := 0; next < len(r.eventKeyHashes); {
+		count := 0
+		for ; next < len(r.eventKeyHashes) && count < prefetchLength; next++ {
+			if keyHash := r.eventKeyHashes[next]; getShardIndex(keyHash) == shard {
+				sequences[count], keyHashes[count] = r.history.firstSequence+uint64(next), keyHash
+				count++
+			}
+		}
+		for i, sequence := range sequences[:count] {
+			refs[i] = r.getEvent(sequence).record
+		}
+		r.prefetchRecords(refs[:count])
+		r.prefetchHashSlots(keyHashes[:count])
+		for i, sequence := range sequences[:count] {
+			if err := r.replayEvent(sequence, keyHashes[i], &r.pools[worker]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
-// buildShard creates the keys of one hash shard and replays their events.
-func (r *restorer) buildShard(shard int, pool *keyIDPool) error {
-	var ids []keyID
-	addKey := func(id keyID, keyHash uint64) {
-		r.insertHashSlot(keyHash, id)
-		ids = append(ids, id)
+func (r *restorer) insertBaseKeys(shard int) error {
+	keyCount := 0
+	for i := range r.baseKeys {
+		keyCount += len(r.baseKeys[i][shard])
 	}
-	for i := range r.baseRecords {
-		for _, base := range r.baseRecords[i][shard] {
-			if id, _ := r.findRecordKey(base.ref, base.keyHash); id != 0 {
-				return fmt.Errorf("key %q has two values", r.getKey(id))
+	if keyCount > 0 {
+		r.createShard(shard, keyCount)
+	}
+	var keyHashes [prefetchLength]uint64
+	for chunk := range r.baseKeys {
+		for batch := range slices.Chunk(r.baseKeys[chunk][shard], prefetchLength) {
+			for i, base := range batch {
+				keyHashes[i] = uint64(shard)<<(64-hashShardBits) | uint64(base.tag)
 			}
-			id, entry := r.allocateKey(pool)
-			entry.head.Store(uint64(base.ref))
-			addKey(id, base.keyHash)
+			r.prefetchHashSlots(keyHashes[:len(batch)])
+			for i, base := range batch {
+				isDuplicate := func(head recordRef) bool { return bytes.Equal(decodeKey(r.getRecord(head)), r.getKey(base.id)) }
+				if id, _ := r.findEntry(keyHashes[i], isDuplicate); id != 0 {
+					return fmt.Errorf("key %q has two values", r.getKey(id))
+				}
+				r.insertHashSlot(keyHashes[i], base.id)
+			}
 		}
 	}
-	for i, keyHash := range r.eventKeyHashes {
-		if getShardIndex(keyHash) != shard {
-			continue
-		}
-		sequence := r.history.firstSequence + uint64(i)
-		e := r.getEvent(sequence)
-		if e.record == 0 {
-			return fmt.Errorf("event %d has no record", sequence)
-		}
-		id, entry := r.findRecordKey(e.record, keyHash)
-		isNewKey := entry == nil
-		if isNewKey {
-			id, entry = r.allocateKey(pool)
-		}
-		if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
-			return fmt.Errorf("event %d deletes a key that does not exist", sequence)
-		}
-		if isNewKey {
-			addKey(id, keyHash)
-		}
+	return nil
+}
+
+func (r *restorer) replayEvent(sequence, keyHash uint64, pool *keyIDPool) error {
+	e := r.getEvent(sequence)
+	if e.record == 0 {
+		return fmt.Errorf("event %d has no record", sequence)
 	}
-	r.shardKeyIDs[shard] = ids
+	id, entry := r.findRecordKey(e.record, keyHash)
+	isNewKey := id == 0
+	if isNewKey {
+		id, entry = r.allocateKey(pool)
+	}
+	if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
+		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
+	}
+	if isNewKey {
+		r.insertHashSlot(keyHash, id)
+	}
 	return nil
 }
 
@@ -219,6 +257,9 @@ func (r *restorer) sumEventCosts() error {
 			previousRevision = r.getEventRevision(start - 1)
 		}
 		for sequence := start; sequence < end; sequence++ {
+			if (sequence-start)%prefetchLength == 0 {
+				r.prefetchEvents(sequence, end)
+			}
 			revision := r.getEventRevision(sequence)
 			if revision < previousRevision || revision > r.revision.Load() {
 				return fmt.Errorf("event %d has revision %d, expected %d to %d", sequence, revision, previousRevision, r.revision.Load())

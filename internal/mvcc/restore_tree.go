@@ -7,22 +7,32 @@ import (
 	"sort"
 )
 
-// samplesPerBucket evens out the bucket sizes of the sample sort.
-const samplesPerBucket = 8
+const (
+	// samplesPerBucket evens out the bucket sizes of the sample sort.
+	samplesPerBucket = 8
+	// maxCopiedKeyBytes bounds the memory of a keySorter. Longer keys are compared in their slabs.
+	maxCopiedKeyBytes = 256
+)
 
-// buildTree builds the ordered index and the totals by a sample sort. The keys of one
-// bucket fit in the cache, so each key costs one miss for its bucket and one for its sort.
+// keyDistribution is one worker's result of the first pass of buildTree.
+type keyDistribution struct {
+	buckets [][]keyID
+	totals  totals
+}
+
+// buildTree builds the ordered index and the totals by a sample sort. The first pass reads the
+// records in key ID order, which is mostly slab order. The second sorts each bucket in the cache.
 func (r *restorer) buildTree() {
 	lowerBounds := r.sampleLowerBounds()
-	var shardBuckets [hashShardCount][][]keyID
-	var shardTotals [hashShardCount]totals
-	r.runTasks(hashShardCount, func(_, shard int) {
-		shardBuckets[shard], shardTotals[shard] = r.distributeKeys(r.shardKeyIDs[shard], lowerBounds)
+	distributions := make([]keyDistribution, r.workerCount)
+	for i := range distributions {
+		distributions[i].buckets = make([][]keyID, len(lowerBounds))
+	}
+	r.runTasks(int(r.keys.chunkCount), func(worker, chunk int) {
+		r.distributeKeys(keyID(chunk*keyChunkLength), lowerBounds, &distributions[worker])
 	})
-	for _, part := range shardTotals {
-		r.totals.hash += part.hash
-		r.totals.liveBytes += part.liveBytes
-		r.totals.keyCount += part.keyCount
+	for _, distribution := range distributions {
+		r.totals.addTotals(distribution.totals)
 	}
 
 	leaves := make([][]child, len(lowerBounds))
@@ -33,15 +43,12 @@ func (r *restorer) buildTree() {
 			bounds.end = lowerBounds[bucket+1]
 		}
 		sorter := &sorters[worker]
-		sorter.keys, sorter.items = sorter.keys[:0], sorter.items[:0]
-		for shard := range shardBuckets {
-			for _, id := range shardBuckets[shard][bucket] {
-				sorter.items = append(sorter.items, sortItem{id: id, keyIndex: uint32(len(sorter.keys))})
-				sorter.keys = append(sorter.keys, r.getKey(id))
-			}
+		*sorter = keySorter{sorter.keys[:0], sorter.items[:0], sorter.keyBytes[:0]}
+		for _, distribution := range distributions {
+			sorter.addKeys(r.state, distribution.buckets[bucket])
 		}
 		sorter.sortItems(getCommonPrefixLength(bounds.start, bounds.end))
-		leaves[bucket] = r.buildBucketLeaves(sorter, bounds)
+		leaves[bucket] = sorter.buildLeaves(r.state, bounds)
 	})
 	r.setRoot(slices.Concat(leaves...))
 }
@@ -49,10 +56,9 @@ func (r *restorer) buildTree() {
 // sampleLowerBounds returns the ascending lower bounds of the buckets. The first is empty.
 func (r *restorer) sampleLowerBounds() [][]byte {
 	var samples [][]byte
-	stride := r.limits.restoreTaskSize / samplesPerBucket
-	for _, ids := range r.shardKeyIDs {
-		for i := stride / 2; i < len(ids); i += stride {
-			samples = append(samples, r.getKey(ids[i]))
+	for id := uint64(1); id < r.keys.chunkCount*keyChunkLength; id += uint64(r.limits.restoreTaskSize / samplesPerBucket) {
+		if r.getEntry(keyID(id)).getHead() != 0 {
+			samples = append(samples, r.getKey(keyID(id)))
 		}
 	}
 	slices.SortFunc(samples, bytes.Compare)
@@ -63,71 +69,104 @@ func (r *restorer) sampleLowerBounds() [][]byte {
 	return lowerBounds
 }
 
-func (r *restorer) distributeKeys(ids []keyID, lowerBounds [][]byte) (buckets [][]keyID, sums totals) {
-	buckets = make([][]keyID, len(lowerBounds))
-	var kv KeyValue
-	var buffer [prefetchLength]recordRef
-	for batch := range slices.Chunk(ids, prefetchLength) {
-		refs := buffer[:len(batch)]
-		for i, id := range batch {
-			refs[i] = r.getEntry(id).getHead()
-		}
-		r.prefetchRecords(refs)
-		for i, ref := range refs {
-			if record := r.readRecord(ref, &kv); ref.isValue() {
-				sums.addValue(record, &kv, 1)
-			}
-			bucket := sort.Search(len(lowerBounds), func(i int) bool { return bytes.Compare(lowerBounds[i], kv.Key) > 0 }) - 1
-			buckets[bucket] = append(buckets[bucket], batch[i])
-		}
+// distributeKeys adds the keys of the chunk that starts at firstID to distribution.
+func (r *restorer) distributeKeys(firstID keyID, lowerBounds [][]byte, distribution *keyDistribution) {
+	var heads [keyChunkLength]recordRef
+	for i := range heads {
+		heads[i] = r.getEntry(firstID + keyID(i)).getHead()
 	}
-	return buckets, sums
+	r.prefetchRecords(heads[:])
+	var kv KeyValue
+	var chunkTotals totals
+	for i, head := range heads {
+		if head == 0 {
+			continue
+		}
+		if record := r.readRecord(head, &kv); head.isValue() {
+			chunkTotals.addValue(record, &kv, 1)
+		}
+		bucket := sort.Search(len(lowerBounds), func(i int) bool { return bytes.Compare(lowerBounds[i], kv.Key) > 0 }) - 1
+		distribution.buckets[bucket] = append(distribution.buckets[bucket], firstID+keyID(i))
+	}
+	distribution.totals.addTotals(chunkTotals)
 }
 
 // keySorter is a worker's reusable memory for one bucket.
 type keySorter struct {
-	keys  [][]byte
+	keys  []bucketKey
 	items []sortItem
+	// keyBytes holds copies of the keys, so that each record is accessed only once.
+	keyBytes []byte
+}
+
+type bucketKey struct {
+	key          []byte
+	lastSequence uint64
+	id           keyID
+	exists       bool
 }
 
 type sortItem struct {
 	hint     uint64
-	id       keyID
-	keyIndex uint32
+	keyIndex int
 }
 
-func (k *keySorter) getKey(position int) []byte { return k.keys[k.items[position].keyIndex] }
-
-// sortItems sorts items by key. All keys share their first prefixLength bytes.
-func (k *keySorter) sortItems(prefixLength int) {
-	for i := range k.items {
-		k.items[i].hint = getKeyHint(k.getKey(i), prefixLength)
+func (k *keySorter) addKeys(s *state, ids []keyID) {
+	var heads [prefetchLength]recordRef
+	keys, keyBytes := k.keys, k.keyBytes
+	for batch := range slices.Chunk(ids, prefetchLength) {
+		for i, id := range batch {
+			heads[i] = s.getEntry(id).getHead()
+		}
+		s.prefetchRecords(heads[:len(batch)])
+		for i, id := range batch {
+			key := decodeKey(s.getRecord(heads[i]))
+			if len(key) <= maxCopiedKeyBytes {
+				keyBytes = append(keyBytes, key...)
+				key = keyBytes[len(keyBytes)-len(key):]
+			}
+			keys = append(keys, bucketKey{key, s.getEntry(id).getLastSequence(), id, heads[i].isValue()})
+		}
 	}
-	slices.SortFunc(k.items, func(a, b sortItem) int {
+	k.keys, k.keyBytes = keys, keyBytes
+}
+
+// sortItems sets items to the keys in ascending order. All keys share their first prefixLength bytes.
+func (k *keySorter) sortItems(prefixLength int) {
+	keys, items := k.keys, k.items
+	for i := range keys {
+		items = append(items, sortItem{getKeyHint(keys[i].key, prefixLength), i})
+	}
+	slices.SortFunc(items, func(a, b sortItem) int {
 		if a.hint != b.hint {
 			return cmp.Compare(a.hint, b.hint)
 		}
-		return bytes.Compare(k.keys[a.keyIndex], k.keys[b.keyIndex])
+		return bytes.Compare(keys[a.keyIndex].key, keys[b.keyIndex].key)
 	})
+	k.items = items
 }
 
-func (r *restorer) buildBucketLeaves(sorted *keySorter, bounds keyRange) []child {
-	itemCount := len(sorted.items)
-	leaves := make([]child, max(1, (itemCount+maxRebuiltLeafSize-1)/maxRebuiltLeafSize))
+func (k *keySorter) buildLeaves(s *state, bounds keyRange) []child {
+	leaves := make([]child, max(1, (len(k.items)+maxRebuiltLeafSize-1)/maxRebuiltLeafSize))
 	lowerBound := bounds.start
 	for i := range leaves {
-		start, end := i*itemCount/len(leaves), (i+1)*itemCount/len(leaves)
+		start, end := i*len(k.items)/len(leaves), (i+1)*len(k.items)/len(leaves)
 		upperBound := bounds.end
-		if end < itemCount {
-			upperBound = buildSeparator(sorted.getKey(end-1), sorted.getKey(end))
+		if end < len(k.items) {
+			upperBound = buildSeparator(k.keys[k.items[end-1].keyIndex].key, k.keys[k.items[end].keyIndex].key)
 		}
 		var buffer [leafCapacity]leafSlot
-		slots, changeSequence := buffer[:0], uint64(0)
-		for _, item := range sorted.items[start:end] {
-			slots = append(slots, leafSlot{id: item.id})
-			changeSequence = max(changeSequence, r.getEntry(item.id).getLastSequence())
+		slots, prefixLength := buffer[:0], getCommonPrefixLength(lowerBound, upperBound)
+		// A key's last event is an upper bound of its last creation or deletion.
+		keyCount, changeSequence := int64(0), uint64(0)
+		for _, item := range k.items[start:end] {
+			sorted := &k.keys[item.keyIndex]
+			slots = append(slots, leafSlot{sorted.id, getLeafHint(sorted.key, prefixLength)})
+			if changeSequence = max(changeSequence, sorted.lastSequence); sorted.exists {
+				keyCount++
+			}
 		}
-		leaves[i] = r.buildLeaf(slots, staleHints, keyRange{lowerBound, upperBound}, changeSequence)
+		leaves[i] = child{lowerBound, s.newLeaf(slots, prefixLength, keyCount, changeSequence)}
 		lowerBound = upperBound
 	}
 	return leaves

@@ -87,12 +87,18 @@ func (t *totals) addValue(record []byte, kv *KeyValue, sign int64) {
 	t.keyCount += sign
 }
 
+func (t *totals) addTotals(other totals) {
+	t.hash += other.hash
+	t.liveBytes += other.liveBytes
+	t.keyCount += other.keyCount
+}
+
 // New returns an empty store at revision 1.
 func New() *Store { return newStore(defaultLimits) }
 
 func newStore(storeLimits limits) *Store {
 	initial := newState(storeLimits, 1, 1, 1)
-	initial.setRoot([]child{initial.buildLeaf(nil, 0, keyRange{}, 0)})
+	initial.root.Store(initial.newLeaf(nil, 0, 0, 0))
 	s := &Store{}
 	s.state.Store(initial)
 	return s

@@ -8,15 +8,26 @@ import (
 // staleHints is the hintPrefixLength of slots whose hints must be computed again.
 const staleHints = -1
 
-// buildLeaf returns a leaf of slots, which are in key order and whose hints skip hintPrefixLength bytes.
-func (s *state) buildLeaf(slots []leafSlot, hintPrefixLength int, bounds keyRange, changeSequence uint64) child {
-	leaf := &node{slots: new([leafCapacity]leafSlot), usedSlotCount: uint8(len(slots))}
+// newLeaf returns a leaf of slots, which are in key order and whose hints skip prefixLength bytes.
+func (s *state) newLeaf(slots []leafSlot, prefixLength int, keyCount int64, changeSequence uint64) *node {
+	leaf := &node{slots: new([leafCapacity]leafSlot), prefixLength: uint32(prefixLength), usedSlotCount: uint8(len(slots))}
 	order := &leafOrder{length: uint8(len(slots))}
-	keyCount, hasEqualHints := int64(0), false
 	for i, slot := range slots {
 		leaf.slots[i], order.slotIndexes[i] = slot, uint8(i)
+	}
+	leaf.order.Store(order)
+	leaf.addKeyCount(keyCount, changeSequence)
+	s.allocatedBytes.Add(leafBytes)
+	return leaf
+}
+
+// buildLeaf is newLeaf for slots taken from other leaves. It counts the keys and may update the hints.
+func (s *state) buildLeaf(slots []leafSlot, hintPrefixLength int, bounds keyRange, changeSequence uint64) child {
+	var heads [leafCapacity]recordRef
+	keyCount, hasEqualHints := int64(0), false
+	for i, slot := range slots {
 		hasEqualHints = hasEqualHints || i > 0 && slots[i-1].hint == slot.hint
-		if s.getEntry(slot.id).getHead().isValue() {
+		if heads[i] = s.getEntry(slot.id).getHead(); heads[i].isValue() {
 			keyCount++
 		}
 	}
@@ -24,15 +35,12 @@ func (s *state) buildLeaf(slots []leafSlot, hintPrefixLength int, bounds keyRang
 	prefixLength := getCommonPrefixLength(bounds.start, bounds.end)
 	if hintPrefixLength == staleHints || hasEqualHints && prefixLength > hintPrefixLength {
 		hintPrefixLength = prefixLength
-		for i, slot := range slots {
-			leaf.slots[i].hint = getLeafHint(s.getKey(slot.id), prefixLength)
+		s.prefetchRecords(heads[:len(slots)])
+		for i := range slots {
+			slots[i].hint = getLeafHint(decodeKey(s.getRecord(heads[i])), prefixLength)
 		}
 	}
-	leaf.prefixLength = uint32(hintPrefixLength)
-	leaf.order.Store(order)
-	leaf.addKeyCount(keyCount, changeSequence)
-	s.allocatedBytes.Add(leafBytes)
-	return child{bounds.start, leaf}
+	return child{bounds.start, s.newLeaf(slots, hintPrefixLength, keyCount, changeSequence)}
 }
 
 // buildLeaves returns one leaf if slots fit, and otherwise two that are split at splitIndex.
