@@ -1,0 +1,155 @@
+package clients
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+)
+
+// startCommand starts a client command that finds c through the environment.
+func startCommand(t *testing.T, c *cluster.Cluster, arguments ...string) *cluster.Process {
+	t.Helper()
+	process := cluster.NewProcess(t, arguments[0], arguments...)
+	process.Environment = []string{"QUORATE_ENDPOINTS=http://" + strings.Join(c.GetEndpoints(), ", ")}
+	process.Start()
+	return process
+}
+
+// expectExit waits for process and matches its whole output against pattern.
+func expectExit(t *testing.T, process *cluster.Process, expectedCode int, pattern string) {
+	t.Helper()
+	exitCode := process.WaitForExit()
+	output, _, _ := strings.Cut(process.ReadLog(), "--- process ended")
+	if exitCode != expectedCode || !regexp.MustCompile(`(?s)^`+pattern+`\s*$`).MatchString(output) {
+		t.Fatalf("quorate %q exited with %d and output %q, expected %d and %q", process.Arguments, exitCode, output, expectedCode, pattern)
+	}
+}
+
+func TestKeyCommands(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	for _, step := range []struct {
+		commandLine  string
+		expectedCode int
+		pattern      string
+	}{
+		{"get a", 2, `quorate: key "a" does not exist`},
+		{"put a 1 --if-absent", 0, "2"},
+		{"put a 2 --if-absent", 2, ".*last modified at revision 2"},
+		{"put a 2 --if-revision 1", 2, ".*nothing written.*"},
+		{"put a 2 --if-revision 2 --if-value 1 --json", 0, `\{"revision":3\}`},
+		{"put ab \x1b\xff", 0, "4"},
+		{"get a", 0, "2"},
+		{"get a --revision 2", 0, "1"},
+		{"get a --prefix", 0, "a\t2\nab\t" + regexp.QuoteMeta(`"\x1b\xff"`)},
+		{"get a --prefix --keys-only --limit 1", 0, "a"},
+		{"get ab --json", 0, regexp.QuoteMeta(`{"revision":4,"keys":[{"key":"ab","value_base64":"G/8=","create_revision":4,"mod_revision":4,"version":1}]}`)},
+		{"__complete get a", 0, "a\nab\n:4.*"},
+		{"del a --if-value 1", 2, ".*nothing written.*"},
+		{"del a --prefix", 0, "2"},
+		{"watch a --prefix --after-revision 2 --count 3", 0, "3\tPUT\ta\t2\n4\tPUT\tab\t.*\n5\tDELETE\ta"},
+		{"watch a --after-revision 4 --count 1 --json", 0, regexp.QuoteMeta(`{"type":"DELETE","key":"a","mod_revision":5}`)},
+		{"put a 1 --lock-key l --fencing-token 3", 76, ".*is not held with fencing token 3"},
+		{"put a 1 --ttl 0s", 1, ".*expected a positive duration.*"},
+		{"put expiring 1 --ttl 1500ms --json", 0, `\{"revision":6,"lease":"\w+"\}`},
+		{"watch expiring --after-revision 6 --count 1", 0, "7\tDELETE\texpiring"},
+	} {
+		expectExit(t, startCommand(t, c, strings.Fields(step.commandLine)...), step.expectedCode, step.pattern)
+	}
+	client := c.NewClient()
+	requireResult(client.Compact(t.Context(), 7))(t)
+	expectExit(t, startCommand(t, c, "watch", "a", "--after-revision", "2"), 3, ".*cut off after revision 2.*")
+	expectExit(t, startCommand(t, c, "del", "", "--prefix"), 1, ".*KEY is empty.*")
+
+	enableAuth(t, client)
+	expectExit(t, startCommand(t, c, "get", "jobs/a"), 1, ".*pass --user.*")
+	expectExit(t, startCommand(t, c, "put", "jobs/a", "1", "--user", "worker:worker"), 0, "8")
+	expectExit(t, startCommand(t, c, "lock", "jobs/b", "--user", "worker:worker", "--", "echo", "held"), 0, "held")
+	c.Replicas[0].Kill()
+	expectExit(t, startCommand(t, c, "get", "a", "--timeout", "200ms"), 1, ".*no answer from .* check --endpoints.*")
+}
+
+func TestGetReadsSeveralPagesOverTLS(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
+	client := c.NewClient()
+	const transactionCount, putCount = 101, 100
+	for transactionIndex := range transactionCount {
+		var puts []clientv3.Op
+		for putIndex := range putCount {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("k/%d/%d", transactionIndex, putIndex), ""))
+		}
+		requireResult(client.Txn(t.Context()).Then(puts...).Commit())(t)
+	}
+	if keys := strings.Fields(requireResult(c.RunQuorate("get", "", "--prefix", "--keys-only"))(t)); len(keys) != transactionCount*putCount {
+		t.Fatalf("key count is %d, expected %d", len(keys), transactionCount*putCount)
+	}
+}
+
+func TestLockCommand(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client, quorate := c.NewClient(), requireResult(os.Executable())(t)
+	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", `echo $QUORATE_FENCING_TOKEN; "$0" put result 1; exit 9`, quorate), 9, "2\n3")
+	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", "kill -9 $$"), 137, "")
+	expectExit(t, startCommand(t, c, "lock", "job", "--", "/no/such/program"), 127, ".*no such file.*")
+
+	holder := startCommand(t, c, "lock", "job", "--", "sh", "-c", `trap "echo stopping; exit 5" TERM; echo started; sleep 600 & wait`)
+	holder.WaitForLog("started")
+	expectExit(t, startCommand(t, c, "lock", "job", "--wait-timeout", "100ms", "--", "echo", "ran"), 75, `quorate: "job" was not acquired.*`)
+	waiter := startCommand(t, c, "lock", "job", "--", "sh", "-c", "echo acquired; sleep 600")
+	cluster.WaitForKeyCount(t, client, "job/", 2)
+	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +.* pid `+strconv.Itoa(holder.GetPID()))
+
+	c.WaitForLeader().Kill()
+	c.WaitUntilReady()
+	holder.SendSignal(syscall.SIGTERM)
+	expectExit(t, holder, 5, "started\nstopping")
+	waiter.WaitForLog("acquired")
+	requireResult(client.Delete(t.Context(), "job/", clientv3.WithPrefix()))(t)
+	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
+}
+
+func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	follower, output := c.ListReplicasExcept(leader)[0], t.TempDir()+"/output"
+	// The writer is a grandchild that ignores SIGTERM.
+	holder := startCommand(t, c, "lock", "job", "--ttl", "5s", "--endpoints", follower.ClientAddress, "--",
+		"sh", "-c", `trap "" TERM; (while echo first >> "$0"; do sleep 0.01; done) & echo started; wait`, output)
+	holder.WaitForLog("started")
+	follower.Pause()
+	expectExit(t, startCommand(t, c, "lock", "job", "--endpoints", leader.ClientAddress, "--", "sh", "-c", `echo second >> "$0"; sleep 0.2`, output), 0, "")
+	expectExit(t, holder, 76, "started\nquorate: lock lost.*no lease renewal.*")
+	if lines := string(requireResult(os.ReadFile(output))(t)); !strings.HasSuffix(lines, "first\nsecond\n") {
+		t.Fatalf("output ends with %q, expected no write of the first holder after the second", lines[max(0, len(lines)-100):])
+	}
+}
+
+func TestElectCommand(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	expectExit(t, startCommand(t, c, "elect", "scheduler"), 2, ".*has no leader")
+	first := startCommand(t, c, "elect", "scheduler", "first")
+	observer := startCommand(t, c, "elect", "scheduler", "--observe")
+	observer.WaitForLog("first")
+	first.WaitForLog("first")
+	second := startCommand(t, c, "elect", "scheduler", "second")
+	cluster.WaitForKeyCount(t, c.NewClient(), "scheduler/", 2)
+	first.SendSignal(syscall.SIGINT)
+	expectExit(t, first, 0, "2\tfirst")
+	second.WaitForLog("3\tsecond")
+	expectExit(t, startCommand(t, c, "elect", "scheduler", "--json"), 0, `\{"fencing_token":3,"key":"scheduler/\w+","value":"second"\}`)
+	observer.WaitForLog("second")
+	observer.SendSignal(syscall.SIGINT)
+	expectExit(t, observer, 0, "2\tfirst\n3\tsecond")
+}

@@ -1,0 +1,3 @@
+module quorate/test/compat
+
+go 1.26.8
