@@ -13,8 +13,8 @@ import (
 
 const (
 	// withdrawTimeout bounds the removal of a failed call's key. After it, the key stays until its lease ends.
-	withdrawTimeout       = 30 * time.Second
-	withdrawRetryInterval = 100 * time.Millisecond
+	withdrawTimeout = 30 * time.Second
+	retryInterval   = 100 * time.Millisecond
 )
 
 // contender is one call's key in a queue.
@@ -123,7 +123,7 @@ func (s *Service) withdraw(ctx context.Context, c *contender) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(withdrawRetryInterval):
+		case <-time.After(retryInterval):
 		}
 	}
 }

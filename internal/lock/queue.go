@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -101,7 +102,10 @@ func (s *Service) followQueue(ctx context.Context, prefix []byte, follower queue
 		if err := follower.resetQueue(newQueue(response)); err != nil {
 			return err
 		}
-		if err := s.watchQueue(ctx, prefix, response.Header.Revision+1, follower); err != nil {
+		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
+		if err := s.watchQueue(ctx, prefix, response.Header.Revision+1, follower); isUnavailable(err) {
+			time.Sleep(retryInterval)
+		} else if err != nil {
 			return err
 		}
 	}
