@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newLockCommand(), newLocksCommand(), newElectCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
+		newStatusCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
 		newRecoverCommand(), newTLSCommand(),
 	)
 	return root

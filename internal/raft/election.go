@@ -61,6 +61,9 @@ func (n *Node) mayCampaign() bool {
 
 // ReportPeerDown reports evidence that the process of id has ended. If id is the leader, an election starts early.
 func (n *Node) ReportPeerDown(id MemberID) {
+	if peer := n.leader.findPeer(id); peer != nil {
+		peer.isDown = true
+	}
 	if id == n.leaderID && n.role == roleFollower {
 		n.abandonLeader()
 	}

@@ -159,7 +159,7 @@ func (n *Node) isHealthy(id MemberID) bool {
 		return true
 	}
 	peer := n.leader.findPeer(id)
-	return peer != nil && peer.isVerified && n.isResponsive(peer) && !peer.isBacklogged &&
+	return peer != nil && peer.isVerified && n.isResponsive(peer) && !peer.isDown && !peer.isBacklogged &&
 		peer.matchIndex >= n.log.baseIndex && n.log.countBytes(peer.matchIndex, n.commitIndex) <= n.config.MaxInflightBytes
 }
 

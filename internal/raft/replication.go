@@ -31,7 +31,9 @@ type progress struct {
 	sentCommitIndex, sentRound, sentReadSequence uint64
 	round                                        uint64
 	contactTime, leaseEndTime                    time.Duration
-	reads                                        readQueue
+	// isDown is true from ReportPeerDown until the next response.
+	isDown bool
+	reads  readQueue
 
 	snapshot snapshotTransfer
 }
@@ -78,7 +80,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		n.appendOwnEntry(EntryTick, nil)
 		peer.admissionIndex = n.log.lastIndex
 	}
-	peer.contactTime = max(peer.contactTime, m.SendTime)
+	peer.contactTime, peer.isDown = max(peer.contactTime, m.SendTime), false
 	peer.isBacklogged = m.IsBacklogged
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// memberAction is the body of a member command. The member list is printed after it.
+type memberAction func(ctx context.Context, admin *memberAdmin, arguments []string) error
+
+func newMemberCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "member",
+		Short: "List and change the members",
+		Long:  "List and change the members. MEMBER is a name, a hexadecimal ID or a peer address.",
+	}
+	options := addConnectionFlags(root)
+	addSubcommand := func(use, short string, action memberAction) *cobra.Command {
+		command := &cobra.Command{
+			Use:   use,
+			Short: short,
+			Args:  cobra.ExactArgs(strings.Count(use, " ")),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				return runMemberAction(command, options, action, arguments)
+			},
+		}
+		root.AddCommand(command)
+		return command
+	}
+	addSubcommand("list", "List the members", func(context.Context, *memberAdmin, []string) error { return nil })
+
+	var isLearnerOnly bool
+	addSubcommand("add NAME HOST:PEERPORT", "Add a learner, wait until it has caught up, and make it a voter",
+		func(ctx context.Context, admin *memberAdmin, arguments []string) error {
+			added, err := admin.addLearner(ctx, arguments[0], arguments[1], 0)
+			if err != nil || isLearnerOnly {
+				return err
+			}
+			return admin.promoteWhenReady(ctx, added)
+		}).Flags().BoolVar(&isLearnerOnly, "learner", false, "only add the learner, which serves clients but does not vote")
+
+	addSubcommand("promote MEMBER", "Wait until a learner has caught up, and make it a voter",
+		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
+			return admin.promoteWhenReady(ctx, member)
+		}))
+	addSubcommand("remove MEMBER", "Remove a member, unless that would lose the quorum",
+		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
+			return admin.removeMember(ctx, member)
+		}))
+	addSubcommand("move-leader MEMBER", "Hand leadership to a voter",
+		bindMember(func(ctx context.Context, admin *memberAdmin, member *pb.Member, _ []string) error {
+			return admin.moveLeader(ctx, member.ID)
+		}))
+	addSubcommand("update MEMBER HOST:PEERPORT", "Change the peer address of a member", bindMember(updateMember))
+	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member", bindMember(replaceMember))
+	return root
+}
+
+// bindMember resolves the first argument, and passes the others on.
+func bindMember(action func(context.Context, *memberAdmin, *pb.Member, []string) error) memberAction {
+	return func(ctx context.Context, admin *memberAdmin, arguments []string) error {
+		member, err := admin.findMember(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return action(ctx, admin, member, arguments[1:])
+	}
+}
+
+func updateMember(ctx context.Context, admin *memberAdmin, member *pb.Member, arguments []string) error {
+	urls, err := buildPeerURLs(arguments[0])
+	if err != nil {
+		return err
+	}
+	ctx, cancel := admin.options.newRequestContext(ctx)
+	defer cancel()
+	_, err = admin.client.MemberUpdate(ctx, member.ID, urls)
+	return err
+}
+
+// replaceMember removes the old member last, so that no step lowers the number of failures tolerated.
+func replaceMember(ctx context.Context, admin *memberAdmin, old *pb.Member, arguments []string) error {
+	added, err := admin.addLearner(ctx, describeMember(old), arguments[0], old.ID)
+	if err == nil && !old.IsLearner {
+		err = admin.promoteWhenReady(ctx, added)
+	}
+	if err != nil {
+		return err
+	}
+	return admin.removeMember(ctx, old)
+}
+
+func runMemberAction(command *cobra.Command, options *connectionOptions, action memberAction, arguments []string) error {
+	ctx := command.Context()
+	return options.runWithClient(ctx, func(client *clientv3.Client) error {
+		admin := &memberAdmin{options: options, client: client, progress: command.ErrOrStderr()}
+		if err := action(ctx, admin, arguments); err != nil {
+			return err
+		}
+		members, err := admin.listMembers(ctx)
+		if err != nil && command.Name() != "list" {
+			// The change is done, but it may have removed the only endpoint.
+			fmt.Fprintf(admin.progress, "cannot list the members: %v\n", err)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return printMembers(command.OutOrStdout(), members, options.isJSON)
+	})
+}
+
+const roleVoter = "voter"
+
+type memberJSON struct {
+	ID            string `json:"id"`
+	Name          string `json:"name"`
+	Role          string `json:"role"`
+	PeerAddress   string `json:"peer_address"`
+	ClientAddress string `json:"client_address"`
+}
+
+func convertMember(member *pb.Member) memberJSON {
+	converted := memberJSON{
+		ID: formatID(member.ID), Name: member.Name, Role: roleVoter,
+		PeerAddress: getFirstAddress(member.PeerURLs), ClientAddress: getFirstAddress(member.ClientURLs),
+	}
+	if member.IsLearner {
+		converted.Role = "learner"
+	}
+	return converted
+}
+
+func printMembers(output io.Writer, members []*pb.Member, isJSON bool) error {
+	rows := make([]memberJSON, len(members))
+	for index, member := range members {
+		rows[index] = convertMember(member)
+	}
+	if isJSON {
+		return printJSON(output, rows)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tID\tROLE\tPEER ADDRESS\tCLIENT ADDRESS")
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(row.Name, "-"), row.ID, row.Role, row.PeerAddress, cmp.Or(row.ClientAddress, "-"))
+	}
+	return table.Flush()
+}

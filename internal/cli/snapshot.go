@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
+
+	"quorate/internal/backup"
+	"quorate/internal/fsm"
+	"quorate/internal/peer"
+)
+
+func newSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{Use: "snapshot", Short: "Save, inspect and restore backups"}
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotInspectCommand(), newSnapshotRestoreCommand())
+	return command
+}
+
+// newProgressPrinter prints a line to the standard error every second, after the first.
+func newProgressPrinter(command *cobra.Command, label string, format func(int64) string) backup.ProgressFunc {
+	limiter := &rate.Sometimes{Interval: time.Second}
+	limiter.Do(func() {})
+	return func(done, total int64) {
+		limiter.Do(func() {
+			fmt.Fprintf(command.ErrOrStderr(), "%s: %s of %s (%d%%)\n", label, format(done), format(total), 100*done/max(total, 1))
+		})
+	}
+}
+
+func newSnapshotSaveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "save FILE", Short: "Save a backup of a running cluster", Args: cobra.ExactArgs(1)}
+	options := addConnectionFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
+			maintenance := pb.NewMaintenanceClient(client.ActiveConnection())
+			size, err := backup.SaveFile(command.Context(), maintenance, arguments[0], newProgressPrinter(command, "saving", formatBytes))
+			if err != nil {
+				return err
+			}
+			if options.isJSON {
+				return printJSON(command.OutOrStdout(), struct {
+					Path  string `json:"path"`
+					Bytes int64  `json:"bytes"`
+				}{arguments[0], size})
+			}
+			fmt.Fprintf(command.OutOrStdout(), "saved %s (%s)\n", arguments[0], formatBytes(size))
+			return nil
+		})
+	}
+	return command
+}
+
+type backupSummary struct {
+	Revision        int64  `json:"revision"`
+	CompactRevision int64  `json:"compact_revision"`
+	KeyCount        int64  `json:"key_count"`
+	DataBytes       int64  `json:"data_bytes"`
+	LeaseCount      int    `json:"lease_count"`
+	IsAuthEnabled   bool   `json:"auth_enabled"`
+	Members         string `json:"members"`
+}
+
+func newSnapshotInspectCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "inspect FILE",
+		Short: "Verify a backup and describe its content",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			saved, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
+			if err != nil {
+				return err
+			}
+			store := machine.GetStore()
+			summary := backupSummary{
+				Revision: store.GetRevision(), CompactRevision: store.GetCompactRevision(),
+				KeyCount: store.GetSizes().KeyCount, DataBytes: store.GetSizes().LiveBytes,
+				IsAuthEnabled: machine.GetAuthState().IsEnabled, Members: peer.FormatSeeds(saved.Membership),
+			}
+			summary.LeaseCount, _ = machine.GetLeaseCounts()
+			if isJSON {
+				return printJSON(command.OutOrStdout(), summary)
+			}
+			fmt.Fprintf(command.OutOrStdout(),
+				"checksum  ok\nrevision  %d (compacted at %d)\nkeys      %d (%s)\nleases    %d\nauth      %v\nmembers   %s\n",
+				summary.Revision, summary.CompactRevision, summary.KeyCount, formatBytes(summary.DataBytes),
+				summary.LeaseCount, summary.IsAuthEnabled, quoteUnprintable([]byte(summary.Members)))
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+const restoreHelp = "Run this on ONE member, with every replica of the old cluster stopped. Then start all members with\n" +
+	"`quorate serve`, the others with empty data directories. The new cluster has a new ID, and its\n" +
+	"revisions start above all that were issued before, so no fencing token repeats."
+
+// restoreOptions holds the flags of the commands that start a new cluster from existing state.
+type restoreOptions struct {
+	target   backup.Target
+	cluster  []string
+	revision int64
+}
+
+func addRestoreFlags(command *cobra.Command) *restoreOptions {
+	options := &restoreOptions{}
+	addMemberFlags(command.Flags(), &options.target.Name, &options.target.DataDirectory, &options.cluster)
+	command.Flags().Int64Var(&options.revision, "revision", 0,
+		"first revision; it must exceed every fencing token ever issued (default: the Unix time in microseconds)")
+	return options
+}
+
+// restoreState checks the flags, calls loadState and writes its result.
+func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadState func() (*fsm.Machine, error)) (err error) {
+	if len(o.cluster) == 0 {
+		o.cluster = []string{o.target.Name + "=" + defaultPeerAddress}
+	}
+	if o.target.Seeds, err = peer.ParseSeeds(o.cluster); err != nil {
+		return fmt.Errorf("--cluster: %w", err)
+	}
+	if err := o.target.Validate(); err != nil {
+		return err
+	}
+	machine, err := loadState()
+	if err != nil {
+		return err
+	}
+	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), Revision: o.revision, KeyCount: machine.GetStore().GetSizes().KeyCount}
+	if result.Revision == 0 {
+		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, time.Now()); err != nil {
+			return err
+		}
+	}
+	identity, err := backup.Restore(command.Context(), machine, result.Revision, o.target)
+	if err != nil {
+		return err
+	}
+	if result.ClusterID = formatID(identity.ClusterID); isJSON {
+		return printJSON(command.OutOrStdout(), result)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "wrote %d keys of revision %d to %s; cluster %s continues at revision %d\n"+
+		"start every member with --cluster %s, the others with empty data directories\n",
+		result.KeyCount, result.SourceRevision, o.target.DataDirectory, result.ClusterID, result.Revision, peer.FormatSeeds(o.target.Seeds))
+	return nil
+}
+
+type restoreResult struct {
+	ClusterID      string `json:"cluster_id"`
+	KeyCount       int64  `json:"key_count"`
+	SourceRevision int64  `json:"source_revision"`
+	Revision       int64  `json:"revision"`
+}
+
+func newSnapshotRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE|DATA_DIRECTORY",
+		Short: "Start a new cluster from a backup, or from a surviving member's data directory",
+		Long:  "Start a new cluster from a backup, or from a surviving member's data directory.\n\n" + restoreHelp,
+		Args:  cobra.ExactArgs(1),
+	}
+	options := addRestoreFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
+			if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
+				return backup.LoadDataDirectory(arguments[0])
+			}
+			_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
+			return machine, err
+		})
+	}
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import",
+		Short: "Start a new cluster from the keys and leases of a running etcd",
+		Long: "Start a new cluster from the keys and leases that the etcd at --endpoints holds at one revision.\n" +
+			"Stop the writers first: later changes, users and roles are not copied.\n\n" +
+			"Run this on ONE member. Then start all members, the others with empty data directories.",
+		Args: cobra.NoArgs,
+	}
+	options, connection := addRestoreFlags(command), addConnectionFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return options.restoreState(command, connection.isJSON, func() (machine *fsm.Machine, err error) {
+			formatCount := func(count int64) string { return strconv.FormatInt(count, 10) }
+			err = connection.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
+				importer := backup.Importer{Client: client, RequestTimeout: connection.timeout, ReportProgress: newProgressPrinter(command, "copying keys", formatCount)}
+				machine, err = importer.ImportState(command.Context())
+				return err
+			})
+			return machine, err
+		})
+	}
+	return command
+}

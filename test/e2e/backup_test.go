@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+)
+
+// startFromState runs a restore or an import for one member of a new cluster, and starts that cluster.
+func startFromState(t *testing.T, arguments ...string) *cluster.Cluster {
+	t.Helper()
+	c := cluster.New(t, cluster.Options{})
+	target := c.Replicas[1]
+	requireOutput(t, "continues at revision", cluster.RunQuorate,
+		append(arguments, "--name", target.Name, "--data-dir", target.DataDirectory, "--cluster", c.FormatSeeds())...)
+	c.StartAll()
+	requireEqualHashes(t, c.Replicas)
+	return c
+}
+
+func killAll(c *cluster.Cluster) {
+	for _, replica := range c.Replicas {
+		replica.Kill()
+	}
+}
+
+func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
+	t.Parallel()
+	source := cluster.Start(t, cluster.Options{})
+	ctx, load := newTestContext(t), startLoad(t, source)
+	lease, err := load.client.Grant(ctx, 600)
+	requireNoError(t, err)
+	savedRevision := putValue(t, load.client, "saved", "value", clientv3.WithLease(lease.ID))
+	savedCounter := load.counters[0].Load()
+	path := filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path)
+	requireOutput(t, `"lease_count":3`, cluster.RunQuorate, "snapshot", "inspect", "--json", path)
+	if failures := load.finish(source.Replicas); len(failures) > 0 {
+		t.Errorf("%d requests failed, expected none", len(failures))
+	}
+	highestToken := putValue(t, load.client, "later", "")
+	clusterIDs := []uint64{lease.ClusterId}
+	killAll(source)
+
+	for range 2 {
+		restored := startFromState(t, "snapshot", "restore", path)
+		client := restored.Replicas[0].NewClient()
+		response, err := client.Txn(ctx).Then(clientv3.OpGet("saved"), clientv3.OpGet(formatCounterKey(0)), clientv3.OpGet("later")).Commit()
+		requireNoError(t, err)
+		saved, counter := response.Responses[0].GetResponseRange().Kvs[0], response.Responses[1].GetResponseRange().Kvs[0]
+		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || counter.Version < savedCounter || response.Responses[2].GetResponseRange().Count != 0 {
+			t.Fatalf("restored state is %v, expected that of revision %d with counter %d or later", response, savedRevision, savedCounter)
+		}
+		if slices.Contains(clusterIDs, response.Header.ClusterId) || response.Header.Revision <= highestToken {
+			t.Fatalf("header is %v, expected a new cluster ID and a revision above %d", response.Header, highestToken)
+		}
+		if watched := <-client.Watch(ctx, "saved", clientv3.WithRev(highestToken)); !errors.Is(watched.Err(), rpctypes.ErrCompacted) {
+			t.Fatalf("watch from before the restore gave %v, expected %v", watched.Err(), rpctypes.ErrCompacted)
+		}
+		_, err = client.Revoke(ctx, lease.ID)
+		requireNoError(t, err)
+		requireOutput(t, "0\n", restored.Replicas[2].RunEtcdctl, "del", "saved")
+
+		putValue(t, client, "later", "")
+		killAll(restored)
+		restored.StartAll()
+		requireValue(t, client, "later", "")
+		highestToken, clusterIDs = putValue(t, client, "later", ""), append(clusterIDs, response.Header.ClusterId)
+		killAll(restored)
+	}
+}
+
+func TestRestoreRefusesBadInputBeforeWriting(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	putValue(t, c.NewClient(), "key", "value")
+	directory := t.TempDir()
+	path, dataDirectory := filepath.Join(directory, "backup"), filepath.Join(directory, "data")
+	requireOutput(t, "saved", c.RunQuorate, "snapshot", "save", path)
+	restore := func(arguments ...string) (string, error) {
+		return cluster.RunQuorate(append([]string{"snapshot", "restore", "--data-dir", dataDirectory}, arguments...)...)
+	}
+	requireFailure(t, "is not empty", restore, path, "--data-dir", directory)
+	requireFailure(t, "no entry for --name", restore, path, "--cluster", "other="+c.Replicas[0].PeerAddress)
+	requireFailure(t, "--revision is 1", restore, path, "--revision", "1")
+	requireFailure(t, "locked by another process", restore, c.Replicas[0].DataDirectory)
+
+	intact, err := os.ReadFile(path)
+	requireNoError(t, err)
+	altered := slices.Clone(intact)
+	altered[len(altered)/2] ^= 1
+	for _, content := range [][]byte{nil, intact[:len(intact)-1], altered, append(slices.Clone(intact), 0)} {
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		requireFailure(t, "damaged", restore, path)
+	}
+	if _, err := os.Stat(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("a refused restore created its data directory: %v", err)
+	}
+}
+
+func TestMajorityOfEmptyDisksWaitsForRestoreFromSurvivor(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	survivor := c.WaitForLeader()
+	putValue(t, survivor.NewClient(), "key", "value")
+	killAll(c)
+	for _, replica := range c.ListReplicasExcept(survivor) {
+		replica.WipeDisk()
+		replica.Start()
+	}
+	survivor.Start()
+	survivor.WaitForLog("restore")
+	requireError(t, survivor.CheckReady(), "503")
+	killAll(c)
+	requireValue(t, startFromState(t, "snapshot", "restore", survivor.DataDirectory).NewClient(), "key", "value")
+}
+
+// startEtcd starts one etcd member on the address of a cluster that never runs.
+func startEtcd(t *testing.T) *cluster.Replica {
+	member := cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	clientURL, peerURL := "http://"+member.ClientAddress, "http://"+member.PeerAddress
+	command := exec.CommandContext(t.Context(), cluster.BuildTool(t, "etcd"), "--data-dir", member.DataDirectory,
+		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	requireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	cluster.WaitUntil(t, "etcd is ready", member.CheckReady)
+	return member
+}
+
+func TestImportFromEtcd(t *testing.T) {
+	t.Parallel()
+	ctx, etcd := newTestContext(t), startEtcd(t)
+	source := etcd.NewClient()
+	usedLease, err := source.Grant(ctx, 600)
+	requireNoError(t, err)
+	unusedLease, err := source.Grant(ctx, 700)
+	requireNoError(t, err)
+	for index := range 150 {
+		putValue(t, source, fmt.Sprintf("key/%d\x00\xff", index%100), fmt.Sprint(index))
+	}
+	sourceRevision := putValue(t, source, "\x00", "", clientv3.WithLease(usedLease.ID))
+
+	client := startFromState(t, "import", "--endpoints", etcd.ClientAddress).NewClient()
+	expected, sourceErr := source.Get(ctx, "", clientv3.WithPrefix())
+	actual, err := client.Get(ctx, "", clientv3.WithPrefix())
+	requireNoError(t, errors.Join(sourceErr, err))
+	if fmt.Sprint(actual.Kvs) != fmt.Sprint(expected.Kvs) || actual.Header.Revision <= sourceRevision {
+		t.Fatalf("imported %v at revision %d, expected %v above revision %d", actual.Kvs, actual.Header.Revision, expected.Kvs, sourceRevision)
+	}
+	for lease, expectedKeyCount := range map[*clientv3.LeaseGrantResponse]int{usedLease: 1, unusedLease: 0} {
+		response, err := client.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys())
+		if err != nil || response.GrantedTTL != lease.TTL || len(response.Keys) != expectedKeyCount {
+			t.Errorf("lease is %+v, %v; expected TTL %d and %d keys", response, err, lease.TTL, expectedKeyCount)
+		}
+	}
+}

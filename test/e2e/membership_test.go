@@ -1,0 +1,191 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/test/cluster"
+)
+
+const exitMemberRemoved = 78
+
+func runInBothReadModes(t *testing.T, test func(t *testing.T, options cluster.Options)) {
+	t.Parallel()
+	for _, readMode := range []string{"read-index", "lease"} {
+		t.Run(readMode, func(t *testing.T) { test(t, cluster.Options{Flags: []string{"--read-mode", readMode}}) })
+	}
+}
+
+// waitForVoters waits until the members are exactly the voters in expected.
+func waitForVoters(t *testing.T, c *cluster.Cluster, expected []*cluster.Replica) {
+	t.Helper()
+	type member struct {
+		Name          string `json:"name"`
+		Role          string `json:"role"`
+		PeerAddress   string `json:"peer_address"`
+		ClientAddress string `json:"client_address"`
+	}
+	cluster.WaitUntil(t, "the member list is complete", func() error {
+		var members []member
+		output := requireOutput(t, "", c.RunQuorate, "member", "list", "--json")
+		requireNoError(t, json.Unmarshal([]byte(output), &members))
+		for _, replica := range expected {
+			if len(members) != len(expected) || !slices.Contains(members, member{replica.Name, "voter", replica.PeerAddress, replica.ClientAddress}) {
+				return fmt.Errorf("members are %s", output)
+			}
+		}
+		return nil
+	})
+}
+
+func requireRemovalExit(t *testing.T, replica *cluster.Replica) {
+	t.Helper()
+	if exitCode := replica.WaitForExit(); exitCode != exitMemberRemoved {
+		t.Fatalf("exit code of the removed %s is %d, expected %d", replica.Name, exitCode, exitMemberRemoved)
+	}
+}
+
+func TestGrowFromThreeToFiveUnderLoad(t *testing.T) {
+	runInBothReadModes(t, func(t *testing.T, options cluster.Options) {
+		c := cluster.Start(t, options)
+		original := c.Replicas
+		load := startLoad(t, c)
+
+		// One replica starts before it is added, and the other afterwards.
+		fourth := c.AddReplica("n4")
+		fourth.Start()
+		fourth.WaitForLog("quorate member add")
+		requireOutput(t, "", c.RunQuorate, "member", "add", "n4", fourth.PeerAddress)
+		fifth := c.AddReplica("n5")
+		requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", "n5", fifth.PeerAddress)
+		fifth.Start()
+		requireOutput(t, "", c.RunQuorate, "member", "promote", fifth.PeerAddress)
+		waitForVoters(t, c, c.Replicas)
+		load.client.SetEndpoints(c.GetEndpoints()...)
+		load.waitForProgress()
+
+		// Only five voters survive this.
+		original[0].Kill()
+		original[1].Kill()
+		load.finish(c.Replicas[2:])
+	})
+}
+
+func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
+	runInBothReadModes(t, func(t *testing.T, options cluster.Options) {
+		options.UseTLS = true
+		c := cluster.Start(t, options)
+		load := startLoad(t, c)
+		for _, isMachineDead := range []bool{true, false} {
+			old := c.WaitForLeader()
+			if isMachineDead {
+				old.Kill()
+			}
+			replacement := c.AddReplica(old.Name)
+			replacement.Start()
+			requireOutput(t, "", c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
+			waitForVoters(t, c, c.Replicas)
+			load.client.SetEndpoints(c.GetEndpoints()...)
+			if isMachineDead {
+				// The old machine returns, unaware of its removal.
+				old.Start()
+			}
+			requireRemovalExit(t, old)
+			load.waitForProgress()
+		}
+		load.finish(c.Replicas)
+	})
+}
+
+func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
+	runInBothReadModes(t, func(t *testing.T, options cluster.Options) {
+		c := cluster.Start(t, options)
+		load := startLoad(t, c)
+		for _, replica := range c.Replicas {
+			requireOutput(t, "", c.RunQuorate, "member", "move-leader", replica.Name)
+			replica.Stop()
+			load.waitForProgress()
+			replica.Start()
+			replica.WaitUntilReady()
+			load.waitForProgress()
+		}
+		if failures := load.finish(c.Replicas); len(failures) > 0 {
+			t.Errorf("%d requests failed, expected none", len(failures))
+		}
+	})
+}
+
+func TestEtcdctlRemovesLeaderUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	load := startLoad(t, c)
+	leader := c.WaitForLeader()
+	status, err := leader.GetStatus()
+	requireNoError(t, err)
+	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", status.Leader))
+	requireRemovalExit(t, leader)
+	load.finish(c.ListReplicasExcept(leader))
+
+	// The same machine can rejoin as a new member.
+	leader.WipeDisk()
+	requireOutput(t, "added to cluster", c.WaitForLeader().RunEtcdctl, "member", "add", leader.Name, "--peer-urls", "http://"+leader.PeerAddress)
+	c.StartAll()
+	waitForVoters(t, c, c.Replicas)
+	requireEqualHashes(t, c.Replicas)
+}
+
+func TestUpdateMovesMemberToAnotherPeerAddress(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	moved := c.Replicas[2]
+	moved.Stop()
+	oldAddress := moved.PeerAddress
+	moved.PeerAddress = net.JoinHostPort(moved.Host, fmt.Sprint(cluster.PeerPort+1))
+	requireOutput(t, moved.PeerAddress, c.RunQuorate, "member", "update", moved.Name, moved.PeerAddress)
+	putValue(t, c.NewClient(), "key", "value")
+	for index, argument := range moved.Arguments {
+		moved.Arguments[index] = strings.ReplaceAll(argument, oldAddress, moved.PeerAddress)
+	}
+	moved.WipeDisk()
+	c.StartAll()
+	requireValue(t, moved.NewClient(), "key", "value")
+}
+
+func TestMembershipRefusals(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	ctx, leader := newTestContext(t), c.WaitForLeader()
+	followers, client := c.ListReplicasExcept(leader), leader.NewClient()
+	absent := c.AddReplica("n4")
+
+	_, err := client.MemberAdd(ctx, []string{"http://" + leader.PeerAddress})
+	requireError(t, err, rpctypes.ErrPeerURLExist.Error())
+	_, err = client.MemberAdd(ctx, []string{"http://0.0.0.0:1"})
+	requireError(t, err, rpctypes.ErrMemberBadURLs.Error())
+	_, err = client.MemberRemove(ctx, 12345)
+	requireError(t, err, rpctypes.ErrMemberNotFound.Error())
+	learner, err := client.MemberAddAsLearner(ctx, []string{"http://" + absent.PeerAddress})
+	requireNoError(t, err)
+	_, err = client.MemberPromote(ctx, learner.Member.ID)
+	requireError(t, err, rpctypes.ErrMemberLearnerNotReady.Error())
+	_, err = client.MoveLeader(ctx, learner.Member.ID)
+	requireError(t, err, rpctypes.ErrBadLeaderTransferee.Error())
+	_, err = followers[0].NewClient().MoveLeader(ctx, learner.Header.MemberId)
+	requireError(t, err, rpctypes.ErrNotLeader.Error())
+	requireFailure(t, "no member has the name", c.RunQuorate, "member", "remove", "n9")
+	requireFailure(t, "quorate member replace", c.RunQuorate, "member", "add", leader.Name, absent.Host+":1")
+
+	followers[0].Kill()
+	requireFailure(t, "degraded: 2 of 4", c.RunQuorate, "status")
+	requireFailure(t, "too few healthy voters", c.RunQuorate, "member", "remove", followers[1].Name)
+	putValue(t, client, "key", "value")
+
+	single := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	requireFailure(t, "cannot grow in place", single.RunQuorate, "member", "add", "n2", single.AddReplica("n2").PeerAddress)
+}

@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+)
+
+func TestSameCommandRestartsReplicaWhateverHappenedToItsDisk(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--snapshot-log-size", "256KiB"}})
+	load := startLoad(t, c)
+	for _, changeDisk := range []func(replica *cluster.Replica){
+		func(*cluster.Replica) {},
+		(*cluster.Replica).RemoveWitness,
+		(*cluster.Replica).WipeDisk,
+		func(replica *cluster.Replica) {
+			requireNoError(t, os.WriteFile(filepath.Join(replica.DataDirectory, "identity.json"), []byte("damaged"), 0o600))
+		},
+		func(replica *cluster.Replica) {
+			oldDisk := replica.CopyDisk()
+			c.StartAll()
+			load.waitForProgress()
+			replica.Kill()
+			replica.RestoreDisk(oldDisk)
+		},
+	} {
+		replica := c.WaitForLeader()
+		replica.Kill()
+		changeDisk(replica)
+		load.waitForProgress()
+		c.StartAll()
+	}
+	load.finish(c.Replicas)
+}
+
+func TestTrustDiskEndsWaitAfterMajorityReboot(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	putValue(t, c.NewClient(), "key", "value")
+	requireOutput(t, "leader", c.RunQuorate, "status")
+	killAll(c)
+	rebooted := c.Replicas[:2]
+	for _, replica := range rebooted {
+		replica.RemoveWitness()
+		replica.Start()
+	}
+	cluster.WaitUntil(t, "status names the command", func() error {
+		if output, err := c.RunQuorate("status"); err == nil || !strings.Contains(output, "trust-disk") {
+			return fmt.Errorf("status gave %q, %w", output, err)
+		}
+		return nil
+	})
+	for _, replica := range rebooted {
+		requireError(t, replica.CheckReady(), "503")
+		trustDisk := []string{"recover", "trust-disk", "--data-dir", replica.DataDirectory, "--witness-dir", replica.WitnessDirectory}
+		requireFailure(t, "locked by another process", cluster.RunQuorate, trustDisk...)
+		replica.Stop()
+		requireOutput(t, "is trusted", cluster.RunQuorate, trustDisk...)
+	}
+	for _, replica := range rebooted {
+		replica.Start()
+	}
+	c.WaitUntilReady()
+	requireValue(t, rebooted[0].NewClient(), "key", "value")
+}
+
+func TestServeRefusesBadConfiguration(t *testing.T) {
+	t.Parallel()
+	replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	serve := func(flags ...string) (string, error) {
+		return cluster.RunQuorate(slices.Concat(replica.Arguments, flags)...)
+	}
+	requireFailure(t, "locked by another process", serve)
+	requireFailure(t, "not a loopback address", serve, "--listen-client", "0.0.0.0:12379")
+	requireFailure(t, "not a loopback address", serve, "--listen-peer", ":12380")
+	requireFailure(t, "--peer-trusted-ca-file", serve, "--peer-cert-file", "peer.crt")
+	requireFailure(t, "certificate file and a key file", serve, "--trusted-ca-file", "ca.crt")
+	requireFailure(t, "no entry for --name", serve, "--name", "n2")
+	requireFailure(t, "expected read-index or lease", serve, "--read-mode", "stale")
+	requireFailure(t, "expected a positive number", serve, "--quota", "8GB")
+	requireFailure(t, "--election-timeout is 0s", serve, "--election-timeout", "0")
+	replica.Stop()
+	requireFailure(t, `belongs to member "n1"`, serve, "--name", "n2", "--cluster", "n2="+replica.Host+":1")
+
+	requireNoError(t, filepath.Walk(replica.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v, expected access for the owner only", path, info.Mode())
+		}
+		return err
+	}))
+}
+
+func TestQuotaFromEnvironmentRaisesAlarmUntilKeysAreDeleted(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1, Environment: []string{"QUORATE_QUOTA=64KiB"}}).NewClient()
+	ctx := newTestContext(t)
+	requireAlarmCount := func(expected int) {
+		t.Helper()
+		if response, err := client.AlarmList(ctx); err != nil || len(response.Alarms) != expected {
+			t.Fatalf("alarms are %v, %v; expected %d", response, err, expected)
+		}
+	}
+	var err error
+	for index := 0; err == nil && index < 100; index++ {
+		_, err = client.Put(ctx, fmt.Sprint("key/", index), strings.Repeat("v", 10<<10))
+	}
+	requireError(t, err, rpctypes.ErrNoSpace.Error())
+	requireAlarmCount(1)
+	_, err = client.Delete(ctx, "key/", clientv3.WithPrefix())
+	requireNoError(t, err)
+	requireAlarmCount(0)
+	putValue(t, client, "key", "value")
+}
+
+// findFreeBasePort returns a port below the ephemeral range from which portCount ports are free.
+func findFreeBasePort(t *testing.T, portCount int) int {
+	basePort := 20000 + 100*(os.Getpid()%100)
+	for port := basePort; port < basePort+portCount; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			basePort = port + 1
+			continue
+		}
+		requireNoError(t, listener.Close())
+	}
+	return basePort
+}
+
+func TestDevStartsAndStopsAllReplicas(t *testing.T) {
+	t.Parallel()
+	basePort, directory := findFreeBasePort(t, 30), t.TempDir()
+	endpoints := fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", basePort, basePort+10, basePort+20)
+	arguments := []string{"dev", "--replicas", "3", "--base-port", fmt.Sprint(basePort), "--data-dir", directory, "--", "--witness-dir", directory + "/witness"}
+	requireFailure(t, "unknown flag: --unknown", cluster.RunQuorate, append(slices.Clone(arguments), "--unknown")...)
+
+	// The second run needs the ports and the locks that the first one held.
+	for _, command := range [][]string{{"put", "key", "value"}, {"get", "key"}} {
+		dev := cluster.NewProcess(t, "dev", arguments...)
+		dev.Start()
+		dev.WaitForLog("ready: " + endpoints)
+		requireOutput(t, "", cluster.RunQuorate, append(command, "--endpoints", endpoints)...)
+		requireOutput(t, "value", cluster.RunQuorate, "get", "key", "--endpoints", endpoints)
+		requireFailure(t, "choose another --base-port", cluster.RunQuorate, arguments...)
+		dev.Stop()
+	}
+}
