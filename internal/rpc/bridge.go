@@ -156,5 +156,5 @@ func (c *bridgedCall) SetReceivePaused(_ *Batch, isPaused bool) {
 
 func (c *bridgedCall) getRemainingTime() (time.Duration, bool) {
 	deadline, hasDeadline := c.ctx.Deadline()
-	return time.Until(deadline), hasDeadline
+	return time.Until(deadline), hasDeadline //nolint:forbidigo // The deadline has a monotonic reading.
 }

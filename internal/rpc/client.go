@@ -1,55 +1,228 @@
 package rpc
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
+	"fmt"
+	"math"
 	"net"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/clock"
 )
+
+// maxUnsentRequestBytes bounds the unary requests that wait for flow control on one connection.
+const maxUnsentRequestBytes = 256 << 20
 
 // ClientOptions configures Dial. A zero field selects its default.
 type ClientOptions struct {
-	TLSConfig         *tls.Config
-	LocalAddress      net.Addr
-	MaxMessageBytes   int
+	// TLSConfig enables TLS. ServerName defaults to the host of the address.
+	TLSConfig *tls.Config
+	// LocalAddress is the source address of the connection.
+	LocalAddress net.Addr
+	// Poller runs the connection's callbacks. The default is a shared one.
+	Poller *Poller
+	// MaxMessageBytes limits a response message. The default is 2 GiB.
+	MaxMessageBytes int
+	// StreamWindowBytes is each stream's flow-control window. The default is 4 MiB.
 	StreamWindowBytes int
+	// KeepaliveInterval is the time without input after which a PING is sent.
+	// The default is never, because grpc-go servers disconnect clients that ping often.
 	KeepaliveInterval time.Duration
-	KeepaliveTimeout  time.Duration
+	// KeepaliveTimeout is the further time after which the connection is closed. The default is 20 s.
+	KeepaliveTimeout time.Duration
 }
 
-// Method holds the request headers of a method.
-type Method struct{}
+// ClientConn is one connection to a gRPC server. It does not reconnect.
+// Its methods are safe for concurrent use, and never run a callback: the connection's poller does.
+type ClientConn struct {
+	connection clientConnection
+}
 
-// NewMethod returns the method with the given path and alternating metadata keys and values.
-func NewMethod(path string, metadataPairs ...string) *Method { return &Method{} }
-
-// WithTimeout returns a copy whose calls fail with DeadlineExceeded after timeout.
-func (m *Method) WithTimeout(timeout time.Duration) *Method { return m }
-
-// ClientConn is one connection to a server.
-type ClientConn struct{}
-
-// Dial connects to "host:port" or "unix:path".
+// Dial connects to "host:port" or "unix:path". ctx bounds only the connect and the TLS handshake.
 func Dial(ctx context.Context, address string, options ClientOptions) (*ClientConn, error) {
-	return nil, errors.ErrUnsupported
+	network, target, authority := "tcp", address, address
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		network, target, authority = "unix", strings.TrimPrefix(path, "//"), "localhost"
+	}
+	dialer := net.Dialer{LocalAddr: options.LocalAddress}
+	socket, err := dialer.DialContext(ctx, network, target)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := newClientConn(ctx, socket, authority, options)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return conn, nil
 }
 
-// Call starts a unary call.
-func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler ResponseHandler) {}
-
-// CallAndWait is the blocking form of Call.
-func (c *ClientConn) CallAndWait(ctx context.Context, method *Method, request []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+func newClientConn(ctx context.Context, socket net.Conn, authority string, options ClientOptions) (_ *ClientConn, err error) {
+	handshaken, scheme := &handshakenSocket{socket: socket}, "http"
+	if options.TLSConfig != nil {
+		config := options.TLSConfig.Clone()
+		config.NextProtos, config.DynamicRecordSizingDisabled, scheme = []string{http2.NextProtoTLS}, true, "https"
+		host, _, _ := net.SplitHostPort(authority)
+		config.ServerName = cmp.Or(config.ServerName, host, authority)
+		if handshaken, err = performTLSHandshake(ctx, socket, config, tls.Client); err != nil {
+			return nil, err
+		}
+	}
+	limits := &connectionLimits{
+		maxMessageBytes: cmp.Or(options.MaxMessageBytes, math.MaxInt32),
+		// A smaller window could be exceeded by a server that has not yet seen the SETTINGS frame.
+		streamWindowBytes:         min(max(cmp.Or(options.StreamWindowBytes, 4<<20), defaultWindowBytes), maxWindowBytes),
+		maxControlFramesPerSecond: math.MaxInt,
+		keepaliveInterval:         cmp.Or(options.KeepaliveInterval, maxTimeout),
+		keepaliveTimeout:          cmp.Or(options.KeepaliveTimeout, 20*time.Second),
+	}
+	conn := &ClientConn{}
+	c := &conn.connection
+	if err := c.initialize(handshaken, c, limits, options.Poller); err != nil {
+		return nil, err
+	}
+	c.done = make(chan struct{})
+	c.requestEncoder.initialize(scheme, authority)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.append([]byte(http2.ClientPreface))
+	c.appendPrefaceLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
+	c.writeOutputLocked()
+	c.notifyPollerLocked()
+	return conn, nil
 }
 
-// OpenStream starts a streaming call.
+// Call starts a unary call. It copies request.
+func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler ResponseHandler) {
+	s := c.connection.newStream()
+	s.responseHandler, s.isUnary = handler, true
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.connection.openStreamLocked(batch, s, method) {
+		s.appendMessageLocked(request)
+		c.connection.closeSendLocked(batch, s)
+	}
+}
+
+// OpenStream starts a streaming call. It also suits a unary call that may have to be canceled.
+// If the call cannot be started, receiver.HandleClose reports why.
 func (c *ClientConn) OpenStream(batch *Batch, method *Method, receiver Receiver) ClientStream {
-	return nil
+	s := c.connection.newStream()
+	s.receiver = receiver
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.connection.openStreamLocked(batch, s, method)
+	return s
 }
 
-// Close ends all calls with Unavailable.
-func (c *ClientConn) Close() {}
+// CallAndWait makes a unary call and returns a copy of its response. It cancels the
+// call when ctx ends. A callback must not use it.
+func (c *ClientConn) CallAndWait(ctx context.Context, method *Method, request []byte) ([]byte, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && method.timeoutValue == "" {
+		method = method.WithTimeout(time.Until(deadline)) //nolint:forbidigo // The deadline has a monotonic reading.
+	}
+	receiver := &waitingReceiver{done: make(chan struct{})}
+	var batch Batch
+	s := c.OpenStream(&batch, method, receiver)
+	s.Send(&batch, request)
+	s.CloseSend(&batch)
+	batch.Flush()
+	select {
+	case <-receiver.done:
+		return receiver.response, receiver.err
+	case <-ctx.Done():
+		s.Cancel(&batch)
+		batch.Flush()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
 
-// Done is closed when the connection accepts no more calls.
-func (c *ClientConn) Done() <-chan struct{} { return nil }
+type waitingReceiver struct {
+	done         chan struct{}
+	messageCount int
+	response     []byte
+	err          error
+}
+
+func (r *waitingReceiver) HandleMessage(_ *Batch, message []byte) {
+	r.response = bytes.Clone(message)
+	r.messageCount++
+}
+
+func (r *waitingReceiver) HandleHalfClose(*Batch) {}
+
+func (r *waitingReceiver) HandleWritable(*Batch) {}
+
+func (r *waitingReceiver) HandleClose(_ *Batch, err error) {
+	if err == nil && r.messageCount == 0 {
+		err = errMissingResponse
+	} else if err == nil && r.messageCount > 1 {
+		err = errExtraResponse
+	}
+	if r.err = err; err != nil {
+		r.response = nil
+	}
+	close(r.done)
+}
+
+// Close ends all calls with Unavailable. It does not wait for their callbacks.
+func (c *ClientConn) Close() {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.connection.requestCloseLocked(errClosedLocally)
+	c.connection.stopAcceptingCallsLocked()
+}
+
+// Done is closed when the connection accepts no more calls: it has closed, received GOAWAY
+// or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
+func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
+
+// CloseSend implements ClientStream.
+func (s *stream) CloseSend(batch *Batch) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if !s.isSendClosed {
+		s.connection.closeSendLocked(batch, s)
+	}
+}
+
+// Cancel implements ClientStream.
+func (s *stream) Cancel(batch *Batch) { s.abort(batch, errCanceled) }
+
+// openStreamLocked sends the request headers, or schedules the failure of s and returns false.
+func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Method) bool {
+	var err error
+	if c.isDraining || c.closeError != nil {
+		err = ErrNotProcessed
+	} else if len(c.streams) >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.getLength() >= maxUnsentRequestBytes {
+		err = ErrTooManyCalls
+	}
+	if err != nil {
+		s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
+		c.scheduleCloseLocked(s, err)
+		return false
+	}
+	c.lastStreamID = (c.lastStreamID + 1) | 1
+	if c.lastStreamID == maxStreamID {
+		c.stopAcceptingCallsLocked()
+	}
+	s.id, s.hasSentHeaders = c.lastStreamID, true
+	if method.timeoutValue != "" {
+		s.deadline = clock.ReadMonotonic() + method.timeout
+	}
+	c.addStreamLocked(s)
+	if c.isHeaderTableReduced {
+		c.isHeaderTableReduced = false
+		c.requestEncoder.limitTableSize(c.peerHeaderTableBytes)
+	}
+	c.appendHeadersLocked(s.id, c.requestEncoder.encode(method), 0)
+	c.scheduleFlushLocked(batch)
+	return true
+}

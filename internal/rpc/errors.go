@@ -1,14 +1,42 @@
 package rpc
 
 import (
+	"errors"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
+// ErrNotProcessed means that the server did not start the call: the connection had
+// closed or was draining, or the server refused the stream. A retry is safe.
+var ErrNotProcessed = status.Error(codes.Unavailable, "rpc: call was not processed: the connection accepts no calls")
+
+// ErrTooManyCalls means that the call was not sent, because the connection is at the
+// server's stream limit or has too many unsent bytes. A retry is safe.
+var ErrTooManyCalls = status.Error(codes.ResourceExhausted, "rpc: call was not sent: too many outstanding calls")
+
+// Status errors. Those that grpc-go also reports have its text.
 var (
-	errShuttingDown   = status.Error(codes.Unavailable, "rpc: server is shutting down")
-	errMissingRequest = status.Error(codes.Internal, "cardinality violation: received no request message from non-client-streaming RPC")
-	errExtraRequest   = status.Error(codes.Internal, "cardinality violation: received multiple request messages for non-client-streaming RPC")
+	errCanceled         = status.Error(codes.Canceled, "context canceled")
+	errDeadlineExceeded = status.Error(codes.DeadlineExceeded, "context deadline exceeded")
+	errShuttingDown     = status.Error(codes.Unavailable, "rpc: server is shutting down")
+	errResponseDropped  = status.Error(codes.Unavailable, "rpc: call was executed, but its response was dropped: the connection has too many unread responses")
+	errInputBudget      = status.Error(codes.ResourceExhausted, "rpc: call was not executed: too many bytes of incomplete requests")
+	errHeaderListSize   = status.Errorf(codes.ResourceExhausted, "rpc: header list exceeds %d bytes", maxHeaderListBytes)
+	errFlowControl      = status.Error(codes.Internal, "rpc: peer violated stream flow control")
+	errMalformedStream  = status.Error(codes.Internal, "rpc: peer sent a frame that is invalid in the stream's state")
+	errTruncatedMessage = status.Error(codes.Internal, "unexpected EOF")
+	errMissingTrailers  = status.Error(codes.Internal, "server closed the stream without sending trailers")
+	errMissingRequest   = status.Error(codes.Internal, "cardinality violation: received no request message from non-client-streaming RPC")
+	errExtraRequest     = status.Error(codes.Internal, "cardinality violation: received multiple request messages for non-client-streaming RPC")
+	errMissingResponse  = status.Error(codes.Internal, "cardinality violation: received no response message from non-server-streaming RPC")
+	errExtraResponse    = status.Error(codes.Internal, "cardinality violation: expected <EOF> for non server-streaming RPCs, but received another message")
+)
+
+// Reasons for closing a connection.
+var (
+	errClosedLocally    = errors.New("closed by this process")
+	errKeepaliveTimeout = errors.New("keepalive PING was not answered in time")
 )
 
 // convertToStatus converts a handler's error as grpc-go does: context errors keep their meaning.

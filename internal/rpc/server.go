@@ -129,7 +129,11 @@ func NewServer(router *Router, options ServerOptions) *Server {
 		},
 	}
 	server.acceptCtx, server.stopAccepting = context.WithCancel(context.Background())
-	server.backend = newGRPCGoBackend(router, options)
+	if options.UseGRPCGo {
+		server.backend = newGRPCGoBackend(router, options)
+	} else {
+		server.backend = newNativeBackend(router, options)
+	}
 	// Serve fails only when Accept does, which for a channelListener means shutdown.
 	go func() { _ = server.httpServer.Serve(server.httpListener) }()
 	return server

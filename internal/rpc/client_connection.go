@@ -1,0 +1,162 @@
+package rpc
+
+import (
+	"strconv"
+
+	"golang.org/x/net/http2"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// clientConnection is the connectionRole that starts calls. The mutex guards its fields.
+type clientConnection struct {
+	connection
+	requestEncoder requestEncoder
+	done           chan struct{}
+	isDone         bool
+}
+
+func (c *clientConnection) stopAcceptingCallsLocked() {
+	c.isDraining = true
+	if !c.isDone {
+		c.isDone = true
+		close(c.done)
+	}
+}
+
+// responseHeaders holds the values of a response's header or trailer block that gRPC defines.
+type responseHeaders struct {
+	httpStatus, contentType, encoding, statusCode, statusMessage, statusDetails string
+}
+
+func parseResponseHeaders(headers *headerList) (parsed responseHeaders) {
+	for index := range headers.entries {
+		switch field := headers.entries[index].field; field.kind {
+		case headerHTTPStatus:
+			parsed.httpStatus = field.value
+		case headerContentType:
+			parsed.contentType = field.value
+		case headerEncoding:
+			parsed.encoding = field.value
+		case headerStatus:
+			parsed.statusCode = field.value
+		case headerMessage:
+			parsed.statusMessage = field.value
+		case headerStatusDetails:
+			parsed.statusDetails = field.value
+		}
+	}
+	return parsed
+}
+
+// httpStatusCodes is gRPC's mapping for a response that does not come from a gRPC server.
+var httpStatusCodes = map[string]codes.Code{
+	"400": codes.Internal, "401": codes.Unauthenticated, "403": codes.PermissionDenied, "404": codes.Unimplemented,
+	"429": codes.Unavailable, "502": codes.Unavailable, "503": codes.Unavailable, "504": codes.Unavailable,
+}
+
+func (h *responseHeaders) validateFirstBlock() error {
+	if isGRPCContentType(h.contentType) {
+		return nil
+	}
+	code, isMapped := httpStatusCodes[h.httpStatus]
+	if !isMapped {
+		code = codes.Unknown
+	}
+	return status.Errorf(code, "rpc: response is not gRPC: HTTP status %q, content-type %q", h.httpStatus, h.contentType)
+}
+
+func (h *responseHeaders) getStatusError() error {
+	if h.statusCode == "0" {
+		return nil
+	}
+	code, err := strconv.ParseInt(h.statusCode, 10, 32)
+	if err != nil {
+		return status.Errorf(codes.Unknown, "rpc: malformed grpc-status %q", h.statusCode)
+	}
+	if h.statusDetails != "" {
+		var detailed statuspb.Status
+		if proto.Unmarshal([]byte(h.statusDetails), &detailed) == nil && detailed.GetCode() == int32(code) {
+			return status.ErrorProto(&detailed)
+		}
+	}
+	return status.Error(codes.Code(code), decodeStatusMessage(h.statusMessage))
+}
+
+func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers *headerList, endsStream bool) error {
+	parsed := parseResponseHeaders(headers)
+	c.mutex.Lock()
+	s, err := c.findStreamLocked(streamID)
+	if s == nil {
+		c.mutex.Unlock()
+		return err
+	}
+	switch {
+	case headers.sizeBytes > maxHeaderListBytes:
+		err = errHeaderListSize
+	case !s.hasReceivedHeaders:
+		s.hasReceivedHeaders, s.encoding = true, parsed.encoding
+		err = parsed.validateFirstBlock()
+	case !endsStream:
+		err = errMalformedStream
+	}
+	if err != nil {
+		c.abortStreamLocked(batch, s, err)
+	}
+	if err != nil || !endsStream {
+		c.mutex.Unlock()
+		return nil
+	}
+	if isRequestIncomplete := !s.isSendClosed || s.pending.getLength() > 0; isRequestIncomplete {
+		c.sendResetLocked(batch, streamID, http2.ErrCodeNo)
+	}
+	c.unlinkStreamLocked(batch, s)
+	c.mutex.Unlock()
+	s.deliverStatus(batch, parsed.getStatusError())
+	return nil
+}
+
+// deliverStatus runs the last callback of an unlinked stream that ended with trailers.
+func (s *stream) deliverStatus(batch *Batch, err error) {
+	if err == nil && s.input.getLength() > 0 && !s.hasCompleteInput() {
+		err = errTruncatedMessage
+	}
+	if !s.isUnary {
+		s.releaseInput()
+		s.receiver.HandleClose(batch, err)
+		return
+	}
+	var response []byte
+	if err == nil && s.hasCompleteInput() {
+		response, err = s.decodeMessage(s.input.getBytes())
+	} else if err == nil {
+		err = errMissingResponse
+	}
+	s.responseHandler.HandleResponse(batch, response, err)
+	s.releaseInput()
+	s.recycle()
+}
+
+func (c *clientConnection) handleEndOfData(batch *Batch, s *stream, _ []byte) {
+	s.abort(batch, errMissingTrailers)
+}
+
+func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopAcceptingCallsLocked()
+	c.scheduleFlushLocked(batch)
+	for _, s := range c.streams {
+		if s.id > lastStreamID {
+			c.removeStreamLocked(batch, s, ErrNotProcessed)
+		}
+	}
+}
+
+func (c *clientConnection) handleClose(error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopAcceptingCallsLocked()
+}

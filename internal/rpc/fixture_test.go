@@ -1,0 +1,307 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+const testTimeout = 30 * time.Second
+
+// testService holds the handlers that most tests call.
+type testService struct {
+	router *Router
+	// heldCalls receives the calls of /test/Hold, which the test completes.
+	heldCalls chan Call
+	// streams receives the streams of /test/Stream.
+	streams      chan *echoReceiver
+	replyCount   atomic.Int64
+	floodedBytes atomic.Int64
+}
+
+// encodeSize builds the request of /test/Generate and /test/Flood.
+func encodeSize(byteCount int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(byteCount)) }
+
+func makePayload(byteCount int) []byte {
+	payload := make([]byte, byteCount)
+	for index := range payload {
+		payload[index] = byte(index + index/251 + byteCount)
+	}
+	return payload
+}
+
+func makeDetailedError(message string) error {
+	detailed, err := status.New(codes.FailedPrecondition, message).WithDetails(wrapperspb.String("detail"))
+	if err != nil {
+		panic(err)
+	}
+	return detailed.Err()
+}
+
+func formatMetadata(info CallInfo) string {
+	var pairs []string
+	info.VisitMetadata(func(key, value string) { pairs = append(pairs, fmt.Sprintf("%s=%q", key, value)) })
+	slices.Sort(pairs)
+	return strings.Join(pairs, ",")
+}
+
+func newTestService() *testService {
+	service := &testService{router: NewRouter(), heldCalls: make(chan Call, 1024), streams: make(chan *echoReceiver, 1024)}
+	router := service.router
+	router.HandleUnary("/test/Echo", func(batch *Batch, call Call, request []byte) { call.Reply(batch, request) })
+	router.HandleUnary("/test/AsyncEcho", func(_ *Batch, call Call, request []byte) {
+		response := bytes.Clone(request)
+		go runBatch(func(batch *Batch) { call.Reply(batch, response) })
+	})
+	router.HandleUnary("/test/Generate", func(batch *Batch, call Call, request []byte) {
+		service.replyCount.Add(1)
+		call.Reply(batch, make([]byte, binary.BigEndian.Uint32(request)))
+	})
+	router.HandleUnary("/test/Fail", func(batch *Batch, call Call, request []byte) {
+		call.Fail(batch, status.Error(codes.NotFound, string(request)))
+	})
+	router.HandleUnary("/test/FailWithDetails", func(batch *Batch, call Call, request []byte) {
+		call.Fail(batch, makeDetailedError(string(request)))
+	})
+	router.HandleUnary("/test/Metadata", func(batch *Batch, call Call, _ []byte) { call.Reply(batch, []byte(formatMetadata(call))) })
+	router.HandleUnary("/test/Hold", func(_ *Batch, call Call, _ []byte) { service.heldCalls <- call })
+	router.HandleStream("/test/Stream", func(_ *Batch, stream ServerStream) Receiver {
+		receiver := &echoReceiver{stream: stream, closeErrors: make(chan error, 1)}
+		select {
+		case service.streams <- receiver:
+		default:
+		}
+		return receiver
+	})
+	router.HandleStream("/test/Flood", func(_ *Batch, stream ServerStream) Receiver {
+		return &floodReceiver{stream: stream, service: service}
+	})
+	return service
+}
+
+func runBatch(operation func(batch *Batch)) {
+	var batch Batch
+	operation(&batch)
+	batch.Flush()
+}
+
+// echoReceiver returns each message in two parts, and ends with OK after the client's last.
+type echoReceiver struct {
+	stream      ServerStream
+	closeErrors chan error
+}
+
+func (r *echoReceiver) HandleMessage(batch *Batch, message []byte) {
+	r.stream.Send(batch, message[:len(message)/2], message[len(message)/2:])
+}
+func (r *echoReceiver) HandleHalfClose(batch *Batch)    { r.stream.Finish(batch, nil) }
+func (r *echoReceiver) HandleWritable(*Batch)           {}
+func (r *echoReceiver) HandleClose(_ *Batch, err error) { r.closeErrors <- err }
+
+const floodMessageBytes = 1000
+
+// floodReceiver sends the requested number of sequence-numbered messages, as fast as IsWritable allows.
+type floodReceiver struct {
+	stream  ServerStream
+	service *testService
+
+	mutex                   sync.Mutex
+	sentCount, messageCount uint32
+}
+
+func (r *floodReceiver) HandleMessage(batch *Batch, message []byte) {
+	r.mutex.Lock()
+	r.messageCount = binary.BigEndian.Uint32(message)
+	r.mutex.Unlock()
+	r.HandleWritable(batch)
+}
+
+func (r *floodReceiver) HandleWritable(batch *Batch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for ; r.sentCount < r.messageCount && r.stream.IsWritable(); r.sentCount++ {
+		r.stream.Send(batch, encodeSize(int(r.sentCount)), make([]byte, floodMessageBytes-4))
+		r.service.floodedBytes.Add(floodMessageBytes)
+	}
+	if r.sentCount == r.messageCount {
+		r.stream.Finish(batch, nil)
+	}
+}
+func (r *floodReceiver) HandleHalfClose(*Batch)    {}
+func (r *floodReceiver) HandleClose(*Batch, error) {}
+
+// getTestTLSConfigs returns a server's and a client's configuration for 127.0.0.1.
+var getTestTLSConfigs = sync.OnceValues(func() (*tls.Config, *tls.Config) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	return &tls.Config{Certificates: server.TLS.Certificates}, &tls.Config{RootCAs: roots}
+})
+
+type testServer struct {
+	*testService
+	server    *Server
+	address   string
+	clientTLS *tls.Config
+}
+
+func startTestServer(t testing.TB, options ServerOptions) *testServer {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	return serveTestService(t, newTestService(), listener, options)
+}
+
+func serveTestService(t testing.TB, service *testService, listener net.Listener, options ServerOptions) *testServer {
+	server := &testServer{testService: service, server: NewServer(service.router, options), address: listener.Addr().String()}
+	if options.TLSConfig != nil {
+		_, server.clientTLS = getTestTLSConfigs()
+	}
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.server.Serve(listener) }()
+	t.Cleanup(func() {
+		ctx, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = server.server.Shutdown(ctx)
+		requireNoError(t, receive(t, serveErrors))
+		if backend, isNative := server.server.backend.(*nativeBackend); isNative {
+			waitUntil(t, "the input budget is released", func() bool { return backend.bufferedInputBytes.Load() == 0 })
+		}
+	})
+	return server
+}
+
+// forEachServer runs test against both backends, with and without TLS.
+func forEachServer(t *testing.T, options ServerOptions, test func(t *testing.T, server *testServer)) {
+	serverTLS, _ := getTestTLSConfigs()
+	for _, useGRPCGo := range []bool{false, true} {
+		for _, tlsConfig := range []*tls.Config{nil, serverTLS} {
+			t.Run(fmt.Sprintf("UseGRPCGo=%t,TLS=%t", useGRPCGo, tlsConfig != nil), func(t *testing.T) {
+				options.UseGRPCGo, options.TLSConfig = useGRPCGo, tlsConfig
+				test(t, startTestServer(t, options))
+			})
+		}
+	}
+}
+
+func (s *testServer) dialNative(t testing.TB, options ClientOptions) *ClientConn {
+	t.Helper()
+	options.TLSConfig = s.clientTLS
+	conn, err := Dial(newTestContext(t), s.address, options)
+	requireNoError(t, err)
+	t.Cleanup(conn.Close)
+	return conn
+}
+
+func (s *testServer) dialGRPCGo(t testing.TB) *grpc.ClientConn {
+	t.Helper()
+	transportCredentials := insecure.NewCredentials()
+	if s.clientTLS != nil {
+		transportCredentials = credentials.NewTLS(s.clientTLS)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+s.address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(1<<30)))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+type callResult struct {
+	response []byte
+	err      error
+}
+
+func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResult {
+	results := make(chan callResult, 1)
+	runBatch(func(batch *Batch) {
+		conn.Call(batch, method, request, ResponseHandlerFunc(func(_ *Batch, response []byte, err error) {
+			results <- callResult{bytes.Clone(response), err}
+		}))
+	})
+	return results
+}
+
+// queueReceiver lets a test read a client stream with blocking calls.
+type queueReceiver struct{ *messageQueue }
+
+func (r queueReceiver) HandleMessage(batch *Batch, message []byte) {
+	r.push(batch, bytes.Clone(message))
+}
+func (r queueReceiver) HandleHalfClose(*Batch)          {}
+func (r queueReceiver) HandleWritable(*Batch)           {}
+func (r queueReceiver) HandleClose(_ *Batch, err error) { r.close(err) }
+
+// openTestStream returns a stream that pauses while its unread messages fill the queue.
+func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, responses *messageQueue) {
+	responses = newMessageQueue(func(batch *Batch, isFull bool) { stream.SetReceivePaused(batch, isFull) })
+	responses.mutex.Lock()
+	defer responses.mutex.Unlock()
+	runBatch(func(batch *Batch) { stream = conn.OpenStream(batch, method, queueReceiver{responses}) })
+	return stream, responses
+}
+
+func newTestContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func receive[Value any](t testing.TB, values <-chan Value) Value {
+	t.Helper()
+	select {
+	case value := <-values:
+		return value
+	case <-time.After(testTimeout):
+		t.Fatalf("no value was received within %v", testTimeout)
+		panic("unreachable")
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireCode(t testing.TB, err error, expected codes.Code) {
+	t.Helper()
+	if status.Code(err) != expected {
+		t.Fatalf("error is %v, expected code %v", err, expected)
+	}
+}
+
+func requireBytes(t testing.TB, actual, expected []byte) {
+	t.Helper()
+	if !bytes.Equal(actual, expected) {
+		t.Fatalf("message is %.60q (%d bytes), expected %.60q (%d bytes)", actual, len(actual), expected, len(expected))
+	}
+}

@@ -1,0 +1,109 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	grpcContentType  = "application/grpc"
+	maxTimeoutDigits = 8
+	// maxTimeout keeps deadline arithmetic from overflowing.
+	maxTimeout = 100 * 365 * 24 * time.Hour
+	// timeoutUnitSymbols lists the symbols of timeoutUnits.
+	timeoutUnitSymbols = "numSMH"
+)
+
+var timeoutUnits = [...]time.Duration{time.Nanosecond, time.Microsecond, time.Millisecond, time.Second, time.Minute, time.Hour}
+
+// parseTimeout parses a grpc-timeout value. It returns -1 if text is malformed.
+func parseTimeout(text []byte) time.Duration {
+	digitCount := len(text) - 1
+	if digitCount < 1 || digitCount > maxTimeoutDigits {
+		return -1
+	}
+	unitIndex := strings.IndexByte(timeoutUnitSymbols, text[digitCount])
+	count, err := strconv.ParseUint(string(text[:digitCount]), 10, 32)
+	if unitIndex < 0 || err != nil {
+		return -1
+	}
+	unit := timeoutUnits[unitIndex]
+	return min(time.Duration(count), maxTimeout/unit) * unit
+}
+
+// formatTimeout rounds timeout, which is in [0, maxTimeout], up to a grpc-timeout value.
+func formatTimeout(timeout time.Duration) string {
+	for unitIndex := 0; ; unitIndex++ {
+		unit := timeoutUnits[unitIndex]
+		if digits := strconv.FormatInt(int64((timeout+unit-1)/unit), 10); len(digits) <= maxTimeoutDigits {
+			return digits + timeoutUnitSymbols[unitIndex:unitIndex+1]
+		}
+	}
+}
+
+func isGRPCContentType(contentType string) bool {
+	suffix, hasPrefix := strings.CutPrefix(contentType, grpcContentType)
+	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
+}
+
+// encodeStatusMessage percent-encodes a grpc-message value.
+func encodeStatusMessage(message string) string {
+	var encoded strings.Builder
+	text := []byte(strings.ToValidUTF8(message, "\uFFFD"))
+	for index, character := range text {
+		// HTTP/2 forbids a space at either end of a value.
+		isOuterSpace := character == ' ' && (index == 0 || index == len(text)-1)
+		if character < ' ' || character > '~' || character == '%' || isOuterSpace {
+			fmt.Fprintf(&encoded, "%%%02X", character)
+		} else {
+			encoded.WriteByte(character)
+		}
+	}
+	return encoded.String()
+}
+
+// decodeStatusMessage returns a value that is not percent-encoded unchanged, as gRPC requires.
+func decodeStatusMessage(encoded string) string {
+	if message, err := url.PathUnescape(encoded); err == nil {
+		return message
+	}
+	return encoded
+}
+
+// encodeStatelessHeaders encodes alternating names and values without the dynamic
+// table, so that the block is valid on every connection and in any order.
+func encodeStatelessHeaders(pairs ...string) []byte {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for index := 0; index < len(pairs); index += 2 {
+		// A sensitive field is never added to the table. A bytes.Buffer cannot fail.
+		_ = encoder.WriteField(hpack.HeaderField{Name: pairs[index], Value: pairs[index+1], Sensitive: true})
+	}
+	return block.Bytes()
+}
+
+// The blocks of a successful response avoid Huffman coding, which would cost the client more than it saves.
+var (
+	// responseHeaderBlock is static entry 8 (:status 200) and a literal with name 31 (content-type).
+	responseHeaderBlock = []byte("\x88\x0f\x10\x10" + grpcContentType)
+	successTrailerBlock = []byte("\x00\x0bgrpc-status\x010")
+)
+
+func encodeTrailers(callStatus *status.Status) []byte {
+	pairs := []string{"grpc-status", strconv.Itoa(int(callStatus.Code())), "grpc-message", encodeStatusMessage(callStatus.Message())}
+	if statusProto := callStatus.Proto(); len(statusProto.GetDetails()) > 0 {
+		if details, err := proto.Marshal(statusProto); err == nil {
+			pairs = append(pairs, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(details))
+		}
+	}
+	return encodeStatelessHeaders(pairs...)
+}

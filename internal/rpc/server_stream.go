@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"net"
+	"time"
+
+	"quorate/internal/clock"
+)
+
+// maxUndroppableResponseBytes is the size up to which a response is queued even past
+// MaxQueuedResponseBytes: an error would be no smaller, and the stream limit bounds their number.
+const maxUndroppableResponseBytes = 512
+
+// Reply implements Call.
+func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, message, nil) }
+
+// Fail implements Call.
+func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, nil, err) }
+
+func (s *stream) completeCall(batch *Batch, message []byte, err error) {
+	c := s.connection
+	if c == nil || !s.isDispatched {
+		panic("rpc: a unary call was completed twice")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isCompleted {
+		panic("rpc: a unary call was completed twice")
+	}
+	s.isCompleted = true
+	if s.isRemoved {
+		c.abandonedCallCount--
+		s.recycle()
+		return
+	}
+	if c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes && len(message) > maxUndroppableResponseBytes {
+		err = errResponseDropped
+	}
+	if err == nil {
+		s.appendMessageLocked(message)
+	}
+	c.finishStreamLocked(batch, s, err)
+}
+
+// Finish implements ServerStream.
+func (s *stream) Finish(batch *Batch, err error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !s.isSendClosed {
+		c.finishStreamLocked(batch, s, err)
+	}
+}
+
+// GetMetadata implements CallInfo.
+func (s *stream) GetMetadata(key string) string {
+	for _, field := range s.metadata {
+		if field.name == key {
+			return field.value
+		}
+	}
+	return ""
+}
+
+// VisitMetadata implements CallInfo.
+func (s *stream) VisitMetadata(visit func(key, value string)) {
+	for _, field := range s.metadata {
+		visit(field.name, field.value)
+	}
+}
+
+// GetTLSState implements CallInfo.
+func (s *stream) GetTLSState() *tls.ConnectionState { return s.connection.tlsState }
+
+// GetConnectionID implements CallInfo.
+func (s *stream) GetConnectionID() uint64 { return s.connection.id }
+
+func (s *stream) getRemoteAddress() net.Addr { return s.connection.remoteAddress }
+
+func (s *stream) getRemainingTime() (time.Duration, bool) {
+	return s.deadline - clock.ReadMonotonic(), s.deadline != noDeadline
+}

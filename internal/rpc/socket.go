@@ -1,0 +1,49 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// detachSocket closes socket and returns a non-blocking duplicate of its
+// descriptor, which the Go runtime's poller does not watch.
+func detachSocket(socket net.Conn) (int, error) {
+	syscallConn, hasDescriptor := socket.(syscall.Conn)
+	if !hasDescriptor {
+		return 0, fmt.Errorf("connection has type %T, expected a TCP or Unix socket", socket)
+	}
+	rawConn, err := syscallConn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var descriptor int
+	var duplicateErr error
+	err = rawConn.Control(func(original uintptr) {
+		descriptor, duplicateErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = errors.Join(err, duplicateErr); err != nil {
+		return 0, fmt.Errorf("duplicate socket descriptor: %w", err)
+	}
+	_ = socket.Close()
+	return descriptor, nil
+}
+
+// transferBytes calls recvfrom or sendto with a non-empty buffer. The call cannot
+// block, so it bypasses the scheduler, which would otherwise hand the processor to
+// another thread whenever sysmon observes a slow call.
+func transferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+	for {
+		byteCount, _, errno := unix.RawSyscall6(trap, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			return int(byteCount), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}

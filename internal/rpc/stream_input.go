@@ -1,0 +1,218 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// maxInputPreallocationBytes bounds the memory that a length prefix alone can allocate.
+const maxInputPreallocationBytes = 8 << 20
+
+// acceptDataLocked applies flow control to a DATA frame, and reports whether its content must be delivered.
+func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes int, endsStream bool) bool {
+	s.receiveWindowBytes -= frameBytes
+	switch {
+	case s.isReceiveClosed:
+		c.resetStreamLocked(batch, s, http2.ErrCodeStreamClosed, errMalformedStream)
+		return false
+	case !s.hasReceivedHeaders:
+		c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errMalformedStream)
+		return false
+	case s.receiveWindowBytes < 0:
+		c.resetStreamLocked(batch, s, http2.ErrCodeFlowControl, errFlowControl)
+		return false
+	}
+	s.isReceiveClosed = endsStream
+	s.replenishWindowLocked(batch, 0)
+	isFinished := c.server != nil && s.isSendClosed
+	return !isFinished
+}
+
+// replenishWindowLocked restores the receive window if it is half used or below requiredBytes.
+func (s *stream) replenishWindowLocked(batch *Batch, requiredBytes int) {
+	windowBytes := s.connection.limits.streamWindowBytes
+	if !s.isReceivePaused && !s.isReceiveClosed && s.receiveWindowBytes < max(windowBytes/2, requiredBytes) {
+		targetBytes := min(windowBytes+requiredBytes, maxWindowBytes)
+		s.connection.sendWindowUpdateLocked(batch, s.id, targetBytes-s.receiveWindowBytes)
+		s.receiveWindowBytes = targetBytes
+	}
+}
+
+// SetReceivePaused implements ServerStream and ClientStream.
+func (s *stream) SetReceivePaused(batch *Batch, isPaused bool) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.isReceivePaused = isPaused
+	s.replenishWindowLocked(batch, 0)
+}
+
+// receiveData splits the content of a DATA frame into messages. It may recycle s.
+func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
+	var message []byte
+	for len(data) > 0 {
+		var err error
+		if s.isUnary && (message != nil || s.hasCompleteInput()) {
+			err = s.connection.getExtraMessageError()
+		} else if message, data, err = s.readMessage(batch, data); message != nil && !s.isUnary {
+			if message, err = s.decodeMessage(message); err == nil {
+				s.receiver.HandleMessage(batch, message)
+			}
+			message = nil
+			s.releaseInput()
+		}
+		if err != nil {
+			s.abort(batch, err)
+			return
+		}
+	}
+	switch {
+	case endsStream && s.input.getLength() > 0 && !s.hasCompleteInput():
+		s.abort(batch, errTruncatedMessage)
+	case endsStream && message != nil:
+		s.connection.role.handleEndOfData(batch, s, message)
+	case endsStream:
+		s.connection.role.handleEndOfData(batch, s, s.input.getBytes())
+	case message != nil && s.inputBytes == 0:
+		if err := s.reserveInput(len(message)); err != nil {
+			s.abort(batch, err)
+			return
+		}
+		s.input.append(message)
+	}
+}
+
+func (c *connection) getExtraMessageError() error {
+	if c.server != nil {
+		return errExtraRequest
+	}
+	return errExtraResponse
+}
+
+func (s *stream) hasCompleteInput() bool {
+	return s.inputBytes > 0 && s.input.getLength() == s.inputBytes
+}
+
+// readMessage returns the next message with its prefix, or nil if data does not complete one.
+// A message that lies within data is not copied; any other is in s.input.
+func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, err error) {
+	if s.inputBytes == 0 {
+		prefix := data
+		isPrefixSplit := s.input.getLength() > 0 || len(data) < messageHeaderBytes
+		if isPrefixSplit {
+			data = s.fillInput(data, messageHeaderBytes)
+			if prefix = s.input.getBytes(); len(prefix) < messageHeaderBytes {
+				return nil, nil, nil
+			}
+		}
+		bodyBytes := int(binary.BigEndian.Uint32(prefix[1:]))
+		if limit := s.connection.limits.maxMessageBytes; bodyBytes > limit {
+			return nil, nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", bodyBytes, limit)
+		}
+		totalBytes := messageHeaderBytes + bodyBytes
+		if !isPrefixSplit && totalBytes <= len(data) {
+			return data[:totalBytes:totalBytes], data[totalBytes:], nil
+		}
+		if err := s.reserveInput(totalBytes); err != nil {
+			return nil, nil, err
+		}
+		if totalBytes > s.connection.limits.streamWindowBytes/2 {
+			s.connection.mutex.Lock()
+			s.replenishWindowLocked(batch, min(totalBytes, maxWindowBytes))
+			s.connection.mutex.Unlock()
+		}
+	}
+	if rest = s.fillInput(data, s.inputBytes); s.hasCompleteInput() {
+		message = s.input.getBytes()
+	}
+	return message, rest, nil
+}
+
+// fillInput moves bytes from data until input has targetBytes, and returns the rest of data.
+func (s *stream) fillInput(data []byte, targetBytes int) []byte {
+	byteCount := min(len(data), targetBytes-s.input.getLength())
+	s.input.append(data[:byteCount])
+	return data[byteCount:]
+}
+
+func (s *stream) reserveInput(totalBytes int) error {
+	if !s.connection.reserveInputBytes(totalBytes) {
+		return errInputBudget
+	}
+	s.inputBytes = totalBytes
+	s.input.reserve(min(totalBytes, maxInputPreallocationBytes) - s.input.getLength())
+	return nil
+}
+
+func (s *stream) releaseInput() {
+	s.connection.releaseInputBytes(s.inputBytes)
+	s.inputBytes = 0
+	s.input.clear()
+}
+
+// reserveInputBytes charges a server's input budgets. A message that fits in one frame is exempt
+// from the server-wide limit, so that a few connections cannot make the small calls of others fail.
+func (c *connection) reserveInputBytes(byteCount int) bool {
+	if c.server == nil {
+		return true
+	}
+	limit := int64(c.limits.maxBufferedInputBytes)
+	connectionBytes, serverBytes := c.bufferedInputBytes.Add(int64(byteCount)), c.server.bufferedInputBytes.Add(int64(byteCount))
+	if connectionBytes > limit/2 || (serverBytes > limit && byteCount > defaultMaxFrameBytes) {
+		c.releaseInputBytes(byteCount)
+		return false
+	}
+	return true
+}
+
+func (c *connection) releaseInputBytes(byteCount int) {
+	if c.server != nil && byteCount > 0 {
+		c.bufferedInputBytes.Add(-int64(byteCount))
+		c.server.bufferedInputBytes.Add(-int64(byteCount))
+	}
+}
+
+// decodeMessage removes the prefix and decompresses. The result is valid until the poller's next message.
+func (s *stream) decodeMessage(message []byte) ([]byte, error) {
+	switch format, body := message[0], message[messageHeaderBytes:]; {
+	case format == 0:
+		return body, nil
+	case format != 1:
+		return nil, status.Errorf(codes.Internal, "grpc: received unexpected payload format %d", format)
+	case s.encoding != "gzip":
+		return nil, status.Error(codes.Internal, "grpc: compressed flag set with identity or empty encoding")
+	default:
+		return s.connection.poller.decompressor.decompress(body, s.connection.limits.maxMessageBytes)
+	}
+}
+
+// decompressor holds the gzip state that a poller's connections share.
+type decompressor struct {
+	source bytes.Reader
+	reader gzip.Reader
+	output bytes.Buffer
+}
+
+func (d *decompressor) decompress(compressed []byte, maxBytes int) ([]byte, error) {
+	if d.output.Reset(); d.output.Cap() > maxInputPreallocationBytes {
+		d.output = bytes.Buffer{}
+	}
+	d.source.Reset(compressed)
+	defer d.source.Reset(nil)
+	err := d.reader.Reset(&d.source)
+	if err == nil {
+		_, err = d.output.ReadFrom(io.LimitReader(&d.reader, int64(maxBytes)+1))
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "grpc: failed to decompress the message: %v", err)
+	}
+	if d.output.Len() > maxBytes {
+		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", maxBytes)
+	}
+	return d.output.Bytes(), nil
+}

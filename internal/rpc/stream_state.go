@@ -1,0 +1,248 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// writablePendingBytes is the pending size at which a stream stops being writable.
+// It is small because the peer's flow-control window already is the stream's buffer.
+const writablePendingBytes = 16 << 10
+
+// stream is one call on a connection. It implements Call, ServerStream and ClientStream.
+type stream struct {
+	connection *connection
+	id         uint32
+	// isUnary is true if unaryHandler or responseHandler, and not receiver, gets the call's events.
+	isUnary  bool
+	deadline time.Duration
+	metadata []*headerField
+	// metadataBytes is the part of the input budget that metadata holds.
+	metadataBytes int
+
+	// The poller owns the following fields.
+	receiver        Receiver
+	unaryHandler    UnaryHandler
+	responseHandler ResponseHandler
+	// input is an incomplete message, or the message of a unary call whose stream has not ended.
+	input byteQueue
+	// inputBytes is the full size of that message, once known. It is charged to the input budget.
+	inputBytes         int
+	encoding           string
+	hasReceivedHeaders bool
+	// endsOnShutdown is true for a server's streaming call.
+	endsOnShutdown bool
+
+	// The connection's mutex guards the remaining fields.
+	pending            byteQueue
+	sendWindowBytes    int
+	receiveWindowBytes int
+	// trailerBlock is the encoded status of a server's stream; nil means OK.
+	trailerBlock []byte
+	closeError   error
+	// isSendClosed means that no message follows the pending bytes.
+	isSendClosed     bool
+	isReceiveClosed  bool
+	isReceivePaused  bool
+	hasSentHeaders   bool
+	isBlocked        bool
+	needsWritable    bool
+	isWritableWaiter bool
+	// isRemoved means that the stream is closed and absent from the connection's map.
+	isRemoved bool
+	// isDispatched means that a server's unary handler was called, and isCompleted that it replied.
+	// A dispatched stream is recycled once it is both completed and removed.
+	isDispatched bool
+	isCompleted  bool
+}
+
+// streamPool recycles the streams of unary calls, to which no reference outlives the call.
+var streamPool = sync.Pool{New: func() any { return new(stream) }}
+
+func (c *connection) newStream() *stream {
+	s := streamPool.Get().(*stream)
+	s.connection, s.deadline, s.receiveWindowBytes = c, noDeadline, c.limits.streamWindowBytes
+	return s
+}
+
+func (s *stream) recycle() {
+	s.connection.releaseInputBytes(s.metadataBytes)
+	clear(s.metadata)
+	*s = stream{metadata: s.metadata[:0]}
+	streamPool.Put(s)
+}
+
+func (c *connection) addStreamLocked(s *stream) {
+	s.sendWindowBytes = c.peerStreamWindowBytes
+	c.streams[s.id] = s
+	if s.deadline < c.earliestDeadline {
+		c.earliestDeadline = s.deadline
+		c.notifyPollerLocked()
+	}
+}
+
+// unlinkStreamLocked closes s without scheduling a callback.
+func (c *connection) unlinkStreamLocked(batch *Batch, s *stream) {
+	delete(c.streams, s.id)
+	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
+	s.consumePendingLocked(s.pending.getLength())
+	if c.isDraining && !c.isClosed {
+		c.scheduleFlushLocked(batch)
+	}
+}
+
+// removeStreamLocked closes s and schedules its last callback, with err. It may recycle s.
+func (c *connection) removeStreamLocked(batch *Batch, s *stream, err error) {
+	c.unlinkStreamLocked(batch, s)
+	switch {
+	case !s.isDispatched:
+		c.scheduleCloseLocked(s, err)
+	case s.isCompleted:
+		s.recycle()
+	default:
+		c.abandonedCallCount++
+	}
+}
+
+func (c *connection) scheduleCloseLocked(s *stream, err error) {
+	s.closeError = err
+	c.endedStreams = append(c.endedStreams, s)
+	c.notifyPollerLocked()
+}
+
+// deliverClose runs the last callback of a removed stream.
+func (s *stream) deliverClose(batch *Batch) {
+	s.releaseInput()
+	s.connection.releaseInputBytes(s.metadataBytes)
+	if s.receiver != nil {
+		s.receiver.HandleClose(batch, s.closeError)
+	} else if s.responseHandler != nil {
+		s.responseHandler.HandleResponse(batch, nil, s.closeError)
+	}
+}
+
+func (c *connection) resetStreamLocked(batch *Batch, s *stream, code http2.ErrCode, err error) {
+	c.sendResetLocked(batch, s.id, code)
+	c.removeStreamLocked(batch, s, err)
+}
+
+// abortStreamLocked ends s at once with the status error err, which a server also sends if it can.
+func (c *connection) abortStreamLocked(batch *Batch, s *stream, err error) {
+	switch {
+	case s.isRemoved:
+	case c.server != nil && s.pending.getLength() == 0:
+		c.finishStreamLocked(batch, s, err)
+	default:
+		c.resetStreamLocked(batch, s, http2.ErrCodeCancel, err)
+	}
+}
+
+func (s *stream) abort(batch *Batch, err error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.abortStreamLocked(batch, s, err)
+}
+
+// closeSendLocked ends the local half of s after its pending bytes. It may recycle s.
+func (c *connection) closeSendLocked(batch *Batch, s *stream) {
+	s.isSendClosed = true
+	c.scheduleFlushLocked(batch)
+	if s.pending.getLength() == 0 {
+		c.appendEndOfStreamLocked(batch, s)
+	}
+}
+
+func (c *connection) appendEndOfStreamLocked(batch *Batch, s *stream) {
+	switch {
+	case c.server != nil:
+		c.appendTrailersLocked(batch, s)
+	case c.lastDataStreamID == s.id:
+		c.output.getBytes()[c.lastDataOffset+4] |= byte(http2.FlagDataEndStream)
+	default:
+		c.appendFrameLocked(http2.FrameData, http2.FlagDataEndStream, s.id, 0)
+	}
+}
+
+// Send implements Sender.
+func (s *stream) Send(batch *Batch, parts ...[]byte) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !s.isSendClosed {
+		s.appendMessageLocked(parts...)
+		c.scheduleFlushLocked(batch)
+	}
+}
+
+func (s *stream) appendMessageLocked(parts ...[]byte) {
+	c := s.connection
+	if !s.hasSentHeaders {
+		s.hasSentHeaders = true
+		c.appendHeadersLocked(s.id, responseHeaderBlock, 0)
+	}
+	remainingBytes := 0
+	for _, part := range parts {
+		remainingBytes += len(part)
+	}
+	var prefix [messageHeaderBytes]byte
+	binary.BigEndian.PutUint32(prefix[1:], uint32(remainingBytes))
+	s.appendBytesLocked(prefix[:], remainingBytes)
+	for _, part := range parts {
+		remainingBytes -= len(part)
+		s.appendBytesLocked(part, remainingBytes)
+	}
+	c.enqueueBlockedStreamLocked(s)
+}
+
+// appendBytesLocked queues data, after which followingBytes of the same message will be queued.
+func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
+	c := s.connection
+	if roomBytes := maxDirectOutputBytes - c.output.getLength(); roomBytes > 0 && s.pending.getLength() == 0 {
+		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
+	}
+	if len(data) > 0 {
+		s.pending.reserve(len(data) + followingBytes)
+		s.pending.append(data)
+		if s.isUnary {
+			c.pendingUnaryBytes += len(data)
+		}
+	}
+}
+
+func (s *stream) consumePendingLocked(byteCount int) {
+	s.pending.consume(byteCount)
+	if s.isUnary {
+		s.connection.pendingUnaryBytes -= byteCount
+	}
+}
+
+// IsWritable implements Sender. It is false for ever once the stream accepts no more messages.
+func (s *stream) IsWritable() bool {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isSendClosed {
+		return false
+	}
+	if s.pending.getLength() < writablePendingBytes && c.hasOutputRoomLocked() {
+		return true
+	}
+	s.needsWritable = true
+	s.enqueueWritableWaiterLocked()
+	return false
+}
+
+func (s *stream) enqueueWritableWaiterLocked() {
+	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.pending.getLength() < writablePendingBytes {
+		if len(c.writableWaiters) > 2*len(c.streams) {
+			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
+		}
+		s.isWritableWaiter = true
+		c.writableWaiters = append(c.writableWaiters, s)
+	}
+}
