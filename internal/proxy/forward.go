@@ -2,10 +2,12 @@ package proxy
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -14,14 +16,14 @@ import (
 )
 
 const (
-	// maxReadAttempts bounds how often a read is sent.
-	maxReadAttempts = 3
+	// maxAttempts bounds how often a call is sent.
+	maxAttempts = 3
 	// maxCachedMethods bounds the encoded headers that are kept.
 	maxCachedMethods = 1024
 )
 
 // isReadByMethod lists the unary methods that take the fast path. A read is sent again if its
-// connection fails. A write never is, because it may have been committed. Other methods use relay.
+// connection fails. A write is sent again only if the replica never received it. Other methods use relay.
 var isReadByMethod = map[string]bool{
 	pb.KV_Range_FullMethodName:              true,
 	pb.Lease_LeaseTimeToLive_FullMethodName: true,
@@ -65,13 +67,13 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo) *rpc.Method {
 
 // forwardedCall is a unary call on its way through the proxy.
 type forwardedCall struct {
-	proxy  *Proxy
-	call   rpc.Call
-	method *rpc.Method
-	link   *link
-	// request is a copy. It is nil for a write that was sent at once.
-	request           []byte
-	remainingAttempts int
+	proxy        *Proxy
+	call         rpc.Call
+	method       *rpc.Method
+	request      []byte
+	isRead       bool
+	link         *link
+	attemptCount int
 }
 
 func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
@@ -80,15 +82,7 @@ func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
 			call.Fail(batch, err)
 			return
 		}
-		f := &forwardedCall{proxy: p, call: call, method: p.methods.getMethod(path, call), remainingAttempts: 1}
-		if isRead {
-			f.remainingAttempts = maxReadAttempts
-		} else if f.link = p.upstream.acquireLink(); f.link != nil {
-			f.remainingAttempts = 0
-			f.link.conn.Call(batch, f.method, request, f)
-			return
-		}
-		f.request = bytes.Clone(request)
+		f := &forwardedCall{proxy: p, call: call, method: p.methods.getMethod(path, call), request: bytes.Clone(request), isRead: isRead}
 		p.upstream.waitForLink(batch, f.sendRequest)
 	}
 }
@@ -99,142 +93,29 @@ func (f *forwardedCall) sendRequest(batch *rpc.Batch, l *link) {
 		return
 	}
 	f.link = l
-	f.remainingAttempts--
+	f.attemptCount++
 	l.conn.Call(batch, f.method, f.request, f)
 }
 
 func (f *forwardedCall) HandleResponse(batch *rpc.Batch, response []byte, err error) {
 	l := f.link
-	switch {
-	case err == nil:
+	defer l.release()
+	if err == nil {
 		f.call.Reply(batch, response)
-	case f.remainingAttempts > 0 && status.Code(err) == codes.Unavailable && (l.isDone() || !isReplicaError(err)):
+		return
+	}
+	wasNotProcessed, isUnavailable := errors.Is(err, rpc.ErrNotProcessed), status.Code(err) == codes.Unavailable
+	switch {
+	case f.attemptCount < maxAttempts && (wasNotProcessed || (f.isRead && isUnavailable && (l.isDone() || !isReplicaError(err)))):
 		f.proxy.upstream.waitForLink(batch, f.sendRequest)
+	case isUnavailable && l.isDone() && !wasNotProcessed && !isReplicaError(err):
+		f.call.Fail(batch, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 	default:
 		f.call.Fail(batch, err)
 	}
-	l.release()
 }
 
 // isReplicaError distinguishes a replica's answer from a failure of the transport.
 func isReplicaError(err error) bool {
 	return strings.HasPrefix(status.Convert(err).Message(), "etcdserver: ")
-}
-
-// relay copies the messages of any call in both directions, with flow control and cancellation.
-// It is the Receiver of the client's side; relayResponses is that of the replica's.
-type relay struct {
-	downstream rpc.ServerStream
-
-	mutex sync.Mutex
-	link  *link
-	// upstream is nil until there is a link. Until then, requests holds the client's messages.
-	upstream               rpc.ClientStream
-	requests               [][]byte
-	isHalfClosed, isClosed bool
-}
-
-func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
-	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
-		r := &relay{downstream: downstream}
-		method, refusal := p.methods.getMethod(path, downstream), errNoReplica
-		if requiresLeader(downstream) {
-			if err := p.checkAvailability(true); err != nil {
-				refusal = err
-			}
-		}
-		// Status and similar calls are useful without a quorum, so any open link is used.
-		p.upstream.waitForLink(batch, func(batch *rpc.Batch, l *link) {
-			if l == nil {
-				downstream.Finish(batch, refusal)
-			} else {
-				r.openUpstream(batch, l, method)
-			}
-		})
-		return r
-	}
-}
-
-func (r *relay) openUpstream(batch *rpc.Batch, l *link, method *rpc.Method) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isClosed {
-		l.release()
-		return
-	}
-	r.link, r.upstream = l, l.conn.OpenStream(batch, method, relayResponses{r})
-	for _, request := range r.requests {
-		r.upstream.Send(batch, request)
-	}
-	if r.requests != nil {
-		r.requests = nil
-		r.downstream.SetReceivePaused(batch, !r.upstream.IsWritable())
-	}
-	if r.isHalfClosed {
-		r.upstream.CloseSend(batch)
-	}
-}
-
-func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.upstream == nil {
-		r.requests = append(r.requests, bytes.Clone(message))
-	} else {
-		r.upstream.Send(batch, message)
-	}
-	if r.upstream == nil || !r.upstream.IsWritable() {
-		r.downstream.SetReceivePaused(batch, true)
-	}
-}
-
-func (r *relay) HandleHalfClose(batch *rpc.Batch) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isHalfClosed = true; r.upstream != nil {
-		r.upstream.CloseSend(batch)
-	}
-}
-
-func (r *relay) HandleWritable(batch *rpc.Batch) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.upstream != nil {
-		r.upstream.SetReceivePaused(batch, false)
-	}
-}
-
-func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isClosed = true; r.upstream != nil {
-		r.upstream.Cancel(batch)
-	}
-}
-
-type relayResponses struct{ relay *relay }
-
-func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
-	r := s.relay
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.downstream.Send(batch, message); !r.downstream.IsWritable() {
-		r.upstream.SetReceivePaused(batch, true)
-	}
-}
-
-func (relayResponses) HandleHalfClose(*rpc.Batch) {}
-
-func (s relayResponses) HandleWritable(batch *rpc.Batch) {
-	s.relay.mutex.Lock()
-	defer s.relay.mutex.Unlock()
-	s.relay.downstream.SetReceivePaused(batch, false)
-}
-
-func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
-	s.relay.mutex.Lock()
-	l := s.relay.link
-	s.relay.mutex.Unlock()
-	s.relay.downstream.Finish(batch, err)
-	l.release()
 }

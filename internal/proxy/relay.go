@@ -1,0 +1,126 @@
+package proxy
+
+import (
+	"bytes"
+	"sync"
+
+	"quorate/internal/rpc"
+)
+
+// relay copies the messages of any call in both directions, with flow control and cancellation.
+// It is the Receiver of the client's side; relayResponses is that of the replica's.
+type relay struct {
+	downstream rpc.ServerStream
+
+	mutex sync.Mutex
+	link  *link
+	// upstream is nil until there is a link. Until then, requests holds the client's messages.
+	upstream               rpc.ClientStream
+	requests               [][]byte
+	isHalfClosed, isClosed bool
+}
+
+func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
+	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
+		r := &relay{downstream: downstream}
+		method, refusal := p.methods.getMethod(path, downstream), errNoReplica
+		if requiresLeader(downstream) {
+			if err := p.checkAvailability(true); err != nil {
+				refusal = err
+			}
+		}
+		// Status and similar calls are useful without a quorum, so any open link is used.
+		p.upstream.waitForLink(batch, func(batch *rpc.Batch, l *link) {
+			if l == nil {
+				downstream.Finish(batch, refusal)
+			} else {
+				r.openUpstream(batch, l, method)
+			}
+		})
+		return r
+	}
+}
+
+func (r *relay) openUpstream(batch *rpc.Batch, l *link, method *rpc.Method) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		l.release()
+		return
+	}
+	r.link, r.upstream = l, l.conn.OpenStream(batch, method, relayResponses{r})
+	for _, request := range r.requests {
+		r.upstream.Send(batch, request)
+	}
+	if r.requests != nil {
+		r.requests = nil
+		r.downstream.SetReceivePaused(batch, !r.upstream.IsWritable())
+	}
+	if r.isHalfClosed {
+		r.upstream.CloseSend(batch)
+	}
+}
+
+func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.upstream == nil {
+		r.requests = append(r.requests, bytes.Clone(message))
+	} else {
+		r.upstream.Send(batch, message)
+	}
+	if r.upstream == nil || !r.upstream.IsWritable() {
+		r.downstream.SetReceivePaused(batch, true)
+	}
+}
+
+func (r *relay) HandleHalfClose(batch *rpc.Batch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isHalfClosed = true; r.upstream != nil {
+		r.upstream.CloseSend(batch)
+	}
+}
+
+func (r *relay) HandleWritable(batch *rpc.Batch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.upstream != nil {
+		r.upstream.SetReceivePaused(batch, false)
+	}
+}
+
+func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed = true; r.upstream != nil {
+		r.upstream.Cancel(batch)
+	}
+}
+
+type relayResponses struct{ relay *relay }
+
+func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
+	r := s.relay
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.downstream.Send(batch, message); !r.downstream.IsWritable() {
+		r.upstream.SetReceivePaused(batch, true)
+	}
+}
+
+func (relayResponses) HandleHalfClose(*rpc.Batch) {}
+
+func (s relayResponses) HandleWritable(batch *rpc.Batch) {
+	s.relay.mutex.Lock()
+	defer s.relay.mutex.Unlock()
+	s.relay.downstream.SetReceivePaused(batch, false)
+}
+
+func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
+	s.relay.mutex.Lock()
+	l := s.relay.link
+	s.relay.mutex.Unlock()
+	s.relay.downstream.Finish(batch, err)
+	l.release()
+}

@@ -1,0 +1,251 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"quorate/test/cluster"
+)
+
+func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
+	t.Parallel()
+	const leaseTTLSeconds, faultDuration = 8, 12 * time.Second
+	for _, fault := range []string{"killed", "frozen", "isolated"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c, isolate := startIsolatableCluster(t)
+			proxy := c.StartProxy()
+			client, ctx := proxy.NewClient(), newContext(t)
+			lease := requireResult(client.Grant(ctx, leaseTTLSeconds))(t)
+			renewals := requireResult(client.KeepAlive(ctx, lease.ID))(t)
+			revision := putKey(t, client, "worker", "", clientv3.WithLease(lease.ID))
+			followers := []*follower{startFollower(t, client, revision+1), startFollower(t, proxy.NewClient(), revision+1)}
+			raw := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte(loadPrefix + "last")})
+			stopLoad := startLoad(t, client)
+			followers[0].waitForEvents(t, 20)
+
+			failed := findUpstream(t, c, client)
+			endFault := failed.Start
+			switch fault {
+			case "killed":
+				failed.Kill()
+			case "frozen":
+				failed.Pause()
+				endFault = failed.Resume
+			case "isolated":
+				endFault = isolate(failed)
+			}
+			faultEnd := time.After(faultDuration)
+			// The read is sent to the failed replica first.
+			requireResult(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("worker")}))(t)
+			followers[0].waitForEvents(t, 20)
+			for isFaulty := true; isFaulty; {
+				select {
+				case _, isAlive := <-renewals:
+					if !isAlive {
+						t.Fatal("the client lost its lease")
+					}
+				case <-faultEnd:
+					isFaulty = false
+				}
+			}
+			if findUpstream(t, c, client) == failed {
+				t.Fatal("the proxy did not leave the failed replica")
+			}
+			endFault()
+
+			cluster.WaitUntil(t, "the proxy has returned to its preferred replica", func() error {
+				if current := findUpstream(t, c, client); current != failed {
+					return fmt.Errorf("proxy uses %s, expected %s", current.Name, failed.Name)
+				}
+				return nil
+			})
+			followers[0].waitForEvents(t, 20)
+			stopLoad()
+			revision = putKey(t, client, loadPrefix+"last", "")
+			for _, f := range followers {
+				f.waitForRevision(t, revision)
+			}
+			if response := requireResult(raw.Recv())(t); len(response.Events) != 1 {
+				t.Errorf("a stream that never reconnects received %v, expected one event", response)
+			}
+			if response := requireResult(client.Get(ctx, "worker"))(t); response.Count != 1 {
+				t.Error("the leased key expired")
+			}
+		})
+	}
+}
+
+func TestKilledProxyCostsOnlyReconnect(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy := c.StartProxy()
+	startLoad(t, c.NewClient())
+	var followers []*follower
+	for range 5 {
+		followers = append(followers, startFollower(t, proxy.NewClient(), 2))
+	}
+	for range 3 {
+		for _, f := range followers {
+			f.waitForEvents(t, 10)
+		}
+		waitForMetric(t, c, &c.Replicas[0].Endpoint, "quorate_watchers", 1)
+		proxy.Kill()
+		proxy.Start()
+	}
+}
+
+func TestLaggingProxyEndsWatchesExplicitly(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--watch-stall-timeout", "1s"}})
+	proxy, client := c.StartProxy("--compression", "none"), c.NewClient()
+	stream := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte("a")})
+	revision := putKey(t, client, "a", "")
+	requireResult(stream.Recv())(t)
+	proxy.Pause()
+	for range 40 {
+		putKey(t, client, "a", strings.Repeat("v", 100<<10))
+	}
+	waitForMetric(t, c, &c.Replicas[0].Endpoint, `quorate_watch_cut_offs_total{reason="resync"}`, 1)
+	proxy.Resume()
+	readUntilCanceled(t, stream, revision+1)
+}
+
+func TestIdleWatchSurvivesCompactionAndFailover(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	proxy := c.StartProxy("--watch-progress-interval", "100ms")
+	client, ctx := proxy.NewClient(), newContext(t)
+	idle := client.Watch(ctx, "idle", clientv3.WithProgressNotify())
+	putKey(t, client, "other", "")
+	putKey(t, client, "other", "")
+	revision := putKey(t, client, "other", "")
+	for response := range idle {
+		if response.Header.Revision == revision {
+			break
+		}
+	}
+	requireResult(client.Compact(ctx, revision))(t)
+	findUpstream(t, c, client).Kill()
+	requireResult(client.Get(ctx, "other"))(t)
+	putKey(t, client, "idle", "")
+	for response := range idle {
+		if len(response.Events) == 1 {
+			return
+		}
+		if err := response.Err(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Fatal("the watch ended without the event")
+}
+
+func TestProxyWithoutQuorumRefusesAndRecovers(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	proxy := c.StartProxy()
+	client, ctx := proxy.NewClient(), newContext(t)
+	resuming := startFollower(t, client, 2)
+	requiringLeader := client.Watch(clientv3.WithRequireLeader(ctx), "a")
+	resuming.waitForRevision(t, putKey(t, client, loadPrefix, ""))
+	for _, replica := range c.ListReplicasExcept(findUpstream(t, c, client)) {
+		replica.Kill()
+	}
+	if response := <-requiringLeader; !errors.Is(response.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("require-leader watch ended with %v, expected %v", response.Err(), rpctypes.ErrNoLeader)
+	}
+	if proxy.CheckReady() == nil {
+		t.Error("proxy is ready without a quorum")
+	}
+	c.StartAll()
+	proxy.WaitUntilReady()
+	resuming.waitForRevision(t, putKey(t, client, loadPrefix, ""))
+}
+
+func TestWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	proxy := c.StartProxy()
+	client := proxy.NewClient()
+	frozen := findUpstream(t, c, client)
+	frozen.Pause()
+	_, err := client.Put(newContext(t), "a", "")
+	// If the proxy moved before the write arrived, the write succeeded; either way it was sent once.
+	response := requireResult(client.Get(newContext(t), "a"))(t)
+	if isWritten := response.Count == 1; isWritten != (err == nil) {
+		t.Fatalf("put returned %v, and the key has %d versions", err, response.Count)
+	}
+}
+
+func TestOtherCallsPassThroughWithTLS(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
+	proxy := c.StartProxy()
+	client, ctx := proxy.NewClient(), newContext(t)
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	firstLease, secondLease := requireResult(client.Grant(ctx, 60))(t).ID, requireResult(client.Grant(ctx, 60))(t).ID
+	held := requireResult(locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(firstLease)}))(t)
+	queued := client.Watch(ctx, "job/", clientv3.WithPrefix())
+	results := make(chan error, 1)
+	go func() {
+		_, err := locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(secondLease)})
+		results <- err
+	}()
+	<-queued
+	requireResult(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
+	if err := <-results; err != nil {
+		t.Fatal(err)
+	}
+	if response := requireResult(client.KeepAliveOnce(ctx, secondLease))(t); response.TTL != 60 {
+		t.Errorf("renewal has TTL %d, expected 60", response.TTL)
+	}
+	if _, err := client.KeepAliveOnce(ctx, 1); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("renewal of an unknown lease returned %v", err)
+	}
+
+	// The proxy's certificate names root, but its clients must not act as root.
+	requireResult(client.UserAdd(ctx, "root", "password"))(t)
+	requireResult(client.UserGrantRole(ctx, "root", "root"))(t)
+	requireResult(client.AuthEnable(ctx))(t)
+	requireResult(c.NewClient().Get(ctx, "a"))(t)
+	if _, err := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		t.Errorf("read without a token returned %v, expected %v", err, rpctypes.ErrGRPCUserEmpty)
+	}
+}
+
+func TestUnixSocketSurvivesKill(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	path := filepath.Join(t.TempDir(), "socket")
+	proxy := cluster.NewProcess(t, "proxy", slices.Concat([]string{"proxy", "--listen", "unix:" + path}, c.BuildClientFlags(c.GetEndpoints()...))...)
+	for range 2 {
+		proxy.Start()
+		cluster.WaitUntil(t, "the proxy listens", func() error {
+			conn, err := net.Dial("unix", path)
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		})
+		putKey(t, c.NewClient("unix://"+path), "a", "")
+		proxy.Kill()
+	}
+}
+
+func TestInvalidProxyFlagsAreRefused(t *testing.T) {
+	t.Parallel()
+	if _, err := cluster.RunQuorate("proxy"); !strings.Contains(fmt.Sprint(err), "--endpoints is empty") {
+		t.Errorf("proxy without endpoints returned %v", err)
+	}
+}
