@@ -88,14 +88,14 @@ const (
 
 // authorizeCall admits and authorizes the call of a generated handler. It may block.
 //
-// accessRoot always takes the barrier while auth is enabled, so that a lagging replica does not honor a
-// revoked role. Otherwise only a refusal takes it, so that status calls work without a quorum.
+// accessRoot always takes the barrier, because a lagging or restarted replica may not know yet that a role was
+// revoked or that auth was enabled. accessUser takes it only to refuse, so that status calls work without a quorum.
 func (b *Backend) authorizeCall(ctx context.Context, level accessLevel) error {
 	info := rpc.GetCallInfo(ctx)
 	if err := b.admitCall(info); err != nil {
 		return err
 	}
-	if _, err := b.identifyCaller(info); err == nil && (level == accessUser || !b.machine.GetAuthState().IsEnabled) {
+	if _, err := b.identifyCaller(info); err == nil && level == accessUser {
 		return nil
 	}
 	caller, err := b.confirmCall(ctx)

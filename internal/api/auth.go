@@ -51,9 +51,6 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
 	result, err := s.backend.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindAuthChange, caller.identity, request))
-	if err == nil {
-		err = result.Err
-	}
 	return s.backend.newHeader(result.Revision), convertError(err)
 }
 

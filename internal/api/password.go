@@ -25,8 +25,6 @@ const (
 type passwordHasher struct {
 	slots       chan struct{}
 	queuedCount atomic.Int64
-	// getDecoyHash stands in for the hash of an unknown user, so that the response time does not reveal user names.
-	getDecoyHash func() ([]byte, error)
 
 	// verified holds a keyed digest of each (hash, password) pair that matched. etcd's client authenticates
 	// for every new stream, so a fleet that reconnects would otherwise wait minutes for bcrypt.
@@ -38,10 +36,7 @@ type passwordHasher struct {
 
 func newPasswordHasher(processorCount int) *passwordHasher {
 	return &passwordHasher{
-		slots: make(chan struct{}, max(processorCount/4, 1)),
-		getDecoyHash: sync.OnceValues(func() ([]byte, error) {
-			return bcrypt.GenerateFromPassword([]byte(rand.Text()), bcrypt.DefaultCost)
-		}),
+		slots:     make(chan struct{}, max(processorCount/4, 1)),
 		digestKey: []byte(rand.Text()),
 		verified:  map[[sha256.Size]byte]struct{}{},
 	}
@@ -78,17 +73,15 @@ func (h *passwordHasher) checkPassword(ctx context.Context, passwordHash []byte,
 	if h.isVerified(digest) {
 		return nil
 	}
-	return h.runLimited(ctx, func() (err error) {
+	return h.runLimited(ctx, func() error {
 		if h.isVerified(digest) {
 			return nil
 		}
-		hasPassword := len(passwordHash) > 0
-		if !hasPassword {
-			if passwordHash, err = h.getDecoyHash(); err != nil {
-				return err
-			}
+		if len(passwordHash) == 0 {
+			// The same work as a comparison, so that the response time does not reveal which users exist.
+			_, _ = bcrypt.GenerateFromPassword(nil, bcrypt.DefaultCost)
 		}
-		if bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) != nil || !hasPassword {
+		if bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) != nil {
 			return rpctypes.ErrGRPCAuthFailed
 		}
 		h.mutex.Lock()

@@ -15,7 +15,7 @@ import (
 
 // Budget limits the work of one request.
 type Budget struct {
-	// KeyCount limits the keys that are visited or counted.
+	// KeyCount limits the keys that are visited. Counting a range visits none.
 	KeyCount int64
 	// ResponseBytes limits the response, and separately the memory of a sort.
 	ResponseBytes int
@@ -92,9 +92,9 @@ func (e *executor) exhaustBudget() {
 	e.isOverBudget, e.isResponding = true, false
 }
 
-// chargeKeys deducts keyCount from the budget and reports whether that was possible.
-func (e *executor) chargeKeys(keyCount int64) bool {
-	if e.budget.KeyCount -= keyCount; e.budget.KeyCount < 0 {
+// chargeKey deducts one key from the budget and reports whether that was possible.
+func (e *executor) chargeKey() bool {
+	if e.budget.KeyCount--; e.budget.KeyCount < 0 {
 		e.exhaustBudget()
 		return false
 	}

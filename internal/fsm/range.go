@@ -76,28 +76,15 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 	e.appendCandidates()
 	count := scan.visitedCount
 	if isIncomplete := request.IsCountOnly || (scan.stopsAtLimit && scan.matchCount > scan.limit); isIncomplete && e.isResponding {
-		count = e.countRange(source, request.Key, request.End)
+		count = source.Count(request.Key, request.End)
 	}
 	e.response = wire.AppendBool(e.response, wire.RangeMoreField, scan.matchCount > scan.limit)
 	e.response = wire.AppendInt(e.response, wire.RangeCountField, count)
 }
 
-// countRange counts the keys of a range. Under a limited budget it stops when that is exhausted.
-func (e *executor) countRange(source keySource, key, end []byte) int64 {
-	if e.budget.KeyCount > math.MaxInt32 {
-		return source.Count(key, end)
-	}
-	var count int64
-	source.Scan(key, end, func(mvcc.KeyValue) bool {
-		count++
-		return e.chargeKeys(1)
-	})
-	return count
-}
-
 func (e *executor) visitRangeKey(keyValue mvcc.KeyValue) bool {
 	scan := &e.scan
-	if !e.chargeKeys(1) {
+	if !e.chargeKey() {
 		return false
 	}
 	scan.visitedCount++

@@ -151,7 +151,7 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 func (e *executor) visitComparedKey(keyValue mvcc.KeyValue) bool {
 	e.compareKeyCount++
 	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
-	return e.isCompareTrue && e.chargeKeys(1)
+	return e.isCompareTrue && e.chargeKey()
 }
 
 // matchesCompare follows etcd for unknown enum values: such a target is equal, and such a result is true.

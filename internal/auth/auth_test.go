@@ -1,0 +1,158 @@
+package auth
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+func applyChanges(t testing.TB, state *State, changes ...Change) *State {
+	t.Helper()
+	for _, change := range changes {
+		decoded, err := DecodeChange(change.Encode())
+		if err == nil {
+			state, err = state.ApplyChange(decoded)
+		}
+		if err != nil {
+			t.Fatalf("%s: %v", change.Operation, err)
+		}
+	}
+	return state
+}
+
+func buildEnabledState(t testing.TB) *State {
+	return applyChanges(t, NewState(),
+		Change{Operation: AddUser, User: RootName}, Change{Operation: GrantRole, User: RootName, Role: RootName},
+		Change{Operation: AddUser, User: "alice"}, Change{Operation: AddRole, Role: "jobs"}, Change{Operation: GrantRole, User: "alice", Role: "jobs"},
+		Change{Operation: GrantPermission, Role: "jobs", Permission: Permission{Type: authpb.Permission_READ, Key: []byte("a"), End: []byte("c")}},
+		Change{Operation: Enable, SigningKey: []byte("first key")})
+}
+
+func TestIntervalSetMatchesKeyByKeyCheck(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	// Each gap between the generated bounds contains one of these keys.
+	var allKeys []string
+	for letter := 'a'; letter <= 'h'; letter++ {
+		allKeys = append(allKeys, string(letter), string(letter)+"\x00", string(letter)+"\x00\x00")
+	}
+	generateRange := func() Permission {
+		for {
+			generated := Permission{Type: authpb.Permission_Type(random.IntN(3)), Key: []byte(allKeys[3*random.IntN(8)+random.IntN(2)])}
+			generated.End = [][]byte{nil, {0}, []byte(allKeys[3*random.IntN(8)]), []byte(allKeys[3*random.IntN(8)])}[random.IntN(4)]
+			if generated.isValid() {
+				return generated
+			}
+		}
+	}
+	containsKey := func(p Permission, key string) bool {
+		return key == string(p.Key) || (key > string(p.Key) && (isUnbounded(p.End) || key < string(p.End)))
+	}
+	for range 20000 {
+		permissions, request, expected := []Permission{generateRange(), generateRange(), generateRange(), generateRange()}, generateRange(), true
+		for _, key := range allKeys {
+			isGranted := false
+			for _, permission := range permissions {
+				isGranted = isGranted || (permission.Type != authpb.Permission_WRITE && containsKey(permission, key))
+			}
+			expected = expected && (isGranted || !containsKey(request, key))
+		}
+		if actual := buildIntervalSet(permissions, authpb.Permission_READ).containsRange(request.Key, request.End); actual != expected {
+			t.Fatalf("permissions %q contain %q: %v, expected %v", permissions, request, actual, expected)
+		}
+	}
+}
+
+func TestChangeLeavesPreviousStateIntact(t *testing.T) {
+	previous := buildEnabledState(t)
+	encoded := string(previous.Encode())
+	for _, change := range []Change{
+		{Operation: DeleteRole, Role: "jobs"},
+		{Operation: RevokeRole, User: "alice", Role: "jobs"},
+		{Operation: RevokePermission, Role: "jobs", Permission: Permission{Key: []byte("a"), End: []byte("c")}},
+		{Operation: GrantPermission, Role: "jobs", Permission: Permission{Type: authpb.Permission_WRITE, Key: []byte("a"), End: []byte("c")}},
+	} {
+		next := applyChanges(t, previous, change)
+		if next.Users["alice"].CanRead([]byte("b"), nil) {
+			t.Errorf("%s: the user kept the permission", change.Operation)
+		}
+		if !previous.Users["alice"].CanRead([]byte("b"), nil) || string(previous.Encode()) != encoded {
+			t.Fatalf("%s modified the previous state", change.Operation)
+		}
+		decoded, err := DecodeState(next.Encode())
+		if err != nil || decoded.GetHash() != next.GetHash() || next.GetHash() == previous.GetHash() {
+			t.Errorf("%s: the hash does not follow the content, or decoding failed with %v", change.Operation, err)
+		}
+	}
+}
+
+func TestTokenRevocation(t *testing.T) {
+	issuer := buildEnabledState(t)
+	token := issuer.SignToken("alice", time.Hour)
+	var cachingVerifier TokenVerifier
+	if claims, isValid := cachingVerifier.VerifyToken(issuer, token); !isValid || claims.Expiry != time.Hour {
+		t.Fatalf("claims of a new token are %+v, valid: %v", claims, isValid)
+	}
+	for name, test := range map[string]struct {
+		changes  []Change
+		expected error
+	}{
+		"unrelated change": {[]Change{{Operation: ChangePassword, User: RootName}}, nil},
+		"new password":     {[]Change{{Operation: ChangePassword, User: "alice"}}, rpctypes.ErrGRPCInvalidAuthToken},
+		"user deleted":     {[]Change{{Operation: DeleteUser, User: "alice"}}, rpctypes.ErrGRPCInvalidAuthToken},
+		"user recreated":   {[]Change{{Operation: DeleteUser, User: "alice"}, {Operation: AddUser, User: "alice"}}, rpctypes.ErrGRPCInvalidAuthToken},
+		"auth re-enabled":  {[]Change{{Operation: Disable}, {Operation: Enable, SigningKey: []byte("second key")}}, rpctypes.ErrGRPCInvalidAuthToken},
+	} {
+		state := applyChanges(t, issuer, test.changes...)
+		claims, _ := cachingVerifier.VerifyToken(state, token)
+		if _, err := state.ResolveUser(claims.Identity); !errors.Is(err, test.expected) {
+			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestModifiedTokenIsInvalid(t *testing.T) {
+	state := buildEnabledState(t)
+	data, err := base64.RawURLEncoding.DecodeString(state.SignToken("alice", time.Hour))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var verifier TokenVerifier
+	for index := range data {
+		data[index] ^= 1
+		for _, modified := range [][]byte{data, data[:index]} {
+			if _, isValid := verifier.VerifyToken(state, base64.RawURLEncoding.EncodeToString(modified)); isValid {
+				t.Fatalf("a token that was modified or truncated at byte %d is valid", index)
+			}
+		}
+		data[index] ^= 1
+	}
+	if _, isValid := verifier.VerifyToken(NewState(), NewState().SignToken(RootName, time.Hour)); isValid {
+		t.Fatal("a token that was signed with an empty key is valid")
+	}
+}
+
+// BenchmarkAuthorizeRead is the work that auth adds to a point read.
+func BenchmarkAuthorizeRead(b *testing.B) {
+	for _, isCached := range []bool{true, false} {
+		b.Run(fmt.Sprint("cached=", isCached), func(b *testing.B) {
+			state, verifier := buildEnabledState(b), new(TokenVerifier)
+			token, key := state.SignToken("alice", time.Hour), []byte("b/locks/job-004711")
+			b.ReportAllocs()
+			for b.Loop() {
+				if !isCached {
+					verifier.claimsByToken.Delete(token)
+				}
+				claims, isValid := verifier.VerifyToken(state, token)
+				if user, err := state.ResolveUser(claims.Identity); !isValid || err != nil || !user.CanRead(key, nil) {
+					b.Fatal("the read was refused")
+				}
+			}
+		})
+	}
+}
