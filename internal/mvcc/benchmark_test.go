@@ -61,8 +61,10 @@ func (w *workload) writeMixed() {
 	}
 }
 
-// getLoadedCapture holds the keys, inserted in random order, and a history of as many mixed changes.
-var getLoadedCapture = sync.OnceValue(func() *Capture {
+var getLoadedCapture = sync.OnceValue(func() *Capture { return buildWorkload().store.Capture() })
+
+// buildWorkload inserts the keys in random order, and adds a history of as many mixed changes.
+func buildWorkload() *workload {
 	w := newWorkload(New())
 	for _, index := range w.random.Perm(*benchmarkKeyCount) {
 		putKey(w.store, w.formatKey(dataPrefix, index), dataValue)
@@ -72,8 +74,8 @@ var getLoadedCapture = sync.OnceValue(func() *Capture {
 	for range *benchmarkKeyCount {
 		w.writeMixed()
 	}
-	return w.store.Capture()
-})
+	return w
+}
 
 func loadWorkload(b *testing.B) *workload {
 	store := New()
@@ -191,7 +193,7 @@ func BenchmarkRestore(b *testing.B) {
 // BenchmarkSteadyState times a group of 10 mixed changes and a call of Maintain under the
 // history budget. -benchtime 7200000x is an hour of 20,000 changes per second.
 func BenchmarkSteadyState(b *testing.B) {
-	w := loadWorkload(b)
+	w := buildWorkload()
 	var maxBytes int64
 	durations := make([]time.Duration, 0, 1<<20)
 	for b.Loop() {

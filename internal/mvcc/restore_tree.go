@@ -100,10 +100,10 @@ type keySorter struct {
 }
 
 type bucketKey struct {
-	key          []byte
-	lastSequence uint64
-	id           keyID
-	exists       bool
+	key            []byte
+	changeSequence uint64
+	id             keyID
+	exists         bool
 }
 
 type sortItem struct {
@@ -125,10 +125,20 @@ func (k *keySorter) addKeys(s *state, ids []keyID) {
 				keyBytes = append(keyBytes, key...)
 				key = keyBytes[len(keyBytes)-len(key):]
 			}
-			keys = append(keys, bucketKey{key, s.getEntry(id).getLastSequence(), id, heads[i].isValue()})
+			keys = append(keys, bucketKey{key, s.getChangeSequence(s.getEntry(id)), id, heads[i].isValue()})
 		}
 	}
 	k.keys, k.keyBytes = keys, keyBytes
+}
+
+// getChangeSequence returns an upper bound of the last retained event that created or deleted a key.
+func (s *state) getChangeSequence(entry *keyEntry) uint64 {
+	var kv KeyValue
+	lastSequence := entry.getLastSequence()
+	if lastSequence != 0 && s.readValue(entry.getHead(), &kv) != nil && kv.CreateRevision < s.getEventRevision(s.history.firstSequence) {
+		return 0
+	}
+	return lastSequence
 }
 
 // sortItems sets items to the keys in ascending order. All keys share their first prefixLength bytes.
@@ -157,12 +167,11 @@ func (k *keySorter) buildLeaves(s *state, bounds keyRange) []child {
 		}
 		var buffer [leafCapacity]leafSlot
 		slots, prefixLength := buffer[:0], getCommonPrefixLength(lowerBound, upperBound)
-		// A key's last event is an upper bound of its last creation or deletion.
 		keyCount, changeSequence := int64(0), uint64(0)
 		for _, item := range k.items[start:end] {
 			sorted := &k.keys[item.keyIndex]
 			slots = append(slots, leafSlot{sorted.id, getLeafHint(sorted.key, prefixLength)})
-			if changeSequence = max(changeSequence, sorted.lastSequence); sorted.exists {
+			if changeSequence = max(changeSequence, sorted.changeSequence); sorted.exists {
 				keyCount++
 			}
 		}
