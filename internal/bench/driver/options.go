@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type Options struct {
 	Warmup, Duration time.Duration
 	// StartTime is when the warm-up begins. If it is zero, that is when setup ends.
 	StartTime time.Time
+	// StartBarrier, if set, names keys through which all processes wait for each other before the warm-up.
+	StartBarrier string
 	// DrainTimeout bounds the wait for outstanding requests, and again for undelivered events, after the load ends.
 	DrainTimeout time.Duration
 	// FailoverTimeout is how long an endpoint may stay silent while another answers. Zero disables the probes.
@@ -48,7 +51,7 @@ func (o *Options) validate() error {
 		return fmt.Errorf("shard count is %d, expected at least 1", o.ShardCount)
 	case o.ProcessIndex < 0 || o.ProcessIndex >= o.ProcessCount:
 		return fmt.Errorf("process index is %d, expected at least 0 and below the process count %d", o.ProcessIndex, o.ProcessCount)
-	case o.Client != LeanClient && o.Client != StockClient && o.Client != JSONClient:
+	case !slices.Contains([]ClientKind{LeanClient, StockClient, JSONClient, EchoClient}, o.Client):
 		return fmt.Errorf("client is %q, expected %s, %s or %s", o.Client, LeanClient, StockClient, JSONClient)
 	}
 	return nil

@@ -161,11 +161,8 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
 	// Collecting the garbage of setup now leaves the heap room to last the measurement.
 	runtime.GC()
-	if startTime := r.Options.StartTime; !startTime.IsZero() {
-		if lateness := time.Since(startTime); lateness > 0 {
-			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
-		}
-		Sleep(ctx, time.Until(startTime))
+	if err := r.waitForStart(ctx); err != nil {
+		return err
 	}
 	r.VisitShards(func(shard *Shard) {
 		shard.recorder.Reset()

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,4 +66,62 @@ func (r *Run) RevokeLeases(ctx context.Context, leaseIDs []int64) {
 		})
 	}
 	_ = group.Wait()
+}
+
+// waitForStart waits for the start barrier and the start time, where they are set.
+func (r *Run) waitForStart(ctx context.Context) error {
+	if name := r.Options.StartBarrier; name != "" {
+		prefix := KeyPrefix + "barrier/" + name + "/"
+		if _, err := r.Control.Call(ctx, Put, codec.AppendPut(nil, codec.AppendKey(nil, prefix, r.Options.ProcessIndex), nil, 0)); err != nil {
+			return fmt.Errorf("enter start barrier %q: %w", name, err)
+		}
+		for {
+			response, err := r.Control.ReadRange(ctx, codec.NewPrefixRange(prefix))
+			if err != nil {
+				return err
+			}
+			if len(response.KeyValues) >= r.Options.ProcessCount {
+				break
+			}
+			Sleep(ctx, 4*pollInterval)
+		}
+	}
+	if startTime := r.Options.StartTime; !startTime.IsZero() {
+		if lateness := time.Since(startTime); lateness > 0 {
+			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
+		}
+		Sleep(ctx, time.Until(startTime))
+	}
+	return nil
+}
+
+// CountFailure adds a non-nil err to the result, which is still worth reporting.
+func (r *Run) CountFailure(err error) {
+	if err != nil {
+		shard := r.Shards[0]
+		shard.Execute(func() { shard.CountError(err) })
+	}
+}
+
+// ReadKeys reads all of keys in pages, checks them, and passes each to visit. Other processes may be writing.
+func (r *Run) ReadKeys(ctx context.Context, keys *KeySet, visit func(index int, keyValue *codec.KeyValue)) error {
+	const maxPageBytes = 4 << 20
+	pageSize := max(1, maxPageBytes/(keys.GetValueSize(0)+len(keys.Prefix)))
+	for first := 0; first < keys.Count; first += pageSize {
+		count, minRevision := min(pageSize, keys.Count-first), r.ObservedRevision.Load()
+		response, err := r.Control.ReadRange(ctx, codec.Range{Key: keys.AppendKey(nil, first), End: keys.AppendKey(nil, first+count)})
+		if err != nil {
+			return err
+		}
+		shard := r.Shards[0]
+		shard.Execute(func() {
+			shard.CheckReadRevision(response.Revision, minRevision)
+			if keys.CheckConsecutiveKeys(shard, response.KeyValues, first, count, response.Revision, 0) {
+				for offset := range response.KeyValues {
+					visit(first+offset, &response.KeyValues[offset])
+				}
+			}
+		})
+	}
+	return nil
 }

@@ -27,11 +27,13 @@ type Shard struct {
 	Buffer   []byte
 	Response codec.Response
 
-	mutex    sync.Mutex
-	batch    *rpc.Batch
-	recorder *report.Recorder
-	timers   timerHeap
-	arrivals arrivalProcess
+	mutex     sync.Mutex
+	batch     *rpc.Batch
+	recorder  *report.Recorder
+	timers    timerHeap
+	arrivals  arrivalProcess
+	puts      Pool[putRequest]
+	keyBuffer []byte
 	// outstandingCount counts unanswered calls and the work added by AddOutstanding.
 	outstandingCount int
 	// lastWriteTime throttles this shard's updates of the run's write gap.

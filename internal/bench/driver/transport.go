@@ -25,6 +25,8 @@ const (
 	StockClient ClientKind = "stock"
 	// JSONClient posts to the JSON gateway over HTTP/1.1. It has no streams.
 	JSONClient ClientKind = "json"
+	// EchoClient writes to a bare TCP connection, and has only the method Echo.
+	EchoClient ClientKind = "echo"
 )
 
 // Method identifies an RPC.
@@ -44,6 +46,8 @@ const (
 	WatchCompressedFeed
 	Lock
 	Unlock
+	// Echo is not an RPC: the server returns the bytes that it receives.
+	Echo
 	methodCount
 )
 
@@ -61,6 +65,7 @@ var methodDescriptions = [methodCount]struct {
 	WatchFeed:           {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "plain"}},
 	WatchCompressedFeed: {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "zstd"}},
 	Lock:                {path: "/v3lockpb.Lock/Lock"},
+	Echo:                {path: "/echo"},
 	Unlock:              {path: "/v3lockpb.Lock/Unlock"},
 }
 
@@ -146,6 +151,9 @@ func (d *dialer) dial(ctx context.Context, address string, streamWindowBytes int
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	if d.options.Client == EchoClient {
+		return dialEcho(ctx, address)
+	}
 	connection, err := rpc.Dial(ctx, address, rpc.ClientOptions{TLSConfig: d.options.TLSConfig, StreamWindowBytes: streamWindowBytes, MaxMessageBytes: math.MaxInt32})
 	if err != nil {
 		return nil, err

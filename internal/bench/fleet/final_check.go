@@ -22,27 +22,12 @@ func (f *fleet) checkFinalState(ctx context.Context) error {
 	state := finalState{lockTokens: make([]int64, len(f.locks))}
 	for class, keys := range f.configs {
 		state.versions[class] = make([]uint32, keys.Count)
-		err := f.readAllKeys(ctx, keys, func(shard *fleetShard, response *codec.Response) {
-			if keys.checkConsecutiveKeys(shard.Shard, response.KeyValues, 0, keys.Count, response.Revision, 0) {
-				for index := range response.KeyValues {
-					state.versions[class][index] = uint32(response.KeyValues[index].Version)
-				}
-			}
-		})
+		err := f.run.ReadKeys(ctx, keys, func(index int, keyValue *codec.KeyValue) { state.versions[class][index] = uint32(keyValue.Version) })
 		if err != nil {
 			return err
 		}
 	}
-	err := f.readAllKeys(ctx, f.lockKeys, func(shard *fleetShard, response *codec.Response) {
-		state.lockRevision = response.Revision
-		for _, keyValue := range response.KeyValues {
-			if index, isValid := codec.ParseKey(keyValue.Key, f.lockKeys.Prefix); isValid && index < len(f.locks) {
-				f.lockKeys.checkKeyValue(shard.Shard, index, &keyValue, response.Revision, 0)
-				state.lockTokens[index] = keyValue.CreateRevision
-			}
-		}
-	})
-	if err != nil {
+	if err := f.readFinalLocks(ctx, &state); err != nil {
 		return err
 	}
 
@@ -68,16 +53,22 @@ func (f *fleet) checkFinalState(ctx context.Context) error {
 	return nil
 }
 
-func (f *fleet) readAllKeys(ctx context.Context, keys *keySet, check func(*fleetShard, *codec.Response)) error {
+func (f *fleet) readFinalLocks(ctx context.Context, state *finalState) error {
 	minRevision := f.run.ObservedRevision.Load()
-	response, err := f.run.Control.ReadRange(ctx, codec.Range{Key: keys.appendKey(nil, 0), End: keys.appendKey(nil, keys.Count)})
+	response, err := f.run.Control.ReadRange(ctx, codec.NewPrefixRange(f.lockKeys.Prefix))
 	if err != nil {
 		return err
 	}
-	shard := f.shards[0]
+	state.lockRevision = response.Revision
+	shard := f.run.Shards[0]
 	shard.Execute(func() {
 		shard.CheckReadRevision(response.Revision, minRevision)
-		check(shard, response)
+		for _, keyValue := range response.KeyValues {
+			if index, isValid := codec.ParseKey(keyValue.Key, f.lockKeys.Prefix); isValid && index < len(f.locks) {
+				f.lockKeys.CheckKeyValue(shard, index, &keyValue, response.Revision, 0)
+				state.lockTokens[index] = keyValue.CreateRevision
+			}
+		}
 	})
 	return nil
 }

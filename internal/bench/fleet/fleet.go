@@ -12,6 +12,8 @@ import (
 	"quorate/internal/bench/sample"
 )
 
+const fleetPrefix = driver.KeyPrefix + "fleet/"
+
 // The configuration classes. Each is also the ID of a worker's watch on it, minus one.
 const (
 	globalClass = iota
@@ -30,9 +32,9 @@ type fleet struct {
 	// leaseTTL and renewalInterval follow from Config.TTL and Config.Rate.
 	leaseTTL, renewalInterval time.Duration
 
-	configs  [configClassCount]*keySet
-	records  *keySet
-	lockKeys *keySet
+	configs  [configClassCount]*driver.KeySet
+	records  *driver.KeySet
+	lockKeys *driver.KeySet
 	locks    []lockState
 
 	lockZipf, configZipf, recordZipf sample.Zipf
@@ -82,8 +84,8 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	if err != nil {
 		return err
 	}
-	f.countFailure(scenarioError)
-	f.countFailure(f.checkFinalState(context.WithoutCancel(ctx)))
+	run.CountFailure(scenarioError)
+	run.CountFailure(f.checkFinalState(context.WithoutCancel(ctx)))
 	return nil
 }
 
@@ -94,13 +96,13 @@ func newFleet(config Config, run *driver.Run) *fleet {
 		leaseTTL: config.getLeaseTTL(), renewalInterval: config.getRenewalInterval(),
 	}
 	poolCount := (f.hostCount + hostsPerPool - 1) / hostsPerPool
-	f.configs = [configClassCount]*keySet{
-		globalClass: newKeySet("global", keysPerPrefix, getConfigSize),
-		poolClass:   newKeySet("pool", poolCount*keysPerPrefix, getConfigSize),
-		hostClass:   newKeySet("host", f.hostCount*keysPerPrefix, getConfigSize),
+	f.configs = [configClassCount]*driver.KeySet{
+		globalClass: driver.NewKeySet(fleetPrefix+"global/", keysPerPrefix, getConfigSize),
+		poolClass:   driver.NewKeySet(fleetPrefix+"pool/", poolCount*keysPerPrefix, getConfigSize),
+		hostClass:   driver.NewKeySet(fleetPrefix+"host/", f.hostCount*keysPerPrefix, getConfigSize),
 	}
-	f.records = newKeySet("rec", config.getRecordCount(), getRecordSize)
-	f.lockKeys = newKeySet("lock", max(config.scaleCount(baseLockCount), f.hotLockCount+1), nil)
+	f.records = driver.NewKeySet(fleetPrefix+"rec/", config.getRecordCount(), getRecordSize)
+	f.lockKeys = driver.NewKeySet(fleetPrefix+"lock/", max(config.scaleCount(baseLockCount), f.hotLockCount+1), nil)
 	f.locks = newLockStates(f.lockKeys.Count, f.hotLockCount)
 	f.lockZipf = sample.NewZipf(f.lockKeys.Count)
 	f.configZipf = sample.NewZipf((1 + poolCount + f.hostCount) * keysPerPrefix)
@@ -153,14 +155,6 @@ func (f *fleet) setUp(ctx context.Context) error {
 
 func (f *fleet) visitShards(visit func(*fleetShard)) {
 	f.run.VisitShards(func(shard *driver.Shard) { visit(f.shards[shard.Index]) })
-}
-
-// countFailure adds a non-nil err to the result, which is still worth reporting.
-func (f *fleet) countFailure(err error) {
-	if err != nil {
-		shard := f.run.Shards[0]
-		shard.Execute(func() { shard.CountError(err) })
-	}
 }
 
 func (f *fleet) revokeLeases(ctx context.Context) {

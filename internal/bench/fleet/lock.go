@@ -66,7 +66,7 @@ func (s *fleetShard) sendLockAttempt(scheduledTime time.Duration, random *rand.R
 
 	a := s.lockAttempts.Get()
 	a.lockAttemptState = state
-	keys := s.getRange(f.lockKeys, a.lockIndex, 1)
+	keys := s.GetRange(f.lockKeys, a.lockIndex, 1)
 	a.value = driver.AppendValue(a.value[:0], keys.Key, lockValueBytes, scheduledTime)
 	request := codec.AppendIfCreateRevision(a.call.Request[:0], keys.Key, 0)
 	request = codec.AppendTxnPut(request, codec.Then, keys.Key, a.value, a.lease.id)
@@ -167,7 +167,7 @@ func (a *lockAttempt) HandleTimer(time.Duration) {
 	case a.lease.state != leaseLive:
 		a.finish()
 	case a.step == stepCleanUp:
-		key := s.getRange(s.fleet.lockKeys, a.lockIndex, 1).Key
+		key := s.GetRange(s.fleet.lockKeys, a.lockIndex, 1).Key
 		a.sendTxn(codec.AppendTxnDelete(codec.AppendIfValue(a.call.Request[:0], key, a.value), codec.Then, key))
 	default:
 		lock.setReleaseTime(a.token, a.scheduledTime)
@@ -176,7 +176,7 @@ func (a *lockAttempt) HandleTimer(time.Duration) {
 }
 
 func (a *lockAttempt) sendRelease() {
-	key := a.shard.getRange(a.shard.fleet.lockKeys, a.lockIndex, 1).Key
+	key := a.shard.GetRange(a.shard.fleet.lockKeys, a.lockIndex, 1).Key
 	a.sendTxn(codec.AppendTxnDelete(codec.AppendIfCreateRevision(a.call.Request[:0], key, a.token), codec.Then, key))
 }
 
@@ -223,7 +223,7 @@ func (a *lockAttempt) finish() {
 func (s *fleetShard) checkLockRead(lockIndex int, keyValues []codec.KeyValue, readRevision int64, known knowledge) {
 	var token int64
 	if len(keyValues) > 0 {
-		s.fleet.lockKeys.checkConsecutiveKeys(s.Shard, keyValues, lockIndex, 1, readRevision, known.modRevision)
+		s.fleet.lockKeys.CheckConsecutiveKeys(s.Shard, keyValues, lockIndex, 1, readRevision, known.modRevision)
 		token = keyValues[0].CreateRevision
 		s.checkLockHolder(&keyValues[0])
 	}

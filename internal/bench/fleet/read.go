@@ -16,8 +16,8 @@ type knowledge struct {
 	heldToken int64
 }
 
-func (f *fleet) getKnowledge(keys *keySet, index int) knowledge {
-	known := knowledge{revision: f.run.ObservedRevision.Load(), modRevision: keys.knownRevisions[index].Load()}
+func (f *fleet) getKnowledge(keys *driver.KeySet, index int) knowledge {
+	known := knowledge{revision: f.run.ObservedRevision.Load(), modRevision: keys.KnownRevisions[index].Load()}
 	if keys == f.lockKeys {
 		known.heldToken = f.locks[index].heldToken.Load()
 	}
@@ -27,7 +27,7 @@ func (f *fleet) getKnowledge(keys *keySet, index int) knowledge {
 type readRequest struct {
 	call          driver.Call
 	shard         *fleetShard
-	keys          *keySet
+	keys          *driver.KeySet
 	index, count  int
 	scheduledTime time.Duration
 	known         knowledge
@@ -55,18 +55,8 @@ func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
 		}
 	}
 	read.known = f.getKnowledge(read.keys, read.index)
-	read.call.Request = codec.AppendRange(read.call.Request[:0], s.getRange(read.keys, read.index, read.count))
+	read.call.Request = codec.AppendRange(read.call.Request[:0], s.GetRange(read.keys, read.index, read.count))
 	s.drawLink(random).Send(&read.call, driver.Range, read)
-}
-
-// getRange returns the range of count keys from firstIndex on. It is valid until the next call.
-func (s *fleetShard) getRange(keys *keySet, firstIndex, count int) codec.Range {
-	s.keyBuffer = keys.appendKey(s.keyBuffer[:0], firstIndex)
-	keyLength := len(s.keyBuffer)
-	if count > 1 {
-		s.keyBuffer = keys.appendKey(s.keyBuffer, firstIndex+count)
-	}
-	return codec.Range{Key: s.keyBuffer[:keyLength], End: s.keyBuffer[keyLength:]}
 }
 
 func (r *readRequest) CompleteCall(message []byte, err error) {
@@ -77,7 +67,7 @@ func (r *readRequest) CompleteCall(message []byte, err error) {
 		if r.keys == s.fleet.lockKeys {
 			s.checkLockRead(r.index, response.KeyValues, response.Revision, r.known)
 		} else {
-			r.keys.checkConsecutiveKeys(s.Shard, response.KeyValues, r.index, r.count, response.Revision, r.known.modRevision)
+			r.keys.CheckConsecutiveKeys(s.Shard, response.KeyValues, r.index, r.count, response.Revision, r.known.modRevision)
 		}
 	}
 	s.reads.Put(r)

@@ -134,7 +134,7 @@ type recordList struct {
 
 func (f *fleet) newRecordList() (*recordList, *etcdserverpb.RangeRequest) {
 	list := &recordList{fleet: f, count: min(f.scaleCount(baseListKeyCount), f.records.Count)}
-	return list, &etcdserverpb.RangeRequest{Key: f.records.appendKey(nil, 0), RangeEnd: f.records.appendKey(nil, list.count)}
+	return list, &etcdserverpb.RangeRequest{Key: f.records.AppendKey(nil, 0), RangeEnd: f.records.AppendKey(nil, list.count)}
 }
 
 func (l *recordList) checkPart(keyValues []*mvccpb.KeyValue) {

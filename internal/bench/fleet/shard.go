@@ -19,9 +19,7 @@ type fleetShard struct {
 	extraLeases []*lease
 
 	reads        driver.Pool[readRequest]
-	puts         driver.Pool[putRequest]
 	lockAttempts driver.Pool[lockAttempt]
-	keyBuffer    []byte
 }
 
 type worker struct {

@@ -59,17 +59,17 @@ func (w *watcher) stop() {
 }
 
 // getWatchedKeys returns the class and the number of the keys of a watch.
-func (f *fleet) getWatchedKeys(watchIndex int) (*keySet, int) {
+func (f *fleet) getWatchedKeys(watchIndex int) (*driver.KeySet, int) {
 	if watchIndex == lockWatch {
 		return f.lockKeys, 1
 	}
 	return f.configs[watchIndex], keysPerPrefix
 }
 
-// getRange returns the prefix or the key of a watch. It is valid until the shard's next getRange.
+// getRange returns the prefix or the key of a watch. It is valid until the shard's next GetRange.
 func (w *watcher) getRange(watchIndex int) codec.Range {
 	keys, count := w.shard.fleet.getWatchedKeys(watchIndex)
-	keyRange := w.shard.getRange(keys, w.cursors[watchIndex].firstIndex, 1)
+	keyRange := w.shard.GetRange(keys, w.cursors[watchIndex].firstIndex, 1)
 	if count > 1 {
 		return codec.NewPrefixRange(string(keyRange.Key[:len(keyRange.Key)-1]))
 	}
@@ -93,7 +93,7 @@ func (w *watcher) readState() {
 		s.CheckReadRevision(revision, known.revision)
 		for class, keys := range s.fleet.configs {
 			cursor, count := &w.cursors[class], min(keysPerPrefix, len(keyValues))
-			keys.checkConsecutiveKeys(s.Shard, keyValues[:count], cursor.firstIndex, keysPerPrefix, revision, 0)
+			keys.CheckConsecutiveKeys(s.Shard, keyValues[:count], cursor.firstIndex, keysPerPrefix, revision, 0)
 			for offset := range count {
 				cursor.versions[offset] = uint32(keyValues[offset].Version)
 			}
@@ -124,7 +124,7 @@ func (w *watcher) HandleOpen(stream *driver.Stream) {
 
 func (w *watcher) getKnownRevision(watchIndex int) int64 {
 	keys, count := w.shard.fleet.getWatchedKeys(watchIndex)
-	return keys.getKnownRevision(w.cursors[watchIndex].firstIndex, count)
+	return keys.GetKnownRevision(w.cursors[watchIndex].firstIndex, count)
 }
 
 func (w *watcher) HandleMessage(message []byte) {
@@ -178,7 +178,7 @@ func (w *watcher) checkEvents(watchID int64, events []byte) {
 		s.AddCount(report.Deliveries, 1)
 		index, isValid := codec.ParseKey(event.Key, keys.Prefix)
 		if !isValid || index < cursor.firstIndex || index >= cursor.firstIndex+count {
-			s.ReportViolation(report.WrongValue, "watch from %q delivered key %q", keys.appendKey(nil, cursor.firstIndex), event.Key)
+			s.ReportViolation(report.WrongValue, "watch from %q delivered key %q", keys.AppendKey(nil, cursor.firstIndex), event.Key)
 			continue
 		}
 		// No request changes two keys of one watch, so revisions increase strictly.
@@ -199,7 +199,7 @@ func (w *watcher) checkEvents(watchID int64, events []byte) {
 				s.ReportViolation(report.WatchGap, "watch delivered %q with version %d after version %d", event.Key, event.Version, *version)
 			}
 			*version = uint32(event.Version)
-			keys.knownRevisions[index].Raise(event.ModRevision)
+			keys.KnownRevisions[index].Raise(event.ModRevision)
 		}
 		cursor.revision = event.ModRevision
 		s.Run.ObservedRevision.Raise(event.ModRevision)

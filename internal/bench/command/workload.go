@@ -1,0 +1,172 @@
+package command
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"quorate/internal/bench/broadcast"
+	"quorate/internal/bench/driver"
+	"quorate/internal/bench/fleet"
+	"quorate/internal/bench/single"
+)
+
+const (
+	workloadGroup    = "workloads"
+	passwordVariable = "QUORATE_PASSWORD"
+)
+
+// runFlags are the flags that all workloads share.
+type runFlags struct {
+	driver.Options
+	tls                      transport.TLSInfo
+	startUnixSeconds         float64
+	jsonPath, cpuProfilePath string
+	isQuiet                  bool
+}
+
+// addFlags takes the defaults of the client, the times and the failover timeout from f.
+func (f *runFlags) addFlags(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringSliceVar(&f.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT of each replica or proxy")
+	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the measurement")
+	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "load before the measurement; only its violations count")
+	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the request schedule")
+	flags.StringVar((*string)(&f.Client), "client", string(f.Client), "client stack: lean, stock (etcd's Go client) or json (the HTTP gateway)")
+	flags.StringVar(&f.jsonPath, "json", "", "store the result in this `file`")
+	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress")
+
+	flags.StringVar(&f.tls.TrustedCAFile, "cacert", "", "use TLS, and verify servers with this CA `file`")
+	flags.StringVar(&f.tls.CertFile, "cert", "", "client certificate `file`")
+	flags.StringVar(&f.tls.KeyFile, "key", "", "key `file` of --cert")
+	flags.StringVar(&f.User, "user", "", "authenticate as NAME or NAME:PASSWORD")
+	flags.StringVar(&f.Password, "password", "", "password of --user (default $"+passwordVariable+")")
+
+	flags.IntVar(&f.ProcessCount, "process-count", 1, "number of processes that share the workload")
+	flags.IntVar(&f.ProcessIndex, "process-index", 0, "index of this process, from 0; process 0 loads the data")
+	flags.StringVar(&f.StartBarrier, "start-barrier", "", "start when all processes with this unused `name` are ready")
+	flags.Float64Var(&f.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix time, in `seconds`")
+
+	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core)")
+	flags.IntVar(&f.MaxOutstanding, "max-outstanding", 0, "drop scheduled requests above this many unanswered (default 2 s of load)")
+	flags.DurationVar(&f.FailoverTimeout, "failover-timeout", f.FailoverTimeout, "leave an endpoint that is silent this long while others answer; 0 never does")
+	flags.DurationVar(&f.DrainTimeout, "drain-timeout", 15*time.Second, "wait this long without progress for the last answers and events")
+	flags.IntSliceVar(&f.ServerPIDs, "server-pids", nil, "measure the CPU time and memory of these local server processes")
+	flags.IntSliceVar(&f.ProxyPIDs, "proxy-pids", nil, "the same, for proxies")
+	flags.StringVar(&f.cpuProfilePath, "cpu-profile", "", "store a CPU profile of the generator in this `file`")
+}
+
+func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) {
+	options := f.Options
+	options.ShardCount = cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0))
+	user, password, _ := strings.Cut(f.User, ":")
+	options.User, options.Password = user, cmp.Or(password, f.Password, os.Getenv(passwordVariable))
+	if f.startUnixSeconds > 0 {
+		options.StartTime = time.UnixMilli(int64(f.startUnixSeconds * 1000))
+	}
+	if !f.isQuiet {
+		options.Progress = command.ErrOrStderr()
+	}
+	if f.tls.TrustedCAFile != "" || f.tls.CertFile != "" {
+		var err error
+		if options.TLSConfig, err = f.tls.ClientConfig(); err != nil {
+			return options, fmt.Errorf("load TLS files: %w", err)
+		}
+	}
+	return options, nil
+}
+
+// newWorkloadCommand returns the command that runs workload. addFlags adds its own flags, which are listed first.
+func newWorkloadCommand(name, description string, workload driver.Workload, defaults driver.Options, addFlags func(*pflag.FlagSet)) *cobra.Command {
+	flags := &runFlags{Options: defaults}
+	command := &cobra.Command{
+		Use: name, Short: description, GroupID: workloadGroup, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := flags.buildOptions(command)
+			if err != nil {
+				return err
+			}
+			if flags.cpuProfilePath != "" {
+				profile, err := os.Create(flags.cpuProfilePath)
+				if err != nil {
+					return err
+				}
+				defer profile.Close()
+				if err := pprof.StartCPUProfile(profile); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
+			}
+			result, err := driver.Execute(command.Context(), name, options, workload)
+			if err != nil {
+				return err
+			}
+			command.Flags().Visit(func(flag *pflag.Flag) {
+				if flag.Name != "user" && flag.Name != "password" {
+					result.Arguments = append(result.Arguments, "--"+flag.Name+"="+flag.Value.String())
+				}
+			})
+			return printResult(command.OutOrStdout(), result, flags.jsonPath)
+		},
+	}
+	addFlags(command.Flags())
+	flags.addFlags(command.Flags())
+	return command
+}
+
+var populationDefaults = driver.Options{Client: driver.LeanClient, Warmup: 3 * time.Second, Duration: 30 * time.Second, FailoverTimeout: 2 * time.Second}
+
+func newFleetCommand() *cobra.Command {
+	config := fleet.NewConfig()
+	return newWorkloadCommand("fleet", "Simulate workers with leases, locks, reads and watches", &config, populationDefaults, func(flags *pflag.FlagSet) {
+		flags.Float64Var(&config.Scale, "scale", config.Scale, "multiplier of the population, the data and the request rates")
+		flags.Float64Var(&config.Rate, "rate", config.Rate, "multiplier of the request rates only")
+		flags.Float64Var(&config.DataScale, "data-scale", 0, "multiplier of the 2 GB of records (default --scale)")
+		flags.BoolVar(&config.ConnectionPerWorker, "connection-per-worker", false, "give each worker its own connection, not each host")
+		flags.DurationVar(&config.TTL, "ttl", config.TTL, "TTL of the leases, which are renewed at 0.3 of it")
+		flags.DurationVar(&config.ExpiryTolerance, "expiry-tolerance", config.ExpiryTolerance, "how late a lease may expire, not counting write outages")
+		flags.DurationVar(&config.LatencyAllowance, "latency-allowance", 0, "added to the objective's limits: three times the echo p99 between machines")
+		flags.StringVar(&config.Scenario, "scenario", "", "disturbance during the run: "+strings.Join(fleet.GetScenarioNames(), ", "))
+		flags.DurationVar(&config.ScenarioDelay, "scenario-delay", config.ScenarioDelay, "time from the start of the measurement to the scenario")
+		flags.DurationVar(&config.StallDuration, "stall-duration", config.StallDuration, "how long stalled streams accept nothing")
+	})
+}
+
+func newBroadcastCommand() *cobra.Command {
+	var config broadcast.Config
+	return newWorkloadCommand("broadcast", "Deliver every change to every stream", &config, populationDefaults, func(flags *pflag.FlagSet) {
+		flags.IntVar(&config.HostCount, "hosts", 3000, "connections; host i uses endpoint i modulo their number")
+		flags.IntVar(&config.StreamsPerHost, "streams-per-host", 20, "watch streams on each connection")
+		flags.Float64Var(&config.ChangesPerSecond, "changes-per-second", 20_000, "rate of puts")
+		flags.IntVar(&config.ValueBytes, "value-size", 16, "`bytes` in each value")
+		flags.StringVar(&config.Feed, "feed", "", "watch as a proxy does: plain or zstd")
+	})
+}
+
+func newSingleCommand(operation single.Operation) *cobra.Command {
+	config := single.Config{Operation: operation.Name}
+	defaults := driver.Options{Client: driver.LeanClient, Warmup: time.Second, Duration: 10 * time.Second}
+	if operation.Name == "echo" {
+		defaults.Client = driver.EchoClient
+	}
+	return newWorkloadCommand(operation.Name, operation.Description, &config, defaults, func(flags *pflag.FlagSet) {
+		flags.IntVar(&config.ConnectionCount, "connections", 100, "connections, spread over the endpoints")
+		flags.IntVar(&config.ClientCount, "clients", operation.ClientCount, "requests in flight in the closed loop")
+		if operation.SupportsRate {
+			flags.Float64Var(&config.RatePerSecond, "requests-per-second", 0, "send open-loop at this rate instead")
+		}
+		flags.IntVar(&config.ValueBytes, "value-size", 256, "`bytes` in each value")
+		flags.IntVar(&config.KeyCount, "keys", 0, "keys in the dataset (default 100000, or as many as fit in 256 MiB)")
+		flags.BoolVar(&config.HasHotKeys, "hot-keys", false, "choose keys by Zipf 0.99, not uniformly")
+		flags.IntVar(&config.RangeKeyCount, "range-keys", 100, "keys that a range reads")
+		flags.IntVar(&config.EventCount, "events", 20_000, "events that a watch catches up on")
+	})
+}
