@@ -67,6 +67,11 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) {
 	options := f.Options
 	options.ShardCount = cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0))
+	// A pacer keeps its processor while it waits in epoll. The spare ones run everything else without displacing it.
+	const spareProcessorCount = 2
+	if options.Client == driver.LeanClient {
+		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
+	}
 	user, password, _ := strings.Cut(f.User, ":")
 	options.User, options.Password = user, cmp.Or(password, f.Password, os.Getenv(passwordVariable))
 	if f.startUnixSeconds > 0 {

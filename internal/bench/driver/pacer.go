@@ -16,8 +16,10 @@ const (
 	maxPacerSleep = time.Millisecond
 )
 
-// runPacer sends the shard's requests at their scheduled times until ctx ends.
-func (s *Shard) runPacer(ctx context.Context, sleeper *Sleeper) {
+// runPacer sends the shard's requests at their scheduled times, and reads its connections in between, until
+// ctx ends. It waits in epoll with a timeout in nanoseconds: Go's own timers round up to a millisecond when idle.
+func (s *Shard) runPacer(ctx context.Context) {
+	defer s.poller.Close()
 	var batch rpc.Batch
 	var flushTime time.Duration
 	for ctx.Err() == nil {
@@ -30,7 +32,7 @@ func (s *Shard) runPacer(ctx context.Context, sleeper *Sleeper) {
 		s.leave()
 		batch.Flush()
 		flushTime = clock.ReadMonotonic()
-		sleeper.Sleep(wakeTime - flushTime)
+		s.poller.Poll(&batch, wakeTime-flushTime)
 	}
 }
 

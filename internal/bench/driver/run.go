@@ -12,6 +12,7 @@ import (
 	"quorate/internal/bench/procfs"
 	"quorate/internal/bench/report"
 	"quorate/internal/clock"
+	"quorate/internal/rpc"
 )
 
 // Workload sets up its clients, calls Run.Measure once and makes its final checks.
@@ -57,6 +58,11 @@ func Execute(ctx context.Context, name string, options Options, workload Workloa
 	}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	run := &Run{Options: options, ctx: lifetime, total: report.NewRecorder(), spare: report.NewRecorder()}
+	// The pacers own the pollers, which must outlive every connection.
+	var pacers sync.WaitGroup
+	pacerLifetime, stopPacers := context.WithCancel(context.WithoutCancel(ctx))
+	defer pacers.Wait()
+	defer stopPacers()
 	defer run.goroutines.Wait()
 	defer cancel()
 	run.Result.Workload = name
@@ -65,16 +71,13 @@ func Execute(ctx context.Context, name string, options Options, workload Workloa
 	run.Control = &Control{run: run}
 	defer run.Control.close()
 	for index := range options.ShardCount {
-		sleeper, err := NewSleeper()
+		poller, err := rpc.NewPoller()
 		if err != nil {
 			return nil, err
 		}
-		shard := &Shard{Index: index, Run: run, Random: run.newRandom(index, shardStream), recorder: report.NewRecorder()}
+		shard := &Shard{Index: index, Run: run, Random: run.newRandom(index, shardStream), recorder: report.NewRecorder(), poller: poller}
 		run.Shards = append(run.Shards, shard)
-		run.goroutines.Go(func() {
-			defer sleeper.Close()
-			shard.runPacer(lifetime, sleeper)
-		})
+		pacers.Go(func() { shard.runPacer(pacerLifetime) })
 	}
 	if err := run.startAuthentication(ctx); err != nil {
 		return nil, err

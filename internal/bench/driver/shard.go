@@ -29,6 +29,7 @@ type Shard struct {
 
 	mutex     sync.Mutex
 	batch     *rpc.Batch
+	poller    *rpc.Poller
 	recorder  *report.Recorder
 	timers    timerHeap
 	arrivals  arrivalProcess

@@ -3,7 +3,6 @@ package driver
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/rpc"
+	"quorate/internal/wire"
 )
 
 // ClientKind selects the client stack.
@@ -62,8 +62,8 @@ var methodDescriptions = [methodCount]struct {
 	LeaseRevoke:         {path: etcdserverpb.Lease_LeaseRevoke_FullMethodName},
 	LeaseKeepAlive:      {path: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName},
 	Watch:               {path: etcdserverpb.Watch_Watch_FullMethodName},
-	WatchFeed:           {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "plain"}},
-	WatchCompressedFeed: {etcdserverpb.Watch_Watch_FullMethodName, []string{"quorate-feed", "zstd"}},
+	WatchFeed:           {etcdserverpb.Watch_Watch_FullMethodName, []string{wire.FeedMetadataKey, wire.FeedPlain}},
+	WatchCompressedFeed: {etcdserverpb.Watch_Watch_FullMethodName, []string{wire.FeedMetadataKey, wire.FeedCompressed}},
 	Lock:                {path: "/v3lockpb.Lock/Lock"},
 	Echo:                {path: "/echo"},
 	Unlock:              {path: "/v3lockpb.Lock/Unlock"},
@@ -140,7 +140,7 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 	return nil
 }
 
-func (d *dialer) dial(ctx context.Context, address string, streamWindowBytes int) (transport, error) {
+func (d *dialer) dial(ctx context.Context, address string, options rpc.ClientOptions) (transport, error) {
 	d.dialPermits <- struct{}{}
 	defer func() { <-d.dialPermits }()
 	switch d.options.Client {
@@ -154,7 +154,8 @@ func (d *dialer) dial(ctx context.Context, address string, streamWindowBytes int
 	if d.options.Client == EchoClient {
 		return dialEcho(ctx, address)
 	}
-	connection, err := rpc.Dial(ctx, address, rpc.ClientOptions{TLSConfig: d.options.TLSConfig, StreamWindowBytes: streamWindowBytes, MaxMessageBytes: math.MaxInt32})
+	options.TLSConfig = d.options.TLSConfig
+	connection, err := rpc.Dial(ctx, address, options)
 	if err != nil {
 		return nil, err
 	}

@@ -40,8 +40,8 @@ const (
 	configReadFraction = 0.3
 	listReadFraction   = 0.001
 	listKeyCount       = 20
-	// staleReleaseFraction of the releases are sent a second time, which the fencing condition must reject.
-	staleReleaseFraction = 0.01
+	// One in staleReleaseInterval releases is sent a second time, which the fencing condition must reject.
+	staleReleaseInterval = 100
 
 	// keysPerPrefix is 10, so that a configuration prefix is a key without its last digit.
 	keysPerPrefix    = 10

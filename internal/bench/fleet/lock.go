@@ -41,16 +41,14 @@ type lockAttemptState struct {
 	token         int64
 	cleanupCount  int
 	// mayBeReleased is set after a release with an unknown outcome.
-	mayBeReleased       bool
-	shouldRepeatRelease bool
+	mayBeReleased bool
 }
 
 func (s *fleetShard) sendLockAttempt(scheduledTime time.Duration, random *rand.Rand) {
 	f := s.fleet
 	state := lockAttemptState{
 		shard: s, scheduledTime: scheduledTime,
-		holdTime:            time.Duration(random.ExpFloat64() * float64(baseMeanHoldTime) / f.Rate),
-		shouldRepeatRelease: random.Float64() < staleReleaseFraction,
+		holdTime: time.Duration(random.ExpFloat64() * float64(baseMeanHoldTime) / f.Rate),
 	}
 	if random.IntN(baseColdLockRate+baseHotLockRate) < baseHotLockRate {
 		state.lockIndex = random.IntN(f.hotLockCount)
@@ -194,7 +192,7 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 		s.ReportViolation(report.Fencing, "lock %d: release with token %d deleted %d keys", a.lockIndex, a.token, response.DeletedCount)
 	}
 	s.recordLockChange(a.lockIndex, lockChange{revision: response.Revision, previousRevision: a.token, isDelete: true, isClaimedByHolder: true})
-	if a.shouldRepeatRelease && a.lease.state == leaseLive {
+	if s.releaseCount++; s.releaseCount%staleReleaseInterval == 1 && a.lease.state == leaseLive {
 		a.step, a.scheduledTime = stepStaleRelease, s.Now
 		a.sendRelease()
 	} else {

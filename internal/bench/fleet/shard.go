@@ -16,7 +16,8 @@ type fleetShard struct {
 	workers  []worker
 	registry *registry
 	// extraLeases belong to no worker. The mass-expiry scenario abandons them.
-	extraLeases []*lease
+	extraLeases  []*lease
+	releaseCount int
 
 	reads        driver.Pool[readRequest]
 	lockAttempts driver.Pool[lockAttempt]

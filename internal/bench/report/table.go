@@ -51,7 +51,7 @@ func (t *Table) AddResult(workload, system string, result *Result) {
 	t.rows = slices.Insert(t.rows, insertionIndex, &tableRow{workload, system, []*Result{result}})
 }
 
-// Format returns a Markdown table of medians, each with the range of the runs. It omits columns that are all zero.
+// Format returns a Markdown table of medians, each with the range of the runs. It omits columns that are all zero, and shows zero as "-".
 func (t *Table) Format() string {
 	lines := [][]string{{"workload", "system"}}
 	for _, row := range t.rows {
@@ -62,7 +62,7 @@ func (t *Table) Format() string {
 		for _, row := range t.rows {
 			cells = append(cells, formatCell(row))
 		}
-		if slices.ContainsFunc(cells[1:], func(cell string) bool { return cell != "0" }) {
+		if slices.ContainsFunc(cells[1:], func(cell string) bool { return cell != "-" }) {
 			for index, cell := range cells {
 				lines[index] = append(lines[index], cell)
 			}
@@ -89,6 +89,9 @@ func (r *tableRow) formatMedian(getValue func(*Result) float64) string {
 		values = append(values, getValue(result))
 	}
 	slices.Sort(values)
+	if values[len(values)-1] == 0 {
+		return "-"
+	}
 	median := formatNumber((values[(len(values)-1)/2] + values[len(values)/2]) / 2)
 	if lowest, highest := formatNumber(values[0]), formatNumber(values[len(values)-1]); lowest != highest {
 		return fmt.Sprintf("%s (%s-%s)", median, lowest, highest)
@@ -98,7 +101,7 @@ func (r *tableRow) formatMedian(getValue func(*Result) float64) string {
 
 func (r *tableRow) formatObjective() string {
 	if !r.results[0].HasObjective {
-		return "0"
+		return "-"
 	}
 	metCount := 0
 	for _, result := range r.results {

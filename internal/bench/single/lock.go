@@ -2,10 +2,10 @@ package single
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/bench/codec"
@@ -17,19 +17,21 @@ import (
 // lock latency includes the wait in the queue, and acquisitions are the throughput.
 type lockOperation struct {
 	clientLeases
-	// tenures is indexed by shard.
-	tenures [][]tenure
+	mutex sync.Mutex
+	// tenures is in the order in which the Lock responses arrived.
+	tenures []*tenure
 }
 
 // tenure holds the header revisions of a Lock response and of its Unlock response.
 type tenure struct {
-	lockRevision, unlockRevision int64
+	lockRevision int64
+	// unlockRevision is 0 if it is unknown.
+	unlockRevision atomic.Int64
 }
 
 var lockName = []byte(singlePrefix + "lock")
 
 func (o *lockOperation) prepare(ctx context.Context, w *workload) error {
-	o.tenures = make([][]tenure, len(w.clients))
 	return o.grantLeases(ctx, w)
 }
 
@@ -46,29 +48,41 @@ func (o *lockOperation) send(c *client, scheduledTime time.Duration, _ *rand.Ran
 		}
 		shard.RecordRequest(report.Lock, scheduledTime)
 		shard.AddCount(report.Acquisitions, 1)
-		lockRevision, unlockTime := shard.Response.Revision, shard.Now
+		current, unlockTime := o.addTenure(shard.Response.Revision), shard.Now
 		link.SendUntilSuccess(driver.Unlock, codec.AppendUnlock(nil, shard.Response.LockKey), nil, func(message []byte, sendTime time.Duration) {
 			shard.RecordRequest(report.Write, unlockTime)
 			// After a retry, the header may be later than the deletion.
 			if shard.CheckDecoding(shard.Response.DecodeHeader(message)) && sendTime == unlockTime {
-				o.tenures[shard.Index] = append(o.tenures[shard.Index], tenure{lockRevision, shard.Response.Revision})
+				current.unlockRevision.Store(shard.Response.Revision)
 			}
 			c.CompleteCall(nil, nil)
 		})
 	})
 }
 
-// finish checks that the tenures are disjoint.
+func (o *lockOperation) addTenure(lockRevision int64) *tenure {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.tenures = append(o.tenures, &tenure{lockRevision: lockRevision})
+	return o.tenures[len(o.tenures)-1]
+}
+
+// finish checks the order of the tenures. If no Lock returns before the previous
+// holder's Unlock has committed, both revisions grow from each tenure to the next.
 func (o *lockOperation) finish(ctx context.Context, w *workload) error {
-	var tenures []tenure
-	w.run.VisitShards(func(shard *driver.Shard) { tenures = append(tenures, o.tenures[shard.Index]...) })
-	slices.SortFunc(tenures, func(a, b tenure) int { return cmp.Compare(a.unlockRevision, b.unlockRevision) })
-	var previous tenure
+	o.mutex.Lock()
+	tenures := o.tenures
+	o.mutex.Unlock()
+	var lastLockRevision, lastUnlockRevision int64
 	for _, current := range tenures {
-		if current.lockRevision < previous.unlockRevision || current.unlockRevision <= current.lockRevision {
-			w.run.Findings.ReportViolation(report.LockExclusion, "the lock was held during revisions %v and %v", previous, current)
+		unlockRevision := current.unlockRevision.Load()
+		if current.lockRevision <= lastLockRevision {
+			w.run.Findings.ReportViolation(report.Fencing, "Lock returned revision %d after %d", current.lockRevision, lastLockRevision)
 		}
-		previous = current
+		if unlockRevision != 0 && unlockRevision <= lastUnlockRevision {
+			w.run.Findings.ReportViolation(report.LockExclusion, "a holder unlocked at revision %d, its predecessor at %d", unlockRevision, lastUnlockRevision)
+		}
+		lastLockRevision, lastUnlockRevision = current.lockRevision, max(lastUnlockRevision, unlockRevision)
 	}
 	return o.clientLeases.finish(ctx, w)
 }
