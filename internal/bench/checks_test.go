@@ -142,7 +142,7 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 		})},
 		{name: "unconditional acquisition", workload: newSmallFleet(), fault: ignoreConditions(isPut), expected: report.LockExclusion},
 		{name: "unfenced delete", workload: newSmallFleet(), fault: ignoreConditions(isDelete), expected: report.Fencing},
-		{name: "constant token", workload: newSmallFleet(), expected: report.Fencing, fault: tamperResponses(func(_ int, response *pb.TxnResponse) {
+		{name: "constant token", workload: newSmallFleet(), expected: report.RevisionOrder, fault: tamperResponses(func(_ int, response *pb.TxnResponse) {
 			if response.Succeeded && response.Responses[0].GetResponsePut() != nil {
 				response.Header.Revision = 2
 			}

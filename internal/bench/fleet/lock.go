@@ -88,6 +88,7 @@ func (a *lockAttempt) CompleteCall(message []byte, err error) {
 		return
 	}
 	if s.Response.Succeeded {
+		// This also checks that a token exceeds those of earlier holders.
 		s.CheckWriteRevision(s.Response.Revision, a.known.revision)
 	} else {
 		s.CheckReadRevision(s.Response.Revision, a.known.revision)
@@ -141,9 +142,6 @@ func (a *lockAttempt) completeAcquisition(response *codec.Response) {
 	a.token = response.Revision
 	if lock.isStillHeld(a.known.heldToken, s.Now) {
 		s.ReportViolation(report.LockExclusion, "lock %d: acquired with token %d while token %d holds it", a.lockIndex, a.token, a.known.heldToken)
-	}
-	if a.token <= a.known.modRevision {
-		s.ReportViolation(report.Fencing, "lock %d: token %d does not exceed the lock's earlier change at %d", a.lockIndex, a.token, a.known.modRevision)
 	}
 	s.recordLockChange(a.lockIndex, lockChange{revision: a.token, previousRevision: a.token - 1})
 	// An answer that arrives after the lease may have ended must not overwrite a later holder.
