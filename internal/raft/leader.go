@@ -73,8 +73,7 @@ func (n *Node) appendOwnEntry(entryType EntryType, data []byte) {
 
 func (n *Node) flushLeader() {
 	l := &n.leader
-	hasLostQuorum := n.now.Boot-max(n.getQuorumContactTime(), l.electionTime) > n.config.ElectionTimeout
-	if hasLostQuorum || (n.isDiskStalled() && n.log.getMembership().CountVoters() > 1) {
+	if n.hasLostQuorum() || (n.isDiskStalled() && n.log.getMembership().CountVoters() > 1) {
 		n.resign()
 		return
 	}
@@ -83,6 +82,7 @@ func (n *Node) flushLeader() {
 	n.acceptOwnProposals()
 	n.serveReads()
 	if n.shouldStartRound() {
+		n.promotePendingLearners()
 		l.round++
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
@@ -98,6 +98,16 @@ func (n *Node) flushLeader() {
 			n.resign()
 		}
 	}
+}
+
+// hasLostQuorum counts the voters of a unanimous election before they are verified. They need no
+// commit for that, only time to catch up, and a new term would abort their snapshot transfers.
+func (n *Node) hasLostQuorum() bool {
+	minContactTime := n.now.Boot - n.config.ElectionTimeout
+	return n.leader.electionTime < minContactTime && !n.log.getMembership().hasQuorumWhere(func(id MemberID) bool {
+		peer := n.leader.findPeer(id)
+		return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.contactTime >= minContactTime)
+	})
 }
 
 // shouldStartRound keeps one round for reads in flight, so that batches grow with the round trip time.

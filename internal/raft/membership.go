@@ -12,6 +12,8 @@ type Member struct {
 	PeerAddress   string   `json:"peerAddress"`
 	ClientAddress string   `json:"clientAddress"`
 	IsLearner     bool     `json:"isLearner"`
+	// IsPromotionPending marks a learner that the leader promotes as soon as it has caught up.
+	IsPromotionPending bool `json:"isPromotionPending,omitempty"`
 }
 
 // Membership is an immutable list of members.

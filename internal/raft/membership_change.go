@@ -13,6 +13,7 @@ type ChangeKind uint8
 // The values are part of the peer format.
 const (
 	// ChangeAdd adds Member. Its ID must never have been used in the cluster.
+	// A voter is added as a learner with IsPromotionPending.
 	ChangeAdd ChangeKind = iota + 1
 	// ChangePromote turns the learner Member.ID into a voter.
 	ChangePromote
@@ -105,6 +106,18 @@ func (n *Node) decideChange(encodedChange []byte) ChangeOutcome {
 	return ChangeOutcome{Membership: changed}
 }
 
+// promotePendingLearners proposes, under the zero ProposalID, a promotion that would be accepted.
+func (n *Node) promotePendingLearners() {
+	for _, member := range n.log.getMembership() {
+		if !member.IsPromotionPending || n.leader.transferTarget != 0 || !n.isHealthy(member.ID) {
+			continue
+		}
+		if outcome := n.decideChange(EncodeChange(MembershipChange{Kind: ChangePromote, Member: member})); outcome.Error == "" {
+			n.appendOwnEntry(EntryMembership, appendJSON(make([]byte, proposalHeaderBytes), outcome))
+		}
+	}
+}
+
 func applyChange(current Membership, change MembershipChange) (Membership, ChangeError) {
 	member := change.Member
 	for _, other := range current {
@@ -131,12 +144,14 @@ func applyChange(current Membership, change MembershipChange) (Membership, Chang
 		case len(current) >= MaxMembers:
 			return nil, ErrTooManyMembers
 		}
+		// A voter that has never started would block a unanimous election, and cannot join without a leader.
+		member.IsLearner, member.IsPromotionPending = true, !member.IsLearner
 		return append(changed, member), ""
 	case ChangePromote:
 		if !changed[index].IsLearner {
 			return nil, ErrNotLearner
 		}
-		changed[index].IsLearner = false
+		changed[index].IsLearner, changed[index].IsPromotionPending = false, false
 	case ChangeUpdate:
 		target := &changed[index]
 		target.Name = cmp.Or(member.Name, target.Name)

@@ -143,7 +143,8 @@ func TestMembershipChangesAreValidated(t *testing.T) {
 		change   MembershipChange
 		expected ChangeError
 	}{
-		{MembershipChange{ChangeAdd, Member{ID: 9, PeerAddress: "9"}}, ErrQuorumAtRisk},
+		{MembershipChange{ChangeAdd, Member{ID: 7, PeerAddress: "7"}}, ""},
+		{MembershipChange{ChangePromote, Member{ID: 7}}, ErrLearnerNotReady},
 		{MembershipChange{ChangeAdd, Member{ID: 9, PeerAddress: "1"}}, ErrAddressExists},
 		{MembershipChange{ChangeAdd, learner}, ""},
 		{MembershipChange{ChangeAdd, learner}, ErrMemberExists},

@@ -112,6 +112,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		if err := config.Witness.Remove(); err != nil {
 			return fmt.Errorf("remove witness: %w", err)
 		}
+		r.log.RenewDiskID()
 	}
 	if disk.isSnapshotDamaged {
 		if err := r.snapshots.Discard(); err != nil {

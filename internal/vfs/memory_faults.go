@@ -85,7 +85,10 @@ func (m *Memory) ListAllFiles() []string {
 // DamageFile durably replaces a file's content by the result of damage, which may modify its argument.
 func (m *Memory) DamageFile(path string, damage func(content []byte) []byte) error {
 	return m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
-		node.content = damage(node.content)
+		content := make([]byte, node.sizeBytes)
+		node.readAt(content, 0)
+		*node = inode{}
+		node.writeAt(damage(content), 0)
 		node.markDurable()
 	})
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,30 +13,50 @@ import (
 // sectorBytes is the unit in which an unsynced write survives, disappears or is garbled.
 const sectorBytes = 512
 
+type sector [sectorBytes]byte
+
+var zeroSector sector
+
 // inode holds a file's content, and the undo log that leads back to its durable content.
 type inode struct {
-	content      []byte
-	durableBytes int
-	undoRecords  []undoRecord
-	// undoContent is the concatenation of the ranges that undoRecords overwrote.
-	undoContent []byte
+	// sectors are immutable, so clones share them. nil stands for zeros, as do the bytes past sizeBytes.
+	sectors                 []*sector
+	sizeBytes, durableBytes int
+	undoRecords             []undoRecord
 }
 
-type undoRecord struct{ offset, byteCount int }
+type undoRecord struct {
+	sectorIndex int
+	previous    *sector
+}
 
+// writeAt writes whole sectors: it pads buffer with zeros.
 func (n *inode) writeAt(buffer []byte, offset int) {
-	end := offset + len(buffer)
-	if end > len(n.content) {
-		n.content = append(n.content, make([]byte, end-len(n.content))...)
+	n.sizeBytes = max(n.sizeBytes, offset+len(buffer))
+	for len(n.sectors)*sectorBytes < n.sizeBytes {
+		n.sectors = append(n.sectors, nil)
 	}
-	n.undoRecords = append(n.undoRecords, undoRecord{offset, len(buffer)})
-	n.undoContent = append(n.undoContent, n.content[offset:end]...)
-	copy(n.content[offset:], buffer)
+	sectorIndex := offset / sectorBytes
+	for content := range slices.Chunk(buffer, sectorBytes) {
+		n.undoRecords = append(n.undoRecords, undoRecord{sectorIndex, n.sectors[sectorIndex]})
+		n.sectors[sectorIndex] = nil
+		if !bytes.Equal(content, zeroSector[:]) {
+			n.sectors[sectorIndex] = new(sector)
+			copy(n.sectors[sectorIndex][:], content)
+		}
+		sectorIndex++
+	}
 }
 
-func (n *inode) markDurable() {
-	n.durableBytes, n.undoRecords, n.undoContent = len(n.content), n.undoRecords[:0], n.undoContent[:0]
+func (n *inode) readAt(buffer []byte, offset int) int {
+	byteCount := max(min(len(buffer), n.sizeBytes-offset), 0)
+	for start := 0; start < byteCount; start += sectorBytes {
+		copy(buffer[start:byteCount], cmp.Or(n.sectors[(offset+start)/sectorBytes], &zeroSector)[:])
+	}
+	return byteCount
 }
+
+func (n *inode) markDurable() { n.durableBytes, n.undoRecords = n.sizeBytes, n.undoRecords[:0] }
 
 // loseUnsyncedWrites keeps none, all or a random subset of the unsynced sectors, and may garble some.
 func (n *inode) loseUnsyncedWrites(random *rand.Rand) {
@@ -43,28 +64,26 @@ func (n *inode) loseUnsyncedWrites(random *rand.Rand) {
 		return
 	}
 	lossProbability := []float64{0, 0.1, 0.5, 1}[random.IntN(4)]
-	undoEnd := len(n.undoContent)
 	for _, record := range slices.Backward(n.undoRecords) {
-		undoEnd -= record.byteCount
-		for start := 0; start < record.byteCount; start += sectorBytes {
-			if random.Float64() >= lossProbability {
-				continue
-			}
-			sector := n.content[record.offset+start:][:sectorBytes]
-			copy(sector, n.undoContent[undoEnd+start:])
-			if random.IntN(8) == 0 {
-				sector[random.IntN(sectorBytes)] ^= 0xff
-			}
+		if random.Float64() >= lossProbability {
+			continue
+		}
+		n.sectors[record.sectorIndex] = record.previous
+		if random.IntN(8) == 0 {
+			garbled := *cmp.Or(record.previous, &zeroSector)
+			garbled[random.IntN(sectorBytes)] ^= 0xff
+			n.sectors[record.sectorIndex] = &garbled
 		}
 	}
 	if random.Float64() < lossProbability {
-		n.content = n.content[:n.durableBytes+random.IntN(len(n.content)-n.durableBytes+1)&^(sectorBytes-1)]
+		n.sizeBytes = n.durableBytes + random.IntN(n.sizeBytes-n.durableBytes+1)&^(sectorBytes-1)
+		n.sectors = n.sectors[:(n.sizeBytes+sectorBytes-1)/sectorBytes]
 	}
 	n.markDurable()
 }
 
 func (n *inode) cloneInode() *inode {
-	return &inode{bytes.Clone(n.content), n.durableBytes, slices.Clone(n.undoRecords), bytes.Clone(n.undoContent)}
+	return &inode{slices.Clone(n.sectors), n.sizeBytes, n.durableBytes, slices.Clone(n.undoRecords)}
 }
 
 type memoryFile struct {
@@ -98,7 +117,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (byteCount int, err err
 		return 0, err
 	}
 	err = f.accessInode(func(node *inode) error {
-		if byteCount = copy(buffer, node.content[min(int(offset), len(node.content)):]); byteCount < len(buffer) {
+		if byteCount = node.readAt(buffer, int(offset)); byteCount < len(buffer) {
 			return io.EOF
 		}
 		return nil
@@ -133,7 +152,7 @@ func (f *memoryFile) Sync() error {
 
 func (f *memoryFile) GetSize() (size int64, err error) {
 	err = f.accessInode(func(node *inode) error {
-		size = int64(len(node.content))
+		size = int64(node.sizeBytes)
 		return nil
 	})
 	return size, err

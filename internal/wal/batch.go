@@ -19,7 +19,7 @@ import (
 //	0       4      magic "QWAL"
 //	4       2      format version
 //	6       2      1 for a reset batch, otherwise 0
-//	8       16     disk ID
+//	8       16     disk ID: 8 bytes that are constant for a log, and 8 that RenewDiskID replaces
 //	24      8      segment number, which invalidates the stale batches of a recycled file
 //	32      8      sequence
 //	40      24     hard state: term, vote, commit
@@ -35,6 +35,7 @@ const (
 	formatVersion    = 1
 	batchHeaderBytes = 96
 	entryHeaderBytes = 21
+	logIDBytes       = 8
 )
 
 // ErrUnsupportedVersion means that the log was written in a format that this program cannot read.
@@ -53,6 +54,10 @@ type batch struct {
 	// and that entries[0] is a placeholder for a snapshot's position.
 	isReset bool
 	entries []raft.Entry
+}
+
+func (b *batch) hasSameLog(other *batch) bool {
+	return [logIDBytes]byte(b.diskID[:]) == [logIDBytes]byte(other.diskID[:])
 }
 
 func (b *batch) getEncodedBytes() int {

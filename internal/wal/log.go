@@ -96,10 +96,15 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	}
 	hardState := recovered.HardState
 	l.prepare = func() error {
-		if err := l.reopenLastSegment(numbers); err != nil || containsSnapshot {
+		if err := l.reopenLastSegment(numbers); err != nil {
 			return err
 		}
-		return l.Reset(hardState, snapshotPosition)
+		if !containsSnapshot {
+			return l.Reset(hardState, snapshotPosition)
+		}
+		// A copy of the disk can hold a next batch that this one lost in a failed sync.
+		// The empty batch uses up that sequence, so no witness can confuse the two.
+		return l.Append(hardState, nil)
 	}
 	return l, recovered, nil
 }
@@ -163,6 +168,13 @@ func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
 
 // GetDiskID returns the random identity of this log.
 func (l *Log) GetDiskID() [16]byte { return l.diskID }
+
+// RenewDiskID gives the log a new identity, and must precede Prepare. A log that may have been rolled
+// back needs one: it will reuse sequences that a copy of the disk holds with other content.
+func (l *Log) RenewDiskID() {
+	id := l.pool.fileSystem.GenerateID()
+	copy(l.diskID[logIDBytes:], id[:])
+}
 
 // GetSequence returns the number of the last durable batch. Truncation never lowers it.
 func (l *Log) GetSequence() uint64 { return l.sequence.Load() }

@@ -120,9 +120,23 @@ func TestDamageBeforeLastBatchIsReportedAndRepaired(t *testing.T) {
 func TestDamageToLastBatchLowersSequence(t *testing.T) {
 	memory, originalLog, entries := writeLog(t)
 	damageBatch(t, memory, 30, batchHeaderBytes)
-	log, recovered := openLog(t, memory, raft.Position{})
+	log, recovered, err := Open(memory, testDirectory, testOptions, raft.Position{})
+	requireNoError(t, err)
 	if recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[:29]) || log.GetSequence() != originalLog.GetSequence()-1 {
 		t.Fatalf("damage %q, %d entries, sequence %d", recovered.Damage, len(recovered.Entries), log.GetSequence())
+	}
+}
+
+func TestRenewedDiskIDIsDurable(t *testing.T) {
+	memory, originalLog, entries := writeLog(t)
+	renewedLog, _, err := Open(memory, testDirectory, testOptions, raft.Position{})
+	requireNoError(t, err)
+	renewedLog.RenewDiskID()
+	requireNoError(t, renewedLog.Prepare())
+	memory.Crash()
+	log, recovered := openLog(t, memory, raft.Position{})
+	if log.GetDiskID() != renewedLog.GetDiskID() || log.GetDiskID() == originalLog.GetDiskID() || !areEntriesEqual(recovered.Entries, entries) {
+		t.Fatalf("disk ID %x and %d entries, expected the renewed ID and %d", log.GetDiskID(), len(recovered.Entries), len(entries))
 	}
 }
 

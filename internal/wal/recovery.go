@@ -103,7 +103,7 @@ func replaySegments(scans []segmentScan) replay {
 		for index := range scan.batches {
 			b := &scan.batches[index]
 			r.observeHeader(b)
-			if r.lastBatch != nil && (b.sequence != r.lastBatch.sequence+1 || b.diskID != r.lastBatch.diskID) {
+			if r.lastBatch != nil && (b.sequence != r.lastBatch.sequence+1 || !b.hasSameLog(r.lastBatch)) {
 				continue
 			}
 			if index == 0 {
@@ -114,7 +114,7 @@ func replaySegments(scans []segmentScan) replay {
 		}
 		for index := range scan.orphans {
 			// An orphan can lie inside a torn payload, where a client could have forged it without the disk ID.
-			if b := &scan.orphans[index]; r.lastBatch == nil || b.diskID == r.lastBatch.diskID {
+			if b := &scan.orphans[index]; r.lastBatch == nil || b.hasSameLog(r.lastBatch) {
 				r.observeHeader(b)
 			}
 		}

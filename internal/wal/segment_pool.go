@@ -205,6 +205,11 @@ func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 	var spare *segmentFile
 	var err error
 	if len(p.freeNumbers) > 0 {
+		// If a crash kept the rename below but lost the one to freeSuffix, the file would
+		// have two segment names, and releasing the obsolete one would overwrite live data.
+		if err := p.fileSystem.SyncDirectory(p.directory); err != nil {
+			return nil, err
+		}
 		freeNumber, p.freeNumbers = p.freeNumbers[0], p.freeNumbers[1:]
 		spare, err = p.openSegment(freeNumber, freeSuffix)
 	} else {

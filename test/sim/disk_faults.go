@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"quorate/internal/vfs"
+)
+
+const maxDiskImages = 4
+
+// isWithinFaultModel reports whether the nodes that have lost data, with target if it is not nil,
+// are a minority even after removalCount more voters have left. Together with the members that
+// never received a log they must also be no majority: that looks like a majority of lost
+// disks, for which the cluster deliberately waits for the operator.
+func (f *faultInjector) isWithinFaultModel(target *node, removalCount int) bool {
+	lossCount, emptyCount := 0, 0
+	for _, n := range f.nodes {
+		if n.hasLostData || n == target {
+			lossCount++
+		} else if n.initialMembership != nil && !n.isRetired && !n.hasSavedLog && len(f.checker.leaders) > 0 {
+			emptyCount++
+		}
+	}
+	voterCount := f.checker.membership.CountVoters() - f.pendingRemovalCount - removalCount
+	return 2*lossCount < voterCount && 2*(lossCount+emptyCount) <= voterCount
+}
+
+func (f *faultInjector) saveDiskImage(target *node) {
+	images := &f.diskImages[target.id-1]
+	if len(*images) < maxDiskImages {
+		*images = append(*images, target.disk.Clone())
+	} else {
+		(*images)[f.random.IntN(maxDiskImages)] = target.disk.Clone()
+	}
+}
+
+func (f *faultInjector) wipeDisk(target *node) {
+	if f.isWithinFaultModel(target, 0) {
+		target.swapDisk(vfs.NewMemory(f.deriveRandom()))
+	}
+}
+
+// restoreDisk also saves the current disk, so a later restore can return to an abandoned line of history.
+func (f *faultInjector) restoreDisk(target *node) {
+	var image *vfs.Memory
+	if images := f.diskImages[target.id-1]; len(images) > 0 && f.isWithinFaultModel(target, 0) {
+		image = drawElement(f.random, images...).Clone()
+	}
+	for _, n := range f.nodes {
+		if n == target || len(f.diskImages[n.id-1]) == 0 {
+			f.saveDiskImage(n)
+		}
+	}
+	if image != nil {
+		target.swapDisk(image)
+	}
+}
+
+func (f *faultInjector) damageDisk(target *node) {
+	paths := target.disk.ListAllFiles()
+	if len(paths) == 0 || !f.isWithinFaultModel(target, 0) {
+		return
+	}
+	disk, path := target.disk.Clone(), drawElement(f.random, paths...)
+	f.tracef("damaging %s", path)
+	var err error
+	if f.drawChance(0.2) {
+		err = disk.Remove(path)
+	} else {
+		err = disk.DamageFile(path, f.damageContent)
+	}
+	if err != nil {
+		panic(err)
+	}
+	target.swapDisk(disk)
+}
+
+func (f *faultInjector) damageContent(content []byte) []byte {
+	if len(content) == 0 {
+		return content
+	}
+	// Most of a block is padding, so the damage aims at its start.
+	blockStart := f.random.IntN(len(content)) &^ (vfs.BlockBytes - 1)
+	offset := min(blockStart+f.random.IntN(160), len(content)-1)
+	switch f.random.IntN(3) {
+	case 0:
+		content[offset] ^= 1 << f.random.IntN(8)
+	case 1:
+		clear(content[blockStart:min(blockStart+vfs.BlockBytes, len(content))])
+	default:
+		content = content[:offset]
+	}
+	return content
+}

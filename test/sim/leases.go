@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/fsm"
+)
+
+const (
+	lockPrefix = "lock/"
+	// A session key is bound to a lease and never deleted by a client, so it shows the lease's end in the history.
+	sessionPrefix = "session/"
+)
+
+// leaseRecord is what a client knows of a lease, in real time.
+type leaseRecord struct {
+	id  int64
+	ttl time.Duration
+	// safeUntil is ttl after the send time of the last acknowledged grant or renewal.
+	safeUntil         time.Duration
+	isRevokeRequested bool
+	// endTime is when the lease was first seen to have ended, or zero.
+	endTime time.Duration
+}
+
+func (l *leaseRecord) getSessionKey() string { return fmt.Sprint(sessionPrefix, l.id) }
+
+// checkExpiry runs after each update, because a renewal's acknowledgement can arrive after the lease's end.
+func (l *leaseRecord) checkExpiry() {
+	if l.endTime != 0 && l.endTime < l.safeUntil && !l.isRevokeRequested {
+		reportViolation(checkerExpiry, "lease %d with TTL %v ended at %v, expected %v or later", l.id, l.ttl, l.endTime, l.safeUntil)
+	}
+}
+
+func (l *leaseRecord) recordRenewal(sendTime time.Duration) {
+	l.safeUntil = max(l.safeUntil, sendTime+l.ttl)
+	l.checkExpiry()
+}
+
+func (l *leaseRecord) recordEnd(now time.Duration) {
+	if l.endTime == 0 {
+		l.endTime = now
+	}
+	l.checkExpiry()
+}
+
+// submitGrant calls onReady once the lease exists and its session key is written.
+func (n *node) submitGrant(ttlSeconds int64, onReady func(*leaseRecord)) {
+	leases := n.cluster.checker.leases
+	lease := &leaseRecord{id: int64(len(leases) + 1), ttl: time.Duration(ttlSeconds) * time.Second}
+	leases[lease.id] = lease
+	n.submitCommand(fmt.Sprint("grant lease ", lease.id), fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: lease.id, TTL: ttlSeconds}, func(o *operation) {
+		lease.recordRenewal(o.sendTime)
+		n.submitWrite(&write{key: lease.getSessionKey(), lease: lease.id, onApplied: func(int64) { onReady(lease) }})
+	})
+}
+
+func (n *node) submitRenewal(lease *leaseRecord) *operation {
+	return n.submitCommand(fmt.Sprint("renew lease ", lease.id), fsm.KindLeaseRenew, &pb.LeaseKeepAliveRequest{ID: lease.id}, func(o *operation) {
+		var response pb.LeaseKeepAliveResponse
+		o.decodeResponse(&response)
+		if response.GetTTL() > 0 {
+			lease.recordRenewal(o.sendTime)
+		} else {
+			lease.recordEnd(n.cluster.now)
+		}
+	})
+}
+
+func (n *node) submitRevoke(lease *leaseRecord) {
+	lease.isRevokeRequested = true
+	n.submitCommand(fmt.Sprint("revoke lease ", lease.id), fsm.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: lease.id}, func(*operation) {})
+}
+
+// checkDeletion accepts a client's delete of one key, or the end of a lease with exactly its keys.
+// previous is the version that the first change deleted.
+func (k *checker) checkDeletion(changes []change, previous version) {
+	revision := changes[0].revision
+	lease := k.leases[previous.lease]
+	if lease == nil || !slices.ContainsFunc(changes, func(c change) bool { return c.key == lease.getSessionKey() }) {
+		if len(changes) != 1 || previous == (version{}) {
+			reportViolation(checkerRevisions, "no request explains changes %+v", changes)
+		}
+		if strings.HasPrefix(changes[0].key, lockPrefix) && !k.releasedTokens[previous.createRevision] {
+			reportViolation(checkerLocks, "%s was deleted at revision %d, but its holder %+v did not release it", changes[0].key, revision, previous)
+		}
+		return
+	}
+	k.cluster.counters["lease end"]++
+	lease.recordEnd(k.cluster.now)
+	for key := range k.history.keys {
+		isDeleted := slices.Contains(changes, change{key: key, revision: revision})
+		if isBound := k.history.getVersion(key, revision-1).lease == lease.id; isDeleted != isBound {
+			reportViolation(checkerExpiry, "end of lease %d at revision %d: %s has isDeleted %t and isBound %t", lease.id, revision, key, isDeleted, isBound)
+		}
+	}
+}

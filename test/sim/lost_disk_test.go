@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/vfs"
+)
+
+var (
+	threeReplicas = clusterConfig{replicaCount: 3}
+	fiveReplicas  = clusterConfig{replicaCount: 5}
+)
+
+// requireLaggardNotElected stops leader, the only intact copy of the last writes, and reconnects the other nodes.
+func (s *scenario) requireLaggardNotElected(leader *node) {
+	leader.killProcess()
+	s.filter = nil
+	s.network.healLinks()
+	s.requireNoElection(s.listNodesExcept(leader)...)
+}
+
+// catchUpPartially restarts n with disk, and lets it save only some of the writes that it acknowledged before.
+func (s *scenario) catchUpPartially(leader, laggard, n *node, disk *vfs.Memory) {
+	s.network.isolateNodes(verdictDrop, laggard)
+	prefixIndex := leader.replica.GetStatus().LastIndex + 5
+	s.commitWrites(leader, 15)
+	s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index >= prefixIndex })
+	n.restartWithDisk(disk)
+	s.waitUntil("a saved prefix", func() bool { return n.replica.GetStatus().SavedIndex >= prefixIndex })
+}
+
+func TestWipedReplicaSavesPrefixAndRestarts(t *testing.T) {
+	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
+		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
+		s.catchUpPartially(leader, laggard, wiped, s.newEmptyDisk())
+		wiped.restartProcess()
+		s.requireLaggardNotElected(leader)
+	})
+}
+
+func TestLeftoverWitnessIsOvertakenDuringCatchUp(t *testing.T) {
+	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
+		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
+		s.catchUpPartially(leader, laggard, restored, restored.disk.Clone())
+		// Each start writes a batch, which takes the sequence past that of the former witness.
+		for range 30 {
+			restored.restartProcess()
+		}
+		s.requireLaggardNotElected(leader)
+	})
+}
+
+func TestOldDiskHoldsLongerLogThatWasTruncated(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		restored, laggard, leader := nodes[0], nodes[1], nodes[2]
+		s.network.isolateNodes(verdictDrop, restored)
+		for range 30 {
+			restored.submitWrite(&write{key: "uncommitted"})
+			s.runFor(time.Millisecond)
+		}
+		restored.killProcess()
+		oldDisk := restored.disk.Clone()
+		s.electLeader(leader)
+		s.commitWrites(leader, 1)
+		s.network.healLinks()
+		s.network.isolateNodes(verdictDrop, laggard)
+		restored.startProcess()
+		s.commitWrites(leader, 1)
+		restored.restartWithDisk(oldDisk)
+		s.requireLaggardNotElected(leader)
+	})
+}
+
+func TestSecondRollbackReturnsToHigherSequence(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
+		olderDisk := restored.disk.Clone()
+		s.commitWrites(leader, 30)
+		oldDisk := restored.disk.Clone()
+		// The catch-up takes a few batches, so the witness stays below the sequence of oldDisk.
+		restored.restartWithDisk(olderDisk)
+		s.waitUntil("verification", restored.replica.IsVerified)
+		s.network.isolateNodes(verdictDrop, laggard)
+		s.commitWrites(leader, 1)
+		restored.restartWithDisk(oldDisk)
+		s.requireLaggardNotElected(leader)
+	})
+}
+
+func TestOldDiskFormsNoQuorumWithTwoLaggards(t *testing.T) {
+	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		oldDisk := nodes[2].disk.Clone()
+		nodes[3].killProcess()
+		nodes[4].killProcess()
+		s.commitWrites(nodes[0], 1)
+		nodes[0].killProcess()
+		nodes[1].killProcess()
+		nodes[2].restartWithDisk(oldDisk)
+		nodes[3].startProcess()
+		nodes[4].startProcess()
+		s.requireNoElection(nodes[2:]...)
+	})
+}
+
+func TestWipedVoterIgnoresDelayedVoteRequest(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		candidate, leader, wiped := nodes[0], nodes[1], nodes[2]
+		s.deposeLeader()
+		candidate.rebootMachine()
+		candidate.startProcess()
+		s.candidates = []*node{candidate}
+		s.setFilter(verdictHold, func(m *raft.Message) bool { return m.Type == raft.MessageVote && m.To == wiped.id })
+		s.waitUntil("a vote request", func() bool { return len(s.network.held) > 0 })
+		s.runFor(10 * time.Millisecond)
+		// The candidate lacks only the held vote, and sleeps through the next term.
+		candidate.pausedUntil, s.filter = s.now+3*time.Second, nil
+		s.network.cutLinks([]*node{leader}, []*node{candidate}, verdictDrop)
+		s.electLeader(leader)
+		s.commitWrites(leader, 1)
+		leader.killProcess()
+		wiped.restartWithDisk(s.newEmptyDisk())
+		s.network.releaseHeld()
+		s.requireNoElection(candidate)
+	})
+}
+
+func TestRolledBackLeaderCannotWinSameTermAgain(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader := nodes[0]
+		s.deposeLeader()
+		oldDisk := leader.disk.Clone()
+		// Without appends, the voters' logs do not rule out the old disk.
+		s.setFilter(verdictDrop, func(m *raft.Message) bool { return m.Type == raft.MessageAppend })
+		s.electLeader(leader)
+		firstTerm := leader.replica.GetTerm()
+		s.runFor(10 * time.Millisecond)
+		leader.restartWithDisk(oldDisk)
+		s.electLeader(leader)
+		if term := leader.replica.GetTerm(); term <= firstTerm {
+			reportViolation(checkerSingleLeader, "n%d leads term %d after it led term %d", leader.id, term, firstTerm)
+		}
+	})
+}
+
+func TestEmptyVoterIsNotVerifiedBeforeItHasLog(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
+		s.network.isolateNodes(verdictDrop, laggard)
+		s.commitWrites(leader, 1)
+		s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
+		wiped.restartWithDisk(s.newEmptyDisk())
+		s.deposeLeader()
+		s.network.healLinks()
+		s.electLeader(leader)
+		s.runFor(500 * time.Millisecond) // Heartbeats announce the unanimous election.
+		s.requireLaggardNotElected(leader)
+	})
+}
+
+func TestUnverifiedCandidateNeedsEveryVote(t *testing.T) {
+	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		rival, sharedVoter, restored := nodes[0], nodes[1], nodes[2]
+		s.deposeLeader()
+		oldDisk, term := restored.disk.Clone(), restored.replica.GetTerm()
+		// The rival collects the vote of restored two terms ahead, and that of sharedVoter is delayed.
+		s.candidates = []*node{rival}
+		s.filter = func(m *raft.Message) verdict {
+			switch {
+			case m.Type != raft.MessageVote || (m.Term == term+2 && m.To == restored.id):
+				return verdictDeliver
+			case m.Term == term+2 && m.To == sharedVoter.id:
+				return verdictHold
+			}
+			return verdictDrop
+		}
+		s.waitUntil("the rival's second campaign", func() bool { return len(s.network.held) > 0 })
+		s.runFor(10 * time.Millisecond)
+		rival.pausedUntil, s.filter = s.now+6*time.Second, nil
+		// The other three are a verified majority that would grant the term in between.
+		restored.restartWithDisk(oldDisk)
+		s.requireNoElection(restored)
+	})
+}
+
+func TestDeposedLeaderCannotAdmitWipedReplica(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		deposed, leader, wiped := nodes[0], nodes[1], nodes[2]
+		s.transferUnnoticed(deposed, leader)
+		s.commitWrites(leader, 1)
+		s.network.isolateNodes(verdictDrop, leader)
+		s.runFor(10 * time.Millisecond) // No message in flight tells the wiped replica of the new term.
+		wiped.restartWithDisk(s.newEmptyDisk())
+		read, lastIndex := deposed.submitRead("key"), deposed.replica.GetStatus().LastIndex
+		s.waitUntil("the saved admission entry", func() bool { return wiped.replica.GetStatus().SavedIndex > lastIndex })
+		s.requireNever("a stale quorum", func() bool {
+			return wiped.replica.IsVerified() || read.hasSucceeded() || deposed.replica.GetStatus().CommitIndex > lastIndex
+		})
+	})
+}
+
+func TestLeaderResignsWhenMajorityReboots(t *testing.T) {
+	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		for _, n := range nodes[2:] {
+			n.rebootMachine()
+			n.startProcess()
+		}
+		s.waitUntil("the resignation", func() bool { return !nodes[0].isLeader() })
+	})
+}
+
+func TestTrustDiskEndsWaitForMissingMember(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		for _, n := range nodes {
+			n.rebootMachine()
+		}
+		survivors := nodes[:2]
+		for _, n := range survivors {
+			n.startProcess()
+		}
+		s.requireNoElection(survivors...)
+		if reason := nodes[0].replica.GetStatus().WaitReason; !strings.Contains(reason, "n3") || !strings.Contains(reason, "trust-disk") {
+			reportViolation("schedule", "wait reason %q names no member or no command", reason)
+		}
+		for _, n := range survivors {
+			n.killProcess()
+			if err := replica.TrustDisk(n.disk, dataDirectory, &n.witness); err != nil {
+				panic(err)
+			}
+			n.startProcess()
+		}
+		s.commitWrites(nodes[0], 1)
+	})
+}
+
+func TestUnanimousLeaderOutlastsSlowSnapshotTransfer(t *testing.T) {
+	runScenario(t, clusterConfig{replicaCount: 3, retainedLogBytes: 1}, func(s *scenario, nodes []*node) {
+		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
+		laggard.rebootMachine()
+		s.commitWrites(leader, 5)
+		s.setFilter(verdictHold, func(m *raft.Message) bool { return m.Type == raft.MessageSnapshot })
+		s.deposeLeader()
+		wiped.restartWithDisk(s.newEmptyDisk())
+		laggard.startProcess()
+		s.electLeader(leader)
+		s.requireNever("the leader resigned", func() bool { return !leader.isLeader() })
+	})
+}
+
+func TestAddedVoterThatNeverStartedDoesNotBlockRecovery(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		joiner := s.addNode()
+		s.network.isolateNodes(verdictDrop, joiner)
+		change := raft.MembershipChange{Kind: raft.ChangeAdd, Member: describeMember(joiner.id)}
+		if err := nodes[0].replica.ProposeChange(change, nil); err != nil {
+			panic(err)
+		}
+		s.waitUntil("the addition", func() bool { return len(s.checker.membership) == 4 })
+		for _, n := range nodes {
+			n.rebootMachine()
+			n.startProcess()
+		}
+		s.candidates = slices.Clone(nodes)
+		s.commitWrites(nodes[0], 1)
+		s.network.healLinks()
+		s.waitUntil("the automatic promotion", func() bool { return s.checker.membership.IsVoter(joiner.id) })
+	})
+}

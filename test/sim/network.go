@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/snapshot"
+)
+
+var errTransferFailed = errors.New("simulated snapshot transfer failure")
+
+// verdict is the fate of a message.
+type verdict int
+
+const (
+	verdictDeliver verdict = iota
+	verdictDrop
+	// verdictHold keeps a message until releaseHeld, as a retransmitting connection does.
+	verdictHold
+)
+
+// envelope is a message in flight.
+type envelope struct {
+	from, to *node
+	frame    []byte
+	// stream is the encoded snapshot if frame is its header.
+	stream       []byte
+	contactTimes [maxNodeCount]time.Duration
+}
+
+// network delivers messages out of order, also to later incarnations of their recipient.
+type network struct {
+	cluster  *cluster
+	maxDelay time.Duration
+	// A straggler is a message that is delayed by up to four election timeouts.
+	lossRate, duplicationRate, stragglerRate float64
+	// isOrdered keeps the order of a link's messages, except for stragglers.
+	isOrdered bool
+	// links holds the verdict for each sender and recipient index.
+	links [maxNodeCount][maxNodeCount]verdict
+	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
+	intercept func(*raft.Message) verdict
+
+	held          []*envelope
+	deliveryTimes [maxNodeCount][maxNodeCount]time.Duration
+	message       raft.Message
+}
+
+// transport implements replica.Transport.
+type transport struct{ node *node }
+
+func (t transport) SetMembership(raft.Membership) {}
+
+func (t transport) Send(to raft.MemberID, frame []byte) {
+	c := t.node.cluster
+	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame)})
+}
+
+func (t transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error)) {
+	c := t.node.cluster
+	var stream bytes.Buffer
+	err := snapshot.Write(&stream, s)
+	if !c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: header, stream: stream.Bytes()}) {
+		err = errTransferFailed
+	}
+	t.node.scheduleInProcess(c.drawDuration(20*c.network.maxDelay), func() { done(err) })
+}
+
+// sendEnvelope reports whether e is on its way.
+func (w *network) sendEnvelope(e *envelope) bool {
+	c, m := w.cluster, &w.message
+	if err := m.Decode(e.frame); err != nil {
+		panic(fmt.Sprintf("n%d sent an undecodable frame: %v", e.from.id, err))
+	}
+	m.From, m.To = e.from.id, e.to.id
+	c.checker.observeMessage(m)
+	e.from.contactTimes[m.From-1] = c.now
+	e.contactTimes = e.from.contactTimes
+
+	fate := w.links[m.From-1][m.To-1]
+	if w.intercept != nil {
+		if overruled := w.intercept(m); fate == verdictDeliver {
+			fate = overruled
+		}
+	}
+	if c.drawChance(w.lossRate) {
+		fate = verdictDrop
+	}
+	if c.trace != nil {
+		c.tracef("%s%s", formatMessage(m), []string{"", " DROPPED", " HELD"}[fate])
+	}
+	switch fate {
+	case verdictHold:
+		w.held = append(w.held, e)
+	case verdictDeliver:
+		w.scheduleDelivery(e)
+		if c.drawChance(w.duplicationRate) {
+			w.scheduleDelivery(e)
+		}
+	case verdictDrop:
+	}
+	return fate == verdictDeliver
+}
+
+func (w *network) scheduleDelivery(e *envelope) {
+	c := w.cluster
+	delay := c.drawDuration(w.maxDelay)
+	switch deliveryTime := &w.deliveryTimes[e.from.id-1][e.to.id-1]; {
+	case c.drawChance(w.stragglerRate):
+		delay = c.drawDuration(4 * c.config.electionTimeout)
+	case e.stream != nil:
+		delay *= 20
+	case w.isOrdered:
+		*deliveryTime = max(*deliveryTime, c.now+delay)
+		delay = *deliveryTime - c.now
+	}
+	c.scheduleAfter(delay, func() { w.deliverEnvelope(e) })
+}
+
+func (w *network) deliverEnvelope(e *envelope) {
+	c, recipient := w.cluster, e.to
+	if !recipient.isRunning() {
+		return
+	}
+	if c.now < recipient.pausedUntil {
+		recipient.scheduleInProcess(0, func() { w.deliverEnvelope(e) })
+		return
+	}
+	for index, contactTime := range e.contactTimes {
+		recipient.contactTimes[index] = max(recipient.contactTimes[index], contactTime)
+	}
+	if e.stream == nil {
+		recipient.replica.ReceiveFrame(e.from.id, e.frame)
+	} else {
+		received, err := snapshot.Read(bytes.NewReader(e.stream))
+		if err != nil {
+			panic(fmt.Sprintf("n%d sent an unreadable snapshot: %v", e.from.id, err))
+		}
+		c.counters["snapshot transfer"]++
+		recipient.replica.ReceiveSnapshot(e.from.id, e.frame, received)
+	}
+	recipient.scheduleSignaledStages()
+}
+
+// releaseHeld delivers the held messages, whatever the state of their links.
+func (w *network) releaseHeld() {
+	w.cluster.tracef("releasing %d held messages", len(w.held))
+	for _, e := range w.held {
+		w.scheduleDelivery(e)
+	}
+	w.held = nil
+}
+
+// cutLinks applies fate to the messages from senders to recipients.
+func (w *network) cutLinks(senders, recipients []*node, fate verdict) {
+	for _, sender := range senders {
+		for _, recipient := range recipients {
+			w.links[sender.id-1][recipient.id-1] = fate
+		}
+	}
+}
+
+// isolateNodes applies fate in both directions between side and all other nodes.
+func (w *network) isolateNodes(fate verdict, side ...*node) {
+	others := w.cluster.listNodesExcept(side...)
+	w.cutLinks(side, others, fate)
+	w.cutLinks(others, side, fate)
+}
+
+func (c *cluster) listNodesExcept(excluded ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+}
+
+func (w *network) healLinks() {
+	w.cluster.tracef("links heal")
+	w.links = [maxNodeCount][maxNodeCount]verdict{}
+}
+
+func (w *network) reportConnections(started *node) {
+	for _, peer := range w.cluster.listNodesExcept(started) {
+		peer.scheduleInProcess(w.cluster.drawDuration(w.maxDelay), func() { peer.replica.ReportPeerConnected(started.id) })
+	}
+}
+
+func (w *network) reportPeerDown(stopped *node) {
+	for _, peer := range w.cluster.listNodesExcept(stopped) {
+		peer.scheduleInProcess(w.cluster.drawDuration(w.maxDelay), func() { peer.replica.ReportPeerDown(stopped.id) })
+	}
+}
+
+var messageTypeNames = map[raft.MessageType]string{
+	raft.MessageAppend: "append", raft.MessageAppendResponse: "append-response", raft.MessagePreVote: "pre-vote",
+	raft.MessagePreVoteResponse: "pre-vote-response", raft.MessageVote: "vote", raft.MessageVoteResponse: "vote-response",
+	raft.MessageSnapshot: "snapshot", raft.MessageTimeoutNow: "timeout-now", raft.MessageResign: "resign",
+}
+
+func formatMessage(m *raft.Message) string {
+	return fmt.Sprintf("n%d>n%d %s term=%d incarnation=%x target=%x verified=%t rejected=%t position=%d/%d entries=%d commit=%d "+
+		"match=%d epoch=%d round=%d read=%d@%d admission=%d proposals=%d accepted=%d",
+		m.From, m.To, messageTypeNames[m.Type], m.Term, m.Incarnation[:2], m.Target[:2], m.IsVerified, m.IsRejected, m.Index, m.LogTerm,
+		len(m.Entries), m.Commit, m.MatchIndex, m.Epoch, m.Round, m.ReadSequence, m.ReadIndex, m.AdmissionIndex, len(m.Proposals), m.AcceptedSequence)
+}

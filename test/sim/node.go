@@ -1,0 +1,301 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"quorate/internal/clock"
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/vfs"
+	"quorate/internal/wal"
+)
+
+const (
+	dataDirectory = "/data"
+	segmentBytes  = 16 * vfs.BlockBytes
+)
+
+// errProcessDied fails the I/O that a process would have done after its death, until its step returns.
+var errProcessDied = errors.New("simulated process death")
+
+// node is a machine: a disk, a witness, clocks and at most one replica process.
+type node struct {
+	cluster           *cluster
+	id                raft.MemberID
+	initialMembership raft.Membership
+	disk              *vfs.Memory
+	witness           wal.MemoryWitness
+	clock             nodeClock
+	// hasLostData is set from the loss of synced data until the replica is verified again.
+	hasLostData bool
+	hasSavedLog bool
+	// isRetired means that the member was removed and never starts again.
+	isRetired          bool
+	isRemovalRequested bool
+	// contactTimes holds, per node, the latest send time that has causally reached this one.
+	contactTimes [maxNodeCount]time.Duration
+
+	// interceptIO, if set, runs before each disk or witness operation and can fail it.
+	interceptIO func(vfs.Operation) error
+	// onStop, if set, runs after the process has ended.
+	onStop func()
+
+	process
+}
+
+// process is the state that ends with a replica's process.
+type process struct {
+	replica      *replica.Replica
+	isDying      bool
+	pausedUntil  time.Duration
+	stalledUntil [replica.StageCount]time.Duration
+	isScheduled  [replica.StageCount]bool
+	// observedRevision is the last revision that the checker has read from this replica.
+	observedRevision int64
+}
+
+func (c *cluster) addNode() *node {
+	n := &node{cluster: c, id: raft.MemberID(len(c.nodes) + 1)}
+	n.replaceDisk(vfs.NewMemory(c.deriveRandom()))
+	n.clock = newNodeClock(c)
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *cluster) deriveRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
+}
+
+func (n *node) replaceDisk(disk *vfs.Memory) {
+	n.disk = disk
+	disk.SetFaultHook(func(operation vfs.Operation, _ string) error { return n.checkIO(operation) })
+}
+
+func (n *node) checkIO(operation vfs.Operation) error {
+	if n.isDying {
+		return errProcessDied
+	}
+	if n.interceptIO == nil {
+		return nil
+	}
+	err := n.interceptIO(operation)
+	if errors.Is(err, errProcessDied) {
+		n.isDying = true
+		n.disk.KillProcess()
+	}
+	return err
+}
+
+// interceptedWitness makes each witness update a point at which the process can die.
+type interceptedWitness struct {
+	*wal.MemoryWitness
+	node *node
+}
+
+const operationWitness vfs.Operation = "update witness"
+
+func (w interceptedWitness) Store(diskID [16]byte, sequence uint64) error {
+	if err := w.node.checkIO(operationWitness); err != nil {
+		return err
+	}
+	return w.MemoryWitness.Store(diskID, sequence)
+}
+
+func (w interceptedWitness) Remove() error {
+	if err := w.node.checkIO(operationWitness); err != nil {
+		return err
+	}
+	return w.MemoryWitness.Remove()
+}
+
+func (n *node) isRunning() bool { return n.replica != nil }
+
+func (n *node) isLeader() bool { return n.isRunning() && n.replica.GetStatus().LeaderID == n.id }
+
+// startProcess does nothing if the process runs, or the member was removed or has not joined yet.
+func (n *node) startProcess() {
+	if n.isRunning() || n.isRetired || n.initialMembership == nil {
+		return
+	}
+	c, config := n.cluster, &n.cluster.config
+	c.tracef("n%d starts", n.id)
+	logger := slog.New(slog.DiscardHandler)
+	if c.trace != nil {
+		logger = slog.New(slog.NewTextHandler(c.trace, &slog.HandlerOptions{ReplaceAttr: omitWallTime})).With("node", n.id)
+	}
+	opened, err := replica.Open(replica.Config{
+		ClusterID: 1, MemberID: n.id, InitialMembership: n.initialMembership,
+		FS: n.disk, DataDirectory: dataDirectory, Witness: interceptedWitness{&n.witness, n},
+		Transport: transport{n}, Clock: &n.clock, Random: c.deriveRandom(), Logger: logger,
+		ElectionTimeout: config.electionTimeout, UseLeaderLease: config.useLeaderLease,
+		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
+		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
+		WAL: wal.Options{SegmentBytes: segmentBytes},
+	})
+	if err != nil || n.isDying {
+		n.handleFatalError(err)
+		return
+	}
+	n.replica = opened
+	c.checker.checkWitness(n)
+	c.checker.observeAppliedState(n)
+	c.network.reportConnections(n)
+	n.scheduleTimer()
+	n.scheduleSignaledStages()
+}
+
+func omitWallTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey || attribute.Key == "duration" {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
+// killProcess ends the process without closing anything.
+func (n *node) killProcess() {
+	n.cluster.tracef("n%d stops", n.id)
+	n.process = process{}
+	n.disk.KillProcess()
+	if n.onStop != nil {
+		n.onStop()
+	}
+}
+
+// rebootMachine is a power loss: unsynced data, the witness and the clocks' origins are lost.
+func (n *node) rebootMachine() {
+	n.killProcess()
+	n.cluster.tracef("n%d loses power", n.id)
+	n.disk.Crash()
+	n.witness, n.clock = wal.MemoryWitness{}, newNodeClock(n.cluster)
+}
+
+// closeProcess ends the process as Replica.Run does, which must complete every pending request.
+func (n *node) closeProcess() {
+	if n.isRunning() {
+		_ = n.replica.Close()
+		n.cluster.checker.checkPendingOperations(n)
+		n.cluster.checker.checkCompletedOperations()
+		n.cluster.network.reportPeerDown(n)
+	}
+	n.killProcess()
+}
+
+// swapDisk stops the process and gives the node an older or empty disk. The witness stays.
+func (n *node) swapDisk(disk *vfs.Memory) {
+	n.killProcess()
+	n.cluster.tracef("n%d gets another disk", n.id)
+	n.replaceDisk(disk)
+	n.hasLostData, n.hasSavedLog = true, false
+}
+
+func (n *node) handleFatalError(err error) {
+	n.cluster.tracef("n%d fails: %v", n.id, err)
+	switch {
+	case n.isDying:
+		n.killProcess()
+	case errors.Is(err, replica.ErrRemoved):
+		n.cluster.checker.checkRemoval(n)
+		n.isRetired, n.hasLostData = true, false
+		n.closeProcess()
+	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC):
+		n.closeProcess()
+	default:
+		reportViolation(checkerLiveness, "n%d stopped without an injected cause: %v", n.id, err)
+	}
+}
+
+// scheduleInProcess runs action after delay and any pause, unless the current process has ended by then.
+func (n *node) scheduleInProcess(delay time.Duration, action func()) {
+	c, current := n.cluster, n.replica
+	c.scheduleAfter(delay, func() {
+		switch {
+		case n.replica != current || current == nil:
+		case c.now < n.pausedUntil:
+			// What waited during a pause runs in any order.
+			n.scheduleInProcess(n.pausedUntil-c.now+c.drawDuration(time.Millisecond), action)
+		default:
+			action()
+			n.scheduleSignaledStages()
+		}
+	})
+}
+
+func (n *node) scheduleTimer() {
+	n.scheduleInProcess(n.cluster.drawDuration(n.cluster.config.electionTimeout/15), func() {
+		n.scheduleTimer()
+		n.runStage(replica.StageConsensus)
+	})
+}
+
+func (n *node) scheduleSignaledStages() {
+	for stage := range replica.StageCount {
+		if !n.isRunning() || n.isScheduled[stage] || !n.replica.TakeSignal(stage) {
+			continue
+		}
+		maxDelay := n.cluster.config.maxStepDelay
+		if stage == replica.StageStorage {
+			maxDelay = n.cluster.config.maxSyncDelay
+		}
+		n.isScheduled[stage] = true
+		n.scheduleStage(stage, n.cluster.drawDuration(maxDelay))
+	}
+}
+
+func (n *node) scheduleStage(stage replica.Stage, delay time.Duration) {
+	n.scheduleInProcess(delay, func() {
+		if remaining := n.stalledUntil[stage] - n.cluster.now; remaining > 0 {
+			n.scheduleStage(stage, remaining)
+			return
+		}
+		n.isScheduled[stage] = false
+		n.runStage(stage)
+	})
+}
+
+func (n *node) runStage(stage replica.Stage) {
+	checker := &n.cluster.checker
+	n.replica.TakeSignal(stage)
+	err := n.replica.Step(stage)
+	if stage == replica.StageApply {
+		checker.observeHistory(n)
+		if err == nil {
+			checker.observeAppliedState(n)
+		}
+	}
+	checker.checkCompletedOperations()
+	if err != nil || n.isDying {
+		n.handleFatalError(err)
+	} else if (n.hasLostData || !n.hasSavedLog) && n.replica.IsVerified() {
+		if n.hasLostData {
+			n.cluster.counters["recovery from data loss"]++
+		}
+		n.hasLostData, n.hasSavedLog = false, n.replica.GetStatus().SavedIndex > 0
+	}
+}
+
+// nodeClock drifts within the documented limits: 10% for Boot, which NTP slews, and 0.05% for Raw.
+type nodeClock struct {
+	cluster           *cluster
+	origin            clock.Sample
+	originTime        time.Duration
+	bootRate, rawRate float64
+}
+
+func newNodeClock(c *cluster) nodeClock {
+	uptime := c.drawDuration(drawElement(c.random, time.Second, time.Hour))
+	k := nodeClock{cluster: c, origin: clock.Sample{Boot: uptime, Raw: uptime}, originTime: c.now, bootRate: 1, rawRate: 1}
+	if c.config.hasClockDrift {
+		k.bootRate, k.rawRate = drawElement(c.random, 0.9, 1, 1.1), drawElement(c.random, 0.9995, 1.0005)
+	}
+	return k
+}
+
+// ReadSample implements clock.Clock.
+func (k *nodeClock) ReadSample() clock.Sample {
+	elapsed := float64(k.cluster.now - k.originTime)
+	return clock.Sample{Boot: k.origin.Boot + time.Duration(elapsed*k.bootRate), Raw: k.origin.Raw + time.Duration(elapsed*k.rawRate)}
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/auth"
+	"quorate/internal/fsm"
+	"quorate/internal/mvcc"
+	"quorate/internal/replica"
+)
+
+// operation is one client request to one replica process.
+type operation struct {
+	node        *node
+	replica     *replica.Replica
+	description string
+	// readKey is set for a linearizable read.
+	readKey  string
+	sendTime time.Duration
+	// minRevision is the highest revision that any replica had applied at sendTime.
+	minRevision int64
+	// checkSuccess runs once the history includes the operation's revision.
+	checkSuccess func(*operation)
+
+	isDone bool
+	err    error
+	// revision is that of the response header.
+	revision int64
+	response []byte
+	keyValue mvcc.KeyValue
+}
+
+func (o *operation) hasSucceeded() bool { return o.isDone && o.err == nil }
+
+// CompleteProposal implements replica.ProposalWaiter.
+func (o *operation) CompleteProposal(result *fsm.Result) {
+	o.revision, o.response = result.Revision, bytes.Clone(result.Response)
+	o.recordCompletion(result.Err)
+}
+
+// CompleteRead implements replica.ReadWaiter.
+func (o *operation) CompleteRead(err error) {
+	if err == nil {
+		o.keyValue, _, o.revision = o.replica.GetMachine().GetStore().GetLatest([]byte(o.readKey))
+	}
+	o.recordCompletion(err)
+}
+
+func (o *operation) recordCompletion(err error) {
+	if o.isDone {
+		reportViolation(checkerLiveness, "%s was completed twice", o.description)
+	}
+	o.isDone, o.err = true, err
+	checker := &o.node.cluster.checker
+	checker.completedOperations = append(checker.completedOperations, o)
+}
+
+func (o *operation) decodeResponse(response proto.Message) {
+	if err := proto.Unmarshal(o.response, response); err != nil {
+		panic(fmt.Sprintf("decode response of %s: %v", o.description, err))
+	}
+}
+
+// submitOperation hands o to the node's process, which must be running. A paused process gets it when it resumes.
+func (n *node) submitOperation(o *operation, submit func() error) *operation {
+	c := n.cluster
+	o.node, o.replica, o.sendTime, o.minRevision = n, n.replica, c.now, c.checker.history.getLastRevision()
+	o.description = fmt.Sprintf("%s, sent to n%d at %v", o.description, n.id, c.now)
+	c.tracef("%s", o.description)
+	n.scheduleInProcess(0, func() {
+		if err := submit(); err != nil {
+			o.isDone, o.err = true, err
+		} else {
+			c.checker.submittedOperations = append(c.checker.submittedOperations, o)
+		}
+	})
+	return o
+}
+
+func (n *node) submitCommand(description string, kind fsm.Kind, request proto.Message, checkSuccess func(*operation)) *operation {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		panic(fmt.Sprintf("encode %s: %v", description, err))
+	}
+	o := &operation{description: description, checkSuccess: checkSuccess}
+	return n.submitOperation(o, func() error {
+		return n.replica.Propose(fsm.AppendCommand(nil, kind, auth.Identity{}, encoded), replica.PriorityNormal, o)
+	})
+}
+
+func (n *node) submitRead(key string) *operation {
+	o := &operation{description: "read " + key, readKey: key, checkSuccess: n.cluster.checker.checkRead}
+	return n.submitOperation(o, func() error { return n.replica.RequestRead(o) })
+}
+
+// write is a put or a delete, optionally conditional on one revision of guardKey.
+type write struct {
+	key      string
+	isDelete bool
+	lease    int64
+	// guardKey, if set, must have guardRevision as the revision that guardTarget selects.
+	guardKey      string
+	guardTarget   pb.Compare_CompareTarget
+	guardRevision int64
+	// onApplied, if set, receives the revision if the write is acknowledged as performed.
+	onApplied func(revision int64)
+
+	// value is unique within a run.
+	value      string
+	isRejected bool
+	// revision is set once the history contains the put.
+	revision int64
+}
+
+func (n *node) submitWrite(w *write) *operation {
+	checker := &n.cluster.checker
+	checker.registerWrite(w)
+	request := &pb.TxnRequest{Success: []*pb.RequestOp{{
+		Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(w.key), Value: []byte(w.value), Lease: w.lease}},
+	}}}
+	if w.isDelete {
+		request.Success[0].Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(w.key)}}
+	}
+	if w.guardKey != "" {
+		compare := &pb.Compare{Key: []byte(w.guardKey), Target: w.guardTarget, TargetUnion: &pb.Compare_ModRevision{ModRevision: w.guardRevision}}
+		if w.guardTarget == pb.Compare_CREATE {
+			compare.TargetUnion = &pb.Compare_CreateRevision{CreateRevision: w.guardRevision}
+		}
+		request.Compare = []*pb.Compare{compare}
+	}
+	return n.submitCommand("write "+w.value+" to "+w.key, fsm.KindTxn, request, func(o *operation) {
+		var response pb.TxnResponse
+		o.decodeResponse(&response)
+		o.revision = response.GetHeader().GetRevision()
+		checker.checkWrite(o, w, &response)
+		if response.GetSucceeded() && w.onApplied != nil {
+			w.onApplied(o.revision)
+		}
+	})
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/vfs"
+)
+
+const (
+	// livenessTimeout bounds each step of the recovery once all faults have ended.
+	livenessTimeout = 30 * time.Second
+	pollInterval    = 50 * time.Millisecond
+)
+
+func drawConfig(random *rand.Rand) clusterConfig {
+	timeout := drawElement(random, 500*time.Millisecond, time.Second, time.Second, 2*time.Second)
+	return clusterConfig{
+		replicaCount: drawElement(random, 1, 3, 3, 3, 3, 3, 5, 5, 5, 5), electionTimeout: timeout,
+		useLeaderLease: random.IntN(2) == 0, hasClockDrift: random.IntN(2) == 0,
+		historyBytes:     drawElement[int64](random, 0, 2000),
+		snapshotLogBytes: drawElement[int64](random, 0, 10*vfs.BlockBytes, 60*vfs.BlockBytes),
+		retainedLogBytes: drawElement[int64](random, 0, 500, 5000),
+		maxInflightBytes: drawElement[int64](random, 0, 1000),
+		maxStepDelay:     drawElement(random, 100*time.Microsecond, timeout/200),
+		maxSyncDelay:     drawElement(random, time.Millisecond, timeout/50, timeout/10),
+	}
+}
+
+// runSeed simulates a workload under random faults and then the recovery. It returns the first violation.
+func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := newCluster(random, drawConfig(random), trace)
+	c.tracef("seed %d: %+v", seed, c.config)
+	return c, c.capturePanic(func() {
+		duration := time.Duration(drawElement(random, 6, 12, 24)) * c.config.electionTimeout
+		faults := startFaults(c, duration)
+		for range 1 + random.IntN(3) {
+			(&worker{cluster: c, endTime: duration, maxInterval: c.config.electionTimeout / drawElement[time.Duration](random, 2, 10)}).scheduleRequest()
+		}
+		c.startProcesses()
+		c.scheduleOperator()
+		c.runFor(duration)
+		faults.stopFaults()
+		c.checkRecovery()
+	})
+}
+
+func (c *cluster) startProcesses() {
+	for _, n := range c.nodes {
+		n.startProcess()
+	}
+}
+
+// checkRecovery requires that every member serves again, completes every request,
+// expires every lease and converges to the history.
+func (c *cluster) checkRecovery() {
+	var probes [maxNodeCount][2]*operation
+	c.requireOfMembers("serve a write and a read", func(n *node) bool {
+		probe := &probes[n.id-1]
+		if probe[0] == nil || probe[0].replica != n.replica || probe[0].err != nil || probe[1].err != nil {
+			*probe = [2]*operation{n.submitWrite(&write{key: "probe"}), n.submitRead("probe")}
+		}
+		return probe[0].hasSucceeded() && probe[1].hasSucceeded()
+	})
+	c.requireOfMembers("complete its requests, expire its leases and converge", func(n *node) bool {
+		leaseCount, _ := n.replica.GetMachine().GetLeaseCounts()
+		isPending := func(o *operation) bool { return o.replica == n.replica && !o.isDone }
+		return leaseCount == 0 && n.replica.IsAvailable() && n.observedRevision == c.checker.history.getLastRevision() &&
+			!slices.ContainsFunc(c.checker.submittedOperations, isPending)
+	})
+	for _, member := range c.checker.membership {
+		c.checker.checkFinalState(c.getNode(member.ID))
+	}
+}
+
+// requireOfMembers runs until isDone holds for all members at once.
+func (c *cluster) requireOfMembers(goal string, isDone func(*node) bool) {
+	for deadline := c.now + livenessTimeout; ; c.runFor(pollInterval) {
+		var laggardNames []string
+		for _, member := range c.checker.membership {
+			if n := c.getNode(member.ID); !n.isRunning() || !isDone(n) {
+				laggardNames = append(laggardNames, member.Name)
+			}
+		}
+		if len(laggardNames) == 0 {
+			return
+		}
+		if c.now > deadline {
+			reportViolation(checkerLiveness, "%v failed to %s within %v\n%s", laggardNames, goal, livenessTimeout, c.describeNodes())
+		}
+	}
+}
+
+func (c *cluster) describeNodes() string {
+	var description strings.Builder
+	for _, n := range c.nodes {
+		fmt.Fprintf(&description, "n%d: isRunning %t, isRetired %t", n.id, n.isRunning(), n.isRetired)
+		if n.isRunning() {
+			status := n.replica.GetStatus()
+			fmt.Fprintf(&description, ", applied %d, %+v, peers %+v", status.AppliedIndex, status.Status, status.Peers)
+		}
+		description.WriteByte('\n')
+	}
+	return description.String()
+}
