@@ -57,6 +57,7 @@ type Backend struct {
 	largeReads  []*readTier
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a worker.
 	pendingReadBytes atomic.Int64
+	renewalCount     atomic.Uint64
 }
 
 // NewBackend returns a Backend on r and starts its workers. Call it before r.Run.

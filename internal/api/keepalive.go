@@ -47,6 +47,9 @@ type renewal struct {
 
 var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 
+// GetRenewalCount returns the number of lease renewals that this replica has proposed.
+func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
+
 func (b *Backend) handleKeepAlive(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
 	s := &keepAliveStream{backend: b, stream: stream}
 	if err := b.admitCall(stream); err != nil {
@@ -138,6 +141,7 @@ func (s *keepAliveStream) proposeRenewal(batch *rpc.Batch, id int64) {
 	}
 	s.last = proposed
 	s.proposedCount++
+	s.backend.renewalCount.Add(1)
 }
 
 // advanceStream proposes queued requests, adjusts flow control, and ends a stream that is done.

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	lockgateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"quorate/internal/rpc"
@@ -35,7 +36,7 @@ func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady Read
 	api := newAPIMux(conn)
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
-			request = request.Clone(rpc.WithCallInfo(request.Context(), rpc.NewCallInfo(nil, request.TLS)))
+			request = request.Clone(rpc.WithCallInfo(request.Context(), GetCallInfo(request)))
 			request.URL.Path, request.URL.RawPath = apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix), ""
 			serveAPI(api, writer, request)
 		})
@@ -44,6 +45,11 @@ func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady Read
 	mux.HandleFunc("GET /health", checkReady.serveHealth)
 	mux.HandleFunc("GET /readyz", checkReady.serveReadiness)
 	mux.HandleFunc("GET /livez", serveLiveness)
+}
+
+// GetCallInfo returns the credentials of an HTTP request: its Authorization header and its client certificate.
+func GetCallInfo(request *http.Request) rpc.CallInfo {
+	return rpc.NewCallInfo(metadata.Pairs("authorization", request.Header.Get("Authorization")), request.TLS)
 }
 
 func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {

@@ -66,6 +66,15 @@ func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation a
 	}
 }
 
+// WrapUnaryHandlers replaces each raw unary handler that is registered with the result of wrap.
+func (r *Router) WrapUnaryHandlers(wrap func(method string, handler UnaryHandler) UnaryHandler) {
+	for method, existing := range r.routes {
+		if existing.unaryHandler != nil {
+			r.HandleUnary(method, wrap(method, existing.unaryHandler))
+		}
+	}
+}
+
 // ListMethods returns the registered method paths in sorted order.
 func (r *Router) ListMethods() []string {
 	return slices.Sorted(maps.Keys(r.routes))

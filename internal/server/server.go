@@ -16,6 +16,7 @@ import (
 	"quorate/internal/datadir"
 	"quorate/internal/listener"
 	"quorate/internal/memory"
+	"quorate/internal/monitor"
 	"quorate/internal/peer"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
@@ -35,6 +36,8 @@ type server struct {
 	clientTLS   *tls.Config
 	transport   *peer.Transport
 	replica     *replica.Replica
+	// syncLatency exists before the replica that reports to it.
+	syncLatency monitor.Histogram
 }
 
 // Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
@@ -118,6 +121,7 @@ func (s *server) openReplica(identity peer.Identity) error {
 		UseLeaderLease:    s.config.UseLeaderLease,
 		HistoryBytes:      s.config.HistoryBytes,
 		SnapshotLogBytes:  s.config.SnapshotLogBytes,
+		ObserveSync:       s.syncLatency.Observe,
 	})
 	return err
 }

@@ -7,13 +7,10 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"google.golang.org/grpc/metadata"
-
 	"quorate/internal/api"
 	"quorate/internal/gateway"
 	"quorate/internal/lock"
+	"quorate/internal/monitor"
 	"quorate/internal/rpc"
 	"quorate/internal/watch"
 )
@@ -42,9 +39,10 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	gateway.RegisterHealth(router, checkReady)
 
 	gateway.Register(mux, localConn, checkReady)
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(watchHub.BuildCollectors()...)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	monitor.Register(router, mux, monitor.Sources{
+		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
+		IsConnected: s.transport.IsConnected, QuotaBytes: s.config.QuotaBytes,
+	})
 	if s.config.EnablePprof {
 		mux.Handle("/debug/pprof/", newPprofHandler(backend))
 	}
@@ -78,8 +76,7 @@ func newPprofHandler(backend *api.Backend) http.Handler {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		info := rpc.NewCallInfo(metadata.Pairs("authorization", request.Header.Get("Authorization")), request.TLS)
-		if err := backend.CheckRootAccess(info); err != nil {
+		if err := backend.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}

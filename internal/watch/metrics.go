@@ -17,6 +17,7 @@ func (h *Hub) BuildCollectors() []prometheus.Collector {
 	const cutOffName, cutOffHelp = "quorate_watch_cut_offs_total", "Watches that the server ended."
 	s := &h.statistics
 	return []prometheus.Collector{
+		lagCollector{h},
 		newGauge("quorate_watch_streams", "Open Watch calls.", &s.streamCount),
 		newGauge("quorate_watchers", "Open watches.", &s.watcherCount),
 		newCounter("quorate_watch_events_total", "Deliveries of an event to a watch.", nil, &s.eventCount),

@@ -95,7 +95,7 @@ func TestKubeAPIServer(t *testing.T) {
 	runKubectl("create", "--filename", writeFile(t, t.TempDir()+"/maps.yaml", manifest.String()))
 	watcher.WaitForLog("map-29")
 	runKubectl("create", "--filename", writeFile(t, t.TempDir()+"/definition.yaml", widgetDefinition))
-	waitForSuccess("apply", "--filename", writeFile(t, t.TempDir()+"/widget.yaml", "{apiVersion: example.com/v1, kind: Widget, metadata: {name: first}}"))
+	waitForSuccess("apply", "--filename", writeFile(t, t.TempDir()+"/widget.yaml", "---\n{apiVersion: example.com/v1, kind: Widget, metadata: {name: first}}"))
 
 	c.WaitForLeader().Kill()
 	c.WaitUntilReady()
