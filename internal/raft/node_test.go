@@ -169,3 +169,26 @@ func TestMembershipChangesAreValidated(t *testing.T) {
 		t.Fatalf("node %d leads, expected the only voter", actual.config.ID)
 	}
 }
+
+// The harness transfers no snapshot, so the empty voters stay unverified, as during a long transfer.
+func TestRestoredLeaderKeepsItsTermWhileVotersNeedSnapshot(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	for index, node := range c.nodes {
+		state := RecoveredState{Membership: node.log.getMembership()}
+		if index == 0 {
+			state.Base = Position{Index: 1, Term: 1}
+		}
+		c.nodes[index] = &testNode{Node: NewNode(node.config, state, Time{Boot: c.now, Raw: c.now})}
+	}
+	c.advanceTime(testElectionTimeout)
+	term := c.getLeader().term
+	c.advanceTime(10 * testElectionTimeout)
+	if leader := c.nodes[0]; leader.role != roleLeader || leader.term != term {
+		t.Fatalf("restored node has status %+v, expected to lead term %d", leader.GetStatus(), term)
+	}
+	c.isolateNode(c.nodes[0])
+	c.advanceTime(2 * testElectionTimeout)
+	if c.nodes[0].role == roleLeader {
+		t.Fatal("isolated leader did not resign")
+	}
+}
