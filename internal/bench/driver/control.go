@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -42,13 +43,15 @@ type Control struct {
 func (c *Control) Connect(ctx context.Context) (context.Context, *grpc.ClientConn, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	addresses := c.run.endpoints.getResponsiveAddresses()
 	if c.client == nil {
-		endpoints := c.run.Options.Endpoints
-		client, err := newStockClient(&c.run.Options, endpoints[:min(len(endpoints), maxProbedEndpoints)])
+		client, err := newStockClient(&c.run.Options, addresses)
 		if err != nil {
 			return nil, nil, err
 		}
 		c.client = client
+	} else if !slices.Equal(addresses, c.client.Endpoints()) {
+		c.client.SetEndpoints(addresses...)
 	}
 	return c.run.dialer.attachToken(ctx), c.client.ActiveConnection(), nil
 }

@@ -53,6 +53,19 @@ func (s *endpointSet) getInitial(clientIndex int) *endpoint {
 	return initial
 }
 
+// getResponsiveAddresses returns at least one address, and at most maxProbedEndpoints.
+func (s *endpointSet) getResponsiveAddresses() (addresses []string) {
+	for _, candidate := range s.endpoints[:min(len(s.endpoints), maxProbedEndpoints)] {
+		if !candidate.getIsFrozen() {
+			addresses = append(addresses, candidate.address)
+		}
+	}
+	if len(addresses) == 0 {
+		return []string{s.endpoints[0].address}
+	}
+	return addresses
+}
+
 // pickOther returns a random endpoint that is not frozen, and current only if there is no other.
 func (s *endpointSet) pickOther(current *endpoint) *endpoint {
 	for _, index := range rand.Perm(len(s.endpoints)) {
