@@ -23,9 +23,10 @@ var (
 // model checks every response against a complete list of events, the way a client would.
 type model struct {
 	*harness
-	events  []*mvccpb.Event
-	current map[string]*mvccpb.KeyValue
-	streams []*modelStream
+	events           []*mvccpb.Event
+	current          map[string]*mvccpb.KeyValue
+	streams          []*modelStream
+	compactRevisions []int64
 }
 
 type modelStream struct {
@@ -58,7 +59,9 @@ func (m *model) expectEvents(w *modelWatch, revision int64, actual []*mvccpb.Eve
 	for _, event := range m.events {
 		isFiltered := slices.Contains(w.request.Filters, pb.WatchCreateRequest_FilterType(event.Type))
 		if event.Kv.ModRevision >= w.resumeRevision && event.Kv.ModRevision <= revision && isKeyInRange(event.Kv.Key, w.request) && !isFiltered {
-			if !w.request.PrevKv {
+			// A watcher that is behind at a compaction gets that revision's events without prev_kv, as in etcd.
+			mayOmitPrevious := slices.Contains(m.compactRevisions, event.Kv.ModRevision)
+			if !w.request.PrevKv || mayOmitPrevious && len(expected) < len(actual) && actual[len(expected)].PrevKv == nil {
 				event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
 			}
 			expected = append(expected, event)
@@ -196,6 +199,7 @@ func TestRandomSchedulesDeliverEveryEventOnceInOrder(t *testing.T) {
 			func(t *rapid.T) {
 				if revision := m.store.GetRevision() - rapid.Int64Range(0, 30).Draw(t, "retained"); revision > m.store.GetCompactRevision() {
 					m.compactStore(revision)
+					m.compactRevisions = append(m.compactRevisions, revision)
 				}
 			},
 		}

@@ -72,12 +72,26 @@ func (s *StoreSource) ReadHistory(fromRevision, toRevision int64, visit func(*mv
 		err = s.view.ReadHistory(fromRevision, toRevision, visit)
 	}
 	if errors.Is(err, mvcc.ErrCompacted) {
+		if fromRevision == s.store.GetCompactRevision() {
+			visit = omitPrevious(fromRevision, visit)
+		}
 		err = s.store.ReadHistory(fromRevision, toRevision, visit)
 	}
 	if errors.Is(err, mvcc.ErrCompacted) {
 		return 0, &CompactedError{Revision: s.store.GetCompactRevision()}
 	}
 	return toRevision, err
+}
+
+// omitPrevious hides the values that the events of the compaction revision replaced. They are
+// older than the compaction, so etcd omits them, and Kubernetes' storage tests expect that.
+func omitPrevious(compactRevision int64, visit func(*mvcc.Event) bool) func(*mvcc.Event) bool {
+	return func(event *mvcc.Event) bool {
+		if event.ModRevision == compactRevision {
+			event = &mvcc.Event{KeyValue: event.KeyValue, IsDelete: event.IsDelete}
+		}
+		return visit(event)
+	}
 }
 
 // MarkDispatched implements Source.
