@@ -31,9 +31,10 @@ const (
 
 const (
 	// taskInterval is the period of upstream progress requests, and of retries of failed upstream streams.
-	taskInterval = 500 * time.Millisecond
+	taskInterval = time.Second
 	// intervalPerWatcher limits one range to 1,000 local sends a second, about 1% of a core.
 	intervalPerWatcher = time.Millisecond
+	maxSendInterval    = 50 * time.Millisecond
 )
 
 // Options configures a Proxy. A zero field, except Endpoints, selects its default.
@@ -88,6 +89,8 @@ func New(router *rpc.Router, options Options) *Proxy {
 		StallTimeout:       options.StallTimeout,
 		ProgressInterval:   options.ProgressInterval,
 		IntervalPerWatcher: intervalPerWatcher,
+		MaxInterval:        maxSendInterval,
+		CheckInterval:      taskInterval,
 		Logger:             options.Logger,
 	})
 	for path, isRead := range isReadByMethod {

@@ -11,8 +11,8 @@ import (
 const (
 	// maxFragmentBytes is the size at which responses are split for watchers that allow it.
 	maxFragmentBytes = 3 << 19
-	// maxCoalescingInterval bounds the time between two sends of a busy group.
-	maxCoalescingInterval = 25 * time.Millisecond
+	// bytesPerIntervalStep of events lengthen a group's interval by its base value: bulk traffic gains most from coalescing.
+	bytesPerIntervalStep = 4 << 10
 	// minFeedInterval is the least time between two sends of a group of proxies, each of which fans out again.
 	minFeedInterval = 5 * time.Millisecond
 	// maxRetainedEvents bounds the capacity that an idle group keeps.
@@ -31,7 +31,7 @@ func (h *Hub) sendHeldGroups() (nextSendTime time.Duration) {
 		if g.feedMode != feedNone {
 			interval = max(interval, minFeedInterval)
 		}
-		g.nextSendTime = h.now + min(interval, maxCoalescingInterval)
+		g.nextSendTime = h.now + min(interval*time.Duration(1+min(g.pendingBytes, maxResponseBytes)/bytesPerIntervalStep), h.options.MaxInterval)
 		h.sendGroup(g)
 		return true
 	})

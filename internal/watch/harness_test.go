@@ -77,7 +77,7 @@ func (h *harness) runRound(elapsed time.Duration) {
 // runUntilIdle runs rounds until the Hub has nothing left to send.
 func (h *harness) runUntilIdle() {
 	for isBusy := true; isBusy; {
-		h.runRound(maxCoalescingInterval)
+		h.runRound(25 * time.Millisecond)
 		isBusy = len(h.hub.inbox)+len(h.hub.activeFeeds)+len(h.hub.heldGroups)+len(h.hub.writer.deferred) > 0
 	}
 }

@@ -27,13 +27,12 @@ const (
 	DefaultStallTimeout         = 30 * time.Second
 	DefaultProgressInterval     = 10 * time.Second
 	DefaultMaxWatchersPerStream = 1 << 16
+	DefaultCheckInterval        = 250 * time.Millisecond
 )
 
 const (
 	// catchUpSlice is the time spent on lagging watchers before live ones are served again.
 	catchUpSlice = 500 * time.Microsecond
-	// maxTickInterval bounds the delay of availability checks and stall timeouts.
-	maxTickInterval = 250 * time.Millisecond
 	// loadedRoundInterval spaces rounds while flushes are deferred anyway, which saves wake-ups.
 	loadedRoundInterval = time.Millisecond
 )
@@ -49,7 +48,10 @@ type Options struct {
 	ProgressInterval     time.Duration
 	MaxWatchersPerStream int
 	// IntervalPerWatcher, times a group's watcher count, is the least time between two sends of the group.
-	IntervalPerWatcher time.Duration
+	// MaxInterval bounds that time, and so the delay of a busy group's events.
+	IntervalPerWatcher, MaxInterval time.Duration
+	// CheckInterval is the period of availability and stall checks.
+	CheckInterval time.Duration
 	// FlushDelay is how long a small response may wait for another write on its connection, under load only.
 	FlushDelay time.Duration
 	Logger     *slog.Logger
@@ -99,11 +101,10 @@ type Hub struct {
 	// heldGroups are the live groups with pending events.
 	heldGroups []*group
 
-	scanner        scanner
-	payload        payloadCache
-	parts          [2][]byte
-	writer         socketWriter
-	shouldFlushAll bool
+	scanner scanner
+	payload payloadCache
+	parts   [2][]byte
+	writer  socketWriter
 }
 
 // NewHub returns a Hub without streams.
@@ -111,6 +112,7 @@ func NewHub(backend Backend, options Options) *Hub {
 	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
 	options.ProgressInterval = cmp.Or(options.ProgressInterval, DefaultProgressInterval)
 	options.MaxWatchersPerStream = cmp.Or(options.MaxWatchersPerStream, DefaultMaxWatchersPerStream)
+	options.CheckInterval = cmp.Or(options.CheckInterval, DefaultCheckInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	h := &Hub{
 		backend:          backend,
@@ -245,11 +247,7 @@ func (h *Hub) runRound(now time.Duration, tasks []func()) (wakeTime time.Duratio
 	if now >= h.nextTickTime {
 		h.runPeriodicChecks()
 	}
-	flushTime := now
-	if h.shouldFlushAll {
-		flushTime, h.shouldFlushAll = math.MaxInt64, false
-	}
-	nextFlushTime := h.writer.flushBatches(flushTime)
+	nextFlushTime := h.writer.flushBatches(now)
 	if wakeTime = h.nextTickTime; len(h.streams) == 0 {
 		wakeTime = now + time.Hour
 	}
@@ -274,7 +272,7 @@ func (h *Hub) advanceActiveFeeds() {
 }
 
 func (h *Hub) runPeriodicChecks() {
-	h.nextTickTime = h.now + min(maxTickInterval, h.options.StallTimeout/4, h.options.ProgressInterval/2)
+	h.nextTickTime = h.now + min(h.options.CheckInterval, h.options.StallTimeout/4, h.options.ProgressInterval/2)
 	if !h.backend.IsAvailable() {
 		h.EndStreams(Session.CheckAvailability)
 	}

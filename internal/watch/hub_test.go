@@ -174,7 +174,7 @@ func TestUnavailableBackendEndsAndRefusesStreams(t *testing.T) {
 	h := newHarness(t, Options{})
 	s := h.openWatch(&Request{})
 	h.availabilityError = rpctypes.ErrGRPCUnhealthy
-	h.runRound(maxTickInterval)
+	h.runRound(DefaultCheckInterval)
 	for _, ended := range []*fakeStream{s, h.openStream("")} {
 		if !errors.Is(ended.finishErr, h.availabilityError) {
 			t.Errorf("stream ended with %v, expected %v", ended.finishErr, h.availabilityError)

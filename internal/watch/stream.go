@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -106,13 +107,13 @@ func (s *stream) blockWatcher(w *watcher) {
 	s.blockedWatchers[w] = struct{}{}
 }
 
-// checkWritable also makes sure that a full stream is not waiting for a deferred flush.
+// checkWritable flushes before it returns false, because the connection may be full of the Hub's own unflushed responses.
 func (h *Hub) checkWritable(s *stream) bool {
 	if s.transport.IsWritable() {
 		return true
 	}
-	h.shouldFlushAll = true
-	return false
+	h.writer.flushBatches(math.MaxInt64)
+	return s.transport.IsWritable()
 }
 
 func (h *Hub) addStream(s *stream) {
