@@ -1,0 +1,45 @@
+# Signed tokens and an immutable auth state
+
+## Problem
+
+A token must work on every replica and after a restart. A permission check runs on each of 300,000 reads a
+second, and on each renewal. 60,000 workers may authenticate at once after a failure.
+
+## Tokens
+
+| Option | |
+|---|---|
+| A replicated table of random tokens | Not built: a log entry per login, and an idle timeout would make reads write |
+| Signed with a key from each replica's configuration | Not built: one more secret to distribute, and to get wrong |
+| Signed with a replicated key | Chosen |
+
+A token names the auth state's version at which the password was checked. It is refused if the user's password
+or the enabling of auth is newer, so revocation needs no token list. Unrelated auth changes leave it valid.
+A replica that does not accept a token takes a read barrier and checks again before it refuses, so a lagging
+replica never rejects a fresh token.
+
+Expiry uses log time, because wall time decides nothing. An idle cluster without leases does not advance log
+time, so its tokens would never expire. Enabled auth therefore counts as a lease that is never due.
+
+`go test -bench AuthorizeRead ./internal/auth` verifies a token and checks one key. Three runs on a loaded
+AMD EPYC VM:
+
+| | ns |
+|---|---|
+| HMAC for each request (includes refilling the cache) | 1,375, 1,476, 1,500 |
+| Verified tokens cached | 68, 72, 73 |
+
+## Permissions
+
+The auth state is immutable behind an atomic pointer, and each user has merged, sorted intervals. A reader
+chooses its revision first and loads the state second, so it never sees data that is newer than the permissions.
+
+A renewal needs write permission for every key of its lease. The lease remembers the last user object that
+passed. Any change to that user's permissions makes a new object, and a key attached by someone else clears
+the field, so the check is one pointer comparison.
+
+## A mistake
+
+Calls that need the root role first skipped the read barrier if the local state had auth disabled. A replica
+that has just restarted is in that state until it has replayed its log, and would have served a backup to
+anyone. These calls now always take the barrier.
