@@ -1,12 +1,33 @@
 GOLANGCI_LINT_VERSION := v2.15.0
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
-# The simulator and the fault suite have targets of their own.
-QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault)(/|$$)')
+# The simulator, the fault suite and the release test have targets of their own.
+QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)')
 
-.PHONY: build test test-race lint vet clean
+.PHONY: build release test-release test-compat test test-race lint vet clean
 
 build:
 	go build -o bin/ ./cmd/...
+
+# Static binaries with the deployment files and the manual, in dist/.
+release:
+	rm -rf dist
+	set -e; for architecture in amd64 arm64; do \
+		name=quorate-$(VERSION)-linux-$$architecture; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
+			-ldflags '-s -w -X quorate/internal/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
+		cp -r deploy docs $(wildcard README.md LICENSE) dist/$$name; \
+		tar -C dist --sort=name --owner=0 --group=0 --remove-files -czf dist/$$name.tar.gz $$name; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
+
+# Builds the committed HEAD from a clone, and runs that binary and the released one.
+test-release:
+	go test -count=1 -timeout 20m ./test/release
+
+# Unmodified etcd clients, Prometheus and Chromium against five replicas. It installs them.
+test-compat:
+	test/compat/run
 
 # Unit tests and end-to-end tests with real processes.
 test: bin/etcdctl

@@ -1,0 +1,19 @@
+# Build from the repository's root: docker build --file deploy/Dockerfile --tag quorate .
+FROM golang:1.26 AS build
+ARG VERSION=dev
+WORKDIR /source
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X quorate/internal/version.release=$VERSION" -o /quorate ./cmd/quorate \
+    && mkdir -m 0700 /data
+
+FROM scratch
+COPY --from=build /quorate /usr/local/bin/quorate
+COPY --from=build --chown=65532:65532 /data /var/lib/quorate
+USER 65532:65532
+ENV QUORATE_DATA_DIR=/var/lib/quorate
+VOLUME /var/lib/quorate
+EXPOSE 2379 2380
+# A container's own /dev/shm is lost at each restart, and the witness with it.
+# Bind a directory of the host's /dev/shm over it; see docs/deployment.md.
+ENTRYPOINT ["/usr/local/bin/quorate"]
+CMD ["serve"]

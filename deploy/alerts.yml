@@ -1,0 +1,75 @@
+# Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "quorate".
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateReplicaDown
+        expr: up{job=~"quorate.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it with its usual command."
+      - alert: QuorateClusterUnavailable
+        expr: count by (job) (up{job=~"quorate.*"}) unless on (job) quorate_is_available == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica of {{ $labels.job }} serves consistent requests. `quorate status` gives the reason."
+      - alert: QuorateReplicaUnavailable
+        expr: quorate_is_available == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off, catching up or has a stalled disk."
+      - alert: QuorateFrequentElections
+        expr: max by (job) (increase(quorate_leader_changes_total[15m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} changes leaders often. Check fsync latency, CPU and the network."
+      - alert: QuorateReplicaLagging
+        expr: quorate_peer_lag_entries > 10000 or quorate_peer_healthy == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} does not keep up with the leader."
+      - alert: QuorateSlowDisk
+        expr: histogram_quantile(0.99, rate(quorate_wal_sync_duration_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fsync p99 of {{ $labels.instance }} is above 50 ms."
+      - alert: QuorateSlowRequests
+        expr: histogram_quantile(0.99, rate(quorate_request_duration_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of {{ $labels.method }} on {{ $labels.instance }} is above 100 ms."
+      - alert: QuorateRefusingRequests
+        expr: sum without (method) (rate(quorate_request_failures_total{code=~"ResourceExhausted|Unavailable"}[2m])) > 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} fails requests with {{ $labels.code }}."
+      - alert: QuorateNearQuota
+        expr: quorate_store_live_bytes / quorate_store_quota_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of --quota. Delete keys or raise it."
+      - alert: QuorateWatchersLagging
+        expr: quorate_watch_max_lag_revisions > 100000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Watchers on {{ $labels.instance }} are far behind. Its /ui lists them."
+      - alert: QuorateWatchersCutOff
+        expr: increase(quorate_watch_cut_offs_total[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cut off watchers ({{ $labels.reason }}). Fix slow clients or raise --history-size."
+      - alert: QuorateMassLeaseExpiry
+        expr: >-
+          max by (job) (increase(quorate_leases_expired_total[1m])) > 100
+          and max by (job) (increase(quorate_leases_expired_total[1m])) > 0.1 * max by (job) (max_over_time(quorate_leases[2m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 10% of the leases of {{ $labels.job }} expired within a minute."

@@ -1,0 +1,28 @@
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - name: a lost quorum is critical, and one lost replica is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate",instance="n1"}', values: 1x10}
+      - {series: 'up{job="quorate",instance="n2"}', values: 0x10}
+      - {series: 'quorate_is_available{job="quorate",instance="n1"}', values: 1x4 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="QuorateClusterUnavailable"}', value: 1}
+  - name: worker turnover is not a mass expiry
+    interval: 30s
+    input_series:
+      - {series: 'quorate_leases{job="quorate",instance="n1"}', values: 60000x20}
+      - {series: 'quorate_leases_expired_total{job="quorate",instance="n1"}', values: 0+600x10 26000+600x9}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="QuorateMassLeaseExpiry"}', value: 1}

@@ -1,0 +1,97 @@
+// Package release tests the binaries that a user gets, outside the checkout. It builds the committed HEAD.
+package release
+
+import (
+	"context"
+	"debug/elf"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"quorate/test/cluster"
+)
+
+func runProgram(t *testing.T, directory string, commandLine ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*cluster.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%q: %v\n%s", commandLine, err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func TestBinariesServeOutsideCheckout(t *testing.T) {
+	clone, extracted := t.TempDir(), t.TempDir()
+	runProgram(t, clone, "git", "clone", "--quiet", "file://"+runProgram(t, ".", "git", "rev-parse", "--show-toplevel"), ".")
+	t.Run("Clone", func(t *testing.T) {
+		runProgram(t, clone, "make", "build")
+		checkMainJob(t, filepath.Join(clone, "bin/quorate"))
+	})
+	t.Run("Archive", func(t *testing.T) {
+		runProgram(t, clone, "make", "release", "VERSION=v9.9.9")
+		runProgram(t, clone+"/dist", "sha256sum", "--check", "SHA256SUMS")
+		for architecture, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
+			name := "quorate-v9.9.9-linux-" + architecture
+			runProgram(t, extracted, "tar", "-xf", filepath.Join(clone, "dist", name+".tar.gz"))
+			checkStaticBinary(t, filepath.Join(extracted, name, "quorate"), machine)
+		}
+		if err := os.RemoveAll(clone); err != nil {
+			t.Fatal(err)
+		}
+		binary := filepath.Join(extracted, "quorate-v9.9.9-linux-"+runtime.GOARCH, "quorate")
+		if version := runProgram(t, extracted, binary, "version"); !strings.HasPrefix(version, "quorate v9.9.9 ") {
+			t.Errorf("version is %q, expected v9.9.9", version)
+		}
+		checkMainJob(t, binary)
+	})
+}
+
+func checkStaticBinary(t *testing.T, path string, expectedMachine elf.Machine) {
+	file, err := elf.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	isDynamic := slices.ContainsFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_INTERP })
+	if isDynamic || file.Machine != expectedMachine {
+		t.Errorf("%s has machine %v and isDynamic %t, expected a static binary for %v", path, file.Machine, isDynamic, expectedMachine)
+	}
+}
+
+// checkMainJob starts five replicas, and checks a lock, a fenced write, a read, a watch and an expiry.
+func checkMainJob(t *testing.T, binary string) {
+	// The range lies below the ephemeral ports, and above those of the other tests.
+	directory, basePort := t.TempDir(), 20000+50*rand.IntN(200)
+	dev := cluster.StartProgram(t, "dev", "env", "--chdir", directory, binary, "dev", "--base-port", strconv.Itoa(basePort))
+	dev.WaitForLog("ready: ")
+	for index, step := range []struct {
+		arguments []string
+		expected  string
+	}{
+		{[]string{"lock", "job", "--", binary, "put", "result", "done"}, "3"},
+		{[]string{"get", "result"}, "done"},
+		{[]string{"put", "worker", "idle", "--ttl", "2s"}, "5"},
+		{[]string{"watch", "worker", "--after-revision", "1", "--count", "2"}, "5\tPUT\tworker\tidle\n6\tDELETE\tworker"},
+	} {
+		environment := fmt.Sprintf("QUORATE_ENDPOINTS=127.0.0.1:%d", basePort+10*index)
+		if output := runProgram(t, directory, slices.Concat([]string{"env", environment, binary}, step.arguments)...); output != step.expected {
+			t.Errorf("output of %q is %q, expected %q", step.arguments, output, step.expected)
+		}
+	}
+	dev.SendSignal(syscall.SIGINT)
+	if exitCode := dev.WaitForExit(); exitCode != 0 {
+		t.Errorf("exit code of dev is %d, expected 0", exitCode)
+	}
+}
