@@ -9,7 +9,7 @@ import (
 
 // smallLimits makes a few records enough to seal and clean slabs, split hash segments,
 // interrupt Maintain and restore in parallel.
-var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 1500, restoreTaskSize: 16}
+var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16}
 
 var noUpperBound = []byte{0}
 

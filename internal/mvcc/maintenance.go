@@ -6,11 +6,11 @@ import "fmt"
 type workUnits int64
 
 const (
-	costInspectSlab  workUnits = 20
-	costSkipRecord   workUnits = 30
-	costExpireRecord workUnits = 80
-	costMoveRecord   workUnits = 400
-	costRemoveKey    workUnits = 700
+	costInspectSlab  workUnits = 50
+	costSkipRecord   workUnits = 50
+	costExpireRecord workUnits = 200
+	costMoveRecord   workUnits = 1200
+	costRemoveKey    workUnits = 1500
 )
 
 const (
@@ -18,8 +18,8 @@ const (
 
 	// While reclamation is behind, each new event extends the budget, up to a limit.
 	// Otherwise a saturated writer with large batches would outrun it indefinitely.
-	catchUpBudgetPerEvent = 3000
-	maxCatchUpEventCount  = 4096
+	catchUpBudgetPerEvent = 6000
+	maxCatchUpEventCount  = 2048
 	// Reclamation is behind if dead and compacted bytes exceed this share of all record
 	// bytes by more than toleratedSlabCount slabs.
 	toleratedPercent   = 15
@@ -28,6 +28,9 @@ const (
 	// A slab that is at least half dead is always cleaned. Others are cleaned, most dead first,
 	// while more than 1/deadBytesDivisor of all record bytes are dead.
 	deadBytesDivisor = 10
+	// A slab is cleaned only after expiry has passed it by this fraction of the history.
+	// Until then the last versions of its short-lived keys are live, and moving them is wasted.
+	cleaningDelayDivisor = 32
 )
 
 // cleaner is the progress of the incremental search for a slab to clean, and of its cleaning.
@@ -133,14 +136,19 @@ func (s *state) cleanSlabs(budget workUnits) workUnits {
 	return budget
 }
 
+func (s *state) isCleanable(b *slab) bool {
+	h := &s.history
+	delay := (h.nextSequence - h.firstSequence) / cleaningDelayDivisor
+	return b.isSealed && !b.isRetired && b.deadBytes > 0 && b.lastSequence+delay < h.firstSequence
+}
+
 // inspectNextSlab continues the search for the slab with the highest share of dead bytes.
 func (s *state) inspectNextSlab() {
 	c := &s.cleaner
 	if c.searchID <= s.slabs.lastID {
 		b := s.slabs.table.get(uint64(c.searchID))
 		c.searchID++
-		if b != nil && b.isSealed && !b.isRetired && b.deadBytes > 0 && b.lastSequence < s.history.firstSequence &&
-			(c.candidate == nil || b.deadBytes*c.candidate.usedBytes > c.candidate.deadBytes*b.usedBytes) {
+		if b != nil && s.isCleanable(b) && (c.candidate == nil || b.deadBytes*c.candidate.usedBytes > c.candidate.deadBytes*b.usedBytes) {
 			c.candidate = b
 		}
 		return

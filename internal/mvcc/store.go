@@ -43,7 +43,7 @@ type limits struct {
 var defaultLimits = limits{
 	maxSlabBytes:      1 << offsetBits,
 	maxSegmentSize:    4096,
-	maintenanceBudget: 60_000,
+	maintenanceBudget: 80_000,
 	restoreTaskSize:   16384,
 }
 
