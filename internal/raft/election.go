@@ -205,7 +205,7 @@ func (n *Node) countBallots() (hasWon, isUnanimous bool) {
 	if grantCount == membership.CountVoters() && !n.hasMajorityLostData() {
 		return true, true
 	}
-	return n.isVerified && membership.hasQuorumWhere(func(id MemberID) bool {
+	return n.isVerified && n.hasQuorumWhere(func(id MemberID) bool {
 		return ballots[id].isGranted && ballots[id].isVerified
 	}), false
 }

@@ -104,7 +104,7 @@ func (n *Node) flushLeader() {
 // commit for that, only time to catch up, and a new term would abort their snapshot transfers.
 func (n *Node) hasLostQuorum() bool {
 	minContactTime := n.now.Boot - n.config.ElectionTimeout
-	return n.leader.electionTime < minContactTime && !n.log.getMembership().hasQuorumWhere(func(id MemberID) bool {
+	return n.leader.electionTime < minContactTime && !n.hasQuorumWhere(func(id MemberID) bool {
 		peer := n.leader.findPeer(id)
 		return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.contactTime >= minContactTime)
 	})
@@ -127,15 +127,23 @@ func (n *Node) resign() {
 	n.becomeFollower()
 }
 
+// hasQuorumWhere reports whether isCounted holds for a majority of the voters, without a provisional one.
+func (n *Node) hasQuorumWhere(isCounted func(MemberID) bool) bool {
+	provisionalID := n.log.findProvisionalVoter(n.commitIndex)
+	return n.log.getMembership().hasQuorumWhere(func(id MemberID) bool { return id != provisionalID && isCounted(id) })
+}
+
 // getQuorumValue returns the highest value that a majority of the voters has reached.
-// Unverified peers count as zero.
+// Unverified peers and a provisional voter count as zero.
 func getQuorumValue[T uint64 | time.Duration](n *Node, ownValue T, getValue func(*progress) T) T {
 	var buffer [MaxMembers]T
 	values := buffer[:0]
-	membership := n.log.getMembership()
+	membership, provisionalID := n.log.getMembership(), n.log.findProvisionalVoter(n.commitIndex)
 	for index := range membership {
 		switch member := &membership[index]; {
 		case member.IsLearner:
+		case member.ID == provisionalID:
+			values = append(values, 0)
 		case member.ID == n.config.ID:
 			values = append(values, ownValue)
 		default:

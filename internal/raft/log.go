@@ -150,6 +150,27 @@ func (l *memoryLog) getMembershipAt(index uint64) Membership {
 	return l.memberships[position].membership
 }
 
+// findProvisionalVoter returns the member whose promotion is after commitIndex and made the voter count odd, or zero.
+//
+// Such a voter counts toward no majority yet. Otherwise a majority could include only half of the former voters.
+// Those may all lose their disks, and the former voters would then elect unanimously without the new one.
+func (l *memoryLog) findProvisionalVoter(commitIndex uint64) MemberID {
+	for position := len(l.memberships) - 1; position > 0 && l.memberships[position].index > commitIndex; position-- {
+		previous, current := l.memberships[position-1].membership, l.memberships[position].membership
+		if slices.Equal(previous, current) {
+			continue
+		}
+		for _, member := range current {
+			if !member.IsLearner && !previous.IsVoter(member.ID) && current.CountVoters()%2 == 1 {
+				return member.ID
+			}
+		}
+		// Every earlier change is committed, because changes commit one at a time.
+		break
+	}
+	return 0
+}
+
 // hasProposals reports whether the log may hold anything that a client asked for.
 // A restored backup, which is a snapshot at index 1, does not count.
 func (l *memoryLog) hasProposals() bool {

@@ -44,6 +44,7 @@ const (
 	ErrTooManyMembers   ChangeError = "the cluster has the maximum number of members"
 	ErrNotLearner       ChangeError = "member is not a learner"
 	ErrLearnerNotReady  ChangeError = "learner has not caught up with the leader"
+	ErrVoterNotReady    ChangeError = "a promotion to an odd number of voters needs every voter to be healthy; remove failed members first"
 	ErrQuorumAtRisk     ChangeError = "too few healthy voters would remain for a quorum"
 	ErrSingleReplica    ChangeError = "a one-replica cluster cannot grow in place; back it up and restore it as a larger cluster"
 )
@@ -102,8 +103,28 @@ func (n *Node) decideChange(encodedChange []byte) ChangeOutcome {
 		return ChangeOutcome{Error: ErrLearnerNotReady}
 	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(n.isHealthy):
 		return ChangeOutcome{Error: ErrQuorumAtRisk}
+	case change.Kind == ChangePromote && changed.CountVoters()%2 == 1:
+		if refusal := n.checkAllVotersCurrent(); refusal != "" {
+			return ChangeOutcome{Error: refusal}
+		}
 	}
 	return ChangeOutcome{Membership: changed}
+}
+
+// checkAllVotersCurrent guards a promotion that tolerates one more lost disk. A voter that
+// is still in an older membership could elect unanimously with the members that lost theirs.
+func (n *Node) checkAllVotersCurrent() ChangeError {
+	membership := n.log.getMembership()
+	hasSavedMembership := func(id MemberID) bool {
+		return id == n.config.ID || n.leader.findPeer(id).matchIndex >= n.log.getMembershipIndex()
+	}
+	switch voterCount := membership.CountVoters(); {
+	case membership.countVotersWhere(n.isHealthy) < voterCount:
+		return ErrVoterNotReady
+	case membership.countVotersWhere(hasSavedMembership) < voterCount:
+		return ErrChangeInProgress
+	}
+	return ""
 }
 
 // promotePendingLearners proposes, under the zero ProposalID, a promotion that would be accepted.

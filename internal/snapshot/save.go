@@ -3,7 +3,6 @@ package snapshot
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -29,13 +28,6 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 	if snapshot.Position.Index < s.savedIndex {
 		return nil
 	}
-	if err := s.saveSnapshot(ctx, snapshot, isPaced); err != nil {
-		return fmt.Errorf("save snapshot at index %d: %w", snapshot.Position.Index, err)
-	}
-	return nil
-}
-
-func (s *Store) saveSnapshot(ctx context.Context, snapshot *Snapshot, isPaced bool) error {
 	manifest, blobs := snapshot.buildDescription(), snapshot.listBlobs()
 	previousFileNumber := s.lastFileNumber
 	var newIndexes []int

@@ -57,12 +57,12 @@ type Store struct {
 // Open returns the store in directory, which it creates if necessary.
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) {
 	if err := fileSystem.MakeDirectory(directory); err != nil {
-		return nil, fmt.Errorf("open snapshot store: %w", err)
+		return nil, err
 	}
 	names, err := fileSystem.ListDirectory(directory)
 	// The previous process may have died between renaming the manifest and syncing the directory.
 	if err := errors.Join(err, fileSystem.SyncDirectory(directory)); err != nil {
-		return nil, fmt.Errorf("open snapshot store: %w", err)
+		return nil, err
 	}
 	s := &Store{fileSystem: fileSystem, directory: directory, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)}
 	for _, name := range names {
@@ -95,7 +95,7 @@ func (s *Store) Load() (*Snapshot, error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load snapshot: %w", err)
+		return nil, err
 	}
 	manifest, err := decodeHeader(manifestMagic, content)
 	if err != nil {
@@ -107,7 +107,7 @@ func (s *Store) Load() (*Snapshot, error) {
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("load snapshot: %w", err)
+		return nil, err
 	}
 	s.recordSavedSnapshot(manifest, blobs)
 	return manifest.buildSnapshot(blobs), nil

@@ -66,14 +66,14 @@ type Log struct {
 func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position) (*Log, Recovered, error) {
 	names, err := fileSystem.ListDirectory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, Recovered{}, fmt.Errorf("open WAL: %w", err)
+		return nil, Recovered{}, err
 	}
 	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared}
 	numbers := parseNumbers(names, segmentSuffix)
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
 	if err != nil {
-		return nil, Recovered{}, fmt.Errorf("open WAL: %w", err)
+		return nil, Recovered{}, err
 	}
 	replayed := replaySegments(scans)
 	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
@@ -117,8 +117,8 @@ func (l *Log) Prepare() error {
 	}
 	l.prepare, l.err = nil, nil
 	if err := prepare(); err != nil {
-		l.err = fmt.Errorf("prepare WAL: %w", err)
-		return l.err
+		l.err = err
+		return err
 	}
 	l.pool.startMaintenance(l.current.sizeBytes)
 	return nil
@@ -230,7 +230,7 @@ func (l *Log) writeBatch(b *batch) error {
 		err = l.current.Sync()
 	}
 	if err != nil {
-		l.err = fmt.Errorf("append batch %d to WAL: %w", b.sequence, err)
+		l.err = fmt.Errorf("write batch %d: %w", b.sequence, err)
 		return l.err
 	}
 	if l.offset == 0 {

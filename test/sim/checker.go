@@ -61,6 +61,8 @@ type checker struct {
 	// appliedIndex is the highest of any replica, and membership is the one at that index.
 	appliedIndex uint64
 	membership   raft.Membership
+	// voterSets holds the voters of every applied membership.
+	voterSets [][]raft.MemberID
 	// minVoterCount is a lower bound of the voters of every membership so far, committed or not.
 	minVoterCount int
 	// acknowledgedIndexes holds the highest committed index that each node has reported as saved.
@@ -120,8 +122,22 @@ func (k *checker) observeAppliedState(n *node) {
 		reportViolation(checkerStateHash, "n%d has state %+v at index %d, expected %+v", n.id, actual, status.AppliedIndex, expected)
 	}
 	if status.AppliedIndex > k.appliedIndex {
-		k.appliedIndex, k.membership = status.AppliedIndex, status.Membership
+		k.appliedIndex = status.AppliedIndex
+		k.recordMembership(status.Membership)
 	}
+}
+
+func (k *checker) recordMembership(membership raft.Membership) {
+	if slices.Equal(membership, k.membership) {
+		return
+	}
+	var voterIDs []raft.MemberID
+	for _, member := range membership {
+		if !member.IsLearner {
+			voterIDs = append(voterIDs, member.ID)
+		}
+	}
+	k.membership, k.voterSets = membership, append(k.voterSets, voterIDs)
 }
 
 func (k *checker) checkRemoval(n *node) {

@@ -56,7 +56,7 @@ func newCluster(random *rand.Rand, config clusterConfig, trace io.Writer) *clust
 	for index := range config.replicaCount {
 		membership = append(membership, describeMember(raft.MemberID(index+1)))
 	}
-	c.checker.membership = membership
+	c.checker.recordMembership(membership)
 	for range membership {
 		c.addNode().initialMembership = membership
 	}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"slices"
+
+	"quorate/internal/raft"
 	"quorate/internal/vfs"
 )
 
@@ -17,6 +20,12 @@ func (f *faultInjector) isWithinFaultModel(target *node, removalCount int) bool 
 			lossCount++
 		} else if n.initialMembership != nil && !n.isRetired && !n.hasSavedLog && len(f.checker.leaders) > 0 {
 			emptyCount++
+		}
+	}
+	// The voters of an earlier membership that all lose their data cannot know that it was replaced.
+	for _, voterIDs := range f.checker.voterSets {
+		if !slices.ContainsFunc(voterIDs, func(id raft.MemberID) bool { return !f.getNode(id).hasLostData && f.getNode(id) != target }) {
+			return false
 		}
 	}
 	voterCount := f.checker.membership.CountVoters() - f.pendingRemovalCount - removalCount

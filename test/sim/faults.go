@@ -59,6 +59,10 @@ func startFaults(c *cluster, duration time.Duration) *faultInjector {
 	for enabledShare := drawElement(c.random, 0.15, 0.4, 1); len(f.kinds) == 0; {
 		f.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !c.drawChance(enabledShare) })
 	}
+	// Copies make up to three kinds dominate the run.
+	for range c.random.IntN(4) {
+		f.kinds = append(f.kinds, slices.Repeat([]faultKind{drawElement(c.random, faultKinds...)}, 1+len(f.kinds)/2)...)
+	}
 	w := &c.network
 	w.maxDelay, w.isOrdered = drawElement(c.random, time.Millisecond, timeout/100, timeout/20), c.drawChance(0.5)
 	w.lossRate, w.duplicationRate = drawElement(c.random, 0, 0, 0.01, 0.15), drawElement(c.random, 0, 0.05)
@@ -115,6 +119,8 @@ func (f *faultInjector) injectFault(target *node) {
 func (f *faultInjector) stopFaults() {
 	w := &f.network
 	w.lossRate, w.duplicationRate, w.stragglerRate, w.intercept = 0, 0, 0, nil
+	// With the smallest flow-control window, a slow disk or reordering leaves less capacity than the load needs.
+	w.isOrdered, f.config.maxSyncDelay = true, min(f.config.maxSyncDelay, f.config.electionTimeout/50)
 	w.healLinks()
 	w.releaseHeld()
 	for _, n := range f.nodes {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -248,25 +247,5 @@ func TestUnanimousLeaderOutlastsSlowSnapshotTransfer(t *testing.T) {
 		laggard.startProcess()
 		s.electLeader(leader)
 		s.requireNever("the leader resigned", func() bool { return !leader.isLeader() })
-	})
-}
-
-func TestAddedVoterThatNeverStartedDoesNotBlockRecovery(t *testing.T) {
-	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		joiner := s.addNode()
-		s.network.isolateNodes(verdictDrop, joiner)
-		change := raft.MembershipChange{Kind: raft.ChangeAdd, Member: describeMember(joiner.id)}
-		if err := nodes[0].replica.ProposeChange(change, nil); err != nil {
-			panic(err)
-		}
-		s.waitUntil("the addition", func() bool { return len(s.checker.membership) == 4 })
-		for _, n := range nodes {
-			n.rebootMachine()
-			n.startProcess()
-		}
-		s.candidates = slices.Clone(nodes)
-		s.commitWrites(nodes[0], 1)
-		s.network.healLinks()
-		s.waitUntil("the automatic promotion", func() bool { return s.checker.membership.IsVoter(joiner.id) })
 	})
 }

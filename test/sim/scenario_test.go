@@ -25,7 +25,6 @@ type scenario struct {
 
 // runScenario starts a cluster that its first node leads, runs script, ends all faults and requires recovery.
 func runScenario(t *testing.T, config clusterConfig, script func(s *scenario, nodes []*node)) {
-	t.Parallel()
 	config.electionTimeout, config.maxStepDelay, config.maxSyncDelay = time.Second, 100*time.Microsecond, time.Millisecond
 	for seed := range uint64(2 * scenarioSeedCount) {
 		config.useLeaderLease = seed%2 == 1

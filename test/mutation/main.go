@@ -1,0 +1,115 @@
+// Command mutation checks that the test suites catch deliberate bugs. It applies each through
+// `go test -overlay`, so the source tree never changes. Run it from the repository root:
+//
+//	go run ./test/mutation [-run REGEXP] [-seeds COUNT]
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// mutation replaces the only occurrence of original in the file at path.
+type mutation struct {
+	name                        string
+	path, original, replacement string
+	suite                       suite
+}
+
+// suite selects the tests that must fail.
+type suite struct{ packagePath, testPattern, flags string }
+
+// failurePattern matches the output of a failed test, and not that of a failed build or a timeout.
+var failurePattern = regexp.MustCompile(`[a-z ]+ violated at|panic at|(?m)^--- FAIL: \S+`)
+
+func main() {
+	namePattern := flag.String("run", "", "run only the mutations whose names match this regular expression")
+	seedCount := flag.Int("seeds", 0, "use this many random simulator seeds instead of each mutation's own suite")
+	flag.Parse()
+	if err := runMutations(*namePattern, *seedCount); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runMutations(namePattern string, seedCount int) error {
+	nameFilter, err := regexp.Compile(namePattern)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "mutation")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+
+	passingSuites := map[suite]bool{}
+	var failures []error
+	for _, m := range mutations {
+		if !nameFilter.MatchString(m.name) {
+			continue
+		}
+		if seedCount > 0 {
+			m.suite = selectSeeds(seedCount)
+		}
+		if !passingSuites[m.suite] {
+			if output, err := m.suite.runTests(); err != nil || strings.Contains(output, "no tests to run") {
+				return fmt.Errorf("suite %v does not pass without a mutation:\n%s", m.suite, output)
+			}
+			passingSuites[m.suite] = true
+		}
+		evidence, err := m.findFailure(directory)
+		if err != nil {
+			failures, evidence = append(failures, fmt.Errorf("%s: %w", m.name, err)), "NOT CAUGHT"
+		}
+		fmt.Printf("%-48s %s\n", m.name, evidence)
+	}
+	if len(passingSuites) == 0 {
+		return fmt.Errorf("no mutation matches %q", namePattern)
+	}
+	return errors.Join(failures...)
+}
+
+func (s suite) runTests(buildFlags ...string) (string, error) {
+	arguments := append(append([]string{"test", "-count=1", "-failfast"}, buildFlags...), s.packagePath, "-run", s.testPattern)
+	output, err := exec.Command("go", append(arguments, strings.Fields(s.flags)...)...).CombinedOutput()
+	return string(output), err
+}
+
+// buildSource returns the mutated file, or an error if the mutation no longer applies.
+func (m *mutation) buildSource(rootDirectory string) (string, error) {
+	source, err := os.ReadFile(filepath.Join(rootDirectory, m.path))
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), m.original); count != 1 {
+		return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", m.path, count, m.original)
+	}
+	return strings.Replace(string(source), m.original, m.replacement, 1), nil
+}
+
+// findFailure returns the test and the checker that caught the mutation.
+func (m *mutation) findFailure(directory string) (string, error) {
+	source, err := m.buildSource(".")
+	if err != nil {
+		return "", err
+	}
+	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.path: sourcePath}})
+	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		return "", err
+	}
+	output, err := m.suite.runTests("-vet=off", "-overlay", overlayPath)
+	evidence := failurePattern.FindAllString(output, 2)
+	if err == nil || evidence == nil {
+		return "", fmt.Errorf("no test failed:\n%s", output)
+	}
+	return strings.NewReplacer("--- FAIL: ", "", " violated at", "", "panic at", " panic").Replace(strings.Join(evidence, ",")), nil
+}

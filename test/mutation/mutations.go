@@ -1,0 +1,213 @@
+package main
+
+import "fmt"
+
+var randomSeeds = selectSeeds(2000)
+
+func selectSeeds(seedCount int) suite {
+	return suite{"./test/sim", "^TestRandomSeeds$", fmt.Sprint("-max-failures 1 -seeds ", seedCount)}
+}
+
+func selectSchedule(name string) suite {
+	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
+}
+
+var mutations = []mutation{
+	// Durability
+	{
+		"WAL acknowledges before fsync", "internal/wal/log.go",
+		"\t\terr = l.current.Sync()\n", "",
+		randomSeeds,
+	},
+	{
+		"follower acknowledges before its write", "internal/raft/follower.go",
+		"min(f.matchIndex, n.storage.savedIndex)", "f.matchIndex",
+		randomSeeds,
+	},
+	{
+		"leader counts itself before its write", "internal/raft/leader.go",
+		"getQuorumValue(n, n.storage.savedIndex,", "getQuorumValue(n, n.log.lastIndex,",
+		randomSeeds,
+	},
+	{
+		"vote is sent before it is saved", "internal/raft/election.go",
+		"n.sendAfterSave(response)", "n.send(response)",
+		selectSchedule("VoteIsDurableBeforeItCounts"),
+	},
+	{
+		"voter ignores the candidate's log", "internal/raft/election.go",
+		"isLogCurrent := m.LogTerm > last.Term ||", "isLogCurrent := true ||",
+		randomSeeds,
+	},
+	{
+		"earlier term's entry commits by counting", "internal/raft/leader.go",
+		"if index >= n.leader.termStartIndex {", "if index > 0 {",
+		selectSchedule("EntryOfEarlierTermDoesNotCommitByCounting"),
+	},
+	{
+		"snapshot manifest precedes its chunks' sync", "internal/snapshot/save.go",
+		"return file.Sync()", "return nil",
+		randomSeeds,
+	},
+	{
+		"WAL damage passes as a torn tail", "internal/wal/recovery.go",
+		"newest != nil && newest.sequence >", "newest != nil && false && newest.sequence >",
+		suite{packagePath: "./internal/wal"},
+	},
+	{
+		"proposal is repeated within its term", "internal/replica/apply.go",
+		"r.proposals.requeueLost(entry.Term)", "r.proposals.requeueLost(entry.Term + 1)",
+		randomSeeds,
+	},
+
+	// Old and empty disks
+	{
+		"empty disk votes", "internal/raft/election.go",
+		"ballots[id].isGranted && ballots[id].isVerified", "ballots[id].isGranted",
+		randomSeeds,
+	},
+	{
+		"old disk is trusted", "internal/replica/recovery.go",
+		" && sequence <= r.log.GetSequence()", "",
+		selectSchedule("OldDiskFormsNoQuorumWithTwoLaggards"),
+	},
+	{
+		"witness is written during catch-up", "internal/replica/storage.go",
+		"if write.IsVerified {", "if true {",
+		selectSchedule("WipedReplicaSavesPrefixAndRestarts"),
+	},
+	{
+		"leftover witness stays valid", "internal/replica/recovery.go",
+		"if !state.IsVerified {", "if false {",
+		selectSchedule("LeftoverWitnessIsOvertakenDuringCatchUp"),
+	},
+	{
+		"rolled-back disk keeps its ID", "internal/replica/recovery.go",
+		"r.log.RenewDiskID()", "",
+		selectSchedule("SecondRollbackReturnsToHigherSequence"),
+	},
+	{
+		"sequence follows the log length", "internal/wal/log.go",
+		"func (l *Log) GetSequence() uint64 { return l.sequence.Load() }", "func (l *Log) GetSequence() uint64 { return l.lastIndex }",
+		selectSchedule("OldDiskHoldsLongerLogThatWasTruncated"),
+	},
+	{
+		"wiped voter grants a delayed request", "internal/raft/election.go",
+		"n.isVerified || m.Target == n.config.Incarnation", "true",
+		selectSchedule("WipedVoterIgnoresDelayedVoteRequest"),
+	},
+	{
+		"pre-vote is granted for the voter's own term", "internal/raft/election.go",
+		"|| m.Term <= n.term", "|| m.Term < n.term",
+		selectSchedule("RolledBackLeaderCannotWinSameTermAgain"),
+	},
+	{
+		"voter is verified before it has the log", "internal/raft/follower.go",
+		" && savedMatchIndex >= f.admissionIndex", "",
+		selectSchedule("EmptyVoterIsNotVerifiedBeforeItHasLog"),
+	},
+	{
+		"unverified candidate wins a majority", "internal/raft/election.go",
+		"return n.isVerified && membership", "return membership",
+		selectSchedule("UnverifiedCandidateNeedsEveryVote"),
+	},
+	{
+		"admission entry need not commit", "internal/raft/follower.go",
+		" && (f.isUnanimous || n.commitIndex >= f.admissionIndex)", "",
+		selectSchedule("DeposedLeaderCannotAdmitWipedReplica"),
+	},
+	{
+		"rebooted followers keep a leader in office", "internal/raft/leader.go",
+		"(peer.isVerified || peer.isUnanimous) && ", "",
+		selectSchedule("LeaderResignsWhenMajorityReboots"),
+	},
+	{
+		"unanimous leader resigns during catch-up", "internal/raft/leader.go",
+		"(peer.isVerified || peer.isUnanimous)", "peer.isVerified",
+		selectSchedule("UnanimousLeaderOutlastsSlowSnapshotTransfer"),
+	},
+	{
+		"voter is added before it has started", "internal/raft/membership_change.go",
+		"member.IsLearner, member.IsPromotionPending = true, !member.IsLearner", "",
+		selectSchedule("AddedVoterThatNeverStartedDoesNotBlockRecovery"),
+	},
+	{
+		"new voter counts before its promotion commits", "internal/raft/log.go",
+		"current.CountVoters()%2 == 1", "false",
+		selectSchedule("PromotionNeedsMajorityOfFormerVoters"),
+	},
+	{
+		"cluster grows past a stale voter", "internal/raft/membership_change.go",
+		"changed.CountVoters()%2 == 1", "false",
+		selectSchedule("StaleVoterBlocksGrowthToFive"),
+	},
+
+	// Reads
+	{
+		"read joins a round that was sent", "internal/raft/reads.go",
+		"round: n.leader.round + 1", "round: n.leader.round",
+		selectSchedule("DelayedAcknowledgementsDoNotConfirmLaterRead"),
+	},
+	{
+		"read joins a follower's sent request", "internal/replica/reads.go",
+		"pendingRead{waiter, deadline, reads.lastSequence + 1}", "pendingRead{waiter, deadline, reads.lastSequence + 1 - min(uint64(len(reads.pending)), 1)}",
+		randomSeeds,
+	},
+	{
+		"read precedes the term's first commit", "internal/raft/reads.go",
+		"max(n.commitIndex, n.leader.termStartIndex)", "n.commitIndex",
+		selectSchedule("NewLeaderReadsOnlyAfterItsFirstCommit"),
+	},
+	{
+		"read does not wait for apply", "internal/replica/reads.go",
+		"appliedIndex := r.appliedIndex.Load()", "appliedIndex := r.appliedIndex.Load() + 1",
+		randomSeeds,
+	},
+	{
+		"leader lease is counted in ticks", "internal/raft/node.go",
+		"n.now = now }", "n.now = Time{min(now.Boot, n.now.Boot+n.getHeartbeatInterval()), now.Raw} }",
+		selectSchedule("LeaderServesNoStaleReadAfterPause"),
+	},
+	{
+		"leader lease ignores clock drift", "internal/raft/reads.go",
+		"promise * 8 / 10", "promise * 13 / 10",
+		randomSeeds,
+	},
+	{
+		"leader lease survives a transfer", "internal/raft/transfer.go",
+		"l.isLeaseDisabled = true, true", "l.isLeaseDisabled = true, false",
+		selectSchedule("DelayedAcknowledgementsDoNotConfirmLaterRead"),
+	},
+	{
+		"restarted voter forgets its promise", "internal/raft/election.go",
+		"n.election.restartHoldUntil = n.now.Boot + maxPromise", "",
+		selectSchedule("RestartedVoterKeepsItsPromise"),
+	},
+
+	// Leases, locks and watches
+	{
+		"leases expire by wall time", "internal/raft/log_time.go",
+		"return n.log.getLastEntry().LogTime + step*999/1000", "_ = step; return time.Duration(time.Now().UnixNano())",
+		selectSchedule("WallClockJumpChangesNoExpiry"),
+	},
+	{
+		"log time ignores clock drift", "internal/raft/log_time.go",
+		"LogTime + step*999/1000", "LogTime + step*1010/1000",
+		randomSeeds,
+	},
+	{
+		"renewal is acknowledged without effect", "internal/fsm/leases.go",
+		"m.leases.Renew(target, m.GetLogTime())", "",
+		randomSeeds,
+	},
+	{
+		"restore drops a lease's keys", "internal/fsm/image.go",
+		"target.AttachKey(keyValue.Key)", "",
+		randomSeeds,
+	},
+	{
+		"catch-up drops an event", "internal/watch/feed.go",
+		"c.position = s.revision + 1", "c.position = s.revision + 2",
+		suite{packagePath: "./internal/watch"},
+	},
+}
