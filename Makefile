@@ -4,7 +4,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)')
 
-.PHONY: build release test-release test-compat test test-race lint vet clean
+.PHONY: build release test-release test-compat test test-sim test-mutation test-race lint vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -32,6 +32,15 @@ test-compat:
 # Unit tests and end-to-end tests with real processes.
 test: bin/etcdctl
 	go test $(QUICK_PACKAGES)
+
+# The simulator. For a long run: make test-sim SEEDS=100000
+SEEDS ?= 2000
+test-sim:
+	go test -timeout 0 ./test/sim -seeds $(SEEDS)
+
+# Checks that the suites catch deliberate bugs.
+test-mutation:
+	go run ./test/mutation
 
 test-race:
 	go test -race ./internal/...

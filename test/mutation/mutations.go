@@ -108,7 +108,7 @@ var mutations = []mutation{
 	},
 	{
 		"unverified candidate wins a majority", "internal/raft/election.go",
-		"return n.isVerified && membership", "return membership",
+		"return n.isVerified && n.hasQuorumWhere", "return n.hasQuorumWhere",
 		selectSchedule("UnverifiedCandidateNeedsEveryVote"),
 	},
 	{
