@@ -34,8 +34,9 @@ a sizing pass. The header of a write comes last, since its revision is known onl
 | Lock acquisition or release | 1,555 | 1,998 |
 | Put of 128 bytes | 1,361 | 1,483 |
 
-The renewal row shows the noise. The fleet's mix averages about 1 µs, so 5% of a core. The profile is flat and
-consists mostly of cache misses in the key index and the lease table.
+The renewal row shows the noise, and a later run without auth gave 519, 2,081 and 2,062 ns. The fleet's mix
+averages 1.0 to 1.4 µs, or 0.7 to 1.0 million commands a second. At the fleet's rate that is 5 to 6% of a core.
+The profile is flat and consists mostly of cache misses in the key index and the lease table.
 
 ## No rollback
 

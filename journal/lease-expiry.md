@@ -37,7 +37,7 @@ more per entry than the others. `TestReplicasAgree` and `TestExpiryOrderMatchesM
 
 Wrong guess: a renewal was expected to cost under 100 ns. It costs about 400 ns in `BenchmarkApply`, and the
 profile puts two thirds of that in two cache misses, the map's bucket and then the lease. An open-addressing
-table with inline records would save one. It was not built: renewals take under 1% of a core at the fleet load.
+table with inline records would save one. It was not built: renewals take about 1% of a core at the fleet load.
 
 ## Keys and snapshots
 
@@ -45,6 +45,7 @@ A lease holds its keys in a slice, with a map from key to index above eight keys
 
 A snapshot records 24 bytes per lease and no keys, because each key names its lease. Capturing 60,000 leases
 pauses apply for 0.8 ms (`BenchmarkCapture`), however many keys they have. The price is one scan of all keys
-in `Restore`.
+in `Restore`, on one core: 2.4 s for 8 million keys that were inserted in random order. It is the first thing
+to parallelize if a restart must be faster.
 
 Revoking one lease is one revision, so a lease with a million keys pauses apply for all of its deletes.

@@ -2,10 +2,12 @@ package api
 
 import (
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/auth"
+	"quorate/internal/clock"
 	"quorate/internal/fsm"
 	"quorate/internal/rpc"
 	"quorate/internal/wire"
@@ -39,10 +41,11 @@ type keepAliveStream struct {
 
 // renewal is one proposal of a keepAliveStream. The stream's mutex guards it.
 type renewal struct {
-	owner      *keepAliveStream
-	next       *renewal
-	isComplete bool
-	response   []byte
+	owner        *keepAliveStream
+	next         *renewal
+	proposalTime time.Duration
+	isComplete   bool
+	response     []byte
 }
 
 var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
@@ -88,8 +91,7 @@ func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		s.finishStream(batch, err)
 	case len(s.queuedIDs) == maxQueuedRenewals:
 		s.finishStream(batch, rpctypes.ErrGRPCRequestTooManyRequests)
-	case !s.backend.replica.IsAvailable() && !s.backend.replica.HasLeader():
-		// A cut-off replica sends the client elsewhere at once, while its lease can still be saved.
+	case s.isStalled():
 		s.finishStream(batch, rpctypes.ErrGRPCUnhealthy)
 	case len(s.queuedIDs) == 0 && s.canPropose():
 		s.proposeRenewal(batch, id)
@@ -97,6 +99,14 @@ func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		s.queuedIDs = append(s.queuedIDs, id)
 		s.advanceStream(batch)
 	}
+}
+
+// isStalled reports whether the replica is cut off or its disk has stalled. The stream then ends before
+// its proposals time out, so that the client can still renew its lease on another replica.
+func (s *keepAliveStream) isStalled() bool {
+	r := s.backend.replica
+	return !r.IsAvailable() &&
+		(!r.HasLeader() || (s.first != nil && clock.ReadMonotonic()-s.first.proposalTime > s.backend.options.ElectionTimeout))
 }
 
 // HandleHalfClose implements rpc.Receiver.
@@ -128,7 +138,7 @@ func (s *keepAliveStream) canPropose() bool {
 
 func (s *keepAliveStream) proposeRenewal(batch *rpc.Batch, id int64) {
 	proposed := renewalPool.Get().(*renewal)
-	proposed.owner = s
+	proposed.owner, proposed.proposalTime = s, clock.ReadMonotonic()
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, id)
 	if err := s.backend.proposeCommand(fsm.KindLeaseRenew, s.identity, request, proposed); err != nil {
 		s.finishStream(batch, err)
