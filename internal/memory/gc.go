@@ -4,9 +4,9 @@ package memory
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -17,6 +17,10 @@ const (
 	tuneInterval     = 100 * time.Millisecond
 )
 
+// allocateBallast adds live heap that is never touched, and so never resident. It keeps the
+// percentage low: a high one would overshoot when the heap grows between two adjustments.
+var allocateBallast = sync.OnceValue(func() [][]byte { return allocateUntouched(ballastBytes) })
+
 // TuneCollector lets the heap grow by max(256 MiB, 15%) per cycle, until ctx ends. The default
 // of 100% would double a large store's memory, and collect a small one many times a second.
 // Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides this.
@@ -24,11 +28,7 @@ func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	// The ballast is never touched, so it is not resident. It counts as live heap, which keeps the
-	// percentage low: a high one would overshoot when the heap grows between two adjustments.
-	ballast := make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
-
+	allocateBallast()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()

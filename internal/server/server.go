@@ -73,6 +73,7 @@ func Run(ctx context.Context, config Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {

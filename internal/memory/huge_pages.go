@@ -1,0 +1,60 @@
+package memory
+
+import (
+	"bytes"
+	"os"
+	"runtime/debug"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePageSettingPath = "/sys/kernel/mm/transparent_hugepage/enabled"
+
+// RequestHugePages makes the next heapBytes of heap growth use transparent huge pages, on a
+// kernel that gives them only on request. The kernel frees a killed process's memory before it
+// closes the sockets, so with small pages a large replica's peers learn of its death late
+// (journal/memory-settings.md).
+//
+// The runtime has no such option. But it never unmaps heap, so the advice stays on a freed allocation.
+func RequestHugePages(heapBytes int64) {
+	setting, err := os.ReadFile(hugePageSettingPath)
+	if err != nil || isRaceBuild() || !bytes.Contains(setting, []byte("[madvise]")) {
+		return
+	}
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil {
+		return
+	}
+	length := int(min(heapBytes, int64(system.Totalram)*int64(system.Unit)/2))
+	// The runtime treats a refused mapping as fatal, so an address space limit is probed first.
+	probe, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil || unix.Munmap(probe) != nil {
+		return
+	}
+	// Reused memory is cleared on allocation, which would make the ballast resident.
+	allocateBallast()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for _, piece := range allocateUntouched(length) {
+		// Small pages remain if the advice fails.
+		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE)
+	}
+	debug.FreeOSMemory()
+}
+
+// allocateUntouched returns page-aligned pieces that are almost all not resident. One large
+// allocation would not do: the runtime clears all of it if its first page was ever used.
+func allocateUntouched(totalBytes int) [][]byte {
+	const pieceBytes = 8 << 20
+	pieces := make([][]byte, totalBytes/pieceBytes)
+	for index := range pieces {
+		pieces[index] = make([]byte, pieceBytes)
+	}
+	return pieces
+}
+
+// isRaceBuild reports whether the race detector is on, which would shadow the whole allocation.
+func isRaceBuild() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
