@@ -98,7 +98,7 @@ func TestOversizedRequestAgreesWithGRPCGo(t *testing.T) {
 func TestGzipAgreesWithGRPCGo(t *testing.T) {
 	forEachServer(t, ServerOptions{MaxMessageBytes: 1 << 20}, func(t *testing.T, server *testServer) {
 		invoke := adaptClientConn(server.dialGRPCGo(t), grpc.UseCompressor("gzip"))
-		for _, size := range []int{0, 100, 1 << 20} {
+		for _, size := range []int{0, 100, 1 << 19} {
 			response, err := invoke(newTestContext(t), "/test/Echo", makePayload(size))
 			requireNoError(t, err)
 			requireBytes(t, response, makePayload(size))

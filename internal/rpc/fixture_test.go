@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http/httptest"
 	"slices"
@@ -40,13 +41,14 @@ type testService struct {
 // encodeSize builds the request of /test/Generate and /test/Flood.
 func encodeSize(byteCount int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(byteCount)) }
 
-func makePayload(byteCount int) []byte {
-	payload := make([]byte, byteCount)
-	for index := range payload {
-		payload[index] = byte(index + index/251 + byteCount)
-	}
-	return payload
-}
+// payloadSource has no period, so that a misplaced fragment changes a payload.
+var payloadSource = func() []byte {
+	source := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
+	return source
+}()
+
+func makePayload(byteCount int) []byte { return payloadSource[byteCount%1000:][:byteCount:byteCount] }
 
 func makeDetailedError(message string) error {
 	detailed, err := status.New(codes.FailedPrecondition, message).WithDetails(wrapperspb.String("detail"))

@@ -1,0 +1,245 @@
+package rpc
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+)
+
+type connectionErrorCase struct {
+	input    []byte
+	expected http2.ErrCode
+}
+
+func listConnectionErrorCases() map[string]connectionErrorCase {
+	const protocol, frameSize, flowControl, excessiveLoad = http2.ErrCodeProtocol, http2.ErrCodeFrameSize, http2.ErrCodeFlowControl, http2.ErrCodeEnhanceYourCalm
+	openStream, openBlock := encodeHeadersFrame(1, "/test/Stream"), encodeFrame(http2.FrameHeaders, 0, 1, nil)
+	ping := encodeFrame(http2.FramePing, 0, 0, make([]byte, 8))
+	var rapidResets []byte
+	for streamID := uint32(1); streamID < 200; streamID += 2 {
+		rapidResets = slices.Concat(rapidResets, encodeHeadersFrame(streamID, "/test/Echo"), encodeResetFrame(streamID))
+	}
+	return map[string]connectionErrorCase{
+		"oversized frame":          {[]byte{0, 0x40, 1, 0, 0, 0, 0, 0, 1}, frameSize},
+		"short PING":               {encodeFrame(http2.FramePing, 0, 0, nil), frameSize},
+		"short RST_STREAM":         {encodeFrame(http2.FrameRSTStream, 0, 1, nil), frameSize},
+		"short GOAWAY":             {encodeFrame(http2.FrameGoAway, 0, 0, nil), frameSize},
+		"short SETTINGS":           {encodeFrame(http2.FrameSettings, 0, 0, make([]byte, 5)), frameSize},
+		"PING on a stream":         {encodeFrame(http2.FramePing, 0, 1, make([]byte, 8)), protocol},
+		"DATA on stream 0":         {encodeLastDataFrame(0, nil), protocol},
+		"DATA on an idle stream":   {encodeLastDataFrame(1, nil), protocol},
+		"reset of an idle stream":  {encodeResetFrame(1), protocol},
+		"even stream ID":           {encodeHeadersFrame(2, "/test/Echo"), protocol},
+		"decreasing stream ID":     {slices.Concat(encodeHeadersFrame(3, "/test/Echo"), openStream), protocol},
+		"PUSH_PROMISE":             {encodeFrame(http2.FramePushPromise, 0, 1, make([]byte, 4)), protocol},
+		"excessive padding":        {slices.Concat(openStream, encodeFrame(http2.FrameData, http2.FlagDataPadded, 1, []byte{1})), protocol},
+		"unexpected CONTINUATION":  {encodeFrame(http2.FrameContinuation, 0, 1, nil), protocol},
+		"interrupted header block": {slices.Concat(openBlock, ping), protocol},
+		"zero window increment":    {encodeFrame(http2.FrameWindowUpdate, 0, 0, encodeSize(0)), protocol},
+		"invalid frame size":       {encodeFrame(http2.FrameSettings, 0, 0, []byte{0, 5, 0, 0, 0, 1}), protocol},
+		"window overflow":          {encodeFrame(http2.FrameWindowUpdate, 0, 0, encodeSize(maxWindowBytes)), flowControl},
+		"invalid initial window":   {encodeFrame(http2.FrameSettings, 0, 0, []byte{0, 4, 0x80, 0, 0, 0}), flowControl},
+		"invalid table index":      {encodeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, []byte{0xc0}), http2.ErrCodeCompression},
+		"PING flood":               {bytes.Repeat(ping, 100), excessiveLoad},
+		"SETTINGS flood":           {bytes.Repeat(encodeFrame(http2.FrameSettings, 0, 0, nil), 100), excessiveLoad},
+		"empty DATA flood":         {slices.Concat(openStream, bytes.Repeat(encodeFrame(http2.FrameData, 0, 1, nil), 100)), excessiveLoad},
+		"empty CONTINUATION flood": {slices.Concat(openBlock, bytes.Repeat(encodeFrame(http2.FrameContinuation, 0, 1, nil), 100)), excessiveLoad},
+		"oversized header block":   {slices.Concat(openBlock, bytes.Repeat(encodeFrame(http2.FrameContinuation, 0, 1, make([]byte, 16000)), 5)), excessiveLoad},
+		"rapid reset":              {rapidResets, excessiveLoad},
+	}
+}
+
+func TestProtocolViolationEndsConnection(t *testing.T) {
+	server := startTestServer(t, ServerOptions{MaxControlFramesPerSecond: 20})
+	for name, testCase := range listConnectionErrorCases() {
+		t.Run(name, func(t *testing.T) {
+			peer := server.dialRaw(t)
+			peer.write(testCase.input)
+			if code := readFrameOfType[*http2.GoAwayFrame](peer).ErrCode; code != testCase.expected {
+				t.Fatalf("GOAWAY has code %v, expected %v", code, testCase.expected)
+			}
+			if received, err := peer.framer.ReadFrame(); err == nil {
+				t.Fatalf("received %v after GOAWAY, expected the end of the connection", received)
+			}
+		})
+	}
+}
+
+func TestInvalidRequestFailsOnlyItsCall(t *testing.T) {
+	server := startTestServer(t, ServerOptions{})
+	echo, message := encodeHeadersFrame(1, "/test/Echo"), encodeMessage([]byte("request"))
+	largeBlock := encodeRequestHeaders("/test/Echo", "key", strings.Repeat("a", maxHeaderListBytes))
+	for name, testCase := range map[string]struct {
+		input    []byte
+		expected codes.Code
+	}{
+		"no message":            {slices.Concat(echo, encodeLastDataFrame(1, nil)), codes.Internal},
+		"two messages":          {slices.Concat(echo, encodeLastDataFrame(1, slices.Concat(message, message))), codes.Internal},
+		"truncated prefix":      {slices.Concat(echo, encodeLastDataFrame(1, message[:3])), codes.Internal},
+		"truncated message":     {slices.Concat(echo, encodeLastDataFrame(1, message[:7])), codes.Internal},
+		"undeclared encoding":   {slices.Concat(echo, encodeLastDataFrame(1, []byte{1, 0, 0, 0, 0})), codes.Internal},
+		"invalid gzip":          {slices.Concat(encodeHeadersFrame(1, "/test/Echo", "grpc-encoding", "gzip"), encodeLastDataFrame(1, []byte{1, 0, 0, 0, 1, 0})), codes.Internal},
+		"unknown encoding":      {encodeCall(1, "/test/Echo", nil, "grpc-encoding", "snappy"), codes.Unimplemented},
+		"malformed timeout":     {encodeCall(1, "/test/Echo", nil, "grpc-timeout", "1x"), codes.Internal},
+		"expired timeout":       {encodeCall(1, "/test/Echo", nil, "grpc-timeout", "0n"), codes.DeadlineExceeded},
+		"timeout on the server": {encodeHeadersFrame(1, "/test/Echo", "grpc-timeout", "1m"), codes.DeadlineExceeded},
+		"malformed base64":      {encodeCall(1, "/test/Echo", nil, "key-bin", "!"), codes.Internal},
+		"upper-case name":       {encodeCall(1, "/test/Echo", nil, "Key", "value"), codes.Internal},
+		"other content type":    {encodeCall(1, "/test/Echo", nil, "content-type", "text/plain"), codes.InvalidArgument},
+		"malformed path":        {encodeCall(1, "Echo", nil), codes.Unimplemented},
+		"oversized header list": {slices.Concat(encodeFrame(http2.FrameHeaders, 0, 1, largeBlock[:16000]),
+			encodeFrame(http2.FrameContinuation, http2.FlagHeadersEndHeaders, 1, largeBlock[16000:])), codes.ResourceExhausted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peer := server.dialRaw(t)
+			peer.write(testCase.input)
+			peer.requireStatus(testCase.expected)
+			peer.write(encodeCall(3, "/test/Echo", nil))
+			peer.requireStatus(codes.OK)
+		})
+	}
+}
+
+func TestRequestMayBeSplitAndPadded(t *testing.T) {
+	peer := startTestServer(t, ServerOptions{}).dialRaw(t, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0})
+	block, message := encodeRequestHeaders("/test/Echo"), encodeMessage([]byte("request"))
+	input := slices.Concat(
+		encodeFrame(http2.FrameHeaders, http2.FlagHeadersPadded|http2.FlagHeadersPriority, 1, slices.Concat([]byte{2, 0, 0, 0, 0, 0}, block[:5], []byte{0, 0})),
+		encodeFrame(http2.FrameContinuation, http2.FlagHeadersEndHeaders, 1, block[5:]),
+		encodeFrame(0x77, 0, 1, []byte("unknown frame type")),
+	)
+	for _, character := range message {
+		input = append(input, encodeFrame(http2.FrameData, http2.FlagDataPadded, 1, []byte{1, character, 0})...)
+	}
+	for part := range slices.Chunk(append(input, encodeLastDataFrame(1, nil)...), 1) {
+		peer.write(part)
+	}
+	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message)
+	peer.requireStatus(codes.OK)
+}
+
+func TestServerObeysStreamWindow(t *testing.T) {
+	peer := startTestServer(t, ServerOptions{}).dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
+	message := encodeMessage([]byte("request"))
+	peer.write(encodeCall(1, "/test/Echo", []byte("request")))
+	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message[:3])
+	// The window becomes -2 and then 2.
+	_ = peer.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	_ = peer.framer.WriteWindowUpdate(1, 4)
+	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message[3:5])
+	_ = peer.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 100})
+	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message[5:])
+	peer.requireStatus(codes.OK)
+}
+
+func TestPausedStreamRejectsDataBeyondItsWindow(t *testing.T) {
+	server := startTestServer(t, ServerOptions{})
+	peer := server.dialRaw(t)
+	peer.write(encodeHeadersFrame(1, "/test/Stream"))
+	receiver := receive(t, server.streams)
+	runBatch(func(batch *Batch) { receiver.stream.SetReceivePaused(batch, true) })
+	peer.write(bytes.Repeat(encodeFrame(http2.FrameData, 0, 1, encodeMessage(make([]byte, 16000))), serverStreamWindowBytes/16000+1))
+	peer.requireReset(http2.ErrCodeFlowControl)
+	requireCode(t, receive(t, receiver.closeErrors), codes.Internal)
+}
+
+func TestCanceledCallCountsUntilItsHandlerCompletes(t *testing.T) {
+	server := startTestServer(t, ServerOptions{MaxConcurrentStreams: 1})
+	peer := server.dialRaw(t)
+	peer.write(encodeCall(1, "/test/Hold", nil), encodeResetFrame(1), encodeCall(3, "/test/Echo", nil))
+	peer.requireReset(http2.ErrCodeRefusedStream)
+	runBatch(func(batch *Batch) { receive(t, server.heldCalls).Reply(batch, nil) })
+	peer.write(encodeCall(5, "/test/Echo", nil))
+	peer.requireStatus(codes.OK)
+}
+
+func TestIncompleteRequestsAreBounded(t *testing.T) {
+	server := startTestServer(t, ServerOptions{MaxBufferedRequestBytes: 1 << 20})
+	startRequest := func(peer *rawPeer, streamID uint32) {
+		peer.write(encodeHeadersFrame(streamID, "/test/Echo"), encodeFrame(http2.FrameData, 0, streamID, append([]byte{0}, encodeSize(524_000)...)))
+	}
+	first, second, third := server.dialRaw(t), server.dialRaw(t), server.dialRaw(t)
+	startRequest(first, 1)
+	startRequest(first, 3)
+	first.requireStatus(codes.ResourceExhausted)
+	startRequest(second, 1)
+	second.waitForProcessing()
+	startRequest(third, 1)
+	third.requireStatus(codes.ResourceExhausted)
+	third.write(encodeHeadersFrame(3, "/test/Echo"), encodeFrame(http2.FrameData, 0, 3, encodeMessage(make([]byte, 2000))), encodeLastDataFrame(3, nil))
+	third.requireStatus(codes.OK)
+}
+
+func TestResponsesWithoutWindowAreBounded(t *testing.T) {
+	server := startTestServer(t, ServerOptions{MaxQueuedResponseBytes: 100_000})
+	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	peer.write(encodeCall(1, "/test/Generate", encodeSize(100_000)), encodeCall(3, "/test/Generate", encodeSize(100_000)))
+	peer.requireStatus(codes.Unavailable)
+}
+
+func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
+	const responseBytes = 100_000
+	server := startTestServer(t, ServerOptions{})
+	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxWindowBytes})
+	_ = peer.framer.WriteWindowUpdate(0, maxWindowBytes-defaultWindowBytes)
+	var callCount int64
+	sendCall := func() {
+		peer.write(encodeCall(uint32(2*callCount+1), "/test/Generate", encodeSize(responseBytes)))
+		callCount++
+	}
+	for isPaused := false; !isPaused; {
+		if sendCall(); callCount > 2000 {
+			t.Fatalf("server still reads after %d unread responses", callCount)
+		}
+		waitUntil(t, "the call is served or reading is paused", func() bool {
+			server.inspectConnection(func(c *connection) { isPaused = c.epollEvents&unix.EPOLLIN == 0 })
+			return isPaused || server.replyCount.Load() == callCount
+		})
+	}
+	for range 200 {
+		sendCall()
+	}
+	requireNoError(t, receive(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Echo"), nil)).err)
+	if server.replyCount.Load() == callCount {
+		t.Fatalf("all %d calls were served while the client did not read", callCount)
+	}
+	for range callCount {
+		peer.requireStatus(codes.OK)
+	}
+}
+
+func TestServerKeepaliveClosesSilentConnection(t *testing.T) {
+	peer := startTestServer(t, ServerOptions{KeepaliveInterval: time.Millisecond, KeepaliveTimeout: time.Second}).dialRaw(t)
+	for range 3 {
+		_ = peer.framer.WritePing(true, readFrameOfType[*http2.PingFrame](peer).Data)
+	}
+	_, err := io.ReadAll(peer.socket)
+	requireNoError(t, err)
+}
+
+func TestBandwidthProbeAckIsHeldOnlyForSmallTransfers(t *testing.T) {
+	server := startTestServer(t, ServerOptions{})
+	peer := server.dialRaw(t)
+	probe := encodeFrame(http2.FramePing, 0, 0, []byte(bandwidthProbePayload))
+	isHeld := func() (result bool) {
+		server.inspectConnection(func(c *connection) { result = c.heldProbeTime != 0 })
+		return result
+	}
+	peer.write(probe)
+	waitUntil(t, "the ACK is held", isHeld)
+	peer.write(encodeCall(1, "/test/Generate", encodeSize(probeBulkBytes)))
+	if peer.requireStatus(codes.OK); isHeld() {
+		t.Fatal("the ACK is still held after a bulk response")
+	}
+	readFrameOfType[*http2.PingFrame](peer)
+
+	peer.write(probe)
+	requireBytes(t, readFrameOfType[*http2.PingFrame](peer).Data[:], []byte(bandwidthProbePayload))
+}

@@ -1,0 +1,136 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"net"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+)
+
+// rawPeer is a client that sends arbitrary frames to a test server. Its writes ignore
+// errors, because the server may close the connection first; tests check what it reads.
+type rawPeer struct {
+	t      *testing.T
+	socket net.Conn
+	framer *http2.Framer
+}
+
+func isRaceBuild() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func dialSocket(t *testing.T, address string) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return socket
+}
+
+func (s *testServer) dialRaw(t *testing.T, settings ...http2.Setting) *rawPeer {
+	socket := dialSocket(t, s.address)
+	peer := &rawPeer{t: t, socket: socket, framer: http2.NewFramer(socket, socket)}
+	peer.framer.AllowIllegalWrites = true
+	peer.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	_, _ = socket.Write([]byte(http2.ClientPreface))
+	_ = peer.framer.WriteSettings(settings...)
+	return peer
+}
+
+func encodeRequestHeaders(path string, extraPairs ...string) []byte {
+	return encodeStatelessHeaders(append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", grpcContentType}, extraPairs...)...)
+}
+
+func encodeMessage(body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
+}
+
+func encodeFrame(kind http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) []byte {
+	header := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind)), byte(flags))
+	return append(binary.BigEndian.AppendUint32(header, streamID), payload...)
+}
+
+func encodeHeadersFrame(streamID uint32, path string, extraPairs ...string) []byte {
+	return encodeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, encodeRequestHeaders(path, extraPairs...))
+}
+
+func encodeLastDataFrame(streamID uint32, data []byte) []byte {
+	return encodeFrame(http2.FrameData, http2.FlagDataEndStream, streamID, data)
+}
+
+func encodeCall(streamID uint32, path string, request []byte, extraPairs ...string) []byte {
+	return slices.Concat(encodeHeadersFrame(streamID, path, extraPairs...), encodeLastDataFrame(streamID, encodeMessage(request)))
+}
+
+func encodeResetFrame(streamID uint32) []byte {
+	return encodeFrame(http2.FrameRSTStream, 0, streamID, encodeSize(int(http2.ErrCodeCancel)))
+}
+
+func (p *rawPeer) write(frames ...[]byte) { _, _ = p.socket.Write(slices.Concat(frames...)) }
+
+// readFrameOfType discards frames until one has type Frame.
+func readFrameOfType[Frame http2.Frame](p *rawPeer) Frame {
+	p.t.Helper()
+	for {
+		received, err := p.framer.ReadFrame()
+		requireNoError(p.t, err)
+		if typed, isMatch := received.(Frame); isMatch {
+			return typed
+		}
+	}
+}
+
+// readStatus returns the code of the next trailers.
+func (p *rawPeer) readStatus() codes.Code {
+	p.t.Helper()
+	for {
+		for _, field := range readFrameOfType[*http2.MetaHeadersFrame](p).Fields {
+			if field.Name == "grpc-status" {
+				code, err := strconv.Atoi(field.Value)
+				requireNoError(p.t, err)
+				return codes.Code(code)
+			}
+		}
+	}
+}
+
+func (p *rawPeer) requireStatus(expected codes.Code) {
+	p.t.Helper()
+	if code := p.readStatus(); code != expected {
+		p.t.Fatalf("status is %v, expected %v", code, expected)
+	}
+}
+
+func (p *rawPeer) requireReset(expected http2.ErrCode) {
+	p.t.Helper()
+	if code := readFrameOfType[*http2.RSTStreamFrame](p).ErrCode; code != expected {
+		p.t.Fatalf("RST_STREAM has code %v, expected %v", code, expected)
+	}
+}
+
+// waitForProcessing returns when the server has handled all earlier frames. It discards the responses.
+func (p *rawPeer) waitForProcessing() {
+	p.t.Helper()
+	_ = p.framer.WritePing(false, [8]byte{1})
+	readFrameOfType[*http2.PingFrame](p)
+}
+
+// inspectConnection calls inspectLocked for each of the native server's connections.
+func (s *testServer) inspectConnection(inspectLocked func(c *connection)) {
+	backend := s.server.backend.(*nativeBackend)
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	for c := range backend.connections {
+		c.mutex.Lock()
+		inspectLocked(c)
+		c.mutex.Unlock()
+	}
+}

@@ -1,0 +1,3 @@
+module quorate/journal/experiments/transport
+
+go 1.26.8
