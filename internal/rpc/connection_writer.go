@@ -247,7 +247,7 @@ func (c *connection) finishWriteLocked() {
 	}
 	if events != c.epollEvents {
 		if c.epollEvents = events; c.isRegistered {
-			if err := c.poller.controlEpoll(unix.EPOLL_CTL_MOD, c); err != nil {
+			if err := c.poller.modifyEvents(c); err != nil {
 				c.requestCloseLocked(err)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"strings"
 
 	"golang.org/x/net/http2"
 )
@@ -37,7 +36,7 @@ func detectProtocol(ctx context.Context, socket net.Conn) (*handshakenSocket, er
 	stopClose := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	defer stopClose()
 	prefix := make([]byte, 0, len(http2.ClientPreface))
-	for len(prefix) < cap(prefix) && strings.HasPrefix(http2.ClientPreface, string(prefix)) {
+	for len(prefix) < cap(prefix) && string(prefix) == http2.ClientPreface[:len(prefix)] {
 		byteCount, err := socket.Read(prefix[len(prefix):cap(prefix)])
 		if err != nil {
 			return nil, fmt.Errorf("read protocol preface: %w", err)

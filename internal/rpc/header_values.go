@@ -37,7 +37,7 @@ func parseTimeout(text []byte) time.Duration {
 		return -1
 	}
 	unit := timeoutUnits[unitIndex]
-	return min(time.Duration(count), maxTimeout/unit) * unit
+	return time.Duration(min(count, uint64(maxTimeout/unit))) * unit
 }
 
 // formatTimeout rounds timeout, which is in [0, maxTimeout], up to a grpc-timeout value.

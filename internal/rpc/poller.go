@@ -47,13 +47,15 @@ type Poller struct {
 	needsWake bool
 
 	// The polling goroutine owns the remaining fields.
-	now             time.Duration
-	nextTimerScan   time.Duration
-	timerScanIndex  int
-	slots           []pollerSlot
-	freeSlotIndexes []int32
-	spareNotified   []*connection
-	events          [maxEventsPerPoll]unix.EpollEvent
+	now time.Duration
+	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
+	earliestWakeTime time.Duration
+	lastScanTime     time.Duration
+	timerScanIndex   int
+	slots            []pollerSlot
+	freeSlotIndexes  []int32
+	spareNotified    []*connection
+	events           [maxEventsPerPoll]unix.EpollEvent
 	// readBuffer has room for a connection's incomplete frame followed by new input.
 	readBuffer       []byte
 	ciphertextBuffer []byte
@@ -89,7 +91,7 @@ func NewPoller() (*Poller, error) {
 // It may return early. Calls of Poll and Close must not overlap.
 func (p *Poller) Poll(batch *Batch, timeout time.Duration) {
 	if timeout > 0 {
-		timeout = min(timeout, p.nextTimerScan-clock.ReadMonotonic())
+		timeout = min(timeout, p.getNextScanTime()-clock.ReadMonotonic())
 	}
 	p.handleEvents(batch, p.waitForEvents(timeout))
 }
@@ -152,7 +154,7 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) {
 			hasMoreWork = true
 		}
 	}
-	if p.now >= p.nextTimerScan && p.runTimers(batch) {
+	if (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(batch) {
 		hasMoreWork = true
 	}
 	p.handleNotifications(batch)
@@ -167,11 +169,19 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) {
 	}
 }
 
+func (p *Poller) getNextScanTime() time.Duration {
+	return max(p.earliestWakeTime, p.lastScanTime+timerResolution)
+}
+
 // runTimers continues the scan for expired timers, and reports whether it is incomplete.
 func (p *Poller) runTimers(batch *Batch) bool {
+	if p.timerScanIndex == 0 {
+		p.earliestWakeTime = noDeadline
+	}
 	for timerCount := 0; p.timerScanIndex < len(p.slots); p.timerScanIndex++ {
 		slot := &p.slots[p.timerScanIndex]
 		if slot.wakeTime > p.now {
+			p.earliestWakeTime = min(p.earliestWakeTime, slot.wakeTime)
 			continue
 		}
 		if timerCount++; timerCount > maxTimersPerPoll {
@@ -180,8 +190,7 @@ func (p *Poller) runTimers(batch *Batch) bool {
 		slot.wakeTime = noDeadline
 		slot.connection.handleTimer(batch, p.now)
 	}
-	p.timerScanIndex = 0
-	p.nextTimerScan = p.now + timerResolution
+	p.timerScanIndex, p.lastScanTime = 0, p.now
 	return false
 }
 
@@ -189,7 +198,7 @@ func (p *Poller) runTimers(batch *Batch) bool {
 func (p *Poller) scheduleTimer(c *connection, wakeTime time.Duration) {
 	if c.isRegistered {
 		slot := &p.slots[c.slotIndex]
-		slot.wakeTime = min(slot.wakeTime, wakeTime)
+		slot.wakeTime, p.earliestWakeTime = min(slot.wakeTime, wakeTime), min(p.earliestWakeTime, wakeTime)
 	}
 }
 
@@ -228,9 +237,18 @@ func (p *Poller) register(c *connection) error {
 	} else {
 		c.slotIndex, p.slots = int32(len(p.slots)), append(p.slots, pollerSlot{})
 	}
-	p.slots[c.slotIndex] = pollerSlot{connection: c, wakeTime: p.now + c.limits.keepaliveInterval}
+	p.slots[c.slotIndex] = pollerSlot{connection: c, wakeTime: noDeadline}
 	c.isRegistered = true
 	return p.controlEpoll(unix.EPOLL_CTL_ADD, c)
+}
+
+// modifyEvents applies c.epollEvents. The caller holds c.mutex.
+func (p *Poller) modifyEvents(c *connection) error {
+	err := p.controlEpoll(unix.EPOLL_CTL_MOD, c)
+	// If the socket is still on epoll's ready list from its last event, the kernel
+	// reports no new edge for the epoll descriptor, on which a shared poller waits.
+	p.wake()
+	return err
 }
 
 // unregister stops watching c. The caller holds c.mutex.

@@ -48,15 +48,20 @@ func (p *Poller) runForever() {
 		panic(fmt.Sprintf("add epoll descriptor to the runtime's poller: %v", err))
 	}
 	var batch Batch
+	armedScanTime := noDeadline
 	runIteration := func(uintptr) (isDone bool) {
 		p.handleEvents(&batch, p.waitForEvents(0))
+		if scanTime := p.getNextScanTime(); scanTime < armedScanTime {
+			armedScanTime = scanTime
+			_ = file.SetReadDeadline(time.Now().Add(scanTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
+		}
 		return false
 	}
 	for {
-		timeout := max(p.nextTimerScan-clock.ReadMonotonic(), time.Millisecond)
-		_ = file.SetReadDeadline(time.Now().Add(timeout)) //nolint:forbidigo // Only the monotonic reading is used.
 		if err := rawConn.Read(runIteration); !errors.Is(err, os.ErrDeadlineExceeded) {
 			panic(fmt.Sprintf("wait for epoll descriptor: %v", err))
 		}
+		armedScanTime = noDeadline
+		_ = file.SetReadDeadline(time.Time{})
 	}
 }
