@@ -100,7 +100,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}, state, raft.Time(config.Clock.ReadSample()))
 
 	if disk.damage != nil {
-		if _, membership := r.consensus.node.GetMemberships(); membership.CountVoters() <= 1 {
+		if _, membership := r.consensus.node.GetMemberships(); membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) {
 			return fmt.Errorf("data directory %s has no peer to repair it from; restore a backup: %w", config.DataDirectory, disk.damage)
 		}
 		config.Logger.Warn("setting damaged files aside; the other replicas will repair this one", "damage", disk.damage)
@@ -121,6 +121,12 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}
 	if err := r.log.Prepare(); err != nil {
 		return fmt.Errorf("prepare WAL: %w", err)
+	}
+	// The WAL can be ahead of the witness, and recovered entries are acknowledged without another write.
+	if state.IsVerified {
+		if err := config.Witness.Store(r.log.GetDiskID(), r.log.GetSequence()); err != nil {
+			return fmt.Errorf("update witness: %w", err)
+		}
 	}
 	r.apply.scheduleSnapshot(config, 0, r.incarnation)
 	r.signal(StageConsensus)

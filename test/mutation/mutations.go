@@ -82,6 +82,11 @@ var mutations = []mutation{
 		selectSchedule("LeftoverWitnessIsOvertakenDuringCatchUp"),
 	},
 	{
+		"witness stays behind the recovered WAL", "internal/replica/recovery.go",
+		"if state.IsVerified {", "if false {",
+		selectSchedule("WitnessCoversBatchOfDeadProcess"),
+	},
+	{
 		"rolled-back disk keeps its ID", "internal/replica/recovery.go",
 		"r.log.RenewDiskID()", "",
 		selectSchedule("SecondRollbackReturnsToHigherSequence"),

@@ -91,6 +91,27 @@ func TestSecondRollbackReturnsToHigherSequence(t *testing.T) {
 	})
 }
 
+func TestWitnessCoversBatchOfDeadProcess(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
+		oldDisk := restored.disk.Clone()
+		s.network.isolateNodes(verdictDrop, laggard)
+		restored.interceptIO = func(operation vfs.Operation) error {
+			if operation == operationWitness {
+				return errProcessDied
+			}
+			return nil
+		}
+		put := leader.submitWrite(&write{key: "key"})
+		s.waitUntil("the death after the sync", func() bool { return !restored.isRunning() })
+		restored.interceptIO = nil
+		restored.startProcess()
+		s.waitUntil("the write", put.hasSucceeded)
+		restored.restartWithDisk(oldDisk)
+		s.requireLaggardNotElected(leader)
+	})
+}
+
 func TestOldDiskFormsNoQuorumWithTwoLaggards(t *testing.T) {
 	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
 		oldDisk := nodes[2].disk.Clone()

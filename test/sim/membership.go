@@ -35,7 +35,6 @@ func (f *faultInjector) changeMembership(target *node) {
 		change.Member.IsLearner = f.drawChance(0.7)
 	case choice < 9 && f.isWithinFaultModel(nil, 1):
 		change.Kind, target.isRemovalRequested = raft.ChangeRemove, true
-		// A removal whose outcome stays unknown counts as pending for the rest of the run.
 		f.pendingRemovalCount++
 		f.checker.minVoterCount = min(f.checker.minVoterCount, membership.CountVoters()-f.pendingRemovalCount)
 	}
@@ -45,12 +44,24 @@ func (f *faultInjector) changeMembership(target *node) {
 		if err == nil {
 			f.counters["committed membership change"]++
 		}
-		if _, isRefused := errors.AsType[raft.ChangeError](err); change.Kind == raft.ChangeRemove && (err == nil || isRefused) {
-			// The delay lets the checker observe the new membership first.
-			f.scheduleAfter(f.config.electionTimeout, func() { f.pendingRemovalCount-- })
+		if _, isRefused := errors.AsType[raft.ChangeError](err); change.Kind == raft.ChangeRemove && isRefused {
+			f.pendingRemovalCount--
+		} else if change.Kind == raft.ChangeRemove {
+			f.waitForRemoval(target)
 		}
 	}))
 	proposer.scheduleSignaledStages()
+}
+
+// waitForRemoval counts the removal of target as pending until the checker has observed it.
+func (f *faultInjector) waitForRemoval(target *node) {
+	f.scheduleAfter(pollInterval, func() {
+		if _, isMember := f.checker.membership.FindMember(target.id); isMember || target.initialMembership == nil {
+			f.waitForRemoval(target)
+		} else {
+			f.pendingRemovalCount--
+		}
+	})
 }
 
 // scheduleOperator periodically does what the operator and the peer transport do once a change has
