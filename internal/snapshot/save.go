@@ -50,14 +50,23 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 		bytesPerSecond, writeBytes = max(s.bytesPerSecond, int64(newBytes/maxPacedSeconds)), vfs.PacedWriteBytes
 	}
 	pacer, buffer := vfs.NewPacer(s.fileSystem, bytesPerSecond), vfs.AllocateBlocks(min(writeBytes, maxBlobBytes))
-	for _, index := range newIndexes {
+	for writtenCount, index := range newIndexes {
 		blob := &manifest.Blobs[index]
 		blob.Checksum = xxh3.Hash(blobs[index])
-		if err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, pacer); err != nil {
-			isObsolete := func(fileNumber uint64) bool { return fileNumber > previousFileNumber }
-			s.removeBlobs(context.WithoutCancel(ctx), vfs.NewPacer(s.fileSystem, 0), isObsolete)
+		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, pacer)
+		if err == nil {
+			continue
+		}
+		if ctx.Err() == nil {
+			// On a full disk, the removal returns the space to the WAL.
+			s.removeBlobs(ctx, vfs.NewPacer(s.fileSystem, 0), func(fileNumber uint64) bool { return fileNumber > previousFileNumber })
 			return err
 		}
+		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
+		for _, index := range newIndexes[:writtenCount] {
+			s.savedChunks[makeChunkKey(blobs[index])] = manifest.Blobs[index]
+		}
+		return err
 	}
 
 	// The blobs' names must be durable before the manifest that refers to them.

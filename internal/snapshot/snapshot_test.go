@@ -122,14 +122,32 @@ func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 		t.Fatalf("created %d blob files and left %d files, expected 3 and 6", creationCount, fileCount)
 	}
 
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := store.Save(ctx, makeSnapshot(random, 3, 100), true); !errors.Is(err, context.Canceled) || len(memory.ListAllFiles()) != 6 {
-		t.Fatalf("canceled Save returned %v and left %v", err, memory.ListAllFiles())
-	}
 	requireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100), true))
 	if !areSnapshotsEqual(loadSnapshot(t, store), next) {
 		t.Fatal("loaded snapshot differs from the newest saved one")
+	}
+}
+
+func TestInterruptedSavesMakeProgress(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	memory := vfs.NewMemory(random)
+	store, expected := openStore(t, memory, testDirectory), makeSnapshot(random, 1, 100, 100, 100)
+	// Each attempt is canceled during its first sync, so it completes one of the four blobs.
+	for _, expectedErr := range []error{context.Canceled, context.Canceled, context.Canceled, nil} {
+		ctx, cancel := context.WithCancel(t.Context())
+		memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
+				cancel()
+			}
+			return nil
+		})
+		if err := store.Save(ctx, expected, true); !errors.Is(err, expectedErr) {
+			t.Fatalf("Save returned %v, expected %v", err, expectedErr)
+		}
+	}
+	memory.Crash()
+	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), expected) {
+		t.Fatal("resumed snapshot differs after loading")
 	}
 }
 

@@ -49,8 +49,9 @@ type Store struct {
 
 	mutex          sync.Mutex
 	lastFileNumber uint64
-	// savedIndex and savedChunks describe the snapshot that was last loaded or saved.
-	savedIndex  uint64
+	// savedIndex is that of the snapshot that was last loaded or saved.
+	savedIndex uint64
+	// savedChunks holds its chunks, and those that interrupted saves have synced since.
 	savedChunks map[chunkKey]blobInfo
 }
 
@@ -64,7 +65,10 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	if err := errors.Join(err, fileSystem.SyncDirectory(directory)); err != nil {
 		return nil, err
 	}
-	s := &Store{fileSystem: fileSystem, directory: directory, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond)}
+	s := &Store{
+		fileSystem: fileSystem, directory: directory,
+		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
+	}
 	for _, name := range names {
 		s.lastFileNumber = max(s.lastFileNumber, parseFileNumber(name))
 	}
@@ -143,7 +147,8 @@ func (s *Store) recordSavedSnapshot(manifest *description, blobs [][]byte) {
 func (s *Store) Discard() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedIndex, s.savedChunks = 0, nil
+	s.savedIndex = 0
+	clear(s.savedChunks)
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err == nil {
 		names = slices.DeleteFunc(names, func(name string) bool { return name != manifestName && parseFileNumber(name) == 0 })

@@ -220,7 +220,7 @@ func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 		return nil, err
 	}
 	path := p.getPath(freeNumber, freeSuffix)
-	if err = p.fillWithZeros(ctx, spare); err == nil {
+	if err = errors.Join(p.fillWithZeros(ctx, spare), spare.Close()); err == nil {
 		err = p.fileSystem.Rename(path, p.getPath(number, segmentSuffix))
 	}
 	if err == nil {
@@ -228,10 +228,10 @@ func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 	}
 	if err != nil {
 		// On a full disk, the removal returns the space to Append.
-		return nil, errors.Join(err, spare.Close(), p.fileSystem.Remove(path))
+		return nil, errors.Join(err, p.fileSystem.Remove(path))
 	}
-	spare.number, p.spareBytes = number, min(2*p.spareBytes, p.maxSegmentBytes)
-	return spare, nil
+	p.spareBytes = min(2*p.spareBytes, p.maxSegmentBytes)
+	return p.openSegment(number, segmentSuffix)
 }
 
 func (p *segmentPool) fillWithZeros(ctx context.Context, spare *segmentFile) error {
