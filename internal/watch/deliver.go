@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	bytesPerIntervalStep = 4 << 10
 	// minFeedInterval is the least time between two sends of a group of proxies, each of which fans out again.
 	minFeedInterval = 5 * time.Millisecond
+	// sendsPerYield bounds the time for which a large group keeps a processor.
+	sendsPerYield = 256
 	// maxRetainedEvents bounds the capacity that an idle group keeps.
 	maxRetainedEvents = 16
 )
@@ -41,8 +44,10 @@ func (h *Hub) sendHeldGroups() (nextSendTime time.Duration) {
 func (h *Hub) sendGroup(g *group) {
 	h.payload.reset(g.feedMode == feedCompressed)
 	// The order is descending because a blocked watcher is replaced by the last one.
-	for _, w := range slices.Backward(g.watchers) {
-		h.sendGroupEvents(w)
+	for index, w := range slices.Backward(g.watchers) {
+		if h.sendGroupEvents(w); index%sendsPerYield == sendsPerYield-1 {
+			runtime.Gosched()
+		}
 	}
 	if cap(g.pending) > maxRetainedEvents && len(g.pending) <= cap(g.pending)/8 {
 		g.pending = nil
