@@ -23,6 +23,22 @@ func (s *state) prefetchRecords(refs []recordRef) {
 	runtime.KeepAlive(sum)
 }
 
+// prefetchValues loads the first cache lines of each value, after which the hardware takes over.
+// It may read past a record's end, so only the writer may call it.
+func (s *state) prefetchValues(refs []recordRef) {
+	const prefetchBytes = 6 * cacheLineBytes
+	var sum byte
+	for _, ref := range refs {
+		if ref.isValue() {
+			data := s.getRecord(ref)
+			for offset := 0; offset < min(prefetchBytes, len(data)); offset += cacheLineBytes {
+				sum += data[offset]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // prefetchEvents loads both records of up to prefetchLength events from sequence up to endSequence.
 func (s *state) prefetchEvents(sequence, endSequence uint64) {
 	var buffer [2 * prefetchLength]recordRef

@@ -87,7 +87,7 @@ func (t *Transaction) deleteBelow(n *node, bounds keyRange, visit func(KeyValue)
 		var buffer [leafCapacity]recordRef
 		slotIndexes := s.findLeafSlots(n, bounds)
 		refs := t.resolveSlots(buffer[:0], n, slotIndexes)
-		s.prefetchRecords(refs)
+		s.prefetchValues(refs)
 		for i, ref := range refs {
 			if ref.isValue() {
 				s.deleteEntry(s.getEntry(n.slots[slotIndexes[i]].id), visit)
