@@ -66,7 +66,7 @@ slabs, Restore 14 s.
 | Work units of Maintain raised about threefold | p99 of ten writes and one Maintain 354 µs | 232 µs (shared cores) |
 | Range delete: prefetch whole records, which the content hash reads | 458, 493, 498 ns per key | 379, 402, 527 ns; kept, though one run of three was slower |
 | Prefetch the line with the end of each key ([patch](experiments/store-prefetch-key-end.patch)) | Restore 4.34 s | 4.39 s; dropped |
-| Transparent huge pages for the whole heap (`madvise` on a large freed allocation at start) | Restore 4.62, 4.32 s | 3.81, 3.24 s; not adopted here, since it is a setting of the process or the host |
+| Transparent huge pages for the whole heap (`madvise` on a large freed allocation at start) | Restore 4.62, 4.32 s | 3.81, 3.24 s; a setting of the whole process, so not part of the store; the other figures here are without it |
 
 ## Wrong guesses
 
