@@ -138,7 +138,7 @@ func (c *Cluster) newEndpoint(name, host string, arguments ...string) Endpoint {
 		cluster:       c,
 	}
 	if c.options.UseTLS {
-		files := c.requireFiles(c.Certificates.IssueServer(name, []string{host}))
+		files := c.requireFiles(c.Certificates.IssueServer(c.getCertificateName(name, host), []string{host}))
 		endpoint.Arguments = append(endpoint.Arguments, "--cert-file", files.Certificate, "--key-file", files.Key, "--trusted-ca-file", files.TrustedCA)
 	} else if !net.ParseIP(host).IsLoopback() {
 		endpoint.Arguments = append(endpoint.Arguments, "--insecure")
@@ -163,7 +163,7 @@ func (c *Cluster) newReplica(name string) *Replica {
 	r.Arguments = append(r.Arguments, "--data-dir", r.DataDirectory, "--witness-dir", r.WitnessDirectory,
 		"--listen-client", r.ClientAddress, "--listen-peer", r.PeerAddress)
 	if c.options.UseTLS {
-		files := c.requireFiles(c.Certificates.IssuePeer(name, []string{host}))
+		files := c.requireFiles(c.Certificates.IssuePeer(c.getCertificateName(name, host), []string{host}))
 		r.Arguments = append(r.Arguments, "--peer-cert-file", files.Certificate, "--peer-key-file", files.Key, "--peer-trusted-ca-file", files.TrustedCA)
 	}
 	r.Arguments = append(r.Arguments, c.options.Flags...)
@@ -183,6 +183,14 @@ func (c *Cluster) StartProxy(flags ...string) *Endpoint {
 	proxy.Start()
 	proxy.WaitUntilReady()
 	return &proxy
+}
+
+// getCertificateName keeps a replacement from overwriting the files of the replica whose name it takes.
+func (c *Cluster) getCertificateName(name, host string) string {
+	if slices.ContainsFunc(c.Replicas, func(replica *Replica) bool { return replica.Name == name }) {
+		return name + "-" + host
+	}
+	return name
 }
 
 func (c *Cluster) requireFiles(files certs.Files, err error) certs.Files {
