@@ -103,10 +103,11 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler ResponseHandler) {
 	s := c.connection.newStream()
 	s.responseHandler, s.isUnary = handler, true
+	staged := stageLargeMessage(request)
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
 	if c.connection.openStreamLocked(batch, s, method) {
-		s.appendMessageLocked(request)
+		s.appendMessageLocked(staged, request)
 		c.connection.closeSendLocked(batch, s)
 	}
 }

@@ -47,22 +47,22 @@ func (m *Method) WithTimeout(timeout time.Duration) *Method {
 	return &method
 }
 
-// maxCachedBlockCount bounds the header blocks that one connection keeps.
-const maxCachedBlockCount = 8
-
+// cachedBlock is stored inline, because with thousands of connections each pointer is a cache miss.
 type cachedBlock struct {
 	method *Method
-	block  []byte
+	block  [15]byte
+	length uint8
 }
 
 // requestEncoder is a client connection's HPACK encoder. A block that consists only of
 // table indexes stays valid until the table changes, so it is cached until then.
 type requestEncoder struct {
+	cachedCount  int
+	cachedBlocks [8]cachedBlock
 	scheme       string
 	authority    string
 	encoder      *hpack.Encoder
 	buffer       bytes.Buffer
-	cachedBlocks []cachedBlock
 }
 
 func (e *requestEncoder) initialize(scheme, authority string) {
@@ -71,14 +71,14 @@ func (e *requestEncoder) initialize(scheme, authority string) {
 
 func (e *requestEncoder) limitTableSize(sizeBytes int) {
 	e.encoder.SetMaxDynamicTableSizeLimit(uint32(sizeBytes))
-	e.cachedBlocks = nil
+	e.cachedCount = 0
 }
 
 // encode returns a block that is valid until the next call, and that must be sent.
 func (e *requestEncoder) encode(method *Method) []byte {
-	for index := range e.cachedBlocks {
-		if e.cachedBlocks[index].method == method {
-			return e.cachedBlocks[index].block
+	for index := range e.cachedCount {
+		if cached := &e.cachedBlocks[index]; cached.method == method {
+			return cached.block[:cached.length]
 		}
 	}
 	fields := append(make([]hpack.HeaderField, 0, 12), []hpack.HeaderField{
@@ -99,11 +99,12 @@ func (e *requestEncoder) encode(method *Method) []byte {
 	}
 	// Only an indexed field takes a single byte.
 	isFullyIndexed := e.buffer.Len() == len(fields)
-	if !isFullyIndexed || len(e.cachedBlocks) == maxCachedBlockCount {
-		e.cachedBlocks = e.cachedBlocks[:0]
+	if !isFullyIndexed || e.cachedCount == len(e.cachedBlocks) {
+		e.cachedCount = 0
 	}
-	if isFullyIndexed {
-		e.cachedBlocks = append(e.cachedBlocks, cachedBlock{method: method, block: bytes.Clone(e.buffer.Bytes())})
+	if cached := &e.cachedBlocks[e.cachedCount]; isFullyIndexed && len(fields) <= len(cached.block) {
+		cached.method, cached.length = method, uint8(copy(cached.block[:], e.buffer.Bytes()))
+		e.cachedCount++
 	}
 	return e.buffer.Bytes()
 }

@@ -18,7 +18,8 @@ func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, mes
 // Fail implements Call.
 func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, nil, err) }
 
-func (s *stream) completeCall(batch *Batch, message []byte, err error) {
+func (s *stream) completeCall(batch *Batch, response []byte, err error) {
+	staged := stageLargeMessage(response)
 	c := s.connection
 	if c == nil || !s.isDispatched {
 		panic("rpc: a unary call was completed twice")
@@ -34,11 +35,11 @@ func (s *stream) completeCall(batch *Batch, message []byte, err error) {
 		s.recycle()
 		return
 	}
-	if c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes && len(message) > maxUndroppableResponseBytes {
+	if c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes && len(response) > maxUndroppableResponseBytes {
 		err = errResponseDropped
 	}
 	if err == nil {
-		s.appendMessageLocked(message)
+		s.appendMessageLocked(staged, response)
 	}
 	c.finishStreamLocked(batch, s, err)
 }

@@ -1,17 +1,11 @@
 package rpc
 
 import (
-	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 )
-
-// writablePendingBytes is the pending size at which a stream stops being writable.
-// It is small because the peer's flow-control window already is the stream's buffer.
-const writablePendingBytes = 16 << 10
 
 // stream is one call on a connection. It implements Call, ServerStream and ClientStream.
 type stream struct {
@@ -165,84 +159,5 @@ func (c *connection) appendEndOfStreamLocked(batch *Batch, s *stream) {
 		c.output.getBytes()[c.lastDataOffset+4] |= byte(http2.FlagDataEndStream)
 	default:
 		c.appendFrameLocked(http2.FrameData, http2.FlagDataEndStream, s.id, 0)
-	}
-}
-
-// Send implements Sender.
-func (s *stream) Send(batch *Batch, parts ...[]byte) {
-	c := s.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !s.isSendClosed {
-		s.appendMessageLocked(parts...)
-		c.scheduleFlushLocked(batch)
-	}
-}
-
-func (s *stream) appendMessageLocked(parts ...[]byte) {
-	c := s.connection
-	if !s.hasSentHeaders {
-		s.hasSentHeaders = true
-		c.appendHeadersLocked(s.id, responseHeaderBlock, 0)
-	}
-	remainingBytes := 0
-	for _, part := range parts {
-		remainingBytes += len(part)
-	}
-	var prefix [messageHeaderBytes]byte
-	binary.BigEndian.PutUint32(prefix[1:], uint32(remainingBytes))
-	s.appendBytesLocked(prefix[:], remainingBytes)
-	for _, part := range parts {
-		remainingBytes -= len(part)
-		s.appendBytesLocked(part, remainingBytes)
-	}
-	c.enqueueBlockedStreamLocked(s)
-}
-
-// appendBytesLocked queues data, after which followingBytes of the same message will be queued.
-func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
-	c := s.connection
-	if roomBytes := maxDirectOutputBytes - c.output.getLength(); roomBytes > 0 && s.pending.getLength() == 0 {
-		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
-	}
-	if len(data) > 0 {
-		s.pending.reserve(len(data) + followingBytes)
-		s.pending.append(data)
-		if s.isUnary {
-			c.pendingUnaryBytes += len(data)
-		}
-	}
-}
-
-func (s *stream) consumePendingLocked(byteCount int) {
-	s.pending.consume(byteCount)
-	if s.isUnary {
-		s.connection.pendingUnaryBytes -= byteCount
-	}
-}
-
-// IsWritable implements Sender. It is false for ever once the stream accepts no more messages.
-func (s *stream) IsWritable() bool {
-	c := s.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if s.isSendClosed {
-		return false
-	}
-	if s.pending.getLength() < writablePendingBytes && c.hasOutputRoomLocked() {
-		return true
-	}
-	s.needsWritable = true
-	s.enqueueWritableWaiterLocked()
-	return false
-}
-
-func (s *stream) enqueueWritableWaiterLocked() {
-	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.pending.getLength() < writablePendingBytes {
-		if len(c.writableWaiters) > 2*len(c.streams) {
-			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
-		}
-		s.isWritableWaiter = true
-		c.writableWaiters = append(c.writableWaiters, s)
 	}
 }

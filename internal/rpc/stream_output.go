@@ -1,0 +1,120 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// writablePendingBytes is the pending size at which a stream stops being writable.
+	// It is small because the peer's flow-control window already is the stream's buffer.
+	writablePendingBytes = 16 << 10
+	// copyChunkBytes bounds one copy, which the garbage collector cannot preempt.
+	copyChunkBytes = 256 << 10
+)
+
+func encodeMessagePrefix(parts [][]byte) (prefix [messageHeaderBytes]byte, bodyBytes int) {
+	for _, part := range parts {
+		bodyBytes += len(part)
+	}
+	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
+	return prefix, bodyBytes
+}
+
+// stageLargeMessage returns a copy of a large message with its prefix, and nothing for a small one. It
+// runs before the connection's mutex is taken, for which the poller, and so all its connections, may wait.
+func stageLargeMessage(parts ...[]byte) (staged byteQueue) {
+	if prefix, bodyBytes := encodeMessagePrefix(parts); bodyBytes > maxDirectOutputBytes {
+		staged.reserve(messageHeaderBytes + bodyBytes)
+		staged.append(prefix[:])
+		for _, part := range parts {
+			for ; len(part) > copyChunkBytes; part = part[copyChunkBytes:] {
+				staged.append(part[:copyChunkBytes])
+			}
+			staged.append(part)
+		}
+	}
+	return staged
+}
+
+// Send implements Sender.
+func (s *stream) Send(batch *Batch, parts ...[]byte) {
+	staged := stageLargeMessage(parts...)
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !s.isSendClosed {
+		s.appendMessageLocked(staged, parts...)
+		c.scheduleFlushLocked(batch)
+	}
+}
+
+// appendMessageLocked queues a message. staged is the result of stageLargeMessage for the same parts.
+func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
+	c := s.connection
+	if !s.hasSentHeaders {
+		s.hasSentHeaders = true
+		c.appendHeadersLocked(s.id, responseHeaderBlock, 0)
+	}
+	oldPendingBytes := s.pending.getLength()
+	if oldPendingBytes == 0 && staged.getLength() > 0 {
+		s.pending = staged
+	} else {
+		staged.clear()
+		prefix, remainingBytes := encodeMessagePrefix(parts)
+		s.appendBytesLocked(prefix[:], remainingBytes)
+		for _, part := range parts {
+			remainingBytes -= len(part)
+			s.appendBytesLocked(part, remainingBytes)
+		}
+	}
+	if s.isUnary {
+		c.pendingUnaryBytes += s.pending.getLength() - oldPendingBytes
+	}
+	c.enqueueBlockedStreamLocked(s)
+}
+
+// appendBytesLocked queues data, after which followingBytes of the same message will be queued.
+func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
+	c := s.connection
+	if roomBytes := maxDirectOutputBytes - c.output.getLength(); roomBytes > 0 && s.pending.getLength() == 0 {
+		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
+	}
+	if len(data) > 0 {
+		s.pending.reserve(len(data) + followingBytes)
+		s.pending.append(data)
+	}
+}
+
+func (s *stream) consumePendingLocked(byteCount int) {
+	s.pending.consume(byteCount)
+	if s.isUnary {
+		s.connection.pendingUnaryBytes -= byteCount
+	}
+}
+
+// IsWritable implements Sender. It is false for ever once the stream accepts no more messages.
+func (s *stream) IsWritable() bool {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isSendClosed {
+		return false
+	}
+	if s.pending.getLength() < writablePendingBytes && c.hasOutputRoomLocked() {
+		return true
+	}
+	s.needsWritable = true
+	s.enqueueWritableWaiterLocked()
+	return false
+}
+
+func (s *stream) enqueueWritableWaiterLocked() {
+	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.pending.getLength() < writablePendingBytes {
+		if len(c.writableWaiters) > 2*len(c.streams) {
+			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
+		}
+		s.isWritableWaiter = true
+		c.writableWaiters = append(c.writableWaiters, s)
+	}
+}
