@@ -18,6 +18,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"golang.org/x/term"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -27,6 +29,8 @@ const (
 	// keepAliveInterval is the shortest ping interval that grpc-go allows.
 	keepAliveInterval = 10 * time.Second
 	keepAliveTimeout  = 3 * time.Second
+	// maxReconnectDelay is below any useful TTL. grpc-go's default is two minutes.
+	maxReconnectDelay = 500 * time.Millisecond
 )
 
 // connectionOptions holds the flags of every command that connects to a cluster.
@@ -151,7 +155,10 @@ func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, e
 	if err := o.resolvePassword(); err != nil {
 		return nil, err
 	}
+	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: o.timeout}
+	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, maxReconnectDelay
 	return clientv3.New(clientv3.Config{
+		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(reconnection)},
 		Context:              context.WithoutCancel(ctx),
 		Endpoints:            addresses,
 		TLS:                  tlsConfig,

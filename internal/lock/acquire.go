@@ -47,10 +47,8 @@ func (s *Service) acquire(ctx context.Context, name []byte, leaseID int64, value
 			err = s.confirmKey(ctx, c)
 		}
 	}
-	// An earlier call with this lease may have reported success, so its lock stays held.
-	wasHeldBefore := c.isHolder && c.createRevision != c.header.Revision
 	switch {
-	case ctx.Err() != nil && !wasHeldBefore:
+	case ctx.Err() != nil:
 		s.withdraw(ctx, c)
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case err != nil:
@@ -115,6 +113,10 @@ func (s *Service) withdraw(ctx context.Context, c *contender) {
 			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: c.header.Revision},
 		}},
 		Success: []*etcdserverpb.RequestOp{newDeleteOperation(c.key)},
+	}
+	if c.createRevision != c.header.Revision {
+		// The call that created the key may have reported success, so the key stays if it is the holder.
+		request.Success = []*etcdserverpb.RequestOp{newDeleteUnlessHolderOperation(c)}
 	}
 	for {
 		if _, err := s.kv.Txn(ctx, request); !isUnavailable(err) && status.Code(err) != codes.ResourceExhausted {

@@ -36,3 +36,12 @@ func newDeleteOperation(key []byte) *etcdserverpb.RequestOp {
 		RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: key},
 	}}
 }
+
+// newDeleteUnlessHolderOperation deletes the contender's key if an older key exists under its prefix.
+func newDeleteUnlessHolderOperation(c *contender) *etcdserverpb.RequestOp {
+	isNoKeyOlder := compareCreateRevision(c.prefix, c.createRevision-1)
+	isNoKeyOlder[0].RangeEnd, isNoKeyOlder[0].Result = getPrefixEnd(c.prefix), etcdserverpb.Compare_GREATER
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestTxn{
+		RequestTxn: &etcdserverpb.TxnRequest{Compare: isNoKeyOlder, Failure: []*etcdserverpb.RequestOp{newDeleteOperation(c.key)}},
+	}}
+}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -61,18 +62,20 @@ func isLockHeld(t *testing.T, client *clientv3.Client, lock *v3lockpb.LockRespon
 func TestLockService(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	client := c.NewClient()
+	client, proxyClient := c.NewClient(), c.StartProxy().NewClient()
 	for name, test := range map[string]func(*testing.T, *clientv3.Client, string){
-		"ServesWaitersInOrder":    testLockOrder,
-		"ExcludesStockMutex":      testLockExcludesStockMutex,
-		"FailsWaiterWithoutLease": testLockFailsRevokedWaiter,
-		"RemovesCanceledWaiter":   testLockRemovesCanceledWaiter,
-		"KeepsPositionOnRetry":    testLockKeepsPosition,
-		"RefusesInvalidRequests":  testLockRefusesInvalidRequests,
-		"HasOneHolderUnderLoad":   testLockHasOneHolder,
-		"Election":                testElection,
+		"ServesWaitersInOrder":       testLockOrder,
+		"ExcludesStockMutex":         testLockExcludesStockMutex,
+		"FailsWaiterWithoutLease":    testLockFailsRevokedWaiter,
+		"RemovesCanceledWaiter":      testLockRemovesCanceledWaiter,
+		"KeepsPositionOnRetry":       testLockKeepsPosition,
+		"CanceledRetryKeepsHeldLock": testLockCanceledRetry,
+		"RefusesInvalidRequests":     testLockRefusesInvalidRequests,
+		"HasOneHolderUnderLoad":      testLockHasOneHolder,
+		"Election":                   testElection,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, client, name) })
+		t.Run(name+"ThroughProxy", func(t *testing.T) { test(t, proxyClient, name+"ThroughProxy") })
 	}
 }
 
@@ -154,6 +157,29 @@ func testLockKeepsPosition(t *testing.T, client *clientv3.Client, name string) {
 	startWaiter(t, t.Context(), client, name, grantLease(t, client))
 	if second := requireResult(callLock(t.Context(), client, name, leaseID))(t); second.Header.Revision != first.Header.Revision {
 		t.Fatalf("token of the repeated call is %d, expected %d", second.Header.Revision, first.Header.Revision)
+	}
+}
+
+func testLockCanceledRetry(t *testing.T, client *clientv3.Client, name string) {
+	holderLease, waiterLease := grantLease(t, client), grantLease(t, client)
+	holder := requireResult(callLock(t.Context(), client, name, holderLease))(t)
+	// The deadlines fall before, during and after the call's write. Any outcome is valid.
+	for timeout := 100 * time.Microsecond; timeout < 20*time.Millisecond; timeout += timeout / 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		_, _ = callLock(ctx, client, name, holderLease)
+		cancel()
+	}
+
+	// The canceled retry of a call that still waits does remove the key.
+	waiterKey := fmt.Sprintf("%s/%x", name, waiterLease)
+	created := requireResult(client.Put(t.Context(), waiterKey, "", clientv3.WithLease(clientv3.LeaseID(waiterLease))))(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	startWaiter(t, ctx, client, name, waiterLease)
+	<-client.Watch(ctx, waiterKey, clientv3.WithRev(created.Header.Revision+1))
+	cancel()
+	cluster.WaitForKeyCount(t, client, waiterKey, 0)
+	if !isLockHeld(t, client, holder) {
+		t.Fatal("a canceled retry released the lock that the first call acquired")
 	}
 }
 
