@@ -19,7 +19,7 @@ func newDeleteCommand() *cobra.Command {
 		Aliases: []string{"delete"},
 		Short:   "Delete a key or a prefix, and print the number of deleted keys",
 		Example: "  quorate del config/mode\n  quorate del --prefix jobs/done/",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1, 1),
 	}
 	options := addWriteFlags(command)
 	isPrefix := command.Flags().Bool("prefix", false, "delete every key that starts with KEY")

@@ -28,7 +28,7 @@ func newElectCommand() *cobra.Command {
 			"SIGINT or SIGTERM. The exit code is 76 if the leadership is lost.\n" +
 			"Without VALUE, print the current leader's token and value. The exit code is 2 if there is none.",
 		Example: "  quorate elect scheduler host-1\n  quorate elect scheduler --observe",
-		Args:    cobra.RangeArgs(1, 2),
+		Args:    requireArguments(1, 2),
 	}
 	options := addHolderFlags(command)
 	isObserver := command.Flags().Bool("observe", false, "print each leader and proclaimed value until interrupted")

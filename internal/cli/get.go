@@ -31,7 +31,7 @@ func newGetCommand() *cobra.Command {
 		Long: "Print a key's value, or with --prefix one line for each key. The read is linearizable.\n" +
 			"The exit code is 2 if KEY does not exist.",
 		Example: "  quorate get config/mode\n  quorate get --prefix config/ --json",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1, 1),
 	}
 	options := &getOptions{connectionOptions: addConnectionFlags(command)}
 	command.Flags().BoolVar(&options.query.isPrefix, "prefix", false, "read every key that starts with KEY")

@@ -27,7 +27,7 @@ func newLocksCommand() *cobra.Command {
 		Long: "List held locks with their holders, fencing tokens and waiters.\n" +
 			"A key with a lease that is not in a lock's queue is listed as kind \"key\", the form of a try-lock.\n" +
 			"The command reads every key under PREFIX, so give one on a large store.",
-		Args: cobra.MaximumNArgs(1),
+		Args: requireArguments(0, 1),
 	}
 	options := addConnectionFlags(command)
 	options.setKeyCompletion(command)

@@ -27,6 +27,16 @@ func reportFailure(command *cobra.Command, exitCode exitCodeError, format string
 	return exitCode
 }
 
+// requireArguments is cobra.RangeArgs with an error that shows the usage.
+func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minCount || len(arguments) > maxCount {
+			return fmt.Errorf("argument count is %d, expected `%s`", len(arguments), command.UseLine())
+		}
+		return nil
+	}
+}
+
 // printJSON writes value as one line of JSON.
 func printJSON[T any](output io.Writer, value T) error {
 	encoder := json.NewEncoder(output)

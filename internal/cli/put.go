@@ -29,7 +29,7 @@ func newPutCommand() *cobra.Command {
 		Long: "Write a key and print the new revision. The VALUE - reads the standard input.\n" +
 			"The exit code is 2 if a condition is false, and 76 if the lock is no longer held.",
 		Example: "  quorate put config/mode fast\n  quorate put config/mode safe --if-value fast\n  quorate put workers/w1 idle --ttl 30s",
-		Args:    cobra.ExactArgs(2),
+		Args:    requireArguments(2, 2),
 	}
 	options := &putOptions{writeOptions: addWriteFlags(command)}
 	command.Flags().BoolVar(&options.isAbsentExpected, "if-absent", false, "write only if the key does not exist")

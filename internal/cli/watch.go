@@ -29,7 +29,7 @@ func newWatchCommand() *cobra.Command {
 		Long: "Print each change to a key or a prefix, once and in revision order, also across a failover.\n" +
 			"The exit code is 3 if changes have left the history and can no longer be delivered.",
 		Example: "  quorate watch --prefix config/ --after-revision 42",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1, 1),
 	}
 	options := &watchOptions{connectionOptions: addConnectionFlags(command)}
 	command.Flags().BoolVar(&options.isPrefix, "prefix", false, "watch every key that starts with KEY")

@@ -18,8 +18,11 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	lockgateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/rpc"
 )
@@ -29,6 +32,17 @@ const maxBodyBytes = 8 << 20
 
 // apiPrefixes includes the prefixes of etcd 3.2 and 3.3, which some libraries still use by default.
 var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
+
+var marshaler = &runtime.JSONPb{
+	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+}
+
+// streamRequestTypes holds a request of each bidirectional method, by path.
+var streamRequestTypes = map[string]proto.Message{
+	"/v3/watch":           &etcdserverpb.WatchRequest{},
+	"/v3/lease/keepalive": &etcdserverpb.LeaseKeepAliveRequest{},
+}
 
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as rpc.NewLocalConn does.
@@ -53,10 +67,7 @@ func GetCallInfo(request *http.Request) rpc.CallInfo {
 }
 
 func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
-	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
-		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
-		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-	}))
+	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler))
 	ctx := context.Background()
 	if err := errors.Join(
 		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(conn)),
@@ -75,7 +86,7 @@ func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
 
 func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Request) {
 	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyBytes)
-	isBidirectional := request.URL.Path == "/v3/watch" || request.URL.Path == "/v3/lease/keepalive"
+	streamRequest, isBidirectional := streamRequestTypes[request.URL.Path]
 	if isBidirectional && request.ContentLength < 0 {
 		// The client may keep sending. The generated handler can return while its
 		// goroutine still reads the body, so the connection cannot be reused.
@@ -94,12 +105,31 @@ func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Reques
 			http.Error(writer, fmt.Sprintf("read the request body (at most %d bytes): %v", maxBodyBytes, err), statusCode)
 			return
 		}
+		if isBidirectional {
+			if err := checkStreamBody(body, streamRequest); err != nil {
+				WriteJSON(writer, http.StatusBadRequest, status.New(codes.InvalidArgument, err.Error()).Proto())
+				return
+			}
+		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	buffered := &messageWriter{ResponseWriter: writer}
 	api.ServeHTTP(buffered, request)
 	// A write error means that the client has gone.
 	_ = buffered.writeMessage()
+}
+
+// checkStreamBody decodes every request in body. The generated handlers only stop reading at
+// an invalid one, which would leave the client of a watch waiting without an answer.
+func checkStreamBody(body []byte, requestType proto.Message) error {
+	decoder, request := marshaler.NewDecoder(bytes.NewReader(body)), requestType.ProtoReflect().New().Interface()
+	for {
+		if err := decoder.Decode(request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // messageWriter makes each flushed message one HTTP chunk. The generated handlers write a message

@@ -83,6 +83,7 @@ func TestJSONGateway(t *testing.T) {
 	h.expectResponse("/v3/kv/lease/revoke", `{"ID":7}`, http.StatusOK, `"header"`)
 	h.expectResponse("/v3/kv/lease/revoke", `{"ID":7}`, http.StatusNotFound, "requested lease not found")
 	h.expectResponse("/v3/kv/put", `{"key":`, http.StatusBadRequest, `"code":3`)
+	h.expectResponse("/v3/watch", `{"create_request":{"key":1}}`, http.StatusBadRequest, `"code":3`)
 
 	enableAuth(t, c.NewClient())
 	h.expectResponse("/health", "", http.StatusOK, `"health":"true"`)
