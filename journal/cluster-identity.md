@@ -1,0 +1,47 @@
+# Cluster identity, removal and restore
+
+## Problem
+
+One `serve` command must start a new cluster, join one, and restart a wiped member. A "new or existing" flag is set
+wrongly exactly when a disk was lost.
+
+## Discovery
+
+An empty replica adopts the newest membership that any peer reports, and forms a cluster only if every seed is empty
+and has the same list. It listens for 300 ms first, so that a member that was added later can dial in even when all the
+original seeds were wiped.
+
+**Matching by name was dropped.** The first version adopted a member by name or by peer address. An operator who
+started a replacement machine before running `member replace` then got a second process with the old member's ID. If the
+old machine was only partitioned, both could vote. Probing the old address does not help, for the same reason. Only the
+address matches now, and `member update` is the operator's statement that a member has moved.
+
+## Telling a member that it was removed
+
+A replica cannot tell a removed member from one that was added after its own membership went stale.
+
+| Option | Why not |
+|---|---|
+| Refuse unknown members | A stale voter would ignore the new member whose vote it needs |
+| Replicate the removed IDs | Grows for ever, and changes the snapshot format |
+| Compare membership indexes | A wiped member replays old memberships, so it needs a second, stored index |
+| **Accept the peer, take a read barrier, and only then look at the membership** | Chosen. A peer has an identity only after its addition committed, so absence after a barrier proves removal |
+
+## The revision after a restore
+
+| Option | Why not |
+|---|---|
+| The backup's revision plus a constant | Restoring the same file twice repeats every token |
+| Plus a random amount | The second restore is lower than the first half of the time |
+| Plus the Unix time | Restoring an older file after a chain of restores goes backwards |
+| **The Unix time in microseconds** | Chosen. It fits in 53 bits until 2255. It needs a correct clock, so an implausible one is refused |
+
+This is the only use of wall time, and it is in an offline command.
+
+## What the tests found
+
+- Removing a live voter right after another was killed lost the quorum: the leader still counted the dead one as
+  responsive. It now stops at the transport's down report. For a frozen or cut-off voter, the window is half an election timeout.
+- A restore worked with small backups and never finished with 2 GB. The only member with data won, lost office after one
+  election timeout because its voters were still unverified, and restarted both transfers in each new term. The
+  simulator found the same livelock. The voters of a unanimous election now count toward CheckQuorum.
