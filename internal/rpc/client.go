@@ -202,7 +202,7 @@ func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Met
 	var err error
 	if c.isDraining || c.closeError != nil {
 		err = ErrNotProcessed
-	} else if len(c.streams) >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.getLength() >= maxUnsentRequestBytes {
+	} else if c.streams.count >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.getLength() >= maxUnsentRequestBytes {
 		err = ErrTooManyCalls
 	}
 	if err != nil {

@@ -148,7 +148,7 @@ func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
 	defer c.mutex.Unlock()
 	c.stopAcceptingCallsLocked()
 	c.scheduleFlushLocked(batch)
-	for _, s := range c.streams {
+	for s := range c.streams.iterate() {
 		if s.id > lastStreamID {
 			c.removeStreamLocked(batch, s, ErrNotProcessed)
 		}

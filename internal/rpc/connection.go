@@ -67,7 +67,7 @@ type connection struct {
 
 	mutex sync.Mutex
 	writerState
-	streams map[uint32]*stream
+	streams streamTable
 	// lastStreamID is the highest ID that the client has used.
 	lastStreamID uint32
 	// abandonedCallCount counts removed streams whose unary handler has not completed.
@@ -107,7 +107,6 @@ func (c *connection) initialize(socket *handshakenSocket, role connectionRole, l
 	if c.tlsSession, c.tlsState = socket.tlsSession, socket.tlsState; c.tlsSession != nil {
 		c.tlsSession.isDetached = true
 	}
-	c.streams = make(map[uint32]*stream)
 	c.headerDecoder.capacityBytes = headerTableBytes
 	c.epollEvents = unix.EPOLLIN | unix.EPOLLRDHUP
 	c.sendWindowBytes, c.peerStreamWindowBytes = defaultWindowBytes, defaultWindowBytes
@@ -179,7 +178,7 @@ func (c *connection) close(batch *Batch, err error) {
 	}
 	c.isClosed, c.isDraining, c.closeError = true, true, err
 	streamError := status.Errorf(codes.Unavailable, "rpc: connection closed: %v", err)
-	for _, s := range c.streams {
+	for s := range c.streams.iterate() {
 		c.removeStreamLocked(batch, s, streamError)
 	}
 	c.output.clear()

@@ -241,5 +241,5 @@ func (c *connection) findStreamLocked(streamID uint32) (*stream, error) {
 	if streamID > c.lastStreamID || streamID%2 == 0 {
 		return nil, protocolError{http2.ErrCodeProtocol, "frame on an idle stream"}
 	}
-	return c.streams[streamID], nil
+	return c.streams.get(streamID), nil
 }

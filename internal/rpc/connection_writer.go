@@ -120,8 +120,8 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 	if s.isBlocked || s.pending.getLength() == 0 || s.sendWindowBytes <= 0 {
 		return
 	}
-	if len(c.blockedStreamIDs) > 2*len(c.streams) {
-		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams[id] == nil })
+	if len(c.blockedStreamIDs) > 2*c.streams.count {
+		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.get(id) == nil })
 	}
 	s.isBlocked = true
 	c.blockedStreamIDs = append(c.blockedStreamIDs, s.id)
@@ -130,7 +130,7 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 // drainBlockedStreamsLocked moves pending bytes to output, round-robin, so that a large message does not delay small ones.
 func (c *connection) drainBlockedStreamsLocked() {
 	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.getLength() < writableOutputBytes {
-		s := c.streams[c.blockedStreamIDs[0]]
+		s := c.streams.get(c.blockedStreamIDs[0])
 		c.blockedStreamIDs = c.blockedStreamIDs[1:]
 		if s == nil {
 			continue
@@ -255,7 +255,7 @@ func (c *connection) finishWriteLocked() {
 	if len(c.writableWaiters) > 0 && c.hasOutputRoomLocked() {
 		c.notifyPollerLocked()
 	}
-	if c.isDraining && len(c.streams) == 0 && backlogBytes == 0 {
+	if c.isDraining && c.streams.count == 0 && backlogBytes == 0 {
 		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
 		c.lingerDeadline = clock.ReadMonotonic() + lingerTimeout
 		c.notifyPollerLocked()

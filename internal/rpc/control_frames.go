@@ -142,8 +142,8 @@ func (c *connection) applySettingsLocked(batch *Batch, payload []byte) error {
 	c.scheduleFlushLocked(batch)
 	if delta := c.peerStreamWindowBytes - oldWindowBytes; delta != 0 {
 		// The work is proportional to the stream count, so it is charged to the rate limit.
-		c.controlFrameCount += len(c.streams) / 16
-		for _, s := range c.streams {
+		c.controlFrameCount += c.streams.count / 16
+		for s := range c.streams.iterate() {
 			if s.sendWindowBytes += delta; s.sendWindowBytes > maxWindowBytes {
 				return protocolError{http2.ErrCodeFlowControl, "SETTINGS_INITIAL_WINDOW_SIZE overflows a stream's window"}
 			}

@@ -51,9 +51,9 @@ func feedConnection(t *testing.T, c *connection, remote net.Conn, input []byte, 
 	c.close(&batch, err)
 	c.poller.handleNotifications(&batch)
 	batch.Flush()
-	if len(c.streams) != 0 || c.pendingUnaryBytes != 0 || c.abandonedCallCount != 0 || c.bufferedInputBytes.Load() != 0 {
+	if c.streams.count != 0 || c.pendingUnaryBytes != 0 || c.abandonedCallCount != 0 || c.bufferedInputBytes.Load() != 0 {
 		t.Fatalf("closed connection has %d streams, %d pending bytes, %d abandoned calls and %d input bytes",
-			len(c.streams), c.pendingUnaryBytes, c.abandonedCallCount, c.bufferedInputBytes.Load())
+			c.streams.count, c.pendingUnaryBytes, c.abandonedCallCount, c.bufferedInputBytes.Load())
 	}
 	framer := http2.NewFramer(nil, bytes.NewReader(bytes.TrimPrefix(<-outputs, []byte(http2.ClientPreface))))
 	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)

@@ -111,7 +111,7 @@ func (c *connection) startServerShutdownLocked(batch *Batch) {
 	c.isDraining = true
 	c.appendGoAwayLocked(http2.ErrCodeNo, "")
 	c.scheduleFlushLocked(batch)
-	for _, s := range c.streams {
+	for s := range c.streams.iterate() {
 		if s.endsOnShutdown && !s.isSendClosed {
 			c.finishStreamLocked(batch, s, errShuttingDown)
 		}

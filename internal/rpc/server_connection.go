@@ -29,7 +29,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 
 	c.mutex.Lock()
 	c.lastStreamID = streamID
-	if c.isDraining || len(c.streams)+c.abandonedCallCount >= c.server.maxStreamCount {
+	if c.isDraining || c.streams.count+c.abandonedCallCount >= c.server.maxStreamCount {
 		c.sendResetLocked(batch, streamID, http2.ErrCodeRefusedStream)
 		c.mutex.Unlock()
 		s.recycle()
@@ -61,7 +61,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 func (c *serverConnection) handleRequestTrailers(batch *Batch, streamID uint32) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.streams[streamID]
+	s := c.streams.get(streamID)
 	if s == nil {
 		return protocolError{http2.ErrCodeProtocol, "HEADERS does not open a new odd-numbered stream"}
 	}

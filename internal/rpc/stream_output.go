@@ -111,7 +111,7 @@ func (s *stream) IsWritable() bool {
 
 func (s *stream) enqueueWritableWaiterLocked() {
 	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.pending.getLength() < writablePendingBytes {
-		if len(c.writableWaiters) > 2*len(c.streams) {
+		if len(c.writableWaiters) > 2*c.streams.count {
 			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
 		}
 		s.isWritableWaiter = true

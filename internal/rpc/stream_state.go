@@ -72,7 +72,7 @@ func (s *stream) recycle() {
 
 func (c *connection) addStreamLocked(s *stream) {
 	s.sendWindowBytes = c.peerStreamWindowBytes
-	c.streams[s.id] = s
+	c.streams.add(s)
 	if s.deadline < c.earliestDeadline {
 		c.earliestDeadline = s.deadline
 		c.notifyPollerLocked()
@@ -81,7 +81,7 @@ func (c *connection) addStreamLocked(s *stream) {
 
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(batch *Batch, s *stream) {
-	delete(c.streams, s.id)
+	c.streams.remove(s.id)
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.getLength())
 	if c.isDraining && !c.isClosed {
