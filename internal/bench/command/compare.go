@@ -101,7 +101,7 @@ func (c *comparison) assignCores() error {
 		return err
 	}
 	free := allowed.Subtract(clients).Subtract(proxies)
-	if count := defaultCoresPerReplica * c.cluster.ReplicaCount; len(servers) == 0 && len(free) > count {
+	if count := defaultCoresPerReplica * c.cluster.ReplicaCount; len(servers) == 0 && len(free) >= count && len(free)+len(clients) > count {
 		servers = free[:count]
 	}
 	if len(clients) == 0 {

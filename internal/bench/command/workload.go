@@ -17,11 +17,16 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/fleet"
 	"quorate/internal/bench/single"
+	"quorate/internal/memory"
 )
 
 const (
 	workloadGroup    = "workloads"
 	passwordVariable = "QUORATE_PASSWORD"
+	// maxDefaultShardCount suffices for the fleet at scale 1. More busy shards would take cores from a local cluster.
+	maxDefaultShardCount = 12
+	// hugePageBytes of the heap use huge pages: the state of 60,000 workers is far beyond the reach of the TLB.
+	hugePageBytes = 1 << 30
 )
 
 // runFlags are the flags that all workloads share.
@@ -55,7 +60,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.StartBarrier, "start-barrier", "", "start when all processes with this unused `name` are ready")
 	flags.Float64Var(&f.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix time, in `seconds`")
 
-	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core)")
+	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core, at most 12)")
 	flags.IntVar(&f.MaxOutstanding, "max-outstanding", 0, "drop scheduled requests above this many unanswered (default 2 s of load)")
 	flags.DurationVar(&f.FailoverTimeout, "failover-timeout", f.FailoverTimeout, "leave an endpoint that is silent this long while others answer; 0 never does")
 	flags.DurationVar(&f.DrainTimeout, "drain-timeout", 15*time.Second, "wait this long without progress for the last answers and events")
@@ -110,6 +115,7 @@ func newWorkloadCommand(name, description string, workload driver.Workload, defa
 				}
 				defer pprof.StopCPUProfile()
 			}
+			memory.RequestHugePages(hugePageBytes)
 			result, err := driver.Execute(command.Context(), name, options, workload)
 			if err != nil {
 				return err

@@ -12,6 +12,11 @@ import (
 const (
 	// maxSendsPerFlush bounds how long a request waits for the encoding of later ones when the pacer is behind.
 	maxSendsPerFlush = 16
+	// maxFlushesPerPoll lets the sends catch up after a burst of responses, but does not starve the responses.
+	maxFlushesPerPoll = 8
+	// minPacerSleep is the shortest wait worth a sleep. A shorter one is spent polling: on a virtual machine
+	// a wake-up costs tens of microseconds, and on loopback the server pays for it (journal/load-generator.md).
+	minPacerSleep = 200 * time.Microsecond
 	// maxPacerSleep bounds the lateness of a timer that is scheduled while the pacer sleeps.
 	maxPacerSleep = time.Millisecond
 )
@@ -22,17 +27,24 @@ func (s *Shard) runPacer(ctx context.Context) {
 	defer s.poller.Close()
 	var batch rpc.Batch
 	var flushTime time.Duration
-	for ctx.Err() == nil {
+	for flushCount := 1; ctx.Err() == nil; flushCount++ {
 		s.enter(&batch)
 		for _, scheduledTime := range s.sentTimes {
 			s.recorder.RecordLatency(report.SendLag, flushTime-scheduledTime, 1)
 		}
 		s.sentTimes = s.sentTimes[:0]
 		wakeTime := s.runDueWork()
+		isBehind := wakeTime <= s.Now
 		s.leave()
 		batch.Flush()
 		flushTime = clock.ReadMonotonic()
-		s.poller.Poll(&batch, wakeTime-flushTime)
+		switch timeout := wakeTime - flushTime; {
+		case isBehind && flushCount%maxFlushesPerPoll != 0:
+		case timeout < minPacerSleep:
+			s.poller.Poll(&batch, 0)
+		default:
+			s.poller.Poll(&batch, timeout)
+		}
 	}
 }
 

@@ -25,12 +25,16 @@ type Stream struct {
 	link      *Link
 	method    Method
 	owner     StreamOwner
-	// attempt is nil between calls. Events of any other attempt are ignored.
+	// attempt is nil between calls.
 	attempt  *streamAttempt
 	isClosed bool
 }
 
+// streamAttempt is one call of a Stream. It repeats the shard and the owner, which saves two cache misses per message.
 type streamAttempt struct {
+	shard *Shard
+	// owner is nil once the attempt is abandoned.
+	owner  StreamOwner
 	stream *Stream
 	call   rpc.ClientStream
 }
@@ -78,7 +82,7 @@ func (s *Stream) open() {
 	if s.isClosed || s.attempt != nil || s.link.transport == nil {
 		return
 	}
-	s.attempt = &streamAttempt{stream: s}
+	s.attempt = &streamAttempt{shard: s.link.Shard, owner: s.owner, stream: s}
 	s.attempt.call = s.link.transport.openStream(s.link.Shard.batch, s.method, s.attempt)
 	s.owner.HandleOpen(s)
 }
@@ -86,24 +90,24 @@ func (s *Stream) open() {
 func (s *Stream) abandonAttempt() {
 	if s.attempt != nil {
 		s.attempt.call.Cancel(s.link.Shard.batch)
+		s.attempt.owner = nil
 		s.attempt, s.BreakTime = nil, s.link.Shard.Now
 	}
 }
 
 func (a *streamAttempt) HandleMessage(batch *rpc.Batch, message []byte) {
-	shard := a.stream.link.Shard
-	shard.enter(batch)
-	if a.stream.attempt == a {
-		a.stream.owner.HandleMessage(message)
+	a.shard.enter(batch)
+	if a.owner != nil {
+		a.owner.HandleMessage(message)
 	}
-	shard.leave()
+	a.shard.leave()
 }
 
 func (a *streamAttempt) HandleClose(batch *rpc.Batch, err error) {
-	stream, shard := a.stream, a.stream.link.Shard
+	stream, shard := a.stream, a.shard
 	shard.enter(batch)
 	defer shard.leave()
-	if stream.attempt != a || shard.Run.ctx.Err() != nil {
+	if a.owner == nil || shard.Run.ctx.Err() != nil {
 		return
 	}
 	stream.Restart()
