@@ -71,7 +71,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 
 func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) {
 	options := f.Options
-	options.ShardCount = cmp.Or(options.ShardCount, runtime.GOMAXPROCS(0))
+	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
 	// A pacer keeps its processor while it waits in epoll. The spare ones run everything else without displacing it.
 	const spareProcessorCount = 2
 	if options.Client == driver.LeanClient {
