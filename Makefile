@@ -4,7 +4,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)')
 
-.PHONY: build release test-release test-compat test test-sim test-mutation test-race lint vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-race lint vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -37,6 +37,11 @@ test: bin/etcdctl
 SEEDS ?= 2000
 test-sim:
 	go test -timeout 0 ./test/sim -seeds $(SEEDS)
+
+# Real processes under faults; needs root. For a long run: make test-fault FAULT_FLAGS='-run Random -duration 1h'
+test-fault:
+	go test -count=1 ./test/fault/audit
+	go test -count=1 -timeout 0 ./test/fault $(FAULT_FLAGS)
 
 # Checks that the suites catch deliberate bugs.
 test-mutation:

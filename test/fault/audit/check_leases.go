@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// expiryTolerance is how much available time may pass between a lease's deadline and its expiry.
+	expiryTolerance = 2 * time.Second
+	// maxAvailableGap bounds both the latency and the spacing of writes that show that the cluster is available.
+	maxAvailableGap = 100 * time.Millisecond
+)
+
+// findEndTime returns the earliest time at which a client knew that the lease had ended.
+func (l *Lease) findEndTime(changes keyChanges) (endTime time.Duration, hasEnded bool) {
+	endTime = cmp.Or(l.NotFoundTime, math.MaxInt64)
+	if deletion := changes.findFinalDeletion(l.Key); deletion != nil {
+		endTime = min(endTime, deletion.ReceiveTime)
+	}
+	return endTime, endTime != math.MaxInt64
+}
+
+// checkEarlyExpiry checks that no lease ended before its TTL had passed since its last acknowledged renewal was sent.
+func checkEarlyExpiry(history *History, changes keyChanges, report reportFunc) {
+	for _, lease := range history.Leases {
+		endTime, _ := lease.findEndTime(changes)
+		if isRevoked := lease.RevokeTime != 0 && lease.RevokeTime <= endTime; !isRevoked && endTime < lease.RenewalStart+lease.TTL {
+			report("lease %+v had ended at %v", lease, endTime)
+		}
+	}
+}
+
+// checkLateExpiry checks that no lease outlived its TTL by more than expiryTolerance. Downtime is not charged to
+// a lease, so only time in which writes committed promptly counts. A slow machine therefore cannot fail the check.
+func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
+	var writes []*Operation
+	for index := range history.Operations {
+		if operation := &history.Operations[index]; operation.HasChanged && operation.End-operation.Start <= maxAvailableGap {
+			writes = append(writes, operation)
+		}
+	}
+	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+	for _, lease := range history.Leases {
+		if lease.HasUnknownRenewal || changes[lease.Key] == nil {
+			continue
+		}
+		endRevision := history.FinalRevision
+		if deletion := changes.findFinalDeletion(lease.Key); deletion != nil {
+			endRevision = deletion.Revision
+		}
+		first, _ := slices.BinarySearchFunc(writes, lease.RenewalEnd, func(write *Operation, target time.Duration) int { return cmp.Compare(write.Start, target) })
+		var availableTime time.Duration
+		for index := first + 1; index < len(writes) && writes[index].Revision < endRevision; index++ {
+			availableTime += min(writes[index].Start-writes[index-1].Start, maxAvailableGap)
+		}
+		if availableTime > lease.TTL+expiryTolerance {
+			report("lease %+v existed until revision %d, for %v of available time after its last renewal", lease, endRevision, availableTime)
+		}
+	}
+}
+
+// checkLiveLeases checks that workers that kept renewing, and could reach a live replica, lost no lease.
+func checkLiveLeases(history *History, changes keyChanges, report reportFunc) {
+	for _, lease := range history.Leases {
+		if endTime, hasEnded := lease.findEndTime(changes); lease.IsLive && hasEnded && endTime <= lease.StopTime {
+			report("live lease %+v had ended at %v", lease, endTime)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// getGuardedKey returns the key to which a lock's holders write their tokens.
+func getGuardedKey(lock string) string { return strings.TrimSuffix(lock, "/") + ".guarded" }
+
+// groupHolds returns, for each lock, the acquisitions with a nonempty hold interval, in the order of their starts.
+func groupHolds(history *History) map[string][]Acquisition {
+	holds := map[string][]Acquisition{}
+	for _, acquisition := range history.Acquisitions {
+		if acquisition.HoldStart < acquisition.HoldEnd {
+			holds[acquisition.Lock] = append(holds[acquisition.Lock], acquisition)
+		}
+	}
+	for _, acquisitions := range holds {
+		slices.SortFunc(acquisitions, func(a, b Acquisition) int { return cmp.Compare(a.HoldStart, b.HoldStart) })
+	}
+	return holds
+}
+
+// checkLockExclusion checks that a lock's holders overlap neither in real time nor in revisions.
+func checkLockExclusion(history *History, changes keyChanges, report reportFunc) {
+	for _, holds := range groupHolds(history) {
+		for index := 1; index < len(holds); index++ {
+			if holds[index].HoldStart < holds[index-1].HoldEnd {
+				report("%+v overlaps %+v", holds[index], holds[index-1])
+			}
+		}
+	}
+	for _, acquisition := range history.Acquisitions {
+		if change := changes.findChange(acquisition.Key, acquisition.Token); change == nil || change.CreateRevision != acquisition.Token {
+			report("the key of %+v was not created at its token: %+v", acquisition, change)
+		}
+	}
+	visitGuardedWrites(history, func(write *Change, token int64, contenders []int64) {
+		if slices.Contains(contenders, token) && contenders[0] != token {
+			report("%+v was written while token %d held the lock", *write, contenders[0])
+		}
+	})
+}
+
+// checkFencing checks that tokens grow from holder to holder, and that a lost lock's token opens nothing.
+func checkFencing(history *History, _ keyChanges, report reportFunc) {
+	for _, holds := range groupHolds(history) {
+		for index := 1; index < len(holds); index++ {
+			if holds[index].Token <= holds[index-1].Token {
+				report("the token of %+v is not above that of its predecessor %+v", holds[index], holds[index-1])
+			}
+		}
+	}
+	for _, acquisition := range history.Acquisitions {
+		if write := acquisition.StaleWrite; write != nil && (write.IsAcceptedByStore || write.IsAcceptedByResource) {
+			report("the ex-holder %+v wrote after its successor: %+v", acquisition, *write)
+		}
+	}
+	visitGuardedWrites(history, func(write *Change, token int64, contenders []int64) {
+		if !slices.Contains(contenders, token) {
+			report("%+v was written after its lock was lost; the contenders' tokens were %v", *write, contenders)
+		}
+	})
+}
+
+// visitGuardedWrites replays the changes, and passes each guarded write with the ascending create revisions of its lock's keys.
+func visitGuardedWrites(history *History, visit func(write *Change, token int64, contenders []int64)) {
+	// queues maps a guarded key to the keys of its lock, and those to their create revisions.
+	queues := map[string]map[string]int64{}
+	for _, acquisition := range history.Acquisitions {
+		queues[getGuardedKey(acquisition.Lock)] = map[string]int64{}
+	}
+	for index := range history.Changes {
+		change := &history.Changes[index]
+		if queue, isGuarded := queues[change.Key]; isGuarded {
+			// An invalid value yields the token 0, which no contender has.
+			token, _ := strconv.ParseInt(change.Value, 10, 64)
+			visit(change, token, slices.Sorted(maps.Values(queue)))
+		} else if queue, isLockKey := queues[getGuardedKey(path.Dir(change.Key))]; isLockKey && change.IsDelete {
+			delete(queue, change.Key)
+		} else if isLockKey {
+			queue[change.Key] = change.CreateRevision
+		}
+	}
+}

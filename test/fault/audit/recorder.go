@@ -1,0 +1,276 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+)
+
+const (
+	requestTimeout = 2 * time.Second
+	retryInterval  = 50 * time.Millisecond
+	// settleTimeout bounds each step of Start and Finish, which need a healthy cluster.
+	settleTimeout = 60 * time.Second
+)
+
+// Config describes the service to record.
+type Config struct {
+	// Replicas and Proxies hold plaintext client addresses.
+	Replicas, Proxies []string
+	// RequestInterval is the mean pause between the requests of one client.
+	RequestInterval time.Duration
+}
+
+// endpoint is a stock client of one address, or of all replicas.
+type endpoint struct {
+	name string
+	*clientv3.Client
+}
+
+// Recorder runs the workload and records its history.
+type Recorder struct {
+	config    Config
+	prefix    string
+	startTime time.Time
+	// endpoints has one entry for each replica and then each proxy.
+	endpoints []endpoint
+	balanced  endpoint
+
+	// Watchers outlive the other workers, to receive their last changes.
+	stopWorkers, stopWatchers context.CancelFunc
+	workers, watchers         sync.WaitGroup
+
+	mutex   sync.Mutex
+	history History
+	counts  map[string]int
+	// failure is set if the history is incomplete through no fault of the service.
+	failure error
+}
+
+// StartRecorder starts the workload under a new key prefix. The caller must call Close.
+func StartRecorder(config Config) (*Recorder, error) {
+	r := &Recorder{config: config, prefix: fmt.Sprintf("/audit/%08x/", rand.Uint32()), startTime: time.Now(), counts: map[string]int{}}
+	var workerContext, watcherContext context.Context
+	workerContext, r.stopWorkers = context.WithCancel(context.Background())
+	watcherContext, r.stopWatchers = context.WithCancel(context.Background())
+	startRevision, err := r.connect()
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	r.startWatchers(watcherContext, startRevision)
+	r.startKeyWorkers(workerContext)
+	r.startLeaseWorkers(workerContext)
+	r.startLockWorkers(workerContext)
+	return r, nil
+}
+
+// connect returns a revision that precedes the workload's changes.
+func (r *Recorder) connect() (revision int64, err error) {
+	if r.balanced, err = dialEndpoint("balanced", r.config.Replicas...); err != nil {
+		return 0, err
+	}
+	for _, address := range slices.Concat(r.config.Replicas, r.config.Proxies) {
+		target, err := dialEndpoint(address, address)
+		if err != nil {
+			return 0, err
+		}
+		r.endpoints = append(r.endpoints, target)
+	}
+	err = retryRequest("read the initial revision", func(ctx context.Context) error {
+		response, err := r.balanced.Get(ctx, r.prefix)
+		if err == nil {
+			revision = response.Header.Revision
+		}
+		return err
+	})
+	return revision, err
+}
+
+func dialEndpoint(name string, addresses ...string) (endpoint, error) {
+	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: requestTimeout}
+	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, 4*retryInterval
+	client, err := clientv3.New(clientv3.Config{Endpoints: addresses, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithConnectParams(reconnection)}})
+	return endpoint{name: name, Client: client}, err
+}
+
+// retryRequest calls send until it succeeds or settleTimeout has passed.
+func retryRequest(description string, send func(context.Context) error) error {
+	for deadline := time.Now().Add(settleTimeout); ; time.Sleep(retryInterval) {
+		ctx, cancel := context.WithTimeout(context.Background(), 5*requestTimeout)
+		err := send(ctx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s: %w", description, err)
+		}
+	}
+}
+
+// ReadClock returns the current time in the history's terms.
+func (r *Recorder) ReadClock() time.Duration { return time.Since(r.startTime) }
+
+func (r *Recorder) updateHistory(update func(*History)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.history)
+}
+
+// RecordIsolation adds an interval for the minority-refusal checker.
+func (r *Recorder) RecordIsolation(isolation Isolation) {
+	r.updateHistory(func(history *History) { history.Isolations = append(history.Isolations, isolation) })
+}
+
+func (r *Recorder) recordOperation(operation Operation, err error) {
+	operation.End, operation.IsAcknowledged = r.ReadClock(), err == nil
+	r.updateHistory(func(history *History) {
+		history.Operations = append(history.Operations, operation)
+		switch {
+		case err != nil:
+			r.counts["errors"]++
+		case operation.HasChanged:
+			r.counts[WriteCounter]++
+			r.counts[FormatWriteCounter(operation.Endpoint)]++
+		case operation.Kind == Renew:
+			r.counts["renewals"]++
+		default:
+			r.counts["reads"]++
+		}
+	})
+}
+
+// Names of counters.
+const (
+	WriteCounter      = "writes"
+	staleWriteCounter = "stale writes"
+	expiryCounter     = "lease ends"
+)
+
+// FormatWriteCounter returns the name of the counter of the writes that address acknowledged.
+func FormatWriteCounter(address string) string { return "writes at " + address }
+
+func (r *Recorder) incrementCount(name string) { r.updateHistory(func(*History) { r.counts[name]++ }) }
+
+// GetCounts returns the number of events of each kind so far.
+func (r *Recorder) GetCounts() (counts map[string]int) {
+	r.updateHistory(func(*History) { counts = maps.Clone(r.counts) })
+	return counts
+}
+
+// CheckCoverage returns an error while some checker has had nothing to check.
+func (r *Recorder) CheckCoverage() error {
+	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter}
+	for _, style := range lockStyles {
+		required = append(required, string(style))
+	}
+	counts := r.GetCounts()
+	if missing := slices.DeleteFunc(required, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
+		return fmt.Errorf("the history has no %q", missing)
+	}
+	return nil
+}
+
+// Finish stops the workload, reads the final state from every endpoint and returns the history.
+// The faults must have ended. With an error, the history lacks the final state of some endpoints, or is nil.
+func (r *Recorder) Finish() (*History, error) {
+	r.stopWorkers()
+	r.workers.Wait()
+	var finalRevision int64
+	// Every watcher's range includes the marker, and each stops when it receives it.
+	err := retryRequest("write the end marker", func(ctx context.Context) error {
+		response, err := r.balanced.Put(ctx, r.getEndMarker(), "")
+		if err == nil {
+			finalRevision = response.Header.Revision
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(settleTimeout, r.stopWatchers)
+	r.watchers.Wait()
+	timer.Stop()
+	if r.failure != nil {
+		return nil, r.failure
+	}
+	history := &r.history
+	// An attempt that reported an error may have written the marker first.
+	if index := slices.IndexFunc(history.Changes, func(change Change) bool { return change.Key == r.getEndMarker() }); index >= 0 {
+		finalRevision = history.Changes[index].Revision
+		history.Changes = history.Changes[:index+1]
+	}
+	history.FinalRevision, history.FinalStates = finalRevision, map[string]map[string]KeyState{}
+	for _, target := range r.endpoints {
+		state, readErr := r.readState(target, finalRevision)
+		if err = errors.Join(err, readErr); readErr == nil {
+			history.FinalStates[target.name] = state
+		}
+	}
+	return history, err
+}
+
+func (r *Recorder) getEndMarker() string { return r.prefix + sparsePrefix + "end" }
+
+func (r *Recorder) readState(target endpoint, revision int64) (map[string]KeyState, error) {
+	const pageKeyCount = 20_000
+	state := map[string]KeyState{}
+	for key, hasMore := r.prefix, true; hasMore; {
+		err := retryRequest("read the final state from "+target.name, func(ctx context.Context) error {
+			response, err := target.Get(ctx, key, clientv3.WithRange(clientv3.GetPrefixRangeEnd(r.prefix)), clientv3.WithRev(revision), clientv3.WithLimit(pageKeyCount))
+			if err != nil {
+				return err
+			}
+			for _, keyValue := range response.Kvs {
+				state[string(keyValue.Key)] = convertKeyValues(keyValue)
+				key = string(keyValue.Key) + "\x00"
+			}
+			hasMore = response.More
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// Close stops all clients.
+func (r *Recorder) Close() {
+	r.stopWorkers()
+	r.stopWatchers()
+	for _, target := range append(r.endpoints, r.balanced) {
+		if target.Client != nil {
+			target.Close()
+		}
+	}
+	r.workers.Wait()
+	r.watchers.Wait()
+}
+
+// sleepFor returns false as soon as ctx ends.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// pauseClient waits for a random time whose mean is the request interval.
+func (r *Recorder) pauseClient(ctx context.Context) bool {
+	return sleepFor(ctx, rand.N(2*r.config.RequestInterval+1))
+}
+
+func (r *Recorder) chooseEndpoint() endpoint { return r.endpoints[rand.IntN(len(r.endpoints))] }

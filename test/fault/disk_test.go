@@ -1,0 +1,114 @@
+package fault
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/test/cluster"
+)
+
+const (
+	// From ext4's user API: the shutdown ioctl, and its flag that discards the unwritten journal.
+	ext4ShutdownRequest = 0x8004587d
+	ext4NoLogFlush      = 2
+	fillerName          = "filler"
+)
+
+// disk is an ext4 file system in a sparse file, used by one replica only.
+type disk struct {
+	t                    testing.TB
+	imagePath, mountPath string
+}
+
+func createDisk(t testing.TB, replica *cluster.Replica) *disk {
+	d := &disk{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: filepath.Join(filepath.Dir(replica.DataDirectory), "disk")}
+	runCommand(t, "", "mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init,lazy_journal_init", "-T", "largefile", d.imagePath, "16G")
+	requireNoError(t, os.Mkdir(d.mountPath, 0o700))
+	d.mountImage()
+	t.Cleanup(func() {
+		replica.Kill()
+		d.unmountImage()
+	})
+	dataDirectory := filepath.Join(d.mountPath, "data")
+	replica.Arguments[slices.Index(replica.Arguments, replica.DataDirectory)] = dataDirectory
+	replica.DataDirectory = dataDirectory
+	return d
+}
+
+func (d *disk) mountImage() {
+	runCommand(d.t, "", "mount", "-o", "loop,noinit_itable", d.imagePath, d.mountPath)
+}
+
+// unmountImage retries, because a child process that is starting briefly shares the test's open files.
+func (d *disk) unmountImage() {
+	cluster.WaitUntil(d.t, d.mountPath+" is unmounted", func() error { return unix.Unmount(d.mountPath, 0) })
+}
+
+// stallWrites blocks every write until resumeWrites is called. A shell that
+// waits for a pipe does the thawing, so that it also happens if the test dies.
+func (d *disk) stallWrites() (resumeWrites func()) {
+	command := exec.Command("sh", "-c", `fsfreeze --freeze "$0" && echo && { read -r _; fsfreeze --unfreeze "$0"; }`, d.mountPath)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	requireNoError(d.t, errors.Join(inputErr, outputErr, command.Start()))
+	_, err := io.ReadFull(output, make([]byte, 1))
+	requireNoError(d.t, err)
+	resumeWrites = sync.OnceFunc(func() { requireNoError(d.t, errors.Join(input.Close(), command.Wait())) })
+	d.t.Cleanup(resumeWrites)
+	return resumeWrites
+}
+
+// failIO discards all unsynced data, and makes every access fail with EIO until remountImage.
+func (d *disk) failIO() {
+	root, err := os.Open(d.mountPath)
+	requireNoError(d.t, err)
+	defer root.Close()
+	requireNoError(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4ShutdownRequest, ext4NoLogFlush))
+}
+
+func (d *disk) remountImage() {
+	d.unmountImage()
+	d.mountImage()
+}
+
+// fillSpace allocates all free blocks, without writing to them.
+func (d *disk) fillSpace() {
+	filler, err := os.OpenFile(filepath.Join(d.mountPath, fillerName), os.O_CREATE|os.O_WRONLY, 0o600)
+	requireNoError(d.t, err)
+	defer filler.Close()
+	if err := unix.Fallocate(int(filler.Fd()), 0, 0, 1<<40); !errors.Is(err, unix.ENOSPC) {
+		d.t.Fatalf("fallocate on %s returned %v, expected ENOSPC", d.mountPath, err)
+	}
+}
+
+func (d *disk) freeSpace() {
+	requireNoError(d.t, os.Remove(filepath.Join(d.mountPath, fillerName)))
+	// ext4 reuses the blocks only after a journal commit.
+	runCommand(d.t, "", "sync", "--file-system", d.mountPath)
+}
+
+// damageFiles inverts one byte near the start of each file in a subdirectory of a stopped replica's data directory.
+func damageFiles(t testing.TB, replica *cluster.Replica, subdirectory string) {
+	paths, err := filepath.Glob(filepath.Join(replica.DataDirectory, subdirectory, "*"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		requireNoError(t, err)
+		content := make([]byte, 1)
+		if _, err = file.ReadAt(content, 40); !errors.Is(err, io.EOF) {
+			_, err = file.WriteAt([]byte{^content[0]}, 40)
+			requireNoError(t, err)
+		}
+		requireNoError(t, file.Close())
+	}
+}

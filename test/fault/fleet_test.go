@@ -1,0 +1,66 @@
+package fault
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/internal/bench/report"
+	"quorate/test/cluster"
+)
+
+// fleetLoad is a `quorate-bench fleet` process, which checks its own answers.
+type fleetLoad struct {
+	t                   testing.TB
+	command             *exec.Cmd
+	logPath, resultPath string
+	result              report.Result
+}
+
+// startFleet returns when the measurement has begun.
+func startFleet(t testing.TB, endpoints []string) *fleetLoad {
+	directory := t.TempDir()
+	f := &fleetLoad{t: t, logPath: filepath.Join(directory, "fleet.log"), resultPath: filepath.Join(directory, "fleet.json")}
+	f.command = buildChildCommand(runBenchVariable, slices.Concat([]string{
+		"fleet", "--endpoints", strings.Join(endpoints, ","), "--scale", fmt.Sprint(*fleetScale), "--json", f.resultPath,
+		"--warmup", "0s", "--duration", "1000h", "--drain-timeout", cluster.Timeout.String(),
+	}, strings.Fields(*fleetFlags))...)
+	logFile, err := os.Create(f.logPath)
+	requireNoError(t, err)
+	defer logFile.Close()
+	f.command.Stdout, f.command.Stderr = logFile, logFile
+	requireNoError(t, f.command.Start())
+	t.Cleanup(func() { _, _ = f.command.Process.Kill(), f.command.Wait() })
+	cluster.WaitUntil(t, "the fleet prints its first progress line", func() error {
+		if _, progress, _ := strings.Cut(f.readLog(), "share started"); strings.Count(progress, "\n") < 2 {
+			return errors.New(f.readLog())
+		}
+		return nil
+	})
+	return f
+}
+
+func (f *fleetLoad) readLog() string {
+	log, err := os.ReadFile(f.logPath)
+	requireNoError(f.t, err)
+	return string(log[max(len(log)-8000, 0):])
+}
+
+// stopAndCheck ends the load, and fails the test if the fleet saw a violation or lost a live lease.
+func (f *fleetLoad) stopAndCheck() {
+	if err := errors.Join(f.command.Process.Signal(os.Interrupt), f.command.Wait()); err != nil {
+		f.t.Errorf("fleet: %v\n%s", err, f.readLog())
+	}
+	content, err := os.ReadFile(f.resultPath)
+	requireNoError(f.t, errors.Join(err, json.Unmarshal(content, &f.result)))
+	f.t.Logf("fleet: %v", f.result.Counters)
+	if lostCount := f.result.Counters["leases_lost"]; lostCount > 0 {
+		f.t.Errorf("the fleet lost %d live leases\n%s", lostCount, f.readLog())
+	}
+}

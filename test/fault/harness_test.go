@@ -1,0 +1,198 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+	"quorate/test/fault/audit"
+)
+
+const (
+	replicaCount    = 5
+	electionTimeout = time.Second
+	// faultDuration outlasts an election and the expiry of the workload's short leases.
+	faultDuration     = 4 * electionTimeout
+	watchStallTimeout = 5 * time.Second
+	readIndexMode     = "read-index"
+	leaseMode         = "lease"
+)
+
+var readModes = []string{readIndexMode, leaseMode}
+
+// harness is five replicas and a proxy, under the recorded workload and the fleet load.
+type harness struct {
+	*cluster.Cluster
+	t        testing.TB
+	readMode string
+	isQuiet  bool
+	random   *rand.Rand
+	network  *network
+	disks    map[*cluster.Replica]*disk
+	proxy    *cluster.Endpoint
+	fleet    *fleetLoad
+	recorder *audit.Recorder
+	// client is a stock client of all replicas, whose requests are not recorded.
+	client *clientv3.Client
+	// checkScenario, if set, makes a scenario's own checks of the history.
+	checkScenario func(*audit.History)
+}
+
+// runScenario runs injectFaults in both read modes, and then checks the history.
+func runScenario(t *testing.T, injectFaults func(*harness), replicaFlags ...string) {
+	t.Parallel()
+	for _, readMode := range readModes {
+		t.Run(readMode, func(t *testing.T) {
+			t.Parallel()
+			clusterSlots <- struct{}{}
+			t.Cleanup(func() { <-clusterSlots })
+			h := startHarness(t, readMode, replicaFlags...)
+			injectFaults(h)
+			h.checkHistory()
+		})
+	}
+}
+
+func startHarness(t testing.TB, readMode string, replicaFlags ...string) *harness {
+	h := &harness{t: t, readMode: readMode, random: rand.New(rand.NewPCG(*randomSeed, 0)), network: createNetwork(t), disks: map[*cluster.Replica]*disk{}}
+	h.Cluster = cluster.New(t, cluster.Options{
+		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.network.buildCommandPrefix,
+		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), replicaFlags),
+		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", *processorCount)},
+	})
+	for _, replica := range h.Replicas {
+		h.disks[replica] = createDisk(t, replica)
+	}
+	h.StartAll()
+	h.client = h.NewClient()
+	h.proxy = h.StartProxy("--watch-stall-timeout", watchStallTimeout.String())
+	h.fleet = startFleet(t, append(h.GetEndpoints(), h.proxy.ClientAddress))
+	var err error
+	h.recorder, err = audit.StartRecorder(audit.Config{Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, RequestInterval: *requestInterval})
+	requireNoError(t, err)
+	t.Cleanup(h.recorder.Close)
+	h.waitForWrites(h.Replicas...)
+	return h
+}
+
+// logStep records a step with the history's time, by which violations can be placed.
+func (h *harness) logStep(format string, arguments ...any) {
+	h.t.Helper()
+	if h.isQuiet {
+		return
+	}
+	h.t.Logf("%8.3fs (%s) %s", h.recorder.ReadClock().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+// waitForWrites waits until each of replicas, and the proxy, has acknowledged several more writes.
+func (h *harness) waitForWrites(replicas ...*cluster.Replica) {
+	h.t.Helper()
+	const writeCount = 3
+	addresses := []string{h.proxy.ClientAddress}
+	for _, replica := range replicas {
+		addresses = append(addresses, replica.ClientAddress)
+	}
+	initialCounts := h.recorder.GetCounts()
+	for _, address := range addresses {
+		counter := audit.FormatWriteCounter(address)
+		cluster.WaitUntil(h.t, address+" acknowledges writes", func() error {
+			if count := h.recorder.GetCounts()[counter] - initialCounts[counter]; count < writeCount {
+				return fmt.Errorf("write count is %d", count)
+			}
+			return nil
+		})
+	}
+}
+
+// restoreCluster restores the network, starts the stopped replicas and waits until all serve writes.
+func (h *harness) restoreCluster() {
+	h.t.Helper()
+	h.logStep("restore the cluster")
+	h.network.restoreLinks()
+	h.StartAll()
+	h.waitForWrites(h.Replicas...)
+}
+
+// beginIsolation declares that replicas cannot reach a majority until endIsolation is called, which must precede the repair.
+func (h *harness) beginIsolation(replicas ...*cluster.Replica) (endIsolation func()) {
+	isolation := audit.Isolation{Start: h.recorder.ReadClock()}
+	if h.readMode == leaseMode {
+		isolation.ReadGrace = electionTimeout
+	}
+	return func() {
+		isolation.End = h.recorder.ReadClock()
+		for _, replica := range replicas {
+			isolation.Endpoint = replica.ClientAddress
+			h.recorder.RecordIsolation(isolation)
+		}
+	}
+}
+
+// requireRefusal lets duration pass, in which no replica may serve a request.
+func (h *harness) requireRefusal(duration time.Duration) {
+	endIsolation := h.beginIsolation(h.Replicas...)
+	time.Sleep(duration)
+	endIsolation()
+}
+
+// shuffleReplicas returns the replicas in random order, with the leader at leaderIndex.
+func (h *harness) shuffleReplicas(leaderIndex int) []*cluster.Replica {
+	leader := h.WaitForLeader()
+	followers := h.ListReplicasExcept(leader)
+	h.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	return slices.Insert(followers, leaderIndex, leader)
+}
+
+// waitForReason waits until some replica's status says why it does not serve.
+func (h *harness) waitForReason(text string) {
+	h.t.Helper()
+	cluster.WaitUntil(h.t, fmt.Sprintf("a status contains %q", text), func() error {
+		var reasons []string
+		for _, replica := range h.Replicas {
+			if status, err := replica.GetStatus(); err == nil {
+				if reasons = append(reasons, status.Errors...); strings.Contains(strings.Join(reasons, "\n"), text) {
+					return nil
+				}
+			}
+		}
+		return errors.New(strings.Join(reasons, "\n"))
+	})
+}
+
+// checkHistory ends the workloads and runs every checker.
+func (h *harness) checkHistory() {
+	h.restoreCluster()
+	cluster.WaitUntil(h.t, "every checker has input", h.recorder.CheckCoverage)
+	h.fleet.stopAndCheck()
+	history, err := h.recorder.Finish()
+	h.logStep("recorded %v", h.recorder.GetCounts())
+	if history != nil {
+		for _, violation := range audit.CheckHistory(history) {
+			h.t.Errorf("%s: %s", violation.Checker, violation.Description)
+		}
+	}
+	requireNoError(h.t, err)
+	for _, replica := range h.Replicas {
+		if strings.Contains(replica.ReadLog(), "state hashes differ") {
+			h.t.Errorf("%s reported a divergence", replica.Name)
+		}
+	}
+	if h.checkScenario != nil {
+		h.checkScenario(history)
+	}
+}
+
+func putValue(client *clientv3.Client, key, value string, options ...clientv3.OpOption) error {
+	ctx, cancel := context.WithTimeout(context.Background(), faultDuration)
+	defer cancel()
+	_, err := client.Put(ctx, key, value, options...)
+	return err
+}

@@ -1,0 +1,143 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/test/cluster"
+)
+
+func newTimeoutContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*cluster.Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func openWatch(t testing.TB, endpoint *cluster.Endpoint, key string, startRevision int64) etcdserverpb.Watch_WatchClient {
+	stream, err := etcdserverpb.NewWatchClient(endpoint.NewClient().ActiveConnection()).Watch(newTimeoutContext(t))
+	requireNoError(t, err)
+	create := &etcdserverpb.WatchCreateRequest{Key: []byte(key), StartRevision: startRevision}
+	requireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	_, err = stream.Recv()
+	requireNoError(t, err)
+	return stream
+}
+
+// receiveVersions reads consecutive versions of one key after version, until lastVersion or a cut-off.
+func receiveVersions(t testing.TB, stream etcdserverpb.Watch_WatchClient, version, lastVersion int64) (reachedVersion, compactRevision int64) {
+	for version < lastVersion {
+		response, err := stream.Recv()
+		requireNoError(t, err)
+		if response.Canceled {
+			if response.CompactRevision <= 0 || response.CancelReason == "" {
+				t.Fatalf("the cut-off %v is not explicit", response)
+			}
+			return version, response.CompactRevision
+		}
+		for _, event := range response.Events {
+			if version++; event.Kv.Version != version {
+				t.Fatalf("received version %d, expected %d", event.Kv.Version, version)
+			}
+		}
+	}
+	return version, 0
+}
+
+// The recorded watchers run beside the stalled ones, and must miss nothing.
+func TestStalledWatchersAreCutOffAndResume(t *testing.T) {
+	runScenario(t, func(h *harness) {
+		// The values exceed the largest flow-control window of grpc-go, 16 MiB.
+		const key, versionCount, valueBytes = "/stalled", 96, 256 << 10
+		replicas := h.shuffleReplicas(0)
+		endpoints := []*cluster.Endpoint{&replicas[1].Endpoint, h.proxy}
+		var streams []etcdserverpb.Watch_WatchClient
+		for _, endpoint := range endpoints {
+			streams = append(streams, openWatch(h.t, endpoint, key, 0))
+		}
+		for range versionCount {
+			cluster.WaitUntil(h.t, "a large value is written", func() error { return putValue(h.client, key, strings.Repeat("v", valueBytes)) })
+		}
+		for _, endpoint := range endpoints {
+			cluster.WaitUntil(h.t, endpoint.Name+" cuts off a watcher", func() error { return checkCutOffMetric(endpoint) })
+		}
+		h.killAndRestart(0, replicas[0])
+		for index, stream := range streams {
+			version, compactRevision := receiveVersions(h.t, stream, 0, versionCount)
+			if compactRevision == 0 {
+				h.t.Fatalf("the stalled watcher of %s was not cut off", endpoints[index].Name)
+			}
+			resumed := openWatch(h.t, endpoints[1-index], key, compactRevision)
+			if version, _ = receiveVersions(h.t, resumed, version, versionCount); version != versionCount {
+				h.t.Errorf("the resumed watcher ended at version %d, expected %d", version, versionCount)
+			}
+		}
+	})
+}
+
+func checkCutOffMetric(endpoint *cluster.Endpoint) error {
+	response, err := http.Get(endpoint.GetURL("/metrics"))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	if !regexp.MustCompile(`reason="resync"} [1-9]`).Match(metrics) {
+		return errors.Join(err, errors.New("the resync counter is 0"))
+	}
+	return nil
+}
+
+// A client that can still reach a cut-off replica must be told to leave it, or it would wait in silence and lose its lease.
+func TestStreamsOnCutOffReplicaEnd(t *testing.T) {
+	runScenario(t, func(h *harness) {
+		const ttlSeconds = 10
+		ctx := newTimeoutContext(h.t)
+		victims := h.shuffleReplicas(0)[:2]
+		var lostLeases []chan struct{}
+		var watches []etcdserverpb.Watch_WatchClient
+		for _, victim := range victims {
+			watches = append(watches, openWatch(h.t, &victim.Endpoint, "/idle", 0))
+			// The stock client opens its keepalive stream on the victim, and only then learns of the other replicas.
+			client := victim.NewClient()
+			lease, err := client.Grant(ctx, ttlSeconds)
+			requireNoError(h.t, err)
+			renewals, err := client.KeepAlive(ctx, lease.ID)
+			requireNoError(h.t, err)
+			<-renewals
+			client.SetEndpoints(h.GetEndpoints()...)
+			isLost := make(chan struct{})
+			lostLeases = append(lostLeases, isLost)
+			go func() {
+				for range renewals {
+				}
+				close(isLost)
+			}()
+		}
+
+		h.logStep("isolate %s", formatNames(victims))
+		h.network.cutLinks(listLinksBetween(victims, h.ListReplicasExcept(victims...))...)
+		endIsolation := h.beginIsolation(victims...)
+		h.holdFault((ttlSeconds+2)*time.Second, victims...)
+		for index, victim := range victims {
+			if _, err := watches[index].Recv(); status.Code(err) != codes.Unavailable {
+				h.t.Errorf("the watch stream on %s ended with %v, expected Unavailable", victim.Name, err)
+			}
+			select {
+			case <-lostLeases[index]:
+				h.t.Errorf("the stock client lost the lease that it renewed on %s", victim.Name)
+			default:
+			}
+		}
+		endIsolation()
+	})
+}
