@@ -57,5 +57,8 @@ An update is one atomic store into a mapped file. The file includes the kernel's
 a witness directory on a persistent file system would survive a reboot with a stale sequence, and
 would vouch for an old disk.
 
+A constant disk ID with a growing sequence turned out to be insufficient: a rolled-back log reuses
+sequences. Half of the ID is now renewed at every unverified start ([simulator.md](simulator.md)).
+
 The witness is keyed by the data directory's absolute path, without resolving symbolic links: pointing a
 link at an old copy must meet the current witness, not the copy's former one.

@@ -175,8 +175,8 @@ var mutations = []mutation{
 	},
 	{
 		"leader lease ignores clock drift", "internal/raft/reads.go",
-		"promise * 8 / 10", "promise * 13 / 10",
-		randomSeeds,
+		"promise * 8 / 10", "promise",
+		selectSchedule("LeaderLeaseEndsBeforePromisesUnderClockDrift"),
 	},
 	{
 		"leader lease survives a transfer", "internal/raft/transfer.go",

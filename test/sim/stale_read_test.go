@@ -77,3 +77,21 @@ func TestNewLeaderReadsOnlyAfterItsFirstCommit(t *testing.T) {
 		s.waitUntil("the read", successor.submitRead("key").hasSucceeded)
 	})
 }
+
+func TestLeaderLeaseEndsBeforePromisesUnderClockDrift(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		isolated, successor := nodes[0], nodes[1]
+		for index, bootRate := range []float64{0.9, 1.1, 1.1} {
+			k := &nodes[index].clock
+			k.origin, k.originTime, k.bootRate = k.ReadSample(), s.now, bootRate
+		}
+		s.runFor(time.Second)
+		// The report makes the followers campaign as soon as their promises end.
+		s.network.isolateNodes(verdictDrop, isolated)
+		s.runFor(5 * time.Millisecond)
+		s.network.reportPeerDown(isolated)
+		s.electLeader(successor)
+		s.commitWrites(successor, 1)
+		s.requireNever("the isolated leader served the read", isolated.submitRead("key").hasSucceeded)
+	})
+}
