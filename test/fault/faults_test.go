@@ -61,7 +61,7 @@ func (h *harness) pauseAndResume(duration time.Duration, victims ...*cluster.Rep
 
 // cutAndRestore cuts links, which must leave the victims without a majority. Clients still reach them.
 func (h *harness) cutAndRestore(duration time.Duration, victims []*cluster.Replica, links []link) {
-	h.logStep("isolate %s by cutting %v", formatNames(victims), links)
+	h.logStep("isolate %s by cutting %d links, the first %v", formatNames(victims), len(links), links[0])
 	h.network.cutLinks(links...)
 	endIsolation := h.beginIsolation(victims...)
 	h.holdFault(duration, victims...)

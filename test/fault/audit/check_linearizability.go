@@ -9,7 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const porcupineTimeout = 2 * time.Minute
+const porcupineTimeout = time.Minute
 
 // registerModel takes an *Operation as its input. Every response shows the key's previous state.
 var registerModel = porcupine.Model{
@@ -41,7 +41,7 @@ func checkLinearizability(history *History, changes keyChanges, report reportFun
 	}
 	for key, operations := range registers {
 		var input []porcupine.Operation
-		for _, operation := range resolveUnknownWrites(operations, changes[key], report) {
+		for _, operation := range dropImpliedReads(resolveUnknownWrites(operations, changes[key], report), changes) {
 			input = append(input, porcupine.Operation{Input: &operation, Call: int64(operation.Start), Return: int64(operation.End)})
 		}
 		if result := porcupine.CheckOperationsTimeout(registerModel, input, porcupineTimeout); result != porcupine.Ok {
@@ -86,4 +86,31 @@ func resolveUnknownWrites(operations []Operation, changes []*Change, report repo
 		resolved = append(resolved, write)
 	}
 	return resolved
+}
+
+// dropImpliedReads keeps two of the reads of each state: the one that ends first and the one that starts last.
+// A state exists for one interval, so if that overlaps both, it overlaps every other read. Without
+// this, the search is exponential in the number of reads that waited together for a paused replica.
+func dropImpliedReads(operations []Operation, changes keyChanges) (kept []Operation) {
+	type stateID struct {
+		observed KeyState
+		// change distinguishes the intervals in which the key was absent.
+		change *Change
+	}
+	reads := map[stateID][]Operation{}
+	for _, operation := range operations {
+		if operation.Kind == Get {
+			id := stateID{observed: operation.Observed, change: changes.findChange(operation.Key, operation.Revision)}
+			reads[id] = append(reads[id], operation)
+		} else {
+			kept = append(kept, operation)
+		}
+	}
+	for _, group := range reads {
+		kept = append(kept, slices.MinFunc(group, func(a, b Operation) int { return cmp.Compare(a.End, b.End) }))
+		if len(group) > 1 {
+			kept = append(kept, slices.MaxFunc(group, func(a, b Operation) int { return cmp.Compare(a.Start, b.Start) }))
+		}
+	}
+	return kept
 }
