@@ -16,8 +16,9 @@ type subscription struct {
 	sessionCount int
 	// stream is nil between a failure and the next attempt.
 	stream *feedStream
-	// knownRevision is the highest revision that a created response reported.
+	// knownRevision is the highest revision that a response of the cluster clusterID reported.
 	knownRevision int64
+	clusterID     uint64
 
 	sources map[rangeKey]*rangeSource
 	// createdSources, by watch ID, are those that stream has confirmed.
@@ -35,6 +36,8 @@ type pendingCreate struct {
 	request *watch.Request
 	source  *rangeSource
 	done    func(error)
+	// minRevision is knownRevision at the time of the request. A read barrier cannot return less.
+	minRevision int64
 }
 
 func newSubscription(service *watchService, caller identity) *subscription {
@@ -59,6 +62,10 @@ func (s *subscription) openStream() {
 	unanswered := s.pendingCreates
 	s.pendingCreates = nil
 	for _, source := range s.sources {
+		if len(s.pendingCreates) == 0 {
+			// Its response precedes all events, and reveals a cluster that was replaced.
+			s.checkRange(source.newRequest(0), func(error) {})
+		}
 		s.createSourceWatch(source)
 	}
 	for _, create := range unanswered {
@@ -79,6 +86,7 @@ func (s *subscription) closeStream() {
 }
 
 func (s *subscription) sendCreate(create pendingCreate) {
+	create.minRevision = s.knownRevision
 	s.pendingCreates = append(s.pendingCreates, create)
 	if s.stream != nil {
 		s.lastWatchID++
@@ -148,6 +156,9 @@ func (s *subscription) sendProgressRequest() {
 
 func (s *subscription) handleResponse(response *wire.WatchResponse) {
 	hub, source := s.service.proxy.hub, s.createdSources[response.WatchID]
+	if source != nil || response.WatchID == watch.InvalidWatchID {
+		s.knownRevision = max(s.knownRevision, response.Header.Revision)
+	}
 	switch {
 	case response.IsCreated && len(s.pendingCreates) > 0:
 		s.handleCreated(response)
@@ -178,6 +189,9 @@ func (s *subscription) handleCreated(response *wire.WatchResponse) {
 			s.endSessions(errWatchRefused)
 		}
 	case source == nil:
+		if response.Header.ClusterID != s.clusterID || response.Header.Revision < create.minRevision {
+			s.resetHistory(response.Header.ClusterID)
+		}
 		s.knownRevision = max(s.knownRevision, response.Header.Revision)
 		s.stream.sendCancel(response.WatchID)
 		create.done(nil)
@@ -186,6 +200,17 @@ func (s *subscription) handleCreated(response *wire.WatchResponse) {
 	default:
 		source.watchID = response.WatchID
 		s.createdSources[source.watchID] = source
+	}
+}
+
+// resetHistory cuts off all watchers, because revisions of a former cluster mean nothing in its replacement.
+func (s *subscription) resetHistory(clusterID uint64) {
+	s.clusterID, s.knownRevision = clusterID, 0
+	for index := range s.pendingCreates {
+		s.pendingCreates[index].minRevision = 0
+	}
+	for _, source := range s.sources {
+		s.service.proxy.hub.EndSource(source, 0, "quorate proxy: resync required: the cluster was replaced")
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	minLoadedSends = 500
 	// maxDeferredPayloadBytes excludes responses whose cost is mostly bytes, not the system call.
 	maxDeferredPayloadBytes = 1 << 10
+	// maxUnflushedBytes of large responses are written at once, while they are in the cache and before more buffers are needed.
+	maxUnflushedBytes = 512 << 10
 )
 
 // socketWriter decides when queued responses are written. Under load it defers the
@@ -27,6 +29,7 @@ type socketWriter struct {
 	// immediate and deferred are in order of flushTime.
 	immediate, deferred []*timedBatch
 	free                []*timedBatch
+	unflushedBytes      int
 
 	windowEndTime   time.Duration
 	windowSendCount int
@@ -44,6 +47,13 @@ func (w *socketWriter) getBatch(now time.Duration, payloadBytes int, canDefer bo
 	if now >= w.windowEndTime {
 		w.isLoaded = w.windowSendCount >= minLoadedSends && now < w.windowEndTime+loadWindow
 		w.windowEndTime, w.windowSendCount = now+loadWindow, 0
+	}
+	if payloadBytes > maxDeferredPayloadBytes {
+		if w.unflushedBytes > maxUnflushedBytes {
+			w.flushBatches(now)
+			runtime.Gosched()
+		}
+		w.unflushedBytes += payloadBytes
 	}
 	queue, flushTime := &w.immediate, now
 	if canDefer && payloadBytes <= maxDeferredPayloadBytes && w.flushDelay > 0 {
@@ -72,6 +82,7 @@ func (w *socketWriter) allocateBatch(flushTime time.Duration) *timedBatch {
 
 // flushBatches flushes the batches that are due at now, and returns the time at which the next one is due, or 0.
 func (w *socketWriter) flushBatches(now time.Duration) (nextFlushTime time.Duration) {
+	w.unflushedBytes = 0
 	for _, queue := range [...]*[]*timedBatch{&w.immediate, &w.deferred} {
 		count := 0
 		for ; count < len(*queue) && (*queue)[count].flushTime <= now; count++ {

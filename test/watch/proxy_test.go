@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/test/cluster"
 )
@@ -171,6 +173,30 @@ func TestProxyWithoutQuorumRefusesAndRecovers(t *testing.T) {
 	c.StartAll()
 	proxy.WaitUntilReady()
 	resuming.waitForRevision(t, putKey(t, client, loadPrefix, ""))
+}
+
+func TestReplacedClusterEndsWatchesExplicitly(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy := c.StartProxy()
+	client := proxy.NewClient()
+	putKey(t, client, "a", "")
+	revision := putKey(t, client, "a", "")
+	stream := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte("a")})
+	c.Replicas[0].Kill()
+	c.Replicas[0].WipeDisk()
+	c.Replicas[0].RemoveWitness()
+	c.StartAll()
+	// A slow restart ends the stream with Unavailable instead.
+	if response, err := stream.Recv(); status.Code(err) != codes.Unavailable && response.GetCompactRevision() != revision+1 {
+		t.Fatalf("received %v with error %v, expected a resync", response, err)
+	}
+	proxy.WaitUntilReady()
+	responses := client.Watch(newContext(t), "a")
+	revision = putKey(t, client, "a", "")
+	if response := <-responses; len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
+		t.Fatalf("received %+v, expected the event of revision %d", response, revision)
+	}
 }
 
 func TestWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
