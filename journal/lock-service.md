@@ -1,0 +1,57 @@
+# The Lock and Election services
+
+## Problem
+
+A contended lock should change hands at three times etcd's rate with 1,000 waiters, in etcd's key layout so that the stock
+`concurrency.Mutex` is excluded. In etcd's algorithm each waiter sorts the whole prefix to find its predecessor, watches it,
+sorts the prefix again when it wakes, and then reads its own key. A hand-over is one write, two consistent reads and one scan.
+
+## Decision
+
+Each replica keeps one copy of a contended queue, loaded by one read and maintained by one watch. A deletion moves the head in
+O(1) and wakes one goroutine. A lagging copy is late but never wrong: "my key is first" and "my key is deleted" are both final
+for a given create revision. A hand-over is the release's write and one read barrier. An uncontended call is one write, whose
+transaction also counts the keys.
+
+The services call KV and Watch in-process with the caller's identity, so they contain no authorization code and no replicated state.
+
+## Options
+
+`quorate-bench compare -- lock --duration 3s`: 1,000 clients that unlock at once, five replicas with three cores each, runs
+alternated. The machine (32-core AMD EPYC VM) ran other jobs, at a load average of 35 to 50, so a read barrier took 0.8 ms
+and an fsync 0.7 ms. Only the ratios mean much.
+
+| Design | Hand-overs/s, three runs | Against etcd |
+|---|---|---|
+| etcd 3.7.4 | 127, 138, 137 | 1 |
+| etcd's algorithm on Quorate ([patch](experiments/lock-predecessor-watch.patch)) | 269, 235, 278 | 1.9x |
+| **Shared queue, linearizable confirmation** | 343, 369, 363 | 2.7x |
+| Shared queue, no confirmation | 472, 495, 394 | 3.4x |
+
+A second session, of two 2 s runs, tried a compromise:
+
+| Design | Hand-overs/s | Against etcd |
+|---|---|---|
+| etcd 3.7.4 | 151, 170 | 1 |
+| **Shared queue, linearizable confirmation** | 359, 408 | 2.4x |
+| A local confirmation if the replica reached a quorum within 25 ms ([patch](experiments/lock-recent-quorum.patch)) | 518, 520 | 3.2x |
+
+By itself the shared queue gains 37%, and the confirmation costs about a quarter of the rate.
+
+Both faster designs meet the target, and both are linearizable: the waiter did hold the lock at some revision during its call.
+But a replica that wakes from a pause then reports success for a lease whose revocation was acknowledged before the replica
+even saw the release (`TestLaggingReplicaDoesNotGrantLostLock`). The compromise limits that to short pauses. It gains 0.7 ms per
+hand-over, which matters only to a lock that is held for no time, so the confirmation stays and the target is missed in these runs.
+
+## Wrong guesses
+
+- **The disk limits the rate.** With the data on tmpfs it rose only from about 350 to 500. The chain of about 30 goroutine and
+  socket wake-ups takes most of the time, and a third of them belong to the barrier.
+- **A canceled call can simply delete its key.** A client that retries on another replica shares that key, and a delayed
+  deletion would release a lock that the retry had acquired. So a repeated call writes the key again, a withdrawal is conditional
+  on its own write's revision, and a call that did not create the key never deletes a holder.
+- **`Unavailable` from the watch means that the replica is cut off.** It also follows a change of permissions. One user's revoked
+  role failed every waiter that shared the copy. The copy now reads again, and the read's error goes only to the caller whose
+  credentials it used.
+- **etcd's `header.revision` is the token.** It is the revision of the confirming read, so a transaction cannot compare it with
+  anything. Quorate returns the key's create revision.
