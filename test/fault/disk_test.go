@@ -45,7 +45,7 @@ func createDisk(t testing.TB, replica *cluster.Replica) *disk {
 }
 
 func (d *disk) mountImage() {
-	runCommand(d.t, "", "mount", "-o", "loop,noinit_itable", d.imagePath, d.mountPath)
+	runCommand(d.t, "", "mount", "-o", "loop,noinit_itable,discard", d.imagePath, d.mountPath)
 }
 
 // unmountImage retries, because a child process that is starting briefly shares the test's open files.
