@@ -30,7 +30,7 @@ test-compat:
 	test/compat/run
 
 # Unit tests and end-to-end tests with real processes.
-test: bin/etcdctl
+test: bin/etcd bin/etcdctl
 	go test $(QUICK_PACKAGES)
 
 # The simulator. For a long run: make test-sim SEEDS=100000
@@ -47,8 +47,9 @@ test-fault:
 test-mutation:
 	go run ./test/mutation
 
-test-race:
-	go test -race ./internal/...
+# The skipped test offers a fixed request rate that the race detector cannot serve. `make test` runs it.
+test-race: bin/etcd bin/etcdctl
+	go test -race -skip TestEachCheckFailsOnItsFault ./internal/... ./test/e2e
 
 lint: bin/golangci-lint
 	for module in $(MODULES); do (cd $$module && $(CURDIR)/bin/golangci-lint run) || exit 1; done

@@ -72,7 +72,9 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 
 func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 	released := make(chan struct{})
-	first, _ := startPair(t, false, func(_, second *testNode) {
+	first, _ := startPair(t, false, func(first, second *testNode) {
+		// The liveness check must not close the connection before the queue fills.
+		first.options.Timeout, second.options.Timeout = time.Hour, time.Hour
 		second.handleFrame = func(raft.MemberID, []byte) { <-released }
 	})
 	defer close(released)

@@ -83,3 +83,20 @@ func TestWebPagesCannotWriteToLoopbackPorts(t *testing.T) {
 	}
 	requireStatus(http.StatusOK, http.MethodPost, c.Replicas[0].GetURL("/v3/kv/put"), func(request *http.Request) { request.Host = "store.example" })
 }
+
+func TestPprofNeedsRootRoleWhileAuthIsEnabled(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true, Flags: []string{"--pprof"}})
+	replica := c.Replicas[0]
+	_, err := c.Certificates.IssueClient("worker")
+	requireNoError(t, err)
+	for _, command := range []string{"user add root --no-password", "user add worker --no-password", "role add root", "user grant-role root root", "auth enable"} {
+		requireOutput(t, "", replica.RunEtcdctl, strings.Fields(command)...)
+	}
+	for user, expected := range map[string]int{"root": http.StatusOK, "worker": http.StatusForbidden} {
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.BuildTLSConfig(user), DisableKeepAlives: true}}
+		if statusCode, err := sendHTTPRequest(t, client, http.MethodGet, replica.GetURL("/debug/pprof/"), nil); statusCode != expected {
+			t.Errorf("status for %s is %d, %v; expected %d", user, statusCode, err, expected)
+		}
+	}
+}
