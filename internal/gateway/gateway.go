@@ -47,12 +47,10 @@ var streamRequestTypes = map[string]proto.Message{
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as rpc.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
-	api := newAPIMux(conn)
+	api := &jsonAPI{conn: conn, mux: newAPIMux(conn)}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
-			request = request.Clone(rpc.WithCallInfo(request.Context(), GetCallInfo(request)))
-			request.URL.Path, request.URL.RawPath = apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix), ""
-			serveAPI(api, writer, request)
+			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
 		})
 	}
 	mux.HandleFunc("GET /version", serveVersion)
@@ -84,9 +82,17 @@ func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
 	return mux
 }
 
-func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Request) {
-	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyBytes)
-	streamRequest, isBidirectional := streamRequestTypes[request.URL.Path]
+// jsonAPI translates HTTP requests into calls of conn.
+type jsonAPI struct {
+	conn grpc.ClientConnInterface
+	mux  *runtime.ServeMux
+}
+
+// serveRequest serves request as if its URL had path.
+func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request, path string) {
+	ctx := rpc.WithCallInfo(request.Context(), GetCallInfo(request))
+	bodyReader := http.MaxBytesReader(writer, request.Body, maxBodyBytes)
+	streamRequest, isBidirectional := streamRequestTypes[path]
 	if isBidirectional && request.ContentLength < 0 {
 		// The client may keep sending. The generated handler can return while its
 		// goroutine still reads the body, so the connection cannot be reused.
@@ -96,7 +102,7 @@ func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Reques
 	} else {
 		// net/http discards an unread body at the first response, and detects a
 		// client that has gone only after the body has been read.
-		body, err := io.ReadAll(request.Body)
+		body, err := io.ReadAll(bodyReader)
 		if err != nil {
 			statusCode := http.StatusBadRequest
 			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -111,10 +117,15 @@ func serveAPI(api http.Handler, writer http.ResponseWriter, request *http.Reques
 				return
 			}
 		}
-		request.Body = io.NopCloser(bytes.NewReader(body))
+		if a.serveDirectly(ctx, writer, request, path, body) {
+			return
+		}
+		bodyReader = io.NopCloser(bytes.NewReader(body))
 	}
+	request = request.Clone(ctx)
+	request.Body, request.URL.Path, request.URL.RawPath = bodyReader, path, ""
 	buffered := &messageWriter{ResponseWriter: writer}
-	api.ServeHTTP(buffered, request)
+	a.mux.ServeHTTP(buffered, request)
 	// A write error means that the client has gone.
 	_ = buffered.writeMessage()
 }
