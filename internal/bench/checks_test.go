@@ -118,6 +118,7 @@ func newFleetWith(change func(*fleet.Config)) *fleet.Config {
 }
 
 func TestEachCheckFailsOnItsFault(t *testing.T) {
+	t.Parallel()
 	const never = 1 << 30
 	cases := []struct {
 		name     string
@@ -207,6 +208,7 @@ func runWithFault(t *testing.T, workload driver.Workload, fault *tamperer, durat
 }
 
 func TestPermittedFailuresAreCountedWithoutViolation(t *testing.T) {
+	t.Parallel()
 	cases := map[report.Counter]struct {
 		fault    *tamperer
 		duration time.Duration

@@ -110,15 +110,17 @@ func TestBroadcastPassesDirectlyAsFeedAndThroughProxy(t *testing.T) {
 }
 
 func TestFleetScenariosPass(t *testing.T) {
+	t.Parallel()
 	for _, name := range fleet.GetScenarioNames() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+			c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--watch-stall-timeout", "1s"}})
 			options, config := newOptions(c.GetEndpoints()...), newSmallFleet()
 			options.Duration, config.Scenario, config.ScenarioDelay = 3*time.Second, name, 0
 			switch name {
 			case "stalled-streams":
-				t.Skip("a fleet of this size does not fill a stream's window; the watch package tests the cut-off")
+				// At this rate the lock events fill a stream's window in about 4 s.
+				options.Duration, config.StallDuration, config.Rate = 12*time.Second, 10*time.Second, 6
 			case "mass-expiry":
 				options.Duration, config.TTL = 6*time.Second, 3*time.Second
 			}
@@ -184,6 +186,7 @@ func (h *progressHook) Write(line []byte) (int, error) {
 }
 
 func TestFleetSurvivesLossOfLeader(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*cluster.Replica){"killed": (*cluster.Replica).Kill, "frozen": (*cluster.Replica).Pause} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
