@@ -51,17 +51,13 @@ type connectionRole interface {
 // output under mutex; the goroutine that flushes the Batch writes them to the socket.
 // Methods whose name ends in Locked require mutex.
 type connection struct {
-	role          connectionRole
-	poller        *Poller
-	limits        *connectionLimits
-	descriptor    int
-	id            uint64
-	remoteAddress net.Addr
-	tlsSession    *tlsSession
-	tlsState      *tls.ConnectionState
+	role       connectionRole
+	poller     *Poller
+	limits     *connectionLimits
+	descriptor int
+	tlsSession *tlsSession
 	// server is nil for a client's connection.
-	server             *nativeBackend
-	bufferedInputBytes atomic.Int64
+	server *nativeBackend
 
 	readerState
 
@@ -75,8 +71,6 @@ type connection struct {
 	peerMaxStreamCount int
 	// earliestDeadline is a lower bound of the streams' deadlines.
 	earliestDeadline time.Duration
-	// endedStreams await their last callback.
-	endedStreams []*stream
 	// closeError is the reason for which the poller will close, or has closed, the connection.
 	closeError error
 	// lingerDeadline is non-zero once the sending half of the socket is shut down.
@@ -89,6 +83,14 @@ type connection struct {
 	// The poller writes isRegistered and slotIndex under mutex, so it may read them without.
 	isRegistered bool
 	slotIndex    int32
+	// endedStreams await their last callback.
+	endedStreams []*stream
+
+	// These fields need no mutex. They are last because most calls do not use them.
+	id                 uint64
+	remoteAddress      net.Addr
+	tlsState           *tls.ConnectionState
+	bufferedInputBytes atomic.Int64
 }
 
 // initialize takes over the socket. The caller queues the preface and then calls notifyPollerLocked.
