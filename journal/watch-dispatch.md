@@ -1,0 +1,89 @@
+# Watch dispatch
+
+A replica has 12,000 streams with 48,000 watches on 600 connections. It sees 20,000 changes/s and makes about
+60,000 deliveries/s, on three cores that also serve 70,000 requests/s. A socket write costs 10-20 µs, so one write per
+delivery would take a core. A replica's death sends all its watchers to the others at once.
+
+All figures are from a 32-vCPU AMD EPYC VM that other jobs shared, with five replicas of three cores each.
+Compare only figures of the same table.
+
+## Structure
+
+One goroutine owns every watcher. Apply posts one signal, and I/O goroutines post requests. The model test therefore
+drives the real code with simulated time, and checks each response against a list of all events.
+
+A watcher's cursor is implicit: the position of its cohort, unless its group holds unsent events. An idle watcher is
+never touched, and is never reported compacted while its stream is open. `go test -bench Dispatch ./internal/watch`, without sockets:
+
+| Streams | Deliveries per event | ns per event |
+|---|---|---|
+| 120 | 0.02 | 254 |
+| 12,000 | 1.7 | 2,443 |
+| 60,000 | 8.7 | 11,237 |
+
+The cost follows the deliveries, about 1.3 µs each. The profile puts it in the first access to the watcher and its stream.
+
+## Catch-up
+
+The first plan was one scan of the history per range. A reconnect storm has about 10,000 distinct ranges, so that would
+read the history 10,000 times; it was dropped before it was built. Lagging watchers instead form cohorts by position, each with its
+own range index. A cohort that reaches the next one merges with it. Steps alternate between an ascending sweep, which merges
+everything, and the newest cohort, so that a watcher ten revisions behind does not wait for a sweep of millions.
+
+| Measurement | Result |
+|---|---|
+| `fleet --scenario reconnect`: 30,000 streams, under full load | All caught up in 0.40 s |
+| `-bench Resume`: 30,000 streams on one hub, up to 40,000 revisions behind | 0.64 s |
+| The same, up to 1,000,000 revisions behind (2.2 million deliveries) | 5.2 s |
+| `watch-catch-up`, one 3 s run each | 19.7 million events/s; etcd 3.7.4: 0.48 million |
+
+The third row is the known weakness. A step reads 4,096 events, which rarely hit one lock twice, so nearly every
+delivery is a response of its own. Larger steps would coalesce, but delay live watchers.
+
+## Compaction at the current revision
+
+With cursors, `Compact(current)` can overtake a dispatcher that is a millisecond behind, and would cut off every live
+watcher. etcd cannot have this race, because apply itself notifies. The hub therefore holds a store view at its
+position, which keeps later events readable. The view must also be replaced after a compaction without a new revision, or
+an idle replica never frees the memory; the first version missed that.
+
+## Saving socket writes
+
+**Coalescing rounds** was the obvious plan, and does little for `fleet` on paper: lock events go to random connections, about 45/s to
+each, so a 5 ms round merges a tenth of them. But each connection is written 115 times a second for responses anyway.
+Above 10,000 sends/s the hub now queues small responses and **defers its own flush** by 12 ms; most leave with another write.
+Below that rate nothing is deferred, and the Lock service's streams never are. `fleet --data-scale 0.02`, alternating:
+
+| | Read p99, ms | Watch p50, ms | Replica CPU per request, µs |
+|---|---|---|---|
+| Deferred | 21.8, 26.9, 21.9 | 11.8, 14.1 | 30.2, 31.3, 30.9 |
+| Immediate | 28.0, 40.4, 33.8 | 7.0, 9.6 | 30.6, 32.3, 31.6 |
+
+The CPU gain, 2%, is smaller than the estimate of 12%. The generator was near saturation in these runs, and fewer packets help it too,
+so part of the latency gain may be the generator's.
+
+**An interval per group** (40 µs per watcher, more for bulk data, at most 25 ms) coalesces a busy range without delaying others.
+`broadcast --streams-per-host 1 --feed zstd`, one run each:
+
+| | Cores of five replicas | Generator cores | Watch p99, ms |
+|---|---|---|---|
+| With intervals | 6.86 | 4.16 | 44 |
+| Without | 8.25 | 5.54 | 27 |
+
+The same writes with only 20 watchers take about 6.0 cores, so the intervals remove about 60% of the fan-out's cost.
+
+**Queueing a whole fan-out before the first write** was a mistake for large responses. 600 uncompressed responses of 26 KB gave a
+watch p99 of 141 and 342 ms and up to 601 MiB of RSS. Flushing every 512 KiB gives 40-42 ms and 186 MiB. Twenty streams on one connection also
+filled its buffer with unflushed bytes and looked stalled, so the hub now flushes before it treats a stream as blocked.
+
+**Spreading the writes of a fan-out** over up to 18 ms was expected to shorten the tail of other requests. It did not:
+write p99 was 10.5 and 11.8 ms with it, 10.6 and 10.2 ms without, and the watch p99 rose by 4 ms. It is kept as
+`experiments/watch-spread-flushes.patch`. The hub only yields the processor, every 32 writes or 256 sends.
+
+## Cut-offs
+
+A stalled watcher leaves its group and keeps only a cursor. In `fleet --rate 0.5 --scenario stalled-streams`, all 600 stalled streams received
+their resync error and no other stream did.
+
+A revoked permission ends the whole stream with `Unavailable`. A cancellation with a reason reaches a Go application as a silent
+close. After `Unavailable` the client creates its watches again, and the forbidden one is refused with the right error.
