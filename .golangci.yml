@@ -54,7 +54,7 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
-        - pattern: ^time\.(Now|Since|Until)$
+        - pattern: ^(time\.(Now|Since|Until)|(unix|syscall)\.(Gettimeofday|Time|ClockGettime|CLOCK_REALTIME\w*))$
           msg: wall time decides nothing; use internal/clock
         - pattern: ^(time\.(Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.(Int|IntN|Int64|Int64N|Uint32|Uint64|Uint64N|Float64|N|Perm|Shuffle))$
           msg: deterministic packages take time and randomness as inputs

@@ -16,7 +16,9 @@ const (
 func (n *Node) stampLogTime() time.Duration {
 	step := min(n.now.Raw-n.leader.stampSampleTime, maxLogTimeStep)
 	n.leader.stampSampleTime = n.now.Raw
-	if n.now.Boot-n.getQuorumContactTime() > n.config.ElectionTimeout/2 {
+	// Time in which no renewal can commit is not charged. Followers with stalled disks still answer heartbeats.
+	uncommittedTime := n.log.getLastEntry().LogTime - n.log.getSlot(n.commitIndex).entry.LogTime
+	if max(n.now.Boot-n.getQuorumContactTime(), uncommittedTime) > n.config.ElectionTimeout/2 {
 		step = 0
 	}
 	// The 0.1% margin covers the frequency error of the raw clock.

@@ -133,6 +133,22 @@ func TestLogTimeExcludesTimeWithoutLeader(t *testing.T) {
 	}
 }
 
+func TestLogTimeExcludesTimeWithoutCommits(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	leader := c.getLeader()
+	for _, follower := range c.listFollowers() {
+		follower.isDiskStuck = true
+	}
+	for range time.Minute / TickInterval {
+		c.advanceTime(TickInterval)
+		leader.AdvanceLogTime(time.Hour, 0)
+		c.deliverMessages()
+	}
+	if logTime := leader.log.getLastEntry().LogTime; logTime > testElectionTimeout {
+		t.Fatalf("log time is %v after a minute in which no renewal could commit, expected at most %v", logTime, testElectionTimeout)
+	}
+}
+
 func TestMembershipChangesAreValidated(t *testing.T) {
 	c := newTestCluster(t, 3, false)
 	leader, followers := c.getLeader(), c.listFollowers()

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/replica"
 	"quorate/test/cluster"
+	"quorate/test/fault/audit"
 )
 
 // The faults in this file leave the replicas other than their victims as a working majority, unless they say otherwise.
@@ -128,17 +129,33 @@ func (h *harness) rebootHosts(duration time.Duration, victims ...*cluster.Replic
 	h.restoreCluster()
 }
 
-func (h *harness) stallDisks(duration time.Duration, victims ...*cluster.Replica) {
+// stallDisksDuring blocks the victims' writes while holdFault runs.
+func (h *harness) stallDisksDuring(victims []*cluster.Replica, holdFault func()) {
 	h.logStep("stall the disks of %s", formatNames(victims))
 	var resumeFunctions []func()
 	for _, victim := range victims {
 		resumeFunctions = append(resumeFunctions, h.disks[victim].stallWrites())
 	}
-	h.holdFault(duration, victims...)
+	holdFault()
 	for _, resumeWrites := range resumeFunctions {
 		resumeWrites()
 	}
 	h.restoreCluster()
+}
+
+func (h *harness) stallDisks(duration time.Duration, victims ...*cluster.Replica) {
+	h.stallDisksDuring(victims, func() { h.holdFault(duration, victims...) })
+}
+
+// stallMajority stalls three to five disks. No write or renewal may succeed, but reads need no disk.
+func (h *harness) stallMajority(duration time.Duration, victims ...*cluster.Replica) {
+	h.stallDisksDuring(victims, func() {
+		startTime := h.recorder.ReadClock()
+		time.Sleep(duration)
+		for _, address := range h.GetEndpoints() {
+			h.recorder.RecordIsolation(audit.Isolation{Endpoint: address, Start: startTime, End: startTime + duration, ReadGrace: duration})
+		}
+	})
 }
 
 // failDisks expects each victim to exit at its first I/O error.

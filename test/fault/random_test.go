@@ -33,7 +33,7 @@ func (h *harness) injectRandomFault() {
 	duration := durations[h.random.IntN(len(durations))]
 	// The leader is first in half of the draws.
 	replicas := h.shuffleReplicas(max(0, h.random.IntN(2*replicaCount-2)-replicaCount+2))
-	switch draw := h.random.IntN(30); draw {
+	switch draw := h.random.IntN(31); draw {
 	case 0:
 		h.restartProxy()
 	case 1:
@@ -42,7 +42,9 @@ func (h *harness) injectRandomFault() {
 		h.killMajority(duration, replicas[:3+h.random.IntN(3)]...)
 	case 3:
 		h.rebootMajority(duration, replicas[:3+h.random.IntN(3)]...)
-	case 4, 5, 6, 7, 8, 9:
+	case 4:
+		h.stallMajority(duration, replicas[h.random.IntN(3):]...)
+	case 5, 6, 7, 8, 9, 10:
 		h.injectOverlappingFaults(replicas[:2])
 	default:
 		minorityFaults[h.random.IntN(len(minorityFaults))](h, duration, replicas[:1+h.random.IntN(2)]...)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/test/cluster"
 )
@@ -11,18 +12,18 @@ import (
 func TestStalledDisks(t *testing.T) {
 	runScenario(t, func(h *harness) {
 		h.stallDisks(faultDuration, h.shuffleReplicas(0)[:2]...)
-
-		// With three stalled disks no majority can save a write. Reads need no disk.
-		h.logStep("stall the disks of three followers")
-		var resumeFunctions []func()
-		for _, victim := range h.shuffleReplicas(4)[:3] {
-			resumeFunctions = append(resumeFunctions, h.disks[victim].stallWrites())
-		}
-		if putValue(h.client, "/unsaved", "") == nil {
-			h.t.Error("a write was acknowledged while three disks were stalled")
-		}
-		for _, resumeWrites := range resumeFunctions {
-			resumeWrites()
+		// The leader keeps its office and answers reads, for longer than the live leases' TTL.
+		// No renewal can succeed meanwhile, so that time must not be charged.
+		const ttl = 12 * time.Second
+		followers, ctx := h.shuffleReplicas(4)[:3], newTimeoutContext(h.t)
+		startTime := time.Now()
+		lease, err := h.client.Grant(ctx, int64(ttl/time.Second))
+		requireNoError(h.t, err)
+		h.stallMajority(ttl, followers...)
+		remaining, err := h.client.TimeToLive(ctx, lease.ID)
+		requireNoError(h.t, err)
+		if availableTime := time.Since(startTime) - ttl; remaining.TTL < 0 && availableTime < ttl-electionTimeout {
+			h.t.Errorf("a lease with TTL %v expired after %v in which it could be renewed", ttl, availableTime)
 		}
 	})
 }

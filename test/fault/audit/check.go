@@ -204,7 +204,7 @@ func checkMinorityRefusal(history *History, _ keyChanges, report reportFunc) {
 	for _, operation := range history.Operations {
 		for _, isolation := range isolations[operation.Endpoint] {
 			start := isolation.Start
-			if operation.Kind == Get {
+			if operation.Kind == Get || operation.Kind == ReadRevision {
 				start += isolation.ReadGrace
 			}
 			if operation.IsAcknowledged && operation.Start > start && operation.End < isolation.End {

@@ -35,7 +35,7 @@ var registerModel = porcupine.Model{
 func checkLinearizability(history *History, changes keyChanges, report reportFunc) {
 	registers := map[string][]Operation{}
 	for _, operation := range history.Operations {
-		if operation.Kind != Append && operation.Kind != Renew {
+		if operation.Kind != Append && operation.Key != "" {
 			registers[operation.Key] = append(registers[operation.Key], operation)
 		}
 	}

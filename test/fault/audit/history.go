@@ -41,6 +41,8 @@ const (
 	// Append creates Key+"a" and Key+"b" in one transaction. They are never overwritten.
 	Append OperationKind = "append"
 	Renew  OperationKind = "renew"
+	// ReadRevision is a request without a key whose header must be linearizable: TimeToLive, or a watch from revision 0.
+	ReadRevision OperationKind = "read-revision"
 )
 
 // Operation is one request and its response.
@@ -146,7 +148,7 @@ type StaleWrite struct {
 type Isolation struct {
 	Endpoint   string
 	Start, End time.Duration
-	// ReadGrace is how long a leader lease may still permit reads.
+	// ReadGrace is how long reads may still succeed, as they do under a leader lease.
 	ReadGrace time.Duration
 }
 

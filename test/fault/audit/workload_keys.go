@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 )
 
 const (
@@ -109,15 +110,45 @@ func convertKeyValues(keyValues ...*mvccpb.KeyValue) KeyState {
 // runOpenLoopReader does not wait for responses, so a paused replica finds reads
 // in its socket that were sent after its successor had acknowledged writes.
 func (r *Recorder) runOpenLoopReader(ctx context.Context, target endpoint) {
-	client := etcdserverpb.NewKVClient(target.ActiveConnection())
-	for sleepFor(ctx, 4*r.config.RequestInterval) {
+	for sleepFor(ctx, 3*r.config.RequestInterval) {
 		r.workers.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, queuedReadTimeout)
 			defer cancel()
 			operation := Operation{Kind: Get, Endpoint: target.name, Key: r.chooseRegister(), Start: r.ReadClock()}
-			response, err := client.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(operation.Key)})
-			operation.Revision, operation.Observed = response.GetHeader().GetRevision(), convertKeyValues(response.GetKvs()...)
+			err := sendRawRead(ctx, target.ActiveConnection(), &operation)
 			r.recordOperation(operation, err)
 		})
 	}
+}
+
+// sendRawRead completes operation with one of the requests that take the read barrier, chosen at random.
+func sendRawRead(ctx context.Context, connection *grpc.ClientConn, operation *Operation) error {
+	client, request := etcdserverpb.NewKVClient(connection), &etcdserverpb.RangeRequest{Key: []byte(operation.Key)}
+	switch rand.IntN(8) {
+	case 0:
+		response, err := etcdserverpb.NewLeaseClient(connection).LeaseTimeToLive(ctx, &etcdserverpb.LeaseTimeToLiveRequest{ID: 1})
+		operation.Kind, operation.Key, operation.Revision = ReadRevision, "", response.GetHeader().GetRevision()
+		return err
+	case 1:
+		stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx)
+		if err != nil {
+			return err
+		}
+		// Recv reports the stream's error if Send fails.
+		_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: &etcdserverpb.WatchCreateRequest{Key: request.Key}}})
+		response, err := stream.Recv()
+		operation.Kind, operation.Key, operation.Revision = ReadRevision, "", response.GetHeader().GetRevision()
+		return err
+	case 2:
+		response, err := client.Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}}}})
+		if err == nil {
+			operation.Revision, operation.Observed = response.Header.Revision, convertKeyValues(response.Responses[0].GetResponseRange().Kvs...)
+		}
+		return err
+	case 3:
+		request.RangeEnd = []byte(operation.Key + "\x00")
+	}
+	response, err := client.Range(ctx, request)
+	operation.Revision, operation.Observed = response.GetHeader().GetRevision(), convertKeyValues(response.GetKvs()...)
+	return err
 }
