@@ -83,7 +83,7 @@ write p99 was 10.5 and 11.8 ms with it, 10.6 and 10.2 ms without, and the watch 
 ## Cut-offs
 
 A stalled watcher leaves its group and keeps only a cursor. In `fleet --rate 0.5 --scenario stalled-streams`, all 600 stalled streams received
-their resync error and no other stream did.
+their resync error and no other stream did. With all 600 on one replica (`--rate 0.03`, a stall timeout of 3 s), its peak RSS was 321 MiB against 306.
 
 A revoked permission ends the whole stream with `Unavailable`. A cancellation with a reason reaches a Go application as a silent
 close. After `Unavailable` the client creates its watches again, and the forbidden one is refused with the right error.
