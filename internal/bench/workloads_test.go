@@ -79,7 +79,7 @@ func TestSingleOperationsPassWithEveryClient(t *testing.T) {
 func TestEchoServersReturnEveryRequest(t *testing.T) {
 	t.Parallel()
 	servers := map[string]func(*net.TCPListener) error{
-		"epoll":      echo.ServeEpoll,
+		"epoll":      func(listener *net.TCPListener) error { return echo.ServeEpoll(listener, 2) },
 		"goroutines": func(listener *net.TCPListener) error { return echo.ServeGoroutines(listener) },
 	}
 	for name, serve := range servers {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -107,7 +108,9 @@ func newEchoServerCommand() *cobra.Command {
 			if useGoroutines {
 				err = echo.ServeGoroutines(listener)
 			} else {
-				err = echo.ServeEpoll(listener.(*net.TCPListener))
+				loopCount := runtime.GOMAXPROCS(0)
+				runtime.GOMAXPROCS(loopCount + spareProcessorCount)
+				err = echo.ServeEpoll(listener.(*net.TCPListener), loopCount)
 			}
 			if errors.Is(err, net.ErrClosed) {
 				return nil

@@ -25,6 +25,8 @@ const (
 	passwordVariable = "QUORATE_PASSWORD"
 	// maxDefaultShardCount suffices for the fleet at scale 1. More busy shards would take cores from a local cluster.
 	maxDefaultShardCount = 12
+	// An epoll loop keeps its processor while it waits. The spare ones run everything else without displacing it.
+	spareProcessorCount = 2
 	// hugePageBytes of the heap use huge pages: the state of 60,000 workers is far beyond the reach of the TLB.
 	hugePageBytes = 1 << 30
 )
@@ -72,9 +74,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) {
 	options := f.Options
 	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
-	// A pacer keeps its processor while it waits in epoll. The spare ones run everything else without displacing it.
-	const spareProcessorCount = 2
-	if options.Client == driver.LeanClient {
+	if options.Client == driver.LeanClient || options.Client == driver.EchoClient {
 		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
 	}
 	user, password, _ := strings.Cut(f.User, ":")

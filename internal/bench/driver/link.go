@@ -72,7 +72,7 @@ func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 	run := l.Shard.Run
 	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.pickOther(target) {
 		dialTime := clock.ReadMonotonic()
-		connection, err := run.dialer.dial(ctx, target.address, rpc.ClientOptions{Poller: l.Shard.poller, StreamWindowBytes: l.streamWindowBytes})
+		connection, err := run.dialer.dial(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
 		if err == nil {
 			l.useConnection(ctx, connection, target)
 		} else if ctx.Err() == nil {

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/bench/procfs"
 	"quorate/internal/bench/report"
 	"quorate/internal/clock"
-	"quorate/internal/rpc"
 )
 
 // Workload sets up its clients, calls Run.Measure once and makes its final checks.
@@ -71,7 +70,7 @@ func Execute(ctx context.Context, name string, options Options, workload Workloa
 	run.Control = &Control{run: run}
 	defer run.Control.close()
 	for index := range options.ShardCount {
-		poller, err := rpc.NewPoller()
+		poller, err := newPoller(options.Client)
 		if err != nil {
 			return nil, err
 		}

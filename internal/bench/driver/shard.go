@@ -29,7 +29,7 @@ type Shard struct {
 
 	mutex     sync.Mutex
 	batch     *rpc.Batch
-	poller    *rpc.Poller
+	poller    poller
 	recorder  *report.Recorder
 	timers    timerHeap
 	arrivals  arrivalProcess

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/bench/echo"
 	"quorate/internal/rpc"
 	"quorate/internal/wire"
 )
@@ -140,7 +141,7 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 	return nil
 }
 
-func (d *dialer) dial(ctx context.Context, address string, options rpc.ClientOptions) (transport, error) {
+func (d *dialer) dial(ctx context.Context, address string, poller poller, streamWindowBytes int) (transport, error) {
 	d.dialPermits <- struct{}{}
 	defer func() { <-d.dialPermits }()
 	switch d.options.Client {
@@ -152,9 +153,10 @@ func (d *dialer) dial(ctx context.Context, address string, options rpc.ClientOpt
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if d.options.Client == EchoClient {
-		return dialEcho(ctx, address)
+		connection, err := poller.(*echo.Poller).Dial(ctx, address)
+		return echoTransport{connection}, err
 	}
-	options.TLSConfig = d.options.TLSConfig
+	options := rpc.ClientOptions{TLSConfig: d.options.TLSConfig, Poller: poller.(*rpc.Poller), StreamWindowBytes: streamWindowBytes}
 	connection, err := rpc.Dial(ctx, address, options)
 	if err != nil {
 		return nil, err

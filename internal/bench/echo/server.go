@@ -1,18 +1,20 @@
-// Package echo is a bare TCP echo server. Its CPU time per request is the floor of any request-response protocol.
+// Package echo is a bare TCP echo server and its client. The server's CPU time per request is the floor of any request-response protocol.
 package echo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-const bufferBytes = 4096
+// Each goroutine has a buffer of connectionBufferBytes, and each epoll loop one of receiveBufferBytes.
+const (
+	connectionBufferBytes = 4096
+	receiveBufferBytes    = 64 << 10
+)
 
 // ServeGoroutines echoes with one goroutine per connection, as a plain Go server would, until listener is closed.
 func ServeGoroutines(listener net.Listener) error {
@@ -24,7 +26,7 @@ func ServeGoroutines(listener net.Listener) error {
 		go func() {
 			defer connection.Close()
 			// io.Copy would use splice(2), which costs more for small messages.
-			buffer := make([]byte, bufferBytes)
+			buffer := make([]byte, connectionBufferBytes)
 			for {
 				length, err := connection.Read(buffer)
 				if err != nil {
@@ -38,13 +40,13 @@ func ServeGoroutines(listener net.Listener) error {
 	}
 }
 
-// ServeEpoll echoes with one epoll loop per core and one read and one write per request, until listener is closed.
-func ServeEpoll(listener *net.TCPListener) error {
+// ServeEpoll echoes with loopCount epoll loops and one read and one write per request, until listener is closed.
+func ServeEpoll(listener *net.TCPListener, loopCount int) error {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	pollers := make([]int, runtime.GOMAXPROCS(0))
+	pollers := make([]int, loopCount)
 	for index := range pollers {
 		poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -58,58 +60,24 @@ func ServeEpoll(listener *net.TCPListener) error {
 		if err != nil {
 			return err
 		}
-		if err := addConnection(pollers[count%len(pollers)], connection); err != nil {
+		if err := addConnection(pollers[count%len(pollers)], connection, func(int) {}); err != nil {
 			return err
 		}
 	}
-}
-
-// addConnection moves the socket of connection from Go's poller to poller.
-func addConnection(poller int, connection *net.TCPConn) error {
-	defer connection.Close()
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var socket int
-	var duplicateErr error
-	if err := raw.Control(func(descriptor uintptr) { socket, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || duplicateErr != nil {
-		return errors.Join(err, duplicateErr)
-	}
-	// A blocking write is the backpressure for a client that pipelines more than the socket buffers hold.
-	if err := unix.SetNonblock(socket, false); err != nil {
-		return err
-	}
-	return unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(socket)})
 }
 
 func runLoop(ctx context.Context, poller int) {
 	const pollTimeoutMilliseconds = 100
 	defer unix.Close(poller)
 	events := make([]unix.EpollEvent, 256)
-	buffer := make([]byte, 16*bufferBytes)
+	buffer := make([]byte, receiveBufferBytes)
 	for ctx.Err() == nil {
 		eventCount, _ := unix.EpollWait(poller, events, pollTimeoutMilliseconds)
 		for _, event := range events[:max(eventCount, 0)] {
-			if socket := int(event.Fd); !echoBytes(socket, buffer) {
+			socket := int(event.Fd)
+			if data, isOpen := receiveBytes(socket, buffer); !isOpen || !sendBytes(socket, data) {
 				_ = unix.Close(socket)
 			}
 		}
 	}
-}
-
-// echoBytes returns false if the connection has ended.
-func echoBytes(socket int, buffer []byte) bool {
-	length, err := unix.Read(socket, buffer)
-	if length <= 0 {
-		return errors.Is(err, unix.EINTR)
-	}
-	for unsent := buffer[:length]; len(unsent) > 0; {
-		written, err := unix.Write(socket, unsent)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return false
-		}
-		unsent = unsent[max(written, 0):]
-	}
-	return true
 }

@@ -3,7 +3,6 @@ package single
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -23,9 +22,6 @@ type echoRequest struct {
 }
 
 func (o *echoOperation) prepare(_ context.Context, w *workload) error {
-	if w.ValueBytes > driver.MaxEchoBytes {
-		return fmt.Errorf("value size is %d, expected at most %d", w.ValueBytes, driver.MaxEchoBytes)
-	}
 	o.pools = newPools[echoRequest](w)
 	return nil
 }

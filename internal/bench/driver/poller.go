@@ -1,0 +1,49 @@
+package driver
+
+import (
+	"time"
+
+	"quorate/internal/bench/echo"
+	"quorate/internal/rpc"
+)
+
+// poller is what a pacer waits in. It may run the callbacks of the shard's connections meanwhile.
+type poller interface {
+	Poll(batch *rpc.Batch, timeout time.Duration)
+	Close()
+}
+
+func newPoller(client ClientKind) (poller, error) {
+	switch client {
+	case LeanClient:
+		return rpc.NewPoller()
+	case EchoClient:
+		return echo.NewPoller()
+	}
+	return sleepingPoller{}, nil
+}
+
+// sleepingPoller serves the clients that run on goroutines of their own. It leaves the
+// processor to them, at the price of up to a millisecond of send lag in an idle process.
+type sleepingPoller struct{}
+
+func (sleepingPoller) Poll(_ *rpc.Batch, timeout time.Duration) {
+	time.Sleep(max(timeout, time.Microsecond))
+}
+
+func (sleepingPoller) Close() {}
+
+type echoTransport struct {
+	connection *echo.Connection
+}
+
+func (t echoTransport) call(batch *rpc.Batch, _ Method, request []byte, handler rpc.ResponseHandler) {
+	t.connection.Call(batch, request, handler)
+}
+
+func (echoTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientStream {
+	panic("the echo client has no streams")
+}
+
+func (t echoTransport) getDone() <-chan struct{} { return t.connection.Done }
+func (t echoTransport) close()                   { t.connection.Close() }

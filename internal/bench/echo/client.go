@@ -1,0 +1,167 @@
+package echo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/rpc"
+)
+
+var errConnectionEnded = errors.New("echo connection ended")
+
+// Poller reads client connections on its caller's goroutine, like rpc.Poller.
+type Poller struct {
+	descriptor int
+	events     [64]unix.EpollEvent
+	buffer     [receiveBufferBytes]byte
+	// connections maps a socket to its *Connection.
+	connections sync.Map
+}
+
+// NewPoller returns a Poller without connections.
+func NewPoller() (*Poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	return &Poller{descriptor: descriptor}, nil
+}
+
+// Poll waits up to timeout for responses, runs their handlers and flushes batch.
+func (p *Poller) Poll(batch *rpc.Batch, timeout time.Duration) {
+	if timeout > 0 {
+		// Unlike epoll_wait, ppoll has a timeout in nanoseconds. An interrupted wait merely returns early.
+		timespec := unix.NsecToTimespec(int64(timeout))
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.descriptor), Events: unix.POLLIN}}, &timespec, nil)
+	}
+	eventCount, _ := unix.EpollWait(p.descriptor, p.events[:], 0)
+	for _, event := range p.events[:max(eventCount, 0)] {
+		entry, _ := p.connections.Load(event.Fd)
+		connection := entry.(*Connection)
+		if data, isOpen := receiveBytes(connection.socket, p.buffer[:]); isOpen {
+			connection.deliverResponses(batch, data)
+		} else {
+			p.closeConnection(batch, connection)
+		}
+	}
+	batch.Flush()
+}
+
+// Close ends all connections.
+func (p *Poller) Close() {
+	var batch rpc.Batch
+	for _, entry := range p.connections.Range {
+		p.closeConnection(&batch, entry.(*Connection))
+	}
+	_ = unix.Close(p.descriptor)
+}
+
+func (p *Poller) closeConnection(batch *rpc.Batch, c *Connection) {
+	p.connections.Delete(int32(c.socket))
+	c.mutex.Lock()
+	calls := c.calls
+	c.isClosed, c.calls = true, nil
+	_ = unix.Close(c.socket)
+	c.mutex.Unlock()
+	close(c.Done)
+	for _, call := range calls {
+		call.handler.HandleResponse(batch, nil, errConnectionEnded)
+	}
+}
+
+// Connection matches the bytes that an echo server returns to calls in FIFO order.
+type Connection struct {
+	// Done is closed when the connection has ended.
+	Done   chan struct{}
+	socket int
+	// incomplete is the start of the oldest call's response. The poller owns it.
+	incomplete []byte
+
+	mutex    sync.Mutex
+	unsent   []byte
+	calls    []call
+	isClosed bool
+}
+
+type call struct {
+	size    int
+	handler rpc.ResponseHandler
+}
+
+// Dial connects to address.
+func (p *Poller) Dial(ctx context.Context, address string) (*Connection, error) {
+	socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Connection{Done: make(chan struct{})}
+	return c, addConnection(p.descriptor, socket.(*net.TCPConn), func(socket int) {
+		c.socket = socket
+		p.connections.Store(int32(socket), c)
+	})
+}
+
+// Call sends the non-empty request when batch is flushed. It never runs handler synchronously.
+func (c *Connection) Call(batch *rpc.Batch, request []byte, handler rpc.ResponseHandler) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		go func() {
+			var batch rpc.Batch
+			handler.HandleResponse(&batch, nil, errConnectionEnded)
+			batch.Flush()
+		}()
+		return
+	}
+	if len(c.unsent) == 0 {
+		batch.Defer(c)
+	}
+	c.unsent = append(c.unsent, request...)
+	c.calls = append(c.calls, call{size: len(request), handler: handler})
+}
+
+// FlushBatch implements rpc.Flusher. It blocks only while the socket's buffer is full.
+func (c *Connection) FlushBatch(*rpc.Batch) {
+	c.mutex.Lock()
+	isSent := c.isClosed || sendBytes(c.socket, c.unsent)
+	c.unsent = c.unsent[:0]
+	c.mutex.Unlock()
+	if !isSent {
+		c.Close()
+	}
+}
+
+// Close makes the poller end the connection.
+func (c *Connection) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		_ = unix.Shutdown(c.socket, unix.SHUT_RDWR)
+	}
+}
+
+func (c *Connection) deliverResponses(batch *rpc.Batch, data []byte) {
+	if len(c.incomplete) > 0 {
+		data = append(c.incomplete, data...)
+	}
+	for {
+		c.mutex.Lock()
+		if len(c.calls) == 0 || len(data) < c.calls[0].size {
+			c.mutex.Unlock()
+			break
+		}
+		oldest := c.calls[0]
+		c.calls = slices.Delete(c.calls, 0, 1)
+		c.mutex.Unlock()
+		oldest.handler.HandleResponse(batch, data[:oldest.size], nil)
+		data = data[oldest.size:]
+	}
+	c.incomplete = append(c.incomplete[:0], data...)
+}
