@@ -68,7 +68,7 @@ func StartRecorder(config Config) (*Recorder, error) {
 		r.Close()
 		return nil, err
 	}
-	r.startWatchers(watcherContext, startRevision)
+	r.startWatchers(watcherContext, workerContext, startRevision)
 	r.startKeyWorkers(workerContext)
 	r.startLeaseWorkers(workerContext)
 	r.startLockWorkers(workerContext)

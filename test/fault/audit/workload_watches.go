@@ -18,6 +18,7 @@ const (
 	sparsePrefix = "lock/"
 	// maxStreamLifetime is how long a roaming watcher stays on one endpoint.
 	maxStreamLifetime       = time.Second
+	maxLag                  = 20 * time.Second
 	progressRequestInterval = 200 * time.Millisecond
 )
 
@@ -31,7 +32,8 @@ type watcher struct {
 	isComplete   bool
 }
 
-func (r *Recorder) startWatchers(ctx context.Context, revision int64) {
+// startWatchers starts watchers that run until the end marker or the end of ctx. Some of them pause until workerContext ends.
+func (r *Recorder) startWatchers(ctx, workerContext context.Context, revision int64) {
 	startWatcher := func(name, suffix string, followStream func(*watcher)) {
 		w := &watcher{recorder: r, isReference: name == "reference", nextRevision: revision + 1}
 		w.record = Watch{Name: fmt.Sprintf("%s watcher of %q", name, suffix), Prefix: r.prefix + suffix, StartRevision: w.nextRevision}
@@ -49,6 +51,17 @@ func (r *Recorder) startWatchers(ctx context.Context, revision int64) {
 	for _, suffix := range []string{"", sparsePrefix} {
 		startWatcher("roaming", suffix, followRandomEndpoint)
 		startWatcher("stock", suffix, func(w *watcher) { w.followStockWatch(ctx, r.balanced) })
+	}
+	// Catching up over many revisions takes several scans on a replica, and several pages on a proxy.
+	startWatcher("lagging", "", func(w *watcher) {
+		sleepFor(workerContext, rand.N(maxLag))
+		followRandomEndpoint(w)
+	})
+	for _, target := range []endpoint{r.endpoints[0], r.endpoints[len(r.endpoints)-1]} {
+		startWatcher("replaying "+target.name, "", func(w *watcher) {
+			<-workerContext.Done()
+			w.followRawStream(ctx, target, false)
+		})
 	}
 	for index, target := range r.endpoints {
 		startWatcher("raw "+target.name, []string{"", sparsePrefix}[index%2], func(w *watcher) { w.followRawStream(ctx, target, false) })

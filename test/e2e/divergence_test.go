@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"quorate/internal/fsm"
+	"quorate/internal/replica"
+	"quorate/internal/snapshot"
+	"quorate/internal/vfs"
+	"quorate/test/cluster"
+)
+
+// addKeyToSnapshot changes a stopped replica's state in a way that no checksum reveals, as a bug in apply would.
+func addKeyToSnapshot(t *testing.T, dataDirectory string) {
+	store, err := snapshot.Open(vfs.OS, filepath.Join(dataDirectory, replica.SnapshotDirectoryName), snapshot.Options{})
+	requireNoError(t, err)
+	saved, err := store.Load()
+	requireNoError(t, err)
+	machine := fsm.New()
+	requireNoError(t, machine.Restore(saved.Image))
+	transaction := machine.GetStore().Begin()
+	transaction.Put([]byte("diverged"), nil, 0)
+	transaction.Commit()
+	saved.Image = machine.Capture().BuildImage()
+	requireNoError(t, store.Save(t.Context(), saved, false))
+}
+
+func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--snapshot-log-size", "1MiB"}})
+	diverged := c.ListReplicasExcept(c.WaitForLeader())[0]
+	others := c.ListReplicasExcept(diverged)
+	client := others[0].NewClient()
+	for range 32 {
+		putValue(t, client, "key", strings.Repeat("v", 64<<10))
+	}
+	diverged.WaitForLog("snapshot saved")
+	diverged.Stop()
+	addKeyToSnapshot(t, diverged.DataDirectory)
+
+	diverged.Start()
+	cluster.WaitUntil(t, "the diverged replica exits", func() error {
+		// Hashes are compared as log time advances, which takes writes.
+		if putValue(t, client, "key", "value"); diverged.IsRunning() {
+			return errors.New("it is running")
+		}
+		return nil
+	})
+	diverged.WaitForLog(replica.ErrDiverged.Error())
+	for _, other := range others {
+		requireNoError(t, other.CheckReady())
+	}
+	diverged.WipeDisk()
+	c.StartAll()
+	requireEqualHashes(t, c.Replicas)
+}
