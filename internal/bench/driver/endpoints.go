@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,9 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// minRivalSuccesses is how many probes another endpoint must answer during a silence. When
-	// a new leader is elected, every live endpoint answers before any has answered this many.
-	minRivalSuccesses = 5
+	// minRivalIntervals is in how many probe intervals other endpoints must answer during a
+	// silence. It gives every live endpoint time to learn of a new leader.
+	minRivalIntervals = 5
 	// maxProbedEndpoints keeps the probes' load negligible. Longer lists are per-host proxies.
 	maxProbedEndpoints = 16
 )
@@ -28,8 +29,9 @@ type endpointSet struct {
 }
 
 type endpoint struct {
-	address      string
-	successCount atomic.Int64
+	address string
+	// hasAnswered is set by each successful probe, and cleared every probeInterval.
+	hasAnswered atomic.Bool
 
 	mutex    sync.Mutex
 	isFrozen bool
@@ -121,39 +123,38 @@ func (r *Run) probeEndpoint(target *endpoint) {
 	}
 	defer client.Close()
 	kv := etcdserverpb.NewKVClient(client.ActiveConnection())
+	// Probes overlap, because etcd may never answer one that it received during an election.
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for Sleep(r.ctx, probeInterval) {
-		ctx, cancel := context.WithTimeout(r.dialer.attachToken(r.ctx), attemptTimeout)
-		if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(KeyPrefix + "probe")}); err == nil {
-			target.successCount.Add(1)
-		}
-		cancel()
+		probes.Go(func() {
+			ctx, cancel := context.WithTimeout(r.dialer.attachToken(r.ctx), attemptTimeout)
+			defer cancel()
+			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(KeyPrefix + "probe")}); err == nil {
+				target.hasAnswered.Store(true)
+			}
+		})
 	}
 }
 
 func (r *Run) detectFrozenEndpoints() {
-	endpoints := r.endpoints.endpoints
-	// silences[i] holds the time and all success counts when endpoint i was last seen to answer.
-	type silence struct {
-		startTime     time.Duration
-		successCounts []int64
+	// activeIntervalCount counts the intervals in which any endpoint answered.
+	activeIntervalCount := 0
+	// lastAnswers[i] holds the time and activeIntervalCount of endpoint i's last answer.
+	type answer struct {
+		time                time.Duration
+		activeIntervalCount int
 	}
-	silences := make([]silence, len(endpoints))
+	lastAnswers := slices.Repeat([]answer{{time: clock.ReadMonotonic()}}, len(r.endpoints.endpoints))
 	for Sleep(r.ctx, probeInterval) {
-		current := silence{startTime: clock.ReadMonotonic()}
-		for _, target := range endpoints {
-			current.successCounts = append(current.successCounts, target.successCount.Load())
-		}
-		for index, target := range endpoints {
-			previous := silences[index]
-			if previous.successCounts == nil || current.successCounts[index] > previous.successCounts[index] {
-				silences[index] = current
+		current := answer{clock.ReadMonotonic(), activeIntervalCount}
+		for index, target := range r.endpoints.endpoints {
+			last := &lastAnswers[index]
+			if target.hasAnswered.Swap(false) {
+				*last, activeIntervalCount = current, current.activeIntervalCount+1
 				target.setFrozen(false)
-				continue
-			}
-			for rival, count := range current.successCounts {
-				if count-previous.successCounts[rival] >= minRivalSuccesses && current.startTime-previous.startTime > r.Options.FailoverTimeout {
-					target.setFrozen(true)
-				}
+			} else if current.time-last.time > r.Options.FailoverTimeout && activeIntervalCount-last.activeIntervalCount > minRivalIntervals {
+				target.setFrozen(true)
 			}
 		}
 	}
