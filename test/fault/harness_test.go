@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +76,7 @@ func startHarness(t testing.TB, readMode string, replicaFlags ...string) *harnes
 	h.StartAll()
 	h.client = h.NewClient()
 	h.proxy = h.StartProxy("--watch-stall-timeout", watchStallTimeout.String())
+	t.Cleanup(h.saveLogs)
 	h.fleet = startFleet(t, append(h.GetEndpoints(), h.proxy.ClientAddress))
 	var err error
 	h.recorder, err = audit.StartRecorder(audit.Config{Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, RequestInterval: *requestInterval})
@@ -81,6 +84,17 @@ func startHarness(t testing.TB, readMode string, replicaFlags ...string) *harnes
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)
 	return h
+}
+
+// saveLogs stores the processes' complete logs, which `go test -artifacts` keeps.
+func (h *harness) saveLogs() {
+	processes := []*cluster.Process{h.proxy.Process}
+	for _, replica := range h.Replicas {
+		processes = append(processes, replica.Process)
+	}
+	for _, process := range processes {
+		requireNoError(h.t, os.WriteFile(filepath.Join(h.t.ArtifactDir(), process.Name+".log"), []byte(process.ReadLog()), 0o600))
+	}
 }
 
 // logStep records a step with the history's time, by which violations can be placed.
