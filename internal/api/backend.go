@@ -4,7 +4,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +38,8 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// TokenTTL is the log time for which an auth token is valid.
 	TokenTTL time.Duration
+	// CoreCount bounds the concurrency of large reads.
+	CoreCount int
 }
 
 // Backend is the state that all services share.
@@ -51,16 +52,14 @@ type Backend struct {
 	clusterID, memberID uint64
 	tokens              auth.TokenVerifier
 
-	workers     *workerPool
-	completions completionBatcher
-	queries     sync.Pool
-	largeReads  []*readTier
-	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a worker.
+	queries    sync.Pool
+	largeReads []*readTier
+	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
 	pendingReadBytes atomic.Int64
 	renewalCount     atomic.Uint64
 }
 
-// NewBackend returns a Backend on r and starts its workers. Call it before r.Run.
+// NewBackend returns a Backend on r.
 func NewBackend(r *replica.Replica, options Options) *Backend {
 	options.QuotaBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, time.Second)
@@ -73,18 +72,10 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		options:    options,
 		clusterID:  replicaStatus.ClusterID,
 		memberID:   uint64(replicaStatus.MemberID),
-		workers:    startWorkerPool(runtime.GOMAXPROCS(0)),
-		largeReads: buildReadTiers(runtime.GOMAXPROCS(0)),
+		largeReads: buildReadTiers(max(options.CoreCount, 1)),
 	}
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
-	backend.completions.workers = backend.workers
-	r.SubscribeApplied(backend.completions.submitBatch)
 	return backend
-}
-
-// Close stops the workers once they have finished their queue.
-func (b *Backend) Close() {
-	b.workers.stopWorkers()
 }
 
 // getHeader returns a response header. Revision 0 selects the store's current revision.

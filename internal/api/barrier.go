@@ -8,20 +8,23 @@ import (
 
 // barrierRead is work that waits for a linearizable read barrier.
 type barrierRead interface {
-	// executeRead runs exactly once, on a worker, and must not block. err is nil if
+	// executeRead runs exactly once, on the call's executor, and must not block. err is nil if
 	// the barrier succeeded, and otherwise the error for the client.
 	executeRead(batch *rpc.Batch, err error)
 }
 
-// maxReadsPerGroup spreads the reads of a large Batch over the workers.
+// maxReadsPerGroup bounds the work of one task.
 const maxReadsPerGroup = 64
 
 // readGroup holds reads that arrived in one rpc.Batch and share one RequestRead.
 // That call follows the arrival of all of them, as linearizability requires.
 type readGroup struct {
-	backend *Backend
-	reads   []barrierRead
-	err     error
+	backend  *Backend
+	reads    []barrierRead
+	executor rpc.Executor
+	// isRequested tells the two flushes of a group apart.
+	isRequested bool
+	err         error
 }
 
 var readGroupPool = sync.Pool{New: func() any { return new(readGroup) }}
@@ -31,15 +34,20 @@ func (b *Backend) deferRead(batch *rpc.Batch, read barrierRead) {
 	group, _ := batch.ReadGroup.(*readGroup)
 	if group == nil || group.backend != b || len(group.reads) == maxReadsPerGroup {
 		group = readGroupPool.Get().(*readGroup)
-		group.backend = b
+		group.backend, group.executor = b, batch.GetExecutor()
 		batch.ReadGroup = group
 		batch.Defer(group)
 	}
 	group.reads = append(group.reads, read)
 }
 
-// FlushBatch closes the group and requests its barrier.
+// FlushBatch closes the group and requests its barrier. After the barrier, it runs the reads.
 func (g *readGroup) FlushBatch(batch *rpc.Batch) {
+	if g.isRequested {
+		g.executeReads(batch)
+		return
+	}
+	g.isRequested = true
 	if batch.ReadGroup == g {
 		batch.ReadGroup = nil
 	}
@@ -51,10 +59,10 @@ func (g *readGroup) FlushBatch(batch *rpc.Batch) {
 // CompleteRead implements replica.ReadWaiter.
 func (g *readGroup) CompleteRead(err error) {
 	g.err = err
-	g.backend.workers.submitTask(g)
+	g.executor.Post(g)
 }
 
-func (g *readGroup) runTask(batch *rpc.Batch) {
+func (g *readGroup) executeReads(batch *rpc.Batch) {
 	err := convertError(g.err)
 	for _, read := range g.reads {
 		read.executeRead(batch, err)

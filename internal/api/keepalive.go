@@ -23,8 +23,9 @@ const (
 
 // keepAliveStream proposes each renewal and answers in request order.
 type keepAliveStream struct {
-	backend *Backend
-	stream  rpc.ServerStream
+	backend  *Backend
+	stream   rpc.ServerStream
+	executor rpc.Executor
 
 	mutex sync.Mutex
 	// identity is determined once, so an open stream outlives its token's expiry. Apply still checks for revocation.
@@ -39,13 +40,15 @@ type keepAliveStream struct {
 	isPaused, isHalfClosed, isFinished bool
 }
 
-// renewal is one proposal of a keepAliveStream. The stream's mutex guards it.
+// renewal is one proposal of a keepAliveStream. The stream's mutex guards next and isComplete.
 type renewal struct {
 	owner        *keepAliveStream
 	next         *renewal
 	proposalTime time.Duration
 	isComplete   bool
+	executor     rpc.Executor
 	response     []byte
+	err          error
 }
 
 var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
@@ -54,7 +57,7 @@ var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
 
 func (b *Backend) handleKeepAlive(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
-	s := &keepAliveStream{backend: b, stream: stream}
+	s := &keepAliveStream{backend: b, stream: stream, executor: batch.GetExecutor()}
 	if err := b.admitCall(stream); err != nil {
 		s.finishStream(batch, err)
 	} else if s.identity, err = b.identifyCaller(stream); err != nil {
@@ -138,7 +141,7 @@ func (s *keepAliveStream) canPropose() bool {
 
 func (s *keepAliveStream) proposeRenewal(batch *rpc.Batch, id int64) {
 	proposed := renewalPool.Get().(*renewal)
-	proposed.owner, proposed.proposalTime = s, clock.ReadMonotonic()
+	proposed.owner, proposed.executor, proposed.proposalTime = s, s.executor, clock.ReadMonotonic()
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, id)
 	if err := s.backend.proposeCommand(fsm.KindLeaseRenew, s.identity, request, proposed); err != nil {
 		s.finishStream(batch, err)
@@ -176,17 +179,22 @@ func (s *keepAliveStream) finishStream(batch *rpc.Batch, err error) {
 	s.stream.Finish(batch, err)
 }
 
-// CompleteProposal implements replica.ProposalWaiter. Proposals can complete out of order after a leader change.
+// CompleteProposal implements replica.ProposalWaiter.
 func (r *renewal) CompleteProposal(result *fsm.Result) {
+	r.response, r.err = append(r.response, result.Response...), result.Err
+	r.executor.Post(r)
+}
+
+// FlushBatch sends the responses that are next in request order.
+func (r *renewal) FlushBatch(batch *rpc.Batch) {
 	s := r.owner
-	batch := s.backend.completions.getBatch()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if result.Err != nil {
-		s.finishStream(batch, convertError(result.Err))
+	if r.err != nil {
+		s.finishStream(batch, convertError(r.err))
 		return
 	}
-	r.isComplete, r.response = true, append(r.response, result.Response...)
+	r.isComplete = true
 	for s.first != nil && s.first.isComplete {
 		answered := s.first
 		s.stream.Send(batch, answered.response)

@@ -22,7 +22,7 @@ const (
 	tierQueueTimeout      = 30 * time.Second
 )
 
-// inlineBudget is the work that a read may do on a shared worker, about 100 µs.
+// inlineBudget is the work that a read may do on a poller, about 100 µs.
 var inlineBudget = fsm.Budget{KeyCount: 256, ResponseBytes: 128 << 10}
 
 // readTier runs reads that exceeded a smaller budget. A read's size is not known in advance,

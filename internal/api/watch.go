@@ -17,15 +17,17 @@ import (
 // A replica's pacing; journal/watch-dispatch.md has the measurements.
 const (
 	// watchIntervalPerWatcher limits one group to 25,000 sends a second.
-	watchIntervalPerWatcher = 40 * time.Microsecond
-	watchMaxInterval        = 25 * time.Millisecond
-	watchFlushDelay         = 12 * time.Millisecond
+	watchIntervalPerWatcher  = 40 * time.Microsecond
+	watchMaxInterval         = 25 * time.Millisecond
+	watchSweepTimePerWatcher = 2 * time.Microsecond
+	watchFlushDelay          = 12 * time.Millisecond
 )
 
 // RegisterWatch serves the Watch service and the proxies' probe. It sets the pacing
 // fields of options. The caller runs the returned Hub.
 func RegisterWatch(router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
 	options.IntervalPerWatcher, options.MaxInterval, options.FlushDelay = watchIntervalPerWatcher, watchMaxInterval, watchFlushDelay
+	options.SweepTimePerWatcher = watchSweepTimePerWatcher
 	service := &watchService{backend: b}
 	hub := watch.NewHub(service, options)
 	service.source = watch.NewStoreSource(hub, b.store)

@@ -17,8 +17,10 @@ const maxPooledBufferBytes = 16 << 10
 
 // pendingWrite is a unary call that waits for its proposal.
 type pendingWrite struct {
-	backend *Backend
-	call    rpc.Call
+	call     rpc.Call
+	executor rpc.Executor
+	response []byte
+	err      error
 }
 
 var (
@@ -49,7 +51,7 @@ func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, req
 
 func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, identity auth.Identity, request []byte) {
 	write := pendingWritePool.Get().(*pendingWrite)
-	write.backend, write.call = b, call
+	write.call, write.executor = call, batch.GetExecutor()
 	if err := b.proposeCommand(kind, identity, request, write); err != nil {
 		write.releaseWrite()
 		call.Fail(batch, err)
@@ -71,13 +73,21 @@ func (b *Backend) proposeCommand(kind fsm.Kind, identity auth.Identity, request 
 
 // CompleteProposal implements replica.ProposalWaiter.
 func (w *pendingWrite) CompleteProposal(result *fsm.Result) {
-	completeCall(w.backend.completions.getBatch(), w.call, result.Response, convertError(result.Err))
+	w.response, w.err = append(w.response, result.Response...), result.Err
+	w.executor.Post(w)
+}
+
+// FlushBatch sends the result.
+func (w *pendingWrite) FlushBatch(batch *rpc.Batch) {
+	completeCall(batch, w.call, w.response, convertError(w.err))
 	w.releaseWrite()
 }
 
 func (w *pendingWrite) releaseWrite() {
-	*w = pendingWrite{}
-	pendingWritePool.Put(w)
+	if cap(w.response) <= maxPooledBufferBytes {
+		*w = pendingWrite{response: w.response[:0]}
+		pendingWritePool.Put(w)
+	}
 }
 
 func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {

@@ -5,9 +5,15 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const pieceBytes = 8 << 20
+
+// Reservation holds the ascending addresses of the pieces, each of pieceBytes, into which the heap will grow.
+type Reservation []uintptr
 
 const hugePageSettingPath = "/sys/kernel/mm/transparent_hugepage/enabled"
 
@@ -17,35 +23,38 @@ const hugePageSettingPath = "/sys/kernel/mm/transparent_hugepage/enabled"
 // (journal/memory-settings.md).
 //
 // The runtime has no such option. But it never unmaps heap, so the advice stays on a freed allocation.
-func RequestHugePages(heapBytes int64) {
+func RequestHugePages(heapBytes int64) Reservation {
 	setting, err := os.ReadFile(hugePageSettingPath)
 	if err != nil || isRaceBuild() || !bytes.Contains(setting, []byte("[madvise]")) {
-		return
+		return nil
 	}
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
-		return
+		return nil
 	}
 	length := int(min(heapBytes, int64(system.Totalram)*int64(system.Unit)/2))
 	// The runtime treats a refused mapping as fatal, so an address space limit is probed first.
 	probe, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil || unix.Munmap(probe) != nil {
-		return
+		return nil
 	}
 	// Reused memory is cleared on allocation, which would make the ballast resident.
 	allocateBallast()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	var reservation Reservation
 	for _, piece := range allocateUntouched(length) {
 		// Small pages remain if the advice fails.
 		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE)
+		reservation = append(reservation, uintptr(unsafe.Pointer(&piece[0])))
 	}
 	debug.FreeOSMemory()
+	slices.Sort(reservation)
+	return reservation
 }
 
 // allocateUntouched returns page-aligned pieces that are almost all not resident. One large
 // allocation would not do: the runtime clears all of it if its first page was ever used.
 func allocateUntouched(totalBytes int) [][]byte {
-	const pieceBytes = 8 << 20
 	pieces := make([][]byte, totalBytes/pieceBytes)
 	for index := range pieces {
 		pieces[index] = make([]byte, pieceBytes)

@@ -28,16 +28,12 @@ type connection struct {
 }
 
 // newConnection takes ownership of conn, and closes it when ctx ends.
-func newConnection(ctx context.Context, conn net.Conn) (*connection, error) {
-	socket, err := newSocket(conn)
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
+func newConnection(ctx context.Context, conn net.Conn) *connection {
+	socket := &socket{Conn: conn}
 	c := &connection{socket: socket, stream: socket}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
-	return c, nil
+	return c
 }
 
 // sendFrame never blocks. It closes the connection if the frame cannot be sent.
@@ -62,7 +58,8 @@ func (c *connection) writeFrame(kind frameKind, payload []byte) error {
 	if _, err := c.stream.Write(frame); err != nil {
 		return err
 	}
-	return c.socket.flush()
+	c.socket.flush()
+	return nil
 }
 
 // checkLiveness runs once per tick. It pings an idle connection and closes a silent one,

@@ -89,7 +89,14 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func (n *testNode) open(t testing.TB) {
-	n.Transport = NewTransport(n.listener, n.options)
+	transport, err := NewTransport(n.listener, n.options)
+	requireNoError(t, err)
+	n.Transport = transport
+	go func() {
+		for transport.ctx.Err() == nil {
+			transport.Poll(100 * time.Millisecond)
+		}
+	}()
 	t.Cleanup(n.Close)
 }
 

@@ -53,26 +53,42 @@ func appendFrame(buffer []byte, kind frameKind, payload []byte) []byte {
 	return append(buffer, payload...)
 }
 
-// frameReader reads frames, and nothing beyond them, from source.
+// frameReader reads frames, and nothing beyond them, from source. After
+// eventloop.ErrWouldBlock, the next call continues with the same frame.
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
+	// payload is nil until the header is complete. offset is the filled length of the current one of the two.
+	payload []byte
+	offset  int
+}
+
+func (r *frameReader) fillBuffer(buffer []byte) error {
+	byteCount, err := io.ReadFull(r.source, buffer[r.offset:])
+	if r.offset += byteCount; err == nil {
+		r.offset = 0
+	}
+	return err
 }
 
 // readFrame returns a newly allocated payload of at most maxBytes.
 func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
 	header := r.header[:]
-	if _, err := io.ReadFull(r.source, header); err != nil {
+	if r.payload == nil {
+		if err := r.fillBuffer(header); err != nil {
+			return 0, nil, err
+		}
+		length := int(binary.LittleEndian.Uint32(header))
+		if length > maxBytes {
+			return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
+		}
+		r.payload = make([]byte, length)
+	}
+	payload := r.payload
+	if err := r.fillBuffer(payload); err != nil {
 		return 0, nil, err
 	}
-	length := int(binary.LittleEndian.Uint32(header))
-	if length > maxBytes {
-		return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
-	}
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(r.source, payload); err != nil {
-		return 0, nil, err
-	}
+	r.payload = nil
 	actual, expected := computeChecksum(header, payload), binary.LittleEndian.Uint32(header[checksumOffset:])
 	if actual != expected {
 		return 0, nil, fmt.Errorf("frame checksum is %08x, expected %08x", actual, expected)

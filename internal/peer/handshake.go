@@ -108,10 +108,7 @@ func (t *Transport) dial(address string, purpose purpose, target raft.MemberID) 
 	if err != nil {
 		return nil, err
 	}
-	c, err := newConnection(t.ctx, conn)
-	if err != nil {
-		return nil, err
-	}
+	c := newConnection(t.ctx, conn)
 	defer t.limitHandshake(c).Stop()
 	if t.options.BuildClientTLS != nil {
 		host, _, _ := net.SplitHostPort(address)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +17,8 @@ import (
 )
 
 const (
-	minRedialDelay  = 2 * time.Millisecond
-	maxRedialDelay  = 100 * time.Millisecond
-	readBufferBytes = 256 << 10
+	minRedialDelay = 2 * time.Millisecond
+	maxRedialDelay = 100 * time.Millisecond
 )
 
 type direction int
@@ -156,7 +154,9 @@ func (l *link) serveConnection(c *connection, direction direction) {
 }
 
 func (l *link) attach(c *connection, direction direction) {
-	c.socket.enableQueue()
+	if err := c.socket.detach(c.ctx); err != nil {
+		c.cancel(err)
+	}
 	l.isDownReportPending.Store(true)
 	l.updateConnections(func() {
 		if previous := l.connections[direction]; previous != nil {
@@ -170,7 +170,7 @@ func (l *link) attach(c *connection, direction direction) {
 }
 
 func (l *link) readUntilClosed(c *connection, direction direction) {
-	c.cancel(l.deliverFrames(c))
+	l.transport.receiveUntilClosed(l.id, c)
 	l.updateConnections(func() {
 		if l.connections[direction] == c {
 			l.connections[direction] = nil
@@ -202,24 +202,5 @@ func (l *link) updateConnections(update func(), changed *connection) {
 			l.logger.Info("peer connected", "peer", changed.remote.Name)
 		}
 		l.transport.handler.ReportPeerConnected(l.id)
-	}
-}
-
-func (l *link) deliverFrames(c *connection) error {
-	reader := frameReader{source: bufio.NewReaderSize(c.stream, readBufferBytes)}
-	for {
-		kind, payload, err := reader.readFrame(maxFrameBytes)
-		if err != nil {
-			return err
-		}
-		switch kind {
-		case kindData:
-			l.transport.handler.ReceiveFrame(l.id, payload)
-		case kindRemoved:
-			l.transport.handler.ReportRemoved()
-		case kindPing:
-		default:
-			return fmt.Errorf("unexpected frame kind %d", kind)
-		}
 	}
 }

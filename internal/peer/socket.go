@@ -1,12 +1,18 @@
 package peer
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"quorate/internal/eventloop"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,64 +23,122 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxRetainedBufferBytes bounds the buffers that an idle connection keeps.
 	maxRetainedBufferBytes = 4 << 20
+	// maxReadBytesPerPoll keeps one peer's entries from delaying the other peers.
+	maxReadBytesPerPoll = 4 << 20
 )
 
 var errQueueFull = fmt.Errorf("send queue exceeds %d bytes", maxQueuedBytes)
 
-// socket is a TCP connection whose writes stop blocking after enableQueue. It lies
-// below TLS, so encrypted connections get the same write path.
+// socket is a TCP connection whose reads and writes stop blocking after detach. It
+// lies below TLS, so encrypted connections get the same paths.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
 	// hasReceived is set by every successful Read, and cleared by the liveness check.
 	hasReceived atomic.Bool
+	// file replaces Conn after detach. It is in blocking mode, so the runtime's poller does not watch it.
+	file *os.File
+	raw  syscall.RawConn
 
-	mutex     sync.Mutex
-	isQueuing bool
-	queue     []byte
-	spare     []byte
+	// readBudget is the number of bytes that Read may still take. Only the reader uses it and receiving.
+	readBudget int
+	receiving  transfer
+
+	mutex   sync.Mutex
+	queue   []byte
+	spare   []byte
+	sending transfer
 	// isDraining is true while the drainQueue goroutine owns the write side.
 	isDraining bool
-	// writeQueueOnce is tryWrite, bound once so that flush does not allocate.
-	writeQueueOnce func(descriptor uintptr) bool
-	writtenBytes   int
 }
 
-func newSocket(conn net.Conn) (*socket, error) {
-	syscallConn, ok := conn.(syscall.Conn)
-	if !ok {
-		return nil, errors.New("connection has no file descriptor")
+// transfer makes non-blocking system calls through a RawConn without allocating.
+type transfer struct {
+	buffer    []byte
+	byteCount int
+	errno     unix.Errno
+	call      func(descriptor uintptr)
+}
+
+func (t *transfer) bind(trap uintptr) {
+	t.call = func(descriptor uintptr) {
+		t.byteCount, t.errno = eventloop.TransferBytes(trap, int(descriptor), t.buffer)
 	}
-	raw, err := syscallConn.SyscallConn()
+}
+
+func (t *transfer) run(raw syscall.RawConn, buffer []byte) (int, error) {
+	t.buffer = buffer
+	err := raw.Control(t.call)
+	t.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case t.errno == unix.EAGAIN:
+		return 0, eventloop.ErrWouldBlock
+	case t.errno != 0:
+		return 0, t.errno
+	}
+	return t.byteCount, nil
+}
+
+// detach makes Read return eventloop.ErrWouldBlock, and Write append to the queue that flush
+// sends. It must not overlap either. The socket is closed when ctx ends.
+func (s *socket) detach(ctx context.Context) error {
+	descriptor, err := eventloop.DetachSocket(s.Conn)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &socket{Conn: conn, raw: raw}
-	s.writeQueueOnce = s.tryWrite
-	return s, nil
+	err = unix.SetNonblock(descriptor, false)
+	s.file = os.NewFile(uintptr(descriptor), "peer")
+	s.raw, _ = s.file.SyscallConn() // It fails only for a nil file.
+	s.receiving.bind(unix.SYS_RECVFROM)
+	s.sending.bind(unix.SYS_SENDTO)
+	context.AfterFunc(ctx, func() {
+		s.shutDown()
+		s.file.Close()
+	})
+	return err
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	if byteCount > 0 {
-		s.hasReceived.Store(true)
-	}
-	return byteCount, err
+// shutDown ends a blocked write, and makes the reader see the end of the input.
+func (s *socket) shutDown() {
+	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
 }
 
-// enableQueue makes Write append to the queue, which flush sends.
-func (s *socket) enableQueue() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isQueuing = true
+func (s *socket) addToEpoll(epoll eventloop.Epoll, token int32) (err error) {
+	if s.raw == nil {
+		return net.ErrClosed
+	}
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		err = epoll.Control(unix.EPOLL_CTL_ADD, int(descriptor), unix.EPOLLIN, token)
+	})
+	return errors.Join(controlErr, err)
+}
+
+func (s *socket) allowReads() { s.readBudget = maxReadBytesPerPoll }
+
+func (s *socket) Read(buffer []byte) (byteCount int, err error) {
+	switch {
+	case s.file == nil:
+		return s.Conn.Read(buffer)
+	case s.readBudget <= 0:
+		return 0, eventloop.ErrWouldBlock
+	}
+	if byteCount, err = s.receiving.run(s.raw, buffer); byteCount == 0 {
+		return 0, cmp.Or(err, io.EOF)
+	}
+	s.hasReceived.Store(true)
+	// After a short read the next call would fail, and epoll reports later input.
+	if s.readBudget -= byteCount; byteCount < len(buffer) {
+		s.readBudget = 0
+	}
+	return byteCount, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	if !s.isQueuing {
-		s.mutex.Unlock()
+	if s.file == nil {
 		return s.Conn.Write(data)
 	}
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queue = append(s.queue, data...)
 	return len(data), nil
@@ -89,29 +153,19 @@ func (s *socket) isQueueFull() bool {
 
 // flush writes the queue on the calling goroutine, which saves the wake-up of a
 // writer goroutine. One is started only for what the kernel does not accept at once.
-func (s *socket) flush() error {
+func (s *socket) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isDraining {
-		return nil
+		return
 	}
-	if err := s.raw.Write(s.writeQueueOnce); err != nil {
-		return err
-	}
-	if s.writtenBytes == len(s.queue) {
+	// After an error, drainQueue repeats the write and handles it.
+	if byteCount, _ := s.sending.run(s.raw, s.queue); byteCount == len(s.queue) {
 		s.queue = recycleBuffer(s.queue)
-		return nil
+	} else {
+		s.isDraining = true
+		go s.drainQueue(byteCount)
 	}
-	s.isDraining = true
-	go s.drainQueue(s.writtenBytes)
-	return nil
-}
-
-// tryWrite makes one non-blocking write. After an error, drainQueue repeats the write and handles it.
-func (s *socket) tryWrite(descriptor uintptr) bool {
-	byteCount, _ := unix.Write(int(descriptor), s.queue)
-	s.writtenBytes = max(byteCount, 0)
-	return true
 }
 
 // drainQueue writes the queue from offset on, until it is empty.
@@ -122,11 +176,11 @@ func (s *socket) drainQueue(offset int) {
 		data := s.queue
 		s.queue, s.spare = s.spare, nil
 		s.mutex.Unlock()
-		_, err := s.Conn.Write(data[offset:])
+		_, err := s.file.Write(data[offset:])
 		s.mutex.Lock()
 		if err != nil {
 			// isDraining stays true: nothing may follow a partial frame.
-			s.Close()
+			s.shutDown()
 			return
 		}
 		s.spare = recycleBuffer(data)

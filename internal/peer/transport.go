@@ -7,9 +7,12 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/eventloop"
 
 	"golang.org/x/time/rate"
 
@@ -64,6 +67,7 @@ type Transport struct {
 	// goroutines holds every goroutine that may call the handler.
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
+	receivers  receiverSet
 
 	// links is replaced under mutex and never modified, so that Send takes no shared lock.
 	links atomic.Pointer[map[raft.MemberID]*link]
@@ -80,8 +84,13 @@ type Transport struct {
 }
 
 // NewTransport takes ownership of listener. Until Start, it only answers discovery.
-func NewTransport(listener net.Listener, options Options) *Transport {
+func NewTransport(listener net.Listener, options Options) (*Transport, error) {
+	epoll, err := eventloop.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
 	t := &Transport{
+		receivers:  receiverSet{epoll: epoll, byToken: map[int32]*receiver{}},
 		options:    options,
 		listener:   listener,
 		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
@@ -91,11 +100,13 @@ func NewTransport(listener net.Listener, options Options) *Transport {
 	}
 	t.links.Store(&map[raft.MemberID]*link{})
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	// Poll and Interrupt may overlap Close.
+	runtime.AddCleanup(t, eventloop.Epoll.Close, epoll)
 	t.goroutines.Go(t.acceptConnections)
-	return t
+	return t, nil
 }
 
-// Start connects to the members and delivers their frames to handler. The transport must have an identity.
+// Start connects to the members, whose frames Poll delivers to handler. The transport must have an identity.
 func (t *Transport) Start(handler Handler) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -200,10 +211,7 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveIncoming(conn net.Conn) {
-	c, err := newConnection(t.ctx, conn)
-	if err != nil {
-		return
-	}
+	c := newConnection(t.ctx, conn)
 	defer c.cancel(nil)
 	if err := t.accept(c); err != nil {
 		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {

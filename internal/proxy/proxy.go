@@ -90,6 +90,7 @@ func New(router *rpc.Router, options Options) *Proxy {
 		ProgressInterval:   options.ProgressInterval,
 		IntervalPerWatcher: intervalPerWatcher,
 		MaxInterval:        maxSendInterval,
+		SharesProcessor:    true,
 		CheckInterval:      taskInterval,
 		Logger:             options.Logger,
 	})

@@ -127,7 +127,9 @@ func (r *Replica) applyCommands(entry *raft.Entry) error {
 	if batch != nil {
 		defer r.proposals.release(batch)
 	}
-	for index := 0; len(payload) > 0; index++ {
+	index := 0
+	defer func() { r.commandCount.Add(int64(index)) }()
+	for ; len(payload) > 0; index++ {
 		var next command
 		next, payload = cutCommand(payload)
 		switch {

@@ -28,7 +28,7 @@ type consensusStage struct {
 	writeEntries []raft.Entry
 }
 
-func (r *Replica) stepConsensus() error {
+func (r *Replica) advanceConsensus() {
 	r.nodeMutex.Lock()
 	defer r.nodeMutex.Unlock()
 	c := &r.consensus
@@ -59,7 +59,6 @@ func (r *Replica) stepConsensus() error {
 	r.dispatchTasks()
 	r.publishStatus()
 	r.collectConfirmedReads()
-	return nil
 }
 
 func (r *Replica) handleFrame(frame *receivedFrame) {

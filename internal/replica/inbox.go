@@ -43,12 +43,16 @@ func (b *inbox) swap(previous inputs) inputs {
 }
 
 // Flow control in the consensus protocol bounds the frames.
-func (r *Replica) enqueueFrame(frame receivedFrame) {
-	r.inbox.mutex.Lock()
-	if !r.inbox.isClosed {
-		r.inbox.inputs.frames = append(r.inbox.inputs.frames, frame)
+func (b *inbox) appendFrame(frame receivedFrame) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isClosed {
+		b.inputs.frames = append(b.inputs.frames, frame)
 	}
-	r.inbox.mutex.Unlock()
+}
+
+func (r *Replica) enqueueFrame(frame receivedFrame) {
+	r.inbox.appendFrame(frame)
 	r.signal(StageConsensus)
 }
 

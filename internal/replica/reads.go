@@ -83,8 +83,8 @@ func (p *barrierProbe) CompleteRead(err error) {
 	}
 }
 
-// requestReadIndex assigns arrivals to a request that is not yet sent. A follower
-// keeps one request in flight, so its batches grow with the round trip time.
+// requestReadIndex assigns arrivals to a request that is not yet sent. Unless its steps are
+// paced, a follower keeps one request in flight, so its batches grow with the round trip time.
 func (r *Replica) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
 	node, reads := r.consensus.node, &r.consensus.reads
 	for _, waiter := range arrivals {
@@ -93,7 +93,7 @@ func (r *Replica) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration
 	if len(reads.pending) == 0 || reads.pending[len(reads.pending)-1].position <= reads.lastSequence {
 		return
 	}
-	if confirmedSequence, _ := node.GetConfirmedRead(); confirmedSequence == reads.lastSequence || r.isLeader() {
+	if confirmedSequence, _ := node.GetConfirmedRead(); confirmedSequence == reads.lastSequence || r.isLeader() || r.isPaced.Load() {
 		reads.lastSequence = node.RequestReadIndex()
 	}
 }

@@ -74,9 +74,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
-	for stage := range r.signals {
-		r.signals[stage] = make(chan struct{}, 1)
-	}
+	r.signals[StageConsensus].Interrupt = func() { r.poller.Interrupt() }
 	r.subscribers.Store(new([]func()))
 	binary.LittleEndian.PutUint64(r.incarnation[:], config.Random.Uint64())
 	binary.LittleEndian.PutUint64(r.incarnation[8:], config.Random.Uint64())

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/eventloop"
+
 	"quorate/internal/fsm"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
@@ -41,8 +43,13 @@ type Replica struct {
 	machine     *fsm.Machine
 	log         *wal.Log
 	snapshots   *snapshot.Store
+	// poller is set by Run.
+	poller Poller
 
-	signals [StageCount]chan struct{}
+	signals [StageCount]eventloop.Signal
+	// commandCount counts applied commands. isPaced is true while they are frequent enough to pace the consensus loop.
+	commandCount atomic.Int64
+	isPaced      atomic.Bool
 	// lifetime ends with the cause that stopped the replica.
 	lifetime context.Context //nolint:containedctx // The stages outlive every request.
 	stop     context.CancelCauseFunc
@@ -84,22 +91,10 @@ func (r *Replica) SubscribeApplied(notify func()) {
 	r.subscribers.Store(&subscribers)
 }
 
-func (r *Replica) signal(stage Stage) {
-	select {
-	case r.signals[stage] <- struct{}{}:
-	default:
-	}
-}
+func (r *Replica) signal(stage Stage) { r.signals[stage].Notify() }
 
 // TakeSignal reports whether stage has work, in which case the caller must call Step.
-func (r *Replica) TakeSignal(stage Stage) bool {
-	select {
-	case <-r.signals[stage]:
-		return true
-	default:
-		return false
-	}
-}
+func (r *Replica) TakeSignal(stage Stage) bool { return r.signals[stage].Take() }
 
 // Step does the pending work of stage. It returns an error once the replica has stopped.
 func (r *Replica) Step(stage Stage) error {
@@ -115,7 +110,7 @@ func (r *Replica) Step(stage Stage) error {
 }
 
 var stageSteps = [StageCount]func(*Replica) error{
-	StageConsensus: (*Replica).stepConsensus,
+	StageConsensus: func(r *Replica) error { r.advanceConsensus(); return nil },
 	StageStorage:   (*Replica).stepStorage,
 	StageApply:     (*Replica).stepApply,
 	StageSnapshot:  (*Replica).stepSnapshot,

@@ -6,20 +6,45 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/clock"
+	"quorate/internal/eventloop"
+
 	"quorate/internal/fsm"
 )
+
+// LoopCount is the number of goroutines of Run that keep a processor: see package eventloop.
+const LoopCount = int(StageCount)
 
 // timerStepsPerElectionTimeout sets the resolution of the consensus timers.
 const timerStepsPerElectionTimeout = 100
 
+const (
+	// pacedInterval is the leader's cycle under load. Each cycle costs every replica a wake-up and a WAL sync.
+	pacedInterval = 200 * time.Microsecond
+	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
+	pacedCommandsPerSecond = 20_000
+)
+
+// Poller is the receiving side of a Transport.
+type Poller interface {
+	// Poll waits up to timeout for frames, and passes them to ReceiveFrame.
+	Poll(timeout time.Duration)
+	// Interrupt makes the current or next Poll return.
+	Interrupt()
+}
+
 // Run serves until ctx ends and leadership has been handed over, when it returns
 // nil, or until a fatal error. It then fails all pending requests and closes the files.
-func (r *Replica) Run(ctx context.Context) error {
+func (r *Replica) Run(ctx context.Context, poller Poller) error {
+	r.poller = poller
 	var stages sync.WaitGroup
-	for stage := range StageCount {
+	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
 		stages.Go(func() {
+			if stage != StageSnapshot {
+				eventloop.PinToCore(-1)
+			}
 			for r.Step(stage) == nil {
-				<-r.signals[stage]
+				r.signals[stage].Wait()
 			}
 		})
 	}
@@ -28,22 +53,44 @@ func (r *Replica) Run(ctx context.Context) error {
 		r.stop(ErrStopped)
 	})
 	defer stopWatching()
-	ticker := time.NewTicker(min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout)
-	defer ticker.Stop()
-	for r.lifetime.Err() == nil {
-		<-ticker.C
-		r.signal(StageConsensus)
-	}
-	r.isAvailable.Store(false)
+	stages.Go(r.runConsensus)
+	<-r.lifetime.Done()
 	for stage := range StageCount {
 		r.signal(stage)
 	}
 	stages.Wait()
+	r.isAvailable.Store(false)
 	closeErr := r.Close()
 	if cause := context.Cause(r.lifetime); !errors.Is(cause, ErrStopped) {
 		return cause
 	}
 	return closeErr
+}
+
+// runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
+// interval and followers wake for its messages only, so that local inputs wake nobody.
+func (r *Replica) runConsensus() {
+	eventloop.PinToCore(-1)
+	signal := &r.signals[StageConsensus]
+	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
+	pacer := eventloop.Pacer{Interval: pacedInterval, MinEventsPerSecond: pacedCommandsPerSecond}
+	for r.Step(StageConsensus) == nil {
+		isPaced := pacer.RecordEvents(clock.ReadMonotonic(), int(r.commandCount.Swap(0)))
+		if isPaced != r.isPaced.Load() {
+			r.isPaced.Store(isPaced)
+		}
+		var timeout time.Duration
+		switch {
+		case isPaced && r.isLeader():
+			pacer.Sleep()
+		case isPaced:
+			timeout = 2 * pacedInterval
+		case signal.PrepareWait():
+			timeout = timerResolution
+		}
+		r.poller.Poll(timeout)
+		signal.Take()
+	}
 }
 
 // Close fails all pending requests and closes the files. No Step may be running. Run calls it.

@@ -22,9 +22,20 @@ func (r *Replica) stepStorage() error {
 		if err := r.saveWrite(&tasks[index]); err != nil {
 			return err
 		}
-		r.enqueueReport((*raft.Node).ReportSaved)
+		r.reportSaved()
 	}
 	return nil
+}
+
+// reportSaved takes the consensus step itself under Run, which is quicker than waking that loop.
+// A paced leader learns of the write in its next cycle.
+func (r *Replica) reportSaved() {
+	r.inbox.appendFrame(receivedFrame{report: (*raft.Node).ReportSaved})
+	if r.poller == nil {
+		r.signal(StageConsensus)
+	} else if !r.isPaced.Load() || !r.isLeader() {
+		r.advanceConsensus()
+	}
 }
 
 func (r *Replica) saveWrite(task *storageTask) error {

@@ -12,6 +12,29 @@ type Batch struct {
 	ReadGroup Flusher
 
 	flushers []Flusher
+	// poller is set if a Poller owns the batch.
+	poller *Poller
+}
+
+// Executor runs work where a call arrived. Answering there keeps the connection's
+// state, in the process and in the kernel, in one core's cache.
+type Executor struct{ poller *Poller }
+
+// GetExecutor returns the Executor of the goroutine that owns b.
+func (b *Batch) GetExecutor() Executor { return Executor{b.poller} }
+
+// Post schedules task, which must not block, and flushes the batch that it receives.
+// Any goroutine may call it. Tasks may run concurrently and in any order.
+func (e Executor) Post(task Flusher) {
+	p := e.poller
+	if p == nil {
+		go (&Batch{flushers: []Flusher{task}}).Flush()
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.tasks = append(p.tasks, task)
+	p.wakeLocked()
 }
 
 // Defer schedules flusher for the next Flush. It does not remove duplicates.

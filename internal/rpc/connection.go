@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/eventloop"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
@@ -101,7 +103,7 @@ func (c *connection) initialize(socket *handshakenSocket, role connectionRole, l
 		}
 	}
 	c.remoteAddress = socket.socket.RemoteAddr()
-	if c.descriptor, err = detachSocket(socket.socket); err != nil {
+	if c.descriptor, err = eventloop.DetachSocket(socket.socket); err != nil {
 		return err
 	}
 	c.role, c.limits, c.poller = role, limits, poller

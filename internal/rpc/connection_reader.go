@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/eventloop"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +44,7 @@ func (c *connection) handleEvent(batch *Batch, events uint32) (isStillReady bool
 		buffer = c.poller.readBuffer
 		partialBytes = copy(buffer, c.partialFrame.getBytes())
 	}
-	byteCount, errno := transferBytes(unix.SYS_RECVFROM, c.descriptor, buffer[partialBytes:partialBytes+readBytesPerPoll])
+	byteCount, errno := eventloop.TransferBytes(unix.SYS_RECVFROM, c.descriptor, buffer[partialBytes:partialBytes+readBytesPerPoll])
 	var err error
 	switch {
 	case errno == unix.EAGAIN:
@@ -79,7 +81,7 @@ func (c *connection) decryptInput(batch *Batch, ciphertext []byte) error {
 		if err := c.parseInput(batch, buffer[:length]); err != nil {
 			return err
 		}
-		if readErr == (wouldBlockError{}) { //nolint:errorlint // crypto/tls returns it unwrapped.
+		if readErr == eventloop.ErrWouldBlock { //nolint:errorlint // crypto/tls returns it unwrapped.
 			return c.checkKeyUpdateBacklog()
 		} else if readErr != nil {
 			return readErr

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/eventloop"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
@@ -222,7 +224,7 @@ func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error
 	}
 	data := c.unsent.getBytes()
 	data = data[:min(len(data), maxWriteBytes)]
-	byteCount, errno := transferBytes(unix.SYS_SENDTO, c.descriptor, data)
+	byteCount, errno := eventloop.TransferBytes(unix.SYS_SENDTO, c.descriptor, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return false, errno
 	}

@@ -6,7 +6,8 @@ import (
 	"math"
 	"sync"
 	"time"
-	"unsafe"
+
+	"quorate/internal/eventloop"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,8 @@ const (
 	timerResolution  = 50 * time.Millisecond
 	maxTimersPerPoll = 32
 	noDeadline       = time.Duration(math.MaxInt64)
-	wakeSlotIndex    = -1
+	// maxTasksPerFlush bounds how long a finished response waits for its socket write.
+	maxTasksPerFlush = 256
 )
 
 // pollerSlot keeps wakeTime outside the connection, so that the timer scan reads contiguous memory.
@@ -37,13 +39,14 @@ type pollerSlot struct {
 // needs the callbacks on a goroutine of its own creates a Poller, names it in
 // ClientOptions, and calls Poll continuously.
 type Poller struct {
-	epollDescriptor int
-	wakeDescriptor  int
+	epoll eventloop.Epoll
 
 	mutex sync.Mutex
 	// notified lists the connections that have work for the polling goroutine.
 	notified []*connection
-	// needsWake is true while a notification must also write to wakeDescriptor.
+	// tasks holds the work of Executor.Post. Its producers bound it.
+	tasks []Flusher
+	// needsWake is true while a notification or task must also interrupt epoll.
 	needsWake bool
 
 	// The polling goroutine owns the remaining fields.
@@ -55,6 +58,7 @@ type Poller struct {
 	slots            []pollerSlot
 	freeSlotIndexes  []int32
 	spareNotified    []*connection
+	spareTasks       []Flusher
 	events           [maxEventsPerPoll]unix.EpollEvent
 	// readBuffer has room for a connection's incomplete frame followed by new input.
 	readBuffer       []byte
@@ -65,35 +69,22 @@ type Poller struct {
 
 // NewPoller returns a Poller without connections.
 func NewPoller() (*Poller, error) {
-	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	epoll, err := eventloop.NewEpoll()
 	if err != nil {
-		return nil, fmt.Errorf("create epoll instance: %w", err)
+		return nil, err
 	}
-	poller := &Poller{
-		epollDescriptor:  epollDescriptor,
+	return &Poller{
+		epoll:            epoll,
 		needsWake:        true,
 		readBuffer:       make([]byte, frameHeaderBytes+defaultMaxFrameBytes+readBytesPerPoll),
 		ciphertextBuffer: make([]byte, readBytesPerPoll),
-	}
-	if poller.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		// Each write to an edge-triggered eventfd is an event, so it never has to be read.
-		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeSlotIndex}
-		if err = unix.EpollCtl(epollDescriptor, unix.EPOLL_CTL_ADD, poller.wakeDescriptor, &event); err == nil {
-			return poller, nil
-		}
-		_ = unix.Close(poller.wakeDescriptor)
-	}
-	_ = unix.Close(epollDescriptor)
-	return nil, fmt.Errorf("create eventfd: %w", err)
+	}, nil
 }
 
 // Poll waits up to timeout for events, runs their callbacks and flushes batch.
 // It may return early. Calls of Poll and Close must not overlap.
 func (p *Poller) Poll(batch *Batch, timeout time.Duration) {
-	if timeout > 0 {
-		timeout = min(timeout, p.getNextScanTime()-clock.ReadMonotonic())
-	}
-	p.handleEvents(batch, p.waitForEvents(timeout))
+	p.prepareWait(p.handleEvents(batch, p.waitForEvents(timeout)))
 }
 
 // Close ends the poller's connections, runs their last callbacks and releases its descriptors.
@@ -111,42 +102,36 @@ func (p *Poller) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.needsWake = false
-	_ = unix.Close(p.wakeDescriptor)
-	_ = unix.Close(p.epollDescriptor)
+	p.epoll.Close()
 }
 
 func (p *Poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
-	var eventCount uintptr
-	var errno unix.Errno
-	if timeout <= 0 {
-		eventCount, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, 0, 0, 0)
-	} else {
-		timespec := unix.NsecToTimespec(int64(timeout))
-		eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, uintptr(unsafe.Pointer(&timespec)), 0, 0)
-		if errno == unix.ENOSYS { // Linux before 5.11 has only millisecond timeouts.
-			eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, uintptr(timeout.Milliseconds()), 0, 0)
-		}
+	if timeout > 0 {
+		timeout = min(timeout, p.getNextScanTime()-clock.ReadMonotonic())
 	}
-	switch errno {
-	case 0:
-		return p.events[:eventCount]
-	case unix.EINTR:
-		p.wake()
-		return nil
-	}
-	panic(fmt.Sprintf("wait on epoll descriptor %d: %v", p.epollDescriptor, errno))
+	return p.epoll.Wait(p.events[:], timeout)
 }
 
-// handleEvents runs one iteration. If work remains, it leaves a new event behind.
-func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) {
+// handleEvents runs one iteration, and reports whether input or timers remain.
+func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWork bool) {
+	batch.poller = p
 	p.now = clock.ReadMonotonic()
 	p.mutex.Lock()
-	p.needsWake = false
+	tasks := p.tasks
+	p.tasks, p.needsWake = p.spareTasks, false
 	p.mutex.Unlock()
+	for index, task := range tasks {
+		if task.FlushBatch(batch); (index+1)%maxTasksPerFlush == 0 {
+			batch.Flush()
+		}
+	}
+	batch.Flush()
+	clear(tasks)
+	p.spareTasks = tasks[:0]
 
-	hasMoreWork := len(events) == maxEventsPerPoll
+	hasMoreWork = len(events) == maxEventsPerPoll
 	for _, event := range events {
-		if event.Fd == wakeSlotIndex {
+		if event.Fd == eventloop.InterruptToken {
 			continue
 		}
 		// Slots are assigned only in handleNotifications, so an event never reaches a slot's next user.
@@ -159,13 +144,17 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) {
 	}
 	p.handleNotifications(batch)
 	batch.Flush()
+	return hasMoreWork
+}
 
+// prepareWait ensures that epoll has an event whenever there is work.
+func (p *Poller) prepareWait(hasMoreWork bool) {
 	p.mutex.Lock()
-	hasMoreWork = hasMoreWork || len(p.notified) > 0
+	hasMoreWork = hasMoreWork || len(p.notified) > 0 || len(p.tasks) > 0
 	p.needsWake = !hasMoreWork
 	p.mutex.Unlock()
 	if hasMoreWork {
-		p.wake()
+		p.epoll.Interrupt()
 	}
 }
 
@@ -207,15 +196,14 @@ func (p *Poller) notify(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.notified = append(p.notified, c)
-	if p.needsWake {
-		p.needsWake = false
-		p.wake()
-	}
+	p.wakeLocked()
 }
 
-func (p *Poller) wake() {
-	increment := uint64(1)
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+func (p *Poller) wakeLocked() {
+	if p.needsWake {
+		p.needsWake = false
+		p.epoll.Interrupt()
+	}
 }
 
 func (p *Poller) handleNotifications(batch *Batch) {
@@ -247,7 +235,7 @@ func (p *Poller) modifyEvents(c *connection) error {
 	err := p.controlEpoll(unix.EPOLL_CTL_MOD, c)
 	// If the socket is still on epoll's ready list from its last event, the kernel
 	// reports no new edge for the epoll descriptor, on which a shared poller waits.
-	p.wake()
+	p.epoll.Interrupt()
 	return err
 }
 
@@ -262,5 +250,5 @@ func (p *Poller) unregister(c *connection) {
 }
 
 func (p *Poller) controlEpoll(operation int, c *connection) error {
-	return unix.EpollCtl(p.epollDescriptor, operation, c.descriptor, &unix.EpollEvent{Events: c.epollEvents, Fd: c.slotIndex})
+	return p.epoll.Control(operation, c.descriptor, c.epollEvents, c.slotIndex)
 }

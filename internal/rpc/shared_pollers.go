@@ -1,12 +1,16 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
+
+	"quorate/internal/eventloop"
 
 	"golang.org/x/sys/unix"
 
@@ -18,31 +22,45 @@ var sharedPollers struct {
 	mutex     sync.Mutex
 	pollers   []*Poller
 	nextIndex int
+	// dedicatedCount is the argument of DedicatePollers.
+	dedicatedCount int
 }
 
-// selectSharedPoller assigns connections round-robin to at most GOMAXPROCS pollers.
+// DedicatePollers gives the process count shared pollers that each keep a thread and a processor
+// (see package eventloop), and are paced under load. It must precede the first connection.
+func DedicatePollers(count int) {
+	sharedPollers.mutex.Lock()
+	defer sharedPollers.mutex.Unlock()
+	sharedPollers.dedicatedCount = count
+}
+
+// selectSharedPoller assigns connections round-robin to the dedicated pollers, or to at most GOMAXPROCS others.
 func selectSharedPoller() (*Poller, error) {
 	sharedPollers.mutex.Lock()
 	defer sharedPollers.mutex.Unlock()
-	index := sharedPollers.nextIndex % runtime.GOMAXPROCS(0)
+	index := sharedPollers.nextIndex % cmp.Or(sharedPollers.dedicatedCount, runtime.GOMAXPROCS(0))
 	if index == len(sharedPollers.pollers) {
 		poller, err := NewPoller()
 		if err != nil {
 			return nil, err
 		}
-		go poller.runForever()
+		if sharedPollers.dedicatedCount > 0 {
+			go poller.runDedicated(index)
+		} else {
+			go poller.runInScheduler()
+		}
 		sharedPollers.pollers = append(sharedPollers.pollers, poller)
 	}
 	sharedPollers.nextIndex = index + 1
 	return sharedPollers.pollers[index], nil
 }
 
-// runForever waits for the epoll descriptor in the Go runtime's network poller, after every
+// runInScheduler waits for the epoll descriptor in the Go runtime's network poller, after every
 // iteration. A waiting poller therefore holds no processor, and a saturated one takes turns
 // with all other goroutines, including those that wait for their own sockets.
-func (p *Poller) runForever() {
-	err := unix.SetNonblock(p.epollDescriptor, true)
-	file := os.NewFile(uintptr(p.epollDescriptor), "epoll")
+func (p *Poller) runInScheduler() {
+	err := unix.SetNonblock(p.epoll.Descriptor, true)
+	file := os.NewFile(uintptr(p.epoll.Descriptor), "epoll")
 	rawConn, rawConnErr := file.SyscallConn()
 	if err = errors.Join(err, rawConnErr); err != nil {
 		panic(fmt.Sprintf("add epoll descriptor to the runtime's poller: %v", err))
@@ -50,7 +68,7 @@ func (p *Poller) runForever() {
 	var batch Batch
 	armedScanTime := noDeadline
 	runIteration := func(uintptr) (isDone bool) {
-		p.handleEvents(&batch, p.waitForEvents(0))
+		p.Poll(&batch, 0)
 		if scanTime := p.getNextScanTime(); scanTime < armedScanTime {
 			armedScanTime = scanTime
 			_ = file.SetReadDeadline(time.Now().Add(scanTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
@@ -63,5 +81,31 @@ func (p *Poller) runForever() {
 		}
 		armedScanTime = noDeadline
 		_ = file.SetReadDeadline(time.Time{})
+	}
+}
+
+// A dedicated poller is paced once sleeping and waking for each request would take half a core.
+const (
+	pacedInterval        = 100 * time.Microsecond
+	pacedEventsPerSecond = 12_000
+)
+
+func (p *Poller) runDedicated(index int) {
+	eventloop.PinToCore(index)
+	pacer := eventloop.Pacer{Interval: pacedInterval, MinEventsPerSecond: pacedEventsPerSecond}
+	var batch Batch
+	for timeout := noDeadline; ; {
+		events := p.waitForEvents(timeout)
+		hasMoreWork := p.handleEvents(&batch, events)
+		socketCount := len(events)
+		if slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == eventloop.InterruptToken }) {
+			socketCount--
+		}
+		if !pacer.RecordEvents(p.now, socketCount) {
+			p.prepareWait(hasMoreWork)
+			timeout = noDeadline
+		} else if timeout = 0; !hasMoreWork {
+			pacer.Sleep()
+		}
 	}
 }

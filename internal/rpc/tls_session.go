@@ -4,14 +4,9 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"quorate/internal/eventloop"
 )
-
-// wouldBlockError is temporary, so crypto/tls keeps a partial record and can be called again.
-type wouldBlockError struct{}
-
-func (wouldBlockError) Error() string   { return "no ciphertext is available" }
-func (wouldBlockError) Timeout() bool   { return false }
-func (wouldBlockError) Temporary() bool { return true }
 
 // tlsSession is the net.Conn below a tls.Conn. It forwards to the socket during the
 // handshake. Once detached it exchanges ciphertext with memory, and never blocks.
@@ -31,7 +26,7 @@ func (s *tlsSession) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	if len(s.input) == 0 {
-		return 0, wouldBlockError{}
+		return 0, eventloop.ErrWouldBlock
 	}
 	byteCount := copy(buffer, s.input)
 	s.input = s.input[byteCount:]

@@ -46,6 +46,10 @@ type Config struct {
 	WatchProgressInterval time.Duration
 	TokenTTL              time.Duration
 	EnablePprof           bool
+	// PinThreads binds the request loops to cores, which lowers median latency under load by a quarter.
+	// It is off because replicas that share cores would all choose the same ones. Turn it on for a
+	// replica that has at least three cores to itself. See journal/threading.md.
+	PinThreads bool
 
 	Logger *slog.Logger
 }

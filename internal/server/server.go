@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
+
+	"quorate/internal/eventloop"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +37,7 @@ type server struct {
 	config      Config
 	peerOptions peer.Options
 	clientTLS   *tls.Config
+	coreCount   int
 	transport   *peer.Transport
 	replica     *replica.Replica
 	// syncLatency exists before the replica that reports to it.
@@ -43,7 +47,7 @@ type server struct {
 // Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
 // It returns early after a disk error, divergence or the member's removal.
 func Run(ctx context.Context, config Config) error {
-	s := &server{config: config}
+	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0)}
 	err := config.validate()
 	if err != nil {
 		return err
@@ -66,14 +70,21 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen-peer: %w", err)
 	}
-	s.transport = peer.NewTransport(peerListener, s.peerOptions)
+	if s.transport, err = peer.NewTransport(peerListener, s.peerOptions); err != nil {
+		return errors.Join(err, peerListener.Close())
+	}
 	defer s.transport.Close()
 	config.Logger.Info("starting", "version", version.GetRelease(), "name", config.Name,
 		"dataDirectory", config.DataDirectory, "peerAddress", s.peerOptions.PeerAddress)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
+	if config.PinThreads {
+		if err := eventloop.EnablePinning(); err != nil {
+			return fmt.Errorf("--pin-threads: %w", err)
+		}
+	}
+	go memory.PrefaultHeap(ctx, memory.RequestHugePages(config.QuotaBytes+config.HistoryBytes))
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
@@ -133,6 +144,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("--listen-client: %w", err), s.replica.Close())
 	}
+	dedicateProcessors(s.coreCount)
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
@@ -149,7 +161,7 @@ func (s *server) serve(ctx context.Context) error {
 	var tasks errgroup.Group
 	tasks.Go(func() error {
 		defer beginShutdown()
-		return s.replica.Run(replicaCtx)
+		return s.replica.Run(replicaCtx, s.transport)
 	})
 	tasks.Go(func() error {
 		defer beginShutdown()
@@ -171,6 +183,15 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	stopReplica()
 	return tasks.Wait()
+}
+
+// dedicateProcessors gives each loop that blocks in the kernel a processor of its own, and
+// leaves the kernel to divide the cores. A quarter of them remains for consensus, apply and watches.
+func dedicateProcessors(coreCount int) {
+	const maxPollerCount, watchLoopCount, minSharedCount = 12, 1, 3
+	pollerCount := min(max(coreCount*3/4, 1), maxPollerCount)
+	rpc.DedicatePollers(pollerCount)
+	runtime.GOMAXPROCS(pollerCount + replica.LoopCount + watchLoopCount + max(coreCount, minSharedCount))
 }
 
 // publishMember keeps this replica's name and client address in the membership current.

@@ -21,6 +21,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		QuotaBytes:      s.config.QuotaBytes,
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
+		CoreCount:       s.coreCount,
 	})
 	localConn := rpc.NewLocalConn(router)
 	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
@@ -48,10 +49,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	}
 	watchCtx, stopWatches := context.WithCancel(context.Background())
 	go watchHub.Run(watchCtx)
-	return func() {
-		stopWatches()
-		backend.Close()
-	}
+	return stopWatches
 }
 
 // checkReady takes a read barrier, unless it is certain to wait.

@@ -73,6 +73,7 @@ type group struct {
 	pendingBytes int
 	// nextSendTime is the earliest time at which a live group sends again.
 	nextSendTime time.Duration
+	sweep        sweep
 	// isQueued reports whether the group is in scanner.matchedGroups or Hub.heldGroups.
 	isQueued bool
 }

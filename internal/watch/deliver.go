@@ -2,7 +2,6 @@ package watch
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"time"
 
@@ -26,34 +25,87 @@ const (
 // A group's first event after a pause is due at once. Later ones wait in proportion to the cost of sending.
 func (h *Hub) sendHeldGroups() (nextSendTime time.Duration) {
 	h.heldGroups = slices.DeleteFunc(h.heldGroups, func(g *group) bool {
-		if g.nextSendTime > h.now && g.pendingBytes < maxResponseBytes {
-			nextSendTime = min(cmp.Or(nextSendTime, g.nextSendTime), g.nextSendTime)
-			return false
+		isFull := g.pendingBytes >= maxResponseBytes
+		if g.sweep.eventCount == 0 && (g.nextSendTime <= h.now || isFull) {
+			h.startSending(g)
 		}
-		interval := time.Duration(len(g.watchers)) * h.options.IntervalPerWatcher
-		if g.feedMode != feedNone {
-			interval = max(interval, minFeedInterval)
+		dueTime := g.nextSendTime
+		if g.sweep.eventCount > 0 {
+			if isFull {
+				h.sendGroup(g)
+			} else if h.continueSweep(g) {
+				dueTime = h.now + loadedRoundInterval
+			}
 		}
-		g.nextSendTime = h.now + min(interval*time.Duration(1+min(g.pendingBytes, maxResponseBytes)/bytesPerIntervalStep), h.options.MaxInterval)
-		h.sendGroup(g)
-		return true
+		if g.isQueued {
+			nextSendTime = min(cmp.Or(nextSendTime, dueTime), dueTime)
+		}
+		return !g.isQueued
 	})
 	return nextSendTime
 }
 
-func (h *Hub) sendGroup(g *group) {
+// sweep spreads one send of a large group over time. Made at once, it would take the
+// processors of the replica and of its clients from other traffic for many milliseconds.
+type sweep struct {
+	// eventCount is the length of the prefix of pending that the sweep delivers, or 0 if there is no sweep.
+	eventCount int
+	// The watchers from index remainingCount on have those events.
+	remainingCount int
+	endTime        time.Duration
+	timePerWatcher time.Duration
+}
+
+func (h *Hub) startSending(g *group) {
+	watcherCount := len(g.watchers)
+	interval := time.Duration(watcherCount) * h.options.IntervalPerWatcher
+	if g.feedMode != feedNone {
+		interval = max(interval, minFeedInterval)
+	}
+	g.nextSendTime = h.now + min(interval*time.Duration(1+min(g.pendingBytes, maxResponseBytes)/bytesPerIntervalStep), h.options.MaxInterval)
+	// Bulk traffic is sent without pauses, because it needs the throughput.
+	duration := min(time.Duration(watcherCount)*h.options.SweepTimePerWatcher, h.options.MaxInterval)
+	if duration <= loadedRoundInterval || g.pendingBytes > maxDeferredPayloadBytes || g.feedMode != feedNone {
+		h.sendGroup(g)
+		return
+	}
+	g.sweep = sweep{eventCount: len(g.pending), remainingCount: len(g.watchers), endTime: h.now + duration, timePerWatcher: max(duration/time.Duration(watcherCount), 1)}
+}
+
+// continueSweep serves the watchers that are due by the next round, and reports whether others remain.
+func (h *Hub) continueSweep(g *group) bool {
+	s := &g.sweep
+	remainingCount := min(s.remainingCount, len(g.watchers))
+	s.remainingCount = min(remainingCount, int(max(s.endTime-h.now-loadedRoundInterval, 0)/s.timePerWatcher))
+	h.sendToWatchers(g, g.watchers[s.remainingCount:remainingCount])
+	if s.remainingCount > 0 {
+		return true
+	}
+	for _, event := range g.pending[:s.eventCount] {
+		g.pendingBytes -= len(event.data)
+	}
+	g.pending, g.sweep = slices.Delete(g.pending, 0, s.eventCount), sweep{}
+	g.isQueued = len(g.pending) > 0
+	return false
+}
+
+// sendToWatchers goes in descending order, because a watcher that leaves g is replaced by the last one.
+func (h *Hub) sendToWatchers(g *group, watchers []*watcher) {
 	h.payload.reset(g.feedMode == feedCompressed)
-	// The order is descending because a blocked watcher is replaced by the last one.
-	for index, w := range slices.Backward(g.watchers) {
+	for index, w := range slices.Backward(watchers) {
 		if h.sendGroupEvents(w); index%sendsPerYield == sendsPerYield-1 {
-			runtime.Gosched()
+			h.writer.yieldProcessor()
 		}
 	}
+}
+
+func (h *Hub) sendGroup(g *group) {
+	h.sendToWatchers(g, g.watchers)
 	if cap(g.pending) > maxRetainedEvents && len(g.pending) <= cap(g.pending)/8 {
 		g.pending = nil
 	}
 	clear(g.pending)
-	g.pending, g.pendingBytes, g.isQueued = g.pending[:0], 0, false
+	g.pending, g.pendingBytes, g.isQueued, g.sweep = g.pending[:0], 0, false, sweep{}
 }
 
 // sendPendingEvents sends w its group's events ahead of the other watchers.

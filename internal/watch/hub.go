@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/eventloop"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,10 @@ type Options struct {
 	// IntervalPerWatcher, times a group's watcher count, is the least time between two sends of the group.
 	// MaxInterval bounds that time, and so the delay of a busy group's events.
 	IntervalPerWatcher, MaxInterval time.Duration
+	// SweepTimePerWatcher, times a group's watcher count, is the time over which one send is spread, up to MaxInterval.
+	SweepTimePerWatcher time.Duration
+	// SharesProcessor makes long rounds yield to other goroutines. With idle processors a yield only wakes a thread.
+	SharesProcessor bool
 	// CheckInterval is the period of availability and stall checks.
 	CheckInterval time.Duration
 	// FlushDelay is how long a small response may wait for another write on its connection, under load only.
@@ -124,7 +129,7 @@ func NewHub(backend Backend, options Options) *Hub {
 		blockedStreams:   map[*stream]struct{}{},
 		progressStreams:  map[*stream]struct{}{},
 		notifiedWatchers: map[*watcher]struct{}{},
-		writer:           socketWriter{flushDelay: options.FlushDelay},
+		writer:           socketWriter{flushDelay: options.FlushDelay, shouldYield: options.SharesProcessor},
 	}
 	h.scanner.visit = h.scanner.visitEvent
 	return h
@@ -205,6 +210,7 @@ func (h *Hub) EndStreams(getError func(Session) error) {
 func (h *Hub) Run(ctx context.Context) {
 	timer := time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
+	pacer := eventloop.Pacer{Interval: loadedRoundInterval}
 	var tasks []func()
 	for isStopped := false; !isStopped; {
 		h.inboxMutex.Lock()
@@ -215,9 +221,9 @@ func (h *Hub) Run(ctx context.Context) {
 		clear(tasks)
 		switch {
 		case len(h.activeFeeds) > 0:
-			runtime.Gosched()
+			h.writer.yieldProcessor()
 		case len(h.writer.deferred) > 0 && h.lowLatencyStreamCount == 0:
-			time.Sleep(loadedRoundInterval)
+			pacer.Sleep()
 		default:
 			timer.Reset(wakeTime - clock.ReadMonotonic())
 			select {

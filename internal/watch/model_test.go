@@ -177,6 +177,7 @@ func (m *model) releaseBarrier(t *rapid.T) {
 func TestRandomSchedulesDeliverEveryEventOnceInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := Options{StallTimeout: 2 * time.Second, ProgressInterval: 100 * time.Millisecond, IntervalPerWatcher: 4 * time.Millisecond, MaxInterval: 25 * time.Millisecond}
+		options.SweepTimePerWatcher = time.Duration(rapid.IntRange(0, 3).Draw(t, "sweepMilliseconds")) * time.Millisecond
 		m := &model{harness: newHarness(t, options), current: map[string]*mvccpb.KeyValue{}}
 		m.holdsBarriers = rapid.Bool().Draw(t, "holdsBarriers")
 		for _, feedMode := range []string{"", "", wire.FeedCompressed} {

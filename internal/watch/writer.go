@@ -25,7 +25,8 @@ const (
 // makes anyway, for another response, and cost no system call of their own.
 type socketWriter struct {
 	// flushDelay is 0 if flushes are never deferred.
-	flushDelay time.Duration
+	flushDelay  time.Duration
+	shouldYield bool
 	// immediate and deferred are in order of flushTime.
 	immediate, deferred []*timedBatch
 	free                []*timedBatch
@@ -51,7 +52,7 @@ func (w *socketWriter) getBatch(now time.Duration, payloadBytes int, canDefer bo
 	if payloadBytes > maxDeferredPayloadBytes {
 		if w.unflushedBytes > maxUnflushedBytes {
 			w.flushBatches(now)
-			runtime.Gosched()
+			w.yieldProcessor()
 		}
 		w.unflushedBytes += payloadBytes
 	}
@@ -87,7 +88,7 @@ func (w *socketWriter) flushBatches(now time.Duration) (nextFlushTime time.Durat
 		count := 0
 		for ; count < len(*queue) && (*queue)[count].flushTime <= now; count++ {
 			if count > 0 {
-				runtime.Gosched()
+				w.yieldProcessor()
 			}
 			(*queue)[count].Flush()
 		}
@@ -98,4 +99,10 @@ func (w *socketWriter) flushBatches(now time.Duration) (nextFlushTime time.Durat
 		return 0
 	}
 	return w.deferred[0].flushTime
+}
+
+func (w *socketWriter) yieldProcessor() {
+	if w.shouldYield {
+		runtime.Gosched()
+	}
 }

@@ -1,4 +1,4 @@
-package rpc
+package eventloop
 
 import (
 	"errors"
@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// detachSocket closes socket and returns a non-blocking duplicate of its
+// DetachSocket closes socket and returns a non-blocking duplicate of its
 // descriptor, which the Go runtime's poller does not watch.
-func detachSocket(socket net.Conn) (int, error) {
+func DetachSocket(socket net.Conn) (int, error) {
 	syscallConn, hasDescriptor := socket.(syscall.Conn)
 	if !hasDescriptor {
 		return 0, fmt.Errorf("connection has type %T, expected a TCP or Unix socket", socket)
@@ -33,10 +33,10 @@ func detachSocket(socket net.Conn) (int, error) {
 	return descriptor, nil
 }
 
-// transferBytes calls recvfrom or sendto with a non-empty buffer. The call cannot
+// TransferBytes calls recvfrom or sendto with a non-empty buffer. The call cannot
 // block, so it bypasses the scheduler, which would otherwise hand the processor to
 // another thread whenever sysmon observes a slow call.
-func transferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
 	for {
 		byteCount, _, errno := unix.RawSyscall6(trap, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {
@@ -47,3 +47,12 @@ func transferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno
 		}
 	}
 }
+
+// ErrWouldBlock is a temporary net.Error, so crypto/tls keeps a partial record and can be called again.
+var ErrWouldBlock error = wouldBlockError{}
+
+type wouldBlockError struct{}
+
+func (wouldBlockError) Error() string   { return "no input is available" }
+func (wouldBlockError) Timeout() bool   { return false }
+func (wouldBlockError) Temporary() bool { return true }

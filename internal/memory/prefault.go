@@ -1,0 +1,51 @@
+package memory
+
+import (
+	"context"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	prefaultInterval = 50 * time.Millisecond
+	// prefaultLeadBytes is the resident memory kept ahead of a heap that has outgrown minPrefaultedHeapBytes.
+	prefaultLeadBytes      = 96 << 20
+	minPrefaultedHeapBytes = 48 << 20
+	hugePageBytes          = 2 << 20
+)
+
+// PrefaultHeap makes the reserved memory resident shortly before the heap grows into it, until ctx ends.
+// The first touch of a huge page takes milliseconds on a virtual machine, and would stall
+// whichever request loop allocates there. The runtime allocates at the lowest free address.
+func PrefaultHeap(ctx context.Context, reservation Reservation) {
+	var samples []metrics.Sample
+	for _, class := range []string{"objects", "unused", "free", "stacks"} {
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
+	ticker := time.NewTicker(prefaultInterval)
+	defer ticker.Stop()
+	for offset := 0; offset < len(reservation)*pieceBytes; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		heapBytes := -ballastBytes
+		for _, sample := range samples {
+			heapBytes += int(sample.Value.Uint64())
+		}
+		if heapBytes < minPrefaultedHeapBytes {
+			continue
+		}
+		for end := min(heapBytes+prefaultLeadBytes, len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
+			address := reservation[offset/pieceBytes] + uintptr(offset%pieceBytes)
+			// This changes no content. Linux before 5.14 refuses it.
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+				return
+			}
+		}
+	}
+}
