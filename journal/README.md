@@ -1,0 +1,26 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and the guesses that were wrong.
+Figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Area | Entry | Question |
+|---|---|---|
+| Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
+| | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
+| | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
+| | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
+| Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
+| | [snapshots](snapshots.md) | Incremental files and pacing |
+| State | [store](store.md) | Slabs, indexes and history without a heap object per key |
+| | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
+| | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
+| | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
+| | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
+| Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
+| | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
+| | [watch-dispatch](watch-dispatch.md) | Cursors, catch-up, coalescing and cut-offs |
+| | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
+| | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
+
+[experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
