@@ -1,0 +1,53 @@
+# Fault suite and audit
+
+The simulator does not run the RPC layer, the peer transport, the watch dispatcher, the proxy or a kernel. The fault suite
+runs all of them, and sees only what clients see. Its author had written none of the server.
+
+## Design
+
+- **One reference history, not trusted.** A watcher that changes endpoint every second records all changes. It is checked
+  against acknowledged writes, each key's version counter, every other watcher, and every endpoint's final state.
+- **Unknown outcomes are resolved first.** Values are unique, so a write that timed out is either among the changes or is
+  left out of Porcupine's input. If a read saw a write that was left out, no linearization exists.
+- **Wrong guess: that makes the search linear.** Four of the first 40 runs hung in Porcupine. Dozens of reads wait together for a
+  paused or cut-off replica and then return the same value, and Porcupine tries their subsets. Only the read of a state that
+  ends first and the one that starts last constrain anything; with the others dropped, the check of a scenario takes under a second.
+- **No speed assertions.** Lateness of expiry counts only time in which writes commit within 100 ms. The cost is sensitivity:
+  see the mutations below.
+- **Clients reach both sides of a partition**, since only they can observe a stale answer. The paused leader is also cut off
+  before it resumes; otherwise its successor's messages can arrive before it handles the waiting reads.
+- **Each replica's monotonic clocks have their own origin** (a time namespace). On one machine, a comparison of two replicas'
+  readings would otherwise work by accident.
+- **No fake wall clock.** The server reads none, so there is nothing to fake, and a lint rule keeps it so. A ten-minute random run
+  on a disposable VM had 60 real jumps of +5, -9 and +4 hours in its first seven minutes, with no violation in that time.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With three follower disks stalled, a 12 s lease expired after 0.6 s in which it could be renewed | The followers still answered heartbeats, so the leader advanced log time although no renewal could commit | Log time stays within half an election timeout of the committed entry's |
+| A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced |
+
+The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
+workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
+
+## Mutations
+
+| Deliberate bug | Scenario | Result |
+|---|---|---|
+| The leader lease never ends | `LeaderFrozenFor12Seconds` | Not caught: the leader also resigns for lack of a quorum before it serves reads |
+| The same, and the leader never resigns | The same | `linearizability`, `revisions`, `minority-refusal` |
+| Every restarted disk is trusted | `LostDiskFormsNoQuorumWithLaggards` | A replica panics on a conflict with a committed entry |
+| Log time runs 20% fast | `OneWayPartitions` | `early-expiry`, `lock-exclusion`, and the fleet's checks |
+| Log time runs at a third of real time | `OneWayPartitions` | `late-expiry` alone on a machine; not caught with nine clusters on 8 cores |
+| The Lock service does not wait | `KillAnyTwo` | `lock-exclusion`, `fencing` |
+| A cut-off replica keeps its keepalive streams | `StreamsOnCutOffReplicaEnd` | The stock client loses its lease |
+| A long catch-up skips a revision | `KillAnyTwo`, `RandomFaults` | Missed at first, because no watcher lagged by more than one scan. With lagging and replaying watchers, `watch-completeness` in one of three short runs |
+
+## Review of the simulator's harness
+
+Three changes were made to it after failures. None removes a safety check from a state that is still generated.
+
+- The injector avoids a majority of empty disks. That state waits for the operator by design, and `test/e2e` covers it.
+- Slow syncs and reordering end with the other faults. Liveness is therefore shown only for ordered links and syncs below 2% of the election timeout.
+- The minority checker uses the smallest voter count that any proposed removal could produce. That is sound, but weaker for the rest of a seed that proposed one.
