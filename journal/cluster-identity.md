@@ -41,7 +41,9 @@ This is the only use of wall time, and it is in an offline command.
 ## What the tests found
 
 - Removing a live voter right after another was killed lost the quorum: the leader still counted the dead one as
-  responsive. It now stops at the transport's down report. For a frozen or cut-off voter, the window is half an election timeout.
+  responsive. It now stops at the transport's down report. That left half an election timeout for a frozen or cut-off
+  voter, so a request now names a log index newer than itself, and only voters that have saved it count. Holding the proposal
+  on the leader until a fresh round ends would have blocked the proposer's later writes; the proposer retries instead.
 - A restore worked with small backups and never finished with 2 GB. The only member with data won, lost office after one
   election timeout because its voters were still unverified, and restarted both transfers in each new term. The
   simulator found the same livelock. The voters of a unanimous election now count toward CheckQuorum.

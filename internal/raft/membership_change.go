@@ -27,6 +27,9 @@ const (
 type MembershipChange struct {
 	Kind   ChangeKind `json:"kind"`
 	Member Member     `json:"member"`
+	// MinMatchIndex is the entry that a voter must have saved to count toward the quorum that remains.
+	// Heartbeats alone would count a voter for half an election timeout after it froze.
+	MinMatchIndex uint64 `json:"minMatchIndex,omitempty"`
 }
 
 // ChangeError is the reason for which a leader refused a MembershipChange.
@@ -96,12 +99,15 @@ func (n *Node) decideChange(encodedChange []byte) ChangeOutcome {
 	}
 	current := n.log.getMembership()
 	changed, refusal := applyChange(current, change)
+	isWorking := func(id MemberID) bool {
+		return id == n.config.ID || (n.isHealthy(id) && n.leader.findPeer(id).matchIndex >= change.MinMatchIndex)
+	}
 	switch {
 	case refusal != "":
 		return ChangeOutcome{Error: refusal}
 	case change.Kind == ChangePromote && !n.isHealthy(change.Member.ID):
 		return ChangeOutcome{Error: ErrLearnerNotReady}
-	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(n.isHealthy):
+	case changed.CountVoters() != current.CountVoters() && !changed.hasQuorumWhere(isWorking):
 		return ChangeOutcome{Error: ErrQuorumAtRisk}
 	case change.Kind == ChangePromote && changed.CountVoters()%2 == 1:
 		if refusal := n.checkAllVotersCurrent(); refusal != "" {

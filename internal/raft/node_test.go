@@ -159,17 +159,17 @@ func TestMembershipChangesAreValidated(t *testing.T) {
 		change   MembershipChange
 		expected ChangeError
 	}{
-		{MembershipChange{ChangeAdd, Member{ID: 7, PeerAddress: "7"}}, ""},
-		{MembershipChange{ChangePromote, Member{ID: 7}}, ErrLearnerNotReady},
-		{MembershipChange{ChangeAdd, Member{ID: 9, PeerAddress: "1"}}, ErrAddressExists},
-		{MembershipChange{ChangeAdd, learner}, ""},
-		{MembershipChange{ChangeAdd, learner}, ErrMemberExists},
-		{MembershipChange{ChangePromote, learner}, ErrLearnerNotReady},
-		{MembershipChange{ChangePromote, Member{ID: 1}}, ErrNotLearner},
-		{MembershipChange{ChangeUpdate, Member{ID: 8}}, ErrMemberNotFound},
-		{MembershipChange{ChangeRemove, Member{ID: followers[0].config.ID}}, ErrQuorumAtRisk},
-		{MembershipChange{ChangeRemove, Member{ID: followers[1].config.ID}}, ""},
-		{MembershipChange{ChangeRemove, Member{ID: leader.config.ID}}, ""},
+		{MembershipChange{Kind: ChangeAdd, Member: Member{ID: 7, PeerAddress: "7"}}, ""},
+		{MembershipChange{Kind: ChangePromote, Member: Member{ID: 7}}, ErrLearnerNotReady},
+		{MembershipChange{Kind: ChangeAdd, Member: Member{ID: 9, PeerAddress: "1"}}, ErrAddressExists},
+		{MembershipChange{Kind: ChangeAdd, Member: learner}, ""},
+		{MembershipChange{Kind: ChangeAdd, Member: learner}, ErrMemberExists},
+		{MembershipChange{Kind: ChangePromote, Member: learner}, ErrLearnerNotReady},
+		{MembershipChange{Kind: ChangePromote, Member: Member{ID: 1}}, ErrNotLearner},
+		{MembershipChange{Kind: ChangeUpdate, Member: Member{ID: 8}}, ErrMemberNotFound},
+		{MembershipChange{Kind: ChangeRemove, Member: Member{ID: followers[0].config.ID}}, ErrQuorumAtRisk},
+		{MembershipChange{Kind: ChangeRemove, Member: Member{ID: followers[1].config.ID}}, ""},
+		{MembershipChange{Kind: ChangeRemove, Member: Member{ID: leader.config.ID}}, ""},
 	} {
 		followers[0].Propose(EntryMembership, EncodeChange(test.change))
 		c.advanceTime(testElectionTimeout / 5)

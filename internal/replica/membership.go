@@ -9,16 +9,31 @@ import (
 	"quorate/internal/raft"
 )
 
+// maxQuorumChecks attempts, spread over an election timeout, let slow voters confirm a membership change.
+const maxQuorumChecks = 50
+
 // ProposeChange submits a membership change like Propose. A refusal is a result with a raft.ChangeError.
 func (r *Replica) ProposeChange(change raft.MembershipChange, waiter ProposalWaiter) error {
 	return r.enqueueProposal(raft.EntryMembership, command{data: raft.EncodeChange(change)}, PriorityNormal, waiter)
 }
 
 // ChangeMembership commits change, after any that is in progress, and returns the applied membership.
+// The voters change only if a majority of the new ones saves an entry that is newer than the call.
 func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipChange) (raft.Membership, error) {
-	for {
+	if err := r.WaitForReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	// A refusal is an entry too, so this index exists by the second attempt.
+	change.MinMatchIndex = r.appliedIndex.Load() + 1
+	retryInterval := r.config.ElectionTimeout / maxQuorumChecks
+	for quorumCheckCount := 1; ; {
 		_, err := r.waitForProposal(ctx, raft.EntryMembership, raft.EncodeChange(change))
-		if !errors.Is(err, raft.ErrChangeInProgress) {
+		switch {
+		case errors.Is(err, raft.ErrChangeInProgress):
+		case errors.Is(err, raft.ErrQuorumAtRisk) && quorumCheckCount < maxQuorumChecks:
+			quorumCheckCount++
+			time.Sleep(retryInterval)
+		default:
 			return *r.appliedMembership.Load(), err
 		}
 	}

@@ -189,3 +189,18 @@ func TestMembershipRefusals(t *testing.T) {
 	single := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	requireFailure(t, "cannot grow in place", single.RunQuorate, "member", "add", "n2", single.AddReplica("n2").PeerAddress)
 }
+
+func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
+	t.Parallel()
+	// Heartbeats vouch for the frozen voter during half of this timeout.
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "3s"}})
+	leader := c.WaitForLeader()
+	followers, client := c.ListReplicasExcept(leader), leader.NewClient()
+	status, err := followers[1].GetStatus()
+	requireNoError(t, err)
+	putValue(t, client, "key", "before")
+	followers[0].Pause()
+	_, err = client.MemberRemove(newTestContext(t), status.Header.MemberId)
+	requireError(t, err, "too few healthy voters")
+	putValue(t, client, "key", "after")
+}
