@@ -33,7 +33,8 @@ var (
 
 // Scratch space above these sizes is released after the request.
 const (
-	maxRetainedResponseBytes = 256 << 10
+	// maxRetainedResponseBytes keeps the buffer of a response with one value of the largest size.
+	maxRetainedResponseBytes = 4 << 20
 	maxRetainedCandidates    = 1024
 )
 
