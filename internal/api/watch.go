@@ -19,8 +19,8 @@ const (
 	// watchIntervalPerWatcher limits one group to 25,000 sends a second.
 	watchIntervalPerWatcher  = 40 * time.Microsecond
 	watchMaxInterval         = 25 * time.Millisecond
-	watchSweepTimePerWatcher = 2 * time.Microsecond
-	watchFlushDelay          = 12 * time.Millisecond
+	watchSweepTimePerWatcher = 1500 * time.Nanosecond
+	watchFlushDelay          = 18 * time.Millisecond
 )
 
 // RegisterWatch serves the Watch service and the proxies' probe. It sets the pacing

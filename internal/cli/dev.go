@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -167,6 +168,8 @@ func (d *devCluster) startReplica(ctx context.Context, index int) (*exec.Cmd, er
 		"--listen-client", d.getAddress(index, 0), "--listen-peer", d.getAddress(index, 1), "--cluster", strings.Join(seeds, ","),
 	}
 	process := exec.CommandContext(ctx, executable, append(arguments, d.serveFlags...)...)
+	// Each replica sizes its request loops for its share of the cores.
+	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(runtime.GOMAXPROCS(0)/d.replicaCount, 1)))
 	process.Stdout, process.Stderr = logFile, logFile
 	// In a process group of its own, a replica does not also get the terminal's SIGINT, which would be its second signal.
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

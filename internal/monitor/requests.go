@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// shardCount spreads a method's counters by connection, so that cores rarely write the same cache line.
+	// shardCount spreads a method's counters by poller, so that two cores do not write the same cache line.
 	shardCount = 16
 	codeCount  = codes.Unauthenticated + 1
 )
@@ -63,7 +63,7 @@ type measuredCall struct {
 var measuredCallPool = sync.Pool{New: func() any { return new(measuredCall) }}
 
 func (c *measuredCall) Reply(batch *rpc.Batch, message []byte) {
-	c.statistics.latencyShards[c.GetConnectionID()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
+	c.statistics.latencyShards[batch.GetShardIndex()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
 	c.releaseCall().Reply(batch, message)
 }
 

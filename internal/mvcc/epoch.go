@@ -1,9 +1,12 @@
 package mvcc
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 const (
-	readerStripeCount = 8
+	readerStripeCount = 32
 	cacheLineBytes    = 64
 )
 
@@ -29,8 +32,10 @@ type epoch struct {
 }
 
 // pinEpoch returns the current epoch and a counter that the caller must decrement to unpin it.
-// Different values of stripe spread concurrent readers over cache lines.
-func (s *state) pinEpoch(stripe uint64) (*epoch, *atomic.Int64) {
+func (s *state) pinEpoch() (*epoch, *atomic.Int64) {
+	// The stack address gives each goroutine a stripe that stays in its core's cache. Any value is correct.
+	var stackVariable byte
+	stripe := uint64(uintptr(unsafe.Pointer(&stackVariable))>>13) * 0x9e3779b97f4a7c15 >> 32
 	for {
 		current := s.epoch.Load()
 		readerCount := &current.readers[stripe%readerStripeCount].count

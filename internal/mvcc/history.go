@@ -212,7 +212,7 @@ func (s *Store) FindCompactionRevision(historyBudgetBytes int64) int64 {
 // if fromRevision is below the compaction revision; a later compaction does not interrupt it.
 func (s *Store) ReadHistory(fromRevision, toRevision int64, visit func(*Event) bool) error {
 	current := s.state.Load()
-	pinned, readerCount := current.pinEpoch(0)
+	pinned, readerCount := current.pinEpoch()
 	defer readerCount.Add(-1)
 	return current.readHistory(pinned, fromRevision, toRevision, visit)
 }
@@ -224,7 +224,7 @@ func (v *View) ReadHistory(fromRevision, toRevision int64, visit func(*Event) bo
 	if v.store.state.Load() != v.state {
 		return ErrCompacted
 	}
-	_, readerCount := v.state.pinEpoch(0)
+	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
 	return v.state.readHistory(v.epoch, fromRevision, toRevision, visit)
 }

@@ -13,10 +13,10 @@ type reader struct {
 
 // GetLatest returns the version of key at the current revision, and that revision.
 func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) {
-	current, keyHash := s.state.Load(), hashKey(key)
-	pinned, readerCount := current.pinEpoch(keyHash)
+	current := s.state.Load()
+	pinned, readerCount := current.pinEpoch()
 	revision = current.revision.Load()
-	if _, entry := current.findKey(key, keyHash); entry != nil {
+	if _, entry := current.findKey(key, hashKey(key)); entry != nil {
 		ref := entry.getHead()
 		if current.readRecord(ref, &kv); kv.ModRevision > revision || ref.isTombstone() {
 			if kv.ModRevision > revision {

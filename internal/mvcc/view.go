@@ -13,7 +13,7 @@ type View struct {
 // It returns ErrCompacted or ErrFutureRevision if revision is not readable.
 func (s *Store) OpenView(revision int64) (*View, error) {
 	current := s.state.Load()
-	pinned, readerCount := current.pinEpoch(0)
+	pinned, readerCount := current.pinEpoch()
 	defer readerCount.Add(-1)
 	switch currentRevision := current.revision.Load(); {
 	case revision <= 0:
@@ -40,14 +40,14 @@ func (v *View) Close() {
 
 // Get returns the version of key, and whether the key exists.
 func (v *View) Get(key []byte) (kv KeyValue, found bool) {
-	_, readerCount := v.state.pinEpoch(0)
+	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
 	return v.reader.Get(key)
 }
 
 // Scan visits the keys of the range in ascending order until visit returns false.
 func (v *View) Scan(key, end []byte, visit func(KeyValue) bool) {
-	_, readerCount := v.state.pinEpoch(0)
+	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
 	v.reader.Scan(key, end, visit)
 }
@@ -55,7 +55,7 @@ func (v *View) Scan(key, end []byte, visit func(KeyValue) bool) {
 // Count returns the number of keys in the range. It inspects only the leaves at the range's
 // limits and those in which a key was created or deleted after the view's revision.
 func (v *View) Count(key, end []byte) int64 {
-	_, readerCount := v.state.pinEpoch(0)
+	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
 	return v.reader.Count(key, end)
 }

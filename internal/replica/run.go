@@ -73,7 +73,7 @@ func (r *Replica) runConsensus() {
 	eventloop.PinToCore(-1)
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
-	pacer := eventloop.Pacer{Interval: pacedInterval, MinEventsPerSecond: pacedCommandsPerSecond}
+	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}
 	for r.Step(StageConsensus) == nil {
 		isPaced := pacer.RecordEvents(clock.ReadMonotonic(), int(r.commandCount.Swap(0)))
 		if isPaced != r.isPaced.Load() {
@@ -82,7 +82,7 @@ func (r *Replica) runConsensus() {
 		var timeout time.Duration
 		switch {
 		case isPaced && r.isLeader():
-			pacer.Sleep()
+			pacer.Sleep(pacedInterval)
 		case isPaced:
 			timeout = 2 * pacedInterval
 		case signal.PrepareWait():

@@ -23,6 +23,14 @@ type Executor struct{ poller *Poller }
 // GetExecutor returns the Executor of the goroutine that owns b.
 func (b *Batch) GetExecutor() Executor { return Executor{b.poller} }
 
+// GetShardIndex returns a small number that differs between pollers, to spread counters over cache lines.
+func (b *Batch) GetShardIndex() int {
+	if b.poller == nil {
+		return 0
+	}
+	return b.poller.index
+}
+
 // Post schedules task, which must not block, and flushes the batch that it receives.
 // Any goroutine may call it. Tasks may run concurrently and in any order.
 func (e Executor) Post(task Flusher) {

@@ -44,6 +44,7 @@ func (c *connection) handleEvent(batch *Batch, events uint32) (isStillReady bool
 		buffer = c.poller.readBuffer
 		partialBytes = copy(buffer, c.partialFrame.getBytes())
 	}
+	c.headerDecoder.prefetchTable()
 	byteCount, errno := eventloop.TransferBytes(unix.SYS_RECVFROM, c.descriptor, buffer[partialBytes:partialBytes+readBytesPerPoll])
 	var err error
 	switch {

@@ -40,6 +40,8 @@ type pollerSlot struct {
 // ClientOptions, and calls Poll continuously.
 type Poller struct {
 	epoll eventloop.Epoll
+	// index is the position among the shared pollers.
+	index int
 
 	mutex sync.Mutex
 	// notified lists the connections that have work for the polling goroutine.
@@ -130,7 +132,12 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 	p.spareTasks = tasks[:0]
 
 	hasMoreWork = len(events) == maxEventsPerPoll
-	for _, event := range events {
+	for index, event := range events {
+		if next := index + 1; next < len(events) && events[next].Fd != eventloop.InterruptToken {
+			if c := p.slots[events[next].Fd].connection; c != nil {
+				c.prefetchState()
+			}
+		}
 		if event.Fd == eventloop.InterruptToken {
 			continue
 		}

@@ -44,8 +44,9 @@ func selectSharedPoller() (*Poller, error) {
 		if err != nil {
 			return nil, err
 		}
+		poller.index = index
 		if sharedPollers.dedicatedCount > 0 {
-			go poller.runDedicated(index)
+			go poller.runDedicated(sharedPollers.dedicatedCount)
 		} else {
 			go poller.runInScheduler()
 		}
@@ -84,15 +85,19 @@ func (p *Poller) runInScheduler() {
 	}
 }
 
-// A dedicated poller is paced once sleeping and waking for each request would take half a core.
 const (
-	pacedInterval        = 100 * time.Microsecond
-	pacedEventsPerSecond = 12_000
+	// Pacing starts at pacedEventsPerSecond for all pollers together, but not below minPacedEventsPerSecond for one.
+	pacedEventsPerSecond    = 24_000
+	minPacedEventsPerSecond = 5_000
+	// Within these bounds, the interval is the time in which eventsPerInterval events arrive.
+	minPacedInterval  = 100 * time.Microsecond
+	maxPacedInterval  = 400 * time.Microsecond
+	eventsPerInterval = 3
 )
 
-func (p *Poller) runDedicated(index int) {
-	eventloop.PinToCore(index)
-	pacer := eventloop.Pacer{Interval: pacedInterval, MinEventsPerSecond: pacedEventsPerSecond}
+func (p *Poller) runDedicated(pollerCount int) {
+	eventloop.PinToCore(p.index)
+	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(pollerCount, 2), minPacedEventsPerSecond)}
 	var batch Batch
 	for timeout := noDeadline; ; {
 		events := p.waitForEvents(timeout)
@@ -105,7 +110,7 @@ func (p *Poller) runDedicated(index int) {
 			p.prepareWait(hasMoreWork)
 			timeout = noDeadline
 		} else if timeout = 0; !hasMoreWork {
-			pacer.Sleep()
+			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
 		}
 	}
 }

@@ -188,7 +188,7 @@ func (s *server) serve(ctx context.Context) error {
 // dedicateProcessors gives each loop that blocks in the kernel a processor of its own, and
 // leaves the kernel to divide the cores. A quarter of them remains for consensus, apply and watches.
 func dedicateProcessors(coreCount int) {
-	const maxPollerCount, watchLoopCount, minSharedCount = 12, 1, 3
+	const maxPollerCount, watchLoopCount, minSharedCount = 8, 1, 3
 	pollerCount := min(max(coreCount*3/4, 1), maxPollerCount)
 	rpc.DedicatePollers(pollerCount)
 	runtime.GOMAXPROCS(pollerCount + replica.LoopCount + watchLoopCount + max(coreCount, minSharedCount))

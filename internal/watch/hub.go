@@ -210,7 +210,7 @@ func (h *Hub) EndStreams(getError func(Session) error) {
 func (h *Hub) Run(ctx context.Context) {
 	timer := time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
-	pacer := eventloop.Pacer{Interval: loadedRoundInterval}
+	var pacer eventloop.Pacer
 	var tasks []func()
 	for isStopped := false; !isStopped; {
 		h.inboxMutex.Lock()
@@ -223,7 +223,7 @@ func (h *Hub) Run(ctx context.Context) {
 		case len(h.activeFeeds) > 0:
 			h.writer.yieldProcessor()
 		case len(h.writer.deferred) > 0 && h.lowLatencyStreamCount == 0:
-			pacer.Sleep()
+			pacer.Sleep(loadedRoundInterval)
 		default:
 			timer.Reset(wakeTime - clock.ReadMonotonic())
 			select {
