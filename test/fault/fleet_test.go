@@ -24,13 +24,13 @@ type fleetLoad struct {
 }
 
 // startFleet returns when the measurement has begun.
-func startFleet(t testing.TB, endpoints []string) *fleetLoad {
+func startFleet(t testing.TB, connectionFlags []string) *fleetLoad {
 	directory := t.TempDir()
 	f := &fleetLoad{t: t, logPath: filepath.Join(directory, "fleet.log"), resultPath: filepath.Join(directory, "fleet.json")}
 	f.command = buildChildCommand(runBenchVariable, slices.Concat([]string{
-		"fleet", "--endpoints", strings.Join(endpoints, ","), "--scale", fmt.Sprint(*fleetScale), "--json", f.resultPath,
+		"fleet", "--scale", fmt.Sprint(*fleetScale), "--json", f.resultPath,
 		"--warmup", "0s", "--duration", "1000h", "--drain-timeout", cluster.Timeout.String(),
-	}, strings.Fields(*fleetFlags))...)
+	}, connectionFlags, strings.Fields(*fleetFlags))...)
 	logFile, err := os.Create(f.logPath)
 	requireNoError(t, err)
 	defer logFile.Close()

@@ -49,25 +49,31 @@ type harness struct {
 }
 
 // runScenario runs injectFaults in both read modes, and then checks the history.
-func runScenario(t *testing.T, injectFaults func(*harness), replicaFlags ...string) {
+func runScenario(t *testing.T, injectFaults func(*harness)) {
+	runScenarioWithOptions(t, cluster.Options{}, injectFaults)
+}
+
+// runScenarioWithOptions uses the Flags and UseTLS of options.
+func runScenarioWithOptions(t *testing.T, options cluster.Options, injectFaults func(*harness)) {
 	t.Parallel()
 	for _, readMode := range readModes {
 		t.Run(readMode, func(t *testing.T) {
 			t.Parallel()
 			clusterSlots <- struct{}{}
 			t.Cleanup(func() { <-clusterSlots })
-			h := startHarness(t, readMode, replicaFlags...)
+			h := startHarness(t, readMode, options)
 			injectFaults(h)
 			h.checkHistory()
 		})
 	}
 }
 
-func startHarness(t testing.TB, readMode string, replicaFlags ...string) *harness {
+func startHarness(t testing.TB, readMode string, options cluster.Options) *harness {
 	h := &harness{t: t, readMode: readMode, random: rand.New(rand.NewPCG(*randomSeed, 0)), network: createNetwork(t), disks: map[*cluster.Replica]*disk{}}
 	h.Cluster = cluster.New(t, cluster.Options{
 		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.network.buildCommandPrefix,
-		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), replicaFlags),
+		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), options.Flags),
+		UseTLS:      options.UseTLS || *useTLS,
 		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", *processorCount)},
 	})
 	for _, replica := range h.Replicas {
@@ -77,9 +83,11 @@ func startHarness(t testing.TB, readMode string, replicaFlags ...string) *harnes
 	h.client = h.NewClient()
 	h.proxy = h.StartProxy("--watch-stall-timeout", watchStallTimeout.String())
 	t.Cleanup(h.saveLogs)
-	h.fleet = startFleet(t, append(h.GetEndpoints(), h.proxy.ClientAddress))
+	h.fleet = startFleet(t, h.BuildClientFlags(append(h.GetEndpoints(), h.proxy.ClientAddress)...))
 	var err error
-	h.recorder, err = audit.StartRecorder(audit.Config{Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, RequestInterval: *requestInterval})
+	h.recorder, err = audit.StartRecorder(audit.Config{
+		Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval,
+	})
 	requireNoError(t, err)
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)

@@ -28,6 +28,7 @@ var (
 	serveFlags      = flag.String("serve-flags", "--snapshot-log-size 16MiB", "further flags of the replicas")
 	processorCount  = flag.Int("replica-processors", 2, "GOMAXPROCS of each replica")
 	requestInterval = flag.Duration("request-interval", 20*time.Millisecond, "mean pause between the requests of one recording client")
+	useTLS          = flag.Bool("tls", false, "use mutual TLS in every scenario")
 	randomDuration  = flag.Duration("duration", 20*time.Second, "length of TestRandomFaults")
 	randomSeed      = flag.Uint64("seed", 1, "seed of the fault schedule of TestRandomFaults")
 )

@@ -47,7 +47,7 @@ func TestBridgePartition(t *testing.T) {
 // The election timeout is long, so that a slow machine does not cause the election that this test forbids.
 func TestFlappingFollowerDoesNotDisturbLeader(t *testing.T) {
 	const longTimeout = 3 * time.Second
-	runScenario(t, func(h *harness) {
+	runScenarioWithOptions(t, cluster.Options{Flags: []string{"--election-timeout", longTimeout.String()}}, func(h *harness) {
 		replicas := h.shuffleReplicas(1)
 		follower, leader, others := replicas[:1], replicas[1], replicas[1:]
 		before, err := leader.GetStatus()
@@ -64,5 +64,5 @@ func TestFlappingFollowerDoesNotDisturbLeader(t *testing.T) {
 		if after.RaftTerm != before.RaftTerm || after.Leader != before.Leader {
 			h.t.Errorf("member %x leads term %d, expected member %x and term %d", after.Leader, after.RaftTerm, before.Leader, before.RaftTerm)
 		}
-	}, "--election-timeout", longTimeout.String())
+	})
 }

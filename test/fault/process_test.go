@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/test/cluster"
 	"quorate/test/fault/audit"
 )
 
@@ -85,6 +86,14 @@ func TestLeaderFrozenBriefly(t *testing.T) {
 			time.Sleep(duration)
 			leader.Resume()
 			h.waitForWrites(h.Replicas...)
+		}
+	})
+}
+
+func TestFaultsOverTLS(t *testing.T) {
+	runScenarioWithOptions(t, cluster.Options{UseTLS: true}, func(h *harness) {
+		for _, injectFault := range []faultFunc{(*harness).pauseAndResume, (*harness).disconnectHosts, (*harness).losePackets, (*harness).wipeDisks} {
+			injectFault(h, electionTimeout, h.shuffleReplicas(0)[:2]...)
 		}
 	})
 }

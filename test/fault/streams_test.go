@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -68,7 +67,7 @@ func TestStalledWatchersAreCutOffAndResume(t *testing.T) {
 			cluster.WaitUntil(h.t, "a large value is written", func() error { return putValue(h.client, key, strings.Repeat("v", valueBytes)) })
 		}
 		for _, endpoint := range endpoints {
-			cluster.WaitUntil(h.t, endpoint.Name+" cuts off a watcher", func() error { return checkCutOffMetric(endpoint) })
+			cluster.WaitUntil(h.t, endpoint.Name+" cuts off a watcher", func() error { return h.checkCutOffMetric(endpoint) })
 		}
 		h.killAndRestart(0, replicas[0])
 		for index, stream := range streams {
@@ -84,8 +83,8 @@ func TestStalledWatchersAreCutOffAndResume(t *testing.T) {
 	})
 }
 
-func checkCutOffMetric(endpoint *cluster.Endpoint) error {
-	response, err := http.Get(endpoint.GetURL("/metrics"))
+func (h *harness) checkCutOffMetric(endpoint *cluster.Endpoint) error {
+	response, err := h.NewHTTPClient().Get(endpoint.GetURL("/metrics"))
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,8 +26,10 @@ const (
 
 // Config describes the service to record.
 type Config struct {
-	// Replicas and Proxies hold plaintext client addresses.
+	// Replicas and Proxies hold client addresses.
 	Replicas, Proxies []string
+	// TLS is nil for plaintext.
+	TLS *tls.Config
 	// RequestInterval is the mean pause between the requests of one client.
 	RequestInterval time.Duration
 }
@@ -77,11 +80,11 @@ func StartRecorder(config Config) (*Recorder, error) {
 
 // connect returns a revision that precedes the workload's changes.
 func (r *Recorder) connect() (revision int64, err error) {
-	if r.balanced, err = dialEndpoint("balanced", r.config.Replicas...); err != nil {
+	if r.balanced, err = r.dialEndpoint("balanced", r.config.Replicas...); err != nil {
 		return 0, err
 	}
 	for _, address := range slices.Concat(r.config.Replicas, r.config.Proxies) {
-		target, err := dialEndpoint(address, address)
+		target, err := r.dialEndpoint(address, address)
 		if err != nil {
 			return 0, err
 		}
@@ -97,10 +100,10 @@ func (r *Recorder) connect() (revision int64, err error) {
 	return revision, err
 }
 
-func dialEndpoint(name string, addresses ...string) (endpoint, error) {
+func (r *Recorder) dialEndpoint(name string, addresses ...string) (endpoint, error) {
 	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: requestTimeout}
 	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, 4*retryInterval
-	client, err := clientv3.New(clientv3.Config{Endpoints: addresses, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithConnectParams(reconnection)}})
+	client, err := clientv3.New(clientv3.Config{Endpoints: addresses, TLS: r.config.TLS, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithConnectParams(reconnection)}})
 	return endpoint{name: name, Client: client}, err
 }
 
