@@ -156,7 +156,8 @@ func (s *socket) isQueueFull() bool {
 func (s *socket) flush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDraining {
+	// drainQueue may have emptied the queue and ended since the caller's Write.
+	if s.isDraining || len(s.queue) == 0 {
 		return
 	}
 	// After an error, drainQueue repeats the write and handles it.

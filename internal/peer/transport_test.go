@@ -70,6 +70,13 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 	})
 }
 
+func TestFlushAfterQueueWasDrainedKeepsConnection(t *testing.T) {
+	first, second := startPair(t, false, nil)
+	(*first.links.Load())[2].active.Load().socket.flush()
+	first.Send(2, []byte("frame"))
+	waitUntil(t, "the frame arrives", func() bool { return len(second.getState().frames) == 1 })
+}
+
 func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 	released := make(chan struct{})
 	first, _ := startPair(t, false, func(first, second *testNode) {
