@@ -26,7 +26,8 @@ runs all of them, and sees only what clients see. Its author had written none of
 | Symptom | Cause | Fix |
 |---|---|---|
 | With three follower disks stalled, a 12 s lease expired after 0.6 s in which it could be renewed | The followers still answered heartbeats, so the leader advanced log time although no renewal could commit | Log time stays within half an election timeout of the committed entry's |
-| A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced |
+| A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced. Rebuilding a replica with 1 GB, beside four others on one disk, took 21 s instead of 47 s (one run each) |
+| Two scenarios with 1 MiB values crashed a replica, minutes after the peer sockets moved to the consensus thread | The goroutine that drains a backed-up queue could empty it between a write and its flush, and the flush indexed an empty buffer | The flush returns if the queue is empty |
 
 The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
 workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
