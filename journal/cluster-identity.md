@@ -16,6 +16,12 @@ started a replacement machine before running `member replace` then got a second 
 old machine was only partitioned, both could vote. Probing the old address does not help, for the same reason. Only the
 address matches now, and `member update` is the operator's statement that a member has moved.
 
+**A cluster ID derived from the seed list was dropped.** It let every seed form the cluster without a message. But a cluster
+that was wiped and started with the same flags kept its ID, so it accepted a disk of its predecessor, whose entries have the same
+terms and indexes but other content, and a proxy saw the replacement only if the revision fell. Hashing a nonce from each seed
+splits the cluster if one restarts at the wrong moment. Now only the first seed draws the IDs, and the others join as after a wipe.
+The cost: a cluster in which every identity file is lost needs a restore from a data directory.
+
 ## Telling a member that it was removed
 
 A replica cannot tell a removed member from one that was added after its own membership went stale.

@@ -92,9 +92,9 @@ func (b *Backend) newHeader(revision int64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: header.ClusterID, MemberId: header.MemberID, Revision: header.Revision, RaftTerm: header.Term}
 }
 
-// errUnverified has the one text after which etcd's Go client also retries a write,
+// ErrUnverified has the one text after which etcd's Go client also retries a write,
 // on another endpoint. That is safe, because the request was not proposed.
-var errUnverified = status.Error(codes.Unavailable, "there is no connection available")
+var ErrUnverified = status.Error(codes.Unavailable, "there is no connection available")
 
 // admitCall refuses every call on an unverified replica, and a require-leader call while there is no leader.
 func (b *Backend) admitCall(info rpc.CallInfo) error {
@@ -102,7 +102,7 @@ func (b *Backend) admitCall(info rpc.CallInfo) error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	if !b.replica.IsVerified() {
-		return errUnverified
+		return ErrUnverified
 	}
 	return nil
 }

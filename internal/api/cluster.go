@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/url"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -108,7 +107,7 @@ func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member
 
 // MemberAdd adds a member without a name. The member publishes its name when it has started.
 func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
-	member := raft.Member{ID: raft.MemberID(max(rand.Uint64(), 1)), IsLearner: request.IsLearner}
+	member := raft.Member{ID: peer.NewMemberID(), IsLearner: request.IsLearner}
 	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
 	if err != nil {
 		return nil, err

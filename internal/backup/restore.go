@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"time"
@@ -55,7 +54,7 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 // Restore writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
 func Restore(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (peer.Identity, error) {
-	identity := peer.DeriveIdentity(max(rand.Uint64(), 1), target.Seeds, target.Name)
+	identity := peer.NewIdentity(target.Seeds, target.Name)
 	if err := target.Validate(); err != nil {
 		return identity, err
 	}

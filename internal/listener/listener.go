@@ -25,7 +25,7 @@ type Security struct {
 func (s Security) CheckExposure(address string) error {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
-		return err
+		return fmt.Errorf("address is %q, expected HOST:PORT", address)
 	}
 	if s.IsInsecure || s.TLS.TrustedCA != "" || IsLoopback(host) {
 		return nil

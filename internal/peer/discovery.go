@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"quorate/internal/raft"
 )
 
@@ -25,10 +23,9 @@ const (
 
 // Discover finds the identity of a replica that has none, and passes it to save before
 // peers can see it. If a peer's committed membership holds this replica's peer address, it is that member.
-// If every seed is without identity and has the same seeds, they form a new cluster.
-// Otherwise Discover logs what it waits for, until ctx ends.
-func (t *Transport) Discover(ctx context.Context, save func(Identity) error) (Identity, error) {
-	waitLog := rate.Sometimes{Interval: 5 * time.Second}
+// If every seed is empty and has the same seeds, the first one forms a new cluster, which the others then find.
+// Until then, or until ctx ends, Discover calls reportWait after each round.
+func (t *Transport) Discover(ctx context.Context, save func(Identity) error, reportWait func(reason error)) (Identity, error) {
 	for round := 0; ; round++ {
 		mayBootstrap := round >= bootstrapRoundCount || len(t.options.Seeds) == 1
 		identity, err := t.chooseIdentity(t.queryPeers(), mayBootstrap)
@@ -41,9 +38,7 @@ func (t *Transport) Discover(ctx context.Context, save func(Identity) error) (Id
 			t.mutex.Unlock()
 			return identity, nil
 		}
-		if mayBootstrap {
-			waitLog.Do(func() { t.options.Logger.Warn("data directory is empty; waiting to join a cluster", "reason", err) })
-		}
+		reportWait(err)
 		select {
 		case <-ctx.Done():
 			return Identity{}, ctx.Err()
@@ -120,16 +115,13 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 	if members := o.listMembers(); len(members) > 0 {
 		return t.adoptIdentity(members)
 	}
-	if !mayBootstrap {
-		return Identity{}, errors.New("an existing cluster may still dial in")
-	}
 	seeds := slices.Clone(t.options.Seeds)
 	seedList := FormatSeeds(seeds)
 	for index, seed := range seeds {
 		remote, hasResponse := o.responses[seed.PeerAddress]
 		switch {
 		case seed.Name == t.options.Name:
-			remote.ClientAddress = t.options.ClientAddress
+			remote.ClientAddress, remote.HasData = t.options.ClientAddress, t.options.HasData
 		case !hasResponse:
 			return Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
 		case remote.Name != seed.Name:
@@ -137,9 +129,19 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 		case FormatSeeds(remote.Seeds) != seedList:
 			return Identity{}, fmt.Errorf("%s has --cluster %s, expected %s", seed.Name, FormatSeeds(remote.Seeds), seedList)
 		}
+		if remote.HasData {
+			return Identity{}, fmt.Errorf("%s has data but has lost its identity, and no peer knows it: "+
+				"run `quorate snapshot restore` on its data directory, or delete that directory", seed.Name)
+		}
 		seeds[index].ClientAddress = remote.ClientAddress
 	}
-	return DeriveIdentity(deriveID(seedList), seeds, t.options.Name), nil
+	switch {
+	case seeds[0].Name != t.options.Name:
+		return Identity{}, fmt.Errorf("every member is empty, and %s has not yet formed the cluster: see its log", seeds[0].Name)
+	case !mayBootstrap:
+		return Identity{}, errors.New("an existing cluster may still dial in")
+	}
+	return NewIdentity(seeds, t.options.Name), nil
 }
 
 // adoptIdentity looks for this replica in the newest membership that members report.

@@ -16,7 +16,7 @@ func (n *testNode) openEmpty(t *testing.T, seeds raft.Membership) {
 }
 
 func (n *testNode) discoverIdentity(t *testing.T) (Identity, error) {
-	return n.Discover(t.Context(), func(Identity) error { return nil })
+	return n.Discover(t.Context(), func(Identity) error { return nil }, func(error) {})
 }
 
 func (n *testNode) requireWaitReason(t *testing.T, expected string) {
@@ -55,6 +55,17 @@ func TestNewClusterNeedsEverySeedWithTheSameList(t *testing.T) {
 	nodes[0].requireWaitReason(t, "n3 has --cluster")
 	nodes[2].Close()
 	nodes[0].requireWaitReason(t, "n3 does not answer")
+}
+
+func TestSeedWithDataPreventsNewCluster(t *testing.T) {
+	nodes, seeds := newNodes(t, 2)
+	nodes[1].options.HasData = true
+	for _, node := range nodes {
+		node.openEmpty(t, seeds)
+	}
+	for _, node := range nodes {
+		node.requireWaitReason(t, "n2 has data but has lost its identity")
+	}
 }
 
 func TestEmptyReplicaAdoptsNewestMembership(t *testing.T) {
@@ -106,7 +117,7 @@ func TestEmptyReplicaWaitsUnlessItIsAnAbsentMember(t *testing.T) {
 }
 
 func TestParseSeeds(t *testing.T) {
-	seeds, err := ParseSeeds([]string{"b=https://b.example:2", "a=[::1]:1"})
+	seeds, err := ParseSeeds([]string{"b=https://b.example:2/", " a=[::1]:1\r\n", ""})
 	if actual := FormatSeeds(seeds); err != nil || actual != "a=[::1]:1,b=b.example:2" {
 		t.Errorf("seeds are %q, %v", actual, err)
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"strings"
 	"time"
 
 	"quorate/internal/raft"
@@ -34,9 +33,10 @@ type hello struct {
 	Identity
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
-	// Seeds and ClientAddress are the sender's Options.
+	// Seeds, ClientAddress and HasData are the sender's Options.
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
+	HasData       bool            `json:"hasData,omitempty"`
 
 	// Purpose and Target are set by the side that dials.
 	Purpose purpose       `json:"purpose,omitempty"`
@@ -45,14 +45,6 @@ type hello struct {
 	// Refusal and IsReceiverRemoved are set by the side that accepts.
 	Refusal           string `json:"refusal,omitempty"`
 	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
-}
-
-// StripScheme returns the HOST:PORT part of an address that may begin with SCHEME://.
-func StripScheme(address string) string {
-	if _, hostPort, hasScheme := strings.Cut(address, "://"); hasScheme {
-		return hostPort
-	}
-	return address
 }
 
 func writeHello(stream io.Writer, message hello) error {
@@ -84,7 +76,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Lock()
 	identity, handler := t.identity, t.handler
 	t.mutex.Unlock()
-	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress}
+	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name = t.options.Name
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetAppliedMembership()

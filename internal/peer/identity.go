@@ -1,13 +1,13 @@
 package peer
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"quorate/internal/raft"
 )
@@ -22,21 +22,43 @@ type Identity struct {
 }
 
 // ParseSeeds parses NAME=HOST:PORT entries into members without IDs, sorted by name.
-func ParseSeeds(entries []string) (raft.Membership, error) {
+// An element of lists may hold several entries, separated by commas or spaces.
+func ParseSeeds(lists []string) (raft.Membership, error) {
 	var seeds raft.Membership
-	for _, entry := range entries {
+	for _, entry := range SplitList(strings.Join(lists, ",")) {
 		name, address, _ := strings.Cut(entry, "=")
 		address = StripScheme(address)
-		if err := ValidateAddress(address); name == "" || err != nil {
-			return nil, fmt.Errorf("cluster entry is %q, expected NAME=HOST:PORT", entry)
+		if err := ValidateAddress(address); ValidateName(name) != nil || err != nil {
+			return nil, fmt.Errorf("entry is %q, expected NAME=HOST:PORT", entry)
 		}
 		if slices.ContainsFunc(seeds, func(seed raft.Member) bool { return seed.Name == name || seed.PeerAddress == address }) {
-			return nil, fmt.Errorf("cluster entry %q repeats a name or an address", entry)
+			return nil, fmt.Errorf("entry %q repeats a name or an address", entry)
 		}
 		seeds = append(seeds, raft.Member{Name: name, PeerAddress: address})
 	}
 	slices.SortFunc(seeds, func(a, b raft.Member) int { return strings.Compare(a.Name, b.Name) })
 	return seeds, nil
+}
+
+// SplitList returns the elements of a list whose separators are commas or white space.
+func SplitList(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+}
+
+// StripScheme returns the HOST:PORT part of an address that may have the form SCHEME://HOST:PORT/.
+func StripScheme(address string) string {
+	if _, hostPort, hasScheme := strings.Cut(address, "://"); hasScheme {
+		return strings.TrimSuffix(hostPort, "/")
+	}
+	return address
+}
+
+// ValidateName checks that a member's name can be part of a list of seeds.
+func ValidateName(name string) error {
+	if name == "" || strings.ContainsFunc(name, func(r rune) bool { return strings.ContainsRune(",= ", r) || !unicode.IsPrint(r) }) {
+		return fmt.Errorf("member name is %q, expected printable characters other than spaces, commas and equals signs", name)
+	}
+	return nil
 }
 
 // ValidateAddress checks that other machines could dial the HOST:PORT address.
@@ -63,13 +85,13 @@ func FormatSeeds(members raft.Membership) string {
 	return strings.Join(entries, ",")
 }
 
-// DeriveIdentity returns the identity of the seed called name in a new cluster.
-// Equal arguments give equal member IDs on every replica.
-func DeriveIdentity(clusterID uint64, seeds raft.Membership, name string) Identity {
-	identity := Identity{ClusterID: clusterID, Name: name, Membership: slices.Clone(seeds)}
+// NewIdentity draws the IDs of a new cluster, and returns the identity of the seed called name.
+// They are random, so that a cluster that is recreated with the same flags accepts no disk of the former one.
+func NewIdentity(seeds raft.Membership, name string) Identity {
+	identity := Identity{ClusterID: max(rand.Uint64(), 1), Name: name, Membership: slices.Clone(seeds)}
 	for index := range identity.Membership {
 		member := &identity.Membership[index]
-		member.ID = raft.MemberID(deriveID(fmt.Sprintf("%x/%s", clusterID, member.Name)))
+		member.ID = NewMemberID()
 		if member.Name == name {
 			identity.MemberID = member.ID
 		}
@@ -77,8 +99,5 @@ func DeriveIdentity(clusterID uint64, seeds raft.Membership, name string) Identi
 	return identity
 }
 
-// deriveID hashes text to a nonzero ID.
-func deriveID(text string) uint64 {
-	digest := sha256.Sum256([]byte(text))
-	return max(binary.BigEndian.Uint64(digest[:]), 1)
-}
+// NewMemberID returns a random ID that is not zero.
+func NewMemberID() raft.MemberID { return raft.MemberID(max(rand.Uint64(), 1)) }

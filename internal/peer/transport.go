@@ -44,6 +44,8 @@ type Handler interface {
 type Options struct {
 	// Identity is the zero value if the data directory has none.
 	Identity Identity
+	// HasData means that the data directory holds a log or a snapshot. No new cluster may take it over.
+	HasData bool
 	// Name, PeerAddress and ClientAddress describe this replica.
 	Name          string
 	PeerAddress   string

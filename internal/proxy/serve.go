@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 
 	"quorate/internal/gateway"
 	"quorate/internal/listener"
+	"quorate/internal/peer"
 	"quorate/internal/rpc"
 )
 
@@ -83,6 +83,7 @@ func Serve(ctx context.Context, config Config) error {
 func openListener(address string, security listener.Security) (net.Listener, error) {
 	path, isUnix := strings.CutPrefix(address, "unix:")
 	if !isUnix {
+		address = peer.StripScheme(address)
 		if err := security.CheckExposure(address); err != nil {
 			return nil, err
 		}
@@ -111,8 +112,7 @@ func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 		func() float64 { return float64(p.connectionCount.Load()) }))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	if enablePprof {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.Handle(listener.PprofPath, listener.NewPprofHandler())
 	}
 	return mux
 }

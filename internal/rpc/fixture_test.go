@@ -235,7 +235,7 @@ type callResult struct {
 func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResult {
 	results := make(chan callResult, 1)
 	runBatch(func(batch *Batch) {
-		conn.Call(batch, method, request, ResponseHandlerFunc(func(_ *Batch, response []byte, err error) {
+		conn.Call(batch, method, request, responseHandlerFunc(func(_ *Batch, response []byte, err error) {
 			results <- callResult{bytes.Clone(response), err}
 		}))
 	})
@@ -306,4 +306,11 @@ func requireBytes(t testing.TB, actual, expected []byte) {
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("message is %.60q (%d bytes), expected %.60q (%d bytes)", actual, len(actual), expected, len(expected))
 	}
+}
+
+// responseHandlerFunc adapts a function to a ResponseHandler.
+type responseHandlerFunc func(batch *Batch, response []byte, err error)
+
+func (f responseHandlerFunc) HandleResponse(batch *Batch, response []byte, err error) {
+	f(batch, response, err)
 }

@@ -117,7 +117,7 @@ func FuzzClientInput(f *testing.F) {
 		// A second HandleClose panics, because it closes done again.
 		receiver := &waitingReceiver{done: make(chan struct{})}
 		runBatch(func(batch *Batch) {
-			conn.Call(batch, NewMethod("/test/Echo"), make([]byte, defaultWindowBytes), ResponseHandlerFunc(func(*Batch, []byte, error) { completionCount++ }))
+			conn.Call(batch, NewMethod("/test/Echo"), make([]byte, defaultWindowBytes), responseHandlerFunc(func(*Batch, []byte, error) { completionCount++ }))
 			conn.OpenStream(batch, NewMethod("/test/Stream"), receiver)
 		})
 		feedConnection(t, &conn.connection.connection, sockets[1], input, chunkBytes)

@@ -156,7 +156,7 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 	var batch Batch
 	var isCompleted bool
 	var callErr error
-	handler := ResponseHandlerFunc(func(_ *Batch, _ []byte, err error) { isCompleted, callErr = true, err })
+	handler := responseHandlerFunc(func(_ *Batch, _ []byte, err error) { isCompleted, callErr = true, err })
 	method, request := NewMethod("/test/Echo", "token", "value").WithTimeout(testTimeout), makePayload(100)
 	allocationCount := testing.AllocsPerRun(500, func() {
 		isCompleted = false

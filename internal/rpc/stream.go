@@ -71,6 +71,21 @@ type Receiver interface {
 // StreamHandler accepts a streaming call and returns its non-nil Receiver.
 type StreamHandler func(batch *Batch, stream ServerStream) Receiver
 
+// NewRefusingHandler returns a StreamHandler that ends every call with err.
+func NewRefusingHandler(err error) StreamHandler {
+	return func(batch *Batch, stream ServerStream) Receiver {
+		stream.Finish(batch, err)
+		return discardingReceiver{}
+	}
+}
+
+type discardingReceiver struct{}
+
+func (discardingReceiver) HandleMessage(*Batch, []byte) {}
+func (discardingReceiver) HandleHalfClose(*Batch)       {}
+func (discardingReceiver) HandleWritable(*Batch)        {}
+func (discardingReceiver) HandleClose(*Batch, error)    {}
+
 // ClientStream is the client side of a streaming call.
 type ClientStream interface {
 	Sender
@@ -83,12 +98,4 @@ type ClientStream interface {
 // ResponseHandler receives the outcome of a client's unary call, exactly once.
 type ResponseHandler interface {
 	HandleResponse(batch *Batch, response []byte, err error)
-}
-
-// ResponseHandlerFunc adapts a function to a ResponseHandler.
-type ResponseHandlerFunc func(batch *Batch, response []byte, err error)
-
-// HandleResponse calls f.
-func (f ResponseHandlerFunc) HandleResponse(batch *Batch, response []byte, err error) {
-	f(batch, response, err)
 }

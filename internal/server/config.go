@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -54,8 +55,17 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// validate also removes the schemes of the listen addresses: the TLS flags alone decide about TLS.
 func (c *Config) validate() error {
+	c.ListenClient, c.ListenPeer = peer.StripScheme(c.ListenClient), peer.StripScheme(c.ListenPeer)
+	if err := peer.ValidateName(c.Name); err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
 	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is empty")
+	case c.WitnessDirectory != "" && isInsideDirectory(c.WitnessDirectory, c.DataDirectory):
+		return errors.New("--witness-dir is inside --data-dir, so an old copy of the data directory would pass as current")
 	case c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v, expected %v to %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
 	case c.WatchStallTimeout <= 0 || c.WatchProgressInterval <= 0 || c.TokenTTL <= 0:
@@ -71,6 +81,13 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--listen-peer: %w", err)
 	}
 	return nil
+}
+
+func isInsideDirectory(path, directory string) bool {
+	path, pathErr := filepath.Abs(path)
+	directory, directoryErr := filepath.Abs(directory)
+	relativePath, err := filepath.Rel(directory, path)
+	return errors.Join(pathErr, directoryErr, err) == nil && filepath.IsLocal(relativePath)
 }
 
 // buildPeerOptions returns the transport's options without an identity.

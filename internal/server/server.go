@@ -47,11 +47,11 @@ type server struct {
 // Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
 // It returns early after a disk error, divergence or the member's removal.
 func Run(ctx context.Context, config Config) error {
-	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0)}
 	err := config.validate()
 	if err != nil {
 		return err
 	}
+	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0)}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	if s.peerOptions.Identity, err = s.loadIdentity(directory); err != nil {
+	if err := s.loadIdentity(directory); err != nil {
 		return err
 	}
 	peerListener, err := net.Listen("tcp", config.ListenPeer)
@@ -74,6 +74,12 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, peerListener.Close())
 	}
 	defer s.transport.Close()
+	// A port that is in use is reported before an identity is saved or data is loaded.
+	clientListener, err := s.listenForClients()
+	if err != nil {
+		return err
+	}
+	clientListener.Close()
 	config.Logger.Info("starting", "version", version.GetRelease(), "name", config.Name,
 		"dataDirectory", config.DataDirectory, "peerAddress", s.peerOptions.PeerAddress)
 
@@ -88,31 +94,16 @@ func Run(ctx context.Context, config Config) error {
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
-		if identity, err = s.transport.Discover(ctx, directory.SaveIdentity); errors.Is(err, context.Canceled) {
+		if identity, err = s.discoverIdentity(ctx, directory); errors.Is(err, context.Canceled) {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("save identity: %w", err)
+			return fmt.Errorf("discover identity: %w", err)
 		}
 	}
 	if err := s.openReplica(identity); err != nil {
 		return err
 	}
 	return s.serve(ctx)
-}
-
-// loadIdentity returns the zero value if the identity must be discovered.
-func (s *server) loadIdentity(directory *datadir.Directory) (peer.Identity, error) {
-	identity, err := directory.LoadIdentity()
-	switch {
-	case errors.Is(err, datadir.ErrIdentityDamaged):
-		s.config.Logger.Warn("identity file is damaged; discovering the identity again")
-		return peer.Identity{}, nil
-	case err != nil:
-		return identity, fmt.Errorf("load identity: %w", err)
-	case identity.ClusterID != 0 && identity.Name != s.config.Name:
-		return identity, fmt.Errorf("data directory %s belongs to member %q, but --name is %q", directory.Path, identity.Name, s.config.Name)
-	}
-	return identity, nil
 }
 
 func (s *server) openReplica(identity peer.Identity) error {
@@ -138,22 +129,34 @@ func (s *server) openReplica(identity peer.Identity) error {
 	return err
 }
 
-// serve opens the client port only now, so that clients try another replica while this one loads its data.
-func (s *server) serve(ctx context.Context) error {
+func (s *server) listenForClients() (net.Listener, error) {
 	clientListener, err := net.Listen("tcp", s.config.ListenClient)
 	if err != nil {
-		return errors.Join(fmt.Errorf("--listen-client: %w", err), s.replica.Close())
+		return nil, fmt.Errorf("--listen-client: %w", err)
+	}
+	return clientListener, nil
+}
+
+func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, useGRPCGo bool) *rpc.Server {
+	return rpc.NewServer(router, rpc.ServerOptions{
+		TLSConfig:   s.clientTLS,
+		HTTPHandler: listener.GuardHTTP(mux, append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...)),
+		UseGRPCGo:   useGRPCGo,
+		Logger:      s.config.Logger,
+	})
+}
+
+// serve opens the client port only now, so that clients try another replica while this one loads its data.
+func (s *server) serve(ctx context.Context) error {
+	clientListener, err := s.listenForClients()
+	if err != nil {
+		return errors.Join(err, s.replica.Close())
 	}
 	dedicateProcessors(s.coreCount)
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
-	clientServer := rpc.NewServer(router, rpc.ServerOptions{
-		TLSConfig:   s.clientTLS,
-		HTTPHandler: listener.GuardHTTP(mux, append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...)),
-		UseGRPCGo:   s.config.UseGRPCGo,
-		Logger:      s.config.Logger,
-	})
+	clientServer := s.newClientServer(router, mux, s.config.UseGRPCGo)
 
 	// The replica outlives ctx, because draining calls need it.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))

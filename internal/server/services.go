@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/pprof"
 
 	"quorate/internal/api"
 	"quorate/internal/gateway"
+	"quorate/internal/listener"
 	"quorate/internal/lock"
 	"quorate/internal/monitor"
 	"quorate/internal/rpc"
@@ -45,7 +45,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		IsConnected: s.transport.IsConnected, QuotaBytes: s.config.QuotaBytes,
 	})
 	if s.config.EnablePprof {
-		mux.Handle("/debug/pprof/", newPprofHandler(backend))
+		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))
 	}
 	watchCtx, stopWatches := context.WithCancel(context.Background())
 	go watchHub.Run(watchCtx)
@@ -66,18 +66,13 @@ func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 	return err
 }
 
-// newPprofHandler requires the root role while auth is enabled.
-func newPprofHandler(backend *api.Backend) http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+// requireRoot admits only the root role to next while auth is enabled.
+func requireRoot(backend *api.Backend, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := backend.CheckRootAccess(gateway.GetCallInfo(request)); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
-		mux.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, request)
 	})
 }

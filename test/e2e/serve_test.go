@@ -90,6 +90,11 @@ func TestServeRefusesBadConfiguration(t *testing.T) {
 	requireFailure(t, "expected read-index or lease", serve, "--read-mode", "stale")
 	requireFailure(t, "expected a positive number", serve, "--quota", "8GB")
 	requireFailure(t, "--election-timeout is 0s", serve, "--election-timeout", "0")
+	requireFailure(t, "inside --data-dir", serve, "--witness-dir", filepath.Join(replica.DataDirectory, "witness"))
+	otherDirectory := t.TempDir()
+	requireFailure(t, "--listen-client: listen", serve, "--data-dir", otherDirectory, "--listen-peer", "http://"+replica.Host+":12381")
+	requireNoError(t, os.MkdirAll(filepath.Join(otherDirectory, "member/wal/0.wal"), 0o700))
+	requireFailure(t, "quorate import", serve, "--data-dir", otherDirectory)
 	replica.Stop()
 	requireFailure(t, `belongs to member "n1"`, serve, "--name", "n2", "--cluster", "n2="+replica.Host+":1")
 
@@ -154,4 +159,40 @@ func TestDevStartsAndStopsAllReplicas(t *testing.T) {
 		requireFailure(t, "choose another --base-port", cluster.RunQuorate, arguments...)
 		dev.Stop()
 	}
+}
+
+func TestReplicaWithoutIdentitySaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{UseTLS: true})
+	c.Replicas[1].Start()
+	const reason = "n2 is waiting to join a cluster: a new cluster needs every member, and n1 does not answer"
+	cluster.WaitUntil(t, "/readyz gives the reason", func() error {
+		if err := c.Replicas[1].CheckReady(); err == nil || !strings.Contains(err.Error(), reason) {
+			return fmt.Errorf("/readyz gave %w", err)
+		}
+		return nil
+	})
+	requireFailure(t, reason, c.RunQuorate, "status")
+	c.StartAll()
+	putValue(t, c.Replicas[1].NewClient(), "key", "value")
+}
+
+func TestRecreatedClusterRefusesDiskOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	putValue(t, c.NewClient(), "key", "former")
+	killAll(c)
+	stale := c.Replicas[2]
+	formerDisk := stale.CopyDisk()
+	for _, replica := range c.Replicas {
+		replica.WipeDisk()
+	}
+	c.StartAll()
+	putValue(t, c.NewClient(), "key", "current")
+	stale.Kill()
+	stale.RestoreDisk(formerDisk)
+	stale.Start()
+	stale.WaitForLog("cluster ID of")
+	requireError(t, stale.CheckReady(), "")
+	requireValue(t, c.Replicas[0].NewClient(), "key", "current")
 }

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/api"
+	"quorate/internal/clock"
+	"quorate/internal/datadir"
+	"quorate/internal/gateway"
+	"quorate/internal/peer"
+	"quorate/internal/replica"
+	"quorate/internal/rpc"
+)
+
+const (
+	// waitReportDelay is longer than a discovery that waits for nothing.
+	waitReportDelay = time.Second
+	waitLogInterval = 5 * time.Second
+)
+
+// loadIdentity sets the Identity and HasData of peerOptions. The identity stays zero if it must be discovered.
+func (s *server) loadIdentity(directory *datadir.Directory) error {
+	hasFiles := func(subdirectory string) bool {
+		entries, _ := os.ReadDir(filepath.Join(directory.Path, subdirectory))
+		return len(entries) > 0
+	}
+	s.peerOptions.HasData = hasFiles(replica.WALDirectoryName) || hasFiles(replica.SnapshotDirectoryName)
+	identity, err := directory.LoadIdentity()
+	switch {
+	case errors.Is(err, datadir.ErrIdentityDamaged):
+		s.config.Logger.Warn("identity file is damaged; discovering the identity again")
+	case err != nil:
+		return fmt.Errorf("load identity: %w", err)
+	case identity.ClusterID == 0 && hasFiles("member/wal"):
+		return fmt.Errorf("data directory %s is etcd's, whose files Quorate cannot read: run that etcd and copy its keys with `quorate import`", directory.Path)
+	case identity.ClusterID != 0 && identity.Name != s.config.Name:
+		return fmt.Errorf("data directory %s belongs to member %q, but --name is %q", directory.Path, identity.Name, s.config.Name)
+	default:
+		s.peerOptions.Identity = identity
+	}
+	return nil
+}
+
+// discoverIdentity asks the peers. If that takes long, the log and the client port say why.
+func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Directory) (peer.Identity, error) {
+	var waitReason atomic.Pointer[error]
+	var waitServer *rpc.Server
+	waitLog, startTime := rate.Sometimes{Interval: waitLogInterval}, clock.ReadMonotonic()
+	var serving errgroup.Group
+	identity, err := s.transport.Discover(ctx, directory.SaveIdentity, func(reason error) {
+		if clock.ReadMonotonic()-startTime < waitReportDelay {
+			return
+		}
+		waitLog.Do(func() { s.config.Logger.Warn("waiting to join a cluster", "reason", reason) })
+		waitReason.Store(new(fmt.Errorf("%s is waiting to join a cluster: %w", s.config.Name, reason)))
+		if waitServer != nil {
+			return
+		}
+		// After an error, the next round tries again, and serve reports it in the end.
+		if clientListener, err := s.listenForClients(); err == nil {
+			waitServer = s.newWaitServer(func(context.Context) error { return *waitReason.Load() })
+			serving.Go(func() error { return waitServer.Serve(clientListener) })
+		}
+	})
+	if waitServer != nil {
+		drainCtx, cancel := context.WithTimeout(ctx, drainTimeout)
+		defer cancel()
+		// Every call was refused, so none is lost.
+		_ = waitServer.Shutdown(drainCtx)
+	}
+	// Serve has released the port when it returns.
+	return identity, errors.Join(err, serving.Wait())
+}
+
+// newWaitServer answers health checks, Status and MemberList with the error of
+// getReason, and all other calls so that etcd's client tries another endpoint.
+func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *rpc.Server {
+	router, mux := rpc.NewRouter(), http.NewServeMux()
+	gateway.RegisterHealth(router, getReason)
+	router.HandleUnknown(func(method string) rpc.StreamHandler {
+		if method == pb.Maintenance_Status_FullMethodName || method == pb.Cluster_MemberList_FullMethodName {
+			return rpc.NewRefusingHandler(status.Error(codes.Unavailable, getReason(context.Background()).Error()))
+		}
+		return rpc.NewRefusingHandler(api.ErrUnverified)
+	})
+	gateway.Register(mux, rpc.NewLocalConn(router), getReason)
+	// The native transport would start its pollers before dedicateProcessors has configured them.
+	return s.newClientServer(router, mux, true)
+}
