@@ -27,7 +27,10 @@ const (
 	clockSkewAllowance = 24 * time.Hour
 )
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+var (
+	validName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+	validDNSName = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_][A-Za-z0-9._-]*$`)
+)
 
 // Generator issues certificates into Directory. It has one CA for the client port and another for
 // the peer port, so that no client or proxy can pose as a replica. It creates a CA only if it is absent.
@@ -85,18 +88,20 @@ func (g Generator) issue(files Files, caName, name string, hosts []string, usage
 	if g.Validity <= 0 {
 		return fmt.Errorf("validity is %v, expected a positive duration", g.Validity)
 	}
-	ca, err := g.ensureCA(caName)
-	if err != nil {
-		return err
-	}
 	template := g.buildTemplate(name, g.Validity)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, usages
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
+		} else if validDNSName.MatchString(host) {
 			template.DNSNames = append(template.DNSNames, host)
+		} else {
+			return fmt.Errorf("host of %s is %q, expected an IP address or a DNS name, without a scheme or a port", name, host)
 		}
+	}
+	ca, err := g.ensureCA(caName)
+	if err != nil {
+		return err
 	}
 	return writeCertificate(files, template, &ca)
 }

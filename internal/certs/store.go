@@ -3,6 +3,7 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -57,7 +58,7 @@ func (s *Store) reloadFiles() (hasChanged bool, err error) {
 		if path != "" {
 			var readErr error
 			contents[index], readErr = os.ReadFile(path)
-			err = errors.Join(err, readErr)
+			err = cmp.Or(err, readErr)
 		}
 	}
 	if slices.EqualFunc(contents, s.contents, bytes.Equal) {

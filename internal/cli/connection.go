@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
-	"unicode"
+
+	"quorate/internal/peer"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -44,11 +47,14 @@ type connectionOptions struct {
 	// timeout limits one request, not the command.
 	timeout time.Duration
 	isJSON  bool
+	// lastFailure is the reason of the latest attempt that reached no working replica. etcd's
+	// client retries such attempts, and in the end reports only that the deadline has passed.
+	lastFailure *atomic.Pointer[string]
 }
 
 // addConnectionFlags adds the connection flags and --json to command and its subcommands.
 func addConnectionFlags(command *cobra.Command) *connectionOptions {
-	options := &connectionOptions{}
+	options := &connectionOptions{lastFailure: new(atomic.Pointer[string])}
 	flags := command.PersistentFlags()
 	options.addTransportFlags(flags, "127.0.0.1:"+defaultClientPort)
 	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
@@ -66,12 +72,16 @@ func (o *connectionOptions) addTransportFlags(flags *pflag.FlagSet, defaultEndpo
 	flags.StringVar(&o.keyFile, "key", "", "PEM `file` of the client certificate's private key")
 }
 
-// parseEndpoints returns the HOST:PORT addresses in list, and whether they have the https scheme.
+// parseEndpoints returns the HOST:PORT and unix:PATH addresses in list, and whether they have the https scheme.
 func parseEndpoints(list string) (addresses []string, isHTTPS bool, err error) {
 	hasHTTP := false
-	for _, endpoint := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+	for _, endpoint := range peer.SplitList(list) {
+		if path, isUnix := strings.CutPrefix(endpoint, "unix:"); isUnix && path != "" {
+			addresses = append(addresses, "unix:"+strings.TrimPrefix(path, "//"))
+			continue
+		}
 		address := endpoint
-		if scheme, remainder, hasScheme := strings.Cut(endpoint, "://"); hasScheme {
+		if scheme, remainder, hasScheme := strings.Cut(strings.ToLower(endpoint), "://"); hasScheme {
 			if scheme != "http" && scheme != "https" {
 				return nil, false, fmt.Errorf("endpoint %q has scheme %q, expected http, https or none", endpoint, scheme)
 			}
@@ -82,7 +92,8 @@ func parseEndpoints(list string) (addresses []string, isHTTPS bool, err error) {
 		if !strings.Contains(address, ":") || strings.HasSuffix(address, "]") {
 			address += ":" + defaultClientPort
 		}
-		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || strings.Contains(address, "/") {
+		host, port, splitErr := net.SplitHostPort(address)
+		if _, err := strconv.ParseUint(port, 10, 16); errors.Join(splitErr, err) != nil || host == "" || strings.Contains(host, "/") {
 			return nil, false, fmt.Errorf("endpoint %q is invalid, expected HOST:PORT", endpoint)
 		}
 		addresses = append(addresses, address)
@@ -152,13 +163,16 @@ func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, e
 	if err != nil {
 		return nil, err
 	}
+	if o.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %v, expected a positive duration such as 5s", o.timeout)
+	}
 	if err := o.resolvePassword(); err != nil {
 		return nil, err
 	}
 	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: o.timeout}
 	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, maxReconnectDelay
 	return clientv3.New(clientv3.Config{
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(reconnection)},
+		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(reconnection), grpc.WithChainUnaryInterceptor(o.recordFailure)},
 		Context:              context.WithoutCancel(ctx),
 		Endpoints:            addresses,
 		TLS:                  tlsConfig,
@@ -169,6 +183,20 @@ func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, e
 		DialKeepAliveTimeout: keepAliveTimeout,
 		Logger:               zap.NewNop(),
 	})
+}
+
+// recordFailure is a grpc.UnaryClientInterceptor that maintains lastFailure.
+func (o *connectionOptions) recordFailure(
+	ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	err := invoke(ctx, method, request, response, conn, options...)
+	message := status.Convert(err).Message()
+	if reason, wasNotConnected := strings.CutPrefix(message, "latest balancer error: "); wasNotConnected || isUnavailable(err) {
+		o.lastFailure.Store(&reason)
+	} else if err == nil {
+		o.lastFailure.Store(nil)
+	}
+	return err
 }
 
 // runWithClient calls run with an open client, and adds advice to the error that it returns.
@@ -194,8 +222,10 @@ func (o *connectionOptions) explainError(err error) error {
 	var advice string
 	switch typedErr := rpctypes.Error(err); {
 	case errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded:
-		advice = fmt.Sprintf("no answer from %s within %v: check --endpoints and the TLS flags, "+
-			"and run `quorate status` to see whether a majority is up", o.endpoints, o.timeout)
+		advice = fmt.Sprintf("no answer from %s within %v: check --endpoints and the TLS flags, and that a majority of the replicas runs", o.endpoints, o.timeout)
+		if reason := o.lastFailure.Load(); reason != nil {
+			advice += "\n  last attempt: " + *reason
+		}
 	case errors.Is(typedErr, rpctypes.ErrUserEmpty):
 		advice = "authentication is enabled: pass --user, or --cert and --key"
 	case errors.Is(typedErr, rpctypes.ErrAuthFailed):
@@ -207,7 +237,7 @@ func (o *connectionOptions) explainError(err error) error {
 	case errors.Is(typedErr, rpctypes.ErrTooManyRequests):
 		advice = "the cluster is overloaded and did not apply the request: retry later"
 	case isUnavailable(err):
-		advice = "run `quorate status` to see whether a majority is up"
+		advice = "the replica cannot serve: `quorate status` with all replicas in --endpoints shows whether a majority runs"
 	default:
 		return err
 	}

@@ -27,7 +27,7 @@ func newMemberCommand() *cobra.Command {
 		command := &cobra.Command{
 			Use:   use,
 			Short: short,
-			Args:  cobra.ExactArgs(strings.Count(use, " ")),
+			Args:  requireArguments(strings.Count(use, " "), strings.Count(use, " ")),
 			RunE: func(command *cobra.Command, arguments []string) error {
 				return runMemberAction(command, options, action, arguments)
 			},

@@ -91,7 +91,7 @@ func buildPeerURLs(address string) ([]string, error) {
 // addLearner adds a learner at address and prints how to start it. It accepts one that an interrupted command added.
 func (a *memberAdmin) addLearner(ctx context.Context, name, address string, replacedID uint64) (*pb.Member, error) {
 	urls, err := buildPeerURLs(address)
-	if err != nil {
+	if err := errors.Join(err, peer.ValidateName(name)); err != nil {
 		return nil, err
 	}
 	address = peer.StripScheme(address)

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"quorate/internal/api"
+
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -39,9 +41,12 @@ func newPutCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, value := arguments[0], arguments[1]
 		if value == "-" {
-			input, err := io.ReadAll(command.InOrStdin())
+			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), api.MaxRequestBytes+1))
 			if err != nil {
 				return fmt.Errorf("read the value from the standard input: %w", err)
+			}
+			if len(input) > api.MaxRequestBytes {
+				return fmt.Errorf("the value on the standard input exceeds the request limit of %s", formatBytes(api.MaxRequestBytes))
 			}
 			value = string(input)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -15,6 +16,9 @@ import (
 )
 
 const environmentPrefix = "QUORATE_"
+
+// statusPrefix matches what grpc-go puts before the message of a status.
+var statusPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
 
 // exitCodeError ends the process with its value as the exit code, and prints nothing.
 type exitCodeError int
@@ -35,7 +39,7 @@ func Execute() int {
 	if exitCode, ok := errors.AsType[exitCodeError](err); ok {
 		return int(exitCode)
 	}
-	fmt.Fprintln(os.Stderr, "quorate:", err)
+	fmt.Fprintln(os.Stderr, "quorate:", statusPrefix.ReplaceAllString(err.Error(), ""))
 	return 1
 }
 
@@ -45,12 +49,17 @@ func newRootCommand() *cobra.Command {
 		Short: "A replicated store for leases, locks and watches that speaks etcd's v3 API",
 		Long: "A replicated store for leases, locks and watches that speaks etcd's v3 API.\n\n" +
 			"An environment variable sets any flag that is not given: QUORATE_DATA_DIR sets --data-dir.",
+		Version:       describeVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			return applyEnvironment(command.Flags())
 		},
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (`%s --help` lists the flags; put -- before an argument that starts with -)", err, command.CommandPath())
+	})
 	addCommandGroup(root, "Run replicas:",
 		newDevCommand(), newServeCommand(), newProxyCommand(),
 		newVersionCommand(),
@@ -70,17 +79,22 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 	root.AddGroup(&cobra.Group{ID: title, Title: title})
 	for _, command := range commands {
 		command.GroupID = title
+		if command.HasSubCommands() {
+			// Cobra would print the help and succeed, so that a script would not notice a misspelled subcommand.
+			command.Args, command.RunE = cobra.NoArgs, func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
 		root.AddCommand(command)
 	}
 }
 
-// applyEnvironment sets each flag that the command line omits from its QUORATE_* variable.
+// applyEnvironment sets each flag that the command line omits from its QUORATE_* variable, unless that is empty.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		value, isSet := os.LookupEnv(variable)
-		if !isSet || flag.Changed {
+		// An environment file with CRLF line ends leaves a carriage return in each value.
+		value := strings.TrimSuffix(os.Getenv(variable), "\r")
+		if value == "" || flag.Changed {
 			return
 		}
 		if err := flags.Set(flag.Name, value); err != nil {

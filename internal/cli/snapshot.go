@@ -34,7 +34,7 @@ func newProgressPrinter(command *cobra.Command, label string, format func(int64)
 }
 
 func newSnapshotSaveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "save FILE", Short: "Save a backup of a running cluster", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "save FILE", Short: "Save a backup of a running cluster", Args: requireArguments(1, 1)}
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
@@ -71,7 +71,7 @@ func newSnapshotInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect FILE",
 		Short: "Verify a backup and describe its content",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			saved, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
 			if err != nil {
@@ -163,7 +163,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Use:   "restore FILE|DATA_DIRECTORY",
 		Short: "Start a new cluster from a backup, or from a surviving member's data directory",
 		Long:  "Start a new cluster from a backup, or from a surviving member's data directory.\n\n" + restoreHelp,
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArguments(1, 1),
 	}
 	options := addRestoreFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/certs"
+	"quorate/internal/peer"
 )
 
 func newTLSCommand() *cobra.Command {
@@ -45,16 +47,16 @@ func issueCertificates(generator certs.Generator, replicas, proxies, users []str
 		return nil, errors.New("nothing to generate: give --replica, --proxy or --client")
 	}
 	record := func(files certs.Files, issueErr error) {
-		if err = errors.Join(err, issueErr); issueErr == nil {
+		if err = cmp.Or(err, issueErr); issueErr == nil {
 			issued = append(issued, files)
 		}
 	}
 	for index, entry := range append(replicas, proxies...) {
 		name, hostList, _ := strings.Cut(entry, "=")
-		if hostList == "" {
+		hosts := peer.SplitList(hostList)
+		if len(hosts) == 0 {
 			return issued, fmt.Errorf("server entry is %q, expected NAME=HOST[,HOST...]", entry)
 		}
-		hosts := strings.Split(hostList, ",")
 		record(generator.IssueServer(name, hosts))
 		if index < len(replicas) {
 			record(generator.IssuePeer(name, hosts))

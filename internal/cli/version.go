@@ -15,8 +15,11 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintf(command.OutOrStdout(), "quorate %s (etcd API %s, %s, %s/%s)\n",
-				version.GetRelease(), version.EtcdAPI, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			fmt.Fprintln(command.OutOrStdout(), describeVersion())
 		},
 	}
+}
+
+func describeVersion() string {
+	return fmt.Sprintf("quorate %s (etcd API %s, %s, %s/%s)", version.GetRelease(), version.EtcdAPI, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

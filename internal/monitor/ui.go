@@ -41,6 +41,7 @@ func (m *monitor) registerUI(mux *http.ServeMux) {
 			handler(writer, request)
 		})
 	}
+	handle("GET /{$}", http.RedirectHandler("/ui/", http.StatusTemporaryRedirect).ServeHTTP)
 	handle("GET /ui/", http.FileServerFS(uiFiles).ServeHTTP)
 	handle("GET /ui/state", m.serveState)
 	handle("GET /ui/locks", m.serveLocks)
