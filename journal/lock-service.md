@@ -28,13 +28,16 @@ and an fsync 0.7 ms. Only the ratios mean much.
 | **Shared queue, linearizable confirmation** | 343, 369, 363 | 2.7x |
 | Shared queue, no confirmation | 472, 495, 394 | 3.4x |
 
-A second session, of two 2 s runs, tried a compromise:
+A second comparison, of two 2 s runs, tried a compromise:
 
 | Design | Hand-overs/s | Against etcd |
 |---|---|---|
 | etcd 3.7.4 | 151, 170 | 1 |
 | **Shared queue, linearizable confirmation** | 359, 408 | 2.4x |
 | A local confirmation if the replica reached a quorum within 25 ms ([patch](experiments/lock-recent-quorum.patch)) | 518, 520 | 3.2x |
+
+After the replica's loops moved to dedicated threads, the chosen design gave 290, 352 and 328 against etcd's 130, 140 and 173 (2.3x),
+at the same load average.
 
 By itself the shared queue gains 37%, and the confirmation costs about a quarter of the rate.
 
