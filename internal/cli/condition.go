@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"quorate/internal/api"
+
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -59,7 +61,7 @@ func (o *writeOptions) executeWrite(command *cobra.Command, client *clientv3.Cli
 	defer cancel()
 	response, err := client.Txn(ctx).If(comparisons...).Then(operation).Else(reads...).Commit()
 	switch {
-	case err != nil && (ctx.Err() != nil || isUnavailable(err)):
+	case err != nil && !errors.Is(err, api.ErrUnverified) && (ctx.Err() != nil || isUnavailable(err)):
 		return nil, fmt.Errorf("the write may or may not have been applied: %w", err)
 	case err != nil:
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/api"
 	"quorate/internal/peer"
 
 	"github.com/spf13/cobra"
@@ -236,6 +237,8 @@ func (o *connectionOptions) explainError(err error) error {
 		advice = "the revision has left the history: read the current revision instead"
 	case errors.Is(typedErr, rpctypes.ErrTooManyRequests):
 		advice = "the cluster is overloaded and did not apply the request: retry later"
+	case errors.Is(err, api.ErrUnverified):
+		advice = "the replica has not joined its cluster or caught up with it: `quorate status` says what it waits for"
 	case isUnavailable(err):
 		advice = "the replica cannot serve: `quorate status` with all replicas in --endpoints shows whether a majority runs"
 	default:

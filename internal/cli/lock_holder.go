@@ -123,7 +123,7 @@ func (h *lockHolder) acquireLock(ctx context.Context, name, value string) error 
 			return nil
 		}
 		if err != nil && ctx.Err() == nil && !isUnavailable(err) {
-			return err
+			return rpctypes.Error(err)
 		}
 		if !sleepUnlessDone(ctx, retryInterval) {
 			return context.Cause(ctx)

@@ -136,7 +136,7 @@ func (a *memberAdmin) promoteWhenReady(ctx context.Context, member *pb.Member) e
 			fmt.Fprintf(a.progress, "%s is a voter\n", describeMember(member))
 			return nil
 		}
-		if !errors.Is(err, rpctypes.ErrMemberLearnerNotReady) && !isUnavailable(err) {
+		if ctx.Err() == nil && !errors.Is(err, rpctypes.ErrMemberLearnerNotReady) && !isUnavailable(err) {
 			return err
 		}
 		if attempt == 0 {
