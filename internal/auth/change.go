@@ -65,7 +65,7 @@ func (s *State) ApplyChange(change Change) (*State, error) {
 	if change.Operation != Enable {
 		next.Revision++
 	}
-	if err := next.mutate(change); err != nil {
+	if err := next.applyInPlace(change); err != nil {
 		return nil, err
 	}
 	next.hash ^= computeHash(&s.Settings) ^ computeHash(&next.Settings)
@@ -78,7 +78,7 @@ func (s *State) isRedundant(change Change) bool {
 		(change.Operation == GrantRole && user != nil && user.HasRole(change.Role))
 }
 
-func (s *State) mutate(change Change) error {
+func (s *State) applyInPlace(change Change) error {
 	switch change.Operation {
 	case Enable:
 		return s.enableAuth(change.SigningKey)

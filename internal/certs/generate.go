@@ -66,22 +66,22 @@ func getFiles(directory, baseName, caName string) Files {
 func (g Generator) IssueServer(name string, hosts []string) (Files, error) {
 	hosts = append(slices.Clone(hosts), "localhost", "127.0.0.1", "::1")
 	files := GetServerFiles(g.Directory, name)
-	return files, g.issue(files, clientCAName, name, hosts, x509.ExtKeyUsageServerAuth)
+	return files, g.issueCertificate(files, clientCAName, name, hosts, x509.ExtKeyUsageServerAuth)
 }
 
 // IssuePeer writes the certificate of a peer port that is reached at hosts.
 func (g Generator) IssuePeer(name string, hosts []string) (Files, error) {
 	files := GetPeerFiles(g.Directory, name)
-	return files, g.issue(files, peerCAName, name, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+	return files, g.issueCertificate(files, peerCAName, name, hosts, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 }
 
 // IssueClient writes a client certificate whose common name is the user's name.
 func (g Generator) IssueClient(name string) (Files, error) {
 	files := GetClientFiles(g.Directory, name)
-	return files, g.issue(files, clientCAName, name, nil, x509.ExtKeyUsageClientAuth)
+	return files, g.issueCertificate(files, clientCAName, name, nil, x509.ExtKeyUsageClientAuth)
 }
 
-func (g Generator) issue(files Files, caName, name string, hosts []string, usages ...x509.ExtKeyUsage) error {
+func (g Generator) issueCertificate(files Files, caName, name string, hosts []string, usages ...x509.ExtKeyUsage) error {
 	if !validName.MatchString(name) {
 		return fmt.Errorf("certificate name is %q, expected a match of %s", name, validName)
 	}

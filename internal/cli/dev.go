@@ -44,7 +44,7 @@ func newDevCommand() *cobra.Command {
 				return fmt.Errorf("unexpected argument %q: flags for the replicas follow --", arguments[0])
 			}
 			cluster.serveFlags = arguments
-			return cluster.run(command.Context(), command.OutOrStdout())
+			return cluster.runReplicas(command.Context(), command.OutOrStdout())
 		},
 	}
 	flags := command.Flags()
@@ -64,7 +64,7 @@ func (d *devCluster) getLogPath(index int) string {
 	return filepath.Join(d.dataDirectory, getDevName(index)+".log")
 }
 
-func (d *devCluster) run(ctx context.Context, output io.Writer) error {
+func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 	if d.replicaCount < 1 || d.replicaCount > devMaxReplicas {
 		return fmt.Errorf("--replicas is %d, expected 1 to %d", d.replicaCount, devMaxReplicas)
 	}

@@ -28,8 +28,8 @@ type contender struct {
 	isHolder bool
 }
 
-// acquire queues a key for leaseID under name, and blocks until it holds the lock.
-func (s *Service) acquire(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
+// acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
+func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
 	if len(name) == 0 {
 		return nil, errMissingName
 	}
@@ -38,7 +38,7 @@ func (s *Service) acquire(ctx context.Context, name []byte, leaseID int64, value
 	}
 	// The write ignores cancellation, because only its response says what to withdraw.
 	// The replica's request timeout bounds it.
-	c, err := s.enqueue(context.WithoutCancel(ctx), getPrefix(name), leaseID, value)
+	c, err := s.enqueueKey(context.WithoutCancel(ctx), getPrefix(name), leaseID, value)
 	if err != nil {
 		return nil, err
 	}
@@ -49,18 +49,18 @@ func (s *Service) acquire(ctx context.Context, name []byte, leaseID int64, value
 	}
 	switch {
 	case ctx.Err() != nil:
-		s.withdraw(ctx, c)
+		s.withdrawKey(ctx, c)
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case err != nil:
-		go s.withdraw(ctx, c)
+		go s.withdrawKey(ctx, c)
 		return nil, err
 	}
 	return c, nil
 }
 
-// enqueue writes the key in one transaction. A key that exists keeps its position, and is
+// enqueueKey writes the key in one transaction. A key that exists keeps its position, and is
 // written again so that a delayed withdrawal by an earlier call no longer matches it.
-func (s *Service) enqueue(ctx context.Context, prefix []byte, leaseID int64, value []byte) (*contender, error) {
+func (s *Service) enqueueKey(ctx context.Context, prefix []byte, leaseID int64, value []byte) (*contender, error) {
 	c := &contender{prefix: prefix, key: formatKey(prefix, leaseID)}
 	put := newPutOperation(c.key, value, leaseID)
 	request := &etcdserverpb.TxnRequest{
@@ -102,8 +102,8 @@ func (s *Service) confirmKey(ctx context.Context, c *contender) error {
 	return nil
 }
 
-// withdraw deletes the key of a failed call, unless a later call has written it again.
-func (s *Service) withdraw(ctx context.Context, c *contender) {
+// withdrawKey deletes the key of a failed call, unless a later call has written it again.
+func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 	defer cancel()
 	request := &etcdserverpb.TxnRequest{

@@ -54,7 +54,7 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface) {
 
 // Lock blocks until the lease holds the lock. The header's revision is the fencing token.
 func (s *Service) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
-	c, err := s.acquire(ctx, request.Name, request.Lease, nil)
+	c, err := s.acquireLock(ctx, request.Name, request.Lease, nil)
 	if err != nil {
 		return nil, err
 	}

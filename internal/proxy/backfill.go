@@ -71,7 +71,7 @@ func (b *backfillPool) loadPage(source *rangeSource, revision int64) {
 		p.stream.sendCreate(source.newRequest(revision))
 		// The replica answers once the watch has caught up, which completes a page of a quiet range.
 		p.stream.sendProgressRequest()
-		p.stream.flush()
+		p.stream.flushRequests()
 	}
 }
 
@@ -88,7 +88,7 @@ func (b *backfillPool) removePages(shouldRemove func(*page) bool) {
 			return false
 		}
 		if p.stream != nil {
-			p.stream.close()
+			p.stream.cancelStream()
 		}
 		return true
 	})
@@ -107,7 +107,7 @@ func (b *backfillPool) dropUnusedPages() {
 	b.dropPages(func(p *page) bool {
 		if p.stream != nil {
 			p.stream.sendProgressRequest()
-			p.stream.flush()
+			p.stream.flushRequests()
 			return false
 		}
 		wasUnused := p.isUnused
@@ -129,7 +129,7 @@ func (p *page) handleResponse(response *wire.WatchResponse) {
 	default:
 		p.appendBlock(response.Header.Revision, response.Events)
 		if p.size += len(response.Events); p.size >= maxPageBytes || p.throughRevision+1 >= p.source.recent.firstRevision {
-			p.stream.close()
+			p.stream.cancelStream()
 			p.stream = nil
 			p.pool.wakeSources()
 		} else if response.WatchID == watch.InvalidWatchID {

@@ -46,7 +46,7 @@ type linkKeeper struct {
 	isSuspect bool
 }
 
-func (k *linkKeeper) run(ctx context.Context) {
+func (k *linkKeeper) maintainLink(ctx context.Context) {
 	defer k.stopSearch()
 	defer k.upstream.replaceLink(nil)
 	for ctx.Err() == nil {
@@ -133,7 +133,7 @@ func (k *linkKeeper) considerCandidate(candidate *link, probeResults chan error)
 	case err := <-probeResults:
 		if err == nil {
 			probeResults <- nil
-			candidate.release()
+			candidate.releaseReference()
 			return
 		}
 	case <-time.After(switchDelay):
@@ -199,7 +199,7 @@ func deliverLink(ctx context.Context, results chan<- *link, l *link) {
 	case results <- l:
 	case <-ctx.Done():
 		if l != nil {
-			l.release()
+			l.releaseReference()
 		}
 	}
 }
@@ -251,7 +251,7 @@ func (p *Proxy) connectReplica(ctx context.Context, endpointIndex int) *link {
 		if err = p.upstream.probeReplica(attemptCtx, l); err == nil {
 			return l
 		}
-		l.release()
+		l.releaseReference()
 	}
 	if ctx.Err() == nil && !p.upstream.isAvailable() {
 		p.options.Logger.Warn("replica is not available", "endpoint", endpoint, "error", err)

@@ -69,14 +69,14 @@ func (s *feedStream) sendRequest(request *pb.WatchRequest) {
 	s.transport.Send(&s.batch, message)
 }
 
-func (s *feedStream) flush() {
+func (s *feedStream) flushRequests() {
 	s.batch.Flush()
 }
 
-func (s *feedStream) close() {
+func (s *feedStream) cancelStream() {
 	s.isClosed = true
 	s.transport.Cancel(&s.batch)
-	s.flush()
+	s.flushRequests()
 }
 
 func (s *feedStream) HandleMessage(_ *rpc.Batch, message []byte) {
@@ -103,20 +103,20 @@ func (s *feedStream) dispatchMessage(message []byte) {
 		return
 	}
 	s.handler.handleResponse(&response)
-	s.flush()
+	s.flushRequests()
 }
 
 func (*feedStream) HandleHalfClose(*rpc.Batch) {}
 func (*feedStream) HandleWritable(*rpc.Batch)  {}
 
 func (s *feedStream) HandleClose(_ *rpc.Batch, err error) {
-	s.link.release()
+	s.link.releaseReference()
 	s.hub.Post(func() { s.endStream(err) })
 }
 
 func (s *feedStream) endStream(err error) {
 	if !s.isClosed {
-		s.close()
+		s.cancelStream()
 		s.handler.handleStreamEnd(err)
 	}
 }

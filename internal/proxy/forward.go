@@ -99,7 +99,7 @@ func (f *forwardedCall) sendRequest(batch *rpc.Batch, l *link) {
 
 func (f *forwardedCall) HandleResponse(batch *rpc.Batch, response []byte, err error) {
 	l := f.link
-	defer l.release()
+	defer l.releaseReference()
 	if err == nil {
 		f.call.Reply(batch, response)
 		return

@@ -108,7 +108,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	waitGroup.Go(func() { p.hub.Run(ctx) })
-	waitGroup.Go(func() { (&linkKeeper{Proxy: p}).run(ctx) })
+	waitGroup.Go(func() { (&linkKeeper{Proxy: p}).maintainLink(ctx) })
 	ticker := time.NewTicker(taskInterval)
 	defer ticker.Stop()
 	for {
@@ -128,7 +128,7 @@ func (p *Proxy) CheckReady(ctx context.Context) error {
 	if l == nil {
 		return errNoReplica
 	}
-	defer l.release()
+	defer l.releaseReference()
 	return p.upstream.probeReplica(ctx, l)
 }
 
@@ -146,7 +146,7 @@ func (p *Proxy) GetStatus() Status {
 	result := Status{ConnectionCount: p.connectionCount.Load(), Watches: p.hub.GetStatistics()}
 	if l := p.upstream.acquireLink(); l != nil {
 		result.Endpoint = p.options.Endpoints[l.endpointIndex]
-		l.release()
+		l.releaseReference()
 	}
 	return result
 }

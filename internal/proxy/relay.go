@@ -45,7 +45,7 @@ func (r *relay) openUpstream(batch *rpc.Batch, l *link, method *rpc.Method) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		l.release()
+		l.releaseReference()
 		return
 	}
 	r.link, r.upstream = l, l.conn.OpenStream(batch, method, relayResponses{r})
@@ -122,5 +122,5 @@ func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
 	l := s.relay.link
 	s.relay.mutex.Unlock()
 	s.relay.downstream.Finish(batch, err)
-	l.release()
+	l.releaseReference()
 }

@@ -69,7 +69,7 @@ func (s *renewalService) acceptStream(batch *rpc.Batch, transport rpc.ServerStre
 	client := &keepAliveStream{renewer: r, transport: transport, requiresLeader: requiresLeader(transport)}
 	r.clients[client] = struct{}{}
 	if err := s.proxy.checkAvailability(client.requiresLeader); err != nil {
-		client.finish(batch, err)
+		client.finishStream(batch, err)
 	}
 	return client
 }
@@ -97,7 +97,7 @@ func (s *renewalService) retryRenewals() {
 	s.visitRenewers(func(batch *rpc.Batch, r *renewer) {
 		if !s.proxy.upstream.isAvailable() {
 			for client := range r.clients {
-				client.finish(batch, getUnavailableError(client.requiresLeader))
+				client.finishStream(batch, getUnavailableError(client.requiresLeader))
 			}
 		}
 		r.sendRenewals(batch)
@@ -162,7 +162,7 @@ func (*renewalStream) HandleHalfClose(*rpc.Batch) {}
 func (*renewalStream) HandleWritable(*rpc.Batch)  {}
 
 func (u *renewalStream) HandleClose(batch *rpc.Batch, err error) {
-	defer u.link.release()
+	defer u.link.releaseReference()
 	r := u.renewer
 	r.service.mutex.Lock()
 	defer r.service.mutex.Unlock()
@@ -173,7 +173,7 @@ func (u *renewalStream) HandleClose(batch *rpc.Batch, err error) {
 	r.upstream, r.sentCount = nil, 0
 	if wasRefused {
 		// The error belongs to the first unanswered renewal. Other clients are not affected.
-		r.renewals[0].client.finish(batch, err)
+		r.renewals[0].client.finishStream(batch, err)
 		r.sendRenewals(batch)
 	}
 }
@@ -190,7 +190,7 @@ func (c *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	defer r.service.mutex.Unlock()
 	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
 	if err != nil {
-		c.finish(batch, err)
+		c.finishStream(batch, err)
 	}
 	if c.isClosed {
 		return
@@ -217,19 +217,19 @@ func (c *keepAliveStream) HandleWritable(batch *rpc.Batch) {
 func (c *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
 	c.renewer.service.mutex.Lock()
 	defer c.renewer.service.mutex.Unlock()
-	c.finish(batch, err)
+	c.finishStream(batch, err)
 }
 
 func (c *keepAliveStream) updateFlow(batch *rpc.Batch) {
 	if c.isHalfClosed && c.pendingCount == 0 {
-		c.finish(batch, nil)
+		c.finishStream(batch, nil)
 	} else if shouldPause := c.pendingCount >= maxPendingRenewals || !c.transport.IsWritable(); shouldPause != c.isPaused {
 		c.isPaused = shouldPause
 		c.transport.SetReceivePaused(batch, shouldPause)
 	}
 }
 
-func (c *keepAliveStream) finish(batch *rpc.Batch, err error) {
+func (c *keepAliveStream) finishStream(batch *rpc.Batch, err error) {
 	if c.isClosed {
 		return
 	}

@@ -74,12 +74,12 @@ func (s *subscription) openStream() {
 		}
 	}
 	s.sendProgressRequest()
-	s.stream.flush()
+	s.stream.flushRequests()
 }
 
 func (s *subscription) closeStream() {
 	if s.stream != nil {
-		s.stream.close()
+		s.stream.cancelStream()
 	}
 	s.stream = nil
 	clear(s.createdSources)
@@ -101,7 +101,7 @@ func (s *subscription) createSourceWatch(source *rangeSource) {
 
 func (s *subscription) flushRequests() {
 	if s.stream != nil {
-		s.stream.flush()
+		s.stream.flushRequests()
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *subscription) removeSource(source *rangeSource) {
 	if s.createdSources[source.watchID] == source {
 		delete(s.createdSources, source.watchID)
 		s.stream.sendCancel(source.watchID)
-		s.stream.flush()
+		s.stream.flushRequests()
 	}
 }
 
@@ -150,7 +150,7 @@ func (s *subscription) sendProgressRequest() {
 		maps.Copy(s.sentRefreshes, s.nextRefreshes)
 		clear(s.nextRefreshes)
 		s.stream.sendProgressRequest()
-		s.stream.flush()
+		s.stream.flushRequests()
 	}
 }
 

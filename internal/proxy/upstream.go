@@ -28,7 +28,7 @@ type link struct {
 	referenceCount atomic.Int64
 }
 
-func (l *link) release() {
+func (l *link) releaseReference() {
 	if l.referenceCount.Add(-1) == 0 {
 		l.conn.Close()
 	}
@@ -112,7 +112,7 @@ func (u *upstream) replaceLink(next *link) {
 	}
 	batch.Flush()
 	if previous != nil {
-		previous.release()
+		previous.releaseReference()
 	}
 }
 

@@ -55,8 +55,8 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// validate also removes the schemes of the listen addresses: the TLS flags alone decide about TLS.
-func (c *Config) validate() error {
+// validateFlags also removes the schemes of the listen addresses: the TLS flags alone decide about TLS.
+func (c *Config) validateFlags() error {
 	c.ListenClient, c.ListenPeer = peer.StripScheme(c.ListenClient), peer.StripScheme(c.ListenPeer)
 	if err := peer.ValidateName(c.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)

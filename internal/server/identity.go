@@ -69,7 +69,7 @@ func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Direct
 		if waitServer != nil {
 			return
 		}
-		// After an error, the next round tries again, and serve reports it in the end.
+		// After an error, the next round tries again, and serveClients reports it in the end.
 		if clientListener, err := s.listenForClients(); err == nil {
 			waitServer = s.newWaitServer(func(context.Context) error { return *waitReason.Load() })
 			serving.Go(func() error { return waitServer.Serve(clientListener) })

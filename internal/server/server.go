@@ -47,7 +47,7 @@ type server struct {
 // Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
 // It returns early after a disk error, divergence or the member's removal.
 func Run(ctx context.Context, config Config) error {
-	err := config.validate()
+	err := config.validateFlags()
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := s.openReplica(identity); err != nil {
 		return err
 	}
-	return s.serve(ctx)
+	return s.serveClients(ctx)
 }
 
 func (s *server) openReplica(identity peer.Identity) error {
@@ -146,8 +146,8 @@ func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, useGRPC
 	})
 }
 
-// serve opens the client port only now, so that clients try another replica while this one loads its data.
-func (s *server) serve(ctx context.Context) error {
+// serveClients opens the client port only now, so that clients try another replica while this one loads its data.
+func (s *server) serveClients(ctx context.Context) error {
 	clientListener, err := s.listenForClients()
 	if err != nil {
 		return errors.Join(err, s.replica.Close())

@@ -31,13 +31,13 @@ type RangeRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *RangeRequest) Decode(message []byte) error {
-	if err := r.decode(message); err != nil {
+	if err := r.decodeFields(message); err != nil {
 		return err
 	}
-	return r.validate()
+	return r.validateFields()
 }
 
-func (r *RangeRequest) decode(message []byte) error {
+func (r *RangeRequest) decodeFields(message []byte) error {
 	*r = RangeRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -73,7 +73,7 @@ func (r *RangeRequest) decode(message []byte) error {
 	return reader.GetError()
 }
 
-func (r *RangeRequest) validate() error {
+func (r *RangeRequest) validateFields() error {
 	if len(r.Key) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}
@@ -103,13 +103,13 @@ type PutRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *PutRequest) Decode(message []byte) error {
-	if err := r.decode(message); err != nil {
+	if err := r.decodeFields(message); err != nil {
 		return err
 	}
-	return r.validate()
+	return r.validateFields()
 }
 
-func (r *PutRequest) decode(message []byte) error {
+func (r *PutRequest) decodeFields(message []byte) error {
 	*r = PutRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -131,7 +131,7 @@ func (r *PutRequest) decode(message []byte) error {
 	return reader.GetError()
 }
 
-func (r *PutRequest) validate() error {
+func (r *PutRequest) validateFields() error {
 	switch {
 	case len(r.Key) == 0:
 		return rpctypes.ErrGRPCEmptyKey
@@ -151,13 +151,13 @@ type DeleteRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *DeleteRequest) Decode(message []byte) error {
-	if err := r.decode(message); err != nil {
+	if err := r.decodeFields(message); err != nil {
 		return err
 	}
-	return r.validate()
+	return r.validateFields()
 }
 
-func (r *DeleteRequest) decode(message []byte) error {
+func (r *DeleteRequest) decodeFields(message []byte) error {
 	*r = DeleteRequest{}
 	reader := NewReader(message)
 	for reader.Next() {
@@ -173,7 +173,7 @@ func (r *DeleteRequest) decode(message []byte) error {
 	return reader.GetError()
 }
 
-func (r *DeleteRequest) validate() error {
+func (r *DeleteRequest) validateFields() error {
 	if len(r.Key) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}

@@ -23,7 +23,7 @@ type Compare struct {
 	Number int64
 }
 
-func (c *Compare) decode(message []byte) error {
+func (c *Compare) decodeFields(message []byte) error {
 	// The operand fields have consecutive numbers, in the order of the targets.
 	const firstOperandField = 4
 	*c = Compare{}
@@ -71,21 +71,21 @@ type Operation struct {
 	Txn    *TxnRequest
 }
 
-func (o *Operation) decode(message []byte, depth int, elementCount *int) error {
+func (o *Operation) decodeFields(message []byte, depth int, elementCount *int) error {
 	o.Kind, o.Txn = 0, nil
 	reader := NewReader(message)
 	for reader.Next() {
 		var err error
 		switch reader.Tag {
 		case 1<<3 | BytesType:
-			o.Kind, err = OperationRange, o.Range.decode(reader.Bytes)
+			o.Kind, err = OperationRange, o.Range.decodeFields(reader.Bytes)
 		case 2<<3 | BytesType:
-			o.Kind, err = OperationPut, o.Put.decode(reader.Bytes)
+			o.Kind, err = OperationPut, o.Put.decodeFields(reader.Bytes)
 		case 3<<3 | BytesType:
-			o.Kind, err = OperationDelete, o.Delete.decode(reader.Bytes)
+			o.Kind, err = OperationDelete, o.Delete.decodeFields(reader.Bytes)
 		case 4<<3 | BytesType:
 			o.Kind, o.Txn = OperationTxn, new(TxnRequest)
-			err = o.Txn.decode(reader.Bytes, depth+1, elementCount)
+			err = o.Txn.decodeFields(reader.Bytes, depth+1, elementCount)
 		}
 		if err != nil {
 			return err
@@ -104,13 +104,13 @@ type TxnRequest struct {
 // that is invalid in every state, except for what CheckDuplicateKeys finds.
 func (t *TxnRequest) Decode(message []byte) error {
 	elementCount := 0
-	if err := t.decode(message, 0, &elementCount); err != nil {
+	if err := t.decodeFields(message, 0, &elementCount); err != nil {
 		return err
 	}
-	return t.validate(MaxTxnOperations)
+	return t.validateFields(MaxTxnOperations)
 }
 
-func (t *TxnRequest) decode(message []byte, depth int, elementCount *int) error {
+func (t *TxnRequest) decodeFields(message []byte, depth int, elementCount *int) error {
 	if depth > MaxTxnOperations {
 		return rpctypes.ErrGRPCTooManyOps
 	}
@@ -120,11 +120,11 @@ func (t *TxnRequest) decode(message []byte, depth int, elementCount *int) error 
 		var err error
 		switch reader.Tag {
 		case 1<<3 | BytesType:
-			err = appendElement(&t.Compares).decode(reader.Bytes)
+			err = appendElement(&t.Compares).decodeFields(reader.Bytes)
 		case 2<<3 | BytesType:
-			err = appendElement(&t.Success).decode(reader.Bytes, depth, elementCount)
+			err = appendElement(&t.Success).decodeFields(reader.Bytes, depth, elementCount)
 		case 3<<3 | BytesType:
-			err = appendElement(&t.Failure).decode(reader.Bytes, depth, elementCount)
+			err = appendElement(&t.Failure).decodeFields(reader.Bytes, depth, elementCount)
 		}
 		if err != nil {
 			return err
@@ -157,7 +157,7 @@ func (t *TxnRequest) GetBranches() [2][]Operation {
 	return [2][]Operation{t.Success, t.Failure}
 }
 
-func (t *TxnRequest) validate(maxOperations int) error {
+func (t *TxnRequest) validateFields(maxOperations int) error {
 	remainingOperations := maxOperations - t.getLongestListLength()
 	if remainingOperations < 0 {
 		return rpctypes.ErrGRPCTooManyOps
@@ -169,7 +169,7 @@ func (t *TxnRequest) validate(maxOperations int) error {
 	}
 	for _, branch := range t.GetBranches() {
 		for index := range branch {
-			if err := branch[index].validate(remainingOperations); err != nil {
+			if err := branch[index].validateFields(remainingOperations); err != nil {
 				return err
 			}
 		}
@@ -177,16 +177,16 @@ func (t *TxnRequest) validate(maxOperations int) error {
 	return nil
 }
 
-func (o *Operation) validate(maxOperations int) error {
+func (o *Operation) validateFields(maxOperations int) error {
 	switch o.Kind {
 	case OperationRange:
-		return o.Range.validate()
+		return o.Range.validateFields()
 	case OperationPut:
-		return o.Put.validate()
+		return o.Put.validateFields()
 	case OperationDelete:
-		return o.Delete.validate()
+		return o.Delete.validateFields()
 	case OperationTxn:
-		return o.Txn.validate(maxOperations)
+		return o.Txn.validateFields(maxOperations)
 	}
 	return rpctypes.ErrGRPCKeyNotFound
 }

@@ -36,7 +36,7 @@ func FuzzRangeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected pb.RangeRequest
 		var actual RangeRequest
-		expectedErr, actualErr := proto.Unmarshal(data, &expected), actual.decode(data)
+		expectedErr, actualErr := proto.Unmarshal(data, &expected), actual.decodeFields(data)
 		if (expectedErr == nil) != (actualErr == nil) {
 			t.Fatalf("error is %v, expected %v", actualErr, expectedErr)
 		}

@@ -178,7 +178,7 @@ func TestTokenExpiresAndClientRefreshesIt(t *testing.T) {
 	_, err := alice.Put(t.Context(), "jobs/1", "queued")
 	requireEtcdError(t, "put with a refreshed token", err, nil)
 	if response := <-events; len(response.Events) != 1 {
-		t.Fatalf("the open watch got %d events and error %v, expected the put", len(response.Events), response.Err())
+		t.Fatalf("the open watch received %d events and error %v, expected the put", len(response.Events), response.Err())
 	}
 }
 
@@ -239,7 +239,7 @@ func TestRevocationEndsOpenStreams(t *testing.T) {
 		_, err = root.Put(t.Context(), "jobs/2", "confidential")
 		requireEtcdError(t, "put", err, nil)
 		if response := <-events; len(response.Events) > 0 || !strings.Contains(fmt.Sprint(response.Err()), "permission denied") {
-			t.Fatalf("%s: the watch got %v and error %v, expected permission denied", endpoint.Name, response.Events, response.Err())
+			t.Fatalf("%s: the watch received %v and error %v, expected permission denied", endpoint.Name, response.Events, response.Err())
 		}
 		requireEtcdError(t, "renewal after the revocation", renewLease(), rpctypes.ErrGRPCPermissionDenied)
 	}

@@ -46,7 +46,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path)
 	requireOutput(t, `"lease_count":3`, cluster.RunQuorate, "snapshot", "inspect", "--json", path)
-	if failures := load.finish(source.Replicas); len(failures) > 0 {
+	if failures := load.finishLoad(source.Replicas); len(failures) > 0 {
 		t.Errorf("%d requests failed, expected none", len(failures))
 	}
 	highestToken := putValue(t, load.client, "later", "")

@@ -182,8 +182,8 @@ func (l *checkedLoad) waitForProgress() {
 	})
 }
 
-// finish stops the load, checks its writes and leases on replicas, and returns the requests that failed.
-func (l *checkedLoad) finish(replicas []*cluster.Replica) []error {
+// finishLoad stops the load, checks its writes and leases on replicas, and returns the requests that failed.
+func (l *checkedLoad) finishLoad(replicas []*cluster.Replica) []error {
 	l.t.Helper()
 	l.waitForProgress()
 	l.stopWorkers()

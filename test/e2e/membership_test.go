@@ -73,7 +73,7 @@ func TestGrowFromThreeToFiveUnderLoad(t *testing.T) {
 		// Only five voters survive this.
 		original[0].Kill()
 		original[1].Kill()
-		load.finish(c.Replicas[2:])
+		load.finishLoad(c.Replicas[2:])
 	})
 }
 
@@ -99,7 +99,7 @@ func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
 			requireRemovalExit(t, old)
 			load.waitForProgress()
 		}
-		load.finish(c.Replicas)
+		load.finishLoad(c.Replicas)
 	})
 }
 
@@ -115,7 +115,7 @@ func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
 			replica.WaitUntilReady()
 			load.waitForProgress()
 		}
-		if failures := load.finish(c.Replicas); len(failures) > 0 {
+		if failures := load.finishLoad(c.Replicas); len(failures) > 0 {
 			t.Errorf("%d requests failed, expected none", len(failures))
 		}
 	})
@@ -130,7 +130,7 @@ func TestEtcdctlRemovesLeaderUnderLoad(t *testing.T) {
 	requireNoError(t, err)
 	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", status.Leader))
 	requireRemovalExit(t, leader)
-	load.finish(c.ListReplicasExcept(leader))
+	load.finishLoad(c.ListReplicasExcept(leader))
 
 	// The same machine can rejoin as a new member.
 	leader.WipeDisk()

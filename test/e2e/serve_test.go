@@ -41,7 +41,7 @@ func TestSameCommandRestartsReplicaWhateverHappenedToItsDisk(t *testing.T) {
 		load.waitForProgress()
 		c.StartAll()
 	}
-	load.finish(c.Replicas)
+	load.finishLoad(c.Replicas)
 }
 
 func TestTrustDiskEndsWaitAfterMajorityReboot(t *testing.T) {

@@ -13,86 +13,86 @@ import (
 	"quorate/test/fault/audit"
 )
 
-// The faults in this file leave the replicas other than their victims as a working majority, unless they say otherwise.
+// The faults in this file leave the replicas other than their targets as a working majority, unless they say otherwise.
 // Each checks that this majority serves writes, and ends with a healthy cluster.
 
-// holdFault waits for duration, and until the replicas other than victims serve writes.
-func (h *harness) holdFault(duration time.Duration, victims ...*cluster.Replica) {
+// holdFault waits for duration, and until the replicas other than targets serve writes.
+func (h *harness) holdFault(duration time.Duration, targets ...*cluster.Replica) {
 	h.t.Helper()
 	time.Sleep(duration)
-	h.waitForWrites(h.ListReplicasExcept(victims...)...)
+	h.waitForWrites(h.ListReplicasExcept(targets...)...)
 }
 
-func killReplicas(victims ...*cluster.Replica) {
-	for _, victim := range victims {
-		victim.SendSignal(syscall.SIGKILL)
+func killReplicas(targets ...*cluster.Replica) {
+	for _, target := range targets {
+		target.SendSignal(syscall.SIGKILL)
 	}
-	for _, victim := range victims {
-		victim.WaitForExit()
+	for _, target := range targets {
+		target.WaitForExit()
 	}
 }
 
-func (h *harness) killAndRestart(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("kill %s", formatNames(victims))
-	killReplicas(victims...)
-	h.holdFault(duration, victims...)
+func (h *harness) killAndRestart(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("kill %s", formatNames(targets))
+	killReplicas(targets...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-func (h *harness) stopAndRestart(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("shut down %s", formatNames(victims))
-	for _, victim := range victims {
-		victim.Stop()
+func (h *harness) stopAndRestart(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("shut down %s", formatNames(targets))
+	for _, target := range targets {
+		target.Stop()
 	}
-	h.holdFault(duration, victims...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-func (h *harness) pauseAndResume(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("pause %s", formatNames(victims))
-	for _, victim := range victims {
-		victim.Pause()
+func (h *harness) pauseAndResume(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("pause %s", formatNames(targets))
+	for _, target := range targets {
+		target.Pause()
 	}
-	h.holdFault(duration, victims...)
-	for _, victim := range victims {
-		victim.Resume()
+	h.holdFault(duration, targets...)
+	for _, target := range targets {
+		target.Resume()
 	}
 	h.restoreCluster()
 }
 
-// cutAndRestore cuts links, which must leave the victims without a majority. Clients still reach them.
-func (h *harness) cutAndRestore(duration time.Duration, victims []*cluster.Replica, links []link) {
-	h.logStep("isolate %s by cutting %d links, the first %v", formatNames(victims), len(links), links[0])
+// cutAndRestore cuts links, which must leave the targets without a majority. Clients still reach them.
+func (h *harness) cutAndRestore(duration time.Duration, targets []*cluster.Replica, links []link) {
+	h.logStep("isolate %s by cutting %d links, the first %v", formatNames(targets), len(links), links[0])
 	h.network.cutLinks(links...)
-	endIsolation := h.beginIsolation(victims...)
-	h.holdFault(duration, victims...)
+	endIsolation := h.beginIsolation(targets...)
+	h.holdFault(duration, targets...)
 	endIsolation()
 	h.restoreCluster()
 }
 
-func (h *harness) partitionBothWays(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutAndRestore(duration, victims, listLinksBetween(victims, h.ListReplicasExcept(victims...)))
+func (h *harness) partitionBothWays(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutAndRestore(duration, targets, listLinksBetween(targets, h.ListReplicasExcept(targets...)))
 }
 
-func (h *harness) cutIncomingLinks(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutAndRestore(duration, victims, listLinks(h.ListReplicasExcept(victims...), victims))
+func (h *harness) cutIncomingLinks(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutAndRestore(duration, targets, listLinks(h.ListReplicasExcept(targets...), targets))
 }
 
-func (h *harness) cutOutgoingLinks(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutAndRestore(duration, victims, listLinks(victims, h.ListReplicasExcept(victims...)))
+func (h *harness) cutOutgoingLinks(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutAndRestore(duration, targets, listLinks(targets, h.ListReplicasExcept(targets...)))
 }
 
-// listAllLinks returns the links whose loss cuts the victims off from peers and clients alike.
-func (h *harness) listAllLinks(victims ...*cluster.Replica) []link {
-	links := listLinksBetween(victims, h.ListReplicasExcept(victims...))
-	for _, victim := range victims {
-		links = append(links, link{from: h.network.getClientHost(), to: victim.Host})
+// listAllLinks returns the links whose loss cuts the targets off from peers and clients alike.
+func (h *harness) listAllLinks(targets ...*cluster.Replica) []link {
+	links := listLinksBetween(targets, h.ListReplicasExcept(targets...))
+	for _, target := range targets {
+		links = append(links, link{from: h.network.getClientHost(), to: target.Host})
 	}
 	return links
 }
 
-func (h *harness) disconnectHosts(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutAndRestore(duration, victims, h.listAllLinks(victims...))
+func (h *harness) disconnectHosts(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutAndRestore(duration, targets, h.listAllLinks(targets...))
 }
 
 // partitionWithBridge separates the first two replicas from the last two. The middle one reaches all, and must serve.
@@ -103,38 +103,38 @@ func (h *harness) partitionWithBridge(duration time.Duration, replicas []*cluste
 	h.restoreCluster()
 }
 
-func (h *harness) losePackets(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("lose 20%% of the packets of %s", formatNames(victims))
-	h.network.dropPackets(20, listLinksBetween(victims, h.ListReplicasExcept(victims...))...)
-	h.holdFault(duration, victims...)
+func (h *harness) losePackets(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("lose 20%% of the packets of %s", formatNames(targets))
+	h.network.dropPackets(20, listLinksBetween(targets, h.ListReplicasExcept(targets...))...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-// cutPower drops the victims' unsynced data and their witnesses, and leaves them stopped.
-func (h *harness) cutPower(victims ...*cluster.Replica) {
-	h.logStep("cut the power of %s", formatNames(victims))
-	for _, victim := range victims {
-		h.disks[victim].failIO()
+// cutPower drops the targets' unsynced data and their witnesses, and leaves them stopped.
+func (h *harness) cutPower(targets ...*cluster.Replica) {
+	h.logStep("cut the power of %s", formatNames(targets))
+	for _, target := range targets {
+		h.disks[target].failIO()
 	}
-	killReplicas(victims...)
-	for _, victim := range victims {
-		victim.RemoveWitness()
-		h.disks[victim].remountImage()
+	killReplicas(targets...)
+	for _, target := range targets {
+		target.RemoveWitness()
+		h.disks[target].remountImage()
 	}
 }
 
-func (h *harness) rebootHosts(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutPower(victims...)
-	h.holdFault(duration, victims...)
+func (h *harness) rebootHosts(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutPower(targets...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-// stallDisksDuring blocks the victims' writes while holdFault runs.
-func (h *harness) stallDisksDuring(victims []*cluster.Replica, holdFault func()) {
-	h.logStep("stall the disks of %s", formatNames(victims))
+// stallDisksDuring blocks the targets' writes while holdFault runs.
+func (h *harness) stallDisksDuring(targets []*cluster.Replica, holdFault func()) {
+	h.logStep("stall the disks of %s", formatNames(targets))
 	var resumeFunctions []func()
-	for _, victim := range victims {
-		resumeFunctions = append(resumeFunctions, h.disks[victim].stallWrites())
+	for _, target := range targets {
+		resumeFunctions = append(resumeFunctions, h.disks[target].stallWrites())
 	}
 	holdFault()
 	for _, resumeWrites := range resumeFunctions {
@@ -143,13 +143,13 @@ func (h *harness) stallDisksDuring(victims []*cluster.Replica, holdFault func())
 	h.restoreCluster()
 }
 
-func (h *harness) stallDisks(duration time.Duration, victims ...*cluster.Replica) {
-	h.stallDisksDuring(victims, func() { h.holdFault(duration, victims...) })
+func (h *harness) stallDisks(duration time.Duration, targets ...*cluster.Replica) {
+	h.stallDisksDuring(targets, func() { h.holdFault(duration, targets...) })
 }
 
 // stallMajority stalls three to five disks. No write or renewal may succeed, but reads need no disk.
-func (h *harness) stallMajority(duration time.Duration, victims ...*cluster.Replica) {
-	h.stallDisksDuring(victims, func() {
+func (h *harness) stallMajority(duration time.Duration, targets ...*cluster.Replica) {
+	h.stallDisksDuring(targets, func() {
 		startTime := h.recorder.ReadClock()
 		time.Sleep(duration)
 		for _, address := range h.GetEndpoints() {
@@ -158,88 +158,88 @@ func (h *harness) stallMajority(duration time.Duration, victims ...*cluster.Repl
 	})
 }
 
-// failDisks expects each victim to exit at its first I/O error.
-func (h *harness) failDisks(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("fail the disks of %s", formatNames(victims))
-	for _, victim := range victims {
-		h.disks[victim].failIO()
+// failDisks expects each target to exit at its first I/O error.
+func (h *harness) failDisks(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("fail the disks of %s", formatNames(targets))
+	for _, target := range targets {
+		h.disks[target].failIO()
 	}
-	for _, victim := range victims {
-		if exitCode := victim.WaitForExit(); exitCode <= 0 {
-			h.t.Errorf("exit code of %s after an I/O error is %d, expected a positive one", victim.Name, exitCode)
+	for _, target := range targets {
+		if exitCode := target.WaitForExit(); exitCode <= 0 {
+			h.t.Errorf("exit code of %s after an I/O error is %d, expected a positive one", target.Name, exitCode)
 		}
-		h.disks[victim].remountImage()
+		h.disks[target].remountImage()
 	}
-	h.holdFault(duration, victims...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-// fillDisks writes large values until each victim has used its preallocated WAL and reports the full disk.
-func (h *harness) fillDisks(duration time.Duration, victims ...*cluster.Replica) {
+// fillDisks writes large values until each target has used its preallocated WAL and reports the full disk.
+func (h *harness) fillDisks(duration time.Duration, targets ...*cluster.Replica) {
 	const errorText = "no space left on device"
-	h.logStep("fill the disks of %s", formatNames(victims))
+	h.logStep("fill the disks of %s", formatNames(targets))
 	value := strings.Repeat("v", 1<<20)
-	for _, victim := range victims {
-		initialCount := strings.Count(victim.ReadLog(), errorText)
-		cluster.WaitUntil(h.t, victim.Name+" reports its full disk", func() error {
-			if strings.Count(victim.ReadLog(), errorText) > initialCount {
+	for _, target := range targets {
+		initialCount := strings.Count(target.ReadLog(), errorText)
+		cluster.WaitUntil(h.t, target.Name+" reports its full disk", func() error {
+			if strings.Count(target.ReadLog(), errorText) > initialCount {
 				return nil
 			}
-			h.disks[victim].fillSpace()
+			h.disks[target].fillSpace()
 			return errors.Join(errors.New("its log has no such error"), putValue(h.client, "/bulk", value))
 		})
 	}
-	h.holdFault(duration, victims...)
-	for _, victim := range victims {
-		h.disks[victim].freeSpace()
+	h.holdFault(duration, targets...)
+	for _, target := range targets {
+		h.disks[target].freeSpace()
 	}
 	h.restoreCluster()
 }
 
-// replaceDisks stops the victims, and restarts them after changeDisk. Their witnesses survive or not, at random.
-func (h *harness) replaceDisks(duration time.Duration, victims []*cluster.Replica, changeDisk func(*cluster.Replica)) {
-	killReplicas(victims...)
-	for _, victim := range victims {
-		if changeDisk(victim); h.random.IntN(2) == 0 {
-			victim.RemoveWitness()
+// replaceDisks stops the targets, and restarts them after changeDisk. Their witnesses survive or not, at random.
+func (h *harness) replaceDisks(duration time.Duration, targets []*cluster.Replica, changeDisk func(*cluster.Replica)) {
+	killReplicas(targets...)
+	for _, target := range targets {
+		if changeDisk(target); h.random.IntN(2) == 0 {
+			target.RemoveWitness()
 		}
 	}
-	h.holdFault(duration, victims...)
+	h.holdFault(duration, targets...)
 	h.restoreCluster()
 }
 
-func (h *harness) wipeDisks(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("wipe the disks of %s", formatNames(victims))
-	h.replaceDisks(duration, victims, (*cluster.Replica).WipeDisk)
+func (h *harness) wipeDisks(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("wipe the disks of %s", formatNames(targets))
+	h.replaceDisks(duration, targets, (*cluster.Replica).WipeDisk)
 }
 
-func (h *harness) damageLogs(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("damage the WAL of %s", formatNames(victims))
-	h.replaceDisks(duration, victims, func(victim *cluster.Replica) { damageFiles(h.t, victim, replica.WALDirectoryName) })
+func (h *harness) damageLogs(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("damage the WAL of %s", formatNames(targets))
+	h.replaceDisks(duration, targets, func(target *cluster.Replica) { damageFiles(h.t, target, replica.WALDirectoryName) })
 }
 
-func (h *harness) damageSnapshots(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("damage the snapshots of %s", formatNames(victims))
-	h.replaceDisks(duration, victims, func(victim *cluster.Replica) { damageFiles(h.t, victim, replica.SnapshotDirectoryName) })
+func (h *harness) damageSnapshots(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("damage the snapshots of %s", formatNames(targets))
+	h.replaceDisks(duration, targets, func(target *cluster.Replica) { damageFiles(h.t, target, replica.SnapshotDirectoryName) })
 }
 
-// copyDisks restarts the victims, and returns copies of their disks from while they were stopped.
-func (h *harness) copyDisks(victims ...*cluster.Replica) map[*cluster.Replica]string {
+// copyDisks restarts the targets, and returns copies of their disks from while they were stopped.
+func (h *harness) copyDisks(targets ...*cluster.Replica) map[*cluster.Replica]string {
 	copies := map[*cluster.Replica]string{}
-	killReplicas(victims...)
-	for _, victim := range victims {
-		copies[victim] = victim.CopyDisk()
+	killReplicas(targets...)
+	for _, target := range targets {
+		copies[target] = target.CopyDisk()
 	}
 	h.restoreCluster()
 	return copies
 }
 
-func (h *harness) rollBackDisks(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("copy and then roll back the disks of %s", formatNames(victims))
-	copies := h.copyDisks(victims...)
-	h.replaceDisks(duration, victims, func(victim *cluster.Replica) {
-		victim.RestoreDisk(copies[victim])
-		requireNoError(h.t, os.RemoveAll(copies[victim]))
+func (h *harness) rollBackDisks(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("copy and then roll back the disks of %s", formatNames(targets))
+	copies := h.copyDisks(targets...)
+	h.replaceDisks(duration, targets, func(target *cluster.Replica) {
+		target.RestoreDisk(copies[target])
+		requireNoError(h.t, os.RemoveAll(copies[target]))
 	})
 }
 
@@ -263,17 +263,17 @@ func (h *harness) transferLeadership(_ time.Duration, targets ...*cluster.Replic
 	}
 }
 
-// removeAndAddMembers removes the victims one by one, and adds them again with empty disks.
-func (h *harness) removeAndAddMembers(duration time.Duration, victims ...*cluster.Replica) {
-	for _, victim := range victims {
-		h.runMemberCommand("no member has the name", "remove", victim.Name)
-		victim.WaitForExit()
+// removeAndAddMembers removes the targets one by one, and adds them again with empty disks.
+func (h *harness) removeAndAddMembers(duration time.Duration, targets ...*cluster.Replica) {
+	for _, target := range targets {
+		h.runMemberCommand("no member has the name", "remove", target.Name)
+		target.WaitForExit()
 	}
-	h.holdFault(duration, victims...)
-	for _, victim := range victims {
-		victim.WipeDisk()
-		victim.Start()
-		h.runMemberCommand("", "add", victim.Name, victim.PeerAddress)
+	h.holdFault(duration, targets...)
+	for _, target := range targets {
+		target.WipeDisk()
+		target.Start()
+		h.runMemberCommand("", "add", target.Name, target.PeerAddress)
 	}
 	h.restoreCluster()
 }
@@ -286,16 +286,16 @@ func (h *harness) restartProxy() {
 }
 
 // killMajority kills three to five replicas. No replica may serve until they return.
-func (h *harness) killMajority(duration time.Duration, victims ...*cluster.Replica) {
-	h.logStep("kill the majority %s", formatNames(victims))
-	killReplicas(victims...)
+func (h *harness) killMajority(duration time.Duration, targets ...*cluster.Replica) {
+	h.logStep("kill the majority %s", formatNames(targets))
+	killReplicas(targets...)
 	h.requireRefusal(duration)
 	h.restoreCluster()
 }
 
 // rebootMajority cuts the power of three to five replicas. No replica may serve until they return.
-func (h *harness) rebootMajority(duration time.Duration, victims ...*cluster.Replica) {
-	h.cutPower(victims...)
+func (h *harness) rebootMajority(duration time.Duration, targets ...*cluster.Replica) {
+	h.cutPower(targets...)
 	h.requireRefusal(duration)
 	h.restoreCluster()
 }

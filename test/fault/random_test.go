@@ -7,7 +7,7 @@ import (
 	"quorate/test/cluster"
 )
 
-type faultFunc func(h *harness, duration time.Duration, victims ...*cluster.Replica)
+type faultFunc func(h *harness, duration time.Duration, targets ...*cluster.Replica)
 
 var minorityFaults = []faultFunc{
 	(*harness).killAndRestart, (*harness).stopAndRestart, (*harness).pauseAndResume, (*harness).rebootHosts,
@@ -52,8 +52,8 @@ func (h *harness) injectRandomFault() {
 }
 
 // injectOverlappingFaults does not wait for recovery between faults, so they hit elections, start-up and catch-up.
-// Any replica may crash, pause or be cut off. Only diskVictims lose their disks.
-func (h *harness) injectOverlappingFaults(diskVictims []*cluster.Replica) {
+// Any replica may crash, pause or be cut off. Only diskTargets lose their disks.
+func (h *harness) injectOverlappingFaults(diskTargets []*cluster.Replica) {
 	const stepCount, maxStepInterval = 10, 600 * time.Millisecond
 	for range stepCount {
 		replica := h.Replicas[h.random.IntN(replicaCount)]
@@ -66,11 +66,11 @@ func (h *harness) injectOverlappingFaults(diskVictims []*cluster.Replica) {
 			h.cutPower(replica)
 			replica.Start()
 		case 2:
-			victim := diskVictims[h.random.IntN(len(diskVictims))]
-			h.logStep("overlapping: wipe %s", victim.Name)
-			victim.Kill()
-			victim.WipeDisk()
-			victim.Start()
+			target := diskTargets[h.random.IntN(len(diskTargets))]
+			h.logStep("overlapping: wipe %s", target.Name)
+			target.Kill()
+			target.WipeDisk()
+			target.Start()
 		case 3:
 			h.logStep("overlapping: pause %s", replica.Name)
 			replica.Pause()

@@ -65,14 +65,14 @@ func TestLostDiskFormsNoQuorumWithLaggards(t *testing.T) {
 	runScenario(t, func(h *harness) {
 		for _, isDiskEmpty := range []bool{false, true} {
 			replicas := h.shuffleReplicas(2)
-			laggards, victim, writers := replicas[:2], replicas[2], replicas[2:]
-			oldDisk := h.copyDisks(victim)[victim]
+			laggards, target, writers := replicas[:2], replicas[2], replicas[2:]
+			oldDisk := h.copyDisks(target)[target]
 			h.logStep("%s commit writes without %s", formatNames(writers), formatNames(laggards))
 			killReplicas(laggards...)
 			h.waitForWrites(writers...)
 			killReplicas(writers...)
-			if victim.RestoreDisk(oldDisk); isDiskEmpty {
-				victim.WipeDisk()
+			if target.RestoreDisk(oldDisk); isDiskEmpty {
+				target.WipeDisk()
 			}
 			for _, replica := range replicas[:3] {
 				replica.Start()

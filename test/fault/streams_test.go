@@ -101,13 +101,13 @@ func TestStreamsOnCutOffReplicaEnd(t *testing.T) {
 	runScenario(t, func(h *harness) {
 		const ttlSeconds = 10
 		ctx := newTimeoutContext(h.t)
-		victims := h.shuffleReplicas(0)[:2]
+		targets := h.shuffleReplicas(0)[:2]
 		var lostLeases []chan struct{}
 		var watches []etcdserverpb.Watch_WatchClient
-		for _, victim := range victims {
-			watches = append(watches, openWatch(h.t, &victim.Endpoint, "/idle", 0))
-			// The stock client opens its keepalive stream on the victim, and only then learns of the other replicas.
-			client := victim.NewClient()
+		for _, target := range targets {
+			watches = append(watches, openWatch(h.t, &target.Endpoint, "/idle", 0))
+			// The stock client opens its keepalive stream on the target, and only then learns of the other replicas.
+			client := target.NewClient()
 			lease, err := client.Grant(ctx, ttlSeconds)
 			requireNoError(h.t, err)
 			renewals, err := client.KeepAlive(ctx, lease.ID)
@@ -123,17 +123,17 @@ func TestStreamsOnCutOffReplicaEnd(t *testing.T) {
 			}()
 		}
 
-		h.logStep("isolate %s", formatNames(victims))
-		h.network.cutLinks(listLinksBetween(victims, h.ListReplicasExcept(victims...))...)
-		endIsolation := h.beginIsolation(victims...)
-		h.holdFault((ttlSeconds+2)*time.Second, victims...)
-		for index, victim := range victims {
+		h.logStep("isolate %s", formatNames(targets))
+		h.network.cutLinks(listLinksBetween(targets, h.ListReplicasExcept(targets...))...)
+		endIsolation := h.beginIsolation(targets...)
+		h.holdFault((ttlSeconds+2)*time.Second, targets...)
+		for index, target := range targets {
 			if _, err := watches[index].Recv(); status.Code(err) != codes.Unavailable {
-				h.t.Errorf("the watch stream on %s ended with %v, expected Unavailable", victim.Name, err)
+				h.t.Errorf("the watch stream on %s ended with %v, expected Unavailable", target.Name, err)
 			}
 			select {
 			case <-lostLeases[index]:
-				h.t.Errorf("the stock client lost the lease that it renewed on %s", victim.Name)
+				h.t.Errorf("the stock client lost the lease that it renewed on %s", target.Name)
 			default:
 			}
 		}

@@ -116,7 +116,7 @@ func checkCompleteness(ctx context.Context, run *driver.Run, keys *driver.KeySet
 				s.ReportViolation(report.WatchIncomplete, "a stream is %d revisions behind the last change, at %d", backlog, finalRevision)
 			}
 			hasLiveStream = hasLiveStream || !w.hasEnded
-			w.end()
+			w.endStream()
 		}
 		for index, revision := range finalRevisions {
 			if hasLiveStream && s.log.keyStates[index].modRevision < revision {
@@ -143,7 +143,7 @@ func (w *stream) getBacklog(finalRevision int64) int64 {
 	return max(0, finalRevision-w.shard.log.getEntry(w.position).revision)
 }
 
-func (w *stream) end() {
+func (w *stream) endStream() {
 	w.hasEnded = true
 	w.call.Close()
 }
@@ -160,7 +160,7 @@ func (w *stream) HandleMessage(message []byte) {
 	case !s.CheckDecoding(response.Decode(message)):
 	case response.IsCanceled:
 		s.CountCancellation(&response)
-		w.end()
+		w.endStream()
 	case response.IsCreated && w.finishSetup != nil:
 		w.finishSetup()
 		w.finishSetup = nil
@@ -169,7 +169,7 @@ func (w *stream) HandleMessage(message []byte) {
 		if end, isValid := s.checkEvents(w.position, &response); isValid {
 			w.recordDeliveries(end)
 		} else {
-			w.end()
+			w.endStream()
 		}
 	}
 }

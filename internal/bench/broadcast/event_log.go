@@ -147,7 +147,7 @@ func (s *broadcastShard) trimLog(limit int) {
 		case w.hasEnded:
 		case endOffset-log.getEntry(w.position).endOffset > maxLogBytes:
 			s.CountError(errCheckerWindow)
-			w.end()
+			w.endStream()
 		default:
 			limit = min(limit, w.position)
 		}

@@ -35,17 +35,17 @@ type Response struct {
 
 // DecodeHeader decodes the header of any response.
 func (r *Response) DecodeHeader(message []byte) error {
-	return r.decode(message, func(*fieldReader) {})
+	return r.decodeFields(message, func(*fieldReader) {})
 }
 
 // DecodeRange decodes a RangeResponse.
 func (r *Response) DecodeRange(message []byte) error {
-	return r.decode(message, r.readRangeField)
+	return r.decodeFields(message, r.readRangeField)
 }
 
 // DecodeTxn decodes a TxnResponse without nested transactions.
 func (r *Response) DecodeTxn(message []byte) error {
-	return r.decode(message, func(field *fieldReader) {
+	return r.decodeFields(message, func(field *fieldReader) {
 		switch field.number {
 		case 2:
 			r.Succeeded = field.integer != 0
@@ -57,7 +57,7 @@ func (r *Response) DecodeTxn(message []byte) error {
 
 // DecodeLease decodes a LeaseGrantResponse or a LeaseKeepAliveResponse.
 func (r *Response) DecodeLease(message []byte) error {
-	return r.decode(message, func(field *fieldReader) {
+	return r.decodeFields(message, func(field *fieldReader) {
 		switch field.number {
 		case 2:
 			r.LeaseID = field.integer
@@ -69,14 +69,14 @@ func (r *Response) DecodeLease(message []byte) error {
 
 // DecodeLock decodes a LockResponse.
 func (r *Response) DecodeLock(message []byte) error {
-	return r.decode(message, func(field *fieldReader) {
+	return r.decodeFields(message, func(field *fieldReader) {
 		if field.number == 2 {
 			r.LockKey = field.bytes
 		}
 	})
 }
 
-func (r *Response) decode(message []byte, readField func(*fieldReader)) error {
+func (r *Response) decodeFields(message []byte, readField func(*fieldReader)) error {
 	*r = Response{KeyValues: r.KeyValues[:0], reader: fieldReader{rest: message}}
 	for r.reader.readField() {
 		if r.reader.number == 1 {

@@ -49,7 +49,7 @@ func newCompareCommand(name, description string, defaultSystems ...string) *cobr
 		Example: "  quorate-bench " + name + " --repeats 3 -- fleet --scale 0.1 + put --clients 1000",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			c.output, c.progress = command.OutOrStdout(), command.ErrOrStderr()
-			return c.execute(command.Context(), arguments)
+			return c.runComparison(command.Context(), arguments)
 		},
 	}
 	flags := command.Flags()
@@ -117,7 +117,7 @@ func (c *comparison) assignCores() error {
 	return nil
 }
 
-func (c *comparison) execute(ctx context.Context, arguments []string) error {
+func (c *comparison) runComparison(ctx context.Context, arguments []string) error {
 	if min(c.cluster.ReplicaCount, c.repeatCount, c.processCount) < 1 || c.cluster.ProxyCount < 0 {
 		return errors.New("--replicas, --repeats and --processes must be positive, and --proxies must not be negative")
 	}

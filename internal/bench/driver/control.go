@@ -56,7 +56,7 @@ func (c *Control) Connect(ctx context.Context) (context.Context, *grpc.ClientCon
 	return c.run.dialer.attachToken(ctx), c.client.ActiveConnection(), nil
 }
 
-func (c *Control) close() {
+func (c *Control) closeConnection() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.client != nil {
@@ -100,7 +100,7 @@ func (c *Control) ReadRange(ctx context.Context, keys codec.Range) (*codec.Respo
 	return response, response.DecodeRange(message)
 }
 
-func (c *Control) authenticate(ctx context.Context) error {
+func (c *Control) fetchToken(ctx context.Context) error {
 	request := &etcdserverpb.AuthenticateRequest{Name: c.run.Options.User, Password: c.run.Options.Password}
 	return c.retryCall(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
 		response, err := etcdserverpb.NewAuthClient(connection).Authenticate(ctx, request)

@@ -43,7 +43,7 @@ func newJSONTransport(dialer *dialer, address string) *jsonTransport {
 	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
 }
 
-func (t *jsonTransport) call(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *jsonTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
 	go func() {
 		response, err := t.postRequest(method, request)
 		deliverResponse(handler, response, err)
@@ -90,7 +90,7 @@ func (t *jsonTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientS
 
 func (t *jsonTransport) getDone() <-chan struct{} { return nil }
 
-func (t *jsonTransport) close() {
+func (t *jsonTransport) closeConnection() {
 	t.cancel()
 	t.pool.CloseIdleConnections()
 }

@@ -72,7 +72,7 @@ func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 	run := l.Shard.Run
 	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.pickOther(target) {
 		dialTime := clock.ReadMonotonic()
-		connection, err := run.dialer.dial(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
+		connection, err := run.dialer.dialTransport(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
 		if err == nil {
 			l.useConnection(ctx, connection, target)
 		} else if ctx.Err() == nil {
@@ -87,7 +87,7 @@ func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 	}
 	l.Shard.Execute(func() {
 		for _, call := range l.takeWaitingCalls() {
-			call.complete(nil, errLinkClosed)
+			call.completeCall(nil, errLinkClosed)
 		}
 	})
 }
@@ -98,10 +98,10 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 	l.Shard.Execute(func() {
 		l.transport = connection
 		for _, stream := range l.streams {
-			stream.open()
+			stream.openAttempt()
 		}
 		for _, call := range l.takeWaitingCalls() {
-			connection.call(l.Shard.batch, call.method, call.Request, call)
+			connection.sendCall(l.Shard.batch, call.method, call.Request, call)
 		}
 	})
 	select {
@@ -122,7 +122,7 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 	run := l.Shard.Run
 	run.goroutines.Go(func() {
 		Sleep(run.ctx, closeDelay)
-		connection.close()
+		connection.closeConnection()
 	})
 }
 
@@ -167,18 +167,18 @@ func (l *Link) Send(call *Call, method Method, completer Completer) {
 		l.waitingCalls = append(l.waitingCalls, call)
 		return
 	}
-	l.transport.call(l.Shard.batch, method, call.Request, call)
+	l.transport.sendCall(l.Shard.batch, method, call.Request, call)
 }
 
 // HandleResponse implements rpc.ResponseHandler.
 func (c *Call) HandleResponse(batch *rpc.Batch, response []byte, err error) {
 	shard := c.shard
-	shard.enter(batch)
-	c.complete(response, err)
-	shard.leave()
+	shard.lockShard(batch)
+	c.completeCall(response, err)
+	shard.unlockShard()
 }
 
-func (c *Call) complete(response []byte, err error) {
+func (c *Call) completeCall(response []byte, err error) {
 	c.shard.outstandingCount--
 	if err != nil {
 		c.shard.CountError(err)

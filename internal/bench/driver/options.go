@@ -41,7 +41,7 @@ type Options struct {
 	Progress io.Writer
 }
 
-func (o *Options) validate() error {
+func (o *Options) validateOptions() error {
 	switch {
 	case len(o.Endpoints) == 0:
 		return errors.New("no endpoints")

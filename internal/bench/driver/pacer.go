@@ -28,14 +28,14 @@ func (s *Shard) runPacer(ctx context.Context) {
 	var batch rpc.Batch
 	var flushTime time.Duration
 	for flushCount := 1; ctx.Err() == nil; flushCount++ {
-		s.enter(&batch)
+		s.lockShard(&batch)
 		for _, scheduledTime := range s.sentTimes {
 			s.recorder.RecordLatency(report.SendLag, flushTime-scheduledTime, 1)
 		}
 		s.sentTimes = s.sentTimes[:0]
 		wakeTime := s.runDueWork()
 		isBehind := wakeTime <= s.Now
-		s.leave()
+		s.unlockShard()
 		batch.Flush()
 		flushTime = clock.ReadMonotonic()
 		switch timeout := wakeTime - flushTime; {
@@ -65,11 +65,11 @@ func (s *Shard) runDueWork() time.Duration {
 			s.timers.removeFirst().timer.HandleTimer(dueTime)
 		case s.outstandingCount >= s.arrivals.maxOutstanding:
 			s.AddCount(report.Dropped, 1)
-			s.arrivals.advance()
+			s.arrivals.drawNextArrival()
 		default:
 			s.arrivals.send(dueTime, s.arrivals.random)
 			s.sentTimes = append(s.sentTimes, dueTime)
-			s.arrivals.advance()
+			s.arrivals.drawNextArrival()
 		}
 	}
 	return s.Now

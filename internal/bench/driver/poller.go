@@ -37,7 +37,7 @@ type echoTransport struct {
 	connection *echo.Connection
 }
 
-func (t echoTransport) call(batch *rpc.Batch, _ Method, request []byte, handler rpc.ResponseHandler) {
+func (t echoTransport) sendCall(batch *rpc.Batch, _ Method, request []byte, handler rpc.ResponseHandler) {
 	t.connection.Call(batch, request, handler)
 }
 
@@ -46,4 +46,4 @@ func (echoTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientStre
 }
 
 func (t echoTransport) getDone() <-chan struct{} { return t.connection.Done }
-func (t echoTransport) close()                   { t.connection.Close() }
+func (t echoTransport) closeConnection()         { t.connection.Close() }

@@ -52,7 +52,7 @@ const (
 
 // Execute runs workload and returns its result. If ctx ends during the measurement, the result covers the time until then.
 func Execute(ctx context.Context, name string, options Options, workload Workload) (*report.Result, error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -68,7 +68,7 @@ func Execute(ctx context.Context, name string, options Options, workload Workloa
 	run.endpoints = newEndpointSet(options.Endpoints)
 	run.dialer = newDialer(&run.Options)
 	run.Control = &Control{run: run}
-	defer run.Control.close()
+	defer run.Control.closeConnection()
 	for index := range options.ShardCount {
 		poller, err := newPoller(options.Client)
 		if err != nil {

@@ -67,18 +67,18 @@ type arrivalProcess struct {
 // Execute runs function as a callback of the shard, and sends what it queued.
 func (s *Shard) Execute(function func()) {
 	var batch rpc.Batch
-	s.enter(&batch)
+	s.lockShard(&batch)
 	function()
-	s.leave()
+	s.unlockShard()
 	batch.Flush()
 }
 
-func (s *Shard) enter(batch *rpc.Batch) {
+func (s *Shard) lockShard(batch *rpc.Batch) {
 	s.mutex.Lock()
 	s.batch, s.Now = batch, clock.ReadMonotonic()
 }
 
-func (s *Shard) leave() {
+func (s *Shard) unlockShard() {
 	s.mutex.Unlock()
 }
 
@@ -103,10 +103,10 @@ func (s *Shard) StartArrivals(ratePerSecond float64, send func(scheduledTime tim
 		send: send, random: s.Run.newRandom(s.Index, arrivalStream), nextTime: s.Now,
 		meanInterval: float64(time.Second) / ratePerSecond, maxOutstanding: maxOutstanding,
 	}
-	s.arrivals.advance()
+	s.arrivals.drawNextArrival()
 }
 
-func (a *arrivalProcess) advance() {
+func (a *arrivalProcess) drawNextArrival() {
 	a.nextTime += time.Duration(a.random.ExpFloat64() * a.meanInterval)
 }
 

@@ -58,7 +58,7 @@ func (t *stockTransport) newContext(method Method) context.Context {
 	return ctx
 }
 
-func (t *stockTransport) call(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *stockTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
 	// grpc-go may still read the request after a failed call has returned.
 	request = bytes.Clone(request)
 	go func() {
@@ -102,7 +102,7 @@ func (t *stockTransport) openStream(_ *rpc.Batch, method Method, receiver rpc.Re
 }
 
 func (t *stockTransport) getDone() <-chan struct{} { return nil }
-func (t *stockTransport) close()                   { _ = t.client.Close() }
+func (t *stockTransport) closeConnection()         { _ = t.client.Close() }
 
 // stockStream implements the part of rpc.ClientStream that Stream uses, except pausing.
 type stockStream struct {

@@ -43,7 +43,7 @@ type streamAttempt struct {
 func (l *Link) OpenStream(method Method, owner StreamOwner) *Stream {
 	stream := &Stream{link: l, method: method, owner: owner}
 	l.streams = append(l.streams, stream)
-	stream.open()
+	stream.openAttempt()
 	return stream
 }
 
@@ -64,7 +64,7 @@ func (s *Stream) SetReceivePaused(isPaused bool) {
 // Restart cancels the current call, and opens another after a short delay.
 func (s *Stream) Restart() {
 	s.abandonAttempt()
-	s.link.Shard.ScheduleRetry(TimerFunc(func(time.Duration) { s.open() }))
+	s.link.Shard.ScheduleRetry(TimerFunc(func(time.Duration) { s.openAttempt() }))
 }
 
 // Close cancels the stream. The owner gets no more events. A nil Stream is already closed.
@@ -78,7 +78,7 @@ func (s *Stream) Close() {
 	s.link.streams = slices.Delete(s.link.streams, index, index+1)
 }
 
-func (s *Stream) open() {
+func (s *Stream) openAttempt() {
 	if s.isClosed || s.attempt != nil || s.link.transport == nil {
 		return
 	}
@@ -96,17 +96,17 @@ func (s *Stream) abandonAttempt() {
 }
 
 func (a *streamAttempt) HandleMessage(batch *rpc.Batch, message []byte) {
-	a.shard.enter(batch)
+	a.shard.lockShard(batch)
 	if a.owner != nil {
 		a.owner.HandleMessage(message)
 	}
-	a.shard.leave()
+	a.shard.unlockShard()
 }
 
 func (a *streamAttempt) HandleClose(batch *rpc.Batch, err error) {
 	stream, shard := a.stream, a.shard
-	shard.enter(batch)
-	defer shard.leave()
+	shard.lockShard(batch)
+	defer shard.unlockShard()
 	if a.owner == nil || shard.Run.ctx.Err() != nil {
 		return
 	}

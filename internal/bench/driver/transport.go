@@ -72,11 +72,11 @@ var methodDescriptions = [methodCount]struct {
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
 type transport interface {
-	call(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler)
+	sendCall(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler)
 	openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream
 	// getDone returns a channel that is closed when the connection has failed, or nil if the stack reconnects by itself.
 	getDone() <-chan struct{}
-	close()
+	closeConnection()
 }
 
 const (
@@ -128,12 +128,12 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 	if r.Options.User == "" {
 		return nil
 	}
-	if err := r.Control.authenticate(ctx); err != nil {
+	if err := r.Control.fetchToken(ctx); err != nil {
 		return fmt.Errorf("authenticate as %q: %w", r.Options.User, err)
 	}
 	r.goroutines.Go(func() {
 		for Sleep(r.ctx, tokenRefreshInterval) {
-			if err := r.Control.authenticate(r.ctx); err != nil {
+			if err := r.Control.fetchToken(r.ctx); err != nil {
 				r.Findings.ReportError(err)
 			}
 		}
@@ -141,7 +141,7 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 	return nil
 }
 
-func (d *dialer) dial(ctx context.Context, address string, poller poller, streamWindowBytes int) (transport, error) {
+func (d *dialer) dialTransport(ctx context.Context, address string, poller poller, streamWindowBytes int) (transport, error) {
 	d.dialPermits <- struct{}{}
 	defer func() { <-d.dialPermits }()
 	switch d.options.Client {
@@ -169,7 +169,7 @@ type leanTransport struct {
 	connection *rpc.ClientConn
 }
 
-func (t *leanTransport) call(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *leanTransport) sendCall(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
 	t.connection.Call(batch, t.dialer.credentials.Load().methods[method], request, handler)
 }
 
@@ -178,4 +178,4 @@ func (t *leanTransport) openStream(batch *rpc.Batch, method Method, receiver rpc
 }
 
 func (t *leanTransport) getDone() <-chan struct{} { return t.connection.Done() }
-func (t *leanTransport) close()                   { t.connection.Close() }
+func (t *leanTransport) closeConnection()         { t.connection.Close() }

@@ -80,7 +80,7 @@ func NewConfig() Config {
 	}
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateConfig() error {
 	const maxScale = float64(codec.MaxKeyCount) / baseRecordCount
 	switch {
 	case !(c.Scale > 0 && c.Scale <= maxScale) || !(c.DataScale <= maxScale):

@@ -50,7 +50,7 @@ type operation struct {
 
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
-	if err := c.validate(); err != nil {
+	if err := c.validateConfig(); err != nil {
 		return err
 	}
 	if run.Options.Client == driver.JSONClient {
@@ -161,7 +161,7 @@ func (f *fleet) revokeLeases(ctx context.Context) {
 	var leaseIDs []int64
 	f.visitShards(func(shard *fleetShard) {
 		for index := range shard.workers {
-			shard.workers[index].watcher.stop()
+			shard.workers[index].watcher.stopWatches()
 		}
 		leaseIDs = shard.registry.endLeases(leaseIDs)
 	})

@@ -131,7 +131,7 @@ func (l *lease) HandleMessage(message []byte) {
 		return
 	}
 	if len(l.renewals) == 0 || response.LeaseID != l.id {
-		s.ReportViolation(report.MalformedResponse, "stream of lease %x with %d unanswered renewals got an answer for lease %x", l.id, len(l.renewals), response.LeaseID)
+		s.ReportViolation(report.MalformedResponse, "stream of lease %x with %d unanswered renewals received an answer for lease %x", l.id, len(l.renewals), response.LeaseID)
 		return
 	}
 	answered := l.renewals[0]
@@ -143,14 +143,14 @@ func (l *lease) HandleMessage(message []byte) {
 	s.RecordRequest(report.Renewal, answered.scheduledTime)
 	l.extendExpiry(answered.sendTime, response.TTLSeconds)
 	if l.shouldAbandon && len(l.renewals) == 0 {
-		l.abandon()
+		l.abandonLease()
 	}
 }
 
 // handleEnd checks the time at which the lease was seen to have ended.
 func (l *lease) handleEnd() {
 	s, state := l.shard, l.state
-	l.stop()
+	l.stopRenewals()
 	if s.Now < l.earliestExpiry {
 		s.ReportViolation(report.EarlyExpiry, "lease %x ended %v before its TTL had passed since its last acknowledged renewal was sent", l.id, l.earliestExpiry-s.Now)
 	}
@@ -166,14 +166,14 @@ func (l *lease) handleEnd() {
 	}
 }
 
-func (l *lease) stop() {
+func (l *lease) stopRenewals() {
 	l.state = leaseEnded
 	l.stream.Close()
 	l.shard.registry.removeLease(l)
 }
 
-// abandon stops the renewals, and later checks that the lease has expired.
-func (l *lease) abandon() {
+// abandonLease stops the renewals, and later checks that the lease has expired.
+func (l *lease) abandonLease() {
 	l.state = leaseAbandoned
 	l.stream.Close()
 	if l.hasUnknownRenewal {

@@ -84,7 +84,7 @@ func (a *lockAttempt) CompleteCall(message []byte, err error) {
 		return
 	}
 	if !s.CheckDecoding(s.Response.DecodeTxn(message)) {
-		a.finish()
+		a.finishAttempt()
 		return
 	}
 	if s.Response.Succeeded {
@@ -105,10 +105,10 @@ func (a *lockAttempt) CompleteCall(message []byte, err error) {
 		if s.Response.Succeeded {
 			s.ReportViolation(report.Fencing, "lock %d: token %d was accepted after its release", a.lockIndex, a.token)
 		}
-		a.finish()
+		a.finishAttempt()
 	case stepCleanUp:
 		if s.Response.Succeeded {
-			a.finish()
+			a.finishAttempt()
 		} else {
 			a.scheduleCleanup()
 		}
@@ -124,7 +124,7 @@ func (a *lockAttempt) handleError(err error) {
 	case a.step == stepCleanUp || a.step == stepAcquire && !isRefusal:
 		a.scheduleCleanup()
 	default:
-		a.finish()
+		a.finishAttempt()
 	}
 }
 
@@ -135,7 +135,7 @@ func (a *lockAttempt) completeAcquisition(response *codec.Response) {
 			s.ReportViolation(report.WrongValue, "lock %d: an attempt failed at revision %d, but the lock has no holder", a.lockIndex, response.Revision)
 		}
 		s.checkLockRead(a.lockIndex, response.KeyValues, response.Revision, a.known)
-		a.finish()
+		a.finishAttempt()
 		return
 	}
 	s.AddCount(report.Acquisitions, 1)
@@ -161,7 +161,7 @@ func (a *lockAttempt) HandleTimer(time.Duration) {
 	lock.heldToken.CompareAndSwap(a.token, 0)
 	switch {
 	case a.lease.state != leaseLive:
-		a.finish()
+		a.finishAttempt()
 	case a.step == stepCleanUp:
 		key := s.GetRange(s.fleet.lockKeys, a.lockIndex, 1).Key
 		a.sendTxn(codec.AppendTxnDelete(codec.AppendIfValue(a.call.Request[:0], key, a.value), codec.Then, key))
@@ -182,7 +182,7 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 		if !a.mayBeReleased && s.Now < a.lease.earliestExpiry {
 			s.ReportViolation(report.LockExclusion, "lock %d: token %d lost the lock while its lease was valid", a.lockIndex, a.token)
 		}
-		a.finish()
+		a.finishAttempt()
 		return
 	}
 	s.AddCount(report.Releases, 1)
@@ -194,13 +194,13 @@ func (a *lockAttempt) completeRelease(response *codec.Response) {
 		a.step, a.scheduledTime = stepStaleRelease, s.Now
 		a.sendRelease()
 	} else {
-		a.finish()
+		a.finishAttempt()
 	}
 }
 
 func (a *lockAttempt) scheduleCleanup() {
 	if a.cleanupCount == len(cleanupDelays) {
-		a.finish()
+		a.finishAttempt()
 		return
 	}
 	a.step = stepCleanUp
@@ -208,7 +208,7 @@ func (a *lockAttempt) scheduleCleanup() {
 	a.cleanupCount++
 }
 
-func (a *lockAttempt) finish() {
+func (a *lockAttempt) finishAttempt() {
 	if a.token != 0 {
 		a.shard.AddOutstanding(-1)
 	}

@@ -49,7 +49,7 @@ func (r *registry) getKey(l *lease) []byte {
 func (r *registry) endLeases(leaseIDs []int64) []int64 {
 	r.stream.Close()
 	for _, l := range r.leases {
-		l.stop()
+		l.stopRenewals()
 		if l.id != 0 {
 			leaseIDs = append(leaseIDs, l.id)
 		}

@@ -83,12 +83,12 @@ func (s *fleetShard) replaceWorker(_ time.Duration, random *rand.Rand) {
 	if index < 0 {
 		return
 	}
-	victim := &s.workers[index]
-	victim.lease.abandon()
-	victim.watcher.stop()
+	removed := &s.workers[index]
+	removed.lease.abandonLease()
+	removed.watcher.stopWatches()
 	if s.fleet.ConnectionPerWorker {
-		victim.link.Close()
-		victim.link = s.NewLink(s.getHost(index))
+		removed.link.Close()
+		removed.link = s.NewLink(s.getHost(index))
 	}
 	s.startWatcher(index, nil)
 	s.startWorkerLease(index, nil)

@@ -53,7 +53,7 @@ func (s *fleetShard) startWatcher(workerIndex int, finishSetup func()) {
 	w.readState()
 }
 
-func (w *watcher) stop() {
+func (w *watcher) stopWatches() {
 	w.isStopped = true
 	w.stream.Close()
 }

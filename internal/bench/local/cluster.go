@@ -60,14 +60,14 @@ func StartCluster(ctx context.Context, config ClusterConfig) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{dataDirectory: dataDirectory}
-	if err := cluster.start(ctx, &config); err != nil {
+	if err := cluster.startProcesses(ctx, &config); err != nil {
 		cluster.Stop()
 		return nil, err
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) start(ctx context.Context, config *ClusterConfig) error {
+func (c *Cluster) startProcesses(ctx context.Context, config *ClusterConfig) error {
 	count := config.ReplicaCount
 	addresses, err := findFreeAddresses(2*count + config.ProxyCount)
 	if err != nil {

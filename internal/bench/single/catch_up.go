@@ -22,7 +22,7 @@ type catchUpOperation struct {
 	history []int
 }
 
-func (o *catchUpOperation) prepare(ctx context.Context, w *workload) error {
+func (o *catchUpOperation) prepareRun(ctx context.Context, w *workload) error {
 	prefix := fmt.Sprintf("%shistory/%d/", singlePrefix, w.run.Options.ProcessIndex)
 	o.keys = driver.NewKeySet(prefix, w.EventCount, func(int) int { return w.ValueBytes })
 	shardCount := len(w.run.Shards)
@@ -49,13 +49,13 @@ func (o *catchUpOperation) getRevision(keyIndex int) int64 {
 	return o.keys.KnownRevisions[keyIndex].Load()
 }
 
-func (o *catchUpOperation) send(c *client, scheduledTime time.Duration, _ *rand.Rand) {
+func (o *catchUpOperation) sendRequest(c *client, scheduledTime time.Duration, _ *rand.Rand) {
 	watch := &catchUpWatch{operation: o, client: c, scheduledTime: scheduledTime}
 	c.shard.AddOutstanding(1)
 	watch.stream = c.link.OpenStream(driver.Watch, watch)
 }
 
-func (*catchUpOperation) finish(context.Context, *workload) error { return nil }
+func (*catchUpOperation) finishRun(context.Context, *workload) error { return nil }
 
 type catchUpWatch struct {
 	operation      *catchUpOperation
@@ -78,7 +78,7 @@ func (w *catchUpWatch) HandleMessage(message []byte) {
 	}
 	if response.IsCanceled {
 		shard.CountCancellation(&response)
-		w.end(errCatchUpFailed)
+		w.endWatch(errCatchUpFailed)
 		return
 	}
 	shard.AddCount(report.WatchBytes, int64(len(message)))
@@ -89,13 +89,13 @@ func (w *catchUpWatch) HandleMessage(message []byte) {
 		if index, _ := codec.ParseKey(event.Key, o.keys.Prefix); index != expectedIndex || event.ModRevision != o.getRevision(expectedIndex) {
 			shard.ReportViolation(report.WatchGap, "event %d is %q at revision %d, expected key %d at revision %d",
 				w.deliveredCount, event.Key, event.ModRevision, expectedIndex, o.getRevision(expectedIndex))
-			w.end(errCatchUpFailed)
+			w.endWatch(errCatchUpFailed)
 			return
 		}
 		shard.CheckValue(&event.KeyValue)
 		if w.deliveredCount++; w.deliveredCount == len(o.history) {
 			shard.RecordRequest(report.Read, w.scheduledTime)
-			w.end(nil)
+			w.endWatch(nil)
 			return
 		}
 	}
@@ -103,7 +103,7 @@ func (w *catchUpWatch) HandleMessage(message []byte) {
 
 var errCatchUpFailed = errors.New("watch did not deliver the history")
 
-func (w *catchUpWatch) end(err error) {
+func (w *catchUpWatch) endWatch(err error) {
 	w.stream.Close()
 	w.client.shard.AddOutstanding(-1)
 	w.client.CompleteCall(nil, err)

@@ -21,12 +21,12 @@ type echoRequest struct {
 	scheduledTime time.Duration
 }
 
-func (o *echoOperation) prepare(_ context.Context, w *workload) error {
+func (o *echoOperation) prepareRun(_ context.Context, w *workload) error {
 	o.pools = newPools[echoRequest](w)
 	return nil
 }
 
-func (o *echoOperation) send(c *client, scheduledTime time.Duration, _ *rand.Rand) {
+func (o *echoOperation) sendRequest(c *client, scheduledTime time.Duration, _ *rand.Rand) {
 	r := o.pools[c.shard.Index].Get()
 	r.operation, r.client, r.scheduledTime = o, c, scheduledTime
 	r.call.Request = driver.AppendValue(r.call.Request[:0], nil, c.workload.ValueBytes, scheduledTime)
@@ -45,4 +45,4 @@ func (r *echoRequest) CompleteCall(message []byte, err error) {
 	c.CompleteCall(nil, err)
 }
 
-func (*echoOperation) finish(context.Context, *workload) error { return nil }
+func (*echoOperation) finishRun(context.Context, *workload) error { return nil }

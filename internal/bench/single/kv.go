@@ -25,7 +25,7 @@ type dataset struct {
 	hasHotKeys bool
 }
 
-func (d *dataset) prepare(ctx context.Context, w *workload) error {
+func (d *dataset) prepareRun(ctx context.Context, w *workload) error {
 	count := w.KeyCount
 	if count == 0 {
 		count = max(1, min(defaultKeyCount, maxDefaultDatasetBytes/w.ValueBytes))
@@ -51,11 +51,11 @@ type putOperation struct {
 	dataset
 }
 
-func (o *putOperation) send(c *client, scheduledTime time.Duration, random *rand.Rand) {
+func (o *putOperation) sendRequest(c *client, scheduledTime time.Duration, random *rand.Rand) {
 	c.link.SendPut(o.keys, o.drawIndex(random), scheduledTime, c)
 }
 
-func (o *putOperation) finish(ctx context.Context, w *workload) error {
+func (o *putOperation) finishRun(ctx context.Context, w *workload) error {
 	return o.readKeys(ctx, w)
 }
 
@@ -70,7 +70,7 @@ type keyRequest struct {
 	minRevision, modRevision int64
 }
 
-func (r *keyRequest) reset(c *client, keys *driver.KeySet, index int, scheduledTime time.Duration) {
+func (r *keyRequest) resetRequest(c *client, keys *driver.KeySet, index int, scheduledTime time.Duration) {
 	r.client, r.keys, r.index, r.scheduledTime = c, keys, index, scheduledTime
 	r.minRevision, r.modRevision = c.shard.Run.ObservedRevision.Load(), keys.KnownRevisions[index].Load()
 }
@@ -102,8 +102,8 @@ func newPools[T any](w *workload) []*driver.Pool[T] {
 	return pools
 }
 
-func (o *readOperation) prepare(ctx context.Context, w *workload) error {
-	if err := o.dataset.prepare(ctx, w); err != nil {
+func (o *readOperation) prepareRun(ctx context.Context, w *workload) error {
+	if err := o.dataset.prepareRun(ctx, w); err != nil {
 		return err
 	}
 	o.pools, o.keyCount = newPools[readRequest](w), 1
@@ -113,10 +113,10 @@ func (o *readOperation) prepare(ctx context.Context, w *workload) error {
 	return nil
 }
 
-func (o *readOperation) send(c *client, scheduledTime time.Duration, random *rand.Rand) {
+func (o *readOperation) sendRequest(c *client, scheduledTime time.Duration, random *rand.Rand) {
 	r := o.pools[c.shard.Index].Get()
 	r.operation = o
-	r.reset(c, o.keys, min(o.drawIndex(random), o.keys.Count-o.keyCount), scheduledTime)
+	r.resetRequest(c, o.keys, min(o.drawIndex(random), o.keys.Count-o.keyCount), scheduledTime)
 	r.call.Request = codec.AppendRange(r.call.Request[:0], c.shard.GetRange(o.keys, r.index, o.keyCount))
 	c.link.Send(&r.call, driver.Range, r)
 }
@@ -131,7 +131,7 @@ func (r *readRequest) CompleteCall(message []byte, err error) {
 	c.CompleteCall(nil, err)
 }
 
-func (*readOperation) finish(context.Context, *workload) error { return nil }
+func (*readOperation) finishRun(context.Context, *workload) error { return nil }
 
 // swapOperation is Kubernetes' update: put if the mod revision is the known one, else get.
 // Successful swaps are counted as acquisitions.
@@ -145,18 +145,18 @@ type swapRequest struct {
 	operation *swapOperation
 }
 
-func (o *swapOperation) prepare(ctx context.Context, w *workload) error {
-	if err := o.dataset.prepare(ctx, w); err != nil {
+func (o *swapOperation) prepareRun(ctx context.Context, w *workload) error {
+	if err := o.dataset.prepareRun(ctx, w); err != nil {
 		return err
 	}
 	o.pools = newPools[swapRequest](w)
 	return o.readKeys(ctx, w)
 }
 
-func (o *swapOperation) send(c *client, scheduledTime time.Duration, random *rand.Rand) {
+func (o *swapOperation) sendRequest(c *client, scheduledTime time.Duration, random *rand.Rand) {
 	r, shard := o.pools[c.shard.Index].Get(), c.shard
 	r.operation = o
-	r.reset(c, o.keys, o.drawIndex(random), scheduledTime)
+	r.resetRequest(c, o.keys, o.drawIndex(random), scheduledTime)
 	keys := shard.GetRange(o.keys, r.index, 1)
 	shard.Buffer = driver.AppendValue(shard.Buffer[:0], keys.Key, c.workload.ValueBytes, scheduledTime)
 	request := codec.AppendIfModRevision(r.call.Request[:0], keys.Key, r.modRevision)

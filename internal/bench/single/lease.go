@@ -35,7 +35,7 @@ func (l *clientLeases) grantLeases(ctx context.Context, w *workload) error {
 	})
 }
 
-func (l *clientLeases) finish(ctx context.Context, w *workload) error {
+func (l *clientLeases) finishRun(ctx context.Context, w *workload) error {
 	w.run.RevokeLeases(ctx, slices.Concat(l.leaseIDs...))
 	return nil
 }
@@ -55,7 +55,7 @@ type keepaliveStream struct {
 	scheduledTimes []time.Duration
 }
 
-func (o *keepaliveOperation) prepare(ctx context.Context, w *workload) error {
+func (o *keepaliveOperation) prepareRun(ctx context.Context, w *workload) error {
 	if err := o.grantLeases(ctx, w); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (o *keepaliveOperation) prepare(ctx context.Context, w *workload) error {
 	return nil
 }
 
-func (o *keepaliveOperation) send(c *client, scheduledTime time.Duration, _ *rand.Rand) {
+func (o *keepaliveOperation) sendRequest(c *client, scheduledTime time.Duration, _ *rand.Rand) {
 	k := o.streams[c.shard.Index][c.index]
 	k.scheduledTimes = append(k.scheduledTimes, scheduledTime)
 	c.shard.AddOutstanding(1)
@@ -90,7 +90,7 @@ func (k *keepaliveStream) HandleMessage(message []byte) {
 		return
 	}
 	if len(k.scheduledTimes) == 0 || response.LeaseID != k.leaseID {
-		shard.ReportViolation(report.MalformedResponse, "stream of lease %x got an unrequested answer for lease %x", k.leaseID, response.LeaseID)
+		shard.ReportViolation(report.MalformedResponse, "stream of lease %x received an unrequested answer for lease %x", k.leaseID, response.LeaseID)
 		return
 	}
 	if response.TTLSeconds <= 0 {

@@ -31,11 +31,11 @@ type tenure struct {
 
 var lockName = []byte(singlePrefix + "lock")
 
-func (o *lockOperation) prepare(ctx context.Context, w *workload) error {
+func (o *lockOperation) prepareRun(ctx context.Context, w *workload) error {
 	return o.grantLeases(ctx, w)
 }
 
-func (o *lockOperation) send(c *client, scheduledTime time.Duration, _ *rand.Rand) {
+func (o *lockOperation) sendRequest(c *client, scheduledTime time.Duration, _ *rand.Rand) {
 	shard, link := c.shard, c.link
 	// Lock is idempotent for one lease, and so is Unlock. A client that gave up would block the queue.
 	request := codec.AppendLock(nil, lockName, o.leaseIDs[shard.Index][c.index])
@@ -67,9 +67,9 @@ func (o *lockOperation) addTenure(lockRevision int64) *tenure {
 	return o.tenures[len(o.tenures)-1]
 }
 
-// finish checks the order of the tenures. If no Lock returns before the previous
+// finishRun checks the order of the tenures. If no Lock returns before the previous
 // holder's Unlock has committed, both revisions grow from each tenure to the next.
-func (o *lockOperation) finish(ctx context.Context, w *workload) error {
+func (o *lockOperation) finishRun(ctx context.Context, w *workload) error {
 	o.mutex.Lock()
 	tenures := o.tenures
 	o.mutex.Unlock()
@@ -84,5 +84,5 @@ func (o *lockOperation) finish(ctx context.Context, w *workload) error {
 		}
 		lastLockRevision, lastUnlockRevision = current.lockRevision, max(lastUnlockRevision, unlockRevision)
 	}
-	return o.clientLeases.finish(ctx, w)
+	return o.clientLeases.finishRun(ctx, w)
 }

@@ -57,11 +57,11 @@ var Operations = []Operation{
 
 // operation is the part in which the workloads differ.
 type operation interface {
-	prepare(ctx context.Context, w *workload) error
-	// send starts one request, and calls client.CompleteCall when it has ended.
-	send(client *client, scheduledTime time.Duration, random *rand.Rand)
-	// finish makes the final checks and cleans up.
-	finish(ctx context.Context, w *workload) error
+	prepareRun(ctx context.Context, w *workload) error
+	// sendRequest starts one request, and calls client.CompleteCall when it has ended.
+	sendRequest(client *client, scheduledTime time.Duration, random *rand.Rand)
+	// finishRun makes the final checks and cleans up.
+	finishRun(ctx context.Context, w *workload) error
 }
 
 type workload struct {
@@ -101,13 +101,13 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	if err != nil {
 		return err
 	}
-	if err := w.operation.prepare(ctx, w); err != nil {
+	if err := w.operation.prepareRun(ctx, w); err != nil {
 		return err
 	}
 	if err := run.Measure(ctx, w.startLoad); err != nil {
 		return err
 	}
-	run.CountFailure(w.operation.finish(context.WithoutCancel(ctx), w))
+	run.CountFailure(w.operation.finishRun(context.WithoutCancel(ctx), w))
 	return nil
 }
 
@@ -158,7 +158,7 @@ func (w *workload) startLoad(shard *driver.Shard) {
 	clients := w.clients[shard.Index]
 	if w.RatePerSecond > 0 {
 		shard.StartArrivals(w.RatePerSecond*float64(len(clients))/float64(w.ClientCount), func(scheduledTime time.Duration, random *rand.Rand) {
-			w.operation.send(clients[random.IntN(len(clients))], scheduledTime, random)
+			w.operation.sendRequest(clients[random.IntN(len(clients))], scheduledTime, random)
 		})
 		return
 	}
@@ -177,7 +177,7 @@ func (c *client) HandleTimer(time.Duration) {
 		links := w.links[c.shard.Index]
 		c.link = links[c.shard.Random.IntN(len(links))]
 	}
-	c.workload.operation.send(c, c.shard.Now, c.shard.Random)
+	c.workload.operation.sendRequest(c, c.shard.Now, c.shard.Random)
 }
 
 // CompleteCall continues a closed loop, after a delay if the request failed.

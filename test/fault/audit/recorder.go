@@ -66,7 +66,7 @@ func StartRecorder(config Config) (*Recorder, error) {
 	var workerContext, watcherContext context.Context
 	workerContext, r.stopWorkers = context.WithCancel(context.Background())
 	watcherContext, r.stopWatchers = context.WithCancel(context.Background())
-	startRevision, err := r.connect()
+	startRevision, err := r.connectClients()
 	if err != nil {
 		r.Close()
 		return nil, err
@@ -78,8 +78,8 @@ func StartRecorder(config Config) (*Recorder, error) {
 	return r, nil
 }
 
-// connect returns a revision that precedes the workload's changes.
-func (r *Recorder) connect() (revision int64, err error) {
+// connectClients returns a revision that precedes the workload's changes.
+func (r *Recorder) connectClients() (revision int64, err error) {
 	if r.balanced, err = r.dialEndpoint("balanced", r.config.Replicas...); err != nil {
 		return 0, err
 	}
