@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/peer"
 	"quorate/internal/raft"
 	"quorate/internal/rpc"
@@ -70,7 +71,7 @@ func parsePeerURLs(peerURLs []string) (string, error) {
 		return "", rpctypes.ErrGRPCMemberBadURLs
 	}
 	parsed, err := url.Parse(peerURLs[0])
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Path != "" || peer.ValidateAddress(parsed.Host) != nil {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Path != "" || netaddr.ValidateAddress(parsed.Host) != nil {
 		return "", rpctypes.ErrGRPCMemberBadURLs
 	}
 	return parsed.Host, nil

@@ -6,15 +6,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"quorate/internal/api"
-	"quorate/internal/peer"
+	"quorate/internal/netaddr"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -29,7 +27,6 @@ import (
 )
 
 const (
-	defaultClientPort = "2379"
 	// keepAliveInterval is the shortest ping interval that grpc-go allows.
 	keepAliveInterval = 10 * time.Second
 	keepAliveTimeout  = 3 * time.Second
@@ -57,7 +54,7 @@ type connectionOptions struct {
 func addConnectionFlags(command *cobra.Command) *connectionOptions {
 	options := &connectionOptions{lastFailure: new(atomic.Pointer[string])}
 	flags := command.PersistentFlags()
-	options.addTransportFlags(flags, "127.0.0.1:"+defaultClientPort)
+	options.addTransportFlags(flags, "127.0.0.1:"+netaddr.DefaultClientPort)
 	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
 	flags.StringVar(&options.password, "password", "", "password of --user; prefer QUORATE_PASSWORD or the prompt")
 	flags.DurationVar(&options.timeout, "timeout", 5*time.Second, "timeout of each request")
@@ -73,44 +70,9 @@ func (o *connectionOptions) addTransportFlags(flags *pflag.FlagSet, defaultEndpo
 	flags.StringVar(&o.keyFile, "key", "", "PEM `file` of the client certificate's private key")
 }
 
-// parseEndpoints returns the HOST:PORT and unix:PATH addresses in list, and whether they have the https scheme.
-func parseEndpoints(list string) (addresses []string, isHTTPS bool, err error) {
-	hasHTTP := false
-	for _, endpoint := range peer.SplitList(list) {
-		if path, isUnix := strings.CutPrefix(endpoint, "unix:"); isUnix && path != "" {
-			addresses = append(addresses, "unix:"+strings.TrimPrefix(path, "//"))
-			continue
-		}
-		address := endpoint
-		if scheme, remainder, hasScheme := strings.Cut(strings.ToLower(endpoint), "://"); hasScheme {
-			if scheme != "http" && scheme != "https" {
-				return nil, false, fmt.Errorf("endpoint %q has scheme %q, expected http, https or none", endpoint, scheme)
-			}
-			isHTTPS, hasHTTP = isHTTPS || scheme == "https", hasHTTP || scheme == "http"
-			address = remainder
-		}
-		address = strings.TrimSuffix(address, "/")
-		if !strings.Contains(address, ":") || strings.HasSuffix(address, "]") {
-			address += ":" + defaultClientPort
-		}
-		host, port, splitErr := net.SplitHostPort(address)
-		if _, err := strconv.ParseUint(port, 10, 16); errors.Join(splitErr, err) != nil || host == "" || strings.Contains(host, "/") {
-			return nil, false, fmt.Errorf("endpoint %q is invalid, expected HOST:PORT", endpoint)
-		}
-		addresses = append(addresses, address)
-	}
-	if len(addresses) == 0 {
-		return nil, false, errors.New("--endpoints is empty, expected HOST:PORT[,HOST:PORT...]")
-	}
-	if isHTTPS && hasHTTP {
-		return nil, false, fmt.Errorf("--endpoints %q mixes http and https", list)
-	}
-	return addresses, isHTTPS, nil
-}
-
 // loadTransport returns the endpoints as HOST:PORT, and their TLS configuration or nil for plaintext.
 func (o *connectionOptions) loadTransport() ([]string, *tls.Config, error) {
-	addresses, isHTTPS, err := parseEndpoints(o.endpoints)
+	addresses, isHTTPS, err := netaddr.ParseEndpoints(o.endpoints)
 	if err != nil {
 		return nil, nil, err
 	}

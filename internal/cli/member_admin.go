@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/peer"
 )
 
@@ -36,7 +37,7 @@ func getFirstAddress(urls []string) string {
 	if len(urls) == 0 {
 		return ""
 	}
-	return peer.StripScheme(urls[0])
+	return netaddr.StripScheme(urls[0])
 }
 
 // describeMember returns the member's name, or its ID while it has not started.
@@ -84,8 +85,8 @@ func (a *memberAdmin) findMember(ctx context.Context, reference string) (*pb.Mem
 
 // buildPeerURLs adds the scheme that the API requires. The replicas' flags decide about TLS.
 func buildPeerURLs(address string) ([]string, error) {
-	address = peer.StripScheme(address)
-	return []string{"http://" + address}, peer.ValidateAddress(address)
+	address = netaddr.StripScheme(address)
+	return []string{"http://" + address}, netaddr.ValidateAddress(address)
 }
 
 // addLearner adds a learner at address and prints how to start it. It accepts one that an interrupted command added.
@@ -94,7 +95,7 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 	if err := errors.Join(err, peer.ValidateName(name)); err != nil {
 		return nil, err
 	}
-	address = peer.StripScheme(address)
+	address = netaddr.StripScheme(address)
 	members, err := a.listMembers(ctx)
 	if err != nil {
 		return nil, err

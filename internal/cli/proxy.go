@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/proxy"
 )
 
@@ -54,7 +55,7 @@ func newProxyCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Listen, "listen", "127.0.0.1:"+defaultClientPort, "address for gRPC and HTTP clients: HOST:PORT or unix:PATH")
+	flags.StringVar(&config.Listen, "listen", "127.0.0.1:"+netaddr.DefaultClientPort, "address for gRPC and HTTP clients: HOST:PORT or unix:PATH")
 	connection.addTransportFlags(flags, "")
 	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
 	addChoiceFlag(flags, &compression, "compression", "compression of the events that replicas send", "zstd", "none")

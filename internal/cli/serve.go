@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"quorate/internal/api"
+	"quorate/internal/netaddr"
 	"quorate/internal/replica"
 	"quorate/internal/server"
 )
@@ -46,7 +47,7 @@ func newServeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	addMemberFlags(flags, &config.Name, &config.DataDirectory, &config.Cluster)
-	flags.StringVar(&config.ListenClient, "listen-client", "127.0.0.1:"+defaultClientPort, "address for gRPC and HTTP clients")
+	flags.StringVar(&config.ListenClient, "listen-client", "127.0.0.1:"+netaddr.DefaultClientPort, "address for gRPC and HTTP clients")
 	flags.StringVar(&config.ListenPeer, "listen-peer", defaultPeerAddress, "address for other replicas")
 	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
 	addWitnessFlag(flags, &config.WitnessDirectory)

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/certs"
-	"quorate/internal/peer"
+	"quorate/internal/netaddr"
 )
 
 func newTLSCommand() *cobra.Command {
@@ -53,7 +53,7 @@ func issueCertificates(generator certs.Generator, replicas, proxies, users []str
 	}
 	for index, entry := range append(replicas, proxies...) {
 		name, hostList, _ := strings.Cut(entry, "=")
-		hosts := peer.SplitList(hostList)
+		hosts := netaddr.SplitList(hostList)
 		if len(hosts) == 0 {
 			return issued, fmt.Errorf("server entry is %q, expected NAME=HOST[,HOST...]", entry)
 		}

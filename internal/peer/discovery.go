@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/raft"
 )
 
@@ -87,7 +88,7 @@ func (t *Transport) queryPeers() *observations {
 func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 	addresses := map[string]bool{}
 	for _, member := range members {
-		address := StripScheme(member.PeerAddress)
+		address := netaddr.StripScheme(member.PeerAddress)
 		if _, hasResponse := o.responses[address]; !hasResponse && o.failures[address] == nil && address != t.options.PeerAddress {
 			addresses[address] = true
 		}
@@ -154,7 +155,7 @@ func (t *Transport) adoptIdentity(members []hello) (Identity, error) {
 		}
 	}
 	index := slices.IndexFunc(newest.Membership, func(member raft.Member) bool {
-		return StripScheme(member.PeerAddress) == t.options.PeerAddress
+		return netaddr.StripScheme(member.PeerAddress) == t.options.PeerAddress
 	})
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/raft"
 )
 
@@ -93,7 +94,7 @@ func (t *Transport) limitHandshake(c *connection) *time.Timer {
 // dial connects to address and exchanges hellos. Unless purpose is discovery,
 // the peer must be the member target of this replica's cluster.
 func (t *Transport) dial(address string, purpose purpose, target raft.MemberID) (*connection, error) {
-	address = StripScheme(address)
+	address = netaddr.StripScheme(address)
 	// A new attempt sends a SYN sooner than the kernel would repeat a lost one.
 	dialer := net.Dialer{Timeout: t.options.Timeout / 2}
 	conn, err := dialer.DialContext(t.ctx, "tcp", address)

@@ -3,12 +3,11 @@ package peer
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
+	"quorate/internal/netaddr"
 	"quorate/internal/raft"
 )
 
@@ -25,10 +24,10 @@ type Identity struct {
 // An element of lists may hold several entries, separated by commas or spaces.
 func ParseSeeds(lists []string) (raft.Membership, error) {
 	var seeds raft.Membership
-	for _, entry := range SplitList(strings.Join(lists, ",")) {
+	for _, entry := range netaddr.SplitList(strings.Join(lists, ",")) {
 		name, address, _ := strings.Cut(entry, "=")
-		address = StripScheme(address)
-		if err := ValidateAddress(address); ValidateName(name) != nil || err != nil {
+		address = netaddr.StripScheme(address)
+		if err := netaddr.ValidateAddress(address); ValidateName(name) != nil || err != nil {
 			return nil, fmt.Errorf("entry is %q, expected NAME=HOST:PORT", entry)
 		}
 		if slices.ContainsFunc(seeds, func(seed raft.Member) bool { return seed.Name == name || seed.PeerAddress == address }) {
@@ -40,19 +39,6 @@ func ParseSeeds(lists []string) (raft.Membership, error) {
 	return seeds, nil
 }
 
-// SplitList returns the elements of a list whose separators are commas or white space.
-func SplitList(list string) []string {
-	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
-}
-
-// StripScheme returns the HOST:PORT part of an address that may have the form SCHEME://HOST:PORT/.
-func StripScheme(address string) string {
-	if _, hostPort, hasScheme := strings.Cut(address, "://"); hasScheme {
-		return strings.TrimSuffix(hostPort, "/")
-	}
-	return address
-}
-
 // ValidateName checks that a member's name can be part of a list of seeds.
 func ValidateName(name string) error {
 	if name == "" || strings.ContainsFunc(name, func(r rune) bool { return strings.ContainsRune(",= ", r) || !unicode.IsPrint(r) }) {
@@ -61,26 +47,11 @@ func ValidateName(name string) error {
 	return nil
 }
 
-// ValidateAddress checks that other machines could dial the HOST:PORT address.
-func ValidateAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return err
-	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return fmt.Errorf("address %q has no port between 1 and 65535", address)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("address %q names no host", address)
-	}
-	return nil
-}
-
 // FormatSeeds is the inverse of ParseSeeds, with commas between the entries.
 func FormatSeeds(members raft.Membership) string {
 	entries := make([]string, len(members))
 	for index, member := range members {
-		entries[index] = member.Name + "=" + StripScheme(member.PeerAddress)
+		entries[index] = member.Name + "=" + netaddr.StripScheme(member.PeerAddress)
 	}
 	return strings.Join(entries, ",")
 }

@@ -19,7 +19,7 @@ import (
 
 	"quorate/internal/gateway"
 	"quorate/internal/listener"
-	"quorate/internal/peer"
+	"quorate/internal/netaddr"
 	"quorate/internal/rpc"
 )
 
@@ -83,7 +83,7 @@ func Serve(ctx context.Context, config Config) error {
 func openListener(address string, security listener.Security) (net.Listener, error) {
 	path, isUnix := strings.CutPrefix(address, "unix:")
 	if !isUnix {
-		address = peer.StripScheme(address)
+		address = netaddr.StripScheme(address)
 		if err := security.CheckExposure(address); err != nil {
 			return nil, err
 		}

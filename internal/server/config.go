@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/certs"
 	"quorate/internal/listener"
+	"quorate/internal/netaddr"
 	"quorate/internal/peer"
 	"quorate/internal/raft"
 )
@@ -57,7 +58,7 @@ type Config struct {
 
 // validateFlags also removes the schemes of the listen addresses: the TLS flags alone decide about TLS.
 func (c *Config) validateFlags() error {
-	c.ListenClient, c.ListenPeer = peer.StripScheme(c.ListenClient), peer.StripScheme(c.ListenPeer)
+	c.ListenClient, c.ListenPeer = netaddr.StripScheme(c.ListenClient), netaddr.StripScheme(c.ListenPeer)
 	if err := peer.ValidateName(c.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}
@@ -106,8 +107,8 @@ func (c *Config) buildPeerOptions() (peer.Options, error) {
 		return options, fmt.Errorf("--cluster has no entry for --name %q", c.Name)
 	}
 	options.PeerAddress = options.Seeds[index].PeerAddress
-	options.ClientAddress = cmp.Or(peer.StripScheme(c.AdvertiseClient), replaceUnspecifiedHost(c.ListenClient, options.PeerAddress))
-	if err := peer.ValidateAddress(options.ClientAddress); err != nil {
+	options.ClientAddress = cmp.Or(netaddr.StripScheme(c.AdvertiseClient), replaceUnspecifiedHost(c.ListenClient, options.PeerAddress))
+	if err := netaddr.ValidateAddress(options.ClientAddress); err != nil {
 		return options, fmt.Errorf("--advertise-client or --listen-client: %w", err)
 	}
 	if c.PeerTLS.IsEnabled() {

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/bench/fleet"
 	"quorate/internal/bench/single"
 	"quorate/internal/memory"
+	"quorate/internal/netaddr"
 )
 
 const (
@@ -43,7 +44,7 @@ type runFlags struct {
 // addFlags takes the defaults of the client, the times and the failover timeout from f.
 func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
-	flags.StringSliceVar(&f.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT of each replica or proxy")
+	flags.StringSliceVar(&f.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT or URL of each replica or proxy")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the measurement")
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "load before the measurement; only its violations count")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the request schedule")
@@ -73,6 +74,11 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 
 func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) {
 	options := f.Options
+	endpoints, isHTTPS, err := netaddr.ParseEndpoints(strings.Join(f.Endpoints, ","))
+	if err != nil {
+		return options, err
+	}
+	options.Endpoints = endpoints
 	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
 	if options.Client == driver.LeanClient || options.Client == driver.EchoClient {
 		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
@@ -85,8 +91,7 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	if !f.isQuiet {
 		options.Progress = command.ErrOrStderr()
 	}
-	if f.tls.TrustedCAFile != "" || f.tls.CertFile != "" {
-		var err error
+	if isHTTPS || f.tls.TrustedCAFile != "" || f.tls.CertFile != "" {
 		if options.TLSConfig, err = f.tls.ClientConfig(); err != nil {
 			return options, fmt.Errorf("load TLS files: %w", err)
 		}
