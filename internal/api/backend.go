@@ -56,6 +56,8 @@ type Backend struct {
 	largeReads []*readTier
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
 	pendingReadBytes atomic.Int64
+	// chunkedReadCount is the number of RangeStream calls and of responses that are sent in parts.
+	chunkedReadCount atomic.Int64
 	renewalCount     atomic.Uint64
 }
 

@@ -16,6 +16,9 @@ import (
 // rangeChunkBytes keeps a chunk, with one more value of the maximum size, below gRPC's default limit of 4 MiB.
 const rangeChunkBytes = 192 << 10
 
+// maxChunkedReads bounds the memory of clients that do not read: each call holds one chunk.
+const maxChunkedReads = 1024
+
 var (
 	errStreamSort    = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	errStreamFilters = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
@@ -98,6 +101,10 @@ func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
 		}
 		identity = caller.identity
 	}
+	defer s.backend.chunkedReadCount.Add(-1)
+	if s.backend.chunkedReadCount.Add(1) > maxChunkedReads {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {
@@ -121,16 +128,24 @@ func (s *rangeStream) waitUntilWritable() bool {
 }
 
 func (s *rangeStream) sendChunk(batch *rpc.Batch, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
-	tier := s.backend.largeReads[0]
+	err = s.backend.runChunkQuery(func(query *fsm.Query) error {
+		var chunk []byte
+		if chunk, isLast, err = query.ReadChunk(options, cursor, rangeChunkBytes); err == nil {
+			s.stream.Send(batch, chunk)
+		}
+		return err
+	})
+	return isLast, err
+}
+
+// runChunkQuery runs the work for one chunk in turn with the other large reads.
+func (b *Backend) runChunkQuery(run func(*fsm.Query) error) error {
+	tier := b.largeReads[0]
 	if !tier.acquireSlot() {
-		return false, rpctypes.ErrGRPCRequestTooManyRequests
+		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	defer tier.releaseSlot()
-	query := s.backend.queries.Get().(*fsm.Query)
-	defer s.backend.releaseQuery(query)
-	chunk, isLast, err := query.ReadChunk(options, cursor, rangeChunkBytes)
-	if err == nil {
-		s.stream.Send(batch, chunk)
-	}
-	return isLast, err
+	query := b.queries.Get().(*fsm.Query)
+	defer b.releaseQuery(query)
+	return run(query)
 }

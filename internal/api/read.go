@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,42 +117,65 @@ func (r *pendingRead) executeRead(batch *rpc.Batch, err error) {
 	}
 	if err != nil {
 		r.finishRead(batch, nil, err)
-	} else if !r.tryRead(batch, inlineBudget) {
+	} else if !r.backend.tryRead(batch, inlineBudget, r.evaluateRequest, r.finishRead) {
 		go r.runLargeRead()
 	}
 }
 
-// runLargeRead always answers, because the last tier's ErrOverBudget goes to the client.
 func (r *pendingRead) runLargeRead() {
+	tiers := r.backend.largeReads
+	var request wire.RangeRequest
+	canUseParts := !r.isTxn && request.Decode(r.request) == nil && request.IsKeyOrder() && !request.HasRevisionFilters()
+	if canUseParts {
+		tiers = tiers[:1]
+	}
+	if !r.backend.runInTiers(tiers, r.call, r.evaluateRequest, r.finishRead, rpctypes.ErrGRPCRequestTooManyRequests) {
+		r.replyInParts(request)
+	}
+}
+
+// evaluateFunc builds a response, or returns fsm.ErrOverBudget.
+type evaluateFunc func(*fsm.Query, fsm.Budget) ([]byte, error)
+
+// finishFunc answers a call, and must not keep response.
+type finishFunc func(batch *rpc.Batch, response []byte, err error)
+
+// runInTiers reports whether it called finish, which it always does if tiers includes the last one.
+func (b *Backend) runInTiers(tiers []*readTier, call rpc.Call, evaluate evaluateFunc, finish finishFunc, errQueueFull error) bool {
 	var batch rpc.Batch
 	defer batch.Flush()
-	for _, tier := range r.backend.largeReads {
+	for _, tier := range tiers {
 		if !tier.acquireSlot() {
-			r.finishRead(&batch, nil, rpctypes.ErrGRPCRequestTooManyRequests)
-			return
+			finish(&batch, nil, errQueueFull)
+			return true
 		}
-		isFinished := r.tryRead(&batch, tier.budget)
+		isFinished := call.IsAbandoned()
+		if isFinished {
+			finish(&batch, nil, context.Canceled)
+		} else {
+			isFinished = b.tryRead(&batch, tier.budget, evaluate, finish)
+		}
 		tier.releaseSlot()
 		if isFinished {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // tryRead answers the call and returns true, unless the read needs a larger budget that exists.
-func (r *pendingRead) tryRead(batch *rpc.Batch, budget fsm.Budget) (isFinished bool) {
-	backend := r.backend
-	r.options.Budget, r.options.Header = budget, backend.getQueryHeader()
-	query := backend.queries.Get().(*fsm.Query)
-	response, err := r.evaluateRequest(query)
+func (b *Backend) tryRead(batch *rpc.Batch, budget fsm.Budget, evaluate evaluateFunc, finish finishFunc) (isFinished bool) {
+	query := b.queries.Get().(*fsm.Query)
+	response, err := evaluate(query, budget)
 	if isFinished = err != fsm.ErrOverBudget || budget == fsm.UnlimitedBudget; isFinished { //nolint:errorlint // errors.Is compares status messages by reflection
-		r.finishRead(batch, response, err)
+		finish(batch, response, err)
 	}
-	backend.releaseQuery(query)
+	b.releaseQuery(query)
 	return isFinished
 }
 
-func (r *pendingRead) evaluateRequest(query *fsm.Query) ([]byte, error) {
+func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
+	r.options.Budget, r.options.Header = budget, r.backend.getQueryHeader()
 	if r.isTxn {
 		txn := txnPool.Get().(*wire.TxnRequest)
 		defer txnPool.Put(txn)
@@ -169,6 +193,10 @@ func (r *pendingRead) evaluateRequest(query *fsm.Query) ([]byte, error) {
 
 func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
 	completeCall(batch, r.call, response, err)
+	r.releaseRead()
+}
+
+func (r *pendingRead) releaseRead() {
 	r.backend.releaseRead(r.request)
 	if cap(r.request) <= maxPooledBufferBytes {
 		*r = pendingRead{request: r.request[:0]}

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/auth"
 	"quorate/internal/fsm"
@@ -15,8 +18,12 @@ import (
 // maxPooledBufferBytes is the capacity above which a request buffer is not reused.
 const maxPooledBufferBytes = 16 << 10
 
+// errWriteResponseDropped differs from a refusal, after which a client may repeat the write.
+var errWriteResponseDropped = status.Error(codes.ResourceExhausted, "quorate: the request was applied, but too many large responses are waiting")
+
 // pendingWrite is a unary call that waits for its proposal.
 type pendingWrite struct {
+	backend  *Backend
 	call     rpc.Call
 	executor rpc.Executor
 	response []byte
@@ -51,7 +58,7 @@ func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, req
 
 func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, identity auth.Identity, request []byte) {
 	write := pendingWritePool.Get().(*pendingWrite)
-	write.call, write.executor = call, batch.GetExecutor()
+	write.backend, write.call, write.executor = b, call, batch.GetExecutor()
 	if err := b.proposeCommand(kind, identity, request, write); err != nil {
 		write.releaseWrite()
 		call.Fail(batch, err)
@@ -73,8 +80,27 @@ func (b *Backend) proposeCommand(kind fsm.Kind, identity auth.Identity, request 
 
 // CompleteProposal implements replica.ProposalWaiter.
 func (w *pendingWrite) CompleteProposal(result *fsm.Result) {
+	if result.Deferred != nil {
+		go w.sendDeferredResponse(result.Deferred)
+		return
+	}
 	w.response, w.err = append(w.response, result.Response...), result.Err
 	w.executor.Post(w)
+}
+
+// sendDeferredResponse builds a large response like a large read, while apply goes on.
+func (w *pendingWrite) sendDeferredResponse(deferred *fsm.DeferredResponse) {
+	defer w.releaseWrite()
+	defer deferred.Close()
+	evaluate := func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
+		return query.ReadDeferredResponse(deferred, budget)
+	}
+	w.backend.runInTiers(w.backend.largeReads, w.call, evaluate, func(batch *rpc.Batch, response []byte, err error) {
+		if errors.Is(err, fsm.ErrOverBudget) {
+			err = fsm.ErrWriteResponseTooLarge
+		}
+		completeCall(batch, w.call, response, err)
+	}, errWriteResponseDropped)
 }
 
 // FlushBatch sends the result.

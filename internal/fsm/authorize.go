@@ -12,7 +12,7 @@ func (e *executor) isPutPermitted(request *wire.PutRequest) bool {
 	}
 	// Attaching a key needs the right to revoke the lease.
 	return e.user.CanWrite(request.Key, nil) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, nil)) &&
-		(request.Lease == 0 || canWriteLease(e.user, e.machine.leases.Find(request.Lease)))
+		(request.Lease == 0 || e.machine.canWriteLease(e.user, e.machine.leases.Find(request.Lease)))
 }
 
 func (e *executor) isDeletePermitted(request *wire.DeleteRequest) bool {
@@ -51,12 +51,12 @@ func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
 }
 
 // canWriteLease reports whether user may write every key of target, which may be nil.
-func canWriteLease(user *auth.User, target *lease.Lease) bool {
+func (m *Machine) canWriteLease(user *auth.User, target *lease.Lease) bool {
 	if user.IsRoot() || target == nil || target.AuthorizedWriter == user {
 		return true
 	}
 	for _, key := range target.GetKeys() {
-		if !user.CanWrite([]byte(key), nil) {
+		if !user.CanWrite([]byte(key), nil) && !m.isKeyDeleted(key) {
 			return false
 		}
 	}

@@ -68,17 +68,24 @@ type executor struct {
 	compare         *wire.Compare
 	compareKeyCount int
 	isCompareTrue   bool
-	returnsDeleted  bool
+
+	// inlineKeyCount is the number of keys that a write may still scan for its response.
+	inlineKeyCount int64
+	// operationCount is the number of ranges, puts and deletes that the command has started.
+	operationCount int
+	deferredScans  []deferredScan
 
 	// Callbacks are bound once, because a closure that is passed through keySource is allocated.
-	rangeVisitor   func(mvcc.KeyValue) bool
-	compareVisitor func(mvcc.KeyValue) bool
-	deleteVisitor  func(mvcc.KeyValue)
+	rangeVisitor    func(mvcc.KeyValue) bool
+	compareVisitor  func(mvcc.KeyValue) bool
+	previousVisitor func(mvcc.KeyValue) bool
+	deleteVisitor   func(mvcc.KeyValue)
 }
 
 func (e *executor) initialize(machine *Machine) {
 	e.machine = machine
-	e.rangeVisitor, e.compareVisitor, e.deleteVisitor = e.visitRangeKey, e.visitComparedKey, e.visitDeletedKey
+	e.rangeVisitor, e.compareVisitor = e.visitRangeKey, e.visitComparedKey
+	e.previousVisitor, e.deleteVisitor = e.visitPreviousKey, e.visitDeletedKey
 }
 
 func (e *executor) reset(isResponding bool, budget Budget) {

@@ -71,7 +71,15 @@ func (m *testMachine) applyRequest(request proto.Message) []byte {
 	if m.Apply(m.buildCommand(request), &result); result.Err != nil {
 		m.t.Fatalf("apply %v: %v", request, result.Err)
 	}
-	return result.Response
+	if result.Deferred == nil {
+		return result.Response
+	}
+	defer result.Deferred.Close()
+	response, err := m.NewQuery().ReadDeferredResponse(result.Deferred, UnlimitedBudget)
+	if err != nil {
+		m.t.Fatalf("read the deferred response of %v: %v", request, err)
+	}
+	return response
 }
 
 // requireRefusal checks that request fails with expected and changes nothing.

@@ -35,7 +35,10 @@ type Capture struct {
 }
 
 // Capture records the current content. It copies 24 bytes per lease and no key.
+// It completes a pending range delete first.
 func (m *Machine) Capture() *Capture {
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime()}
 }
 

@@ -40,7 +40,7 @@ func (m *Machine) findWritableLease(request []byte) (int64, *lease.Lease, error)
 		return 0, nil, err
 	}
 	target := m.leases.Find(id)
-	if !canWriteLease(m.executor.user, target) {
+	if !m.canWriteLease(m.executor.user, target) {
 		return 0, nil, rpctypes.ErrGRPCPermissionDenied
 	}
 	return id, target, nil
@@ -91,6 +91,20 @@ func (m *Machine) removeLease(target *lease.Lease) int64 {
 	return transaction.Commit()
 }
 
+// isKeyDeleted reports whether an attached key belongs to a pending range delete, which detaches it
+// at a different time on each replica. The caller holds leaseMutex, and its command has not written yet.
+func (m *Machine) isKeyDeleted(attachedKey string) bool {
+	if !m.store.HasPendingDeletion() {
+		return false
+	}
+	_, isFound, _ := m.store.GetLatest([]byte(attachedKey))
+	return !isFound
+}
+
+func (m *Machine) dropDeletedKeys(attachedKeys []string) []string {
+	return slices.DeleteFunc(attachedKeys, m.isKeyDeleted)
+}
+
 func (m *Machine) expireLeases(logTime time.Duration) {
 	if deadline, hasLeases := m.leases.GetEarliestDeadline(); !hasLeases || deadline > logTime {
 		return
@@ -133,7 +147,7 @@ func (m *Machine) DescribeLease(identity auth.Identity, id int64, includesKeys b
 		// Some time has passed since the last entry, so a whole number of seconds is an overestimate.
 		info.TTLSeconds, info.RemainingSeconds = target.TTLSeconds, max(int64((target.Deadline-m.GetLogTime()-1)/time.Second), 0)
 		if includesKeys {
-			info.Keys = slices.Clone(target.GetKeys())
+			info.Keys = m.dropDeletedKeys(slices.Clone(target.GetKeys()))
 		}
 	}
 	m.leaseMutex.Unlock()
@@ -159,7 +173,7 @@ func (m *Machine) ListLeases(identity auth.Identity) ([]lease.Record, error) {
 	records := m.leases.CopyRecords()
 	var keys []string
 	if !user.IsRoot() {
-		keys = m.leases.CopyKeys()
+		keys = m.dropDeletedKeys(m.leases.CopyKeys())
 	}
 	m.leaseMutex.Unlock()
 	if !canReadKeys(user, keys) {

@@ -25,6 +25,9 @@ import (
 type Result struct {
 	// Response is the encoded etcd response. It is valid until the next Apply.
 	Response []byte
+	// Deferred replaces Response if a range or the previous values of a delete are too large
+	// to be read by apply. The receiver must close it.
+	Deferred *DeferredResponse
 	// Err, if not nil, is a gRPC status error. The command then changed nothing, except with ErrWriteResponseTooLarge.
 	Err error
 	// Revision is the store's revision after the command.
@@ -37,7 +40,7 @@ type Machine struct {
 	authState atomic.Pointer[auth.State]
 	logTime   atomic.Int64
 
-	// leaseMutex is held while a command or expiry runs, and while a lease query copies its result.
+	// leaseMutex is held while a command, an expiry or a pending range delete runs, and while a lease query copies its result.
 	leaseMutex   sync.Mutex
 	leases       *lease.Table
 	expiredCount atomic.Uint64
@@ -90,6 +93,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 // Apply executes a command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
 	m.executor.reset(result != nil, UnlimitedBudget)
+	m.executor.inlineKeyCount, m.executor.operationCount = maxInlineKeyCount, 0
 	m.leaseMutex.Lock()
 	err := m.executeCommand(command)
 	m.leaseMutex.Unlock()
@@ -100,7 +104,12 @@ func (m *Machine) Apply(command []byte, result *Result) {
 		err = ErrWriteResponseTooLarge
 	}
 	*result = Result{Err: err, Revision: m.store.GetRevision()}
-	if err == nil {
+	switch deferred := m.executor.takeDeferredResponse(command); {
+	case err != nil:
+		deferred.Close()
+	case deferred != nil:
+		result.Deferred = deferred
+	default:
 		result.Response = m.executor.response
 	}
 }
@@ -200,11 +209,17 @@ func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
 
 // Maintain does a bounded amount of memory reclamation and reports whether more is due.
 func (m *Machine) Maintain() (hasMore bool) {
+	if m.store.HasPendingDeletion() {
+		m.leaseMutex.Lock()
+		defer m.leaseMutex.Unlock()
+	}
 	return m.store.Maintain()
 }
 
 // GetHash returns a hash of the keys, leases and auth state, in constant time.
-// It is equal on all replicas at one applied index.
+// It is equal on all replicas at one applied index. It completes a pending range delete first.
 func (m *Machine) GetHash() uint64 {
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
 	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42)
 }

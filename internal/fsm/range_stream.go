@@ -38,7 +38,15 @@ func (q *Query) ReadChunk(options *QueryOptions, cursor *RangeCursor, chunkBytes
 		cursor.headerRevision, request.Revision = headerRevision, view.GetRevision()
 	}
 	offset := e.beginMessage(wire.RangeStreamResponseField)
-	hasMore := false
+	isLast = e.appendChunk(view, cursor, chunkBytes)
+	e.endMessage(offset)
+	response, err = e.finishRead(nil)
+	return response, isLast, err
+}
+
+// appendChunk appends the next fields of a RangeResponse.
+func (e *executor) appendChunk(view *mvcc.View, cursor *RangeCursor, chunkBytes int) (isLast bool) {
+	request, hasMore := &cursor.request, false
 	if !request.IsCountOnly {
 		view.Scan(request.Key, request.End, func(keyValue mvcc.KeyValue) bool {
 			if hasMore = cursor.sentCount == request.Limit || len(e.response) >= chunkBytes; hasMore {
@@ -58,7 +66,37 @@ func (q *Query) ReadChunk(options *QueryOptions, cursor *RangeCursor, chunkBytes
 		e.appendHeader(cursor.headerRevision)
 		e.response = wire.AppendInt(wire.AppendBool(e.response, wire.RangeMoreField, hasMore), wire.RangeCountField, count)
 	}
-	e.endMessage(offset)
-	response, err = e.finishRead(nil)
-	return response, isLast, err
+	return isLast
 }
+
+// RangeParts produces one RangeResponse in parts, any number of times. It retains history until Close.
+type RangeParts struct {
+	view          *mvcc.View
+	header        wire.Header
+	start, cursor RangeCursor
+}
+
+// OpenRangeParts authorizes a request like those of NewRangeCursor, and fixes its revision.
+func (q *Query) OpenRangeParts(options *QueryOptions, request wire.RangeRequest) (*RangeParts, error) {
+	view, headerRevision, err := q.executor.openRange(options, &request)
+	if err != nil {
+		return nil, err
+	}
+	cursor := NewRangeCursor(request)
+	cursor.headerRevision = headerRevision
+	return &RangeParts{view: view, header: options.Header, start: *cursor, cursor: *cursor}, nil
+}
+
+// ReadPart returns the next part, which ends at the first key beyond partBytes. The first part follows the last.
+func (q *Query) ReadPart(parts *RangeParts, partBytes int) (part []byte, isLast bool) {
+	e := &q.executor
+	e.reset(true, UnlimitedBudget)
+	e.header = parts.header
+	if isLast = e.appendChunk(parts.view, &parts.cursor, partBytes); isLast {
+		parts.cursor = parts.start
+	}
+	return e.response, isLast
+}
+
+// Close releases the revision.
+func (p *RangeParts) Close() { p.view.Close() }

@@ -111,9 +111,16 @@ func (e *executor) executeTxn(source keySource, request *wire.TxnRequest) error 
 func (e *executor) executeOperation(source keySource, operation *wire.Operation) (err error) {
 	// etcd's inner headers hold only the revision, and that of a nested transaction is empty.
 	var header wire.Header
+	if operation.Kind != wire.OperationTxn {
+		e.operationCount++
+	}
 	switch operation.Kind {
 	case wire.OperationRange:
-		if e.isResponding {
+		switch {
+		case !e.isResponding:
+		case e.transaction != nil:
+			e.scanOrDefer(wire.OperationRange, &operation.Range)
+		default:
 			err = e.executeRange(source, &operation.Range)
 		}
 	case wire.OperationPut:

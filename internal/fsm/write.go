@@ -65,7 +65,9 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 func (e *executor) executePut(request *wire.PutRequest) {
 	previous := e.transaction.Put(request.Key, request.Value, request.Lease)
 	if previous.Lease != request.Lease {
-		e.detachKey(&previous)
+		if previous.Lease != 0 {
+			e.machine.leases.Find(previous.Lease).DetachKey(previous.Key)
+		}
 		if request.Lease != 0 {
 			target := e.machine.leases.Find(request.Lease)
 			target.AttachKey(request.Key)
@@ -80,22 +82,28 @@ func (e *executor) executePut(request *wire.PutRequest) {
 }
 
 func (e *executor) executeDelete(request *wire.DeleteRequest) {
-	e.returnsDeleted = request.ReturnsPrevious
-	count := e.transaction.DeleteRange(request.Key, request.End, e.deleteVisitor)
+	if request.ReturnsPrevious && e.isResponding {
+		e.scanOrDefer(wire.OperationDelete, &wire.RangeRequest{Key: request.Key, End: request.End})
+	}
+	count := e.transaction.DeleteRangeLazily(request.Key, request.End, e.deleteVisitor)
 	if e.isResponding {
 		e.response = wire.AppendInt(e.response, wire.DeleteCountField, count)
 	}
 }
 
-func (e *executor) visitDeletedKey(deleted mvcc.KeyValue) {
-	e.detachKey(&deleted)
-	if e.returnsDeleted {
-		e.appendKeyValue(wire.DeletePreviousField, &deleted)
+func (e *executor) visitPreviousKey(previous mvcc.KeyValue) bool {
+	if e.chargeKey() {
+		e.appendKeyValue(wire.DeletePreviousField, &previous)
 	}
+	return e.isResponding
 }
 
-func (e *executor) detachKey(keyValue *mvcc.KeyValue) {
-	if keyValue.Lease != 0 {
-		e.machine.leases.Find(keyValue.Lease).DetachKey(keyValue.Key)
+// visitDeletedKey may run long after the delete, when the key's lease has ended or its ID is in use again.
+func (e *executor) visitDeletedKey(deleted mvcc.KeyValue) {
+	if deleted.Lease == 0 {
+		return
+	}
+	if target := e.machine.leases.Find(deleted.Lease); target != nil {
+		target.DetachKey(deleted.Key)
 	}
 }

@@ -32,7 +32,7 @@ type Lease struct {
 }
 
 // GetKeys returns the attached keys in an order that differs between replicas.
-// The slice is valid until the next change to the lease.
+// They may include keys of a pending range delete. The slice is valid until the next change to the lease.
 func (l *Lease) GetKeys() []string {
 	return l.keys
 }
@@ -50,7 +50,7 @@ func (l *Lease) AttachKey(key []byte) {
 	}
 }
 
-// DetachKey removes an attached key.
+// DetachKey removes key if it is attached.
 func (l *Lease) DetachKey(key []byte) {
 	index, isAttached := l.keyIndexes[string(key)]
 	if l.keyIndexes == nil {
@@ -58,7 +58,7 @@ func (l *Lease) DetachKey(key []byte) {
 		isAttached = index >= 0
 	}
 	if !isAttached {
-		panic("detach key: the key is not attached to its lease")
+		return
 	}
 	lastIndex := len(l.keys) - 1
 	if l.keyIndexes != nil {

@@ -20,6 +20,9 @@ func TestHistogramBoundsAreInclusive(t *testing.T) {
 
 type discardedCall struct{ rpc.CallInfo }
 
+func (discardedCall) IsAbandoned() bool                { return false }
+func (discardedCall) ReplyInParts(rpc.PartialResponse) {}
+
 func (discardedCall) Reply(*rpc.Batch, []byte) {}
 func (discardedCall) Fail(*rpc.Batch, error)   {}
 

@@ -67,6 +67,11 @@ func (c *measuredCall) Reply(batch *rpc.Batch, message []byte) {
 	c.releaseCall().Reply(batch, message)
 }
 
+func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
+	c.statistics.latencyShards[c.GetConnectionID()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
+	c.releaseCall().ReplyInParts(response)
+}
+
 func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
 	c.statistics.failureCounts[min(status.Code(err), codeCount-1)].Add(1)
 	c.releaseCall().Fail(batch, err)

@@ -131,7 +131,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	countData := func(view *View) { view.Count(w.drawDataKey(), dataEnd) }
 	readEvents := func(first, count int64) {
-		checkError(b, "ReadHistory", store.ReadHistory(first, first+count-1, func(*Event) bool { return true }), nil)
+		checkError(b, "ReadHistory", store.ReadHistory(first, first+count-1, nil, func(*Event) bool { return true }), nil)
 	}
 	for _, operation := range []struct {
 		name string

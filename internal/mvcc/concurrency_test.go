@@ -91,7 +91,7 @@ func checkWindowView(store *Store, random *rand.Rand) (err error) {
 
 func checkWindowHistory(store *Store, _ *rand.Rand) (err error) {
 	expectedRevision, isComplete := max(2, store.GetCompactRevision()), true
-	readError := store.ReadHistory(expectedRevision, math.MaxInt64, func(e *Event) bool {
+	readError := store.ReadHistory(expectedRevision, math.MaxInt64, nil, func(e *Event) bool {
 		if e.ModRevision != expectedRevision || e.IsDelete && !bytes.Equal(e.Previous.Value, e.Key) {
 			err = fmt.Errorf("event is %+v, expected revision %d", e, expectedRevision)
 		}

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -43,7 +44,7 @@ func (m *storeMachine) runTransaction(t *rapid.T) {
 	defer m.commit(transaction)
 	for range rapid.IntRange(0, 5).Draw(t, "operationCount") {
 		key := keyGenerator.Draw(t, "key")
-		switch rapid.IntRange(0, 7).Draw(t, "operation") {
+		switch rapid.IntRange(0, 10).Draw(t, "operation") {
 		case 0, 1, 2:
 			value := bytes.Repeat([]byte{byte(m.model.revision)}, rapid.IntRange(0, 160).Draw(t, "valueLength"))
 			m.put(transaction, key, value, rapid.Int64().Draw(t, "lease"))
@@ -53,6 +54,11 @@ func (m *storeMachine) runTransaction(t *rapid.T) {
 			}
 		case 4:
 			m.deleteRange(transaction, key, endGenerator.Draw(t, "end"))
+		case 6, 7:
+			m.deleteRangeLazily(transaction, key, endGenerator.Draw(t, "end"))
+		case 8:
+			view, keys := transaction.OpenView(), maps.Clone(m.model.keys)
+			m.views = append(m.views, openedView{view, keys})
 		case 5:
 			checkRange(t, transaction, m.model.keys, key, endGenerator.Draw(t, "end"), math.MaxInt)
 		default:
@@ -76,7 +82,7 @@ func (m *storeMachine) addView(t *rapid.T) {
 	switch {
 	case revision < m.model.compactRevision:
 		checkError(t, "OpenView", err, ErrCompacted)
-		checkError(t, "ReadHistory", m.store.ReadHistory(revision, revision, nil), ErrCompacted)
+		checkError(t, "ReadHistory", m.store.ReadHistory(revision, revision, nil, nil), ErrCompacted)
 	case revision > m.model.revision:
 		checkError(t, "OpenView", err, ErrFutureRevision)
 	default:
@@ -89,10 +95,13 @@ func (m *storeMachine) addView(t *rapid.T) {
 func (m *storeMachine) readViews(t *rapid.T) {
 	for _, view := range m.views {
 		checkRange(t, view, view.keys, keyGenerator.Draw(t, "key"), endGenerator.Draw(t, "end"), rapid.IntRange(1, 500).Draw(t, "limit"))
+		if view.store == nil {
+			continue
+		}
 		if view.state == m.store.state.Load() {
 			m.checkHistory(view.ReadHistory, view.GetRevision()+1, math.MaxInt64)
 		} else {
-			checkError(t, "ReadHistory after Restore", view.ReadHistory(view.GetRevision()+1, math.MaxInt64, nil), ErrCompacted)
+			checkError(t, "ReadHistory after Restore", view.ReadHistory(view.GetRevision()+1, math.MaxInt64, nil, nil), ErrCompacted)
 		}
 	}
 }
@@ -107,6 +116,11 @@ func (m *storeMachine) closeViews(t *rapid.T) {
 }
 
 func (m *storeMachine) compactToBudget(t *rapid.T) {
+	if m.store.HasPendingDeletion() {
+		// The history's size is exact only afterwards.
+		m.compact(m.store.FindCompactionRevision(rapid.Int64Range(0, 4096).Draw(t, "budget")))
+		return
+	}
 	budget := rapid.Int64Range(0, m.model.getHistoryBytes(m.model.compactRevision)+1).Draw(t, "budget")
 	expected := m.model.compactRevision
 	for expected < m.model.revision && m.model.getHistoryBytes(expected) > budget {
@@ -153,6 +167,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"writeTwice":      func(t *rapid.T) { m.runTransaction(t); m.runTransaction(t) },
 			"compact":         func(t *rapid.T) { m.compact(m.drawRevision(t)) },
 			"compactToBudget": m.compactToBudget,
+			"maintainOnce":    func(*rapid.T) { m.store.Maintain() },
 			"maintain":        m.maintainStore,
 			"reclaim":         func(t *rapid.T) { m.closeViews(t); m.maintainStore(t) },
 			"readViews":       func(t *rapid.T) { m.addView(t); m.readViews(t) },
@@ -181,7 +196,7 @@ func TestLargeStoreMatchesModel(t *testing.T) {
 				writeRandomly(h, random, drawKey, round%8 < 4)
 				if round%8 == 7 {
 					transaction := h.store.Begin()
-					h.deleteRange(transaction, nil, noUpperBound)
+					h.deleteRangeLazily(transaction, nil, noUpperBound)
 					h.commit(transaction)
 				}
 				h.compact(h.model.revision - random.Int64N(300))
@@ -226,7 +241,7 @@ func writeRandomly(h *harness, random *rand.Rand, drawKey func() []byte, isGrowi
 		case choice < 99:
 			h.deleteRange(transaction, key, nil)
 		default:
-			h.deleteRange(transaction, key, append(bytes.Clone(key[:bytes.LastIndexByte(key, '/')]), '0'))
+			h.deleteRangeLazily(transaction, key, append(bytes.Clone(key[:bytes.LastIndexByte(key, '/')]), '0'))
 		}
 		h.commit(transaction)
 		h.store.Maintain()

@@ -9,7 +9,7 @@ import (
 
 // smallLimits makes a few records enough to seal and clean slabs, split hash segments,
 // interrupt Maintain and restore in parallel.
-var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16}
+var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16, maxEagerDeleteCount: 2}
 
 var noUpperBound = []byte{0}
 
@@ -30,10 +30,12 @@ type harness struct {
 	t     reporter
 	store *Store
 	model *model
+	// unvisited holds the lazily deleted versions that the store has not reported yet, by key.
+	unvisited map[string]KeyValue
 }
 
 func newHarness(t reporter, storeLimits limits) *harness {
-	return &harness{t, newStore(storeLimits), newModel()}
+	return &harness{t, newStore(storeLimits), newModel(), map[string]KeyValue{}}
 }
 
 func checkEqual[T comparable](t reporter, name string, actual, expected T) {
@@ -83,6 +85,7 @@ func (h *harness) put(transaction *Transaction, key, value []byte, lease int64) 
 	// The store must copy its arguments, so they are overwritten afterwards.
 	keyCopy, valueCopy := bytes.Clone(key), bytes.Clone(value)
 	checkKeyValue(h.t, "previous", transaction.Put(keyCopy, valueCopy, lease), h.model.put(key, value, lease))
+	checkEqual(h.t, "version of an unvisited key that was written again", h.unvisited[string(key)].Version, 0)
 	clear(keyCopy)
 	clear(valueCopy)
 }
@@ -92,6 +95,21 @@ func (h *harness) deleteRange(transaction *Transaction, key, end []byte) {
 	count := transaction.DeleteRange(key, end, func(kv KeyValue) { deleted = append(deleted, kv) })
 	checkElements(h.t, "DeleteRange", deleted, h.model.deleteRange(key, end), isSameKeyValue)
 	checkEqual(h.t, "deleted count", count, int64(len(deleted)))
+}
+
+func (h *harness) deleteRangeLazily(transaction *Transaction, key, end []byte) {
+	expected := h.model.deleteRange(key, end)
+	for _, kv := range expected {
+		h.unvisited[string(kv.Key)] = kv
+	}
+	keyCopy, endCopy := bytes.Clone(key), bytes.Clone(end)
+	count := transaction.DeleteRangeLazily(keyCopy, endCopy, func(kv KeyValue) {
+		checkKeyValue(h.t, "visited version", kv, h.unvisited[string(kv.Key)])
+		delete(h.unvisited, string(kv.Key))
+	})
+	clear(keyCopy)
+	clear(endCopy)
+	checkEqual(h.t, "deleted count", count, int64(len(expected)))
 }
 
 func (h *harness) commit(transaction *Transaction) {
@@ -110,9 +128,9 @@ func (h *harness) openView(revision int64) *View {
 	return view
 }
 
-func (h *harness) checkHistory(readHistory func(int64, int64, func(*Event) bool) error, fromRevision, toRevision int64) {
+func (h *harness) checkHistory(readHistory func(int64, int64, RangeFilter, func(*Event) bool) error, fromRevision, toRevision int64) {
 	var events []Event
-	checkError(h.t, "ReadHistory", readHistory(fromRevision, toRevision, func(e *Event) bool {
+	checkError(h.t, "ReadHistory", readHistory(fromRevision, toRevision, nil, func(e *Event) bool {
 		events = append(events, *e)
 		return true
 	}), nil)
@@ -136,6 +154,14 @@ func (h *harness) checkContent() {
 		checkKeyValue(h.t, "GetLatest", kv, expected)
 		liveBytes += int64(len(kv.Key) + len(kv.Value) + liveKeyOverheadBytes)
 	}
+	for key := range h.unvisited {
+		_, found, _ := h.store.GetLatest([]byte(key))
+		checkEqual(h.t, "found of a lazily deleted key", found, false)
+	}
+	if h.store.HasPendingDeletion() {
+		return
+	}
+	checkEqual(h.t, "unvisited key count", len(h.unvisited), 0)
 	sizes := h.store.GetSizes()
 	checkEqual(h.t, "sizes", sizes, Sizes{liveBytes, m.getHistoryBytes(m.compactRevision), sizes.AllocatedBytes, int64(len(m.keys))})
 	checkInvariants(h.t, h.store.state.Load())

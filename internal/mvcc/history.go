@@ -55,14 +55,19 @@ func (s *state) getEvent(sequence uint64) *event {
 }
 
 func (s *state) getEventRevision(sequence uint64) int64 {
+	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+		return deletion.revision
+	}
 	d := decoder{data: s.getRecord(s.getEvent(sequence).record), offset: sequenceBytes}
 	d.readBytes()
 	return int64(d.readUvarint())
 }
 
-func (s *state) addEventChunk(chunkIndex uint64) {
-	s.history.chunks.set(chunkIndex, new(eventChunk))
+func (s *state) addEventChunk(chunkIndex uint64) *eventChunk {
+	chunk := new(eventChunk)
+	s.history.chunks.set(chunkIndex, chunk)
 	s.allocatedBytes.Add(eventChunkBytes)
+	return chunk
 }
 
 // getEventCost returns the memory that is released when an event expires.
@@ -73,7 +78,11 @@ func getEventCost(record recordRef, recordBytes, previousBytes int) int64 {
 	return int64(eventBytes + previousBytes)
 }
 
+// readEventCost returns the event's share of history.totalBytes.
 func (s *state) readEventCost(sequence uint64) int64 {
+	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+		return 0
+	}
 	var kv KeyValue
 	var recordBytes, previousBytes int
 	e := s.getEvent(sequence)
@@ -90,21 +99,29 @@ func (s *state) readEventCost(sequence uint64) int64 {
 func (s *state) appendEvent(entry *keyEntry, kv *KeyValue, previousBytes int) []byte {
 	h := &s.history
 	sequence := h.nextSequence
-	if sequence > maxSequence || sequence-h.firstSequence > math.MaxUint32 {
-		panic(fmt.Sprintf("mvcc: event sequence %d is out of range, first retained sequence is %d", sequence, h.firstSequence))
-	}
+	s.checkSequence(sequence)
 	if sequence%eventChunkLength == 0 || sequence == 1 {
 		s.addEventChunk(sequence / eventChunkLength)
 	}
-	ref, record := s.writeRecord(sequence, kv)
-	chunk := h.chunks.get(sequence / eventChunkLength)
-	h.totalBytes += getEventCost(ref, len(record), previousBytes)
-	chunk.endBytes = h.totalBytes
-	e := &chunk.events[sequence%eventChunkLength]
-	e.record = ref
-	s.linkEvent(entry, e, sequence)
+	record, cost := s.writeEvent(entry, kv, previousBytes, sequence)
+	h.totalBytes += cost
+	h.chunks.get(sequence / eventChunkLength).endBytes = h.totalBytes
 	h.nextSequence++
 	return record
+}
+
+func (s *state) checkSequence(sequence uint64) {
+	if firstSequence := s.history.firstSequence; sequence > maxSequence || sequence-firstSequence > math.MaxUint32 {
+		panic(fmt.Sprintf("mvcc: event sequence %d is out of range, first retained sequence is %d", sequence, firstSequence))
+	}
+}
+
+// writeEvent writes kv as the event at sequence, whose chunk exists, and as the new head of entry.
+func (s *state) writeEvent(entry *keyEntry, kv *KeyValue, previousBytes int, sequence uint64) (record []byte, cost int64) {
+	e := s.getEvent(sequence)
+	e.record, record = s.writeRecord(sequence, kv)
+	s.linkEvent(entry, e, sequence)
+	return record, getEventCost(e.record, len(record), previousBytes)
 }
 
 // linkEvent adds e, whose record is set, to the version chain of entry.
@@ -164,7 +181,10 @@ func (s *state) getChunkEnd(chunkIndex uint64) (endSequence uint64, endBytes int
 	if endSequence = (chunkIndex + 1) * eventChunkLength; endSequence >= s.history.nextSequence {
 		return s.history.nextSequence, s.history.totalBytes
 	}
-	return endSequence, s.history.chunks.get(chunkIndex).endBytes
+	if chunk := s.history.chunks.get(chunkIndex); chunk != nil {
+		return endSequence, chunk.endBytes
+	}
+	return endSequence, s.pendingDeletion.Load().baseBytes
 }
 
 // compactHistory sets the compaction revision, which must not be above the current revision.
@@ -207,29 +227,33 @@ func (s *Store) FindCompactionRevision(historyBudgetBytes int64) int64 {
 	return revision
 }
 
+// RangeFilter reports whether a reader needs the events of a range. It lets a large range delete be skipped in constant time.
+type RangeFilter func(key, end []byte) bool
+
 // ReadHistory visits the committed events from fromRevision to toRevision inclusive, in order,
 // until visit returns false. The *Event is valid only during the call. It returns ErrCompacted
 // if fromRevision is below the compaction revision; a later compaction does not interrupt it.
-func (s *Store) ReadHistory(fromRevision, toRevision int64, visit func(*Event) bool) error {
+// Events in a range that filter rejects may be omitted; a nil filter rejects none.
+func (s *Store) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
 	current := s.state.Load()
 	pinned, readerCount := current.pinEpoch()
 	defer readerCount.Add(-1)
-	return current.readHistory(pinned, fromRevision, toRevision, visit)
+	return current.readHistory(pinned, fromRevision, toRevision, filter, visit)
 }
 
 // ReadHistory is like the store's, and also reads events committed after the view was opened,
 // but compares fromRevision with the compaction revision at the time of opening. Every revision
 // above the view's own therefore stays readable, until a Restore makes it return ErrCompacted.
-func (v *View) ReadHistory(fromRevision, toRevision int64, visit func(*Event) bool) error {
+func (v *View) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
 	if v.store.state.Load() != v.state {
 		return ErrCompacted
 	}
 	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
-	return v.state.readHistory(v.epoch, fromRevision, toRevision, visit)
+	return v.state.readHistory(v.epoch, fromRevision, toRevision, filter, visit)
 }
 
-func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, visit func(*Event) bool) error {
+func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
 	if fromRevision < pinned.compactRevision {
 		return ErrCompacted
 	}
@@ -238,19 +262,41 @@ func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, visit
 	}
 	var decoded Event
 	sequence := s.findSequenceAfter(fromRevision-1, pinned.firstSequence)
-	for endSequence := s.committedEndSequence.Load(); sequence < endSequence; sequence++ {
+	endSequence := s.committedEndSequence.Load()
+	deletions := s.findRangeDeletions(sequence)
+	for ; len(deletions) > 0 && deletions[0].revision <= toRevision; deletions = deletions[1:] {
+		d := &deletions[0]
+		if !s.visitEvents(sequence, d.firstSequence, toRevision, &decoded, visit) {
+			return nil
+		}
+		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !s.visitDeletionEvents(d, &decoded, visit) {
+			return nil
+		}
+		sequence = d.endSequence
+	}
+	if len(deletions) > 0 {
+		// The events of a later deletion may be unwritten.
+		endSequence = min(endSequence, deletions[0].firstSequence)
+	}
+	s.visitEvents(sequence, endSequence, toRevision, &decoded, visit)
+	return nil
+}
+
+// visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.
+func (s *state) visitEvents(sequence, endSequence uint64, toRevision int64, decoded *Event, visit func(*Event) bool) bool {
+	for ; sequence < endSequence; sequence++ {
 		if sequence%prefetchLength == 0 {
 			s.prefetchEvents(sequence, endSequence)
 		}
 		e := s.getEvent(sequence)
 		if s.readRecord(e.record, &decoded.KeyValue); decoded.ModRevision > toRevision {
-			break
+			return false
 		}
 		decoded.IsDelete = e.record.isTombstone()
 		s.readValue(e.getPrevious(), &decoded.Previous)
-		if !visit(&decoded) {
-			break
+		if !visit(decoded) {
+			return false
 		}
 	}
-	return nil
+	return true
 }

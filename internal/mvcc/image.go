@@ -32,9 +32,10 @@ type Capture struct {
 	chunks   [][]byte
 }
 
-// Capture records the current content, in time proportional to the number of slabs.
+// Capture records the current content, in time proportional to the number of slabs. See HasPendingDeletion.
 func (s *Store) Capture() *Capture {
 	current := s.getCommittedState()
+	current.finishDeletion()
 	slabs := &current.slabs
 	capture := &Capture{
 		metadata: imageMetadata{

@@ -9,6 +9,7 @@ const (
 	costInspectSlab  workUnits = 50
 	costSkipRecord   workUnits = 50
 	costExpireRecord workUnits = 200
+	costDeleteKey    workUnits = 400
 	costMoveRecord   workUnits = 1200
 	costRemoveKey    workUnits = 1500
 )
@@ -49,19 +50,23 @@ type cleaner struct {
 }
 
 // Maintain reclaims memory for about 100 µs: it expires compacted events and moves live records
-// out of partly dead slabs. It reports whether another call can make progress at once. Work
-// that an open view delays does not count, so the writer must also call it periodically.
+// out of partly dead slabs. It works as long again on a pending deletion.
+// It reports whether another call can make progress at once. Work that an open view
+// delays does not count, so the writer must also call it periodically.
 // If reclamation is behind, a call takes longer in proportion to the writes since the last one.
 func (s *Store) Maintain() (hasMore bool) {
 	current := s.getCommittedState()
 	current.releaseEpochs()
 	budget := current.getMaintenanceBudget()
+	if deletion := current.pendingDeletion.Load(); deletion != nil {
+		current.advanceDeletion(deletion, deletion.bounds.end, int64(budget/costDeleteKey))
+	}
 	// Half of the budget is reserved so that a long expiry does not starve cleaning.
 	budget = budget/2 + current.expireEvents(budget-budget/2)
 	budget = current.expireEvents(current.cleanSlabs(budget))
 	current.releaseEpochs()
 	c := &current.cleaner
-	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence
+	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence || s.HasPendingDeletion()
 }
 
 func (s *state) getMaintenanceBudget() workUnits {
@@ -79,9 +84,13 @@ func (s *state) getMaintenanceBudget() workUnits {
 func (s *state) expireEvents(budget workUnits) workUnits {
 	h := &s.history
 	var kv KeyValue
-	for budget > 0 && h.firstSequence < s.oldestEpoch.firstSequence {
+	endSequence := h.nextSequence
+	if deletion := s.pendingDeletion.Load(); deletion != nil {
+		endSequence = deletion.firstSequence
+	}
+	for budget > 0 && h.firstSequence < min(s.oldestEpoch.firstSequence, endSequence) {
 		if h.firstSequence%prefetchLength == 0 {
-			s.prefetchEvents(h.firstSequence, h.nextSequence)
+			s.prefetchEvents(h.firstSequence, endSequence)
 		}
 		e := s.getEvent(h.firstSequence)
 		budget -= costSkipRecord

@@ -38,13 +38,16 @@ type limits struct {
 	// restoreTaskSize is the number of records per additional worker of Restore,
 	// and the number of keys that one task sorts.
 	restoreTaskSize int
+	// maxEagerDeleteCount is the key count up to which DeleteRangeLazily defers nothing.
+	maxEagerDeleteCount int64
 }
 
 var defaultLimits = limits{
-	maxSlabBytes:      1 << offsetBits,
-	maxSegmentSize:    4096,
-	maintenanceBudget: 80_000,
-	restoreTaskSize:   16384,
+	maxSlabBytes:        1 << offsetBits,
+	maxSegmentSize:      4096,
+	maintenanceBudget:   80_000,
+	restoreTaskSize:     16384,
+	maxEagerDeleteCount: 1024,
 }
 
 type state struct {
@@ -55,6 +58,11 @@ type state struct {
 	keys       keyTable
 	slabs      slabSet
 	history    history
+
+	// pendingDeletion is set before its revision is committed, and cleared after its last tombstone.
+	pendingDeletion atomic.Pointer[pendingDeletion]
+	// rangeDeletions lists the lazy deletions in order. It may start with expired ones.
+	rangeDeletions atomic.Pointer[[]rangeDeletion]
 
 	// Commit stores committedEndSequence before revision, so a reader that loads them in
 	// the opposite order finds all events of its revision.
@@ -157,8 +165,12 @@ func (s *Store) AdvanceRevision(revision int64) {
 }
 
 // GetHash returns, in constant time, a hash of the current versions of all keys, the revision
-// and the compaction revision. It does not depend on the memory layout.
-func (s *Store) GetHash() uint64 { return s.getCommittedState().getHash() }
+// and the compaction revision. It does not depend on the memory layout. See HasPendingDeletion.
+func (s *Store) GetHash() uint64 {
+	current := s.getCommittedState()
+	current.finishDeletion()
+	return current.getHash()
+}
 
 func (s *state) getHash() uint64 {
 	var data [24]byte

@@ -262,7 +262,7 @@ func TestRestoreOfCorruptImageFailsOrKeepsInvariants(t *testing.T) {
 
 func TestReadHistoryStopsWhenVisitReturnsFalse(t *testing.T) {
 	store, visitCount := buildImageTestStore(), 0
-	checkError(t, "ReadHistory", store.ReadHistory(store.GetCompactRevision(), math.MaxInt64, func(*Event) bool {
+	checkError(t, "ReadHistory", store.ReadHistory(store.GetCompactRevision(), math.MaxInt64, nil, func(*Event) bool {
 		visitCount++
 		return visitCount < 3
 	}), nil)

@@ -13,7 +13,9 @@ type Transaction struct{ reader }
 // the writer must not call Begin or another of the store's writer methods.
 func (s *Store) Begin() *Transaction { return &s.getCommittedState().transaction }
 
-func newTransaction(s *state) Transaction { return Transaction{reader{s, math.MaxUint64}} }
+func newTransaction(s *state) Transaction {
+	return Transaction{reader{state: s, endSequence: math.MaxUint64}}
+}
 
 func (s *state) hasUncommittedEvents() bool {
 	return s.history.nextSequence != s.committedEndSequence.Load()
@@ -52,6 +54,9 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 		s.insertTreeKey(key, id, sequence)
 		return previous
 	}
+	if deletion := s.pendingDeletion.Load(); s.isHidden(deletion, entry.getHead(), sequence) {
+		s.revealKey(deletion, key, entry)
+	}
 	previousRecord := s.readValue(entry.getHead(), &previous)
 	if previousRecord == nil {
 		s.updateTreeCounts(key, 1, sequence)
@@ -66,48 +71,69 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 // DeleteRange deletes the keys of the range and returns their number. visit, which may be
 // nil, receives each deleted version in ascending key order and must not use the transaction.
 func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
-	s := t.state
+	s, deletion := t.state, t.state.pendingDeletion.Load()
 	if len(end) == 0 {
-		if _, entry := s.findKey(key, hashKey(key)); entry != nil && entry.getHead().isValue() {
-			s.deleteEntry(entry, visit)
-			s.updateTreeCounts(key, -1, s.history.nextSequence-1)
-			return 1
+		_, entry := s.findKey(key, hashKey(key))
+		if entry == nil || !entry.getHead().isValue() || s.isHidden(deletion, entry.getHead(), t.endSequence) {
+			return 0
 		}
-	} else if bounds, isEmpty := parseRange(key, end); !isEmpty {
-		return t.deleteBelow(s.root.Load(), bounds, visit)
+		s.updateTreeCounts(key, -1, s.deleteEntry(entry, visit))
+		return 1
 	}
-	return 0
+	bounds, isEmpty := parseRange(key, end)
+	if isEmpty {
+		return 0
+	}
+	var count int64
+	t.visitParts(bounds, func(part reader, partBounds keyRange) bool {
+		deleter := rangeDeleter{minSequence: part.minSequence, endSequence: math.MaxUint64, remainingCount: math.MaxInt64}
+		count += s.deleteBelow(s.root.Load(), partBounds, &deleter, func(entry *keyEntry) uint64 { return s.deleteEntry(entry, visit) })
+		return true
+	})
+	return count
 }
 
-func (t *Transaction) deleteBelow(n *node, bounds keyRange, visit func(KeyValue)) (count int64) {
-	s := t.state
+// rangeDeleter selects the keys that deleteBelow deletes.
+type rangeDeleter struct {
+	// A key's last event must be in [minSequence, endSequence).
+	minSequence, endSequence uint64
+	// No further leaf is entered once remainingCount is not positive.
+	remainingCount int64
+	// lastSequence is that of the newest tombstone.
+	lastSequence uint64
+}
+
+// deleteBelow calls writeTombstone, which returns its sequence, for keys in ascending order, and updates the tree's counts.
+func (s *state) deleteBelow(n *node, bounds keyRange, deleter *rangeDeleter, writeTombstone func(*keyEntry) uint64) (count int64) {
 	switch {
-	case n.keyCount.Load() == 0:
+	case n.keyCount.Load() == 0 || n.changeSequence.Load() < deleter.minSequence:
 	case n.isLeaf():
 		var buffer [leafCapacity]recordRef
 		slotIndexes := s.findLeafSlots(n, bounds)
-		refs := t.resolveSlots(buffer[:0], n, slotIndexes)
+		refs := s.transaction.resolveSlots(buffer[:0], n, slotIndexes)
 		s.prefetchValues(refs)
 		for i, ref := range refs {
-			if ref.isValue() {
-				s.deleteEntry(s.getEntry(n.slots[slotIndexes[i]].id), visit)
+			entry := s.getEntry(n.slots[slotIndexes[i]].id)
+			if sequence := entry.getLastSequence(); ref.isValue() && sequence >= deleter.minSequence && sequence < deleter.endSequence {
+				deleter.lastSequence = writeTombstone(entry)
 				count++
 			}
 		}
+		deleter.remainingCount -= count
 	default:
 		n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
-			count += t.deleteBelow(child, childBounds, visit)
-			return true
+			count += s.deleteBelow(child, childBounds, deleter, writeTombstone)
+			return deleter.remainingCount > 0
 		})
 	}
 	if count > 0 {
-		n.addKeyCount(-count, s.history.nextSequence-1)
+		n.addKeyCount(-count, deleter.lastSequence)
 	}
 	return count
 }
 
-// deleteEntry appends a tombstone for an existing key. The caller updates the tree's counts.
-func (s *state) deleteEntry(entry *keyEntry, visit func(KeyValue)) {
+// deleteEntry appends a tombstone for an existing key and returns its sequence. The caller updates the tree's counts.
+func (s *state) deleteEntry(entry *keyEntry, visit func(KeyValue)) uint64 {
 	var previous KeyValue
 	previousRecord := s.readRecord(entry.getHead(), &previous)
 	s.totals.addValue(previousRecord, &previous, -1)
@@ -115,6 +141,7 @@ func (s *state) deleteEntry(entry *keyEntry, visit func(KeyValue)) {
 	if visit != nil {
 		visit(previous)
 	}
+	return s.history.nextSequence - 1
 }
 
 // Import sets a key with the revisions of kv and without an event. The store must have had

@@ -70,10 +70,25 @@ type child struct {
 // keyRange is the interval [start, end). An empty start or end is no bound.
 type keyRange struct{ start, end []byte }
 
+func (r keyRange) containsKey(key []byte) bool {
+	return bytes.Compare(key, r.start) >= 0 && (len(r.end) == 0 || bytes.Compare(key, r.end) < 0)
+}
+
+func (r keyRange) intersect(other keyRange) (common keyRange, isEmpty bool) {
+	if bytes.Compare(other.start, r.start) > 0 {
+		r.start = other.start
+	}
+	if len(r.end) == 0 || len(other.end) > 0 && bytes.Compare(other.end, r.end) < 0 {
+		r.end = other.end
+	}
+	return r, len(r.end) > 0 && bytes.Compare(r.start, r.end) >= 0
+}
+
 func (n *node) isLeaf() bool { return n.slots != nil }
 
 func (n *node) addKeyCount(delta int64, sequence uint64) {
-	n.changeSequence.Store(sequence)
+	// A pending deletion writes events that precede others.
+	n.changeSequence.Store(max(sequence, n.changeSequence.Load()))
 	n.keyCount.Store(n.keyCount.Load() + delta)
 }
 

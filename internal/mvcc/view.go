@@ -24,7 +24,15 @@ func (s *Store) OpenView(revision int64) (*View, error) {
 		return nil, ErrCompacted
 	}
 	pinned.viewCount.Add(1)
-	return &View{reader{current, current.findSequenceAfter(revision, pinned.firstSequence)}, s, revision, pinned}, nil
+	return &View{reader{state: current, endSequence: current.findSequenceAfter(revision, pinned.firstSequence)}, s, revision, pinned}, nil
+}
+
+// OpenView opens a view of the keys as the transaction sees them now, without its later writes.
+// The view may be read after Commit, and has no history.
+func (t *Transaction) OpenView() *View {
+	current := t.state.epoch.Load()
+	current.viewCount.Add(1)
+	return &View{reader: reader{state: t.state, endSequence: t.state.history.nextSequence}, revision: t.GetRevision(), epoch: current}
 }
 
 // GetRevision returns the revision that the view reads.

@@ -94,7 +94,7 @@ func (s *rangeSource) GetRevision() int64 {
 	return s.recent.throughRevision
 }
 
-func (s *rangeSource) ReadHistory(fromRevision, toRevision int64, visit func(*mvcc.Event) bool) (int64, error) {
+func (s *rangeSource) ReadHistory(fromRevision, toRevision int64, _ mvcc.RangeFilter, visit func(*mvcc.Event) bool) (int64, error) {
 	service, found := s.subscription.service, &s.recent
 	if !found.containsRevision(fromRevision) {
 		if fromRevision < s.compactRevision {

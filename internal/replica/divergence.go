@@ -22,6 +22,10 @@ type checkpoint struct {
 
 // recordCheckpoint proposes a hash report: member ID (8) | index (8) | hash (8).
 func (r *Replica) recordCheckpoint() {
+	// The hash would have to wait for the rest of a large range delete. The next checkpoint covers it.
+	if r.machine.GetStore().HasPendingDeletion() {
+		return
+	}
 	own := checkpoint{index: r.apply.position.Index, hash: r.machine.GetHash()}
 	if r.apply.checkpoints = append(r.apply.checkpoints, own); len(r.apply.checkpoints) > maxCheckpoints {
 		r.apply.checkpoints = r.apply.checkpoints[1:]

@@ -49,7 +49,12 @@ func (a *applyStage) scheduleSnapshot(config *Config, appendedBytes int64, incar
 
 func (r *Replica) startSnapshotIfDue() {
 	appendedBytes := r.log.GetAppendedBytes()
-	if appendedBytes >= r.apply.snapshotLogBytes && r.apply.position.Index > 0 && r.snapshotting.isSaving.CompareAndSwap(false, true) {
+	dueBytes := r.apply.snapshotLogBytes
+	// A capture would have to wait for the rest of a large range delete.
+	if r.machine.GetStore().HasPendingDeletion() {
+		dueBytes += r.config.SnapshotLogBytes / 2
+	}
+	if appendedBytes >= dueBytes && r.apply.position.Index > 0 && r.snapshotting.isSaving.CompareAndSwap(false, true) {
 		r.apply.scheduleSnapshot(&r.config, appendedBytes, r.incarnation)
 		r.enqueueSnapshotTask(snapshotTask{state: r.captureState()})
 	}

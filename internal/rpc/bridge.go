@@ -149,6 +149,8 @@ func (c *bridgedCall) Reply(batch *Batch, message []byte) {
 
 func (c *bridgedCall) Fail(batch *Batch, err error) { c.Finish(batch, err) }
 
+func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
+
 func (c *bridgedCall) SetReceivePaused(_ *Batch, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)
 	c.resumeSignal.notify()

@@ -20,7 +20,7 @@ var (
 	errCanceled         = status.Error(codes.Canceled, "context canceled")
 	errDeadlineExceeded = status.Error(codes.DeadlineExceeded, "context deadline exceeded")
 	errShuttingDown     = status.Error(codes.Unavailable, "rpc: server is shutting down")
-	errResponseDropped  = status.Error(codes.Unavailable, "rpc: call was executed, but its response was dropped: the connection has too many unread responses")
+	errResponseDropped  = status.Error(codes.Unavailable, "rpc: call was executed, but its response was dropped: too many responses are unread")
 	errInputBudget      = status.Error(codes.ResourceExhausted, "rpc: call was not executed: too many bytes of incomplete requests")
 	errHeaderListSize   = status.Errorf(codes.ResourceExhausted, "rpc: header list exceeds %d bytes", maxHeaderListBytes)
 	errFlowControl      = status.Error(codes.Internal, "rpc: peer violated stream flow control")

@@ -21,6 +21,7 @@ type nativeBackend struct {
 	limits                 connectionLimits
 	maxStreamCount         int
 	maxQueuedResponseBytes int
+	queuedResponseBytes    atomic.Int64
 	bufferedInputBytes     atomic.Int64
 
 	mutex          sync.Mutex

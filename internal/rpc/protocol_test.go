@@ -184,6 +184,21 @@ func TestResponsesWithoutWindowAreBounded(t *testing.T) {
 	peer.requireStatus(codes.Unavailable)
 }
 
+func TestResponsesOfAllConnectionsAreBounded(t *testing.T) {
+	const responseBytes = 2 * maxDirectOutputBytes
+	server := startTestServer(t, ServerOptions{MaxQueuedResponseBytes: responseBytes})
+	var peer *rawPeer
+	for range serverResponseLimitFactor + 1 {
+		if peer != nil {
+			peer.waitForProcessing()
+		}
+		peer = server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		peer.write(encodeCall(1, "/test/Generate", encodeSize(responseBytes)))
+	}
+	peer.requireStatus(codes.Unavailable)
+	requireNoError(t, receive(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Generate"), encodeSize(100_000))).err)
+}
+
 func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
 	const responseBytes = 100_000
 	server := startTestServer(t, ServerOptions{})

@@ -38,7 +38,8 @@ type ServerOptions struct {
 	// one connection may use half of it. The default is 512 MiB.
 	MaxBufferedRequestBytes int
 	// MaxQueuedResponseBytes limits the unary responses that one connection has not
-	// read. Past it, large responses are replaced by Unavailable. The default is 256 MiB.
+	// read. Past it, large responses are replaced by Unavailable. All connections
+	// together are limited to twice as much. The default is 256 MiB.
 	MaxQueuedResponseBytes int
 	// MaxControlFramesPerSecond limits one connection's frames that carry no request,
 	// such as PING, SETTINGS and RST_STREAM. The default is 100,000.

@@ -12,36 +12,60 @@ import (
 // MaxQueuedResponseBytes: an error would be no smaller, and the stream limit bounds their number.
 const maxUndroppableResponseBytes = 512
 
+// serverResponseLimitFactor times MaxQueuedResponseBytes limits all connections together.
+// Past that, a connection that has read its earlier responses still receives small ones.
+const serverResponseLimitFactor = 2
+
 // Reply implements Call.
 func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, message, nil) }
 
 // Fail implements Call.
 func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, nil, err) }
 
+// IsAbandoned implements Call.
+func (s *stream) IsAbandoned() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.isRemoved
+}
+
 func (s *stream) completeCall(batch *Batch, response []byte, err error) {
-	staged := stageLargeMessage(response)
 	c := s.connection
 	if c == nil || !s.isDispatched {
 		panic("rpc: a unary call was completed twice")
 	}
+	isServerFull := c.server.queuedResponseBytes.Load() >= serverResponseLimitFactor*int64(c.server.maxQueuedResponseBytes)
+	if isServerFull && len(response) > maxDirectOutputBytes {
+		response, err = nil, errResponseDropped
+	}
+	staged := stageLargeMessage(response)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.isCompleted {
-		panic("rpc: a unary call was completed twice")
-	}
-	s.isCompleted = true
-	if s.isRemoved {
-		c.abandonedCallCount--
-		s.recycle()
+	if !s.markCompletedLocked() {
 		return
 	}
-	if c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes && len(response) > maxUndroppableResponseBytes {
+	isConnectionFull := c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes || (isServerFull && c.pendingUnaryBytes > 0)
+	if isConnectionFull && len(response) > maxUndroppableResponseBytes {
 		err = errResponseDropped
 	}
 	if err == nil {
 		s.appendMessageLocked(staged, response)
 	}
 	c.finishStreamLocked(batch, s, err)
+}
+
+// markCompletedLocked returns false, and recycles s, if the call has ended without its response.
+func (s *stream) markCompletedLocked() (isOpen bool) {
+	if s.isCompleted {
+		panic("rpc: a unary call was completed twice")
+	}
+	s.isCompleted = true
+	if !s.isRemoved {
+		return true
+	}
+	s.connection.abandonedCallCount--
+	s.recycle()
+	return false
 }
 
 // Finish implements ServerStream.

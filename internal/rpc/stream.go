@@ -26,8 +26,12 @@ type Call interface {
 	CallInfo
 	// Reply sends the response message and the OK status.
 	Reply(batch *Batch, message []byte)
+	// ReplyInParts is Reply for a message that is built as the client reads it. It blocks until the call ends.
+	ReplyInParts(response PartialResponse)
 	// Fail sends err, converted by status.Convert.
 	Fail(batch *Batch, err error)
+	// IsAbandoned reports whether the call was canceled or has timed out. It must still be completed.
+	IsAbandoned() bool
 }
 
 // UnaryHandler starts to serve a unary call.

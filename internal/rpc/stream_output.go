@@ -49,13 +49,17 @@ func (s *stream) Send(batch *Batch, parts ...[]byte) {
 	}
 }
 
+func (s *stream) sendHeadersLocked() {
+	if !s.hasSentHeaders {
+		s.hasSentHeaders = true
+		s.connection.appendHeadersLocked(s.id, responseHeaderBlock, 0)
+	}
+}
+
 // appendMessageLocked queues a message. staged is the result of stageLargeMessage for the same parts.
 func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
 	c := s.connection
-	if !s.hasSentHeaders {
-		s.hasSentHeaders = true
-		c.appendHeadersLocked(s.id, responseHeaderBlock, 0)
-	}
+	s.sendHeadersLocked()
 	oldPendingBytes := s.pending.getLength()
 	if oldPendingBytes == 0 && staged.getLength() > 0 {
 		s.pending = staged
@@ -69,7 +73,7 @@ func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
 		}
 	}
 	if s.isUnary {
-		c.pendingUnaryBytes += s.pending.getLength() - oldPendingBytes
+		c.addPendingUnaryBytesLocked(s.pending.getLength() - oldPendingBytes)
 	}
 	c.enqueueBlockedStreamLocked(s)
 }
@@ -88,8 +92,17 @@ func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
 
 func (s *stream) consumePendingLocked(byteCount int) {
 	s.pending.consume(byteCount)
+	if s.drainSignal != nil && s.pending.getLength() < writablePendingBytes {
+		s.drainSignal.notify()
+	}
 	if s.isUnary {
-		s.connection.pendingUnaryBytes -= byteCount
+		s.connection.addPendingUnaryBytesLocked(-byteCount)
+	}
+}
+
+func (c *connection) addPendingUnaryBytesLocked(delta int) {
+	if c.pendingUnaryBytes += delta; delta != 0 && c.server != nil {
+		c.server.queuedResponseBytes.Add(int64(delta))
 	}
 }
 

@@ -32,7 +32,9 @@ type stream struct {
 	endsOnShutdown bool
 
 	// The connection's mutex guards the remaining fields.
-	pending            byteQueue
+	pending byteQueue
+	// drainSignal, if not nil, is notified when pending is nearly empty or the stream is removed.
+	drainSignal        wakeSignal
 	sendWindowBytes    int
 	receiveWindowBytes int
 	// trailerBlock is the encoded status of a server's stream; nil means OK.

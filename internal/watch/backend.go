@@ -57,7 +57,8 @@ type Source interface {
 	// ReadHistory visits the events from fromRevision in order, until visit returns false.
 	// It returns the revision through which it had visited all events otherwise, which
 	// is between fromRevision and toRevision. It fails with *CompactedError or ErrNotLoaded.
-	ReadHistory(fromRevision, toRevision int64, visit func(*mvcc.Event) bool) (throughRevision int64, err error)
+	// It may omit the events of a range that filter rejects.
+	ReadHistory(fromRevision, toRevision int64, filter mvcc.RangeFilter, visit func(*mvcc.Event) bool) (throughRevision int64, err error)
 	// MarkDispatched reports that watchers that keep up no longer need revision or earlier ones.
 	MarkDispatched(revision int64)
 	// Close is called when the last watcher has left. OpenSource may return the Source again.

@@ -166,7 +166,7 @@ func (h *Hub) handleScanError(current, next *cohort, err error) {
 func (h *Hub) scanHistory(f *feed, c *cohort, toRevision int64) error {
 	s := &h.scanner
 	s.cohort, s.revision, s.eventCount, s.encodedBytes, s.isFull, s.isStopped = c, 0, 0, 0, false, false
-	throughRevision, err := f.source.ReadHistory(c.position, toRevision, s.visit)
+	throughRevision, err := f.source.ReadHistory(c.position, toRevision, s.filter, s.visit)
 	switch {
 	case err != nil:
 		// The last revision may be incomplete, so the whole scan is undone.
@@ -207,8 +207,9 @@ func (g *group) dropEventsFrom(revision int64) {
 
 // scanner distributes the events of one scan to the groups of a cohort.
 type scanner struct {
-	// visit is visitEvent, bound once.
+	// visit and filter are visitEvent and isRangeWatched, bound once.
 	visit         func(*mvcc.Event) bool
+	filter        mvcc.RangeFilter
 	cohort        *cohort
 	revision      int64
 	eventCount    int
@@ -219,6 +220,10 @@ type scanner struct {
 	matchedGroups []*group
 	// arena is append-only; the garbage collector frees a chunk once no group refers to it.
 	arena []byte
+}
+
+func (s *scanner) isRangeWatched(key, end []byte) bool {
+	return s.cohort.index.overlapsRange(string(key), string(end))
 }
 
 func (s *scanner) visitEvent(event *mvcc.Event) bool {

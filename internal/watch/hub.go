@@ -131,7 +131,7 @@ func NewHub(backend Backend, options Options) *Hub {
 		notifiedWatchers: map[*watcher]struct{}{},
 		writer:           socketWriter{flushDelay: options.FlushDelay, shouldYield: options.SharesProcessor},
 	}
-	h.scanner.visit = h.scanner.visitEvent
+	h.scanner.visit, h.scanner.filter = h.scanner.visitEvent, h.scanner.isRangeWatched
 	return h
 }
 

@@ -237,8 +237,8 @@ type countingSource struct {
 	eventCount int
 }
 
-func (s *countingSource) ReadHistory(fromRevision, toRevision int64, visit func(*mvcc.Event) bool) (int64, error) {
-	return s.Source.ReadHistory(fromRevision, toRevision, func(event *mvcc.Event) bool {
+func (s *countingSource) ReadHistory(fromRevision, toRevision int64, filter mvcc.RangeFilter, visit func(*mvcc.Event) bool) (int64, error) {
+	return s.Source.ReadHistory(fromRevision, toRevision, filter, func(event *mvcc.Event) bool {
 		s.eventCount++
 		return visit(event)
 	})

@@ -57,6 +57,27 @@ func (x *rangeIndex) appendMatches(matches []*group, key []byte) []*group {
 	return x.root.appendMatches(append(matches, x.groupsByKey[string(key)]...), key)
 }
 
+// overlapsRange reports whether any group selects a key of the interval. It inspects every single-key group.
+func (x *rangeIndex) overlapsRange(key, end string) bool {
+	for n := x.root; n != nil; {
+		switch {
+		case isBelowEnd([]byte(n.key), end) && isBelowEnd([]byte(key), n.end):
+			return true
+		case n.left != nil && isBelowEnd([]byte(key), n.left.maxEnd):
+			// If the interval that ends there starts too late, so do all to its right.
+			n = n.left
+		default:
+			n = n.right
+		}
+	}
+	for watchedKey := range x.groupsByKey {
+		if watchedKey >= key && isBelowEnd([]byte(watchedKey), end) {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *intervalNode) appendMatches(matches []*group, key []byte) []*group {
 	for n != nil && isBelowEnd(key, n.maxEnd) {
 		if string(key) < n.key {

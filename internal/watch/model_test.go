@@ -263,3 +263,25 @@ func TestRangeIndexAgreesWithLinearSearch(t *testing.T) {
 		}
 	})
 }
+
+func TestIndexFindsOverlappingRanges(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key, end := modelKeys.Draw(t, "key"), modelEnds.Filter(func(end string) bool { return end != "" }).Draw(t, "end")
+		deleted := &Request{Key: []byte(key), RangeEnd: []byte(end)}
+		if !isKeyInRange(deleted.Key, deleted) {
+			return
+		}
+		var index rangeIndex
+		isExpected := false
+		for range rapid.IntRange(0, 6).Draw(t, "groupCount") {
+			watched := &Request{Key: []byte(modelKeys.Draw(t, "watchedKey")), RangeEnd: []byte(modelEnds.Draw(t, "watchedEnd"))}
+			if isKeyInRange(watched.Key, watched) {
+				index.insertGroup(&group{selector: newSelector(watched, feedNone)})
+				isExpected = isExpected || isKeyInRange(watched.Key, deleted) || isKeyInRange(deleted.Key, watched)
+			}
+		}
+		if actual := index.overlapsRange(key, end); actual != isExpected {
+			t.Fatalf("overlapsRange is %t, expected %t", actual, isExpected)
+		}
+	})
+}

@@ -66,16 +66,16 @@ func (s *StoreSource) GetRevision() int64 {
 }
 
 // ReadHistory implements Source.
-func (s *StoreSource) ReadHistory(fromRevision, toRevision int64, visit func(*mvcc.Event) bool) (int64, error) {
+func (s *StoreSource) ReadHistory(fromRevision, toRevision int64, filter mvcc.RangeFilter, visit func(*mvcc.Event) bool) (int64, error) {
 	err := mvcc.ErrCompacted
 	if fromRevision > s.view.GetRevision() && fromRevision+maxRetainedRevisions > s.store.GetCompactRevision() {
-		err = s.view.ReadHistory(fromRevision, toRevision, visit)
+		err = s.view.ReadHistory(fromRevision, toRevision, filter, visit)
 	}
 	if errors.Is(err, mvcc.ErrCompacted) {
 		if fromRevision == s.store.GetCompactRevision() {
 			visit = omitPrevious(fromRevision, visit)
 		}
-		err = s.store.ReadHistory(fromRevision, toRevision, visit)
+		err = s.store.ReadHistory(fromRevision, toRevision, filter, visit)
 	}
 	if errors.Is(err, mvcc.ErrCompacted) {
 		return 0, &CompactedError{Revision: s.store.GetCompactRevision()}

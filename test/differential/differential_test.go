@@ -198,6 +198,44 @@ func TestKVLeaseAndWatch(t *testing.T) {
 		"etcdserver: requested lease not found", "etcdserver: too many operations in txn request", "etcdserver: key not found")
 }
 
+// The ranges are large enough for lazy deletion, deferred write responses and a response in parts.
+func TestLargeRanges(t *testing.T) {
+	const keyCount, putsPerTxn = 40_000, 125
+	c := startComparison(t)
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "large/%05d", index) }
+	buildPut := func(index int) *pb.RequestOp {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: getKey(index), Lease: int64(index % 2)}}}
+	}
+	compareTxn := func(operations ...*pb.RequestOp) {
+		c.compareCall(call{pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: operations}, new(pb.TxnResponse)})
+	}
+	c.compareCall(call{pb.Lease_LeaseGrant_FullMethodName, &pb.LeaseGrantRequest{ID: 1, TTL: 1_000_000}, new(pb.LeaseGrantResponse)})
+	for first := 0; first < keyCount; first += putsPerTxn {
+		var puts []*pb.RequestOp
+		for offset := range putsPerTxn {
+			puts = append(puts, buildPut(first+offset))
+		}
+		compareTxn(puts...)
+	}
+	list := &pb.RangeRequest{Key: getKey(0), RangeEnd: getKey(keyCount + 1)}
+	listOperation := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: list}}
+	c.compareCall(call{pb.KV_Range_FullMethodName, list, new(pb.RangeResponse)})
+	c.compareCall(call{pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: list.Key, RangeEnd: list.RangeEnd, Limit: keyCount - 5}, new(pb.RangeResponse)})
+	c.openWatch(&pb.WatchCreateRequest{Key: getKey(5000), RangeEnd: getKey(5500), PrevKv: true})
+	c.openWatch(&pb.WatchCreateRequest{Key: getKey(keyCount - 1)})
+	c.openWatch(&pb.WatchCreateRequest{Key: getKey(keyCount)})
+	deletion := &pb.DeleteRangeRequest{Key: getKey(100), RangeEnd: getKey(20_000), PrevKv: true}
+	compareTxn(listOperation, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}, buildPut(keyCount), listOperation)
+	c.compareCall(call{pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: getKey(50), RangeEnd: getKey(keyCount)}, new(pb.DeleteRangeResponse)})
+	compareTxn(buildPut(keyCount-1), listOperation)
+	c.compareCall(call{pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, new(pb.LeaseTimeToLiveResponse)})
+	c.compareCall(call{pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: 1}, new(pb.LeaseRevokeResponse)})
+	c.compareWatches()
+	c.switchReplica()
+	c.compareCall(call{pb.KV_Range_FullMethodName, list, new(pb.RangeResponse)})
+	c.requireOutcomes("watch events", pb.KV_DeleteRange_FullMethodName)
+}
+
 func TestMinimumTTL(t *testing.T) {
 	c := startComparison(t)
 	for index, ttlSeconds := range []int64{-5, 0, 1, 2, 3, 9_000_000_000} {

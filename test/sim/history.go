@@ -58,7 +58,7 @@ func (k *checker) observeHistory(n *node) {
 	firstRevision := max(n.observedRevision+1, 2)
 	if firstRevision < compactRevision {
 		k.cluster.counters["compacted watch"]++
-		if err := store.ReadHistory(firstRevision, lastRevision, func(*mvcc.Event) bool { return false }); !errors.Is(err, mvcc.ErrCompacted) {
+		if err := store.ReadHistory(firstRevision, lastRevision, nil, func(*mvcc.Event) bool { return false }); !errors.Is(err, mvcc.ErrCompacted) {
 			reportViolation(checkerWatches, "n%d read revision %d below compaction revision %d with error %v", n.id, firstRevision, compactRevision, err)
 		}
 		firstRevision = compactRevision
@@ -68,7 +68,7 @@ func (k *checker) observeHistory(n *node) {
 		return
 	}
 	var events []mvcc.Event
-	if err := store.ReadHistory(firstRevision, lastRevision, func(event *mvcc.Event) bool {
+	if err := store.ReadHistory(firstRevision, lastRevision, nil, func(event *mvcc.Event) bool {
 		events = append(events, *event)
 		return true
 	}); err != nil {

@@ -1,0 +1,100 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// PartialResponse is a unary response that is never in memory as a whole.
+type PartialResponse struct {
+	TotalBytes int
+	// Timeout limits the whole transfer. The call is reset afterwards.
+	Timeout time.Duration
+	// WritePart passes the next bytes to write, which copies them and does not block.
+	// It is called until TotalBytes are written. An error ends the call.
+	WritePart func(write func(part []byte)) error
+}
+
+// ReplyInParts implements Call.
+func (s *stream) ReplyInParts(response PartialResponse) {
+	ctx, cancel := context.WithTimeout(context.Background(), response.Timeout)
+	defer cancel()
+	var batch Batch
+	defer batch.Flush()
+	c, drainSignal := s.connection, newWakeSignal()
+	remainingBytes := messageHeaderBytes + response.TotalBytes
+	writePart := func(part []byte) {
+		remainingBytes -= len(part)
+		s.queuePart(&batch, part, drainSignal)
+	}
+	writePart(binary.BigEndian.AppendUint32([]byte{0}, uint32(response.TotalBytes)))
+	var err error
+	for err == nil && remainingBytes > 0 {
+		batch.Flush()
+		if err = s.waitUntilDrained(ctx, drainSignal); err == nil {
+			err = response.WritePart(writePart)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil && !s.isRemoved {
+		// Trailers cannot follow an incomplete message.
+		c.resetStreamLocked(&batch, s, http2.ErrCodeCancel, err)
+	}
+	if s.markCompletedLocked() {
+		c.finishStreamLocked(&batch, s, nil)
+	}
+}
+
+// queuePart always goes through pending, so that the part takes turns with other streams' messages.
+func (s *stream) queuePart(batch *Batch, part []byte, drainSignal wakeSignal) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isSendClosed {
+		return
+	}
+	s.sendHeadersLocked()
+	s.drainSignal = drainSignal
+	s.pending.append(part)
+	c.addPendingUnaryBytesLocked(len(part))
+	c.enqueueBlockedStreamLocked(s)
+	c.scheduleFlushLocked(batch)
+}
+
+func (s *stream) waitUntilDrained(ctx context.Context, drainSignal wakeSignal) error {
+	for {
+		s.connection.mutex.Lock()
+		isRemoved, isDrained := s.isRemoved, s.pending.getLength() < writablePendingBytes
+		s.connection.mutex.Unlock()
+		switch {
+		case isRemoved:
+			return context.Canceled
+		case isDrained:
+			return ctx.Err()
+		}
+		if err := drainSignal.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// ReplyInParts assembles the message, because a bridged transport takes only whole ones.
+func (c *bridgedCall) ReplyInParts(response PartialResponse) {
+	var batch Batch
+	defer batch.Flush()
+	message := make([]byte, 0, response.TotalBytes)
+	var err error
+	for err == nil && len(message) < response.TotalBytes {
+		if err = c.ctx.Err(); err == nil {
+			err = response.WritePart(func(part []byte) { message = append(message, part...) })
+		}
+	}
+	if err == nil {
+		c.responses.push(&batch, message)
+	}
+	c.Finish(&batch, err)
+}
