@@ -38,10 +38,10 @@ SEEDS ?= 2000
 test-sim:
 	go test -timeout 0 ./test/sim -seeds $(SEEDS)
 
-# Real processes under faults; needs root. For a long run: make test-fault FAULT_FLAGS='-run Random -duration 1h'
+# Real processes under faults; needs root. For a long run: make test-fault FAULT_FLAGS='-run Random -duration 1h -timeout 0'
 test-fault:
 	go test -count=1 ./test/fault/audit
-	go test -count=1 -timeout 0 ./test/fault $(FAULT_FLAGS)
+	go test -count=1 -timeout 30m ./test/fault $(FAULT_FLAGS)
 
 # Checks that the suites catch deliberate bugs.
 test-mutation:
