@@ -66,7 +66,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.PeerTLS.Key, "peer-key-file", "", "key of --peer-cert-file")
 	flags.StringVar(&config.PeerTLS.TrustedCA, "peer-trusted-ca-file", "", "CA of the other replicas' peer certificates")
 
-	flags.BoolVar(&config.PinThreads, "pin-threads", false, "bind the request loops to cores; for a replica that has its cores to itself")
+	flags.BoolVar(&config.PinThreads, "pin-threads", true, "bind the request loops to cores; turn it off if other programs are bound to the same ones")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ on the client port")
 	logging.addFlags(flags)
 	return command

@@ -12,6 +12,9 @@ import (
 // maxUnpublishedBytes bounds the applied entries whose responses and events wait for the end of a group.
 const maxUnpublishedBytes = 128 << 10
 
+// maxSpareBuffers and maxSpareEntries bound the entry buffers that are kept for reuse.
+const maxSpareBuffers, maxSpareEntries = 4, 1024
+
 // applyTask has one field set.
 type applyTask struct {
 	entries          []raft.Entry
@@ -73,6 +76,13 @@ func (r *Replica) runApplyTask(task *applyTask) error {
 			r.publishApplied()
 			// Cleaning must keep pace while apply has a backlog.
 			r.machine.Maintain()
+		}
+	}
+	if task.entries != nil && cap(task.entries) <= maxSpareEntries {
+		clear(task.entries)
+		select {
+		case r.spareEntries <- task.entries[:0]:
+		default:
 		}
 	}
 	return nil

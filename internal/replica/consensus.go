@@ -26,6 +26,8 @@ type consensusStage struct {
 	message      raft.Message
 	frameBuffer  []byte
 	writeEntries []raft.Entry
+	// committedEntries is an empty buffer between steps.
+	committedEntries []raft.Entry
 }
 
 func (r *Replica) advanceConsensus() {
@@ -101,8 +103,13 @@ func (r *Replica) dispatchTasks() {
 		r.writes.push(task)
 		r.signal(StageStorage)
 	}
-	if entries := c.node.TakeCommittedEntries(nil); len(entries) > 0 {
-		r.enqueueApplyTask(applyTask{entries: entries})
+	if c.committedEntries = c.node.TakeCommittedEntries(c.committedEntries); len(c.committedEntries) > 0 {
+		r.enqueueApplyTask(applyTask{entries: c.committedEntries})
+		select {
+		case c.committedEntries = <-r.spareEntries:
+		default:
+			c.committedEntries = nil
+		}
 	}
 	for {
 		header, isNeeded := c.node.TakeSnapshotRequest()

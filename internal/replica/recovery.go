@@ -75,6 +75,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	r.signals[StageConsensus].Interrupt = func() { r.poller.Interrupt() }
+	r.spareEntries = make(chan []raft.Entry, maxSpareBuffers)
 	r.subscribers.Store(new([]func()))
 	binary.LittleEndian.PutUint64(r.incarnation[:], config.Random.Uint64())
 	binary.LittleEndian.PutUint64(r.incarnation[8:], config.Random.Uint64())

@@ -60,6 +60,8 @@ type Replica struct {
 	writes         taskQueue[storageTask]
 	applyTasks     taskQueue[applyTask]
 	snapshotTasks  taskQueue[snapshotTask]
+	// spareEntries returns the buffers of apply tasks to the consensus stage.
+	spareEntries chan []raft.Entry
 
 	// nodeMutex guards consensus.
 	nodeMutex    sync.Mutex

@@ -41,7 +41,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
 		stages.Go(func() {
 			if stage != StageSnapshot {
-				eventloop.PinToCore(-1)
+				eventloop.BindService()
 			}
 			for r.Step(stage) == nil {
 				r.signals[stage].Wait()
@@ -70,7 +70,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 // runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
 // interval and followers wake for its messages only, so that local inputs wake nobody.
 func (r *Replica) runConsensus() {
-	eventloop.PinToCore(-1)
+	eventloop.BindService()
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}

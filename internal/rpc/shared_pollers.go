@@ -96,7 +96,7 @@ const (
 )
 
 func (p *Poller) runDedicated(pollerCount int) {
-	eventloop.PinToCore(p.index)
+	eventloop.BindPoller(p.index)
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(pollerCount, 2), minPacedEventsPerSecond)}
 	var batch Batch
 	for timeout := noDeadline; ; {

@@ -85,11 +85,6 @@ func Run(ctx context.Context, config Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if config.PinThreads {
-		if err := eventloop.EnablePinning(); err != nil {
-			return fmt.Errorf("--pin-threads: %w", err)
-		}
-	}
 	go memory.PrefaultHeap(ctx, memory.RequestHugePages(config.QuotaBytes+config.HistoryBytes))
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
@@ -152,7 +147,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, s.replica.Close())
 	}
-	dedicateProcessors(s.coreCount)
+	s.dedicateProcessors()
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
@@ -188,13 +183,16 @@ func (s *server) serveClients(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// dedicateProcessors gives each loop that blocks in the kernel a processor of its own, and
-// leaves the kernel to divide the cores. A quarter of them remains for consensus, apply and watches.
-func dedicateProcessors(coreCount int) {
+// dedicateProcessors gives each loop that blocks in the kernel a processor of its own.
+// A quarter of the cores remains for consensus, apply and watches.
+func (s *server) dedicateProcessors() {
 	const maxPollerCount, watchLoopCount, minSharedCount = 8, 1, 3
-	pollerCount := min(max(coreCount*3/4, 1), maxPollerCount)
+	pollerCount := min(max(s.coreCount*3/4, 1), maxPollerCount)
 	rpc.DedicatePollers(pollerCount)
-	runtime.GOMAXPROCS(pollerCount + replica.LoopCount + watchLoopCount + max(coreCount, minSharedCount))
+	if s.config.PinThreads && pollerCount > 1 {
+		eventloop.PlanCores(s.coreCount, pollerCount)
+	}
+	runtime.GOMAXPROCS(pollerCount + replica.LoopCount + watchLoopCount + max(s.coreCount, minSharedCount))
 }
 
 // publishMember keeps this replica's name and client address in the membership current.
