@@ -45,6 +45,8 @@ doubles at a quarter of its capacity.
 
 ## How a poller waits
 
+This is how the pollers of clients and of the proxy wait. A replica's pollers keep their threads: see threading.md.
+
 "Probe" is the round trip to an ordinary goroutine in the server that echoes on its own socket, as a Raft peer's reader would.
 
 | Saturated | µs per call | Probe p50, ms | µs per call at 68,000/s |
