@@ -11,12 +11,23 @@ import (
 
 // RegisterKV adds etcd's KV service to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
-	router.HandleUnary(pb.KV_Range_FullMethodName, backend.handleRange)
-	router.HandleUnary(pb.KV_Put_FullMethodName, backend.handlePut)
-	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, backend.handleDeleteRange)
-	router.HandleUnary(pb.KV_Txn_FullMethodName, backend.handleTxn)
+	router.HandleUnary(pb.KV_Range_FullMethodName, refuseUnderOverload(backend.handleRange))
+	router.HandleUnary(pb.KV_Put_FullMethodName, refuseUnderOverload(backend.handlePut))
+	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, refuseUnderOverload(backend.handleDeleteRange))
+	router.HandleUnary(pb.KV_Txn_FullMethodName, refuseUnderOverload(backend.handleTxn))
 	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildIntegerWriteHandler(fsm.KindCompact, wire.CompactRevisionField))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
+}
+
+// refuseUnderOverload marks the calls that make room for lease renewals, watches and administration.
+func refuseUnderOverload(handler rpc.UnaryHandler) rpc.UnaryHandler {
+	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
+		if batch.ShouldRefuseCall() {
+			call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		} else {
+			handler(batch, call, message)
+		}
+	}
 }
 
 func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/auth"
 	"quorate/internal/wire"
@@ -119,5 +120,34 @@ func BenchmarkMassExpiry(b *testing.B) {
 		for hasLeases := true; hasLeases; _, hasLeases = m.GetExpiryDeadline() {
 			m.setLogTime(time.Minute)
 		}
+	}
+}
+
+// BenchmarkLargeWrite reports how long one command on a million keys blocks apply.
+func BenchmarkLargeWrite(b *testing.B) {
+	const keyCount = 1_000_000
+	start, end := []byte("large/"), []byte("large0")
+	for name, request := range map[string]proto.Message{
+		"delete":         buildLargeDelete(),
+		"deletePrevious": &pb.DeleteRangeRequest{Key: start, RangeEnd: end, PrevKv: true},
+		"range":          buildTxn(buildPut("a", 0), &pb.RangeRequest{Key: start, RangeEnd: end}),
+		"compare":        &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER}}},
+		"revoke":         &pb.LeaseRevokeRequest{ID: 1},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for range b.N {
+				b.StopTimer()
+				m := newTestMachine(b)
+				m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 100})
+				for index := range keyCount {
+					m.Apply(m.buildCommand(buildPut(getLargeKey(index*389%keyCount), 1)), nil)
+				}
+				command := m.buildCommand(request)
+				var result Result
+				b.StartTimer()
+				m.Apply(command, &result)
+				result.Deferred.Close()
+			}
+		})
 	}
 }

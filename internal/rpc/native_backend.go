@@ -21,6 +21,7 @@ type nativeBackend struct {
 	limits                 connectionLimits
 	maxStreamCount         int
 	maxQueuedResponseBytes int
+	lastFailure            atomic.Pointer[encodedFailure]
 	queuedResponseBytes    atomic.Int64
 	bufferedInputBytes     atomic.Int64
 

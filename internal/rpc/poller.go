@@ -55,6 +55,7 @@ type Poller struct {
 	now time.Duration
 	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
 	earliestWakeTime time.Duration
+	admission        admissionController
 	lastScanTime     time.Duration
 	timerScanIndex   int
 	slots            []pollerSlot

@@ -2,7 +2,7 @@ package rpc
 
 import (
 	"errors"
-	"slices"
+	"reflect"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -152,10 +152,30 @@ func (c *serverConnection) handleClose(err error) {
 // finishStreamLocked ends a server's stream after its pending bytes. It may recycle s.
 func (c *connection) finishStreamLocked(batch *Batch, s *stream, err error) {
 	if err != nil {
-		callStatus := convertToStatus(err)
-		s.trailerBlock, s.closeError = encodeTrailers(callStatus), callStatus.Err()
+		failure := c.server.encodeFailure(err)
+		s.trailerBlock, s.closeError = failure.trailerBlock, failure.statusError
 	}
 	c.closeSendLocked(batch, s)
+}
+
+// encodedFailure is a call's error in the forms that end a stream.
+type encodedFailure struct {
+	cause, statusError error
+	trailerBlock       []byte
+}
+
+// encodeFailure remembers the last status error, because under overload a refusal must cost less than an answer.
+func (b *nativeBackend) encodeFailure(err error) *encodedFailure {
+	if last := b.lastFailure.Load(); last != nil && last.cause == err { //nolint:errorlint // Identity is intended.
+		return last
+	}
+	callStatus := convertToStatus(err)
+	failure := &encodedFailure{err, callStatus.Err(), encodeTrailers(callStatus)}
+	// Status errors are immutable and comparable; other errors may be neither.
+	if reflect.TypeOf(err) == reflect.TypeOf(failure.statusError) {
+		b.lastFailure.Store(failure)
+	}
+	return failure
 }
 
 func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
@@ -164,7 +184,8 @@ func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
 		block = successTrailerBlock
 	}
 	if !s.hasSentHeaders {
-		block = slices.Concat(responseHeaderBlock, block)
+		var buffer [256]byte
+		block = append(append(buffer[:0], responseHeaderBlock...), block...)
 	}
 	c.appendHeadersLocked(s.id, block, http2.FlagHeadersEndStream)
 	if !s.isReceiveClosed {

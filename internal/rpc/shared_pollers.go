@@ -99,13 +99,17 @@ func (p *Poller) runDedicated(pollerCount int) {
 	eventloop.BindPoller(p.index)
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(pollerCount, 2), minPacedEventsPerSecond)}
 	var batch Batch
+	hasMoreWork := false
 	for timeout := noDeadline; ; {
 		events := p.waitForEvents(timeout)
-		hasMoreWork := p.handleEvents(&batch, events)
 		socketCount := len(events)
 		if slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == eventloop.InterruptToken }) {
 			socketCount--
 		}
+		if p.admission.recordPoll(clock.ReadMonotonic(), hasMoreWork, socketCount < len(events)) {
+			p.epoll.Interrupt()
+		}
+		hasMoreWork = p.handleEvents(&batch, events)
 		if !pacer.RecordEvents(p.now, socketCount) {
 			p.prepareWait(hasMoreWork)
 			timeout = noDeadline
