@@ -2,7 +2,8 @@ GOLANGCI_LINT_VERSION := v2.15.0
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
-QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)')
+# The tests of internal/bench offer fixed request rates, so no other package runs beside them.
+QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)|/internal/bench$$')
 
 .PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-race lint vet clean
 
@@ -32,6 +33,7 @@ test-compat:
 # Unit tests and end-to-end tests with real processes.
 test: bin/etcd bin/etcdctl
 	go test $(QUICK_PACKAGES)
+	go test ./internal/bench
 
 # The simulator. For a long run: make test-sim SEEDS=100000
 SEEDS ?= 2000
@@ -47,9 +49,10 @@ test-fault:
 test-mutation:
 	go run ./test/mutation
 
-# The skipped test offers a fixed request rate that the race detector cannot serve. `make test` runs it.
+# The race detector cannot serve the request rates of the skipped tests. `make test` runs them.
 test-race: bin/etcd bin/etcdctl
-	go test -race -skip TestEachCheckFailsOnItsFault ./internal/... ./test/e2e
+	go test -race $(filter quorate/internal/%,$(QUICK_PACKAGES)) ./test/e2e
+	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 lint: bin/golangci-lint
 	for module in $(MODULES); do (cd $$module && $(CURDIR)/bin/golangci-lint run) || exit 1; done

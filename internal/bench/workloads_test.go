@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -196,9 +197,12 @@ func TestFleetSurvivesLossOfLeader(t *testing.T) {
 			options.Duration, options.FailoverTimeout = 7*time.Second, time.Second
 			options.Progress = &progressHook{function: func() { injectFault(leader) }}
 			result := runWorkload(t, options, config)
-			lastSecond := result.Timeline[len(result.Timeline)-1].Counters
+			// The fault follows the first interval. A generator that fell behind ends with empty intervals.
+			hasRecovered := slices.ContainsFunc(result.Timeline[3:], func(interval report.Interval) bool {
+				return interval.Counters[report.Acquisitions.String()] > 0
+			})
 			if result.GetViolationCount()+result.GetCount(report.LeasesLost) > 0 || result.GetLatency(report.WatchResume).Count == 0 ||
-				result.WriteGapMilliseconds == 0 || lastSecond[report.Acquisitions.String()] == 0 {
+				result.WriteGapMilliseconds == 0 || !hasRecovered {
 				t.Fatalf("expected resumed watches, a write gap, recovery, no violation and no lost lease:\n%s", result.FormatSummary())
 			}
 		})

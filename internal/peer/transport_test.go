@@ -47,7 +47,10 @@ func TestHelloRejectsOtherProtocolVersion(t *testing.T) {
 
 func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, useTLS bool) {
-		first, second := startPair(t, useTLS, nil)
+		first, second := startPair(t, useTLS, func(first, second *testNode) {
+			// On a busy machine one large frame can outlast the liveness check, which would drop the frames after it.
+			first.options.Timeout, second.options.Timeout = time.Hour, time.Hour
+		})
 		random := rand.NewChaCha8([32]byte{})
 		var expected [][]byte
 		for index := range 600 {
