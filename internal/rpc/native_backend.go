@@ -19,6 +19,7 @@ type nativeBackend struct {
 	router                 *Router
 	logger                 *slog.Logger
 	limits                 connectionLimits
+	descriptorLimit        descriptorLimit
 	maxStreamCount         int
 	maxQueuedResponseBytes int
 	lastFailure            atomic.Pointer[encodedFailure]
@@ -43,6 +44,7 @@ func newNativeBackend(router *Router, options ServerOptions) *nativeBackend {
 			keepaliveInterval:         options.KeepaliveInterval,
 			keepaliveTimeout:          options.KeepaliveTimeout,
 		},
+		descriptorLimit:        readDescriptorLimit(),
 		maxStreamCount:         options.MaxConcurrentStreams,
 		maxQueuedResponseBytes: options.MaxQueuedResponseBytes,
 		connections:            make(map[*connection]struct{}),
@@ -61,6 +63,11 @@ func (b *nativeBackend) serveConnection(accepted *handshakenSocket) error {
 	if b.isShuttingDown {
 		c.releaseSocketLocked()
 		return net.ErrClosed
+	}
+	// The connection has a duplicate of the accepted descriptor, whose number may be higher.
+	if !b.descriptorLimit.allowsDescriptor(c.descriptor) {
+		c.releaseSocketLocked()
+		return errNoDescriptor
 	}
 	b.connections[&c.connection] = struct{}{}
 	b.waitGroup.Add(1)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 	// maxConcurrentHandshakes bounds the goroutines of connections that have not yet chosen a protocol.
 	maxConcurrentHandshakes = 16384
 	acceptRetryDelay        = 50 * time.Millisecond
+	limitLogInterval        = 10 * time.Second
 	httpIdleTimeout         = 2 * time.Minute
 )
 
@@ -104,11 +106,13 @@ type http2Backend interface {
 
 // Server serves gRPC and HTTP/1.1 on the same listeners.
 type Server struct {
-	options        ServerOptions
-	backend        http2Backend
-	httpServer     *http.Server
-	httpListener   *channelListener
-	handshakeSlots chan struct{}
+	options         ServerOptions
+	backend         http2Backend
+	httpServer      *http.Server
+	httpListener    *channelListener
+	handshakeSlots  chan struct{}
+	descriptorLimit descriptorLimit
+	limitLog        rate.Sometimes
 	// acceptCtx ends when Shutdown starts.
 	acceptCtx     context.Context
 	stopAccepting context.CancelFunc
@@ -118,9 +122,11 @@ type Server struct {
 func NewServer(router *Router, options ServerOptions) *Server {
 	options = options.applyDefaults()
 	server := &Server{
-		options:        options,
-		httpListener:   newChannelListener(),
-		handshakeSlots: make(chan struct{}, maxConcurrentHandshakes),
+		options:         options,
+		httpListener:    newChannelListener(),
+		handshakeSlots:  make(chan struct{}, maxConcurrentHandshakes),
+		descriptorLimit: readDescriptorLimit(),
+		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 		httpServer: &http.Server{
 			Handler:           options.HTTPHandler,
 			ReadHeaderTimeout: options.HandshakeTimeout,
@@ -149,6 +155,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	for {
 		socket, err := listener.Accept()
 		switch {
+		case err == nil && !s.descriptorLimit.allowsSocket(socket):
+			s.rejectSocket(socket, errNoDescriptor)
 		case err == nil:
 			s.handshakeSlots <- struct{}{}
 			go s.serveSocket(socket)
@@ -166,9 +174,16 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) serveSocket(socket net.Conn) {
 	defer func() { <-s.handshakeSlots }()
 	if err := s.dispatchSocket(socket); err != nil {
-		s.options.Logger.Debug("connection rejected", "remote_address", socket.RemoteAddr(), "error", err)
-		_ = socket.Close()
+		s.rejectSocket(socket, err)
 	}
+}
+
+func (s *Server) rejectSocket(socket net.Conn, reason error) {
+	s.options.Logger.Debug("connection rejected", "remoteAddress", socket.RemoteAddr(), "error", reason)
+	if errors.Is(reason, errNoDescriptor) {
+		s.limitLog.Do(func() { s.options.Logger.Warn("closing new connections", "error", reason) })
+	}
+	_ = socket.Close()
 }
 
 func (s *Server) dispatchSocket(socket net.Conn) error {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/net/http2"
 
 	"quorate/test/cluster"
 )
@@ -195,4 +197,31 @@ func TestRecreatedClusterRefusesDiskOfItsPredecessor(t *testing.T) {
 	stale.WaitForLog("cluster ID of")
 	requireError(t, stale.CheckReady(), "")
 	requireValue(t, c.Replicas[0].NewClient(), "key", "current")
+}
+
+func TestClientsCannotTakeTheDescriptorsThatFilesNeed(t *testing.T) {
+	t.Parallel()
+	const descriptorCount = 200
+	replica := cluster.Start(t, cluster.Options{
+		ReplicaCount:     1,
+		GetCommandPrefix: func(int) []string { return []string{"prlimit", fmt.Sprint("--nofile=", descriptorCount)} },
+	}).Replicas[0]
+	client := replica.NewClient()
+	putValue(t, client, "key", "before")
+	for index := range 2 * descriptorCount {
+		conn, err := net.Dial("tcp", replica.ClientAddress)
+		requireNoError(t, err)
+		defer conn.Close()
+		// The server may have closed the connection already.
+		_, _ = io.WriteString(conn, []string{http2.ClientPreface, "GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"}[index%2])
+	}
+	replica.WaitForLog("too many connections")
+	cluster.WaitUntil(t, "descriptors are free", func() error {
+		entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", replica.GetPID()))
+		if len(entries) > descriptorCount*7/8 {
+			return fmt.Errorf("%d descriptors are open", len(entries))
+		}
+		return err
+	})
+	putValue(t, client, "key", "after")
 }
