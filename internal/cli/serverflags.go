@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc/grpclog"
 
 	"quorate/internal/listener"
 	"quorate/internal/watch"
@@ -28,12 +30,15 @@ func (f *logFlags) addFlags(flags *pflag.FlagSet) {
 	addChoiceFlag(flags, &f.format, "log-format", "log format", "text", "json")
 }
 
+// buildLogger also turns the errors of gRPC's libraries into debug records. They report each client that has gone.
 func (f *logFlags) buildLogger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.level}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if f.format == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(handler, slog.LevelDebug).Writer()))
+	return slog.New(handler)
 }
 
 // addListenerFlags adds the flags that protect a client port.

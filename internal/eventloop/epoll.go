@@ -50,7 +50,8 @@ func (e Epoll) Wait(buffer []unix.EpollEvent, timeout time.Duration) []unix.Epol
 	} else {
 		timespec := unix.NsecToTimespec(int64(timeout))
 		eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), capacity, uintptr(unsafe.Pointer(&timespec)), 0, 0)
-		if errno == unix.ENOSYS { // Linux before 5.11 has only millisecond timeouts.
+		// Linux before 5.11 has only millisecond timeouts, and older seccomp profiles refuse unknown calls.
+		if errno == unix.ENOSYS || errno == unix.EPERM {
 			milliseconds := min(timeout, time.Hour).Milliseconds() + 1
 			eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(events), capacity, uintptr(milliseconds), 0, 0)
 		}
