@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/bench/report"
@@ -197,12 +196,9 @@ func (s *Shard) CountError(err error) {
 }
 
 // IsRefusal reports whether err means that the server rejected a request as overload, without executing it.
+// It ignores the status code, because etcd 3.7.4 sends Unknown where its API defines ResourceExhausted.
 func IsRefusal(err error) bool {
-	if err == nil {
-		return false
-	}
-	errorStatus := status.Convert(err)
-	return errorStatus.Code() == codes.ResourceExhausted && errorStatus.Message() == "etcdserver: too many requests"
+	return err != nil && status.Convert(err).Message() == "etcdserver: too many requests"
 }
 
 // ScheduleRetry runs timer after a short random delay.
