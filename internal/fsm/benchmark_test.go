@@ -128,11 +128,12 @@ func BenchmarkLargeWrite(b *testing.B) {
 	const keyCount = 1_000_000
 	start, end := []byte("large/"), []byte("large0")
 	for name, request := range map[string]proto.Message{
-		"delete":         buildLargeDelete(),
-		"deletePrevious": &pb.DeleteRangeRequest{Key: start, RangeEnd: end, PrevKv: true},
-		"range":          buildTxn(buildPut("a", 0), &pb.RangeRequest{Key: start, RangeEnd: end}),
-		"compare":        &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER}}},
-		"revoke":         &pb.LeaseRevokeRequest{ID: 1},
+		"delete":          buildLargeDelete(),
+		"deletePrevious":  &pb.DeleteRangeRequest{Key: start, RangeEnd: end, PrevKv: true},
+		"range":           buildTxn(buildPut("a", 0), &pb.RangeRequest{Key: start, RangeEnd: end}),
+		"compare":         &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER}}},
+		"revokeScattered": &pb.LeaseRevokeRequest{ID: 1},
+		"revoke":          &pb.LeaseRevokeRequest{ID: 1},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for range b.N {
@@ -141,6 +142,9 @@ func BenchmarkLargeWrite(b *testing.B) {
 				m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 100})
 				for index := range keyCount {
 					m.Apply(m.buildCommand(buildPut(getLargeKey(index*389%keyCount), 1)), nil)
+				}
+				if name == "revokeScattered" {
+					m.applyRequest(buildPut(getLargeKey(keyCount/2), 0))
 				}
 				command := m.buildCommand(request)
 				var result Result

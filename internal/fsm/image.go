@@ -78,10 +78,7 @@ func (m *Machine) Restore(image snapshot.Image) error {
 	}
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
-	if err := m.store.Restore(snapshot.Image{Metadata: remaining, Chunks: image.Chunks}); err != nil {
-		return fmt.Errorf("restore state machine: %w", err)
-	}
-	if err := attachKeys(m.store, leases); err != nil {
+	if err := m.restoreStore(snapshot.Image{Metadata: remaining, Chunks: image.Chunks}, leases); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.leaseMutex.Lock()
@@ -91,22 +88,15 @@ func (m *Machine) Restore(image snapshot.Image) error {
 	return nil
 }
 
-func attachKeys(store *mvcc.Store, leases *lease.Table) error {
-	view, err := store.OpenView(0)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-	view.Scan([]byte{0}, []byte{0}, func(keyValue mvcc.KeyValue) bool {
-		if keyValue.Lease == 0 {
-			return true
-		}
+// restoreStore also attaches the restored keys to leases.
+func (m *Machine) restoreStore(image snapshot.Image, leases *lease.Table) error {
+	var attachErr error
+	err := m.store.Restore(image, func(keyValue mvcc.KeyValue) {
 		if target := leases.Find(keyValue.Lease); target != nil {
 			target.AttachKey(keyValue.Key)
-			return true
+		} else {
+			attachErr = fmt.Errorf("the key of revision %d refers to the unknown lease %x", keyValue.ModRevision, keyValue.Lease)
 		}
-		err = fmt.Errorf("the key of revision %d refers to the unknown lease %x", keyValue.ModRevision, keyValue.Lease)
-		return false
 	})
-	return err
+	return errors.Join(err, attachErr)
 }

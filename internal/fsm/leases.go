@@ -82,12 +82,9 @@ func (m *Machine) applyLeaseRevoke(request []byte) error {
 // removeLease deletes target and its keys, in key order and in one revision, and returns the store's revision.
 func (m *Machine) removeLease(target *lease.Lease) int64 {
 	m.leases.Remove(target)
-	keys := target.GetKeys()
-	slices.Sort(keys)
+	keys := m.dropDeletedKeys(target.GetKeys())
 	transaction := m.store.Begin()
-	for _, key := range keys {
-		transaction.DeleteRange([]byte(key), nil, nil)
-	}
+	transaction.DeleteKeys(keys)
 	return transaction.Commit()
 }
 

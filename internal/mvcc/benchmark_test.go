@@ -79,7 +79,7 @@ func buildWorkload() *workload {
 
 func loadWorkload(b *testing.B) *workload {
 	store := New()
-	checkError(b, "Restore", store.Restore(getLoadedCapture().BuildImage()), nil)
+	checkError(b, "Restore", store.Restore(getLoadedCapture().BuildImage(), nil), nil)
 	runtime.GC()
 	return newWorkload(store)
 }
@@ -186,7 +186,7 @@ func BenchmarkRestore(b *testing.B) {
 	image := getLoadedCapture().BuildImage()
 	b.ReportAllocs()
 	for b.Loop() {
-		checkError(b, "Restore", New().Restore(image), nil)
+		checkError(b, "Restore", New().Restore(image, nil), nil)
 	}
 }
 

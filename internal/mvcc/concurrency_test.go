@@ -139,11 +139,11 @@ func TestReadersSeeCommittedRevisionsDuringWritesAndReclamation(t *testing.T) {
 		}
 		store.Maintain()
 		if revision%15_000 == 0 {
-			checkError(t, "Restore", store.Restore(store.Capture().BuildImage()), nil)
+			checkError(t, "Restore", store.Restore(store.Capture().BuildImage(), nil), nil)
 		} else if revision%5000 == 0 {
 			capture := store.Capture()
 			group.Go(func() {
-				if err := New().Restore(capture.BuildImage()); err != nil {
+				if err := New().Restore(capture.BuildImage(), nil); err != nil {
 					t.Errorf("Restore of the capture at revision %d: %v", revision, err)
 				}
 			})

@@ -44,7 +44,7 @@ func (m *storeMachine) runTransaction(t *rapid.T) {
 	defer m.commit(transaction)
 	for range rapid.IntRange(0, 5).Draw(t, "operationCount") {
 		key := keyGenerator.Draw(t, "key")
-		switch rapid.IntRange(0, 10).Draw(t, "operation") {
+		switch rapid.IntRange(0, 11).Draw(t, "operation") {
 		case 0, 1, 2:
 			value := bytes.Repeat([]byte{byte(m.model.revision)}, rapid.IntRange(0, 160).Draw(t, "valueLength"))
 			m.put(transaction, key, value, rapid.Int64().Draw(t, "lease"))
@@ -56,6 +56,8 @@ func (m *storeMachine) runTransaction(t *rapid.T) {
 			m.deleteRange(transaction, key, endGenerator.Draw(t, "end"))
 		case 6, 7:
 			m.deleteRangeLazily(transaction, key, endGenerator.Draw(t, "end"))
+		case 9:
+			m.deleteKeys(transaction, key, endGenerator.Draw(t, "end"), rapid.IntRange(1, 2).Draw(t, "stride"))
 		case 8:
 			view, keys := transaction.OpenView(), maps.Clone(m.model.keys)
 			m.views = append(m.views, openedView{view, keys})
@@ -145,7 +147,7 @@ func (m *storeMachine) restoreCapture(t *rapid.T) {
 	m.captures = append(m.captures, capturedModel{m.store.Capture(), m.model.clone(), m.store.GetHash()})
 	if rapid.Bool().Draw(t, "isRestored") {
 		captured := m.captures[len(m.captures)-1-rapid.IntRange(0, len(m.captures)-1).Draw(t, "captureAge")]
-		checkError(t, "Restore", m.store.Restore(captured.BuildImage()), nil)
+		checkError(t, "Restore", m.store.Restore(captured.BuildImage(), nil), nil)
 		checkEqual(t, "hash after Restore", m.store.GetHash(), captured.hash)
 		m.model = captured.model.clone()
 	}
@@ -213,7 +215,7 @@ func TestLargeStoreMatchesModel(t *testing.T) {
 					wasThreeLevels = true
 				}
 				if round%5 == 4 {
-					checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage()), nil)
+					checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage(), nil), nil)
 				}
 				h.checkContent()
 			}

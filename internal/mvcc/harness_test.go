@@ -112,6 +112,17 @@ func (h *harness) deleteRangeLazily(transaction *Transaction, key, end []byte) {
 	checkEqual(h.t, "deleted count", count, int64(len(expected)))
 }
 
+// deleteKeys deletes every stride-th key of a range.
+func (h *harness) deleteKeys(transaction *Transaction, key, end []byte, stride int) {
+	var keys []string
+	for selected := range slices.Chunk(selectRange(h.model.keys, key, end), stride) {
+		h.model.deleteRange(selected[0].Key, nil)
+		keys = append(keys, string(selected[0].Key))
+	}
+	slices.Reverse(keys)
+	transaction.DeleteKeys(keys)
+}
+
 func (h *harness) commit(transaction *Transaction) {
 	checkEqual(h.t, "revision before Commit", h.store.GetRevision(), h.model.revision)
 	checkEqual(h.t, "transaction revision", transaction.GetRevision(), h.model.commit())

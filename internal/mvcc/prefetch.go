@@ -61,3 +61,17 @@ func (s *state) prefetchHashSlots(keyHashes []uint64) {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// prefetchKeys loads the hash slots, entries and values of up to prefetchLength keys. Only the writer may call it.
+func (s *state) prefetchKeys(keys [][]byte) {
+	var keyHashes [prefetchLength]uint64
+	var heads [prefetchLength]recordRef
+	for i, key := range keys {
+		keyHashes[i] = hashKey(key)
+	}
+	s.prefetchHashSlots(keyHashes[:len(keys)])
+	for i := range keys {
+		s.findEntry(keyHashes[i], func(head recordRef) bool { heads[i] = head; return true })
+	}
+	s.prefetchValues(heads[:len(keys)])
+}

@@ -14,8 +14,9 @@ import (
 // Restore replaces the store's content by image, whose chunks it adopts without copying and
 // never modifies. Open views keep reading the old content. On an error, which wraps
 // ErrMalformedImage, the store is unchanged. Large images are indexed on all cores.
-func (s *Store) Restore(image snapshot.Image) error {
-	restored, err := restoreState(s.getCommittedState().limits, image)
+// visitLeased, which may be nil, receives the current keys that have a lease, in no particular order.
+func (s *Store) Restore(image snapshot.Image, visitLeased func(KeyValue)) error {
+	restored, err := restoreState(s.getCommittedState().limits, image, visitLeased)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedImage, err)
 	}
@@ -33,6 +34,8 @@ type restorer struct {
 	baseKeys [][hashShardCount][]baseKey
 	// eventKeyHashes is indexed by sequence - history.firstSequence.
 	eventKeyHashes []uint64
+	// leasedRecords lists the current values that have a lease.
+	leasedRecords []recordRef
 }
 
 type baseKey struct {
@@ -40,7 +43,7 @@ type baseKey struct {
 	tag uint32
 }
 
-func restoreState(storeLimits limits, image snapshot.Image) (*state, error) {
+func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(KeyValue)) (*state, error) {
 	metadata, err := decodeImageMetadata(image)
 	if err != nil {
 		return nil, err
@@ -67,6 +70,11 @@ func restoreState(storeLimits limits, image snapshot.Image) (*state, error) {
 	r.compactHistory(metadata.compactRevision)
 	if hash := r.getHash(); hash != metadata.hash {
 		return nil, fmt.Errorf("content hash is %#x, expected %#x", hash, metadata.hash)
+	}
+	for i := 0; i < len(r.leasedRecords) && visitLeased != nil; i++ {
+		var kv KeyValue
+		r.readRecord(r.leasedRecords[i], &kv)
+		visitLeased(kv)
 	}
 	r.cleaner.isSearchDue = true
 	return r.state, nil

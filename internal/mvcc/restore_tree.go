@@ -18,6 +18,7 @@ const (
 type keyDistribution struct {
 	buckets [][]keyID
 	totals  totals
+	leased  []recordRef
 }
 
 // buildTree builds the ordered index and the totals by a sample sort. The first pass reads the
@@ -33,6 +34,7 @@ func (r *restorer) buildTree() {
 	})
 	for _, distribution := range distributions {
 		r.totals.addTotals(distribution.totals)
+		r.leasedRecords = append(r.leasedRecords, distribution.leased...)
 	}
 
 	leaves := make([][]child, len(lowerBounds))
@@ -84,6 +86,9 @@ func (r *restorer) distributeKeys(firstID keyID, lowerBounds [][]byte, distribut
 		}
 		if record := r.readRecord(head, &kv); head.isValue() {
 			chunkTotals.addValue(record, &kv, 1)
+			if kv.Lease != 0 {
+				distribution.leased = append(distribution.leased, head)
+			}
 		}
 		bucket := sort.Search(len(lowerBounds), func(i int) bool { return bytes.Compare(lowerBounds[i], kv.Key) > 0 }) - 1
 		distribution.buckets[bucket] = append(distribution.buckets[bucket], firstID+keyID(i))

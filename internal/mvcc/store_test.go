@@ -127,7 +127,7 @@ func TestLargeValuesSurviveRestore(t *testing.T) {
 		h.put(transaction, []byte{'k', byte(i % 4)}, bytes.Repeat([]byte{byte(i)}, size), 0)
 		h.commit(transaction)
 	}
-	checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage()), nil)
+	checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage(), nil), nil)
 	h.checkContent()
 }
 
@@ -144,7 +144,7 @@ func TestImportKeepsRevisionsInAnyOrder(t *testing.T) {
 		h.store.AdvanceRevision(1 << 51)
 		h.model.revision, h.model.compactRevision = 1<<51, 1<<51
 		h.checkContent()
-		checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage()), nil)
+		checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage(), nil), nil)
 		transaction := h.store.Begin()
 		h.put(transaction, []byte("key/7"), nil, 0)
 		h.commit(transaction)
@@ -179,7 +179,7 @@ func TestHashCoversEveryField(t *testing.T) {
 func TestImagesShareSealedSlabs(t *testing.T) {
 	store := buildImageTestStore()
 	first := store.Capture().BuildImage()
-	checkError(t, "Restore", store.Restore(first), nil)
+	checkError(t, "Restore", store.Restore(first, nil), nil)
 	deleteKeys(store, nil, noUpperBound)
 	second := store.Capture().BuildImage()
 	for i, chunk := range first.Chunks {
@@ -232,7 +232,7 @@ func TestRestoreRejectsMalformedImage(t *testing.T) {
 	} {
 		image := cloneImage(store.Capture().BuildImage())
 		damage(&image)
-		checkError(t, "Restore with "+name, store.Restore(image), ErrMalformedImage)
+		checkError(t, "Restore with "+name, store.Restore(image, nil), ErrMalformedImage)
 		checkEqual(t, "hash after a failed Restore", store.GetHash(), expectedHash)
 	}
 }
@@ -248,7 +248,7 @@ func TestRestoreOfCorruptImageFailsOrKeepsInvariants(t *testing.T) {
 			part := parts[random.IntN(len(parts))]
 			part[random.IntN(len(part))] ^= 1 << random.IntN(8)
 			store := newStore(smallLimits)
-			if err := store.Restore(image); err != nil {
+			if err := store.Restore(image, nil); err != nil {
 				checkError(t, "Restore", err, ErrMalformedImage)
 				continue
 			}

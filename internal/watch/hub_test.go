@@ -88,7 +88,7 @@ func TestSnapshotInstallationCutsOffOnlyWatchersWithGap(t *testing.T) {
 		leader.putKeys(nil, "a")
 	}
 	leader.compactStore(8)
-	if err := h.store.Restore(leader.store.Capture().BuildImage()); err != nil {
+	if err := h.store.Restore(leader.store.Capture().BuildImage(), nil); err != nil {
 		t.Fatal(err)
 	}
 	h.source.NotifyApplied()
