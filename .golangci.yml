@@ -87,7 +87,7 @@ linters:
       - std-error-handling
     rules:
       # Tests, the load generator and the command line are not part of a replica's decisions.
-      - path: (_test\.go$|^test/|^tools/|^cmd/|^internal/(clock|cli|bench)/)
+      - path: (_test\.go$|^test/|^tools/|^cmd/|^internal/(clock|cli|bench|testutil)/)
         linters: [forbidigo]
       - path-except: ^internal/(raft|fsm|mvcc|lease|auth)/
         linters: [forbidigo]

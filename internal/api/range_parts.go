@@ -22,7 +22,7 @@ const (
 func (r *pendingRead) replyInParts(request wire.RangeRequest) {
 	defer r.releaseRead()
 	defer r.backend.chunkedReadCount.Add(-1)
-	var err error = rpctypes.ErrGRPCRequestTooManyRequests
+	err := rpctypes.ErrGRPCRequestTooManyRequests
 	if r.backend.chunkedReadCount.Add(1) <= maxChunkedReads {
 		err = r.sendParts(request)
 	}

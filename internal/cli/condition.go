@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"quorate/internal/api"
-
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/api"
 )
 
 // writeOptions holds the flags that make put and del conditional.

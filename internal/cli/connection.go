@@ -11,9 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/netaddr"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,6 +21,9 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/api"
+	"quorate/internal/netaddr"
 )
 
 const (

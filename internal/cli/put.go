@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"quorate/internal/api"
-
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/api"
 )
 
 type putOptions struct {

@@ -58,7 +58,7 @@ func (c *connection) writeFrame(kind frameKind, payload []byte) error {
 	if _, err := c.stream.Write(frame); err != nil {
 		return err
 	}
-	c.socket.flush()
+	c.socket.flushQueue()
 	return nil
 }
 

@@ -97,7 +97,7 @@ func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 	var queries sync.WaitGroup
 	for address := range addresses {
 		queries.Go(func() {
-			c, err := t.dial(address, purposeDiscovery, 0)
+			c, err := t.dialPeer(address, purposeDiscovery, 0)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

@@ -8,11 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 )
 
 func (n *testNode) openEmpty(t *testing.T, seeds raft.Membership) {
 	n.options.Seeds, n.options.ClientAddress = seeds, n.member.Name+":1"
-	n.open(t)
+	n.openTransport(t)
 }
 
 func (n *testNode) discoverIdentity(t *testing.T) (Identity, error) {
@@ -37,7 +38,7 @@ func TestEmptySeedsFormOneCluster(t *testing.T) {
 			return err
 		})
 	}
-	requireNoError(t, group.Wait())
+	testutil.RequireNoError(t, group.Wait())
 	for index, identity := range identities {
 		member := identities[0].Membership[index]
 		if identity.ClusterID != identities[0].ClusterID || !slices.Equal(identity.Membership, identities[0].Membership) ||
@@ -72,9 +73,9 @@ func TestEmptyReplicaAdoptsNewestMembership(t *testing.T) {
 	nodes, old := newNodes(t, 3)
 	current := slices.Clone(old)
 	current[2].ID, current[2].Name = 9, ""
-	nodes[0].start(t, testClusterID, old)
+	nodes[0].startMember(t, testClusterID, old)
 	nodes[1].state.appliedIndex = 5
-	nodes[1].start(t, testClusterID, current)
+	nodes[1].startMember(t, testClusterID, current)
 	// The only other seed is the stale member.
 	nodes[2].openEmpty(t, raft.Membership{old[0], old[2]})
 	identity, err := nodes[2].discoverIdentity(t)
@@ -87,8 +88,8 @@ func TestEmptySeedsJoinMemberThatDialsIn(t *testing.T) {
 	nodes, membership := newNodes(t, 3)
 	nodes[0].openEmpty(t, membership[:2])
 	nodes[1].openEmpty(t, membership[:2])
-	nodes[2].start(t, testClusterID, membership)
-	waitUntil(t, "the member has dialed in", func() bool {
+	nodes[2].startMember(t, testClusterID, membership)
+	testutil.WaitUntil(t, "the member has dialed in", func() bool {
 		nodes[0].Transport.mutex.Lock()
 		defer nodes[0].Transport.mutex.Unlock()
 		return len(nodes[0].callers) > 0
@@ -100,8 +101,8 @@ func TestEmptySeedsJoinMemberThatDialsIn(t *testing.T) {
 
 func TestEmptyReplicaWaitsUnlessItIsAnAbsentMember(t *testing.T) {
 	nodes, membership := newNodes(t, 4)
-	nodes[0].start(t, testClusterID, membership[:2])
-	nodes[1].start(t, testClusterID, membership[:2])
+	nodes[0].startMember(t, testClusterID, membership[:2])
+	nodes[1].startMember(t, testClusterID, membership[:2])
 	nodes[2].openEmpty(t, raft.Membership{membership[0], membership[2]})
 	nodes[2].requireWaitReason(t, "quorate member add")
 	nodes[3].options.Name = "n2"

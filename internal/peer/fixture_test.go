@@ -15,28 +15,13 @@ import (
 	"quorate/internal/certs"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
+	"quorate/internal/testutil"
 )
 
 const (
 	testClusterID = 7
 	testTimeout   = 2 * time.Second
 )
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // nodeState is what a testNode has received, and what it reports.
 type nodeState struct {
@@ -83,14 +68,14 @@ func newNodes(t testing.TB, count int) ([]*testNode, raft.Membership) {
 // listenOnLoopback uses a random host, so that no other process gets the address after Close.
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256)))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
 
-func (n *testNode) open(t testing.TB) {
+func (n *testNode) openTransport(t testing.TB) {
 	transport, err := NewTransport(n.listener, n.options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	n.Transport = transport
 	go func() {
 		for transport.ctx.Err() == nil {
@@ -100,23 +85,23 @@ func (n *testNode) open(t testing.TB) {
 	t.Cleanup(n.Close)
 }
 
-func (n *testNode) start(t testing.TB, clusterID uint64, membership raft.Membership) {
+func (n *testNode) startMember(t testing.TB, clusterID uint64, membership raft.Membership) {
 	n.options.Identity = Identity{ClusterID: clusterID, MemberID: n.member.ID, Name: n.member.Name, Membership: membership}
 	n.updateState(func(state *nodeState) { state.membership = membership })
-	n.open(t)
+	n.openTransport(t)
 	n.Start(n)
 }
 
 func (n *testNode) enableTLS(t testing.TB, files certs.Files) {
 	store, err := certs.Open(files, n.options.Logger)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	n.options.ServerTLS, n.options.BuildClientTLS = store.BuildPeerServerConfig(), store.BuildClientConfig
 }
 
 func (n *testNode) issueCertificate(t testing.TB, directory string) certs.Files {
 	host, _, _ := net.SplitHostPort(n.member.PeerAddress)
 	files, err := certs.Generator{Directory: directory, Now: time.Now(), Validity: time.Hour}.IssuePeer(n.member.Name, []string{host})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return files
 }
 
@@ -133,9 +118,9 @@ func startPair(t testing.TB, useTLS bool, configure func(first, second *testNode
 		}
 	}
 	// Only the first node knows the other's address, so exactly one connection forms.
-	nodes[1].start(t, testClusterID, membership[1:])
-	nodes[0].start(t, testClusterID, membership)
-	waitUntil(t, "both sides are connected", func() bool { return nodes[0].IsConnected(2) && nodes[1].IsConnected(1) })
+	nodes[1].startMember(t, testClusterID, membership[1:])
+	nodes[0].startMember(t, testClusterID, membership)
+	testutil.WaitUntil(t, "both sides are connected", func() bool { return nodes[0].IsConnected(2) && nodes[1].IsConnected(1) })
 	nodes[1].SetMembership(membership)
 	return nodes[0], nodes[1]
 }
@@ -165,7 +150,7 @@ func (n *testNode) hasFrame(text string) bool {
 // waitForDelivery sends text until receiver has it.
 func (n *testNode) waitForDelivery(t testing.TB, receiver *testNode, text string) {
 	t.Helper()
-	waitUntil(t, text+" is delivered", func() bool {
+	testutil.WaitUntil(t, text+" is delivered", func() bool {
 		n.Send(receiver.member.ID, []byte(text))
 		return receiver.hasFrame(text)
 	})

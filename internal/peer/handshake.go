@@ -91,9 +91,9 @@ func (t *Transport) limitHandshake(c *connection) *time.Timer {
 	return time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("handshake exceeded %v", timeout)) })
 }
 
-// dial connects to address and exchanges hellos. Unless purpose is discovery,
+// dialPeer connects to address and exchanges hellos. Unless purpose is discovery,
 // the peer must be the member target of this replica's cluster.
-func (t *Transport) dial(address string, purpose purpose, target raft.MemberID) (*connection, error) {
+func (t *Transport) dialPeer(address string, purpose purpose, target raft.MemberID) (*connection, error) {
 	address = netaddr.StripScheme(address)
 	// A new attempt sends a SYN sooner than the kernel would repeat a lost one.
 	dialer := net.Dialer{Timeout: t.options.Timeout / 2}
@@ -133,8 +133,8 @@ func (t *Transport) checkResponse(local, remote hello) error {
 	return nil
 }
 
-// accept exchanges hellos on an incoming connection.
-func (t *Transport) accept(c *connection) (err error) {
+// acceptPeer exchanges hellos on an incoming connection.
+func (t *Transport) acceptPeer(c *connection) (err error) {
 	defer t.limitHandshake(c).Stop()
 	if t.options.ServerTLS != nil {
 		c.stream = tls.Server(c.socket, t.options.ServerTLS)

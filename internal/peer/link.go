@@ -88,7 +88,7 @@ func (l *link) maintainConnection() {
 		member, isMember := l.transport.findMember(l.id)
 		switch isConnected := l.active.Load() != nil; {
 		case isMember && !isConnected:
-			if err := l.connect(member.PeerAddress); err != nil && delay == maxRedialDelay {
+			if err := l.connectPeer(member.PeerAddress); err != nil && delay == maxRedialDelay {
 				failureLog.Do(func() {
 					l.logger.Warn("cannot connect to peer", "peer", member.Name, "address", member.PeerAddress, "error", err)
 				})
@@ -108,15 +108,15 @@ func (l *link) maintainConnection() {
 	}
 }
 
-func (l *link) connect(address string) error {
-	c, err := l.transport.dial(address, purposeFrames, l.id)
+func (l *link) connectPeer(address string) error {
+	c, err := l.transport.dialPeer(address, purposeFrames, l.id)
 	if err != nil {
 		if errors.Is(err, syscall.ECONNREFUSED) && l.active.Load() == nil && l.isDownReportPending.Swap(false) {
 			l.transport.handler.ReportPeerDown(l.id)
 		}
 		return err
 	}
-	l.attach(c, directionOutgoing)
+	l.attachConnection(c, directionOutgoing)
 	l.transport.goroutines.Go(func() { l.readUntilClosed(c, directionOutgoing) })
 	return nil
 }
@@ -149,12 +149,12 @@ func (l *link) disconnectRemovedMember() {
 }
 
 func (l *link) serveConnection(c *connection, direction direction) {
-	l.attach(c, direction)
+	l.attachConnection(c, direction)
 	l.readUntilClosed(c, direction)
 }
 
-func (l *link) attach(c *connection, direction direction) {
-	if err := c.socket.detach(c.ctx); err != nil {
+func (l *link) attachConnection(c *connection, direction direction) {
+	if err := c.socket.detachDescriptor(c.ctx); err != nil {
 		c.cancel(err)
 	}
 	l.isDownReportPending.Store(true)

@@ -48,8 +48,8 @@ func (s *progressStream) Write(data []byte) (int, error) {
 	return offset, nil
 }
 
-// finish closes the connection, and returns the root cause if err is not nil.
-func (s *progressStream) finish(err error) error {
+// finishTransfer closes the connection, and returns the root cause if err is not nil.
+func (s *progressStream) finishTransfer(err error) error {
 	s.timer.Stop()
 	s.connection.cancel(err)
 	if err == nil {
@@ -70,7 +70,7 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if l == nil {
 		return fmt.Errorf("member %x is unknown", to)
 	}
-	c, err := t.dial(l.getAddress(), purposeSnapshot, to)
+	c, err := t.dialPeer(l.getAddress(), purposeSnapshot, to)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if err == nil {
 		_, err = readFrameOfKind(stream, kindSnapshotReceived, 0)
 	}
-	return stream.finish(err)
+	return stream.finishTransfer(err)
 }
 
 // receiveSnapshot cancels an earlier transfer, so that at most one snapshot is being buffered.
@@ -94,7 +94,7 @@ func (t *Transport) receiveSnapshot(c *connection) {
 	t.mutex.Unlock()
 
 	stream := t.newProgressStream(c)
-	if err := stream.finish(t.deliverSnapshot(c.remote.MemberID, stream)); err != nil {
+	if err := stream.finishTransfer(t.deliverSnapshot(c.remote.MemberID, stream)); err != nil {
 		t.options.Logger.Warn("cannot receive snapshot", "peer", c.remote.Name, "error", err)
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/eventloop"
 )
 
 const (
@@ -29,13 +29,13 @@ const (
 
 var errQueueFull = fmt.Errorf("send queue exceeds %d bytes", maxQueuedBytes)
 
-// socket is a TCP connection whose reads and writes stop blocking after detach. It
+// socket is a TCP connection whose reads and writes stop blocking after detachDescriptor. It
 // lies below TLS, so encrypted connections get the same paths.
 type socket struct {
 	net.Conn
 	// hasReceived is set by every successful Read, and cleared by the liveness check.
 	hasReceived atomic.Bool
-	// file replaces Conn after detach. It is in blocking mode, so the runtime's poller does not watch it.
+	// file replaces Conn after detachDescriptor. It is in blocking mode, so the runtime's poller does not watch it.
 	file *os.File
 	raw  syscall.RawConn
 
@@ -59,13 +59,13 @@ type transfer struct {
 	call      func(descriptor uintptr)
 }
 
-func (t *transfer) bind(trap uintptr) {
+func (t *transfer) bindSystemCall(trap uintptr) {
 	t.call = func(descriptor uintptr) {
 		t.byteCount, t.errno = eventloop.TransferBytes(trap, int(descriptor), t.buffer)
 	}
 }
 
-func (t *transfer) run(raw syscall.RawConn, buffer []byte) (int, error) {
+func (t *transfer) runSystemCall(raw syscall.RawConn, buffer []byte) (int, error) {
 	t.buffer = buffer
 	err := raw.Control(t.call)
 	t.buffer = nil
@@ -80,9 +80,9 @@ func (t *transfer) run(raw syscall.RawConn, buffer []byte) (int, error) {
 	return t.byteCount, nil
 }
 
-// detach makes Read return eventloop.ErrWouldBlock, and Write append to the queue that flush
+// detachDescriptor makes Read return eventloop.ErrWouldBlock, and Write append to the queue that flushQueue
 // sends. It must not overlap either. The socket is closed when ctx ends.
-func (s *socket) detach(ctx context.Context) error {
+func (s *socket) detachDescriptor(ctx context.Context) error {
 	descriptor, err := eventloop.DetachSocket(s.Conn)
 	if err != nil {
 		return err
@@ -90,8 +90,8 @@ func (s *socket) detach(ctx context.Context) error {
 	err = unix.SetNonblock(descriptor, false)
 	s.file = os.NewFile(uintptr(descriptor), "peer")
 	s.raw, _ = s.file.SyscallConn() // It fails only for a nil file.
-	s.receiving.bind(unix.SYS_RECVFROM)
-	s.sending.bind(unix.SYS_SENDTO)
+	s.receiving.bindSystemCall(unix.SYS_RECVFROM)
+	s.sending.bindSystemCall(unix.SYS_SENDTO)
 	context.AfterFunc(ctx, func() {
 		s.shutDown()
 		s.file.Close()
@@ -123,7 +123,7 @@ func (s *socket) Read(buffer []byte) (byteCount int, err error) {
 	case s.readBudget <= 0:
 		return 0, eventloop.ErrWouldBlock
 	}
-	if byteCount, err = s.receiving.run(s.raw, buffer); byteCount == 0 {
+	if byteCount, err = s.receiving.runSystemCall(s.raw, buffer); byteCount == 0 {
 		return 0, cmp.Or(err, io.EOF)
 	}
 	s.hasReceived.Store(true)
@@ -151,9 +151,9 @@ func (s *socket) isQueueFull() bool {
 	return len(s.queue) > maxQueuedBytes
 }
 
-// flush writes the queue on the calling goroutine, which saves the wake-up of a
+// flushQueue writes the queue on the calling goroutine, which saves the wake-up of a
 // writer goroutine. One is started only for what the kernel does not accept at once.
-func (s *socket) flush() {
+func (s *socket) flushQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// drainQueue may have emptied the queue and ended since the caller's Write.
@@ -161,7 +161,7 @@ func (s *socket) flush() {
 		return
 	}
 	// After an error, drainQueue repeats the write and handles it.
-	if byteCount, _ := s.sending.run(s.raw, s.queue); byteCount == len(s.queue) {
+	if byteCount, _ := s.sending.runSystemCall(s.raw, s.queue); byteCount == len(s.queue) {
 		s.queue = recycleBuffer(s.queue)
 	} else {
 		s.isDraining = true

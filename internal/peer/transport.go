@@ -12,10 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/time/rate"
 
+	"quorate/internal/eventloop"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
 )
@@ -215,7 +214,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveIncoming(conn net.Conn) {
 	c := newConnection(t.ctx, conn)
 	defer c.cancel(nil)
-	if err := t.accept(c); err != nil {
+	if err := t.acceptPeer(c); err != nil {
 		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {
 			t.refusalLog.Do(func() {
 				t.options.Logger.Warn("refused a peer connection", "remoteAddress", conn.RemoteAddr().String(), "error", err)

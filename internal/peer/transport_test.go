@@ -18,6 +18,7 @@ import (
 	"quorate/internal/certs"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
+	"quorate/internal/testutil"
 )
 
 func TestFrameRejectsEveryBitFlipAndTruncation(t *testing.T) {
@@ -38,7 +39,7 @@ func TestFrameRejectsEveryBitFlipAndTruncation(t *testing.T) {
 
 func TestHelloRejectsOtherProtocolVersion(t *testing.T) {
 	var buffer bytes.Buffer
-	requireNoError(t, writeHello(&buffer, hello{}))
+	testutil.RequireNoError(t, writeHello(&buffer, hello{}))
 	buffer.Bytes()[len(preamble)-1]++
 	if _, err := readHello(&buffer); err == nil || !strings.Contains(err.Error(), "protocol version") {
 		t.Fatalf("error is %v, expected a version mismatch", err)
@@ -65,7 +66,7 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 			clear(frame)
 		}
 		for _, node := range []*testNode{first, second} {
-			waitUntil(t, "all frames arrive", func() bool { return len(node.getState().frames) == len(expected) })
+			testutil.WaitUntil(t, "all frames arrive", func() bool { return len(node.getState().frames) == len(expected) })
 			if !slices.EqualFunc(node.getState().frames, expected, bytes.Equal) {
 				t.Fatalf("%s received other frames than were sent", node.member.Name)
 			}
@@ -75,9 +76,9 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 
 func TestFlushAfterQueueWasDrainedKeepsConnection(t *testing.T) {
 	first, second := startPair(t, false, nil)
-	(*first.links.Load())[2].active.Load().socket.flush()
+	(*first.links.Load())[2].active.Load().socket.flushQueue()
 	first.Send(2, []byte("frame"))
-	waitUntil(t, "the frame arrives", func() bool { return len(second.getState().frames) == 1 })
+	testutil.WaitUntil(t, "the frame arrives", func() bool { return len(second.getState().frames) == 1 })
 }
 
 func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
@@ -96,18 +97,18 @@ func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 	if cause := context.Cause(connection.ctx); !errors.Is(cause, errQueueFull) {
 		t.Fatalf("connection ended with %v, expected %v", cause, errQueueFull)
 	}
-	waitUntil(t, "a new connection is reported", func() bool { return first.getState().connectedCount >= 2 })
+	testutil.WaitUntil(t, "a new connection is reported", func() bool { return first.getState().connectedCount >= 2 })
 }
 
 func TestClosedPeerIsReportedDownAndReconnects(t *testing.T) {
 	first, second := startPair(t, false, nil)
 	second.Close()
-	waitUntil(t, "the peer is reported down", func() bool { return slices.Contains(first.getState().downIDs, 2) })
+	testutil.WaitUntil(t, "the peer is reported down", func() bool { return slices.Contains(first.getState().downIDs, 2) })
 
 	var err error
 	second.listener, err = net.Listen("tcp", second.member.PeerAddress)
-	requireNoError(t, err)
-	second.start(t, testClusterID, raft.Membership{first.member, second.member})
+	testutil.RequireNoError(t, err)
+	second.startMember(t, testClusterID, raft.Membership{first.member, second.member})
 	first.waitForDelivery(t, second, "request")
 	second.waitForDelivery(t, first, "response")
 }
@@ -151,7 +152,7 @@ func TestSilentConnectionIsReplacedWithoutDownReport(t *testing.T) {
 		node.options.Timeout = 300 * time.Millisecond
 	}
 	for _, node := range nodes {
-		node.start(t, testClusterID, membership)
+		node.startMember(t, testClusterID, membership)
 	}
 	nodes[0].waitForDelivery(t, nodes[1], "before")
 	generation.Add(1)
@@ -171,7 +172,7 @@ func TestSnapshotTransfer(t *testing.T) {
 		}
 		results := make(chan error)
 		first.SendSnapshot(2, []byte("header"), expected, func(err error) { results <- err })
-		requireNoError(t, <-results)
+		testutil.RequireNoError(t, <-results)
 		difference := cmp.Diff([]*snapshot.Snapshot{expected}, second.getState().snapshots, cmp.Comparer(bytes.Equal))
 		if difference != "" || !second.hasFrame("header") {
 			t.Fatalf("snapshot or header differs: %s", difference)
@@ -195,9 +196,9 @@ func TestHandshakeRefusals(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes, membership := newNodes(t, 2)
-			nodes[0].start(t, test.clusterID, membership[:1])
-			nodes[1].start(t, testClusterID, membership[1:])
-			_, err := nodes[0].dial(membership[1].PeerAddress, purposeFrames, test.target)
+			nodes[0].startMember(t, test.clusterID, membership[:1])
+			nodes[1].startMember(t, testClusterID, membership[1:])
+			_, err := nodes[0].dialPeer(membership[1].PeerAddress, purposeFrames, test.target)
 			if err == nil || !strings.Contains(err.Error(), test.expected) || nodes[1].IsConnected(1) {
 				t.Fatalf("error is %v, expected a refusal with %q", err, test.expected)
 			}
@@ -210,19 +211,19 @@ func TestPeerPortRefusesUntrustedCertificates(t *testing.T) {
 	directory := t.TempDir()
 	generator := certs.Generator{Directory: directory, Now: time.Now(), Validity: time.Hour}
 	clientFiles, err := generator.IssueClient("user")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	// The port trusts the clients' CA too, as if the operator had only one.
 	serverFiles := nodes[0].issueCertificate(t, directory)
 	var bundle []byte
 	for _, path := range []string{serverFiles.TrustedCA, clientFiles.TrustedCA} {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		bundle = append(bundle, content...)
 	}
 	serverFiles.TrustedCA = directory + "/bundle.crt"
-	requireNoError(t, os.WriteFile(serverFiles.TrustedCA, bundle, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(serverFiles.TrustedCA, bundle, 0o600))
 	nodes[0].enableTLS(t, serverFiles)
-	nodes[0].start(t, testClusterID, membership[:1])
+	nodes[0].startMember(t, testClusterID, membership[:1])
 
 	// The last node uses plaintext.
 	for index, files := range []certs.Files{nodes[1].issueCertificate(t, directory), clientFiles, nodes[3].issueCertificate(t, t.TempDir())} {
@@ -230,8 +231,8 @@ func TestPeerPortRefusesUntrustedCertificates(t *testing.T) {
 		nodes[index+1].enableTLS(t, files)
 	}
 	for index, node := range nodes[1:] {
-		node.start(t, testClusterID, raft.Membership{node.member})
-		_, err := node.dial(membership[0].PeerAddress, purposeDiscovery, 0)
+		node.startMember(t, testClusterID, raft.Membership{node.member})
+		_, err := node.dialPeer(membership[0].PeerAddress, purposeDiscovery, 0)
 		if isExpectedToPass := index == 0; (err == nil) != isExpectedToPass {
 			t.Errorf("%s: error is %v, expected success: %v", node.member.Name, err, isExpectedToPass)
 		}
@@ -241,15 +242,15 @@ func TestPeerPortRefusesUntrustedCertificates(t *testing.T) {
 func TestStaleMemberAnswersNewMemberAndNeverReportsRemoval(t *testing.T) {
 	nodes, membership := newNodes(t, 2)
 	stale, added := nodes[0], nodes[1]
-	stale.start(t, testClusterID, membership[:1])
-	added.start(t, testClusterID, membership)
+	stale.startMember(t, testClusterID, membership[:1])
+	added.startMember(t, testClusterID, membership)
 	added.waitForDelivery(t, stale, "request")
 	stale.waitForDelivery(t, added, "response")
-	waitUntil(t, "barriers have failed", func() bool { return stale.getState().barrierCount >= 3 })
+	testutil.WaitUntil(t, "barriers have failed", func() bool { return stale.getState().barrierCount >= 3 })
 
 	// The barrier applies the addition before SetMembership reports it.
 	stale.updateState(func(state *nodeState) { state.hasQuorum, state.membership, state.barrierCount = true, membership, 0 })
-	waitUntil(t, "barriers have succeeded", func() bool { return stale.getState().barrierCount >= 3 })
+	testutil.WaitUntil(t, "barriers have succeeded", func() bool { return stale.getState().barrierCount >= 3 })
 	if added.getState().isRemoved {
 		t.Fatal("a current member was told that it was removed")
 	}
@@ -260,10 +261,10 @@ func TestRemovedMemberIsToldAndRefused(t *testing.T) {
 	remaining := raft.Membership{first.member}
 	first.updateState(func(state *nodeState) { state.hasQuorum, state.membership = true, remaining })
 	first.SetMembership(remaining)
-	waitUntil(t, "the removal is reported", func() bool { return second.getState().isRemoved })
+	testutil.WaitUntil(t, "the removal is reported", func() bool { return second.getState().isRemoved })
 
 	second.updateState(func(state *nodeState) { state.isRemoved = false })
-	waitUntil(t, "a redial reports the removal", func() bool { return second.getState().isRemoved })
+	testutil.WaitUntil(t, "a redial reports the removal", func() bool { return second.getState().isRemoved })
 	if first.IsConnected(2) {
 		t.Fatal("the removed member is connected")
 	}

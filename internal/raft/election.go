@@ -107,7 +107,7 @@ func (n *Node) startPreVote() {
 		if !member.IsLearner && member.ID != n.config.ID {
 			request := n.buildVoteRequest(MessagePreVote, member.ID)
 			request.Term = n.term + 1
-			n.send(request)
+			n.queueMessage(request)
 		}
 	}
 	n.concludePreVote()
@@ -165,7 +165,7 @@ func (n *Node) handleVoteRequest(m *Message) {
 		if !response.IsRejected {
 			response.Term = m.Term
 		}
-		n.send(response)
+		n.queueMessage(response)
 		return
 	}
 	if isLeaderProtected || !n.acceptTerm(m) {

@@ -109,7 +109,7 @@ func (n *Node) HandleSnapshot(header *Message, position Position, membership Mem
 	n.storage.forgetAfter(n.commitIndex)
 	n.storage.issuedIndex, n.storage.pendingSnapshot = position.Index, position
 	n.storage.markDirty()
-	n.log.reset(position, membership)
+	n.log.resetLog(position, membership)
 	n.commitIndex, n.deliveredIndex = position.Index, position.Index
 	return true
 }
@@ -135,5 +135,5 @@ func (n *Node) flushFollower() {
 	response.Commit = n.commitIndex
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
 	response.ReadSequence = summary.readSequence
-	n.send(response)
+	n.queueMessage(response)
 }

@@ -61,7 +61,7 @@ func (n *Node) addMissingPeers() {
 	for _, member := range slices.Concat(n.log.getMembership(), n.log.getMembershipAt(n.commitIndex)) {
 		if member.ID != n.config.ID && n.leader.findPeer(member.ID) == nil {
 			peer := &progress{id: member.ID}
-			peer.rewind(n.log.lastIndex)
+			peer.rewindSentIndex(n.log.lastIndex)
 			n.leader.peers = append(n.leader.peers, peer)
 		}
 	}
@@ -74,7 +74,7 @@ func (n *Node) appendOwnEntry(entryType EntryType, data []byte) {
 func (n *Node) flushLeader() {
 	l := &n.leader
 	if n.hasLostQuorum() || (n.isDiskStalled() && n.log.getMembership().CountVoters() > 1) {
-		n.resign()
+		n.resignLeadership()
 		return
 	}
 	n.advanceCommitIndex()
@@ -87,7 +87,7 @@ func (n *Node) flushLeader() {
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
 	for _, peer := range l.peers {
-		n.replicate(peer)
+		n.replicateLog(peer)
 	}
 	if membership := n.log.getMembership(); n.commitIndex >= n.log.getMembershipIndex() {
 		l.peers = slices.DeleteFunc(l.peers, func(peer *progress) bool {
@@ -95,7 +95,7 @@ func (n *Node) flushLeader() {
 				!slices.ContainsFunc(membership, func(member Member) bool { return member.ID == peer.id })
 		})
 		if !membership.IsVoter(n.config.ID) {
-			n.resign()
+			n.resignLeadership()
 		}
 	}
 }
@@ -119,10 +119,10 @@ func (n *Node) shouldStartRound() bool {
 	return l.isRoundNeeded && n.isRoundConfirmed(l.round, 0)
 }
 
-// resign steps down and tells the followers, which then need not wait for their election timeout.
-func (n *Node) resign() {
+// resignLeadership steps down and tells the followers, which then need not wait for their election timeout.
+func (n *Node) resignLeadership() {
 	for _, peer := range n.leader.peers {
-		n.send(Message{Type: MessageResign, To: peer.id})
+		n.queueMessage(Message{Type: MessageResign, To: peer.id})
 	}
 	n.becomeFollower()
 }

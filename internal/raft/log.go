@@ -35,7 +35,7 @@ type memoryLog struct {
 	memberships []membershipRecord
 }
 
-func (l *memoryLog) reset(base Position, membership Membership) {
+func (l *memoryLog) resetLog(base Position, membership Membership) {
 	*l = memoryLog{
 		baseIndex: base.Index, lastIndex: base.Index,
 		blocks:      []*[logBlockLength]logSlot{{}},

@@ -11,7 +11,7 @@ func TestMemoryLogMatchesSlice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var log memoryLog
 		baseIndex := rapid.Uint64Range(0, 600).Draw(t, "baseIndex")
-		log.reset(Position{Index: baseIndex}, nil)
+		log.resetLog(Position{Index: baseIndex}, nil)
 		var expected []Entry
 		drawCount := func(t *rapid.T) int { return rapid.IntRange(0, len(expected)).Draw(t, "count") }
 		t.Repeat(map[string]func(*rapid.T){

@@ -86,7 +86,7 @@ type Node struct {
 // NewNode returns a follower.
 func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
-	n.log.reset(state.Base, state.Membership)
+	n.log.resetLog(state.Base, state.Membership)
 	for _, entry := range state.Entries {
 		n.log.appendEntry(entry)
 	}
@@ -140,7 +140,7 @@ func (n *Node) acceptTerm(m *Message) bool {
 		n.adoptTerm(m.Term)
 	}
 	if m.Term < n.term && m.Type == MessageAppend {
-		n.send(Message{Type: MessageAppendResponse, To: m.From})
+		n.queueMessage(Message{Type: MessageAppendResponse, To: m.From})
 	}
 	return m.Term == n.term
 }
@@ -193,7 +193,7 @@ func (n *Node) addSender(m Message) Message {
 	return m
 }
 
-func (n *Node) send(m Message) { n.messages = append(n.messages, n.addSender(m)) }
+func (n *Node) queueMessage(m Message) { n.messages = append(n.messages, n.addSender(m)) }
 
 // TakeMessages returns the messages to send. They are valid until the next call of another method.
 func (n *Node) TakeMessages() []Message {

@@ -46,7 +46,7 @@ type snapshotTransfer struct {
 	retryTime time.Duration
 }
 
-func (p *progress) rewind(index uint64) {
+func (p *progress) rewindSentIndex(index uint64) {
 	p.sentIndex, p.rewindIndex = index, index
 	p.epoch++
 }
@@ -84,11 +84,11 @@ func (n *Node) handleAppendResponse(m *Message) {
 	peer.isBacklogged = m.IsBacklogged
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {
-		peer.rewind(n.log.findPossibleMatch(m.Index, m.LogTerm))
+		peer.rewindSentIndex(n.log.findPossibleMatch(m.Index, m.LogTerm))
 	}
 	// Committed entries match whether or not the peer has saved them, as after a snapshot.
 	if knownIndex := max(peer.matchIndex, m.Commit); knownIndex > peer.sentIndex {
-		peer.rewind(min(knownIndex, n.log.lastIndex))
+		peer.rewindSentIndex(min(knownIndex, n.log.lastIndex))
 	}
 	if peer.matchIndex >= peer.snapshot.index {
 		peer.snapshot.index = 0
@@ -98,8 +98,8 @@ func (n *Node) handleAppendResponse(m *Message) {
 	}
 }
 
-// replicate sends peer whatever it has not been told.
-func (n *Node) replicate(peer *progress) {
+// replicateLog sends peer whatever it has not been told.
+func (n *Node) replicateLog(peer *progress) {
 	hasEntries := peer.sentIndex >= n.log.baseIndex
 	transfer := &peer.snapshot
 	if !n.isResponsive(peer) {
@@ -139,7 +139,7 @@ func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
 	}
 	peer.sentIndex, peer.sentCommitIndex = lastIndex, n.commitIndex
 	peer.sentRound, peer.sentReadSequence = m.Round, m.ReadSequence
-	n.send(m)
+	n.queueMessage(m)
 }
 
 // TakeSnapshotRequest returns the header for a snapshot that a peer needs.

@@ -45,6 +45,6 @@ func (n *Node) advanceTransfer() {
 		l.transferTarget = 0
 	} else if !l.hasSentTimeout && peer.matchIndex == n.log.lastIndex {
 		l.hasSentTimeout, l.isLeaseDisabled = true, true
-		n.send(Message{Type: MessageTimeoutNow, To: peer.id})
+		n.queueMessage(Message{Type: MessageTimeoutNow, To: peer.id})
 	}
 }

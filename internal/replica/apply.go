@@ -35,8 +35,8 @@ type applyStage struct {
 }
 
 func (r *Replica) enqueueApplyTask(task applyTask) {
-	r.applyTasks.push(task)
-	r.signal(StageApply)
+	r.applyTasks.pushTask(task)
+	r.signalStage(StageApply)
 }
 
 func (r *Replica) stepApply() error {
@@ -52,7 +52,7 @@ func (r *Replica) stepApply() error {
 		r.startSnapshotIfDue()
 	}
 	if r.machine.Maintain() {
-		r.signal(StageApply)
+		r.signalStage(StageApply)
 	}
 	return nil
 }
@@ -105,7 +105,7 @@ func (r *Replica) applyEntry(entry *raft.Entry) error {
 	}
 	if entry.Term > previous.Term {
 		r.proposals.requeueLost(entry.Term)
-		r.signal(StageConsensus)
+		r.signalStage(StageConsensus)
 	}
 	r.apply.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
 	r.apply.unpublishedBytes += len(entry.Data)
@@ -135,7 +135,7 @@ func (r *Replica) applyCommands(entry *raft.Entry) error {
 	id, payload := raft.DecodeProposal(entry)
 	batch := r.takeOwnBatch(id)
 	if batch != nil {
-		defer r.proposals.release(batch)
+		defer r.proposals.releaseBatch(batch)
 	}
 	index := 0
 	defer func() { r.commandCount.Add(int64(index)) }()
@@ -172,7 +172,7 @@ func (r *Replica) publishApplied() {
 	r.apply.reads = r.completeAppliedReads(r.apply.reads)
 	r.notifySubscribers()
 	if hasLeases && deadline <= r.apply.position.LogTime && r.isLeader() {
-		r.signal(StageConsensus)
+		r.signalStage(StageConsensus)
 	}
 }
 

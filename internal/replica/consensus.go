@@ -35,7 +35,7 @@ func (r *Replica) advanceConsensus() {
 	defer r.nodeMutex.Unlock()
 	c := &r.consensus
 	// The clock is sampled after the inputs are closed: see package raft.
-	c.inputs = r.inbox.swap(c.inputs)
+	c.inputs = r.inbox.swapInputs(c.inputs)
 	r.proposals.sealOpenBatch()
 	now := r.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
@@ -100,8 +100,8 @@ func (r *Replica) dispatchTasks() {
 			task.snapshot, c.receivedSnapshot = c.receivedSnapshot, nil
 		}
 		c.writeEntries = write.Entries
-		r.writes.push(task)
-		r.signal(StageStorage)
+		r.writes.pushTask(task)
+		r.signalStage(StageStorage)
 	}
 	if c.committedEntries = c.node.TakeCommittedEntries(c.committedEntries); len(c.committedEntries) > 0 {
 		r.enqueueApplyTask(applyTask{entries: c.committedEntries})
@@ -129,7 +129,7 @@ func (r *Replica) runHousekeeping(now time.Duration) {
 	c.inputs.reads = append(c.inputs.reads, &barrierProbe{r, now})
 	r.expireReads(now)
 	r.enqueueApplyTask(applyTask{housekeepingTime: now})
-	r.signal(StageSnapshot)
+	r.signalStage(StageSnapshot)
 }
 
 func (r *Replica) publishMembership() {

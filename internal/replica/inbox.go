@@ -31,8 +31,8 @@ type inbox struct {
 	isClosed bool
 }
 
-// swap exchanges the arrivals for the buffers of previous, which the caller has consumed.
-func (b *inbox) swap(previous inputs) inputs {
+// swapInputs exchanges the arrivals for the buffers of previous, which the caller has consumed.
+func (b *inbox) swapInputs(previous inputs) inputs {
 	clear(previous.frames)
 	clear(previous.reads)
 	b.mutex.Lock()
@@ -53,7 +53,7 @@ func (b *inbox) appendFrame(frame receivedFrame) {
 
 func (r *Replica) enqueueFrame(frame receivedFrame) {
 	r.inbox.appendFrame(frame)
-	r.signal(StageConsensus)
+	r.signalStage(StageConsensus)
 }
 
 func (r *Replica) enqueueReport(report func(*raft.Node)) {

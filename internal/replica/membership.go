@@ -54,7 +54,7 @@ func (r *Replica) applyMembership(entry *raft.Entry) error {
 	id, _ := raft.DecodeProposal(entry)
 	if batch := r.takeOwnBatch(id); batch != nil {
 		completeAll(batch.waiters, &result)
-		r.proposals.release(batch)
+		r.proposals.releaseBatch(batch)
 	}
 	if _, isMember := r.appliedMembership.Load().FindMember(r.config.MemberID); wasMember && !isMember {
 		return ErrRemoved
@@ -66,7 +66,7 @@ func (r *Replica) applyMembership(entry *raft.Entry) error {
 func (r *Replica) StartTransfer(target raft.MemberID) error {
 	r.nodeMutex.Lock()
 	defer r.nodeMutex.Unlock()
-	r.signal(StageConsensus)
+	r.signalStage(StageConsensus)
 	return r.consensus.node.TransferLeadership(target)
 }
 

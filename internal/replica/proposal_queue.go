@@ -44,7 +44,7 @@ type proposalQueue struct {
 	isClosed                   bool
 }
 
-func (q *proposalQueue) enqueue(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) (isNewBatch bool, _ error) {
+func (q *proposalQueue) enqueueCommand(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) (isNewBatch bool, _ error) {
 	factor := 1
 	if priority == PriorityHigh {
 		factor = highPriorityFactor
@@ -111,7 +111,7 @@ func (q *proposalQueue) proposeSealedBatches(node *raft.Node, deadline time.Dura
 	q.proposed, q.sealed = append(q.proposed, q.sealed...), q.sealed[:0]
 }
 
-// takeApplied returns the batch of an applied entry, or nil. The caller passes it to release.
+// takeApplied returns the batch of an applied entry, or nil. The caller passes it to releaseBatch.
 func (q *proposalQueue) takeApplied(id raft.ProposalID) *proposalBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -123,13 +123,13 @@ func (q *proposalQueue) takeApplied(id raft.ProposalID) *proposalBatch {
 	return batch
 }
 
-func (q *proposalQueue) release(batch *proposalBatch) {
+func (q *proposalQueue) releaseBatch(batch *proposalBatch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.releaseLocked(batch)
+	q.releaseBatchLocked(batch)
 }
 
-func (q *proposalQueue) releaseLocked(batch *proposalBatch) {
+func (q *proposalQueue) releaseBatchLocked(batch *proposalBatch) {
 	q.commandCount -= len(batch.waiters)
 	q.byteCount -= len(batch.payload)
 	clear(batch.waiters)
@@ -156,7 +156,7 @@ func (q *proposalQueue) requeueLost(term uint64) {
 	var lost []*proposalBatch
 	for _, batch := range q.takeProposedBelow(term) {
 		if batch.hasTimedOut {
-			q.releaseLocked(batch)
+			q.releaseBatchLocked(batch)
 		} else {
 			lost = append(lost, batch)
 		}
@@ -187,15 +187,15 @@ func (q *proposalQueue) takeTimedOut(now time.Duration) []ProposalWaiter {
 		hasTimedOut := batch.deadline != 0 && batch.deadline <= now
 		if hasTimedOut {
 			waiters = append(waiters, batch.waiters...)
-			q.releaseLocked(batch)
+			q.releaseBatchLocked(batch)
 		}
 		return hasTimedOut
 	})
 	return waiters
 }
 
-// close refuses further commands and returns all waiters.
-func (q *proposalQueue) close() []ProposalWaiter {
+// closeQueue refuses further commands and returns all waiters.
+func (q *proposalQueue) closeQueue() []ProposalWaiter {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches := slices.Concat(q.proposed, q.sealed, q.unsealed)
@@ -207,7 +207,7 @@ func (q *proposalQueue) releaseAll(batches []*proposalBatch) []ProposalWaiter {
 	var waiters []ProposalWaiter
 	for _, batch := range batches {
 		waiters = append(waiters, batch.waiters...)
-		q.releaseLocked(batch)
+		q.releaseBatchLocked(batch)
 	}
 	return waiters
 }

@@ -31,9 +31,9 @@ func (r *Replica) Propose(data []byte, priority Priority, waiter ProposalWaiter)
 }
 
 func (r *Replica) enqueueProposal(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) error {
-	isNewBatch, err := r.proposals.enqueue(entryType, c, priority, waiter)
+	isNewBatch, err := r.proposals.enqueueCommand(entryType, c, priority, waiter)
 	if isNewBatch {
-		r.signal(StageConsensus)
+		r.signalStage(StageConsensus)
 	}
 	return err
 }

@@ -48,7 +48,7 @@ func (r *Replica) RequestRead(waiter ReadWaiter) error {
 		r.inbox.inputs.reads = append(r.inbox.inputs.reads, waiter)
 	}
 	r.inbox.mutex.Unlock()
-	r.signal(StageConsensus)
+	r.signalStage(StageConsensus)
 	return err
 }
 
@@ -137,7 +137,7 @@ func (r *Replica) failReads(err error) {
 	r.inbox.mutex.Lock()
 	r.inbox.isClosed = true
 	r.inbox.mutex.Unlock()
-	for _, waiter := range r.inbox.swap(inputs{}).reads {
+	for _, waiter := range r.inbox.swapInputs(inputs{}).reads {
 		waiter.CompleteRead(err)
 	}
 	r.failReadsWhile(err, func(*pendingRead) bool { return true })

@@ -128,7 +128,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		}
 	}
 	r.apply.scheduleSnapshot(config, 0, r.incarnation)
-	r.signal(StageConsensus)
+	r.signalStage(StageConsensus)
 	return nil
 }
 

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/eventloop"
-
 	"quorate/internal/fsm"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
@@ -93,7 +92,7 @@ func (r *Replica) SubscribeApplied(notify func()) {
 	r.subscribers.Store(&subscribers)
 }
 
-func (r *Replica) signal(stage Stage) { r.signals[stage].Notify() }
+func (r *Replica) signalStage(stage Stage) { r.signals[stage].Notify() }
 
 // TakeSignal reports whether stage has work, in which case the caller must call Step.
 func (r *Replica) TakeSignal(stage Stage) bool { return r.signals[stage].Take() }
@@ -125,7 +124,7 @@ type taskQueue[T storageTask | applyTask | snapshotTask] struct {
 	taken []T
 }
 
-func (q *taskQueue[T]) push(task T) {
+func (q *taskQueue[T]) pushTask(task T) {
 	q.mutex.Lock()
 	q.tasks = append(q.tasks, task)
 	q.mutex.Unlock()

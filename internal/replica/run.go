@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/clock"
 	"quorate/internal/eventloop"
-
 	"quorate/internal/fsm"
 )
 
@@ -56,7 +55,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 	stages.Go(r.runConsensus)
 	<-r.lifetime.Done()
 	for stage := range StageCount {
-		r.signal(stage)
+		r.signalStage(stage)
 	}
 	stages.Wait()
 	r.isAvailable.Store(false)
@@ -97,7 +96,7 @@ func (r *Replica) runConsensus() {
 func (r *Replica) Close() error {
 	r.stop(ErrStopped)
 	r.failReads(ErrStopped)
-	completeAll(r.proposals.close(), &fsm.Result{Err: ErrStopped})
+	completeAll(r.proposals.closeQueue(), &fsm.Result{Err: ErrStopped})
 	r.notifySubscribers()
 	return r.log.Close()
 }

@@ -61,8 +61,8 @@ func (r *Replica) startSnapshotIfDue() {
 }
 
 func (r *Replica) enqueueSnapshotTask(task snapshotTask) {
-	r.snapshotTasks.push(task)
-	r.signal(StageSnapshot)
+	r.snapshotTasks.pushTask(task)
+	r.signalStage(StageSnapshot)
 }
 
 // sendSnapshot sends the applied state from memory; the snapshot on disk is not involved.

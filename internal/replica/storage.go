@@ -32,7 +32,7 @@ func (r *Replica) stepStorage() error {
 func (r *Replica) reportSaved() {
 	r.inbox.appendFrame(receivedFrame{report: (*raft.Node).ReportSaved})
 	if r.poller == nil {
-		r.signal(StageConsensus)
+		r.signalStage(StageConsensus)
 	} else if !r.isPaced.Load() || !r.isLeader() {
 		r.advanceConsensus()
 	}

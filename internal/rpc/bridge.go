@@ -45,14 +45,14 @@ func serveBridgedCall(ctx, shutdownCtx context.Context, target route, descriptio
 		return call.serveUnary(target.unaryHandler, transport)
 	}
 	if !target.isUnary {
-		defer context.AfterFunc(shutdownCtx, func() { call.responses.close(errShuttingDown) })()
+		defer context.AfterFunc(shutdownCtx, func() { call.responses.closeQueue(errShuttingDown) })()
 	}
 	var batch Batch
 	receiver := target.streamHandler(&batch, call)
 	batch.Flush()
 	go call.forwardRequests(transport, receiver)
 	err := call.forwardResponses(transport, receiver)
-	call.responses.close(err)
+	call.responses.closeQueue(err)
 	call.receiverMutex.Lock()
 	call.isClosed = true
 	receiver.HandleClose(&batch, err)
@@ -83,7 +83,7 @@ func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver Rece
 	var batch Batch
 	for {
 		for c.isReceivePaused.Load() {
-			if c.resumeSignal.wait(c.ctx) != nil {
+			if c.resumeSignal.waitForSignal(c.ctx) != nil {
 				return
 			}
 		}
@@ -97,7 +97,7 @@ func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver Rece
 		case errors.Is(err, io.EOF):
 			receiver.HandleHalfClose(&batch)
 		default:
-			c.responses.close(err)
+			c.responses.closeQueue(err)
 		}
 		c.receiverMutex.Unlock()
 		batch.Flush()
@@ -111,7 +111,7 @@ func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver Rece
 func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver Receiver) error {
 	var batch Batch
 	for {
-		response, err := c.responses.pop(c.ctx)
+		response, err := c.responses.popMessage(c.ctx)
 		if err == io.EOF { //nolint:errorlint // A handler's error that wraps io.EOF is a failure.
 			return nil
 		} else if err != nil {
@@ -128,7 +128,7 @@ func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver Rec
 }
 
 func (c *bridgedCall) Send(batch *Batch, parts ...[]byte) {
-	c.responses.push(batch, bytes.Join(parts, nil))
+	c.responses.pushMessage(batch, bytes.Join(parts, nil))
 }
 
 func (c *bridgedCall) IsWritable() bool {
@@ -140,7 +140,7 @@ func (c *bridgedCall) IsWritable() bool {
 	return !c.isFull.Load()
 }
 
-func (c *bridgedCall) Finish(_ *Batch, err error) { c.responses.close(convertToStatus(err).Err()) }
+func (c *bridgedCall) Finish(_ *Batch, err error) { c.responses.closeQueue(convertToStatus(err).Err()) }
 
 func (c *bridgedCall) Reply(batch *Batch, message []byte) {
 	c.Send(batch, message)
@@ -153,7 +153,7 @@ func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
 
 func (c *bridgedCall) SetReceivePaused(_ *Batch, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)
-	c.resumeSignal.notify()
+	c.resumeSignal.notifyWaiter()
 }
 
 func (c *bridgedCall) getRemainingTime() (time.Duration, bool) {

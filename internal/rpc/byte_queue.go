@@ -40,8 +40,8 @@ func (q *byteQueue) getBytes() []byte {
 	return q.buffer.data[q.buffer.readOffset:]
 }
 
-// reserve ensures that byteCount more bytes can be appended without a copy.
-func (q *byteQueue) reserve(byteCount int) {
+// reserveBytes ensures that byteCount more bytes can be appended without a copy.
+func (q *byteQueue) reserveBytes(byteCount int) {
 	if q.buffer != nil && cap(q.buffer.data)-len(q.buffer.data) >= byteCount {
 		return
 	}
@@ -56,41 +56,41 @@ func (q *byteQueue) reserve(byteCount int) {
 		replacement = &pooledBuffer{data: make([]byte, 0, capacity)}
 	}
 	replacement.data = append(replacement.data, content...)
-	q.clear()
+	q.clearBytes()
 	q.buffer = replacement
 }
 
-// extend appends byteCount bytes of unspecified content and returns them.
-func (q *byteQueue) extend(byteCount int) []byte {
-	q.reserve(byteCount)
+// extendBytes appends byteCount bytes of unspecified content and returns them.
+func (q *byteQueue) extendBytes(byteCount int) []byte {
+	q.reserveBytes(byteCount)
 	oldLength := len(q.buffer.data)
 	q.buffer.data = q.buffer.data[:oldLength+byteCount]
 	return q.buffer.data[oldLength:]
 }
 
-func (q *byteQueue) append(data []byte) {
+func (q *byteQueue) appendBytes(data []byte) {
 	if len(data) > 0 {
-		copy(q.extend(len(data)), data)
+		copy(q.extendBytes(len(data)), data)
 	}
 }
 
-// consume removes the first byteCount bytes.
-func (q *byteQueue) consume(byteCount int) {
+// consumeBytes removes the first byteCount bytes.
+func (q *byteQueue) consumeBytes(byteCount int) {
 	if byteCount == q.getLength() {
-		q.clear()
+		q.clearBytes()
 	} else {
 		q.buffer.readOffset += byteCount
 	}
 }
 
-// take moves the content to the returned queue.
-func (q *byteQueue) take() byteQueue {
+// takeBytes moves the content to the returned queue.
+func (q *byteQueue) takeBytes() byteQueue {
 	taken := *q
 	q.buffer = nil
 	return taken
 }
 
-func (q *byteQueue) clear() {
+func (q *byteQueue) clearBytes() {
 	if q.buffer == nil {
 		return
 	}

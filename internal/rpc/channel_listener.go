@@ -16,7 +16,7 @@ func newChannelListener() *channelListener {
 	return &channelListener{connections: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (l *channelListener) deliver(conn net.Conn) error {
+func (l *channelListener) deliverConnection(conn net.Conn) error {
 	select {
 	case l.connections <- conn:
 		return nil

@@ -85,14 +85,14 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 	}
 	conn := &ClientConn{}
 	c := &conn.connection
-	if err := c.initialize(handshaken, c, limits, options.Poller); err != nil {
+	if err := c.initializeConnection(handshaken, c, limits, options.Poller); err != nil {
 		return nil, err
 	}
 	c.done = make(chan struct{})
-	c.requestEncoder.initialize(scheme, authority)
+	c.requestEncoder.initializeEncoder(scheme, authority)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.output.append([]byte(http2.ClientPreface))
+	c.output.appendBytes([]byte(http2.ClientPreface))
 	c.appendPrefaceLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
 	c.writeOutputLocked()
 	c.notifyPollerLocked()
@@ -195,7 +195,7 @@ func (s *stream) CloseSend(batch *Batch) {
 }
 
 // Cancel implements ClientStream.
-func (s *stream) Cancel(batch *Batch) { s.abort(batch, errCanceled) }
+func (s *stream) Cancel(batch *Batch) { s.abortStream(batch, errCanceled) }
 
 // openStreamLocked sends the request headers, or schedules the failure of s and returns false.
 func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Method) bool {
@@ -223,7 +223,7 @@ func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Met
 		c.isHeaderTableReduced = false
 		c.requestEncoder.limitTableSize(c.peerHeaderTableBytes)
 	}
-	c.appendHeadersLocked(s.id, c.requestEncoder.encode(method), 0)
+	c.appendHeadersLocked(s.id, c.requestEncoder.encodeHeaders(method), 0)
 	c.scheduleFlushLocked(batch)
 	return true
 }

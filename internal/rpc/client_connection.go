@@ -136,11 +136,11 @@ func (s *stream) deliverStatus(batch *Batch, err error) {
 	}
 	s.responseHandler.HandleResponse(batch, response, err)
 	s.releaseInput()
-	s.recycle()
+	s.recycleStream()
 }
 
 func (c *clientConnection) handleEndOfData(batch *Batch, s *stream, _ []byte) {
-	s.abort(batch, errMissingTrailers)
+	s.abortStream(batch, errMissingTrailers)
 }
 
 func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
@@ -148,7 +148,7 @@ func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
 	defer c.mutex.Unlock()
 	c.stopAcceptingCallsLocked()
 	c.scheduleFlushLocked(batch)
-	for s := range c.streams.iterate() {
+	for s := range c.streams.iterateStreams() {
 		if s.id > lastStreamID {
 			c.removeStreamLocked(batch, s, ErrNotProcessed)
 		}

@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/eventloop"
 )
 
 const (
@@ -95,8 +95,8 @@ type connection struct {
 	bufferedInputBytes atomic.Int64
 }
 
-// initialize takes over the socket. The caller queues the preface and then calls notifyPollerLocked.
-func (c *connection) initialize(socket *handshakenSocket, role connectionRole, limits *connectionLimits, poller *Poller) (err error) {
+// initializeConnection takes over the socket. The caller queues the preface and then calls notifyPollerLocked.
+func (c *connection) initializeConnection(socket *handshakenSocket, role connectionRole, limits *connectionLimits, poller *Poller) (err error) {
 	if poller == nil {
 		if poller, err = selectSharedPoller(); err != nil {
 			return err
@@ -123,7 +123,7 @@ func (c *connection) initialize(socket *handshakenSocket, role connectionRole, l
 func (c *connection) notifyPollerLocked() {
 	if !c.isNotified {
 		c.isNotified = true
-		c.poller.notify(c)
+		c.poller.notifyConnection(c)
 	}
 }
 
@@ -141,7 +141,7 @@ func (c *connection) handleNotification(batch *Batch) {
 	isNew := !c.isRegistered && !c.isClosed
 	if isNew {
 		c.lastInputTime = c.poller.now
-		if err := c.poller.register(c); err != nil {
+		if err := c.poller.registerConnection(c); err != nil {
 			c.requestCloseLocked(err)
 		}
 		c.scheduleFlushLocked(batch)
@@ -163,14 +163,14 @@ func (c *connection) handleNotification(batch *Batch) {
 		closeError = c.decryptInput(batch, nil)
 	}
 	if closeError != nil {
-		c.close(batch, closeError)
+		c.closeConnection(batch, closeError)
 		return
 	}
 	c.deliverWritable(batch)
 }
 
-// close releases the socket and ends all streams. Only the poller calls it.
-func (c *connection) close(batch *Batch, err error) {
+// closeConnection releases the socket and ends all streams. Only the poller calls it.
+func (c *connection) closeConnection(batch *Batch, err error) {
 	c.mutex.Lock()
 	if c.isClosed {
 		c.mutex.Unlock()
@@ -182,27 +182,27 @@ func (c *connection) close(batch *Batch, err error) {
 	}
 	c.isClosed, c.isDraining, c.closeError = true, true, err
 	streamError := status.Errorf(codes.Unavailable, "rpc: connection closed: %v", err)
-	for s := range c.streams.iterate() {
+	for s := range c.streams.iterateStreams() {
 		c.removeStreamLocked(batch, s, streamError)
 	}
-	c.output.clear()
+	c.output.clearBytes()
 	c.writableWaiters, c.blockedStreamIDs = nil, nil
 	if c.isRegistered {
-		c.poller.unregister(c)
+		c.poller.unregisterConnection(c)
 	}
 	if !c.isWriting {
 		c.releaseSocketLocked()
 	}
 	c.mutex.Unlock()
-	c.partialFrame.clear()
-	c.headerBlock.clear()
+	c.partialFrame.clearBytes()
+	c.headerBlock.clearBytes()
 	c.role.handleClose(err)
 }
 
-// releaseSocketLocked runs once, after close and any write in progress, so that
+// releaseSocketLocked runs once, after closeConnection and any write in progress, so that
 // no write can reach another connection that reuses the descriptor.
 func (c *connection) releaseSocketLocked() {
-	c.unsent.clear()
+	c.unsent.clearBytes()
 	_ = unix.Close(c.descriptor)
 }
 

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/eventloop"
 )
 
 // readerState is the part of a connection that only its poller uses.
@@ -60,7 +60,7 @@ func (c *connection) handleEvent(batch *Batch, events uint32) (isStillReady bool
 		err = c.parseInput(batch, buffer[:partialBytes+byteCount])
 	}
 	if err != nil {
-		c.close(batch, err)
+		c.closeConnection(batch, err)
 		return false
 	}
 	c.lastInputTime = c.poller.now
@@ -100,7 +100,7 @@ func (c *connection) checkKeyUpdateBacklog() error {
 
 // parseInput handles the complete frames of input, which starts with partialFrame, and keeps the rest.
 func (c *connection) parseInput(batch *Batch, input []byte) error {
-	c.partialFrame.clear()
+	c.partialFrame.clearBytes()
 	if c.missingPreface != "" {
 		length := min(len(input), len(c.missingPreface))
 		if !strings.HasPrefix(c.missingPreface, string(input[:length])) {
@@ -127,7 +127,7 @@ func (c *connection) parseInput(batch *Batch, input []byte) error {
 		}
 		input = input[frameHeaderBytes+payloadBytes:]
 	}
-	c.partialFrame.append(input)
+	c.partialFrame.appendBytes(input)
 	return nil
 }
 
@@ -197,17 +197,17 @@ func (c *connection) collectHeaderFragment(batch *Batch, f frame) error {
 	if c.headerBlock.getLength()+len(f.payload) > 2*maxHeaderListBytes {
 		return protocolError{http2.ErrCodeEnhanceYourCalm, "header block is too large"}
 	}
-	c.headerBlock.append(f.payload)
+	c.headerBlock.appendBytes(f.payload)
 	if !f.flags.Has(http2.FlagHeadersEndHeaders) {
 		return c.countControlFrame()
 	}
 	c.continuedStreamID = 0
-	defer c.headerBlock.clear()
+	defer c.headerBlock.clearBytes()
 	return c.handleHeaderBlock(batch, f.streamID, c.headerBlock.getBytes(), c.continuedEndsStream)
 }
 
 func (c *connection) handleHeaderBlock(batch *Batch, streamID uint32, block []byte, endsStream bool) error {
-	if err := c.headerDecoder.decode(block, &c.poller.headers); err != nil {
+	if err := c.headerDecoder.decodeBlock(block, &c.poller.headers); err != nil {
 		return protocolError{http2.ErrCodeCompression, err.Error()}
 	}
 	return c.role.handleHeaders(batch, streamID, &c.poller.headers, endsStream)
@@ -244,5 +244,5 @@ func (c *connection) findStreamLocked(streamID uint32) (*stream, error) {
 	if streamID > c.lastStreamID || streamID%2 == 0 {
 		return nil, protocolError{http2.ErrCodeProtocol, "frame on an idle stream"}
 	}
-	return c.streams.get(streamID), nil
+	return c.streams.getStream(streamID), nil
 }

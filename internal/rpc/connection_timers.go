@@ -91,7 +91,7 @@ func (c *connection) handleTimer(batch *Batch, now time.Duration) {
 	}
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = noDeadline
-		for s := range c.streams.iterate() {
+		for s := range c.streams.iterateStreams() {
 			if s.deadline <= now {
 				c.abortStreamLocked(batch, s, errDeadlineExceeded)
 			} else {

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/clock"
+	"quorate/internal/eventloop"
 )
 
 const (
@@ -71,7 +70,7 @@ type writerState struct {
 // appendFrameLocked queues a frame and returns its payload for the caller to fill.
 func (c *connection) appendFrameLocked(kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) []byte {
 	c.lastDataStreamID = 0
-	encoded := c.output.extend(frameHeaderBytes + payloadBytes)
+	encoded := c.output.extendBytes(frameHeaderBytes + payloadBytes)
 	binary.BigEndian.PutUint32(encoded, uint32(payloadBytes)<<8|uint32(kind))
 	encoded[4] = byte(flags)
 	binary.BigEndian.PutUint32(encoded[5:], streamID)
@@ -101,7 +100,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
 	if byteCount > c.peerMaxFrameBytes {
-		c.output.reserve(byteCount + (byteCount/c.peerMaxFrameBytes+1)*frameHeaderBytes + 128)
+		c.output.reserveBytes(byteCount + (byteCount/c.peerMaxFrameBytes+1)*frameHeaderBytes + 128)
 	}
 	for data = data[:byteCount]; len(data) > 0; {
 		payloadBytes := c.output.getLength() - c.lastDataOffset - frameHeaderBytes
@@ -111,7 +110,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 			c.lastDataStreamID = s.id
 		}
 		addedBytes := min(len(data), c.peerMaxFrameBytes-payloadBytes)
-		c.output.append(data[:addedBytes])
+		c.output.appendBytes(data[:addedBytes])
 		binary.BigEndian.PutUint32(c.output.getBytes()[c.lastDataOffset:], uint32(payloadBytes+addedBytes)<<8|uint32(http2.FrameData))
 		data = data[addedBytes:]
 	}
@@ -123,7 +122,7 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 		return
 	}
 	if len(c.blockedStreamIDs) > 2*c.streams.count {
-		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.get(id) == nil })
+		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.getStream(id) == nil })
 	}
 	s.isBlocked = true
 	c.blockedStreamIDs = append(c.blockedStreamIDs, s.id)
@@ -132,7 +131,7 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 // drainBlockedStreamsLocked moves pending bytes to output, round-robin, so that a large message does not delay small ones.
 func (c *connection) drainBlockedStreamsLocked() {
 	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.getLength() < writableOutputBytes {
-		s := c.streams.get(c.blockedStreamIDs[0])
+		s := c.streams.getStream(c.blockedStreamIDs[0])
 		c.blockedStreamIDs = c.blockedStreamIDs[1:]
 		if s == nil {
 			continue
@@ -180,7 +179,7 @@ func (c *connection) resumeWriting() bool {
 func (c *connection) writeOutputLocked() {
 	if c.isClosed || c.lingerDeadline != 0 {
 		c.lastDataStreamID = 0
-		c.output.clear()
+		c.output.clearBytes()
 		return
 	}
 	if c.isWriting {
@@ -200,7 +199,7 @@ func (c *connection) writeOutputLocked() {
 		}
 		if isNewOutput {
 			c.piggybackProbeAckLocked()
-			c.unsent, c.lastDataStreamID = c.output.take(), 0
+			c.unsent, c.lastDataStreamID = c.output.takeBytes(), 0
 			c.unsentBytes = c.unsent.getLength()
 		}
 		c.mutex.Unlock()
@@ -218,7 +217,7 @@ func (c *connection) writeOutputLocked() {
 
 func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error) {
 	if isNewOutput && c.tlsSession != nil {
-		if err := c.tlsSession.encrypt(&c.unsent); err != nil {
+		if err := c.tlsSession.encryptQueue(&c.unsent); err != nil {
 			return false, err
 		}
 	}
@@ -228,7 +227,7 @@ func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error
 	if errno != 0 && errno != unix.EAGAIN {
 		return false, errno
 	}
-	c.unsent.consume(byteCount)
+	c.unsent.consumeBytes(byteCount)
 	return byteCount < len(data), nil
 }
 

@@ -143,7 +143,7 @@ func (c *connection) applySettingsLocked(batch *Batch, payload []byte) error {
 	if delta := c.peerStreamWindowBytes - oldWindowBytes; delta != 0 {
 		// The work is proportional to the stream count, so it is charged to the rate limit.
 		c.controlFrameCount += c.streams.count / 16
-		for s := range c.streams.iterate() {
+		for s := range c.streams.iterateStreams() {
 			if s.sendWindowBytes += delta; s.sendWindowBytes > maxWindowBytes {
 				return protocolError{http2.ErrCodeFlowControl, "SETTINGS_INITIAL_WINDOW_SIZE overflows a stream's window"}
 			}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/testutil"
+
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -49,12 +51,12 @@ func checkUnaryOutcomes(t *testing.T, invoke invokeFunc) {
 	ctx := newTestContext(t)
 	for _, size := range boundarySizes {
 		response, err := invoke(ctx, "/test/Echo", makePayload(size))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireBytes(t, response, makePayload(size))
 	}
 	longValue := strings.Repeat("~", 20000)
 	response, err := invoke(ctx, "/test/Metadata", nil, "token", "a", "key-bin", "\x00\xff", "token", "b", "long", longValue)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireBytes(t, response, []byte(`key-bin="\x00\xff",long="`+longValue+`",token="a",token="b"`))
 
 	for _, testCase := range []struct {
@@ -90,7 +92,7 @@ func TestOversizedRequestAgreesWithGRPCGo(t *testing.T) {
 				}
 			}
 			_, err := invoke(newTestContext(t), "/test/Echo", make([]byte, 1000))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		})
 	})
 }
@@ -100,7 +102,7 @@ func TestGzipAgreesWithGRPCGo(t *testing.T) {
 		invoke := adaptClientConn(server.dialGRPCGo(t), grpc.UseCompressor("gzip"))
 		for _, size := range []int{0, 100, 1 << 19} {
 			response, err := invoke(newTestContext(t), "/test/Echo", makePayload(size))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			requireBytes(t, response, makePayload(size))
 		}
 		_, err := invoke(newTestContext(t), "/test/Echo", make([]byte, 1<<20+1))
@@ -127,22 +129,22 @@ func TestConcurrentCallsKeepTheirResponses(t *testing.T) {
 					return nil
 				})
 			}
-			requireNoError(t, group.Wait())
+			testutil.RequireNoError(t, group.Wait())
 		})
 	})
 }
 
 func checkEchoStream(t *testing.T, conn grpc.ClientConnInterface) {
 	stream, err := conn.NewStream(newTestContext(t), bidirectionalStream, "/test/Stream")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var response []byte
 	for _, size := range boundarySizes {
 		request := makePayload(size)
-		requireNoError(t, stream.SendMsg(&request))
-		requireNoError(t, stream.RecvMsg(&response))
+		testutil.RequireNoError(t, stream.SendMsg(&request))
+		testutil.RequireNoError(t, stream.RecvMsg(&response))
 		requireBytes(t, response, request)
 	}
-	requireNoError(t, stream.CloseSend())
+	testutil.RequireNoError(t, stream.CloseSend())
 	if err := stream.RecvMsg(&response); !errors.Is(err, io.EOF) {
 		t.Fatalf("stream ended with %v, expected io.EOF", err)
 	}
@@ -151,7 +153,7 @@ func checkEchoStream(t *testing.T, conn grpc.ClientConnInterface) {
 func TestStreamsAgreeWithGRPCGo(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		checkEchoStream(t, server.dialGRPCGo(t))
-		requireNoError(t, receive(t, receive(t, server.streams).closeErrors))
+		testutil.RequireNoError(t, receiveValue(t, receiveValue(t, server.streams).closeErrors))
 
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{StreamWindowBytes: 1}), NewMethod("/test/Stream"))
 		runBatch(func(batch *Batch) {
@@ -161,11 +163,11 @@ func TestStreamsAgreeWithGRPCGo(t *testing.T) {
 			stream.CloseSend(batch)
 		})
 		for _, size := range boundarySizes {
-			response, err := responses.pop(newTestContext(t))
-			requireNoError(t, err)
+			response, err := responses.popMessage(newTestContext(t))
+			testutil.RequireNoError(t, err)
 			requireBytes(t, response, makePayload(size))
 		}
-		if _, err := responses.pop(newTestContext(t)); !errors.Is(err, io.EOF) {
+		if _, err := responses.popMessage(newTestContext(t)); !errors.Is(err, io.EOF) {
 			t.Fatalf("stream ended with %v, expected io.EOF", err)
 		}
 	})
@@ -192,11 +194,11 @@ func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 		for range streamCount {
 			nativeStream, responses := openTestStream(nativeConn, NewMethod("/test/Flood"))
 			runBatch(func(batch *Batch) { nativeStream.Send(batch, request) })
-			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.pop(ctx) }) })
+			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.popMessage(ctx) }) })
 
 			stream, err := grpcGoConn.NewStream(ctx, bidirectionalStream, "/test/Flood")
-			requireNoError(t, err)
-			requireNoError(t, stream.SendMsg(&request))
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, stream.SendMsg(&request))
 			group.Go(func() error {
 				return checkMessages(func() (message []byte, err error) {
 					err = stream.RecvMsg(&message)
@@ -204,6 +206,6 @@ func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 				})
 			})
 		}
-		requireNoError(t, group.Wait())
+		testutil.RequireNoError(t, group.Wait())
 	})
 }

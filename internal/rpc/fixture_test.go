@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -169,7 +171,7 @@ type testServer struct {
 func startTestServer(t testing.TB, options ServerOptions) *testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return serveTestService(t, newTestService(), listener, options)
 }
 
@@ -184,9 +186,9 @@ func serveTestService(t testing.TB, service *testService, listener net.Listener,
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel()
 		_ = server.server.Shutdown(ctx)
-		requireNoError(t, receive(t, serveErrors))
+		testutil.RequireNoError(t, receiveValue(t, serveErrors))
 		if backend, isNative := server.server.backend.(*nativeBackend); isNative {
-			waitUntil(t, "the input budget is released", func() bool { return backend.bufferedInputBytes.Load() == 0 })
+			testutil.WaitUntil(t, "the input budget is released", func() bool { return backend.bufferedInputBytes.Load() == 0 })
 		}
 	})
 	return server
@@ -209,7 +211,7 @@ func (s *testServer) dialNative(t testing.TB, options ClientOptions) *ClientConn
 	t.Helper()
 	options.TLSConfig = s.clientTLS
 	conn, err := Dial(newTestContext(t), s.address, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(conn.Close)
 	return conn
 }
@@ -222,7 +224,7 @@ func (s *testServer) dialGRPCGo(t testing.TB) *grpc.ClientConn {
 	}
 	conn, err := grpc.NewClient("passthrough:///"+s.address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(1<<30)))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
@@ -246,11 +248,11 @@ func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResu
 type queueReceiver struct{ *messageQueue }
 
 func (r queueReceiver) HandleMessage(batch *Batch, message []byte) {
-	r.push(batch, bytes.Clone(message))
+	r.pushMessage(batch, bytes.Clone(message))
 }
 func (r queueReceiver) HandleHalfClose(*Batch)          {}
 func (r queueReceiver) HandleWritable(*Batch)           {}
-func (r queueReceiver) HandleClose(_ *Batch, err error) { r.close(err) }
+func (r queueReceiver) HandleClose(_ *Batch, err error) { r.closeQueue(err) }
 
 // openTestStream returns a stream that pauses while its unread messages fill the queue.
 func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, responses *messageQueue) {
@@ -267,7 +269,7 @@ func newTestContext(t testing.TB) context.Context {
 	return ctx
 }
 
-func receive[Value any](t testing.TB, values <-chan Value) Value {
+func receiveValue[Value any](t testing.TB, values <-chan Value) Value {
 	t.Helper()
 	select {
 	case value := <-values:
@@ -275,22 +277,6 @@ func receive[Value any](t testing.TB, values <-chan Value) Value {
 	case <-time.After(testTimeout):
 		t.Fatalf("no value was received within %v", testTimeout)
 		panic("unreachable")
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
@@ -20,12 +22,12 @@ import (
 // newSocketPair returns the two ends of a Unix stream socket.
 func newSocketPair(t *testing.T) (sockets [2]net.Conn) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index, descriptor := range descriptors {
 		file := os.NewFile(uintptr(descriptor), "socket")
 		sockets[index], err = net.FileConn(file)
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, file.Close())
 	}
 	return sockets
 }
@@ -48,7 +50,7 @@ func feedConnection(t *testing.T, c *connection, remote net.Conn, input []byte, 
 		c.poller.handleNotifications(&batch)
 		batch.Flush()
 	}
-	c.close(&batch, err)
+	c.closeConnection(&batch, err)
 	c.poller.handleNotifications(&batch)
 	batch.Flush()
 	if c.streams.count != 0 || c.pendingUnaryBytes != 0 || c.abandonedCallCount != 0 || c.bufferedInputBytes.Load() != 0 {
@@ -67,7 +69,7 @@ func feedConnection(t *testing.T, c *connection, remote net.Conn, input []byte, 
 
 func newFuzzPoller(f *testing.F) *Poller {
 	poller, err := NewPoller()
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Cleanup(poller.Close)
 	return poller
 }
@@ -87,9 +89,9 @@ func FuzzServerInput(f *testing.F) {
 		sockets := newSocketPair(t)
 		backend := newNativeBackend(service.router, ServerOptions{MaxMessageBytes: 1 << 16, MaxConcurrentStreams: 4}.applyDefaults())
 		c, err := backend.newConnection(&handshakenSocket{socket: sockets[0], prefix: []byte(http2.ClientPreface)}, poller)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		backend.waitGroup.Add(1)
-		poller.notify(&c.connection)
+		poller.notifyConnection(&c.connection)
 		feedConnection(t, &c.connection, sockets[1], input, chunkBytes)
 		for len(service.streams) > 0 {
 			if receiver := <-service.streams; len(receiver.closeErrors) != 1 {
@@ -112,7 +114,7 @@ func FuzzClientInput(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint8) {
 		sockets := newSocketPair(t)
 		conn, err := newClientConn(t.Context(), sockets[0], "localhost", ClientOptions{Poller: poller, MaxMessageBytes: 1 << 16})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		completionCount := 0
 		// A second HandleClose panics, because it closes done again.
 		receiver := &waitingReceiver{done: make(chan struct{})}
@@ -121,7 +123,7 @@ func FuzzClientInput(f *testing.F) {
 			conn.OpenStream(batch, NewMethod("/test/Stream"), receiver)
 		})
 		feedConnection(t, &conn.connection.connection, sockets[1], input, chunkBytes)
-		if receive(t, receiver.done); completionCount != 1 {
+		if receiveValue(t, receiver.done); completionCount != 1 {
 			t.Fatalf("call completed %d times, expected 1", completionCount)
 		}
 	})
@@ -133,7 +135,7 @@ func compareHeaderDecoders(t *testing.T, blocks ...[]byte) {
 	var list headerList
 	for _, block := range blocks {
 		expectedFields, expectedErr := reference.DecodeFull(block)
-		err := decoder.decode(block, &list)
+		err := decoder.decodeBlock(block, &list)
 		// hpack.Decoder allows a table size update after a field if its table is empty,
 		// and rejects a second update at the start if it is not. RFC 7541 has the opposite rules.
 		if list.sizeBytes > maxHeaderListBytes || ((err == nil) != (expectedErr == nil) && slices.ContainsFunc(block, func(value byte) bool { return value&0xe0 == 0x20 })) {
@@ -158,9 +160,9 @@ func compareHeaderDecoders(t *testing.T, blocks ...[]byte) {
 
 func FuzzHeaderDecoder(f *testing.F) {
 	var encoder requestEncoder
-	encoder.initialize("http", "localhost")
+	encoder.initializeEncoder("http", "localhost")
 	method := NewMethod("/test/Echo", "key-bin", "value").WithTimeout(time.Second)
-	f.Add(bytes.Clone(encoder.encode(method)), bytes.Clone(encoder.encode(method)))
+	f.Add(bytes.Clone(encoder.encodeHeaders(method)), bytes.Clone(encoder.encodeHeaders(method)))
 	f.Add(encodeRequestHeaders("/test/Echo"), []byte{0x3f, 0x20, 0x40, 1, 'a', 1, 'b', 0xbe})
 	f.Fuzz(func(t *testing.T, firstBlock, secondBlock []byte) { compareHeaderDecoders(t, firstBlock, secondBlock) })
 }
@@ -168,11 +170,11 @@ func FuzzHeaderDecoder(f *testing.F) {
 func TestHeaderDecoderAgreesThroughEvictions(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var encoder requestEncoder
-	encoder.initialize("http", "localhost")
+	encoder.initializeEncoder("http", "localhost")
 	var blocks [][]byte
 	for range 3000 {
 		value := strings.Repeat(strconv.Itoa(random.IntN(20)), 1<<random.IntN(13))
-		blocks = append(blocks, bytes.Clone(encoder.encode(NewMethod("/test/Echo", "key", value).WithTimeout(time.Duration(random.IntN(100))))))
+		blocks = append(blocks, bytes.Clone(encoder.encodeHeaders(NewMethod("/test/Echo", "key", value).WithTimeout(time.Duration(random.IntN(100))))))
 	}
 	compareHeaderDecoders(t, blocks...)
 }

@@ -55,19 +55,19 @@ func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 }
 
 func (g *generatedStream) HandleMessage(batch *Batch, message []byte) {
-	g.requests.push(batch, bytes.Clone(message))
+	g.requests.pushMessage(batch, bytes.Clone(message))
 }
 
-func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.close(nil) }
+func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.closeQueue(nil) }
 
-func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.notify() }
+func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.notifyWaiter() }
 
 func (g *generatedStream) HandleClose(*Batch, error) { g.cancel() }
 
 func (g *generatedStream) Context() context.Context { return g.ctx }
 
 func (g *generatedStream) RecvMsg(message any) error {
-	encoded, err := g.requests.pop(g.ctx)
+	encoded, err := g.requests.popMessage(g.ctx)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (g *generatedStream) SendMsg(message any) error {
 		return err
 	}
 	for !g.stream.IsWritable() {
-		if err := g.writableSignal.wait(g.ctx); err != nil {
+		if err := g.writableSignal.waitForSignal(g.ctx); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"net"
 	"testing"
 
+	"quorate/internal/testutil"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
@@ -53,7 +55,7 @@ func (s *generatedService) FullDuplexCall(stream testpb.TestService_FullDuplexCa
 func checkGeneratedService(t *testing.T, service *generatedService, conn grpc.ClientConnInterface) {
 	client, ctx := testpb.NewTestServiceClient(conn), newTestContext(t)
 	response, err := client.UnaryCall(metadata.AppendToOutgoingContext(ctx, "token", "a"), &testpb.SimpleRequest{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireBytes(t, []byte(response.GetUsername()), []byte("[a] a true true false\n"))
 
 	callCtx, cancel := context.WithCancel(ctx)
@@ -62,16 +64,16 @@ func checkGeneratedService(t *testing.T, service *generatedService, conn grpc.Cl
 		_, err := client.EmptyCall(callCtx, &testpb.Empty{})
 		callErrors <- err
 	}()
-	handlerCtx := receive(t, service.contexts)
+	handlerCtx := receiveValue(t, service.contexts)
 	cancel()
-	receive(t, handlerCtx.Done())
-	requireCode(t, receive(t, callErrors), codes.Canceled)
+	receiveValue(t, handlerCtx.Done())
+	requireCode(t, receiveValue(t, callErrors), codes.Canceled)
 
 	// The messages exceed all queues and windows, so both directions pause and resume.
 	const messageCount = 100
 	payload := makePayload(100_000)
 	stream, err := client.FullDuplexCall(ctx)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	go func() {
 		for range messageCount {
 			_ = stream.Send(&testpb.StreamingOutputCallRequest{Payload: &testpb.Payload{Body: payload}})
@@ -80,7 +82,7 @@ func checkGeneratedService(t *testing.T, service *generatedService, conn grpc.Cl
 	}()
 	for range messageCount {
 		response, err := stream.Recv()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireBytes(t, response.GetPayload().GetBody(), payload)
 	}
 	if _, err := stream.Recv(); !errors.Is(err, makeDetailedError("end")) {
@@ -95,7 +97,7 @@ func TestGeneratedServiceRunsOnEveryTransport(t *testing.T) {
 	for _, useGRPCGo := range []bool{false, true} {
 		t.Run(fmt.Sprintf("UseGRPCGo=%t", useGRPCGo), func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			checkGeneratedService(t, generated, serveTestService(t, service, listener, ServerOptions{UseGRPCGo: useGRPCGo}).dialGRPCGo(t))
 		})
 	}
@@ -106,7 +108,7 @@ func TestLocalConnPassesCallInfo(t *testing.T) {
 	testpb.RegisterTestServiceServer(router, &generatedService{})
 	ctx := WithCallInfo(context.Background(), NewCallInfo(metadata.Pairs("token", "caller"), &tls.ConnectionState{}))
 	response, err := testpb.NewTestServiceClient(NewLocalConn(router)).UnaryCall(ctx, &testpb.SimpleRequest{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireBytes(t, []byte(response.GetUsername()), []byte("[caller] caller false true true\n"))
 }
 
@@ -122,7 +124,7 @@ func TestRawHandlerPrecedesGeneratedAndUnknownHandlers(t *testing.T) {
 	invoke := adaptClientConn(NewLocalConn(router))
 	for method, expected := range map[string]string{testpb.TestService_UnaryCall_FullMethodName: "raw", "/other/Method": "request"} {
 		response, err := invoke(newTestContext(t), method, []byte("request"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireBytes(t, response, []byte(expected))
 	}
 }

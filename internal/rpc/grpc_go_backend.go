@@ -54,7 +54,7 @@ func (c describedConn) RemoteAddr() net.Addr { return c.address }
 
 func (b *grpcGoBackend) serveConnection(accepted *handshakenSocket) error {
 	address := describedAddress{Addr: accepted.socket.RemoteAddr(), tlsState: accepted.tlsState, connectionID: lastConnectionID.Add(1)}
-	return b.listener.deliver(describedConn{Conn: accepted.getBlockingConn(), address: address})
+	return b.listener.deliverConnection(describedConn{Conn: accepted.getBlockingConn(), address: address})
 }
 
 func (b *grpcGoBackend) serveStream(_ any, stream grpc.ServerStream) error {

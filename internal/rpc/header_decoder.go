@@ -72,7 +72,7 @@ type headerList struct {
 	internedFields map[string]*headerField
 }
 
-func (l *headerList) add(entry headerEntry) {
+func (l *headerList) addEntry(entry headerEntry) {
 	if l.sizeBytes += entry.sizeBytes; l.sizeBytes <= maxHeaderListBytes {
 		l.entries = append(l.entries, entry)
 	}
@@ -145,8 +145,8 @@ type headerDecoder struct {
 	capacityBytes int
 }
 
-// decode replaces the content of list. After an error the decoder is unusable.
-func (d *headerDecoder) decode(block []byte, list *headerList) (err error) {
+// decodeBlock replaces the content of list. After an error the decoder is unusable.
+func (d *headerDecoder) decodeBlock(block []byte, list *headerList) (err error) {
 	list.entries, list.sizeBytes = list.entries[:0], 0
 	for len(block) > 0 && err == nil {
 		var number int
@@ -157,7 +157,7 @@ func (d *headerDecoder) decode(block []byte, list *headerList) (err error) {
 			if entry == nil {
 				return errInvalidHeaderBlock
 			}
-			list.add(*entry)
+			list.addEntry(*entry)
 		case firstByte&0x40 != 0:
 			block, err = d.decodeLiteral(block, list, true)
 		case firstByte&0x20 != 0:
@@ -201,7 +201,7 @@ func (d *headerDecoder) decodeLiteral(block []byte, list *headerList, isIndexed 
 		return nil, err
 	}
 	entry := list.internScratch(nameLength)
-	list.add(entry)
+	list.addEntry(entry)
 	if isIndexed {
 		d.insertEntry(entry)
 	}

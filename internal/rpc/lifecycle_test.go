@@ -11,25 +11,27 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"google.golang.org/grpc/codes"
 )
 
 func TestCancellationReachesReceiver(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{}), NewMethod("/test/Stream"))
-		receiver := receive(t, server.streams)
+		receiver := receiveValue(t, server.streams)
 		runBatch(stream.Cancel)
-		requireCode(t, receive(t, receiver.closeErrors), codes.Canceled)
-		_, err := responses.pop(newTestContext(t))
+		requireCode(t, receiveValue(t, receiver.closeErrors), codes.Canceled)
+		_, err := responses.popMessage(newTestContext(t))
 		requireCode(t, err, codes.Canceled)
 
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		_, err = server.dialGRPCGo(t).NewStream(ctx, bidirectionalStream, "/test/Stream")
-		requireNoError(t, err)
-		receiver = receive(t, server.streams)
+		testutil.RequireNoError(t, err)
+		receiver = receiveValue(t, server.streams)
 		cancel()
-		requireCode(t, receive(t, receiver.closeErrors), codes.Canceled)
+		requireCode(t, receiveValue(t, receiver.closeErrors), codes.Canceled)
 	})
 }
 
@@ -37,12 +39,12 @@ func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		results := startCall(conn, NewMethod("/test/Hold").WithTimeout(300*time.Millisecond), nil)
-		requireCode(t, receive(t, results).err, codes.DeadlineExceeded)
+		requireCode(t, receiveValue(t, results).err, codes.DeadlineExceeded)
 		for len(server.heldCalls) > 0 {
 			runBatch(func(batch *Batch) { (<-server.heldCalls).Reply(batch, []byte("late")) })
 		}
 		response, err := conn.CallAndWait(newTestContext(t), NewMethod("/test/Echo"), []byte("next"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireBytes(t, response, []byte("next"))
 	})
 }
@@ -51,37 +53,37 @@ func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		results := startCall(conn, NewMethod("/test/Hold"), nil)
-		heldCall := receive(t, server.heldCalls)
+		heldCall := receiveValue(t, server.heldCalls)
 		stream, err := server.dialGRPCGo(t).NewStream(newTestContext(t), bidirectionalStream, "/test/Stream")
-		requireNoError(t, err)
-		receiver := receive(t, server.streams)
+		testutil.RequireNoError(t, err)
+		receiver := receiveValue(t, server.streams)
 
 		shutdownErrors := make(chan error, 1)
 		go func() { shutdownErrors <- server.server.Shutdown(newTestContext(t)) }()
 		requireCode(t, stream.RecvMsg(new([]byte)), codes.Unavailable)
-		requireCode(t, receive(t, receiver.closeErrors), codes.Unavailable)
-		receive(t, conn.Done())
-		if err := receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrNotProcessed) {
+		requireCode(t, receiveValue(t, receiver.closeErrors), codes.Unavailable)
+		receiveValue(t, conn.Done())
+		if err := receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrNotProcessed) {
 			t.Fatalf("call after GOAWAY returned %v, expected ErrNotProcessed", err)
 		}
 		runBatch(func(batch *Batch) { heldCall.Reply(batch, makePayload(2<<20)) })
-		result := receive(t, results)
-		requireNoError(t, result.err)
+		result := receiveValue(t, results)
+		testutil.RequireNoError(t, result.err)
 		requireBytes(t, result.response, makePayload(2<<20))
-		requireNoError(t, receive(t, shutdownErrors))
+		testutil.RequireNoError(t, receiveValue(t, shutdownErrors))
 	})
 }
 
 func TestShutdownTimeoutClosesConnections(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
-		heldCall := receive(t, server.heldCalls)
+		heldCall := receiveValue(t, server.heldCalls)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 		defer cancel()
 		if err := server.server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("Shutdown returned %v, expected context.DeadlineExceeded", err)
 		}
-		err := receive(t, results).err
+		err := receiveValue(t, results).err
 		if requireCode(t, err, codes.Unavailable); errors.Is(err, ErrNotProcessed) {
 			t.Fatal("a started call was reported as not processed")
 		}
@@ -101,11 +103,11 @@ func TestCloseEndsEveryCallExactlyOnce(t *testing.T) {
 			allResults = append(allResults, startCall(conn, NewMethod("/test/AsyncEcho"), makePayload(index*500)))
 		}
 		for _, results := range allResults {
-			if err := receive(t, results).err; err != nil {
+			if err := receiveValue(t, results).err; err != nil {
 				requireCode(t, err, codes.Unavailable)
 			}
 		}
-		receive(t, conn.Done())
+		receiveValue(t, conn.Done())
 		for index, results := range allResults {
 			if len(results) > 0 {
 				t.Fatalf("call %d completed twice", index)
@@ -123,10 +125,10 @@ func TestHTTPSharesThePort(t *testing.T) {
 		defer transport.CloseIdleConnections()
 		scheme := map[bool]string{false: "http://", true: "https://"}[server.clientTLS != nil]
 		response, err := (&http.Client{Transport: transport}).Post(scheme+server.address, "text/plain", nil)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireBytes(t, body, fmt.Append(nil, "HTTP/1.1 ", server.clientTLS != nil))
 	})
 }
@@ -142,7 +144,7 @@ func TestSilentConnectionIsClosedAfterHandshakeTimeout(t *testing.T) {
 func TestUnixSocketServesCalls(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rpc.sock")
 	listener, err := net.Listen("unix", path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	server := serveTestService(t, newTestService(), listener, ServerOptions{})
 	server.address = "unix://" + path
 	forEachClient(t, server, checkUnaryOutcomes)
@@ -150,9 +152,9 @@ func TestUnixSocketServesCalls(t *testing.T) {
 
 func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 	poller, err := NewPoller()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	conn, err := Dial(newTestContext(t), startTestServer(t, ServerOptions{}).address, ClientOptions{Poller: poller})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var batch Batch
 	var isCompleted bool
 	var callErr error
@@ -164,7 +166,7 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 		for batch.Flush(); !isCompleted; {
 			poller.Poll(&batch, time.Second)
 		}
-		requireNoError(t, callErr)
+		testutil.RequireNoError(t, callErr)
 	})
 	// The race detector makes sync.Pool discard items at random.
 	if allocationCount > 0 && !isRaceBuild() {
@@ -178,9 +180,9 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 func TestClientRespectsStreamLimit(t *testing.T) {
 	server := startTestServer(t, ServerOptions{MaxConcurrentStreams: 1})
 	conn := server.dialNative(t, ClientOptions{})
-	requireNoError(t, receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
+	testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
 	openTestStream(conn, NewMethod("/test/Stream"))
-	if err := receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrTooManyCalls) {
+	if err := receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrTooManyCalls) {
 		t.Fatalf("second call returned %v, expected ErrTooManyCalls", err)
 	}
 }
@@ -190,19 +192,19 @@ func TestClientDrainsAfterLastStreamID(t *testing.T) {
 	conn.connection.mutex.Lock()
 	conn.connection.lastStreamID = maxStreamID - 2
 	conn.connection.mutex.Unlock()
-	requireNoError(t, receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
-	receive(t, conn.Done())
-	requireCode(t, receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
+	testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
+	receiveValue(t, conn.Done())
+	requireCode(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
 }
 
 func TestClientKeepaliveDetectsSilentServer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	server := &testServer{address: listener.Addr().String()}
 	conn := server.dialNative(t, ClientOptions{KeepaliveInterval: time.Millisecond, KeepaliveTimeout: time.Millisecond})
-	requireCode(t, receive(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
-	receive(t, conn.Done())
+	requireCode(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
+	receiveValue(t, conn.Done())
 }
 
 func TestStalledStreamBoundsSenderAndSparesOtherCalls(t *testing.T) {
@@ -210,9 +212,9 @@ func TestStalledStreamBoundsSenderAndSparesOtherCalls(t *testing.T) {
 	conn := server.dialNative(t, ClientOptions{StreamWindowBytes: 64 << 10})
 	stream, _ := openTestStream(conn, NewMethod("/test/Flood"))
 	runBatch(func(batch *Batch) { stream.Send(batch, encodeSize(1<<20)) })
-	waitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= messageQueueLimitBytes })
+	testutil.WaitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= messageQueueLimitBytes })
 	for range 100 {
-		requireNoError(t, receive(t, startCall(conn, NewMethod("/test/Echo"), makePayload(1000))).err)
+		testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), makePayload(1000))).err)
 	}
 	if sentBytes, limit := server.floodedBytes.Load(), int64(messageQueueLimitBytes+64<<10+2*writablePendingBytes); sentBytes > limit {
 		t.Fatalf("server queued %d bytes for a paused stream, expected at most %d", sentBytes, limit)

@@ -16,15 +16,15 @@ type wakeSignal chan struct{}
 
 func newWakeSignal() wakeSignal { return make(wakeSignal, 1) }
 
-func (s wakeSignal) notify() {
+func (s wakeSignal) notifyWaiter() {
 	select {
 	case s <- struct{}{}:
 	default:
 	}
 }
 
-// wait returns a status error if ctx ends first.
-func (s wakeSignal) wait(ctx context.Context) error {
+// waitForSignal returns a status error if ctx ends first.
+func (s wakeSignal) waitForSignal(ctx context.Context) error {
 	select {
 	case <-s:
 		return nil
@@ -51,14 +51,14 @@ func newMessageQueue(handleFullChange func(batch *Batch, isFull bool)) *messageQ
 	return &messageQueue{signal: newWakeSignal(), handleFullChange: handleFullChange}
 }
 
-// push takes ownership of message. It does nothing after close.
-func (q *messageQueue) push(batch *Batch, message []byte) {
+// pushMessage takes ownership of message. It does nothing after closeQueue.
+func (q *messageQueue) pushMessage(batch *Batch, message []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.endError == nil {
 		q.messages = append(q.messages, message)
 		q.addBytes(batch, messageHeaderBytes+len(message))
-		q.signal.notify()
+		q.signal.notifyWaiter()
 	}
 }
 
@@ -70,8 +70,8 @@ func (q *messageQueue) addBytes(batch *Batch, delta int) {
 	}
 }
 
-// close makes pop return err, or io.EOF for nil, after the queued messages. The first close wins.
-func (q *messageQueue) close(err error) {
+// closeQueue makes pop return err, or io.EOF for nil, after the queued messages. The first close wins.
+func (q *messageQueue) closeQueue(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err == nil {
@@ -79,12 +79,12 @@ func (q *messageQueue) close(err error) {
 	}
 	if q.endError == nil {
 		q.endError = err
-		q.signal.notify()
+		q.signal.notifyWaiter()
 	}
 }
 
-// pop waits for the next message.
-func (q *messageQueue) pop(ctx context.Context) ([]byte, error) {
+// popMessage waits for the next message.
+func (q *messageQueue) popMessage(ctx context.Context) ([]byte, error) {
 	var batch Batch
 	defer batch.Flush()
 	for {
@@ -102,7 +102,7 @@ func (q *messageQueue) pop(ctx context.Context) ([]byte, error) {
 		if endError != nil {
 			return nil, endError
 		}
-		if err := q.signal.wait(ctx); err != nil {
+		if err := q.signal.waitForSignal(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -65,7 +65,7 @@ type requestEncoder struct {
 	buffer       bytes.Buffer
 }
 
-func (e *requestEncoder) initialize(scheme, authority string) {
+func (e *requestEncoder) initializeEncoder(scheme, authority string) {
 	e.scheme, e.authority, e.encoder = scheme, authority, hpack.NewEncoder(&e.buffer)
 }
 
@@ -74,8 +74,8 @@ func (e *requestEncoder) limitTableSize(sizeBytes int) {
 	e.cachedCount = 0
 }
 
-// encode returns a block that is valid until the next call, and that must be sent.
-func (e *requestEncoder) encode(method *Method) []byte {
+// encodeHeaders returns a block that is valid until the next call, and that must be sent.
+func (e *requestEncoder) encodeHeaders(method *Method) []byte {
 	for index := range e.cachedCount {
 		if cached := &e.cachedBlocks[index]; cached.method == method {
 			return cached.block[:cached.length]

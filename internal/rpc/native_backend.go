@@ -78,7 +78,7 @@ func (b *nativeBackend) serveConnection(accepted *handshakenSocket) error {
 // newConnection returns a connection that its poller does not know yet. A nil poller selects a shared one.
 func (b *nativeBackend) newConnection(accepted *handshakenSocket, poller *Poller) (*serverConnection, error) {
 	c := &serverConnection{}
-	if err := c.initialize(accepted, c, &b.limits, poller); err != nil {
+	if err := c.initializeConnection(accepted, c, &b.limits, poller); err != nil {
 		return nil, err
 	}
 	c.server = b
@@ -120,7 +120,7 @@ func (c *connection) startServerShutdownLocked(batch *Batch) {
 	c.isDraining = true
 	c.appendGoAwayLocked(http2.ErrCodeNo, "")
 	c.scheduleFlushLocked(batch)
-	for s := range c.streams.iterate() {
+	for s := range c.streams.iterateStreams() {
 		if s.endsOnShutdown && !s.isSendClosed {
 			c.finishStreamLocked(batch, s, errShuttingDown)
 		}

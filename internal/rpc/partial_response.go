@@ -59,7 +59,7 @@ func (s *stream) queuePart(batch *Batch, part []byte, drainSignal wakeSignal) {
 	}
 	s.sendHeadersLocked()
 	s.drainSignal = drainSignal
-	s.pending.append(part)
+	s.pending.appendBytes(part)
 	c.addPendingUnaryBytesLocked(len(part))
 	c.enqueueBlockedStreamLocked(s)
 	c.scheduleFlushLocked(batch)
@@ -76,7 +76,7 @@ func (s *stream) waitUntilDrained(ctx context.Context, drainSignal wakeSignal) e
 		case isDrained:
 			return ctx.Err()
 		}
-		if err := drainSignal.wait(ctx); err != nil {
+		if err := drainSignal.waitForSignal(ctx); err != nil {
 			return err
 		}
 	}
@@ -94,7 +94,7 @@ func (c *bridgedCall) ReplyInParts(response PartialResponse) {
 		}
 	}
 	if err == nil {
-		c.responses.push(&batch, message)
+		c.responses.pushMessage(&batch, message)
 	}
 	c.Finish(&batch, err)
 }

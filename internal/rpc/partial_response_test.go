@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"golang.org/x/net/http2"
 )
 
@@ -25,16 +27,16 @@ func TestReplyInPartsDeliversOneMessage(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		conn, payload := server.dialNative(t, ClientOptions{}), makePayload(3_000_001)
 		results := startCall(conn, NewMethod("/test/Hold"), nil)
-		replyWithPayload(receive(t, server.heldCalls), payload, time.Minute)
-		result := receive(t, results)
-		requireNoError(t, result.err)
+		replyWithPayload(receiveValue(t, server.heldCalls), payload, time.Minute)
+		result := receiveValue(t, results)
+		testutil.RequireNoError(t, result.err)
 		requireBytes(t, result.response, payload)
 
 		results = startCall(conn, NewMethod("/test/Hold"), nil)
-		receive(t, server.heldCalls).ReplyInParts(PartialResponse{TotalBytes: 1, Timeout: time.Minute, WritePart: func(func([]byte)) error {
+		receiveValue(t, server.heldCalls).ReplyInParts(PartialResponse{TotalBytes: 1, Timeout: time.Minute, WritePart: func(func([]byte)) error {
 			return errors.New("part is unavailable")
 		}})
-		if receive(t, results).err == nil {
+		if receiveValue(t, results).err == nil {
 			t.Fatal("an incomplete response succeeded")
 		}
 	})
@@ -43,16 +45,16 @@ func TestReplyInPartsDeliversOneMessage(t *testing.T) {
 func TestReplyInPartsStopsForClientThatDoesNotRead(t *testing.T) {
 	server := startTestServer(t, ServerOptions{})
 	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-	peer.write(encodeCall(1, "/test/Hold", nil))
-	if writtenBytes := replyWithPayload(receive(t, server.heldCalls), makePayload(3_000_000), 50*time.Millisecond); writtenBytes > testPartBytes {
+	peer.writeFrames(encodeCall(1, "/test/Hold", nil))
+	if writtenBytes := replyWithPayload(receiveValue(t, server.heldCalls), makePayload(3_000_000), 50*time.Millisecond); writtenBytes > testPartBytes {
 		t.Fatalf("%d bytes were built without a window, expected at most %d", writtenBytes, testPartBytes)
 	}
 	peer.requireReset(http2.ErrCodeCancel)
 
-	peer.write(encodeCall(3, "/test/Hold", nil))
-	call := receive(t, server.heldCalls)
-	peer.write(encodeResetFrame(3))
-	waitUntil(t, "the call is abandoned", call.IsAbandoned)
+	peer.writeFrames(encodeCall(3, "/test/Hold", nil))
+	call := receiveValue(t, server.heldCalls)
+	peer.writeFrames(encodeResetFrame(3))
+	testutil.WaitUntil(t, "the call is abandoned", call.IsAbandoned)
 	if writtenBytes := replyWithPayload(call, makePayload(3_000_000), time.Hour); writtenBytes != 0 {
 		t.Fatalf("%d bytes were built for a canceled call", writtenBytes)
 	}

@@ -7,11 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/clock"
+	"quorate/internal/eventloop"
 )
 
 const (
@@ -97,7 +96,7 @@ func (p *Poller) Close() {
 	p.handleNotifications(&batch)
 	for _, slot := range p.slots {
 		if slot.connection != nil {
-			slot.connection.close(&batch, errClosedLocally)
+			slot.connection.closeConnection(&batch, errClosedLocally)
 		}
 	}
 	p.handleNotifications(&batch)
@@ -199,8 +198,8 @@ func (p *Poller) scheduleTimer(c *connection, wakeTime time.Duration) {
 	}
 }
 
-// notify schedules c.handleNotification. Any goroutine may call it.
-func (p *Poller) notify(c *connection) {
+// notifyConnection schedules c.handleNotification. Any goroutine may call it.
+func (p *Poller) notifyConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.notified = append(p.notified, c)
@@ -226,8 +225,8 @@ func (p *Poller) handleNotifications(batch *Batch) {
 	p.spareNotified = notified[:0]
 }
 
-// register starts to watch c. The caller holds c.mutex.
-func (p *Poller) register(c *connection) error {
+// registerConnection starts to watch c. The caller holds c.mutex.
+func (p *Poller) registerConnection(c *connection) error {
 	if freeCount := len(p.freeSlotIndexes); freeCount > 0 {
 		c.slotIndex, p.freeSlotIndexes = p.freeSlotIndexes[freeCount-1], p.freeSlotIndexes[:freeCount-1]
 	} else {
@@ -247,8 +246,8 @@ func (p *Poller) modifyEvents(c *connection) error {
 	return err
 }
 
-// unregister stops watching c. The caller holds c.mutex.
-func (p *Poller) unregister(c *connection) {
+// unregisterConnection stops watching c. The caller holds c.mutex.
+func (p *Poller) unregisterConnection(c *connection) {
 	if err := p.controlEpoll(unix.EPOLL_CTL_DEL, c); err != nil && !errors.Is(err, unix.ENOENT) {
 		panic(fmt.Sprintf("remove descriptor %d from epoll: %v", c.descriptor, err))
 	}

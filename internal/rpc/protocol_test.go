@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
@@ -61,7 +63,7 @@ func TestProtocolViolationEndsConnection(t *testing.T) {
 	for name, testCase := range listConnectionErrorCases() {
 		t.Run(name, func(t *testing.T) {
 			peer := server.dialRaw(t)
-			peer.write(testCase.input)
+			peer.writeFrames(testCase.input)
 			if code := readFrameOfType[*http2.GoAwayFrame](peer).ErrCode; code != testCase.expected {
 				t.Fatalf("GOAWAY has code %v, expected %v", code, testCase.expected)
 			}
@@ -99,9 +101,9 @@ func TestInvalidRequestFailsOnlyItsCall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			peer := server.dialRaw(t)
-			peer.write(testCase.input)
+			peer.writeFrames(testCase.input)
 			peer.requireStatus(testCase.expected)
-			peer.write(encodeCall(3, "/test/Echo", nil))
+			peer.writeFrames(encodeCall(3, "/test/Echo", nil))
 			peer.requireStatus(codes.OK)
 		})
 	}
@@ -119,7 +121,7 @@ func TestRequestMayBeSplitAndPadded(t *testing.T) {
 		input = append(input, encodeFrame(http2.FrameData, http2.FlagDataPadded, 1, []byte{1, character, 0})...)
 	}
 	for part := range slices.Chunk(append(input, encodeLastDataFrame(1, nil)...), 1) {
-		peer.write(part)
+		peer.writeFrames(part)
 	}
 	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message)
 	peer.requireStatus(codes.OK)
@@ -128,7 +130,7 @@ func TestRequestMayBeSplitAndPadded(t *testing.T) {
 func TestServerObeysStreamWindow(t *testing.T) {
 	peer := startTestServer(t, ServerOptions{}).dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
 	message := encodeMessage([]byte("request"))
-	peer.write(encodeCall(1, "/test/Echo", []byte("request")))
+	peer.writeFrames(encodeCall(1, "/test/Echo", []byte("request")))
 	requireBytes(t, readFrameOfType[*http2.DataFrame](peer).Data(), message[:3])
 	// The window becomes -2 and then 2.
 	_ = peer.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
@@ -142,28 +144,28 @@ func TestServerObeysStreamWindow(t *testing.T) {
 func TestPausedStreamRejectsDataBeyondItsWindow(t *testing.T) {
 	server := startTestServer(t, ServerOptions{})
 	peer := server.dialRaw(t)
-	peer.write(encodeHeadersFrame(1, "/test/Stream"))
-	receiver := receive(t, server.streams)
+	peer.writeFrames(encodeHeadersFrame(1, "/test/Stream"))
+	receiver := receiveValue(t, server.streams)
 	runBatch(func(batch *Batch) { receiver.stream.SetReceivePaused(batch, true) })
-	peer.write(bytes.Repeat(encodeFrame(http2.FrameData, 0, 1, encodeMessage(make([]byte, 16000))), serverStreamWindowBytes/16000+1))
+	peer.writeFrames(bytes.Repeat(encodeFrame(http2.FrameData, 0, 1, encodeMessage(make([]byte, 16000))), serverStreamWindowBytes/16000+1))
 	peer.requireReset(http2.ErrCodeFlowControl)
-	requireCode(t, receive(t, receiver.closeErrors), codes.Internal)
+	requireCode(t, receiveValue(t, receiver.closeErrors), codes.Internal)
 }
 
 func TestCanceledCallCountsUntilItsHandlerCompletes(t *testing.T) {
 	server := startTestServer(t, ServerOptions{MaxConcurrentStreams: 1})
 	peer := server.dialRaw(t)
-	peer.write(encodeCall(1, "/test/Hold", nil), encodeResetFrame(1), encodeCall(3, "/test/Echo", nil))
+	peer.writeFrames(encodeCall(1, "/test/Hold", nil), encodeResetFrame(1), encodeCall(3, "/test/Echo", nil))
 	peer.requireReset(http2.ErrCodeRefusedStream)
-	runBatch(func(batch *Batch) { receive(t, server.heldCalls).Reply(batch, nil) })
-	peer.write(encodeCall(5, "/test/Echo", nil))
+	runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).Reply(batch, nil) })
+	peer.writeFrames(encodeCall(5, "/test/Echo", nil))
 	peer.requireStatus(codes.OK)
 }
 
 func TestIncompleteRequestsAreBounded(t *testing.T) {
 	server := startTestServer(t, ServerOptions{MaxBufferedRequestBytes: 1 << 20})
 	startRequest := func(peer *rawPeer, streamID uint32) {
-		peer.write(encodeHeadersFrame(streamID, "/test/Echo"), encodeFrame(http2.FrameData, 0, streamID, append([]byte{0}, encodeSize(524_000)...)))
+		peer.writeFrames(encodeHeadersFrame(streamID, "/test/Echo"), encodeFrame(http2.FrameData, 0, streamID, append([]byte{0}, encodeSize(524_000)...)))
 	}
 	first, second, third := server.dialRaw(t), server.dialRaw(t), server.dialRaw(t)
 	startRequest(first, 1)
@@ -173,14 +175,14 @@ func TestIncompleteRequestsAreBounded(t *testing.T) {
 	second.waitForProcessing()
 	startRequest(third, 1)
 	third.requireStatus(codes.ResourceExhausted)
-	third.write(encodeHeadersFrame(3, "/test/Echo"), encodeFrame(http2.FrameData, 0, 3, encodeMessage(make([]byte, 2000))), encodeLastDataFrame(3, nil))
+	third.writeFrames(encodeHeadersFrame(3, "/test/Echo"), encodeFrame(http2.FrameData, 0, 3, encodeMessage(make([]byte, 2000))), encodeLastDataFrame(3, nil))
 	third.requireStatus(codes.OK)
 }
 
 func TestResponsesWithoutWindowAreBounded(t *testing.T) {
 	server := startTestServer(t, ServerOptions{MaxQueuedResponseBytes: 100_000})
 	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-	peer.write(encodeCall(1, "/test/Generate", encodeSize(100_000)), encodeCall(3, "/test/Generate", encodeSize(100_000)))
+	peer.writeFrames(encodeCall(1, "/test/Generate", encodeSize(100_000)), encodeCall(3, "/test/Generate", encodeSize(100_000)))
 	peer.requireStatus(codes.Unavailable)
 }
 
@@ -193,10 +195,10 @@ func TestResponsesOfAllConnectionsAreBounded(t *testing.T) {
 			peer.waitForProcessing()
 		}
 		peer = server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-		peer.write(encodeCall(1, "/test/Generate", encodeSize(responseBytes)))
+		peer.writeFrames(encodeCall(1, "/test/Generate", encodeSize(responseBytes)))
 	}
 	peer.requireStatus(codes.Unavailable)
-	requireNoError(t, receive(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Generate"), encodeSize(100_000))).err)
+	testutil.RequireNoError(t, receiveValue(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Generate"), encodeSize(100_000))).err)
 }
 
 func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
@@ -206,14 +208,14 @@ func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
 	_ = peer.framer.WriteWindowUpdate(0, maxWindowBytes-defaultWindowBytes)
 	var callCount int64
 	sendCall := func() {
-		peer.write(encodeCall(uint32(2*callCount+1), "/test/Generate", encodeSize(responseBytes)))
+		peer.writeFrames(encodeCall(uint32(2*callCount+1), "/test/Generate", encodeSize(responseBytes)))
 		callCount++
 	}
 	for isPaused := false; !isPaused; {
 		if sendCall(); callCount > 2000 {
 			t.Fatalf("server still reads after %d unread responses", callCount)
 		}
-		waitUntil(t, "the call is served or reading is paused", func() bool {
+		testutil.WaitUntil(t, "the call is served or reading is paused", func() bool {
 			server.inspectConnection(func(c *connection) { isPaused = c.epollEvents&unix.EPOLLIN == 0 })
 			return isPaused || server.replyCount.Load() == callCount
 		})
@@ -221,7 +223,7 @@ func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
 	for range 200 {
 		sendCall()
 	}
-	requireNoError(t, receive(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Echo"), nil)).err)
+	testutil.RequireNoError(t, receiveValue(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Echo"), nil)).err)
 	if server.replyCount.Load() == callCount {
 		t.Fatalf("all %d calls were served while the client did not read", callCount)
 	}
@@ -236,7 +238,7 @@ func TestServerKeepaliveClosesSilentConnection(t *testing.T) {
 		_ = peer.framer.WritePing(true, readFrameOfType[*http2.PingFrame](peer).Data)
 	}
 	_, err := io.ReadAll(peer.socket)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 func TestBandwidthProbeAckIsHeldOnlyForSmallTransfers(t *testing.T) {
@@ -247,14 +249,14 @@ func TestBandwidthProbeAckIsHeldOnlyForSmallTransfers(t *testing.T) {
 		server.inspectConnection(func(c *connection) { result = c.heldProbeTime != 0 })
 		return result
 	}
-	peer.write(probe)
-	waitUntil(t, "the ACK is held", isHeld)
-	peer.write(encodeCall(1, "/test/Generate", encodeSize(probeBulkBytes)))
+	peer.writeFrames(probe)
+	testutil.WaitUntil(t, "the ACK is held", isHeld)
+	peer.writeFrames(encodeCall(1, "/test/Generate", encodeSize(probeBulkBytes)))
 	if peer.requireStatus(codes.OK); isHeld() {
 		t.Fatal("the ACK is still held after a bulk response")
 	}
 	readFrameOfType[*http2.PingFrame](peer)
 
-	peer.write(probe)
+	peer.writeFrames(probe)
 	requireBytes(t, readFrameOfType[*http2.PingFrame](peer).Data[:], []byte(bandwidthProbePayload))
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
@@ -29,9 +31,9 @@ func isRaceBuild() bool {
 
 func dialSocket(t *testing.T, address string) net.Conn {
 	socket, err := net.Dial("tcp", address)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	return socket
 }
 
@@ -74,14 +76,14 @@ func encodeResetFrame(streamID uint32) []byte {
 	return encodeFrame(http2.FrameRSTStream, 0, streamID, encodeSize(int(http2.ErrCodeCancel)))
 }
 
-func (p *rawPeer) write(frames ...[]byte) { _, _ = p.socket.Write(slices.Concat(frames...)) }
+func (p *rawPeer) writeFrames(frames ...[]byte) { _, _ = p.socket.Write(slices.Concat(frames...)) }
 
 // readFrameOfType discards frames until one has type Frame.
 func readFrameOfType[Frame http2.Frame](p *rawPeer) Frame {
 	p.t.Helper()
 	for {
 		received, err := p.framer.ReadFrame()
-		requireNoError(p.t, err)
+		testutil.RequireNoError(p.t, err)
 		if typed, isMatch := received.(Frame); isMatch {
 			return typed
 		}
@@ -95,7 +97,7 @@ func (p *rawPeer) readStatus() codes.Code {
 		for _, field := range readFrameOfType[*http2.MetaHeadersFrame](p).Fields {
 			if field.Name == "grpc-status" {
 				code, err := strconv.Atoi(field.Value)
-				requireNoError(p.t, err)
+				testutil.RequireNoError(p.t, err)
 				return codes.Code(code)
 			}
 		}

@@ -202,7 +202,7 @@ func (s *Server) dispatchSocket(socket net.Conn) error {
 	if accepted.isHTTP2 {
 		return s.backend.serveConnection(accepted)
 	}
-	return s.httpListener.deliver(accepted.getBlockingConn())
+	return s.httpListener.deliverConnection(accepted.getBlockingConn())
 }
 
 // Shutdown stops accepting, sends GOAWAY and ends streaming calls with Unavailable. It waits for

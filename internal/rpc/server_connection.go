@@ -32,7 +32,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 	if c.isDraining || c.streams.count+c.abandonedCallCount >= c.server.maxStreamCount {
 		c.sendResetLocked(batch, streamID, http2.ErrCodeRefusedStream)
 		c.mutex.Unlock()
-		s.recycle()
+		s.recycleStream()
 		return c.countControlFrame()
 	}
 	c.lastAcceptedStreamID = streamID
@@ -61,7 +61,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 func (c *serverConnection) handleRequestTrailers(batch *Batch, streamID uint32) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.streams.get(streamID)
+	s := c.streams.getStream(streamID)
 	if s == nil {
 		return protocolError{http2.ErrCodeProtocol, "HEADERS does not open a new odd-numbered stream"}
 	}
@@ -123,20 +123,20 @@ func (c *serverConnection) handleEndOfData(batch *Batch, s *stream, message []by
 		return
 	}
 	if message == nil {
-		s.abort(batch, errMissingRequest)
+		s.abortStream(batch, errMissingRequest)
 		return
 	}
 	request, err := s.decodeMessage(message)
 	if err != nil {
-		s.abort(batch, err)
+		s.abortStream(batch, err)
 		return
 	}
 	// No other goroutine can reach s before the handler runs, and s may be recycled before it returns.
-	input := s.input.take()
+	input := s.input.takeBytes()
 	s.releaseInput()
 	s.isDispatched = true
 	s.unaryHandler(batch, s, request)
-	input.clear()
+	input.clearBytes()
 }
 
 // handleGoAway has nothing to do: a server opens no streams, and the client closes the socket.
@@ -144,7 +144,7 @@ func (c *serverConnection) handleGoAway(*Batch, uint32) {}
 
 func (c *serverConnection) handleClose(err error) {
 	if _, isViolation := errors.AsType[protocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) {
-		c.server.logger.Warn("client connection closed", "remote_address", c.remoteAddress, "error", err)
+		c.server.logger.Warn("client connection closed", "remoteAddress", c.remoteAddress, "error", err)
 	}
 	c.server.removeConnection(&c.connection)
 }

@@ -64,7 +64,7 @@ func (s *stream) markCompletedLocked() (isOpen bool) {
 		return true
 	}
 	s.connection.abandonedCallCount--
-	s.recycle()
+	s.recycleStream()
 	return false
 }
 

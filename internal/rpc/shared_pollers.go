@@ -10,11 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/clock"
+	"quorate/internal/eventloop"
 )
 
 // sharedPollers serve all servers and clients of the process, and run until it exits.

@@ -67,23 +67,23 @@ func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
 			s.releaseInput()
 		}
 		if err != nil {
-			s.abort(batch, err)
+			s.abortStream(batch, err)
 			return
 		}
 	}
 	switch {
 	case endsStream && s.input.getLength() > 0 && !s.hasCompleteInput():
-		s.abort(batch, errTruncatedMessage)
+		s.abortStream(batch, errTruncatedMessage)
 	case endsStream && message != nil:
 		s.connection.role.handleEndOfData(batch, s, message)
 	case endsStream:
 		s.connection.role.handleEndOfData(batch, s, s.input.getBytes())
 	case message != nil && s.inputBytes == 0:
 		if err := s.reserveInput(len(message)); err != nil {
-			s.abort(batch, err)
+			s.abortStream(batch, err)
 			return
 		}
-		s.input.append(message)
+		s.input.appendBytes(message)
 	}
 }
 
@@ -136,7 +136,7 @@ func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, e
 // fillInput moves bytes from data until input has targetBytes, and returns the rest of data.
 func (s *stream) fillInput(data []byte, targetBytes int) []byte {
 	byteCount := min(len(data), targetBytes-s.input.getLength())
-	s.input.append(data[:byteCount])
+	s.input.appendBytes(data[:byteCount])
 	return data[byteCount:]
 }
 
@@ -145,14 +145,14 @@ func (s *stream) reserveInput(totalBytes int) error {
 		return errInputBudget
 	}
 	s.inputBytes = totalBytes
-	s.input.reserve(min(totalBytes, maxInputPreallocationBytes) - s.input.getLength())
+	s.input.reserveBytes(min(totalBytes, maxInputPreallocationBytes) - s.input.getLength())
 	return nil
 }
 
 func (s *stream) releaseInput() {
 	s.connection.releaseInputBytes(s.inputBytes)
 	s.inputBytes = 0
-	s.input.clear()
+	s.input.clearBytes()
 }
 
 // reserveInputBytes charges a server's input budgets. A message that fits in one frame is exempt
@@ -187,7 +187,7 @@ func (s *stream) decodeMessage(message []byte) ([]byte, error) {
 	case s.encoding != "gzip":
 		return nil, status.Error(codes.Internal, "grpc: compressed flag set with identity or empty encoding")
 	default:
-		return s.connection.poller.decompressor.decompress(body, s.connection.limits.maxMessageBytes)
+		return s.connection.poller.decompressor.decompressMessage(body, s.connection.limits.maxMessageBytes)
 	}
 }
 
@@ -198,7 +198,7 @@ type decompressor struct {
 	output bytes.Buffer
 }
 
-func (d *decompressor) decompress(compressed []byte, maxBytes int) ([]byte, error) {
+func (d *decompressor) decompressMessage(compressed []byte, maxBytes int) ([]byte, error) {
 	if d.output.Reset(); d.output.Cap() > maxInputPreallocationBytes {
 		d.output = bytes.Buffer{}
 	}

@@ -25,13 +25,13 @@ func encodeMessagePrefix(parts [][]byte) (prefix [messageHeaderBytes]byte, bodyB
 // runs before the connection's mutex is taken, for which the poller, and so all its connections, may wait.
 func stageLargeMessage(parts ...[]byte) (staged byteQueue) {
 	if prefix, bodyBytes := encodeMessagePrefix(parts); bodyBytes > maxDirectOutputBytes {
-		staged.reserve(messageHeaderBytes + bodyBytes)
-		staged.append(prefix[:])
+		staged.reserveBytes(messageHeaderBytes + bodyBytes)
+		staged.appendBytes(prefix[:])
 		for _, part := range parts {
 			for ; len(part) > copyChunkBytes; part = part[copyChunkBytes:] {
-				staged.append(part[:copyChunkBytes])
+				staged.appendBytes(part[:copyChunkBytes])
 			}
-			staged.append(part)
+			staged.appendBytes(part)
 		}
 	}
 	return staged
@@ -64,7 +64,7 @@ func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
 	if oldPendingBytes == 0 && staged.getLength() > 0 {
 		s.pending = staged
 	} else {
-		staged.clear()
+		staged.clearBytes()
 		prefix, remainingBytes := encodeMessagePrefix(parts)
 		s.appendBytesLocked(prefix[:], remainingBytes)
 		for _, part := range parts {
@@ -85,15 +85,15 @@ func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
 		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
 	}
 	if len(data) > 0 {
-		s.pending.reserve(len(data) + followingBytes)
-		s.pending.append(data)
+		s.pending.reserveBytes(len(data) + followingBytes)
+		s.pending.appendBytes(data)
 	}
 }
 
 func (s *stream) consumePendingLocked(byteCount int) {
-	s.pending.consume(byteCount)
+	s.pending.consumeBytes(byteCount)
 	if s.drainSignal != nil && s.pending.getLength() < writablePendingBytes {
-		s.drainSignal.notify()
+		s.drainSignal.notifyWaiter()
 	}
 	if s.isUnary {
 		s.connection.addPendingUnaryBytesLocked(-byteCount)

@@ -65,7 +65,7 @@ func (c *connection) newStream() *stream {
 	return s
 }
 
-func (s *stream) recycle() {
+func (s *stream) recycleStream() {
 	s.connection.releaseInputBytes(s.metadataBytes)
 	clear(s.metadata)
 	*s = stream{metadata: s.metadata[:0]}
@@ -74,7 +74,7 @@ func (s *stream) recycle() {
 
 func (c *connection) addStreamLocked(s *stream) {
 	s.sendWindowBytes = c.peerStreamWindowBytes
-	c.streams.add(s)
+	c.streams.addStream(s)
 	if s.deadline < c.earliestDeadline {
 		c.earliestDeadline = s.deadline
 		c.notifyPollerLocked()
@@ -83,7 +83,7 @@ func (c *connection) addStreamLocked(s *stream) {
 
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(batch *Batch, s *stream) {
-	c.streams.remove(s.id)
+	c.streams.removeStream(s.id)
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.getLength())
 	if c.isDraining && !c.isClosed {
@@ -98,7 +98,7 @@ func (c *connection) removeStreamLocked(batch *Batch, s *stream, err error) {
 	case !s.isDispatched:
 		c.scheduleCloseLocked(s, err)
 	case s.isCompleted:
-		s.recycle()
+		s.recycleStream()
 	default:
 		c.abandonedCallCount++
 	}
@@ -137,7 +137,7 @@ func (c *connection) abortStreamLocked(batch *Batch, s *stream, err error) {
 	}
 }
 
-func (s *stream) abort(batch *Batch, err error) {
+func (s *stream) abortStream(batch *Batch, err error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

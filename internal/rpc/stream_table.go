@@ -22,15 +22,15 @@ func getRecentIndex(streamID uint32) uint32 {
 	return streamID / 2 % recentStreamCount
 }
 
-// get returns the stream streamID, or nil.
-func (t *streamTable) get(streamID uint32) *stream {
+// getStream returns the stream streamID, or nil.
+func (t *streamTable) getStream(streamID uint32) *stream {
 	if index := getRecentIndex(streamID); t.recentIDs[index] == streamID {
 		return t.recent[index]
 	}
 	return t.older[streamID]
 }
 
-func (t *streamTable) add(s *stream) {
+func (t *streamTable) addStream(s *stream) {
 	index := getRecentIndex(s.id)
 	if displaced := t.recent[index]; displaced != nil {
 		if t.older == nil {
@@ -42,8 +42,8 @@ func (t *streamTable) add(s *stream) {
 	t.count++
 }
 
-// remove does nothing if streamID is absent.
-func (t *streamTable) remove(streamID uint32) {
+// removeStream does nothing if streamID is absent.
+func (t *streamTable) removeStream(streamID uint32) {
 	if index := getRecentIndex(streamID); t.recentIDs[index] == streamID && t.recent[index] != nil {
 		t.recentIDs[index], t.recent[index] = 0, nil
 		t.count--
@@ -54,8 +54,8 @@ func (t *streamTable) remove(streamID uint32) {
 	t.count -= previousLength - len(t.older)
 }
 
-// iterate yields every stream. The loop may remove streams, but must not add any.
-func (t *streamTable) iterate() iter.Seq[*stream] {
+// iterateStreams yields every stream. The loop may remove streams, but must not add any.
+func (t *streamTable) iterateStreams() iter.Seq[*stream] {
 	return func(yield func(*stream) bool) {
 		for index := range t.recent {
 			if s := t.recent[index]; s != nil && !yield(s) {

@@ -39,21 +39,21 @@ func (s *tlsSession) Write(ciphertext []byte) (int, error) {
 	}
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	s.output.append(ciphertext)
+	s.output.appendBytes(ciphertext)
 	return len(ciphertext), nil
 }
 
-// encrypt replaces the content of queue by ciphertext, preceded by any records that reading produced.
-func (s *tlsSession) encrypt(queue *byteQueue) error {
+// encryptQueue replaces the content of queue by ciphertext, preceded by any records that reading produced.
+func (s *tlsSession) encryptQueue(queue *byteQueue) error {
 	const recordBytes, maxRecordOverheadBytes = 16 << 10, 96
 	plaintext := queue.getBytes()
 	s.outputMutex.Lock()
-	s.output.reserve(len(plaintext) + (len(plaintext)/recordBytes+1)*maxRecordOverheadBytes)
+	s.output.reserveBytes(len(plaintext) + (len(plaintext)/recordBytes+1)*maxRecordOverheadBytes)
 	s.outputMutex.Unlock()
 	_, err := s.tlsConn.Write(plaintext)
-	queue.clear()
+	queue.clearBytes()
 	s.outputMutex.Lock()
-	*queue = s.output.take()
+	*queue = s.output.takeBytes()
 	s.outputMutex.Unlock()
 	return err
 }

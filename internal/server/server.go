@@ -12,11 +12,10 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/datadir"
+	"quorate/internal/eventloop"
 	"quorate/internal/listener"
 	"quorate/internal/memory"
 	"quorate/internal/monitor"

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 	"quorate/internal/wal"
 )
@@ -25,7 +26,7 @@ func makeLargeSnapshot(totalBytes int) *Snapshot {
 
 func BenchmarkLoad(b *testing.B) {
 	directory := b.TempDir()
-	requireNoError(b, openStore(b, vfs.OS, directory).Save(b.Context(), makeLargeSnapshot(3<<30), false))
+	testutil.RequireNoError(b, openStore(b, vfs.OS, directory).Save(b.Context(), makeLargeSnapshot(3<<30), false))
 	b.SetBytes(3 << 30)
 	for b.Loop() {
 		loadSnapshot(b, openStore(b, vfs.OS, directory))
@@ -38,14 +39,14 @@ func BenchmarkStream(b *testing.B) {
 	b.Run("write", func(b *testing.B) {
 		b.SetBytes(int64(len(stream)))
 		for b.Loop() {
-			requireNoError(b, Write(io.Discard, s))
+			testutil.RequireNoError(b, Write(io.Discard, s))
 		}
 	})
 	b.Run("read", func(b *testing.B) {
 		b.SetBytes(int64(len(stream)))
 		for b.Loop() {
 			_, err := Read(bytes.NewReader(stream))
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 		}
 	})
 }
@@ -77,7 +78,7 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 			var workers sync.WaitGroup
 			for range load.storeCount {
 				store, err := Open(vfs.OS, b.TempDir(), Options{BytesPerSecond: int64(load.mebibytesPerSecond) << 20})
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				workers.Go(func() {
 					for ctx.Err() == nil {
 						if err := store.Save(ctx, makeLargeSnapshot(32<<20), load.mebibytesPerSecond > 0); ctx.Err() == nil && err != nil {
@@ -89,8 +90,8 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 			results := make([][]time.Duration, 5)
 			for index := range results {
 				log, _, err := wal.Open(vfs.OS, b.TempDir(), wal.Options{SegmentBytes: 4 << 20}, raft.Position{})
-				requireNoError(b, err)
-				requireNoError(b, log.Prepare())
+				testutil.RequireNoError(b, err)
+				testutil.RequireNoError(b, log.Prepare())
 				workers.Go(func() {
 					if results[index], err = measureAppends(ctx, log); err != nil {
 						b.Error(err)

@@ -14,17 +14,11 @@ import (
 	"testing"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 )
 
 const testDirectory = "/data/snapshot"
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func makeChunk(random *rand.Rand, byteCount int) []byte {
 	chunk := make([]byte, byteCount)
@@ -54,14 +48,14 @@ func areSnapshotsEqual(a, b *Snapshot) bool {
 func openStore(t testing.TB, fileSystem vfs.FS, directory string) *Store {
 	t.Helper()
 	store, err := Open(fileSystem, directory, Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return store
 }
 
 func loadSnapshot(t testing.TB, store *Store) *Snapshot {
 	t.Helper()
 	loaded, err := store.Load()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return loaded
 }
 
@@ -104,7 +98,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	memory := vfs.NewMemory(random)
-	requireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000), false))
+	testutil.RequireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000), false))
 	store := openStore(t, memory, testDirectory)
 	next := loadSnapshot(t, store)
 	next.Position.Index++
@@ -117,12 +111,12 @@ func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, store.Save(t.Context(), next, true))
+	testutil.RequireNoError(t, store.Save(t.Context(), next, true))
 	if fileCount := len(memory.ListAllFiles()); creationCount != 3 || fileCount != 6 {
 		t.Fatalf("created %d blob files and left %d files, expected 3 and 6", creationCount, fileCount)
 	}
 
-	requireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100), true))
+	testutil.RequireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100), true))
 	if !areSnapshotsEqual(loadSnapshot(t, store), next) {
 		t.Fatal("loaded snapshot differs from the newest saved one")
 	}
@@ -158,7 +152,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 	for index := range uint64(10) {
 		runtime.GC()
 		expected := makeSnapshot(random, index, 300_000, 0, 1)
-		requireNoError(t, store.Save(t.Context(), expected, index%2 == 0))
+		testutil.RequireNoError(t, store.Save(t.Context(), expected, index%2 == 0))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
 			t.Fatalf("snapshot %d differs after loading", index)
 		}
@@ -168,7 +162,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	original := vfs.NewMemory(random)
-	requireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100), false))
+	testutil.RequireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100), false))
 	for _, path := range original.ListAllFiles() {
 		for name, damage := range map[string]func([]byte) []byte{
 			"bit flip":   func(content []byte) []byte { content[9] ^= 1; return content },
@@ -176,12 +170,12 @@ func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
 			"empty file": func([]byte) []byte { return nil },
 		} {
 			memory := original.Clone()
-			requireNoError(t, memory.DamageFile(path, damage))
+			testutil.RequireNoError(t, memory.DamageFile(path, damage))
 			store := openStore(t, memory, testDirectory)
 			if _, err := store.Load(); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("%s in %s: Load returned %v, expected ErrDamaged", name, path, err)
 			}
-			requireNoError(t, store.Discard())
+			testutil.RequireNoError(t, store.Discard())
 			memory.Crash()
 			if loadSnapshot(t, openStore(t, memory, testDirectory)) != nil {
 				t.Fatalf("%s in %s: store is not empty after Discard", name, path)
@@ -192,7 +186,7 @@ func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
 
 func encodeStream(t testing.TB, s *Snapshot) []byte {
 	var stream bytes.Buffer
-	requireNoError(t, Write(&stream, s))
+	testutil.RequireNoError(t, Write(&stream, s))
 	return stream.Bytes()
 }
 

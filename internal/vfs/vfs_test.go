@@ -12,15 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func makeBlocks(value byte, byteCount int) []byte {
 	blocks := vfs.AllocateBlocks(byteCount)
@@ -35,28 +29,28 @@ func TestImplementationsFollowContract(t *testing.T) {
 			if _, err := fileSystem.ListDirectory(directory); !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("ListDirectory of a missing directory returned %v", err)
 			}
-			requireNoError(t, fileSystem.MakeDirectory(directory))
+			testutil.RequireNoError(t, fileSystem.MakeDirectory(directory))
 			lock, err := fileSystem.LockDirectory(directory)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if _, err := fileSystem.LockDirectory(directory); !errors.Is(err, vfs.ErrLocked) {
 				t.Fatalf("second LockDirectory returned %v, expected ErrLocked", err)
 			}
-			requireNoError(t, lock.Close())
+			testutil.RequireNoError(t, lock.Close())
 			lock, err = fileSystem.LockDirectory(directory)
-			requireNoError(t, err)
-			requireNoError(t, lock.Close())
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, lock.Close())
 
 			path := filepath.Join(directory, "file")
 			for _, byteCount := range []int{0, vfs.BlockBytes, 5 << 20} {
 				expected := makeBlocks(7, byteCount)
-				requireNoError(t, vfs.ReplaceFile(fileSystem, path, expected))
+				testutil.RequireNoError(t, vfs.ReplaceFile(fileSystem, path, expected))
 				if actual, err := vfs.ReadFile(fileSystem, path, nil); err != nil || !bytes.Equal(actual, expected) {
 					t.Fatalf("read %d bytes with error %v, expected %d", len(actual), err, byteCount)
 				}
 			}
-			requireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file"}))
-			requireNoError(t, vfs.ReplaceFile(fileSystem, path+"2", nil))
-			requireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file2"}))
+			testutil.RequireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file"}))
+			testutil.RequireNoError(t, vfs.ReplaceFile(fileSystem, path+"2", nil))
+			testutil.RequireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file2"}))
 			if names, _ := fileSystem.ListDirectory(directory); !slices.Equal(names, []string{"file2.damaged"}) {
 				t.Fatalf("names are %v, expected only the last quarantine", names)
 			}
@@ -70,16 +64,16 @@ func TestImplementationsFollowContract(t *testing.T) {
 func TestOSCreatesPrivateFilesAndReadsPartialBlocks(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
 	path := filepath.Join(directory, "file")
-	requireNoError(t, vfs.OS.MakeDirectory(directory))
-	requireNoError(t, vfs.ReplaceFile(vfs.OS, path, []byte("content")))
+	testutil.RequireNoError(t, vfs.OS.MakeDirectory(directory))
+	testutil.RequireNoError(t, vfs.ReplaceFile(vfs.OS, path, []byte("content")))
 	for path, expectedMode := range map[string]fs.FileMode{directory: 0o700, path: 0o600} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if info.Mode().Perm() != expectedMode {
 			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expectedMode)
 		}
 	}
-	requireNoError(t, os.Truncate(path, 4))
+	testutil.RequireNoError(t, os.Truncate(path, 4))
 	if content, err := vfs.ReadFile(vfs.OS, path, nil); err != nil || string(content) != "cont" {
 		t.Fatalf("read %q with error %v", content, err)
 	}
@@ -88,14 +82,14 @@ func TestOSCreatesPrivateFilesAndReadsPartialBlocks(t *testing.T) {
 func TestCrashRetainsSyncedDataAndTearsUnsyncedData(t *testing.T) {
 	oldContent, newContent := makeBlocks(1, 2*vfs.BlockBytes), makeBlocks(2, vfs.BlockBytes)
 	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
-	requireNoError(t, memory.MakeDirectory("/d"))
-	requireNoError(t, vfs.ReplaceFile(memory, "/d/synced", oldContent))
+	testutil.RequireNoError(t, memory.MakeDirectory("/d"))
+	testutil.RequireNoError(t, vfs.ReplaceFile(memory, "/d/synced", oldContent))
 	file, err := memory.OpenFile("/d/synced")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = file.WriteAt(newContent, vfs.BlockBytes)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = memory.CreateFile("/d/unsynced")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	memory.KillProcess()
 	if err := file.Sync(); !errors.Is(err, fs.ErrClosed) {
 		t.Fatalf("Sync on a file of a killed process returned %v", err)
@@ -106,7 +100,7 @@ func TestCrashRetainsSyncedDataAndTearsUnsyncedData(t *testing.T) {
 		clone := memory.Clone()
 		clone.Crash()
 		content, err := vfs.ReadFile(clone, "/d/synced", nil)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		switch syncedBlock, unsyncedBlock := content[:vfs.BlockBytes], content[vfs.BlockBytes:]; {
 		case !bytes.Equal(syncedBlock, oldContent[:vfs.BlockBytes]):
 			t.Fatal("crash changed a synced block")
@@ -130,7 +124,7 @@ func TestCrashRetainsSyncedDataAndTearsUnsyncedData(t *testing.T) {
 
 func TestPacerStopsWaitingWhenContextEnds(t *testing.T) {
 	pacer := vfs.NewPacer(vfs.OS, 1)
-	requireNoError(t, pacer.WaitForBudget(t.Context(), 3600))
+	testutil.RequireNoError(t, pacer.WaitForBudget(t.Context(), 3600))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
 	if err := pacer.WaitForBudget(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {

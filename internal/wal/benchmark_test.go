@@ -4,18 +4,19 @@ import (
 	"testing"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 )
 
 func BenchmarkRecoverGibibyte(b *testing.B) {
 	directory := b.TempDir()
 	log, _, err := Open(vfs.OS, directory, Options{}, raft.Position{})
-	requireNoError(b, err)
-	requireNoError(b, log.Prepare())
+	testutil.RequireNoError(b, err)
+	testutil.RequireNoError(b, log.Prepare())
 	for log.GetAppendedBytes() < 1<<30 {
-		requireNoError(b, log.Append(raft.HardState{Term: 1}, makeEntries(log.lastIndex+1, 60, 1, 1000)))
+		testutil.RequireNoError(b, log.Append(raft.HardState{Term: 1}, makeEntries(log.lastIndex+1, 60, 1, 1000)))
 	}
-	requireNoError(b, log.Close())
+	testutil.RequireNoError(b, log.Close())
 	b.SetBytes(1 << 30)
 	for b.Loop() {
 		_, recovered, err := Open(vfs.OS, directory, Options{}, raft.Position{})

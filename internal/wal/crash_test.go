@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 )
 
@@ -33,7 +34,7 @@ type crashWorkload struct {
 
 func (w *crashWorkload) recoverLog(memory *vfs.Memory) (*Log, logModel) {
 	log, recovered, err := Open(memory, testDirectory, testOptions, w.acknowledged.snapshot)
-	requireNoError(w.t, err)
+	testutil.RequireNoError(w.t, err)
 	if recovered.IsDamaged || log.GetSequence() < w.acknowledged.sequence {
 		w.t.Fatalf("damage %q, sequence %d, expected at least %d", recovered.Damage, log.GetSequence(), w.acknowledged.sequence)
 	}
@@ -55,7 +56,7 @@ func (w *crashWorkload) reopenLog() {
 			w.acknowledged = w.pending
 			return
 		}
-		requireNoError(w.t, w.log.Close())
+		testutil.RequireNoError(w.t, w.log.Close())
 	}
 }
 
@@ -115,7 +116,7 @@ func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 				} else if !errors.Is(err, syscall.ENOSPC) || !errors.Is(w.log.Append(raft.HardState{}, nil), syscall.ENOSPC) {
 					t.Fatalf("error %v is not a sticky ENOSPC", err)
 				} else {
-					requireNoError(t, w.log.Close())
+					testutil.RequireNoError(t, w.log.Close())
 					w.reopenLog()
 				}
 				if random.IntN(20) == 0 {
@@ -131,7 +132,7 @@ func TestPrepareSyncsBatchOfKilledProcess(t *testing.T) {
 	for seed := range uint64(20) {
 		memory := newMemory(seed)
 		log, _ := openLog(t, memory, raft.Position{})
-		requireNoError(t, log.Append(raft.HardState{}, nil)) // Rotates to the first spare segment.
+		testutil.RequireNoError(t, log.Append(raft.HardState{}, nil)) // Rotates to the first spare segment.
 		memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
 			if operation == vfs.OperationSync {
 				memory.KillProcess()

@@ -15,19 +15,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"quorate/internal/raft"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 )
 
 const testDirectory = "/data/wal"
 
 var testOptions = Options{SegmentBytes: 8 * vfs.BlockBytes}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newMemory(seed uint64) *vfs.Memory { return vfs.NewMemory(rand.New(rand.NewPCG(seed, 0))) }
 
@@ -50,8 +44,8 @@ func areEntriesEqual(a, b []raft.Entry) bool {
 func openLog(t *testing.T, fileSystem vfs.FS, snapshot raft.Position) (*Log, Recovered) {
 	t.Helper()
 	log, recovered, err := Open(fileSystem, testDirectory, testOptions, snapshot)
-	requireNoError(t, err)
-	requireNoError(t, log.Prepare())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, log.Prepare())
 	return log, recovered
 }
 
@@ -61,9 +55,9 @@ func writeLog(t *testing.T) (*vfs.Memory, *Log, []raft.Entry) {
 	log, _ := openLog(t, memory, raft.Position{})
 	entries := makeEntries(1, 30, 1, 100)
 	for offset, entry := range entries {
-		requireNoError(t, log.Append(raft.HardState{Term: 1, Vote: raft.MemberID(entry.Index), Commit: entry.Index}, entries[offset:offset+1]))
+		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1, Vote: raft.MemberID(entry.Index), Commit: entry.Index}, entries[offset:offset+1]))
 	}
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	return memory, log, entries
 }
 
@@ -74,7 +68,7 @@ func getBatchLocation(index int) (path string, offset int) {
 
 func damageBatch(t *testing.T, memory *vfs.Memory, index, byteOffset int) {
 	path, offset := getBatchLocation(index)
-	requireNoError(t, memory.DamageFile(path, func(content []byte) []byte {
+	testutil.RequireNoError(t, memory.DamageFile(path, func(content []byte) []byte {
 		content[offset+byteOffset] ^= 1
 		return content
 	}))
@@ -93,7 +87,7 @@ func TestDamageBeforeLastBatchIsReportedAndRepaired(t *testing.T) {
 				return nil
 			})
 			log, recovered, err := Open(memory, testDirectory, testOptions, raft.Position{})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			expectedState := raft.HardState{Term: 1, Vote: 30, Commit: uint64(index - 1)}
 			if !recovered.IsDamaged || recovered.HardState != expectedState || !areEntriesEqual(recovered.Entries, entries[:index-1]) {
 				t.Fatalf("damage to batch %d: recovered %+v", index, recovered)
@@ -106,7 +100,7 @@ func TestDamageBeforeLastBatchIsReportedAndRepaired(t *testing.T) {
 				}
 				return nil
 			})
-			requireNoError(t, log.Prepare())
+			testutil.RequireNoError(t, log.Prepare())
 			memory.SetFaultHook(nil)
 			log, repaired := openLog(t, memory, raft.Position{})
 			isQuarantined := slices.ContainsFunc(memory.ListAllFiles(), func(path string) bool { return strings.HasSuffix(path, ".damaged") })
@@ -121,7 +115,7 @@ func TestDamageToLastBatchLowersSequence(t *testing.T) {
 	memory, originalLog, entries := writeLog(t)
 	damageBatch(t, memory, 30, batchHeaderBytes)
 	log, recovered, err := Open(memory, testDirectory, testOptions, raft.Position{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[:29]) || log.GetSequence() != originalLog.GetSequence()-1 {
 		t.Fatalf("damage %q, %d entries, sequence %d", recovered.Damage, len(recovered.Entries), log.GetSequence())
 	}
@@ -130,9 +124,9 @@ func TestDamageToLastBatchLowersSequence(t *testing.T) {
 func TestRenewedDiskIDIsDurable(t *testing.T) {
 	memory, originalLog, entries := writeLog(t)
 	renewedLog, _, err := Open(memory, testDirectory, testOptions, raft.Position{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	renewedLog.RenewDiskID()
-	requireNoError(t, renewedLog.Prepare())
+	testutil.RequireNoError(t, renewedLog.Prepare())
 	memory.Crash()
 	log, recovered := openLog(t, memory, raft.Position{})
 	if log.GetDiskID() != renewedLog.GetDiskID() || log.GetDiskID() == originalLog.GetDiskID() || !areEntriesEqual(recovered.Entries, entries) {
@@ -156,7 +150,7 @@ func TestMissingDataIsDamage(t *testing.T) {
 		}, 9},
 	} {
 		memory, _, entries := writeLog(t)
-		requireNoError(t, testCase.damage(memory))
+		testutil.RequireNoError(t, testCase.damage(memory))
 		_, recovered := openLog(t, memory, raft.Position{})
 		if !recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[:testCase.expectedEntryCount]) {
 			t.Errorf("%s: damage %q, %d entries", name, recovered.Damage, len(recovered.Entries))
@@ -175,7 +169,7 @@ func TestDamageInObsoleteSegmentIsIgnored(t *testing.T) {
 func TestOpenRefusesUnknownVersion(t *testing.T) {
 	memory, _, _ := writeLog(t)
 	path, _ := getBatchLocation(25)
-	requireNoError(t, memory.DamageFile(path, func(content []byte) []byte {
+	testutil.RequireNoError(t, memory.DamageFile(path, func(content []byte) []byte {
 		content[4]++
 		binary.LittleEndian.PutUint64(content[88:], xxh3.Hash(content[:88]))
 		return content
@@ -196,7 +190,7 @@ func TestReleasedSegmentsAreRecycled(t *testing.T) {
 		return nil
 	})
 	for _, entry := range makeEntries(1, 1000, 1, 10) {
-		requireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
+		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
 		if entry.Index%20 == 0 {
 			log.Release(entry.Index)
 		}
@@ -211,18 +205,18 @@ func TestAppendAndReleaseOnRealDisk(t *testing.T) {
 	entries := makeEntries(1, 600, 1, 3000)
 	for start := 0; start <= len(entries); start += 200 {
 		log, recovered, err := Open(vfs.OS, directory, testOptions, snapshot)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries[snapshot.Index:start]) {
 			t.Fatalf("damage %q, %d entries after index %d, expected last index %d", recovered.Damage, len(recovered.Entries), snapshot.Index, start)
 		}
-		requireNoError(t, log.Prepare())
+		testutil.RequireNoError(t, log.Prepare())
 		for offset := start; offset < min(start+200, len(entries)); offset += 2 {
-			requireNoError(t, log.Append(raft.HardState{Term: 1}, entries[offset:offset+2]))
+			testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, entries[offset:offset+2]))
 			if offset%50 == 10 {
 				snapshot = raft.Position{Index: uint64(offset), Term: 1}
 				log.Release(snapshot.Index)
 			}
 		}
-		requireNoError(t, log.Close())
+		testutil.RequireNoError(t, log.Close())
 	}
 }

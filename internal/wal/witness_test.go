@@ -4,22 +4,24 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"quorate/internal/testutil"
 )
 
 func openWitness(t *testing.T, witnessDirectory, dataDirectory string) Witness {
 	t.Helper()
 	witness, err := OpenWitness(witnessDirectory, dataDirectory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return witness
 }
 
 func TestWitnessIsSharedByDataDirectoryPath(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "witness")
 	absolutePath, err := filepath.Abs("data")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	writer, reader := openWitness(t, directory, "./data/"), openWitness(t, directory, absolutePath)
 	for sequence, diskID := range [][16]byte{{1}, {1}, {2}, {2}} {
-		requireNoError(t, writer.Store(diskID, uint64(sequence)))
+		testutil.RequireNoError(t, writer.Store(diskID, uint64(sequence)))
 		if actualID, actualSequence, ok := reader.Load(); !ok || actualID != diskID || actualSequence != uint64(sequence) {
 			t.Fatalf("loaded (%x, %d, %v), expected (%x, %d)", actualID, actualSequence, ok, diskID, sequence)
 		}
@@ -27,8 +29,8 @@ func TestWitnessIsSharedByDataDirectoryPath(t *testing.T) {
 	if _, _, ok := openWitness(t, directory, "other").Load(); ok {
 		t.Fatal("another data directory has the same witness")
 	}
-	requireNoError(t, writer.Remove())
-	requireNoError(t, writer.Remove())
+	testutil.RequireNoError(t, writer.Remove())
+	testutil.RequireNoError(t, writer.Remove())
 	if _, _, ok := reader.Load(); ok {
 		t.Fatal("removed witness was loaded")
 	}
@@ -37,7 +39,7 @@ func TestWitnessIsSharedByDataDirectoryPath(t *testing.T) {
 func TestWitnessOfEarlierBootIsVoid(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "witness")
 	earlierBoot := &fileWitness{path: filepath.Join(directory, "w"), trailer: []byte(witnessMagic + "boot 1")}
-	requireNoError(t, earlierBoot.Store([16]byte{1}, 1))
+	testutil.RequireNoError(t, earlierBoot.Store([16]byte{1}, 1))
 	if _, _, ok := (&fileWitness{path: earlierBoot.path, trailer: []byte(witnessMagic + "boot 2")}).Load(); ok {
 		t.Fatal("witness of another boot was loaded")
 	}
@@ -45,7 +47,7 @@ func TestWitnessOfEarlierBootIsVoid(t *testing.T) {
 
 func TestOpenWitnessRefusesSharedDirectory(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.Chmod(directory, 0o777))
+	testutil.RequireNoError(t, os.Chmod(directory, 0o777))
 	if _, err := OpenWitness(directory, "data"); err == nil {
 		t.Fatal("OpenWitness accepted a world-writable directory")
 	}

@@ -104,8 +104,8 @@ func (c *cohort) addWatcher(w *watcher) {
 	g.watchers = append(g.watchers, w)
 }
 
-// absorbCohort moves in the watchers of other, which is at the same position and must not be used again.
-func (c *cohort) absorbCohort(other *cohort) {
+// mergeCohort moves in the watchers of other, which is at the same position and must not be used again.
+func (c *cohort) mergeCohort(other *cohort) {
 	for _, g := range other.groups {
 		for _, w := range g.watchers {
 			w.nextRevision = w.getCursor()

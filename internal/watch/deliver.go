@@ -91,7 +91,7 @@ func (h *Hub) continueSweep(g *group) bool {
 
 // sendToWatchers goes in descending order, because a watcher that leaves g is replaced by the last one.
 func (h *Hub) sendToWatchers(g *group, watchers []*watcher) {
-	h.payload.reset(g.feedMode == feedCompressed)
+	h.payload.resetPayload(g.feedMode == feedCompressed)
 	for index, w := range slices.Backward(watchers) {
 		if h.sendGroupEvents(w); index%sendsPerYield == sendsPerYield-1 {
 			h.writer.yieldProcessor()
@@ -112,7 +112,7 @@ func (h *Hub) sendGroup(g *group) {
 // They are not compressed, because no other watcher would share that work.
 func (h *Hub) sendPendingEvents(w *watcher) {
 	if w.group != nil {
-		h.payload.reset(false)
+		h.payload.resetPayload(false)
 		h.sendGroupEvents(w)
 	}
 }
@@ -179,7 +179,7 @@ type payloadCache struct {
 	plain, compressed []byte
 }
 
-func (p *payloadCache) reset(shouldCompress bool) {
+func (p *payloadCache) resetPayload(shouldCompress bool) {
 	if cap(p.plain) > 4*maxResponseBytes {
 		p.plain, p.compressed = nil, nil
 	}

@@ -138,7 +138,7 @@ func (h *Hub) advanceLaggingCohort(f *feed) bool {
 		current, next = next, current
 		f.lagging[index+1] = next
 	}
-	next.absorbCohort(current)
+	next.mergeCohort(current)
 	f.lagging = slices.Delete(f.lagging, index, index+1)
 	return true
 }

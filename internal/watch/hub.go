@@ -10,13 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/eventloop"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/clock"
+	"quorate/internal/eventloop"
 	"quorate/internal/wire"
 )
 

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -65,7 +66,7 @@ func TestKeyCommands(t *testing.T) {
 		expectExit(t, startCommand(t, c, strings.Fields(step.commandLine)...), step.expectedCode, step.pattern)
 	}
 	client := c.NewClient()
-	requireResult(client.Compact(t.Context(), 7))(t)
+	testutil.RequireResult(client.Compact(t.Context(), 7))(t)
 	expectExit(t, startCommand(t, c, "watch", "a", "--after-revision", "2"), 3, ".*cut off after revision 2.*")
 	expectExit(t, startCommand(t, c, "del", "", "--prefix"), 1, ".*KEY is empty.*")
 
@@ -87,9 +88,9 @@ func TestGetReadsSeveralPagesOverTLS(t *testing.T) {
 		for putIndex := range putCount {
 			puts = append(puts, clientv3.OpPut(fmt.Sprintf("k/%d/%d", transactionIndex, putIndex), ""))
 		}
-		requireResult(client.Txn(t.Context()).Then(puts...).Commit())(t)
+		testutil.RequireResult(client.Txn(t.Context()).Then(puts...).Commit())(t)
 	}
-	if keys := strings.Fields(requireResult(c.RunQuorate("get", "", "--prefix", "--keys-only"))(t)); len(keys) != transactionCount*putCount {
+	if keys := strings.Fields(testutil.RequireResult(c.RunQuorate("get", "", "--prefix", "--keys-only"))(t)); len(keys) != transactionCount*putCount {
 		t.Fatalf("key count is %d, expected %d", len(keys), transactionCount*putCount)
 	}
 }
@@ -97,7 +98,7 @@ func TestGetReadsSeveralPagesOverTLS(t *testing.T) {
 func TestLockCommand(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	client, quorate := c.NewClient(), requireResult(os.Executable())(t)
+	client, quorate := c.NewClient(), testutil.RequireResult(os.Executable())(t)
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", `echo $QUORATE_FENCING_TOKEN; "$0" put result 1; exit 9`, quorate), 9, "2\n3")
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", "kill -9 $$"), 137, "")
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "/no/such/program"), 127, ".*no such file.*")
@@ -114,7 +115,7 @@ func TestLockCommand(t *testing.T) {
 	holder.SendSignal(syscall.SIGTERM)
 	expectExit(t, holder, 5, "started\nstopping")
 	waiter.WaitForLog("acquired")
-	requireResult(client.Delete(t.Context(), "job/", clientv3.WithPrefix()))(t)
+	testutil.RequireResult(client.Delete(t.Context(), "job/", clientv3.WithPrefix()))(t)
 	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
 }
 
@@ -130,7 +131,7 @@ func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
 	follower.Pause()
 	expectExit(t, startCommand(t, c, "lock", "job", "--endpoints", leader.ClientAddress, "--", "sh", "-c", `echo second >> "$0"; sleep 0.2`, output), 0, "")
 	expectExit(t, holder, 76, "started\nquorate: lock lost.*no lease renewal.*")
-	if lines := string(requireResult(os.ReadFile(output))(t)); !strings.HasSuffix(lines, "first\nsecond\n") {
+	if lines := string(testutil.RequireResult(os.ReadFile(output))(t)); !strings.HasSuffix(lines, "first\nsecond\n") {
 		t.Fatalf("output ends with %q, expected no write of the first holder after the second", lines[max(0, len(lines)-100):])
 	}
 }

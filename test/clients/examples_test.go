@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -33,7 +34,7 @@ func TestExamples(t *testing.T) {
 		for _, worker := range workers {
 			expectExit(t, worker, 0, `(counter=\d+ token=\d+\n){25}`)
 		}
-		if counter := requireResult(client.Get(t.Context(), "counter"))(t).Kvs[0].Value; string(counter) != "100" {
+		if counter := testutil.RequireResult(client.Get(t.Context(), "counter"))(t).Kvs[0].Value; string(counter) != "100" {
 			t.Fatalf("counter is %s, expected 100", counter)
 		}
 	})
@@ -50,10 +51,10 @@ func TestExamples(t *testing.T) {
 	})
 
 	t.Run("ConfigWatcher", func(t *testing.T) {
-		requireResult(client.Put(t.Context(), "config/a", "1"))(t)
+		testutil.RequireResult(client.Put(t.Context(), "config/a", "1"))(t)
 		watcher := startExample(t, "config-watcher")
 		watcher.WaitForLog("map[config/a:1]")
-		requireResult(client.Put(t.Context(), "config/b", "2"))(t)
+		testutil.RequireResult(client.Put(t.Context(), "config/b", "2"))(t)
 		watcher.WaitForLog("map[config/a:1 config/b:2]")
 
 		// The restart ends the paused watcher's stream, and the compaction removes its resume revision.
@@ -63,9 +64,9 @@ func TestExamples(t *testing.T) {
 		}
 		c.StartAll()
 		client := c.NewClient()
-		requireResult(client.Delete(t.Context(), "config/", clientv3.WithPrefix()))(t)
-		revision := requireResult(client.Put(t.Context(), "config/c", "3"))(t).Header.Revision
-		requireResult(client.Compact(t.Context(), revision))(t)
+		testutil.RequireResult(client.Delete(t.Context(), "config/", clientv3.WithPrefix()))(t)
+		revision := testutil.RequireResult(client.Put(t.Context(), "config/c", "3"))(t).Header.Revision
+		testutil.RequireResult(client.Compact(t.Context(), revision))(t)
 		// A linearizable read on every replica ensures that each has applied the compaction.
 		c.WaitUntilReady()
 		watcher.Resume()

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -39,7 +40,7 @@ func (h *httpClient) expectResponse(path, body string, expectedStatus int, expec
 	if body != "" {
 		method = http.MethodPost
 	}
-	request := requireResult(http.NewRequestWithContext(h.t.Context(), method, h.endpoint.GetURL(path), strings.NewReader(body)))(h.t)
+	request := testutil.RequireResult(http.NewRequestWithContext(h.t.Context(), method, h.endpoint.GetURL(path), strings.NewReader(body)))(h.t)
 	if h.token != "" {
 		request.Header.Set("Authorization", h.token)
 	}
@@ -48,7 +49,7 @@ func (h *httpClient) expectResponse(path, body string, expectedStatus int, expec
 		h.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	text := string(requireResult(io.ReadAll(response.Body))(h.t))
+	text := string(testutil.RequireResult(io.ReadAll(response.Body))(h.t))
 	if response.StatusCode != expectedStatus || !strings.Contains(text, expectedText) {
 		h.t.Fatalf("response to %s is %d %.500s, expected %d with %q", path, response.StatusCode, text, expectedStatus, expectedText)
 	}
@@ -97,7 +98,7 @@ func TestJSONGatewayUsesClientCertificate(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
 	enableAuth(t, c.NewClient())
-	requireResult(c.Certificates.IssueClient("worker"))(t)
+	testutil.RequireResult(c.Certificates.IssueClient("worker"))(t)
 	h := newHTTPClient(t, c)
 	h.client.Transport = &http.Transport{TLSClientConfig: c.BuildTLSConfig("worker")}
 	h.expectResponse("/v3/kv/put", formatKeyRequest("jobs/a"), http.StatusOK, `"header"`)
@@ -107,7 +108,7 @@ func TestJSONGatewayUsesClientCertificate(t *testing.T) {
 func TestJSONStreamIsFullDuplexWithOneMessagePerChunk(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	connection := requireResult(net.Dial("tcp", c.GetEndpoints()[0]))(t)
+	connection := testutil.RequireResult(net.Dial("tcp", c.GetEndpoints()[0]))(t)
 	defer connection.Close()
 	if err := connection.SetDeadline(time.Now().Add(cluster.Timeout)); err != nil {
 		t.Fatal(err)
@@ -120,9 +121,9 @@ func TestJSONStreamIsFullDuplexWithOneMessagePerChunk(t *testing.T) {
 	expectChunk := func(expectedText string) {
 		t.Helper()
 		var chunkBytes int
-		requireResult(fmt.Fscanf(reader, "%x\r\n", &chunkBytes))(t)
+		testutil.RequireResult(fmt.Fscanf(reader, "%x\r\n", &chunkBytes))(t)
 		chunk := make([]byte, chunkBytes+len("\r\n"))
-		requireResult(io.ReadFull(reader, chunk))(t)
+		testutil.RequireResult(io.ReadFull(reader, chunk))(t)
 		if !json.Valid(chunk) || !bytes.Contains(chunk, []byte(expectedText)) {
 			t.Fatalf("chunk is %.300q, expected one JSON document with %q", chunk, expectedText)
 		}
@@ -130,14 +131,14 @@ func TestJSONStreamIsFullDuplexWithOneMessagePerChunk(t *testing.T) {
 	fmt.Fprint(connection, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n")
 	createWatch("first")
 	for line := ""; line != "\r\n"; {
-		line = requireResult(reader.ReadString('\n'))(t)
+		line = testutil.RequireResult(reader.ReadString('\n'))(t)
 	}
 	expectChunk(`"created":true`)
 	createWatch("second")
 	expectChunk(`"watch_id":"1"`)
 	client := c.NewClient()
 	for _, valueBytes := range []int{100_000, 1} {
-		requireResult(client.Put(t.Context(), "second", strings.Repeat("x", valueBytes)))(t)
+		testutil.RequireResult(client.Put(t.Context(), "second", strings.Repeat("x", valueBytes)))(t)
 		expectChunk(`"events"`)
 	}
 }
@@ -147,10 +148,10 @@ func TestHealthChecksFollowQuorum(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	h := newHTTPClient(t, c)
 	health := grpc_health_v1.NewHealthClient(c.Replicas[0].NewClient().ActiveConnection())
-	stream := requireResult(health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{}))(t)
+	stream := testutil.RequireResult(health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{}))(t)
 	expectStatus := func(expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
 		t.Helper()
-		watched, checked := requireResult(stream.Recv())(t), requireResult(health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}))(t)
+		watched, checked := testutil.RequireResult(stream.Recv())(t), testutil.RequireResult(health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}))(t)
 		if watched.Status != expected || checked.Status != expected {
 			t.Fatalf("watched status is %v and checked status is %v, expected %v", watched.Status, checked.Status, expected)
 		}

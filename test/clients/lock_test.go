@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -50,13 +51,13 @@ func startWaiter(t *testing.T, ctx context.Context, client *clientv3.Client, nam
 func requireGrant(t *testing.T, results <-chan lockResult) *v3lockpb.LockResponse {
 	t.Helper()
 	result := <-results
-	return requireResult(result.LockResponse, result.err)(t)
+	return testutil.RequireResult(result.LockResponse, result.err)(t)
 }
 
 func isLockHeld(t *testing.T, client *clientv3.Client, lock *v3lockpb.LockResponse) bool {
 	t.Helper()
 	fence := clientv3.Compare(clientv3.CreateRevision(string(lock.Key)), "=", lock.Header.Revision)
-	return requireResult(client.Txn(t.Context()).If(fence).Commit())(t).Succeeded
+	return testutil.RequireResult(client.Txn(t.Context()).If(fence).Commit())(t).Succeeded
 }
 
 func TestLockService(t *testing.T) {
@@ -80,7 +81,7 @@ func TestLockService(t *testing.T) {
 }
 
 func testLockOrder(t *testing.T, client *clientv3.Client, name string) {
-	holder := requireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
 	var waiters []<-chan lockResult
 	for range 9 {
 		waiters = append(waiters, startWaiter(t, t.Context(), client, name, grantLease(t, client)))
@@ -94,7 +95,7 @@ func testLockOrder(t *testing.T, client *clientv3.Client, name string) {
 				t.Fatalf("waiter %d returned while holder %d has the lock", laterIndex, index)
 			}
 		}
-		requireResult(callUnlock(t.Context(), client, holder.Key))(t)
+		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 		next := requireGrant(t, waiter)
 		if next.Header.Revision <= holder.Header.Revision || isLockHeld(t, client, holder) {
 			t.Fatalf("token %d follows %d, expected a greater token and a false old fence", next.Header.Revision, holder.Header.Revision)
@@ -104,7 +105,7 @@ func testLockOrder(t *testing.T, client *clientv3.Client, name string) {
 }
 
 func testLockExcludesStockMutex(t *testing.T, client *clientv3.Client, name string) {
-	mutex := concurrency.NewMutex(requireResult(concurrency.NewSession(client))(t), name)
+	mutex := concurrency.NewMutex(testutil.RequireResult(concurrency.NewSession(client))(t), name)
 	if err := mutex.Lock(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -122,23 +123,23 @@ func testLockExcludesStockMutex(t *testing.T, client *clientv3.Client, name stri
 }
 
 func testLockFailsRevokedWaiter(t *testing.T, client *clientv3.Client, name string) {
-	holder := requireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
 	revokedLease := grantLease(t, client)
 	revoked := startWaiter(t, t.Context(), client, name, revokedLease)
 	last := startWaiter(t, t.Context(), client, name, grantLease(t, client))
-	requireResult(client.Revoke(t.Context(), clientv3.LeaseID(revokedLease)))(t)
+	testutil.RequireResult(client.Revoke(t.Context(), clientv3.LeaseID(revokedLease)))(t)
 	if err := (<-revoked).err; err == nil || !strings.Contains(err.Error(), concurrency.ErrSessionExpired.Error()) {
 		t.Fatalf("error of the revoked waiter is %v, expected an expired session", err)
 	}
 	if !isLockHeld(t, client, holder) || len(last) > 0 {
 		t.Fatal("the end of its predecessor woke a waiter while the lock is held")
 	}
-	requireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 	requireGrant(t, last)
 }
 
 func testLockRemovesCanceledWaiter(t *testing.T, client *clientv3.Client, name string) {
-	holder := requireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	// Each replica's tracker is started by one of the canceled calls.
 	for range 6 {
@@ -147,22 +148,22 @@ func testLockRemovesCanceledWaiter(t *testing.T, client *clientv3.Client, name s
 	last := startWaiter(t, t.Context(), client, name, grantLease(t, client))
 	cancel()
 	cluster.WaitForKeyCount(t, client, name+"/", 2)
-	requireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 	requireGrant(t, last)
 }
 
 func testLockKeepsPosition(t *testing.T, client *clientv3.Client, name string) {
 	leaseID := grantLease(t, client)
-	first := requireResult(callLock(t.Context(), client, name, leaseID))(t)
+	first := testutil.RequireResult(callLock(t.Context(), client, name, leaseID))(t)
 	startWaiter(t, t.Context(), client, name, grantLease(t, client))
-	if second := requireResult(callLock(t.Context(), client, name, leaseID))(t); second.Header.Revision != first.Header.Revision {
+	if second := testutil.RequireResult(callLock(t.Context(), client, name, leaseID))(t); second.Header.Revision != first.Header.Revision {
 		t.Fatalf("token of the repeated call is %d, expected %d", second.Header.Revision, first.Header.Revision)
 	}
 }
 
 func testLockCanceledRetry(t *testing.T, client *clientv3.Client, name string) {
 	holderLease, waiterLease := grantLease(t, client), grantLease(t, client)
-	holder := requireResult(callLock(t.Context(), client, name, holderLease))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, name, holderLease))(t)
 	// The deadlines fall before, during and after the call's write. Any outcome is valid.
 	for timeout := 100 * time.Microsecond; timeout < 20*time.Millisecond; timeout += timeout / 4 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -172,7 +173,7 @@ func testLockCanceledRetry(t *testing.T, client *clientv3.Client, name string) {
 
 	// The canceled retry of a call that still waits does remove the key.
 	waiterKey := fmt.Sprintf("%s/%x", name, waiterLease)
-	created := requireResult(client.Put(t.Context(), waiterKey, "", clientv3.WithLease(clientv3.LeaseID(waiterLease))))(t)
+	created := testutil.RequireResult(client.Put(t.Context(), waiterKey, "", clientv3.WithLease(clientv3.LeaseID(waiterLease))))(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	startWaiter(t, ctx, client, name, waiterLease)
 	<-client.Watch(ctx, waiterKey, clientv3.WithRev(created.Header.Revision+1))
@@ -230,15 +231,15 @@ func testElection(t *testing.T, client *clientv3.Client, name string) {
 	if _, err := election.Leader(ctx, leaderRequest); status.Convert(err).Message() != concurrency.ErrElectionNoLeader.Error() {
 		t.Fatalf("error of Leader is %v, expected no leader", err)
 	}
-	observer := requireResult(election.Observe(ctx, leaderRequest))(t)
+	observer := testutil.RequireResult(election.Observe(ctx, leaderRequest))(t)
 	expectLeader := func(expected string) {
 		t.Helper()
-		observed, current := requireResult(observer.Recv())(t), requireResult(election.Leader(ctx, leaderRequest))(t)
+		observed, current := testutil.RequireResult(observer.Recv())(t), testutil.RequireResult(election.Leader(ctx, leaderRequest))(t)
 		if string(observed.Kv.Value) != expected || string(current.Kv.Value) != expected {
 			t.Fatalf("observed leader is %q and current leader is %q, expected %q", observed.Kv.Value, current.Kv.Value, expected)
 		}
 	}
-	first := requireResult(election.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: grantLease(t, client), Value: []byte("first")}))(t).Leader
+	first := testutil.RequireResult(election.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: grantLease(t, client), Value: []byte("first")}))(t).Leader
 	expectLeader("first")
 
 	secondRequest := &v3electionpb.CampaignRequest{Name: []byte(name), Lease: grantLease(t, client), Value: []byte("second")}
@@ -248,13 +249,13 @@ func testElection(t *testing.T, client *clientv3.Client, name string) {
 		secondResult <- err
 	}()
 	cluster.WaitForKeyCount(t, client, name+"/", 2)
-	requireResult(election.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first, Value: []byte("proclaimed")}))(t)
+	testutil.RequireResult(election.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first, Value: []byte("proclaimed")}))(t)
 	expectLeader("proclaimed")
-	if lease := requireResult(client.Get(ctx, string(first.Key)))(t).Kvs[0].Lease; lease != first.Lease {
+	if lease := testutil.RequireResult(client.Get(ctx, string(first.Key)))(t).Kvs[0].Lease; lease != first.Lease {
 		t.Fatalf("lease after Proclaim is %x, expected %x", lease, first.Lease)
 	}
 
-	requireResult(election.Resign(ctx, &v3electionpb.ResignRequest{Leader: first}))(t)
+	testutil.RequireResult(election.Resign(ctx, &v3electionpb.ResignRequest{Leader: first}))(t)
 	if err := <-secondResult; err != nil {
 		t.Fatal(err)
 	}
@@ -270,13 +271,13 @@ func TestLaggingReplicaDoesNotGrantLostLock(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	leader := c.WaitForLeader()
 	follower, client := c.ListReplicasExcept(leader)[0], leader.NewClient()
-	holder := requireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
 	leaseID := grantLease(t, client)
 	waiter := startWaiter(t, t.Context(), follower.NewClient(), "job", leaseID)
 
 	follower.Pause()
-	requireResult(callUnlock(t.Context(), client, holder.Key))(t)
-	requireResult(client.Revoke(t.Context(), clientv3.LeaseID(leaseID)))(t)
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	testutil.RequireResult(client.Revoke(t.Context(), clientv3.LeaseID(leaseID)))(t)
 	follower.Resume()
 	if result := <-waiter; result.err == nil {
 		t.Fatalf("Lock returned %v after its lease was revoked, expected an error", result.LockResponse)
@@ -292,7 +293,7 @@ func TestLockUsesCallerPermissions(t *testing.T) {
 	logIn := func(user string) *clientv3.Client {
 		config := c.BuildClientConfig()
 		config.Username, config.Password = user, user
-		client := requireResult(clientv3.New(config))(t)
+		client := testutil.RequireResult(clientv3.New(config))(t)
 		t.Cleanup(func() { client.Close() })
 		return client
 	}
@@ -305,14 +306,14 @@ func TestLockUsesCallerPermissions(t *testing.T) {
 	}
 
 	// The worker's credentials start the shared tracker. Their end must not affect root's call.
-	holder := requireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
 	revoked := startWaiter(t, t.Context(), worker, "jobs/a", leaseID)
 	last := startWaiter(t, t.Context(), root, "jobs/a", grantLease(t, root))
-	requireResult(root.UserRevokeRole(t.Context(), "worker", "worker"))(t)
-	requireResult(callUnlock(t.Context(), root, holder.Key))(t)
+	testutil.RequireResult(root.UserRevokeRole(t.Context(), "worker", "worker"))(t)
+	testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
 	if err := (<-revoked).err; status.Code(err) != codes.PermissionDenied {
 		t.Errorf("error after the role was revoked is %v, expected PermissionDenied", err)
 	}
-	requireResult(root.Revoke(t.Context(), clientv3.LeaseID(leaseID)))(t)
+	testutil.RequireResult(root.Revoke(t.Context(), clientv3.LeaseID(leaseID)))(t)
 	requireGrant(t, last)
 }

@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -14,9 +15,9 @@ func TestMetricsCountRequestsAndExpiries(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, h := c.NewClient(), newHTTPClient(t, c)
-	lease := requireResult(client.Grant(t.Context(), 2))(t).ID
-	requireResult(client.Put(t.Context(), "expiring", "", clientv3.WithLease(lease)))(t)
-	requireResult(client.KeepAliveOnce(t.Context(), lease))(t)
+	lease := testutil.RequireResult(client.Grant(t.Context(), 2))(t).ID
+	testutil.RequireResult(client.Put(t.Context(), "expiring", "", clientv3.WithLease(lease)))(t)
+	testutil.RequireResult(client.KeepAliveOnce(t.Context(), lease))(t)
 	h.expectResponse("/v3/kv/put", `{"key":"YQ==","lease":1}`, http.StatusNotFound, "lease not found")
 	cluster.WaitForKeyCount(t, client, "expiring", 0)
 
@@ -40,7 +41,7 @@ func TestPageDataRequiresRootRole(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, h := c.NewClient(), newHTTPClient(t, c)
-	requireResult(callLock(t.Context(), client, "jobs/\x00a", grantLease(t, client)))(t)
+	testutil.RequireResult(callLock(t.Context(), client, "jobs/\x00a", grantLease(t, client)))(t)
 	enableAuth(t, client)
 	h.expectResponse("/ui", "", http.StatusOK, "<title>Quorate</title>")
 	for path, expectedText := range map[string]string{"/ui/state": `"leaseCount":1`, "/ui/locks": `"name":"jobs/\\x00a"`} {

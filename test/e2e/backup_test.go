@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -40,7 +41,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 	source := cluster.Start(t, cluster.Options{})
 	ctx, load := newTestContext(t), startLoad(t, source)
 	lease, err := load.client.Grant(ctx, 600)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	savedRevision := putValue(t, load.client, "saved", "value", clientv3.WithLease(lease.ID))
 	savedCounter := load.counters[0].Load()
 	path := filepath.Join(t.TempDir(), "backup")
@@ -57,7 +58,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 		restored := startFromState(t, "snapshot", "restore", path)
 		client := restored.Replicas[0].NewClient()
 		response, err := client.Txn(ctx).Then(clientv3.OpGet("saved"), clientv3.OpGet(formatCounterKey(0)), clientv3.OpGet("later")).Commit()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		saved, counter := response.Responses[0].GetResponseRange().Kvs[0], response.Responses[1].GetResponseRange().Kvs[0]
 		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || counter.Version < savedCounter || response.Responses[2].GetResponseRange().Count != 0 {
 			t.Fatalf("restored state is %v, expected that of revision %d with counter %d or later", response, savedRevision, savedCounter)
@@ -69,7 +70,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 			t.Fatalf("watch from before the restore gave %v, expected %v", watched.Err(), rpctypes.ErrCompacted)
 		}
 		_, err = client.Revoke(ctx, lease.ID)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireOutput(t, "0\n", restored.Replicas[2].RunEtcdctl, "del", "saved")
 
 		putValue(t, client, "later", "")
@@ -97,11 +98,11 @@ func TestRestoreRefusesBadInputBeforeWriting(t *testing.T) {
 	requireFailure(t, "locked by another process", restore, c.Replicas[0].DataDirectory)
 
 	intact, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	altered := slices.Clone(intact)
 	altered[len(altered)/2] ^= 1
 	for _, content := range [][]byte{nil, intact[:len(intact)-1], altered, append(slices.Clone(intact), 0)} {
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		requireFailure(t, "damaged", restore, path)
 	}
 	if _, err := os.Stat(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
@@ -134,7 +135,7 @@ func startEtcd(t *testing.T) *cluster.Replica {
 		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(t, command.Start())
+	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	cluster.WaitUntil(t, "etcd is ready", member.CheckReady)
 	return member
@@ -145,9 +146,9 @@ func TestImportFromEtcd(t *testing.T) {
 	ctx, etcd := newTestContext(t), startEtcd(t)
 	source := etcd.NewClient()
 	usedLease, err := source.Grant(ctx, 600)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	unusedLease, err := source.Grant(ctx, 700)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index := range 150 {
 		putValue(t, source, fmt.Sprintf("key/%d\x00\xff", index%100), fmt.Sprint(index))
 	}
@@ -156,7 +157,7 @@ func TestImportFromEtcd(t *testing.T) {
 	client := startFromState(t, "import", "--endpoints", etcd.ClientAddress).NewClient()
 	expected, sourceErr := source.Get(ctx, "", clientv3.WithPrefix())
 	actual, err := client.Get(ctx, "", clientv3.WithPrefix())
-	requireNoError(t, errors.Join(sourceErr, err))
+	testutil.RequireNoError(t, errors.Join(sourceErr, err))
 	if fmt.Sprint(actual.Kvs) != fmt.Sprint(expected.Kvs) || actual.Header.Revision <= sourceRevision {
 		t.Fatalf("imported %v at revision %d, expected %v above revision %d", actual.Kvs, actual.Header.Revision, expected.Kvs, sourceRevision)
 	}

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/fsm"
 	"quorate/internal/replica"
 	"quorate/internal/snapshot"
+	"quorate/internal/testutil"
 	"quorate/internal/vfs"
 	"quorate/test/cluster"
 )
@@ -16,16 +17,16 @@ import (
 // addKeyToSnapshot changes a stopped replica's state in a way that no checksum reveals, as a bug in apply would.
 func addKeyToSnapshot(t *testing.T, dataDirectory string) {
 	store, err := snapshot.Open(vfs.OS, filepath.Join(dataDirectory, replica.SnapshotDirectoryName), snapshot.Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	saved, err := store.Load()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	machine := fsm.New()
-	requireNoError(t, machine.Restore(saved.Image))
+	testutil.RequireNoError(t, machine.Restore(saved.Image))
 	transaction := machine.GetStore().Begin()
 	transaction.Put([]byte("diverged"), nil, 0)
 	transaction.Commit()
 	saved.Image = machine.Capture().BuildImage()
-	requireNoError(t, store.Save(t.Context(), saved, false))
+	testutil.RequireNoError(t, store.Save(t.Context(), saved, false))
 }
 
 func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
@@ -51,7 +52,7 @@ func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
 	})
 	diverged.WaitForLog(replica.ErrDiverged.Error())
 	for _, other := range others {
-		requireNoError(t, other.CheckReady())
+		testutil.RequireNoError(t, other.CheckReady())
 	}
 	diverged.WipeDisk()
 	c.StartAll()

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -78,7 +79,7 @@ func startLoad(t *testing.T, c *cluster.Cluster) *checkedLoad {
 	}
 	for range loadLockerCount {
 		session, err := concurrency.NewSession(load.client, concurrency.WithTTL(loadLeaseSeconds))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		load.sessions = append(load.sessions, session)
 		repeat(func(ctx context.Context) error { return load.holdLock(ctx, session) })
 	}
@@ -193,7 +194,7 @@ func (l *checkedLoad) finishLoad(replicas []*cluster.Replica) []error {
 		client := replica.NewClient()
 		for index := range loadWriterCount {
 			_, _, err := l.readCounter(newTestContext(l.t), client, index)
-			requireNoError(l.t, err)
+			testutil.RequireNoError(l.t, err)
 		}
 	}
 	for _, session := range l.sessions {

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -15,13 +16,6 @@ func newTestContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*cluster.Timeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireError(t *testing.T, err error, expectedText string) {
@@ -52,14 +46,14 @@ func requireFailure(t *testing.T, expectedText string, run func(...string) (stri
 func putValue(t *testing.T, client *clientv3.Client, key, value string, options ...clientv3.OpOption) int64 {
 	t.Helper()
 	response, err := client.Put(newTestContext(t), key, value, options...)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return response.Header.Revision
 }
 
 func requireValue(t *testing.T, client *clientv3.Client, key, expected string) {
 	t.Helper()
 	response, err := client.Get(newTestContext(t), key)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
 		t.Fatalf("%s on %v is %v, expected %q", key, client.Endpoints(), response.Kvs, expected)
 	}
@@ -73,7 +67,7 @@ func requireEqualHashes(t *testing.T, replicas []*cluster.Replica) {
 	for _, replica := range replicas {
 		replica.WaitUntilReady()
 		response, err := replica.NewClient().HashKV(newTestContext(t), replica.ClientAddress, revision)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if first == nil {
 			first, revision = response, response.HashRevision
 		}

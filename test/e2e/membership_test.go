@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -34,7 +35,7 @@ func waitForVoters(t *testing.T, c *cluster.Cluster, expected []*cluster.Replica
 	cluster.WaitUntil(t, "the member list is complete", func() error {
 		var members []member
 		output := requireOutput(t, "", c.RunQuorate, "member", "list", "--json")
-		requireNoError(t, json.Unmarshal([]byte(output), &members))
+		testutil.RequireNoError(t, json.Unmarshal([]byte(output), &members))
 		for _, replica := range expected {
 			if len(members) != len(expected) || !slices.Contains(members, member{replica.Name, "voter", replica.PeerAddress, replica.ClientAddress}) {
 				return fmt.Errorf("members are %s", output)
@@ -127,7 +128,7 @@ func TestEtcdctlRemovesLeaderUnderLoad(t *testing.T) {
 	load := startLoad(t, c)
 	leader := c.WaitForLeader()
 	status, err := leader.GetStatus()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", status.Leader))
 	requireRemovalExit(t, leader)
 	load.finishLoad(c.ListReplicasExcept(leader))
@@ -171,7 +172,7 @@ func TestMembershipRefusals(t *testing.T) {
 	_, err = client.MemberRemove(ctx, 12345)
 	requireError(t, err, rpctypes.ErrMemberNotFound.Error())
 	learner, err := client.MemberAddAsLearner(ctx, []string{"http://" + absent.PeerAddress})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = client.MemberPromote(ctx, learner.Member.ID)
 	requireError(t, err, rpctypes.ErrMemberLearnerNotReady.Error())
 	_, err = client.MoveLeader(ctx, learner.Member.ID)
@@ -197,7 +198,7 @@ func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
 	leader := c.WaitForLeader()
 	followers, client := c.ListReplicasExcept(leader), leader.NewClient()
 	status, err := followers[1].GetStatus()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	putValue(t, client, "key", "before")
 	followers[0].Pause()
 	_, err = client.MemberRemove(newTestContext(t), status.Header.MemberId)

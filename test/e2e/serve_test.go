@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/net/http2"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -27,7 +28,7 @@ func TestSameCommandRestartsReplicaWhateverHappenedToItsDisk(t *testing.T) {
 		(*cluster.Replica).RemoveWitness,
 		(*cluster.Replica).WipeDisk,
 		func(replica *cluster.Replica) {
-			requireNoError(t, os.WriteFile(filepath.Join(replica.DataDirectory, "identity.json"), []byte("damaged"), 0o600))
+			testutil.RequireNoError(t, os.WriteFile(filepath.Join(replica.DataDirectory, "identity.json"), []byte("damaged"), 0o600))
 		},
 		func(replica *cluster.Replica) {
 			oldDisk := replica.CopyDisk()
@@ -95,12 +96,12 @@ func TestServeRefusesBadConfiguration(t *testing.T) {
 	requireFailure(t, "inside --data-dir", serve, "--witness-dir", filepath.Join(replica.DataDirectory, "witness"))
 	otherDirectory := t.TempDir()
 	requireFailure(t, "--listen-client: listen", serve, "--data-dir", otherDirectory, "--listen-peer", "http://"+replica.Host+":12381")
-	requireNoError(t, os.MkdirAll(filepath.Join(otherDirectory, "member/wal/0.wal"), 0o700))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(otherDirectory, "member/wal/0.wal"), 0o700))
 	requireFailure(t, "quorate import", serve, "--data-dir", otherDirectory)
 	replica.Stop()
 	requireFailure(t, `belongs to member "n1"`, serve, "--name", "n2", "--cluster", "n2="+replica.Host+":1")
 
-	requireNoError(t, filepath.Walk(replica.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+	testutil.RequireNoError(t, filepath.Walk(replica.DataDirectory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v, expected access for the owner only", path, info.Mode())
 		}
@@ -125,7 +126,7 @@ func TestQuotaFromEnvironmentRaisesAlarmUntilKeysAreDeleted(t *testing.T) {
 	requireError(t, err, rpctypes.ErrNoSpace.Error())
 	requireAlarmCount(1)
 	_, err = client.Delete(ctx, "key/", clientv3.WithPrefix())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireAlarmCount(0)
 	putValue(t, client, "key", "value")
 }
@@ -139,7 +140,7 @@ func findFreeBasePort(t *testing.T, portCount int) int {
 			basePort = port + 1
 			continue
 		}
-		requireNoError(t, listener.Close())
+		testutil.RequireNoError(t, listener.Close())
 	}
 	return basePort
 }
@@ -210,7 +211,7 @@ func TestClientsCannotTakeTheDescriptorsThatFilesNeed(t *testing.T) {
 	putValue(t, client, "key", "before")
 	for index := range 2 * descriptorCount {
 		conn, err := net.Dial("tcp", replica.ClientAddress)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer conn.Close()
 		// The server may have closed the connection already.
 		_, _ = io.WriteString(conn, []string{http2.ClientPreface, "GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"}[index%2])

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -39,7 +40,7 @@ func TestStockClientsOnEveryReplica(t *testing.T) {
 func openSession(t *testing.T, replica *cluster.Replica) *concurrency.Session {
 	t.Helper()
 	session, err := concurrency.NewSession(replica.NewClient())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return session
 }
 
@@ -70,7 +71,7 @@ func checkMutex(t *testing.T, c *cluster.Cluster) {
 			return nil
 		})
 	}
-	requireNoError(t, workers.Wait())
+	testutil.RequireNoError(t, workers.Wait())
 	requireValue(t, c.NewClient(), "counter", strconv.Itoa(incrementCount*len(c.Replicas)))
 }
 
@@ -78,7 +79,7 @@ func checkMutex(t *testing.T, c *cluster.Cluster) {
 func checkElection(t *testing.T, c *cluster.Cluster) {
 	ctx := newTestContext(t)
 	previous := openSession(t, c.Replicas[0])
-	requireNoError(t, concurrency.NewElection(previous, "election").Campaign(ctx, "first"))
+	testutil.RequireNoError(t, concurrency.NewElection(previous, "election").Campaign(ctx, "first"))
 	observed := concurrency.NewElection(openSession(t, c.Replicas[0]), "election").Observe(ctx)
 	requireLeader := func(expected string) {
 		if response, isOpen := <-observed; !isOpen || string(response.Kvs[0].Value) != expected {
@@ -100,8 +101,8 @@ func checkElection(t *testing.T, c *cluster.Cluster) {
 		if len(elected) > 0 {
 			t.Fatalf("%s was elected beside the leader: %v", replica.Name, <-elected)
 		}
-		requireNoError(t, previous.Close())
-		requireNoError(t, <-elected)
+		testutil.RequireNoError(t, previous.Close())
+		testutil.RequireNoError(t, <-elected)
 		requireLeader(replica.Name)
 		previous = session
 	}

@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"quorate/internal/certs"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
 func sendHTTPRequest(t *testing.T, client *http.Client, method, url string, adjust func(*http.Request)) (statusCode int, err error) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(newTestContext(t), method, url, strings.NewReader(`{"key":"a2V5"}`))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if adjust != nil {
 		adjust(request)
 	}
@@ -41,8 +42,8 @@ func TestTLSRequiresCertificateAndReloadsNewCAs(t *testing.T) {
 	requireRefusal(&tls.Config{RootCAs: oldConfig.RootCAs}, "no certificate")
 
 	// A file that is invalid, as during a copy, leaves the previous certificate in use.
-	requireNoError(t, os.WriteFile(certs.GetServerFiles(directory, first.Name).Key, nil, 0o600))
-	requireNoError(t, first.CheckReady())
+	testutil.RequireNoError(t, os.WriteFile(certs.GetServerFiles(directory, first.Name).Key, nil, 0o600))
+	testutil.RequireNoError(t, first.CheckReady())
 	first.WaitForLog("cannot reload TLS files")
 
 	arguments := []string{"tls", "--output-dir", directory, "--client", "root"}
@@ -50,7 +51,7 @@ func TestTLSRequiresCertificateAndReloadsNewCAs(t *testing.T) {
 		arguments = append(arguments, "--replica", replica.Name+"="+replica.Host)
 	}
 	for _, name := range []string{"ca.crt", "peer-ca.crt"} {
-		requireNoError(t, os.Remove(filepath.Join(directory, name)))
+		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, name)))
 	}
 	requireOutput(t, "n3-peer.crt", cluster.RunQuorate, arguments...)
 	oldConfig.RootCAs = c.BuildTLSConfig("root").RootCAs
@@ -89,7 +90,7 @@ func TestPprofNeedsRootRoleWhileAuthIsEnabled(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true, Flags: []string{"--pprof"}})
 	replica := c.Replicas[0]
 	_, err := c.Certificates.IssueClient("worker")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, command := range []string{"user add root --no-password", "user add worker --no-password", "role add root", "user grant-role root root", "auth enable"} {
 		requireOutput(t, "", replica.RunEtcdctl, strings.Fields(command)...)
 	}

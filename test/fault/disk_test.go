@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -32,7 +33,7 @@ type disk struct {
 func createDisk(t testing.TB, replica *cluster.Replica) *disk {
 	d := &disk{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: filepath.Join(filepath.Dir(replica.DataDirectory), "disk")}
 	runCommand(t, "", "mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init,lazy_journal_init", "-T", "largefile", d.imagePath, "16G")
-	requireNoError(t, os.Mkdir(d.mountPath, 0o700))
+	testutil.RequireNoError(t, os.Mkdir(d.mountPath, 0o700))
 	d.mountImage()
 	t.Cleanup(func() {
 		replica.Kill()
@@ -60,10 +61,10 @@ func (d *disk) stallWrites() (resumeWrites func()) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
-	requireNoError(d.t, errors.Join(inputErr, outputErr, command.Start()))
+	testutil.RequireNoError(d.t, errors.Join(inputErr, outputErr, command.Start()))
 	_, err := io.ReadFull(output, make([]byte, 1))
-	requireNoError(d.t, err)
-	resumeWrites = sync.OnceFunc(func() { requireNoError(d.t, errors.Join(input.Close(), command.Wait())) })
+	testutil.RequireNoError(d.t, err)
+	resumeWrites = sync.OnceFunc(func() { testutil.RequireNoError(d.t, errors.Join(input.Close(), command.Wait())) })
 	d.t.Cleanup(resumeWrites)
 	return resumeWrites
 }
@@ -71,9 +72,9 @@ func (d *disk) stallWrites() (resumeWrites func()) {
 // failIO discards all unsynced data, and makes every access fail with EIO until remountImage.
 func (d *disk) failIO() {
 	root, err := os.Open(d.mountPath)
-	requireNoError(d.t, err)
+	testutil.RequireNoError(d.t, err)
 	defer root.Close()
-	requireNoError(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4ShutdownRequest, ext4NoLogFlush))
+	testutil.RequireNoError(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4ShutdownRequest, ext4NoLogFlush))
 }
 
 func (d *disk) remountImage() {
@@ -84,7 +85,7 @@ func (d *disk) remountImage() {
 // fillSpace allocates all free blocks, without writing to them.
 func (d *disk) fillSpace() {
 	filler, err := os.OpenFile(filepath.Join(d.mountPath, fillerName), os.O_CREATE|os.O_WRONLY, 0o600)
-	requireNoError(d.t, err)
+	testutil.RequireNoError(d.t, err)
 	defer filler.Close()
 	if err := unix.Fallocate(int(filler.Fd()), 0, 0, 1<<40); !errors.Is(err, unix.ENOSPC) {
 		d.t.Fatalf("fallocate on %s returned %v, expected ENOSPC", d.mountPath, err)
@@ -92,7 +93,7 @@ func (d *disk) fillSpace() {
 }
 
 func (d *disk) freeSpace() {
-	requireNoError(d.t, os.Remove(filepath.Join(d.mountPath, fillerName)))
+	testutil.RequireNoError(d.t, os.Remove(filepath.Join(d.mountPath, fillerName)))
 	// ext4 reuses the blocks only after a journal commit.
 	runCommand(d.t, "", "sync", "--file-system", d.mountPath)
 }
@@ -100,15 +101,15 @@ func (d *disk) freeSpace() {
 // damageFiles inverts one byte near the start of each file in a subdirectory of a stopped replica's data directory.
 func damageFiles(t testing.TB, replica *cluster.Replica, subdirectory string) {
 	paths, err := filepath.Glob(filepath.Join(replica.DataDirectory, subdirectory, "*"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, path := range paths {
 		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		content := make([]byte, 1)
 		if _, err = file.ReadAt(content, 40); !errors.Is(err, io.EOF) {
 			_, err = file.WriteAt([]byte{^content[0]}, 40)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
-		requireNoError(t, file.Close())
+		testutil.RequireNoError(t, file.Close())
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -54,7 +55,7 @@ func (h *harness) measureWriteGap(injectFault func(*harness, *cluster.Replica)) 
 	replicas := h.shuffleReplicas(0)
 	client := replicas[1].NewClient()
 	defer client.Close()
-	requireNoError(h.t, putValue(client, "/probe", ""))
+	testutil.RequireNoError(h.t, putValue(client, "/probe", ""))
 	ctx, stopProbe := context.WithCancel(h.t.Context())
 	var probe sync.WaitGroup
 	probe.Go(func() { longestGap = probeWrites(ctx, client) })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/replica"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 	"quorate/test/fault/audit"
 )
@@ -239,7 +240,7 @@ func (h *harness) rollBackDisks(duration time.Duration, targets ...*cluster.Repl
 	copies := h.copyDisks(targets...)
 	h.replaceDisks(duration, targets, func(target *cluster.Replica) {
 		target.RestoreDisk(copies[target])
-		requireNoError(h.t, os.RemoveAll(copies[target]))
+		testutil.RequireNoError(h.t, os.RemoveAll(copies[target]))
 	})
 }
 

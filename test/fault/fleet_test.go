@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"quorate/internal/bench/report"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -32,10 +33,10 @@ func startFleet(t testing.TB, connectionFlags []string) *fleetLoad {
 		"--warmup", "0s", "--duration", "1000h", "--drain-timeout", cluster.Timeout.String(),
 	}, connectionFlags, strings.Fields(*fleetFlags))...)
 	logFile, err := os.Create(f.logPath)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer logFile.Close()
 	f.command.Stdout, f.command.Stderr = logFile, logFile
-	requireNoError(t, f.command.Start())
+	testutil.RequireNoError(t, f.command.Start())
 	t.Cleanup(func() { _, _ = f.command.Process.Kill(), f.command.Wait() })
 	cluster.WaitUntil(t, "the fleet prints its first progress line", func() error {
 		if _, progress, _ := strings.Cut(f.readLog(), "share started"); strings.Count(progress, "\n") < 2 {
@@ -48,7 +49,7 @@ func startFleet(t testing.TB, connectionFlags []string) *fleetLoad {
 
 func (f *fleetLoad) readLog() string {
 	log, err := os.ReadFile(f.logPath)
-	requireNoError(f.t, err)
+	testutil.RequireNoError(f.t, err)
 	return string(log[max(len(log)-8000, 0):])
 }
 
@@ -58,7 +59,7 @@ func (f *fleetLoad) stopAndCheck() {
 		f.t.Errorf("fleet: %v\n%s", err, f.readLog())
 	}
 	content, err := os.ReadFile(f.resultPath)
-	requireNoError(f.t, errors.Join(err, json.Unmarshal(content, &f.result)))
+	testutil.RequireNoError(f.t, errors.Join(err, json.Unmarshal(content, &f.result)))
 	f.t.Logf("fleet: %v", f.result.Counters)
 	if lostCount := f.result.Counters["leases_lost"]; lostCount > 0 {
 		f.t.Errorf("the fleet lost %d live leases\n%s", lostCount, f.readLog())

@@ -14,6 +14,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 	"quorate/test/fault/audit"
 )
@@ -88,7 +89,7 @@ func startHarness(t testing.TB, readMode string, options cluster.Options) *harne
 	h.recorder, err = audit.StartRecorder(audit.Config{
 		Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval,
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)
 	return h
@@ -101,7 +102,7 @@ func (h *harness) saveLogs() {
 		processes = append(processes, replica.Process)
 	}
 	for _, process := range processes {
-		requireNoError(h.t, os.WriteFile(filepath.Join(h.t.ArtifactDir(), process.Name+".log"), []byte(process.ReadLog()), 0o600))
+		testutil.RequireNoError(h.t, os.WriteFile(filepath.Join(h.t.ArtifactDir(), process.Name+".log"), []byte(process.ReadLog()), 0o600))
 	}
 }
 
@@ -201,7 +202,7 @@ func (h *harness) checkHistory() {
 			h.t.Errorf("%s: %s", violation.Checker, violation.Description)
 		}
 	}
-	requireNoError(h.t, err)
+	testutil.RequireNoError(h.t, err)
 	for _, replica := range h.Replicas {
 		if strings.Contains(replica.ReadLog(), "state hashes differ") {
 			h.t.Errorf("%s reported a divergence", replica.Name)

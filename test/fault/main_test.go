@@ -82,10 +82,3 @@ func runCommand(t testing.TB, input string, commandLine ...string) {
 		t.Fatalf("%q with input %q: %v: %s", commandLine, input, err, output)
 	}
 }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -51,7 +52,7 @@ func TestFlappingFollowerDoesNotDisturbLeader(t *testing.T) {
 		replicas := h.shuffleReplicas(1)
 		follower, leader, others := replicas[:1], replicas[1], replicas[1:]
 		before, err := leader.GetStatus()
-		requireNoError(h.t, err)
+		testutil.RequireNoError(h.t, err)
 		for _, links := range [][]link{listLinksBetween(follower, others), listLinks(others, follower), listLinksBetween(follower, others[:1])} {
 			h.logStep("cut %v", links)
 			h.network.cutLinks(links...)
@@ -60,7 +61,7 @@ func TestFlappingFollowerDoesNotDisturbLeader(t *testing.T) {
 		}
 		h.killAndRestart(0, follower...)
 		after, err := leader.GetStatus()
-		requireNoError(h.t, err)
+		testutil.RequireNoError(h.t, err)
 		if after.RaftTerm != before.RaftTerm || after.Leader != before.Leader {
 			h.t.Errorf("member %x leads term %d, expected member %x and term %d", after.Leader, after.RaftTerm, before.Leader, before.RaftTerm)
 		}

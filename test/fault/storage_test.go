@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -18,10 +19,10 @@ func TestStalledDisks(t *testing.T) {
 		followers, ctx := h.shuffleReplicas(4)[:3], newTimeoutContext(h.t)
 		startTime := time.Now()
 		lease, err := h.client.Grant(ctx, int64(ttl/time.Second))
-		requireNoError(h.t, err)
+		testutil.RequireNoError(h.t, err)
 		h.stallMajority(ttl, followers...)
 		remaining, err := h.client.TimeToLive(ctx, lease.ID)
-		requireNoError(h.t, err)
+		testutil.RequireNoError(h.t, err)
 		if availableTime := time.Since(startTime) - ttl; remaining.TTL < 0 && availableTime < ttl-electionTimeout {
 			h.t.Errorf("a lease with TTL %v expired after %v in which it could be renewed", ttl, availableTime)
 		}
@@ -100,7 +101,7 @@ func TestTrustDiskAfterPowerLossWithMemberDown(t *testing.T) {
 			h.logStep("trust the disk of %s", replica.Name)
 			replica.Stop()
 			_, err := cluster.RunQuorate("recover", "trust-disk", "--data-dir", replica.DataDirectory, "--witness-dir", replica.WitnessDirectory)
-			requireNoError(h.t, err)
+			testutil.RequireNoError(h.t, err)
 			replica.Start()
 		}
 		h.waitForWrites(survivors...)

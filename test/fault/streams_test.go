@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -24,11 +25,11 @@ func newTimeoutContext(t testing.TB) context.Context {
 
 func openWatch(t testing.TB, endpoint *cluster.Endpoint, key string, startRevision int64) etcdserverpb.Watch_WatchClient {
 	stream, err := etcdserverpb.NewWatchClient(endpoint.NewClient().ActiveConnection()).Watch(newTimeoutContext(t))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	create := &etcdserverpb.WatchCreateRequest{Key: []byte(key), StartRevision: startRevision}
-	requireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}))
+	testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}))
 	_, err = stream.Recv()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return stream
 }
 
@@ -36,7 +37,7 @@ func openWatch(t testing.TB, endpoint *cluster.Endpoint, key string, startRevisi
 func receiveVersions(t testing.TB, stream etcdserverpb.Watch_WatchClient, version, lastVersion int64) (reachedVersion, compactRevision int64) {
 	for version < lastVersion {
 		response, err := stream.Recv()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if response.Canceled {
 			if response.CompactRevision <= 0 || response.CancelReason == "" {
 				t.Fatalf("the cut-off %v is not explicit", response)
@@ -109,9 +110,9 @@ func TestStreamsOnCutOffReplicaEnd(t *testing.T) {
 			// The stock client opens its keepalive stream on the target, and only then learns of the other replicas.
 			client := target.NewClient()
 			lease, err := client.Grant(ctx, ttlSeconds)
-			requireNoError(h.t, err)
+			testutil.RequireNoError(h.t, err)
 			renewals, err := client.KeepAlive(ctx, lease.ID)
-			requireNoError(h.t, err)
+			testutil.RequireNoError(h.t, err)
 			<-renewals
 			client.SetEndpoints(h.GetEndpoints()...)
 			isLost := make(chan struct{})

@@ -31,7 +31,7 @@ var mutations = []mutation{
 	},
 	{
 		"vote is sent before it is saved", "internal/raft/election.go",
-		"n.sendAfterSave(response)", "n.send(response)",
+		"n.sendAfterSave(response)", "n.queueMessage(response)",
 		selectSchedule("VoteIsDurableBeforeItCounts"),
 	},
 	{

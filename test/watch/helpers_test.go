@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -27,17 +28,6 @@ func newContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-// requireResult returns a function that fails the test on err.
-func requireResult[T any](result T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return result
-	}
 }
 
 // runDirectAndProxied runs test against a single replica, and against a proxy of one.
@@ -55,7 +45,7 @@ func runDirectAndProxied(t *testing.T, flags []string, test func(*testing.T, *cl
 
 func putKey(t *testing.T, client *clientv3.Client, key, value string, options ...clientv3.OpOption) (revision int64) {
 	t.Helper()
-	return requireResult(client.Put(newContext(t), key, value, options...))(t).Header.Revision
+	return testutil.RequireResult(client.Put(newContext(t), key, value, options...))(t).Header.Revision
 }
 
 // startLoad writes under loadPrefix until the returned function is called. Failed writes are allowed.
@@ -134,13 +124,13 @@ func openRawWatch(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint, 
 	t.Helper()
 	config := c.BuildClientConfig(endpoint.ClientAddress)
 	config.DialOptions = append(config.DialOptions, grpc.WithInitialWindowSize(1<<16))
-	client := requireResult(clientv3.New(config))(t)
+	client := testutil.RequireResult(clientv3.New(config))(t)
 	t.Cleanup(func() { client.Close() })
-	stream := requireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(newContext(t)))(t)
+	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(newContext(t)))(t)
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}); err != nil {
 		t.Fatal(err)
 	}
-	if response := requireResult(stream.Recv())(t); !response.Created || response.Canceled {
+	if response := testutil.RequireResult(stream.Recv())(t); !response.Created || response.Canceled {
 		t.Fatalf("received %v, expected a created response", response)
 	}
 	return stream
@@ -150,13 +140,13 @@ func waitForMetric(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint,
 	t.Helper()
 	pattern := regexp.MustCompile("(?m)^" + regexp.QuoteMeta(name) + " (.+)$")
 	cluster.WaitUntil(t, name+" has its value", func() error {
-		response := requireResult(c.NewHTTPClient().Get(endpoint.GetURL("/metrics")))(t)
+		response := testutil.RequireResult(c.NewHTTPClient().Get(endpoint.GetURL("/metrics")))(t)
 		defer response.Body.Close()
-		match := pattern.FindSubmatch(requireResult(io.ReadAll(response.Body))(t))
+		match := pattern.FindSubmatch(testutil.RequireResult(io.ReadAll(response.Body))(t))
 		if match == nil {
 			t.Fatalf("%s has no metric %s", endpoint.Name, name)
 		}
-		if value := requireResult(strconv.ParseFloat(string(match[1]), 64))(t); value != expected {
+		if value := testutil.RequireResult(strconv.ParseFloat(string(match[1]), 64))(t); value != expected {
 			return fmt.Errorf("value is %v, expected %v", value, expected)
 		}
 		return nil
@@ -166,7 +156,7 @@ func waitForMetric(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint,
 // findUpstream returns the replica that answers the calls of client, a client of a proxy.
 func findUpstream(t *testing.T, c *cluster.Cluster, client *clientv3.Client) *cluster.Replica {
 	t.Helper()
-	members := requireResult(client.MemberList(newContext(t)))(t)
+	members := testutil.RequireResult(client.MemberList(newContext(t)))(t)
 	for _, member := range members.Members {
 		for _, replica := range c.Replicas {
 			if member.ID == members.Header.MemberId && member.Name == replica.Name {
@@ -229,7 +219,7 @@ func startIsolatableCluster(t *testing.T) (c *cluster.Cluster, isolate func(*clu
 	for _, replica := range c.Replicas {
 		address := net.JoinHostPort(replica.Host, strconv.Itoa(cluster.PeerPort+1))
 		replica.Arguments = append(replica.Arguments, "--listen-peer", address)
-		listener := requireResult(net.Listen("tcp", replica.PeerAddress))(t)
+		listener := testutil.RequireResult(net.Listen("tcp", replica.PeerAddress))(t)
 		t.Cleanup(func() { listener.Close() })
 		go func() {
 			for dialer, err := listener.Accept(); err == nil; dialer, err = listener.Accept() {

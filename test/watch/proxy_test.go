@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -29,8 +30,8 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			c, isolate := startIsolatableCluster(t)
 			proxy := c.StartProxy()
 			client, ctx := proxy.NewClient(), newContext(t)
-			lease := requireResult(client.Grant(ctx, leaseTTLSeconds))(t)
-			renewals := requireResult(client.KeepAlive(ctx, lease.ID))(t)
+			lease := testutil.RequireResult(client.Grant(ctx, leaseTTLSeconds))(t)
+			renewals := testutil.RequireResult(client.KeepAlive(ctx, lease.ID))(t)
 			revision := putKey(t, client, "worker", "", clientv3.WithLease(lease.ID))
 			followers := []*follower{startFollower(t, client, revision+1), startFollower(t, proxy.NewClient(), revision+1)}
 			raw := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte(loadPrefix + "last")})
@@ -50,7 +51,7 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			}
 			faultEnd := time.After(faultDuration)
 			// The read is sent to the failed replica first.
-			requireResult(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("worker")}))(t)
+			testutil.RequireResult(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("worker")}))(t)
 			followers[0].waitForEvents(t, 20)
 			for isFaulty := true; isFaulty; {
 				select {
@@ -79,10 +80,10 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			for _, f := range followers {
 				f.waitForRevision(t, revision)
 			}
-			if response := requireResult(raw.Recv())(t); len(response.Events) != 1 {
+			if response := testutil.RequireResult(raw.Recv())(t); len(response.Events) != 1 {
 				t.Errorf("a stream that never reconnects received %v, expected one event", response)
 			}
-			if response := requireResult(client.Get(ctx, "worker"))(t); response.Count != 1 {
+			if response := testutil.RequireResult(client.Get(ctx, "worker"))(t); response.Count != 1 {
 				t.Error("the leased key expired")
 			}
 		})
@@ -114,7 +115,7 @@ func TestLaggingProxyEndsWatchesExplicitly(t *testing.T) {
 	proxy, client := c.StartProxy("--compression", "none"), c.NewClient()
 	stream := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte("a")})
 	revision := putKey(t, client, "a", "")
-	requireResult(stream.Recv())(t)
+	testutil.RequireResult(stream.Recv())(t)
 	proxy.Pause()
 	for range 40 {
 		putKey(t, client, "a", strings.Repeat("v", 100<<10))
@@ -138,9 +139,9 @@ func TestIdleWatchSurvivesCompactionAndFailover(t *testing.T) {
 			break
 		}
 	}
-	requireResult(client.Compact(ctx, revision))(t)
+	testutil.RequireResult(client.Compact(ctx, revision))(t)
 	findUpstream(t, c, client).Kill()
-	requireResult(client.Get(ctx, "other"))(t)
+	testutil.RequireResult(client.Get(ctx, "other"))(t)
 	putKey(t, client, "idle", "")
 	for response := range idle {
 		if len(response.Events) == 1 {
@@ -208,7 +209,7 @@ func TestWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
 	frozen.Pause()
 	_, err := client.Put(newContext(t), "a", "")
 	// If the proxy moved before the write arrived, the write succeeded; either way it was sent once.
-	response := requireResult(client.Get(newContext(t), "a"))(t)
+	response := testutil.RequireResult(client.Get(newContext(t), "a"))(t)
 	if isWritten := response.Count == 1; isWritten != (err == nil) {
 		t.Fatalf("put returned %v, and the key has %d versions", err, response.Count)
 	}
@@ -220,8 +221,8 @@ func TestOtherCallsPassThroughWithTLS(t *testing.T) {
 	proxy := c.StartProxy()
 	client, ctx := proxy.NewClient(), newContext(t)
 	locks := v3lockpb.NewLockClient(client.ActiveConnection())
-	firstLease, secondLease := requireResult(client.Grant(ctx, 60))(t).ID, requireResult(client.Grant(ctx, 60))(t).ID
-	held := requireResult(locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(firstLease)}))(t)
+	firstLease, secondLease := testutil.RequireResult(client.Grant(ctx, 60))(t).ID, testutil.RequireResult(client.Grant(ctx, 60))(t).ID
+	held := testutil.RequireResult(locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(firstLease)}))(t)
 	queued := client.Watch(ctx, "job/", clientv3.WithPrefix())
 	results := make(chan error, 1)
 	go func() {
@@ -229,11 +230,11 @@ func TestOtherCallsPassThroughWithTLS(t *testing.T) {
 		results <- err
 	}()
 	<-queued
-	requireResult(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
+	testutil.RequireResult(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
 	if err := <-results; err != nil {
 		t.Fatal(err)
 	}
-	if response := requireResult(client.KeepAliveOnce(ctx, secondLease))(t); response.TTL != 60 {
+	if response := testutil.RequireResult(client.KeepAliveOnce(ctx, secondLease))(t); response.TTL != 60 {
 		t.Errorf("renewal has TTL %d, expected 60", response.TTL)
 	}
 	if _, err := client.KeepAliveOnce(ctx, 1); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
@@ -241,10 +242,10 @@ func TestOtherCallsPassThroughWithTLS(t *testing.T) {
 	}
 
 	// The proxy's certificate names root, but its clients must not act as root.
-	requireResult(client.UserAdd(ctx, "root", "password"))(t)
-	requireResult(client.UserGrantRole(ctx, "root", "root"))(t)
-	requireResult(client.AuthEnable(ctx))(t)
-	requireResult(c.NewClient().Get(ctx, "a"))(t)
+	testutil.RequireResult(client.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.AuthEnable(ctx))(t)
+	testutil.RequireResult(c.NewClient().Get(ctx, "a"))(t)
 	if _, err := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 		t.Errorf("read without a token returned %v, expected %v", err, rpctypes.ErrGRPCUserEmpty)
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -22,7 +23,7 @@ func TestOptionsAndProgress(t *testing.T) {
 		plain := client.Watch(ctx, "a")
 		deletes := client.Watch(ctx, "a", clientv3.WithFilterPut(), clientv3.WithPrevKV())
 		putKey(t, client, "a", "2")
-		requireResult(client.Delete(ctx, "a"))(t)
+		testutil.RequireResult(client.Delete(ctx, "a"))(t)
 		if events := (<-deletes).Events; len(events) != 1 || events[0].Type != clientv3.EventTypeDelete || string(events[0].PrevKv.Value) != "2" {
 			t.Fatalf("received %v, expected the delete of value 2", events)
 		}
@@ -72,7 +73,7 @@ func TestCatchUpAndCompaction(t *testing.T) {
 		}
 		stopLoad()
 		revision = putKey(t, client, loadPrefix, "")
-		requireResult(client.Compact(newContext(t), revision))(t)
+		testutil.RequireResult(client.Compact(newContext(t), revision))(t)
 		if response := <-client.Watch(newContext(t), "other", clientv3.WithRev(3)); response.CompactRevision != revision || !errors.Is(response.Err(), rpctypes.ErrCompacted) {
 			t.Fatalf("received %+v, expected compaction at revision %d", response, revision)
 		}
@@ -87,7 +88,7 @@ func TestCatchUpAndCompaction(t *testing.T) {
 func readUntilCanceled(t *testing.T, stream pb.Watch_WatchClient, nextRevision int64) {
 	t.Helper()
 	for {
-		response := requireResult(stream.Recv())(t)
+		response := testutil.RequireResult(stream.Recv())(t)
 		for _, event := range response.Events {
 			if event.Kv.ModRevision != nextRevision {
 				t.Fatalf("received revision %d, expected %d", event.Kv.ModRevision, nextRevision)
@@ -121,18 +122,18 @@ func TestPermissionsApplyPerUser(t *testing.T) {
 	runDirectAndProxied(t, nil, func(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint) {
 		admin, ctx := endpoint.NewClient(), newContext(t)
 		for _, name := range []string{"root", "reader", "stranger"} {
-			requireResult(admin.UserAdd(ctx, name, "password"))(t)
-			requireResult(admin.RoleAdd(ctx, name))(t)
-			requireResult(admin.UserGrantRole(ctx, name, name))(t)
+			testutil.RequireResult(admin.UserAdd(ctx, name, "password"))(t)
+			testutil.RequireResult(admin.RoleAdd(ctx, name))(t)
+			testutil.RequireResult(admin.UserGrantRole(ctx, name, name))(t)
 		}
 		for _, key := range []string{"a", "b"} {
-			requireResult(admin.RoleGrantPermission(ctx, "reader", key, "", clientv3.PermissionType(clientv3.PermRead)))(t)
+			testutil.RequireResult(admin.RoleGrantPermission(ctx, "reader", key, "", clientv3.PermissionType(clientv3.PermRead)))(t)
 		}
-		requireResult(admin.AuthEnable(ctx))(t)
+		testutil.RequireResult(admin.AuthEnable(ctx))(t)
 		logIn := func(name string) *clientv3.Client {
 			config := c.BuildClientConfig(endpoint.ClientAddress)
 			config.Username, config.Password = name, "password"
-			client := requireResult(clientv3.New(config))(t)
+			client := testutil.RequireResult(clientv3.New(config))(t)
 			t.Cleanup(func() { client.Close() })
 			return client
 		}
@@ -146,7 +147,7 @@ func TestPermissionsApplyPerUser(t *testing.T) {
 		rootWatch := root.Watch(ctx, "a", clientv3.WithRev(2))
 		revoked, kept := reader.Watch(ctx, "a", clientv3.WithRev(2)), reader.Watch(ctx, "b", clientv3.WithRev(2))
 		expectDenied(logIn("stranger").Watch(ctx, "a"))
-		requireResult(root.RoleRevokePermission(ctx, "reader", "a", ""))(t)
+		testutil.RequireResult(root.RoleRevokePermission(ctx, "reader", "a", ""))(t)
 		putKey(t, root, "a", "")
 		putKey(t, root, "b", "")
 		expectDenied(revoked)
