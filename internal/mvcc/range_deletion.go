@@ -214,18 +214,21 @@ func (s *state) visitDeletionEvents(d *rangeDeletion, event *Event, visit func(*
 // visitParts visits the nonempty parts of bounds before, within and after the remainder of a pending
 // deletion, each with the reader for it, until visit returns false. No tree node that lies
 // entirely in one of the outer parts counts a hidden key.
-func (r *reader) visitParts(bounds keyRange, visit func(reader, keyRange) bool) bool {
+func (r *reader) visitParts(bounds keyRange, visit func(reader, keyRange) bool) {
 	d := r.state.pendingDeletion.Load()
 	if d == nil || d.firstSequence >= r.endSequence {
-		return visit(*r, bounds)
+		visit(*r, bounds)
+		return
 	}
-	remainder := d.getRemainder()
-	inner, isEmpty := bounds.intersect(remainder)
+	inner, isEmpty := bounds.intersect(d.getRemainder())
 	if isEmpty {
-		return visit(*r, bounds)
+		visit(*r, bounds)
+		return
 	}
-	innerReader := reader{r.state, r.endSequence, d.firstSequence}
-	return (bytes.Equal(bounds.start, inner.start) || visit(*r, keyRange{bounds.start, inner.start})) &&
-		visit(innerReader, inner) &&
-		(bytes.Equal(bounds.end, inner.end) || visit(*r, keyRange{inner.end, bounds.end}))
+	if !bytes.Equal(bounds.start, inner.start) && !visit(*r, keyRange{bounds.start, inner.start}) {
+		return
+	}
+	if visit(reader{r.state, r.endSequence, d.firstSequence}, inner) && !bytes.Equal(bounds.end, inner.end) {
+		visit(*r, keyRange{inner.end, bounds.end})
+	}
 }
