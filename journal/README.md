@@ -7,8 +7,10 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 |---|---|---|
 | Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
 | | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
+| | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
+| | [faults](faults.md) | What real processes under faults showed |
 | Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
 | | [snapshots](snapshots.md) | Incremental files and pacing |
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |
@@ -17,6 +19,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
+| | [threading](threading.md) | Dedicated threads, pacing and core binding |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, catch-up, coalescing and cut-offs |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
