@@ -29,7 +29,7 @@ func TestKubernetesStorageSuite(t *testing.T) {
 	requireSuccess(t, "cp", "testdata/kubernetes/test_server.go", directory+"/pkg/storage/etcd3/testserver/")
 	requireSuccess(t, "go", "-C", directory, "work", "init", ".", root)
 
-	command := exec.Command("go", "test", "-trimpath", "-vet=off", "-count=1", "-v", "-timeout=15m", "./pkg/storage/etcd3")
+	command := exec.Command("go", "test", "-vet=off", "-count=1", "-v", "-timeout=15m", "./pkg/storage/etcd3")
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	if err != nil {

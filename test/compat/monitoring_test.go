@@ -28,7 +28,8 @@ func TestPrometheusAcceptsMetricsAndAlertRules(t *testing.T) {
 
 // TestPageInChromium stores a screenshot at the path in UI_SCREENSHOT, if that is set.
 func TestPageInChromium(t *testing.T) {
-	c := startCluster(t)
+	// The stalled watcher must not be cut off before the browser has started.
+	c := startCluster(t, "--watch-stall-timeout=10m")
 	leader := c.WaitForLeader()
 	c.ListReplicasExcept(leader)[0].Kill()
 	client := leader.NewClient()

@@ -15,9 +15,9 @@ import (
 
 const programTimeout = 3 * time.Minute
 
-func startCluster(t *testing.T) *cluster.Cluster {
+func startCluster(t *testing.T, flags ...string) *cluster.Cluster {
 	t.Parallel()
-	return cluster.Start(t, cluster.Options{ReplicaCount: 5})
+	return cluster.Start(t, cluster.Options{ReplicaCount: 5, Flags: flags})
 }
 
 // runProgram returns the combined output of a program, which the error also holds.
