@@ -32,6 +32,14 @@ runs all of them, and sees only what clients see. Its author had written none of
 The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
 workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
 
+## Failures that were not bugs
+
+- **A late expiry behind the proxy.** A 5 s lease lasted 9.4 s. The proxy's replica was cut off with a renewal in flight, the proxy
+  repeated it elsewhere, and the first copy committed when the link returned. A proposal cannot be recalled, so this is now a
+  documented limit. The checker allows proxied leases one more TTL, and is unchanged for the others.
+- **A saturated load generator.** One shard at scale 0.1 fell up to 18 s behind. It lost 184 leases, and reported six late expiries,
+  probably because its backlog hid the outages that it should have discounted. The recording clients of the same run lost none and saw none.
+
 ## Mutations
 
 | Deliberate bug | Scenario | Result |

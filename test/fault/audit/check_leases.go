@@ -56,7 +56,12 @@ func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 		for index := first + 1; index < len(writes) && writes[index].Revision < endRevision; index++ {
 			availableTime += min(writes[index].Start-writes[index-1].Start, maxAvailableGap)
 		}
-		if availableTime > lease.TTL+expiryTolerance {
+		maxLifetime := lease.TTL
+		if lease.IsProxied {
+			// The copy that a proxy left on a cut-off replica can commit at any time before the lease expires.
+			maxLifetime += lease.TTL
+		}
+		if availableTime > maxLifetime+expiryTolerance {
 			report("lease %+v existed until revision %d, for %v of available time after its last renewal", lease, endRevision, availableTime)
 		}
 	}

@@ -117,6 +117,7 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"early-expiry", "early deletion", func(h *History) { h.Changes[7].ReceiveTime = 12*second - 1 }},
 		{"early-expiry", "early refusal of a renewal", func(h *History) { h.Leases[0].NotFoundTime = 11 * second }},
 		{"late-expiry", "late deletion", func(h *History) { addWrites(h, 50, time.Millisecond) }},
+		{"late-expiry", "late deletion behind a proxy", func(h *History) { h.Leases[0].IsProxied = true; addWrites(h, 70, time.Millisecond) }},
 		{"live-leases", "lost lease", func(h *History) { h.Leases[0].IsLive, h.Leases[0].StopTime = true, 20*second }},
 		{"minority-refusal", "read without a lease", func(h *History) { h.Isolations[0].ReadGrace = 0 }},
 		{"minority-refusal", "renewal", func(h *History) { h.Operations[2].Kind = Renew }},

@@ -116,6 +116,8 @@ type Lease struct {
 	RenewalStart, RenewalEnd time.Duration
 	// HasUnknownRenewal is true if a renewal may have taken effect after RenewalEnd.
 	HasUnknownRenewal bool
+	// IsProxied is true if the renewals went through a proxy, which repeats them at a failover.
+	IsProxied bool
 	// NotFoundTime is when a renewal was answered with "not found". RevokeTime is when a revocation was sent. Zero means never.
 	NotFoundTime, RevokeTime time.Duration
 	// IsLive is true if the owner tried to renew until the workload stopped, at StopTime.

@@ -54,6 +54,7 @@ func (r *Recorder) grantLease(target endpoint, ttl time.Duration) *leaseOwner {
 	owner := &leaseOwner{recorder: r, record: Lease{
 		ID: int64(response.ID), Key: fmt.Sprintf("%slease/%x", r.prefix, response.ID),
 		TTL: time.Duration(response.TTL) * time.Second, RenewalStart: startTime, RenewalEnd: r.ReadClock(),
+		IsProxied: slices.Contains(r.config.Proxies, target.name),
 	}}
 	if _, err = target.Put(ctx, owner.record.Key, "", clientv3.WithLease(response.ID)); err != nil {
 		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
