@@ -12,8 +12,12 @@ import (
 
 const (
 	// maxPacedSeconds makes the rate follow the write load: the more has changed, the faster it is saved.
-	maxPacedSeconds   = 20
-	unpacedWriteBytes = 1 << 20
+	maxPacedSeconds = 20
+	// New data beyond toleratedBacklogBytes is saved within backlogSeconds. Under a sustained load the
+	// rate settles at that of the load either way, but with less log to replay at a restart.
+	toleratedBacklogBytes = 256 << 20
+	backlogSeconds        = 3
+	unpacedWriteBytes     = 1 << 20
 	// removalCostBytes is charged to the pacer for the removal of one file.
 	removalCostBytes = 128 << 10
 )
@@ -47,7 +51,11 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 
 	bytesPerSecond, writeBytes := int64(0), unpacedWriteBytes
 	if isPaced {
-		bytesPerSecond, writeBytes = max(s.bytesPerSecond, int64(newBytes/maxPacedSeconds)), vfs.PacedWriteBytes
+		bytesPerSecond, writeBytes = max(s.bytesPerSecond, computePacedRate(newBytes)), vfs.PacedWriteBytes
+	}
+	// Small writes protect the WAL's latency, but cannot keep up with a bulk load.
+	if newBytes > 2*toleratedBacklogBytes {
+		writeBytes = unpacedWriteBytes
 	}
 	pacer, buffer := vfs.NewPacer(s.fileSystem, bytesPerSecond), vfs.AllocateBlocks(min(writeBytes, maxBlobBytes))
 	for writtenCount, index := range newIndexes {
@@ -85,6 +93,10 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 	}
 	s.removeBlobs(ctx, pacer, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
 	return nil
+}
+
+func computePacedRate(newBytes int) (bytesPerSecond int64) {
+	return int64(max(newBytes/maxPacedSeconds, (newBytes-toleratedBacklogBytes)/backlogSeconds))
 }
 
 // writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.

@@ -230,3 +230,11 @@ func TestReadDoesNotAllocateDeclaredLengths(t *testing.T) {
 		}
 	}
 }
+
+func TestPacedRateBoundsSaveTime(t *testing.T) {
+	for newBytes, expectedSeconds := range map[int]int64{200 << 20: maxPacedSeconds, 512 << 20: 6, 2 << 30: 3} {
+		if seconds := int64(newBytes) / computePacedRate(newBytes); seconds != expectedSeconds {
+			t.Errorf("saving %d bytes takes %d s, expected %d s", newBytes, seconds, expectedSeconds)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -171,4 +172,39 @@ func TestLeaseExpiresNoEarlierThanItsTTL(t *testing.T) {
 	if elapsed := time.Since(renewalTime); len(response.Events) != 1 || response.Events[0].Type != clientv3.EventTypeDelete || elapsed < ttl {
 		t.Fatalf("events %v after the renewal are %v, expected one delete after at least %v", elapsed, response.Events, ttl)
 	}
+}
+
+// Each stream stalls on flow control and holds one chunk, so their number is limited.
+func TestUnreadRangeStreamsAreLimited(t *testing.T) {
+	t.Parallel()
+	const maxStreamCount = 1024
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client := c.NewClient()
+	for index := range 40 {
+		putValue(t, client, fmt.Sprint("k", index), strings.Repeat("x", 20<<10))
+	}
+	config := c.BuildClientConfig()
+	// A fixed window keeps the client from accepting whole responses.
+	config.DialOptions = append(config.DialOptions, grpc.WithStaticStreamWindowSize(256<<10))
+	slowClient, err := clientv3.New(config)
+	requireEtcdError(t, "connect", err, nil)
+	defer slowClient.Close()
+	kv := pb.NewKVClient(slowClient.ActiveConnection())
+	readFirstChunk := func(ctx context.Context) error {
+		stream, err := kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return rpctypes.Error(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range maxStreamCount {
+		requireEtcdError(t, "stream within the limit", readFirstChunk(ctx), nil)
+	}
+	requireEtcdError(t, "stream beyond the limit", readFirstChunk(ctx), rpctypes.ErrTooManyRequests)
+	putValue(t, client, "other", "1")
+	requireValue(t, client, "other", "1")
+	cancel()
+	testutil.WaitUntil(t, "a stream is admitted again", func() bool { return readFirstChunk(t.Context()) == nil })
 }
