@@ -1,0 +1,95 @@
+# Single operations beside etcd
+
+**Problem.** `fleet` exercises small values on the batched paths. A store that is fast only there would hide slow paths, so each
+operation was timed alone, at several sizes and through each client. The target is 3x etcd's throughput with a p99 no worse,
+and one idle client no slower.
+
+## Results
+
+Five replicas on 3 cores each and the generator on 16 or 17 other cores of one 32-vCPU AMD EPYC VM, over loopback, all on one disk.
+Each figure is the median and range of three alternating runs of 1 to 4 s against etcd 3.7.4. No run had an error or a
+violation. Unless a row says otherwise: 256 B values, 100,000 uniform keys, 100 connections, a closed loop of 1,000 clients
+(256 for `range`, 64 for `watch-catch-up`). Flags in parentheses belong to `compare`. Ratios below the target of 3 are bold.
+
+```sh
+bin/quorate-bench compare --repeats 3 --server-cores 0-14 --client-cores 15-31 -- put --duration 2s --warmup 0.5s + get --duration 2s --warmup 0.5s
+```
+
+| Workload | Quorate, per second | etcd, per second | Ratio | Quorate p99, ms | etcd p99, ms |
+|---|---|---|---|---|---|
+| `put` | 205,000 (184,000-328,000) | 29,500 (20,400-38,400) | 6.9 | 10 (4.67-13.8) | 75.3 (53-134) |
+| `get` | 822,000 (694,000-1,010,000) | 100,000 (93,800-111,000) | 8.2 | 3.13 (1.75-5.31) | 24.1 (22.3-24.7) |
+| `range` | 114,000 (94,300-118,000) | 19,400 (16,300-20,400) | 5.9 | 4.89 (4.7-6.24) | 45.6 (42.8-47.1) |
+| `txn` | 269,000 (181,000-276,000) | 27,000 (22,300-31,000) | 10.0 | 6.66 (5.92-14.8) | 71.7 (67.6-84.5) |
+| `keepalive` | 491,000 (470,000-524,000) | 52,500 (42,200-60,500) | 9.4 | 3.23 (2.99-3.54) | 45.8 (40.2-56.3) |
+| `lock` (acquisitions) | 519 (488-523) | 134 (134-184) | 3.9 | 1,950 (1,930-2,060) | 5,770 (4,950-6,030) |
+| `watch-catch-up` (deliveries) | 18,800,000 (17,200,000-22,200,000) | 482,000 (445,000-501,000) | 39.0 | 153 (132-212) | 2,920 (2,720-2,980) |
+| `put --client stock` | 200,000 (174,000-220,000) | 31,100 (25,300-37,500) | 6.4 | 14.5 (12.9-15.2) | 69.6 (58.1-80.4) |
+| `get --client stock` | 286,000 (256,000-311,000) | 76,800 (62,000-109,000) | 3.7 | 14.3 (13.4-16.2) | 33.3 (22.5-50.4) |
+| `range --client stock` | 87,000 (83,400-97,400) | 17,400 (14,200-21,800) | 5.0 | 11.4 (10.7-11.6) | 44.8 (41.5-47.6) |
+| `txn --client stock` | 204,000 (152,000-221,000) | 24,700 (23,500-31,600) | 8.3 | 14 (13.8-17.4) | 78.8 (64-88.6) |
+| `keepalive --client stock` | 397,000 (298,000-446,000) | 47,800 (41,200-55,600) | 8.3 | 4.64 (3.74-7.17) | 55 (49.9-57.9) |
+| `put --client json --clients 200` | 56,900 (43,900-60,400) | 15,100 (9,830-15,800) | 3.8 | 8.77 (7.84-10.4) | 31.2 (31.1-46.8) |
+| `get --client json --clients 200` | 82,600 (73,900-91,800) | 32,700 (20,700-34,500) | **2.5** | 7.74 (6.88-8.51) | 14.3 (13.4-24.8) |
+| `get --value-size 16` | 826,000 (821,000-869,000) | 107,000 (102,000-134,000) | 7.7 | 2.19 (2.11-2.24) | 22.3 (18.8-22.5) |
+| `put --value-size 16` | 406,000 (392,000-425,000) | 41,300 (39,100-43,000) | 9.8 | 3.81 (3.58-3.9) | 56.1 (53.5-58.9) |
+| `get --hot-keys` | 827,000 (794,000-829,000) | 116,000 (111,000-117,000) | 7.1 | 2.24 (2.13-2.3) | 21.8 (21.1-23.2) |
+| `put --hot-keys` | 306,000 (287,000-336,000) | 37,300 (36,900-39,500) | 8.2 | 5.82 (4.61-5.98) | 62.2 (61.2-67.1) |
+| `get --connections 1` | 344,000 (324,000-346,000) | 57,300 (53,000-57,700) | 6.0 | 5.66 (5.18-5.76) | 38.1 (36.9-41.7) |
+| `put --connections 1` | 267,000 (262,000-271,000) | 33,400 (29,000-35,600) | 8.0 | 5.82 (5.66-6.37) | 55.3 (55.3-66) |
+| `get --connections 60000` (`--processes 4`) | 332,000 (313,000-366,000) | 61,400 (57,300-62,500) | 5.4 | 13.1 (10.6-17.5) | 112 (44.3-140) |
+| `put --connections 60000` (`--processes 4`) | 193,000 (191,000-204,000) | 28,800 (26,600-29,900) | 6.7 | 11.5 (10.6-13.1) | 187 (184-226) |
+| `get` (`--tls`) | 843,000 (818,000-855,000) | 52,200 (50,600-56,400) | 16.1 | 2.22 (2.17-2.64) | 38.4 (36.9-41.2) |
+| `put` (`--tls`) | 324,000 (251,000-324,000) | 25,200 (25,100-27,100) | 12.9 | 4.96 (4.93-9.47) | 76.3 (74.2-81.4) |
+| `get --value-size 1024 --keys 2000000` | 873,000 (869,000-885,000) | 83,900 (72,500-88,600) | 10.4 | 2.22 (2.19-2.3) | 27 (24.7-29.8) |
+| `put --value-size 1024 --keys 2000000` | 208,000 (188,000-212,000) | 26,800 (16,600-28,500) | 7.8 | 10.8 (9.79-18.4) | 87.6 (83.5-140) |
+| `get --value-size 65536 --clients 100 --keys 1000` | 86,300 (85,000-88,600) | 26,900 (25,800-28,500) | 3.2 | 2.43 (2.11-2.72) | 9.79 (9.66-11.7) |
+| `put --value-size 65536 --clients 100 --keys 1000` | 4,940 (4,500-5,200) | 2,420 (1,030-2,640) | **2.0** | 30.1 (29.4-34.3) | 104 (96.8-295) |
+| `get --value-size 1048576 --clients 16 --keys 64` | 5,720 (5,520-5,870) | 4,130 (2,960-4,210) | **1.4** | 5.57 (5.38-5.79) | 15.9 (14.3-41.2) |
+| `put --value-size 1048576 --clients 16 --keys 64` | 251 (243-279) | 171 (73-179) | **1.5** | 135 (113-142) | 219 (194-553) |
+
+One idle client (`--clients 1 --connections 1`), in ms:
+
+| Workload | Quorate p50 | etcd p50 | Quorate p99 | etcd p99 |
+|---|---|---|---|---|
+| `put` | 0.983 (0.943-1.13) | 1.48 (1.43-1.5) | 1.4 (1.35-1.66) | 2.4 (2.16-2.85) |
+| `get` | 0.397 (0.377-0.477) | 0.911 (0.835-0.923) | 0.643 (0.615-0.867) | 1.37 (1.33-1.5) |
+| `keepalive` | 0.911 (0.899-0.935) | 0.433 (0.211-0.471) | 1.33 (1.3-1.38) | 0.663 (0.409-0.763) |
+| `lock` | 1.26 (1.21-2.64) | 2.64 (2.11-3.49) | 1.8 (1.61-11.8) | 4 (2.8-8.03) |
+
+**20 GB on one replica** (5 million keys of 4 KiB, 8 cores, data on tmpfs, one load, etcd not run): loaded in 65 s; `get` 383,000
+(382,000-428,000) a second with a p99 of 5.7 ms; `put` 78,000 with a p99 of 29 ms in one run; 22.4 GiB resident.
+
+**A point read against the TCP floor** (one server on 3 cores, 600 connections, one request per packet, a busy machine), in µs of server CPU:
+
+| Load | Epoll echo | Goroutine echo | `get` | Ratio to epoll |
+|---|---|---|---|---|
+| 68,000/s, a replica's share of `fleet` | 18.7 (17.2-19.8) | 24.2 (22.1-27.9) | 23.5 (22.9-25.1) | 1.3 |
+| Saturated by 600 clients | 9.7 (9.6-12.3) | 18.8 (15.9-20.6) | 22.4 (19.3-23.9) | **2.3** |
+
+```sh
+bin/quorate-bench compare --system floor=echo-server --replicas 1 --server-cores 0-2 --client-cores 3-8 -- echo --connections 600 --requests-per-second 68000 --value-size 128
+bin/quorate-bench run-local --replicas 1 --server-cores 0-2 --client-cores 3-8 -- get --connections 600 --requests-per-second 68000 --value-size 64
+```
+
+Pipelined on 100 connections, a `get` costs the five replicas 9.7 µs against etcd's 97 µs: a tenth, with no margin.
+
+## What the first matrix found
+
+| Gap | Cause | Change | Gain by itself (3 alternating runs, a busy machine) |
+|---|---|---|---|
+| JSON `get` 2.1x, `put` 2.5x | The generated gateway matched routes, copied the request, translated headers and parsed the body twice | Plain key-value POSTs call the method directly | Server CPU per `get` 175 (152-201) → 128 (119-133) µs; per `put` 241 (222-302) → 200 (195-227) µs |
+| 1 MiB `get` 1.1x | A response buffer above 256 KiB was dropped after use, so each read allocated and zeroed 2 MiB | Buffers up to 4 MiB are reused | 1,262 (1,221-1,629) → 883 (878-911) µs; a 2,000-key range 1,188 → 992 µs |
+| Stock `get` 2.0x | Not the server: the client used 8.6 of its 10 cores, and the replicas 6.3 of 15 | 17 client cores | 188,000 → 286,000 a second. The client is still the limit |
+
+## What remains
+
+- **1 MiB `get`, 1.4x.** It moves 6 GB/s. Before the buffer fix, the kernel's send path was 42% of the profile and two copies in user
+  space 27%. Sending straight from the store's slabs would remove those copies, for at most 1.4x more. Not built.
+- **Large `put`, 2.0x and 1.5x.** Both sizes stop near 300 MB/s per replica, and five replicas share one disk. That points to the disk,
+  but it was not profiled, nor measured on separate disks.
+- **JSON `get`, 2.5x.** The rest is `net/http`, `protojson` and a goroutine wake-up per call, which etcd pays too.
+- **One idle `keepalive`, 0.91 against 0.43 ms.** Quorate commits a renewal to a majority's disks before it answers. etcd changes only
+  its leader's memory. This is the price of the durability promise.
+- **A saturated point read, 2.3x the floor.** 78% of that profile is the kernel, and 18% is waking other threads. Why a send costs more
+  here than in the echo server was not found.
