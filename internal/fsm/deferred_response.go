@@ -91,7 +91,7 @@ func (e *executor) takeDeferredResponse(command []byte) *DeferredResponse {
 // ReadDeferredResponse returns the complete response. Apply has checked the permissions.
 func (q *Query) ReadDeferredResponse(deferred *DeferredResponse, budget Budget) ([]byte, error) {
 	e := &q.executor
-	e.reset(true, budget)
+	e.beginRequest(true, budget)
 	e.operationCount, e.deferredScans = 0, deferred.scans
 	if deferred.isTxn {
 		e.completeTxn(deferred.partialResponse)

@@ -82,13 +82,13 @@ type executor struct {
 	deleteVisitor   func(mvcc.KeyValue)
 }
 
-func (e *executor) initialize(machine *Machine) {
+func (e *executor) bindMachine(machine *Machine) {
 	e.machine = machine
 	e.rangeVisitor, e.compareVisitor = e.visitRangeKey, e.visitComparedKey
 	e.previousVisitor, e.deleteVisitor = e.visitPreviousKey, e.visitDeletedKey
 }
 
-func (e *executor) reset(isResponding bool, budget Budget) {
+func (e *executor) beginRequest(isResponding bool, budget Budget) {
 	e.isResponding, e.isOverBudget, e.budget = isResponding, false, budget
 	if cap(e.response) > maxRetainedResponseBytes {
 		e.response = nil

@@ -54,7 +54,7 @@ type Machine struct {
 func New() *Machine {
 	machine := &Machine{store: mvcc.New(), leases: lease.NewTable()}
 	machine.authState.Store(auth.NewState())
-	machine.executor.initialize(machine)
+	machine.executor.bindMachine(machine)
 	return machine
 }
 
@@ -92,7 +92,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 
 // Apply executes a command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
-	m.executor.reset(result != nil, UnlimitedBudget)
+	m.executor.beginRequest(result != nil, UnlimitedBudget)
 	m.executor.inlineKeyCount, m.executor.operationCount = maxInlineKeyCount, 0
 	m.leaseMutex.Lock()
 	err := m.executeCommand(command)

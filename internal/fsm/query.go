@@ -28,13 +28,13 @@ type QueryOptions struct {
 // NewQuery returns a Query on m. Any goroutine may call it.
 func (m *Machine) NewQuery() *Query {
 	query := new(Query)
-	query.executor.initialize(m)
+	query.executor.bindMachine(m)
 	return query
 }
 
 // beginRead must run after the read's revision was chosen.
 func (e *executor) beginRead(options *QueryOptions) (err error) {
-	e.reset(true, options.Budget)
+	e.beginRequest(true, options.Budget)
 	e.header = options.Header
 	e.user, err = e.machine.GetAuthState().ResolveUser(options.Identity)
 	return err
@@ -114,5 +114,5 @@ func (q *Query) ReadTxn(options *QueryOptions, request *wire.TxnRequest) ([]byte
 
 // ReleaseResponse lets the memory of a large response be collected. The response becomes invalid.
 func (q *Query) ReleaseResponse() {
-	q.executor.reset(false, Budget{})
+	q.executor.beginRequest(false, Budget{})
 }

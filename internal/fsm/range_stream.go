@@ -90,7 +90,7 @@ func (q *Query) OpenRangeParts(options *QueryOptions, request wire.RangeRequest)
 // ReadPart returns the next part, which ends at the first key beyond partBytes. The first part follows the last.
 func (q *Query) ReadPart(parts *RangeParts, partBytes int) (part []byte, isLast bool) {
 	e := &q.executor
-	e.reset(true, UnlimitedBudget)
+	e.beginRequest(true, UnlimitedBudget)
 	e.header = parts.header
 	if isLast = e.appendChunk(parts.view, &parts.cursor, partBytes); isLast {
 		parts.cursor = parts.start

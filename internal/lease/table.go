@@ -38,7 +38,7 @@ func DecodeTable(data []byte) (*Table, error) {
 		if record.ID == 0 || table.Find(record.ID) != nil {
 			return nil, fmt.Errorf("decode leases: ID %x is zero or occurs twice", record.ID)
 		}
-		table.insert(record)
+		table.insertRecord(record)
 	}
 	return table, nil
 }
@@ -50,10 +50,10 @@ func (t *Table) Find(id int64) *Lease {
 
 // Grant adds a lease whose id is not in use.
 func (t *Table) Grant(id, ttlSeconds int64, logTime time.Duration) {
-	t.insert(Record{ID: id, TTLSeconds: ttlSeconds, Deadline: computeDeadline(ttlSeconds, logTime)})
+	t.insertRecord(Record{ID: id, TTLSeconds: ttlSeconds, Deadline: computeDeadline(ttlSeconds, logTime)})
 }
 
-func (t *Table) insert(record Record) {
+func (t *Table) insertRecord(record Record) {
 	lease := &Lease{Record: record}
 	t.leases[record.ID] = lease
 	heap.Push(&t.queue, lease)

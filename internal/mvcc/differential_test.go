@@ -41,16 +41,16 @@ var (
 func (m *storeMachine) runTransaction(t *rapid.T) {
 	transaction := m.store.Begin()
 	// rapid abandons an action by panicking when it runs out of input.
-	defer m.commit(transaction)
+	defer m.commitTransaction(transaction)
 	for range rapid.IntRange(0, 5).Draw(t, "operationCount") {
 		key := keyGenerator.Draw(t, "key")
 		switch rapid.IntRange(0, 11).Draw(t, "operation") {
 		case 0, 1, 2:
 			value := bytes.Repeat([]byte{byte(m.model.revision)}, rapid.IntRange(0, 160).Draw(t, "valueLength"))
-			m.put(transaction, key, value, rapid.Int64().Draw(t, "lease"))
+			m.putKey(transaction, key, value, rapid.Int64().Draw(t, "lease"))
 		case 3:
 			for i := range rapid.IntRange(1, 100).Draw(t, "keyCount") {
-				m.put(transaction, fmt.Appendf(bytes.Clone(key), "%d", i), key, 0)
+				m.putKey(transaction, fmt.Appendf(bytes.Clone(key), "%d", i), key, 0)
 			}
 		case 4:
 			m.deleteRange(transaction, key, endGenerator.Draw(t, "end"))
@@ -120,7 +120,7 @@ func (m *storeMachine) closeViews(t *rapid.T) {
 func (m *storeMachine) compactToBudget(t *rapid.T) {
 	if m.store.HasPendingDeletion() {
 		// The history's size is exact only afterwards.
-		m.compact(m.store.FindCompactionRevision(rapid.Int64Range(0, 4096).Draw(t, "budget")))
+		m.compactHistory(m.store.FindCompactionRevision(rapid.Int64Range(0, 4096).Draw(t, "budget")))
 		return
 	}
 	budget := rapid.Int64Range(0, m.model.getHistoryBytes(m.model.compactRevision)+1).Draw(t, "budget")
@@ -132,7 +132,7 @@ func (m *storeMachine) compactToBudget(t *rapid.T) {
 		expected = 0
 	}
 	checkEqual(t, "FindCompactionRevision", m.store.FindCompactionRevision(budget), expected)
-	m.compact(expected)
+	m.compactHistory(expected)
 }
 
 func (m *storeMachine) maintainStore(t *rapid.T) {
@@ -144,12 +144,12 @@ func (m *storeMachine) maintainStore(t *rapid.T) {
 }
 
 func (m *storeMachine) restoreCapture(t *rapid.T) {
-	m.captures = append(m.captures, capturedModel{m.store.Capture(), m.model.clone(), m.store.GetHash()})
+	m.captures = append(m.captures, capturedModel{m.store.Capture(), m.model.cloneModel(), m.store.GetHash()})
 	if rapid.Bool().Draw(t, "isRestored") {
 		captured := m.captures[len(m.captures)-1-rapid.IntRange(0, len(m.captures)-1).Draw(t, "captureAge")]
 		checkError(t, "Restore", m.store.Restore(captured.BuildImage(), nil), nil)
 		checkEqual(t, "hash after Restore", m.store.GetHash(), captured.hash)
-		m.model = captured.model.clone()
+		m.model = captured.model.cloneModel()
 	}
 }
 
@@ -167,7 +167,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"":                func(*rapid.T) { m.checkContent() },
 			"write":           m.runTransaction,
 			"writeTwice":      func(t *rapid.T) { m.runTransaction(t); m.runTransaction(t) },
-			"compact":         func(t *rapid.T) { m.compact(m.drawRevision(t)) },
+			"compact":         func(t *rapid.T) { m.compactHistory(m.drawRevision(t)) },
 			"compactToBudget": m.compactToBudget,
 			"maintainOnce":    func(*rapid.T) { m.store.Maintain() },
 			"maintain":        m.maintainStore,
@@ -199,9 +199,9 @@ func TestLargeStoreMatchesModel(t *testing.T) {
 				if round%8 == 7 {
 					transaction := h.store.Begin()
 					h.deleteRangeLazily(transaction, nil, noUpperBound)
-					h.commit(transaction)
+					h.commitTransaction(transaction)
 				}
-				h.compact(h.model.revision - random.Int64N(300))
+				h.compactHistory(h.model.revision - random.Int64N(300))
 				for range 5 {
 					bounds := [][]byte{drawKey(), drawKey()}
 					slices.SortFunc(bounds, bytes.Compare)
@@ -235,17 +235,17 @@ func writeRandomly(h *harness, random *rand.Rand, drawKey func() []byte, isGrowi
 		transaction, key := h.store.Begin(), drawKey()
 		switch choice := random.IntN(100); {
 		case choice < 10:
-			h.put(transaction, []byte("/hot"), key, 0)
+			h.putKey(transaction, []byte("/hot"), key, 0)
 		case choice < 12:
 			h.deleteRange(transaction, []byte("/hot"), nil)
 		case isGrowing || choice < 30:
-			h.put(transaction, key, key[random.IntN(len(key)):], random.Int64())
+			h.putKey(transaction, key, key[random.IntN(len(key)):], random.Int64())
 		case choice < 99:
 			h.deleteRange(transaction, key, nil)
 		default:
 			h.deleteRangeLazily(transaction, key, append(bytes.Clone(key[:bytes.LastIndexByte(key, '/')]), '0'))
 		}
-		h.commit(transaction)
+		h.commitTransaction(transaction)
 		h.store.Maintain()
 	}
 }

@@ -81,10 +81,10 @@ func checkRange(t reporter, source rangeReader, keys map[string]KeyValue, key, e
 	checkEqual(t, "found", found, kv.Version != 0)
 }
 
-func (h *harness) put(transaction *Transaction, key, value []byte, lease int64) {
+func (h *harness) putKey(transaction *Transaction, key, value []byte, lease int64) {
 	// The store must copy its arguments, so they are overwritten afterwards.
 	keyCopy, valueCopy := bytes.Clone(key), bytes.Clone(value)
-	checkKeyValue(h.t, "previous", transaction.Put(keyCopy, valueCopy, lease), h.model.put(key, value, lease))
+	checkKeyValue(h.t, "previous", transaction.Put(keyCopy, valueCopy, lease), h.model.putKey(key, value, lease))
 	checkEqual(h.t, "version of an unvisited key that was written again", h.unvisited[string(key)].Version, 0)
 	clear(keyCopy)
 	clear(valueCopy)
@@ -123,14 +123,14 @@ func (h *harness) deleteKeys(transaction *Transaction, key, end []byte, stride i
 	transaction.DeleteKeys(keys)
 }
 
-func (h *harness) commit(transaction *Transaction) {
+func (h *harness) commitTransaction(transaction *Transaction) {
 	checkEqual(h.t, "revision before Commit", h.store.GetRevision(), h.model.revision)
-	checkEqual(h.t, "transaction revision", transaction.GetRevision(), h.model.commit())
+	checkEqual(h.t, "transaction revision", transaction.GetRevision(), h.model.commitTransaction())
 	checkEqual(h.t, "Commit", transaction.Commit(), h.model.revision)
 }
 
-func (h *harness) compact(revision int64) {
-	checkError(h.t, "Compact", h.store.Compact(revision), h.model.compact(revision))
+func (h *harness) compactHistory(revision int64) {
+	checkError(h.t, "Compact", h.store.Compact(revision), h.model.compactHistory(revision))
 }
 
 func (h *harness) openView(revision int64) *View {
@@ -201,7 +201,7 @@ func checkInvariants(t reporter, s *state) {
 	var usedBytes, deadBytes int64
 	allocatedBytes := int64(leafCount*leafBytes) + int64(s.keys.chunkCount)*keyChunkLength*keyEntryBytes
 	for id := uint32(1); id <= s.slabs.lastID; id++ {
-		b := s.slabs.table.get(uint64(id))
+		b := s.slabs.table.getElement(uint64(id))
 		if b == nil {
 			continue
 		}

@@ -51,7 +51,7 @@ type history struct {
 }
 
 func (s *state) getEvent(sequence uint64) *event {
-	return &s.history.chunks.get(sequence / eventChunkLength).events[sequence%eventChunkLength]
+	return &s.history.chunks.getElement(sequence / eventChunkLength).events[sequence%eventChunkLength]
 }
 
 func (s *state) getEventRevision(sequence uint64) int64 {
@@ -65,7 +65,7 @@ func (s *state) getEventRevision(sequence uint64) int64 {
 
 func (s *state) addEventChunk(chunkIndex uint64) *eventChunk {
 	chunk := new(eventChunk)
-	s.history.chunks.set(chunkIndex, chunk)
+	s.history.chunks.setElement(chunkIndex, chunk)
 	s.allocatedBytes.Add(eventChunkBytes)
 	return chunk
 }
@@ -105,7 +105,7 @@ func (s *state) appendEvent(entry *keyEntry, kv *KeyValue, previousBytes int) []
 	}
 	record, cost := s.writeEvent(entry, kv, previousBytes, sequence)
 	h.totalBytes += cost
-	h.chunks.get(sequence / eventChunkLength).endBytes = h.totalBytes
+	h.chunks.getElement(sequence / eventChunkLength).endBytes = h.totalBytes
 	h.nextSequence++
 	return record
 }
@@ -181,7 +181,7 @@ func (s *state) getChunkEnd(chunkIndex uint64) (endSequence uint64, endBytes int
 	if endSequence = (chunkIndex + 1) * eventChunkLength; endSequence >= s.history.nextSequence {
 		return s.history.nextSequence, s.history.totalBytes
 	}
-	if chunk := s.history.chunks.get(chunkIndex); chunk != nil {
+	if chunk := s.history.chunks.getElement(chunkIndex); chunk != nil {
 		return endSequence, chunk.endBytes
 	}
 	return endSequence, s.pendingDeletion.Load().baseBytes

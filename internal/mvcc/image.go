@@ -49,7 +49,7 @@ func (s *Store) Capture() *Capture {
 		chunks: make([][]byte, 0, slabs.lastID),
 	}
 	for id := uint64(1); id <= uint64(slabs.lastID); id++ {
-		if b := slabs.table.get(id); b != nil && b.deadBytes < b.usedBytes {
+		if b := slabs.table.getElement(id); b != nil && b.deadBytes < b.usedBytes {
 			b.isBitmapShared = true
 			capture.chunks = append(capture.chunks, b.data[:b.usedBytes:b.usedBytes])
 			capture.metadata.deadRecords = append(capture.metadata.deadRecords, b.deadRecords)

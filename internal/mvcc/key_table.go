@@ -48,7 +48,7 @@ func (p *keyIDPool) addIDs(ids []keyID) {
 }
 
 func (s *state) getEntry(id keyID) *keyEntry {
-	return &s.keys.chunks.get(uint64(id / keyChunkLength))[id%keyChunkLength]
+	return &s.keys.chunks.getElement(uint64(id / keyChunkLength))[id%keyChunkLength]
 }
 
 func (s *state) getKey(id keyID) []byte { return decodeKey(s.getRecord(s.getEntry(id).getHead())) }
@@ -75,7 +75,7 @@ func (s *state) addKeyChunk() []keyID {
 	if firstID > math.MaxUint32 {
 		panic("mvcc: key count exceeds the 32-bit key ID range")
 	}
-	s.keys.chunks.set(s.keys.chunkCount, new([keyChunkLength]keyEntry))
+	s.keys.chunks.setElement(s.keys.chunkCount, new([keyChunkLength]keyEntry))
 	s.keys.chunkCount++
 	s.allocatedBytes.Add(keyChunkLength * keyEntryBytes)
 	ids := make([]keyID, 0, keyChunkLength)

@@ -102,7 +102,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 			budget -= s.expireTombstone(e.record)
 		}
 		if h.firstSequence++; h.firstSequence%eventChunkLength == 0 {
-			h.chunks.trim(h.firstSequence/eventChunkLength - 1)
+			h.chunks.trimPages(h.firstSequence/eventChunkLength - 1)
 			s.allocatedBytes.Add(-eventChunkBytes)
 		}
 		s.cleaner.isSearchDue = true
@@ -155,7 +155,7 @@ func (s *state) isCleanable(b *slab) bool {
 func (s *state) inspectNextSlab() {
 	c := &s.cleaner
 	if c.searchID <= s.slabs.lastID {
-		b := s.slabs.table.get(uint64(c.searchID))
+		b := s.slabs.table.getElement(uint64(c.searchID))
 		c.searchID++
 		if b != nil && s.isCleanable(b) && (c.candidate == nil || b.deadBytes*c.candidate.usedBytes > c.candidate.deadBytes*b.usedBytes) {
 			c.candidate = b

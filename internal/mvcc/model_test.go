@@ -15,11 +15,11 @@ type model struct {
 
 func newModel() *model { return &model{revision: 1, keys: map[string]KeyValue{}} }
 
-func (m *model) clone() *model {
+func (m *model) cloneModel() *model {
 	return &model{m.revision, m.compactRevision, maps.Clone(m.keys), slices.Clone(m.events)}
 }
 
-func (m *model) put(key, value []byte, lease int64) KeyValue {
+func (m *model) putKey(key, value []byte, lease int64) KeyValue {
 	previous, found := m.keys[string(key)]
 	kv := KeyValue{key, value, m.revision + 1, m.revision + 1, previous.Version + 1, lease}
 	if found {
@@ -39,14 +39,14 @@ func (m *model) deleteRange(key, end []byte) []KeyValue {
 	return deleted
 }
 
-func (m *model) commit() int64 {
+func (m *model) commitTransaction() int64 {
 	if len(m.events) > 0 {
 		m.revision = max(m.revision, m.events[len(m.events)-1].ModRevision)
 	}
 	return m.revision
 }
 
-func (m *model) compact(revision int64) error {
+func (m *model) compactHistory(revision int64) error {
 	switch {
 	case revision <= m.compactRevision:
 		return ErrCompacted

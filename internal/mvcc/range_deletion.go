@@ -163,7 +163,7 @@ func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
 }
 
 func (s *state) isEventWritten(sequence uint64) bool {
-	chunk := s.history.chunks.get(sequence / eventChunkLength)
+	chunk := s.history.chunks.getElement(sequence / eventChunkLength)
 	return chunk != nil && chunk.events[sequence%eventChunkLength].record != 0
 }
 
@@ -173,7 +173,7 @@ func (s *state) writeReservedTombstone(d *pendingDeletion, entry *keyEntry, sequ
 		panic(fmt.Sprintf("mvcc: sequence %d is not a free one of [%d, %d)", sequence, d.firstSequence, d.endSequence))
 	}
 	chunkIndex := sequence / eventChunkLength
-	if s.history.chunks.get(chunkIndex) == nil {
+	if s.history.chunks.getElement(chunkIndex) == nil {
 		s.addEventChunk(chunkIndex).endBytes = d.baseBytes
 	}
 	var previous KeyValue
@@ -194,7 +194,7 @@ func (s *state) endDeletion(d *pendingDeletion) {
 		if offset < uint64(len(d.chunkCosts)) {
 			cost += d.chunkCosts[offset]
 		}
-		h.chunks.get(firstChunk + offset).endBytes += cost
+		h.chunks.getElement(firstChunk + offset).endBytes += cost
 	}
 	if h.totalBytes += cost; s.epoch.Load().firstSequence > d.firstSequence {
 		h.compactedBytes += cost
@@ -220,7 +220,7 @@ func (r *reader) visitParts(bounds keyRange, visit func(reader, keyRange) bool) 
 		visit(*r, bounds)
 		return
 	}
-	inner, isEmpty := bounds.intersect(d.getRemainder())
+	inner, isEmpty := bounds.findIntersection(d.getRemainder())
 	if isEmpty {
 		visit(*r, bounds)
 		return

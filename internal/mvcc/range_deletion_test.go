@@ -20,24 +20,24 @@ func TestPutsDuringPendingDeletionMatchModel(t *testing.T) {
 		h := newHarness(t, smallLimits)
 		transaction := h.store.Begin()
 		for index := 0; index < 2*keyCount; index += 2 {
-			h.put(transaction, getNumberedKey(index), []byte("old"), 0)
+			h.putKey(transaction, getNumberedKey(index), []byte("old"), 0)
 		}
-		h.commit(transaction)
+		h.commitTransaction(transaction)
 		transaction = h.store.Begin()
 		h.deleteRangeLazily(transaction, getNumberedKey(100), getNumberedKey(2*keyCount-100))
-		h.commit(transaction)
+		h.commitTransaction(transaction)
 		checkEqual(t, "unvisited key count", len(h.unvisited), keyCount-100)
 		for step := 0; h.store.HasPendingDeletion(); step++ {
 			transaction = h.store.Begin()
-			h.put(transaction, getNumberedKey(random.IntN(2*keyCount)), []byte("new"), 0)
+			h.putKey(transaction, getNumberedKey(random.IntN(2*keyCount)), []byte("new"), 0)
 			start := random.IntN(2 * keyCount)
 			h.deleteRange(transaction, getNumberedKey(start), getNumberedKey(start+2))
-			h.commit(transaction)
+			h.commitTransaction(transaction)
 			if step%20 == 0 {
 				h.store.Maintain()
 			}
 			if step%100 == 99 && isCompacted {
-				h.compact(h.model.revision - 10)
+				h.compactHistory(h.model.revision - 10)
 			}
 			if step%100 == 0 {
 				h.checkContent()

@@ -275,11 +275,11 @@ func (r *restorer) sumEventCosts() error {
 			previousRevision = revision
 			chunkBytes += r.readEventCost(sequence)
 		}
-		h.chunks.get(chunkIndex).endBytes = chunkBytes
+		h.chunks.getElement(chunkIndex).endBytes = chunkBytes
 		return nil
 	})
 	for i := range uint64(chunkCount) {
-		chunk := h.chunks.get(firstChunk + i)
+		chunk := h.chunks.getElement(firstChunk + i)
 		h.totalBytes += chunk.endBytes
 		chunk.endBytes = h.totalBytes
 	}

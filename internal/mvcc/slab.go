@@ -60,7 +60,7 @@ type slabSet struct {
 
 // getRecord returns a slice that starts with the record at ref.
 func (s *state) getRecord(ref recordRef) []byte {
-	return s.slabs.table.get(uint64(ref.getSlabID())).data[ref.getOffset():]
+	return s.slabs.table.getElement(uint64(ref.getSlabID())).data[ref.getOffset():]
 }
 
 // readRecord decodes the record at ref into kv and returns its exact bytes.
@@ -79,7 +79,7 @@ func (s *state) addSlab(data []byte) *slab {
 	} else {
 		panic(fmt.Sprintf("mvcc: slab count exceeds maxSlabID %d", maxSlabID))
 	}
-	set.table.set(uint64(added.id), added)
+	set.table.setElement(uint64(added.id), added)
 	s.allocatedBytes.Add(int64(len(data)))
 	return added
 }
@@ -124,7 +124,7 @@ func (s *state) writeRecord(sequence uint64, kv *KeyValue) (recordRef, []byte) {
 
 // markRecordDead excludes the record at ref, of size bytes, from later captures.
 func (s *state) markRecordDead(ref recordRef, size int) {
-	owner, recordIndex := s.slabs.table.get(uint64(ref.getSlabID())), ref.getRecordIndex()
+	owner, recordIndex := s.slabs.table.getElement(uint64(ref.getSlabID())), ref.getRecordIndex()
 	if owner.isDead(recordIndex) {
 		panic(fmt.Sprintf("mvcc: record %d of slab %d is already dead", recordIndex, owner.id))
 	}
@@ -154,7 +154,7 @@ func (s *state) retireSlabIfDead(b *slab) {
 // releaseSlab leaves a retired slab to the garbage collector, which keeps it for as long
 // as a caller or an image holds a slice of it.
 func (s *state) releaseSlab(b *slab) {
-	s.slabs.table.set(uint64(b.id), nil)
+	s.slabs.table.setElement(uint64(b.id), nil)
 	s.slabs.freeIDs = append(s.slabs.freeIDs, b.id)
 	s.allocatedBytes.Add(-int64(len(b.data)))
 }

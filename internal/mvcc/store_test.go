@@ -124,8 +124,8 @@ func TestLargeValuesSurviveRestore(t *testing.T) {
 	h := newHarness(t, defaultLimits)
 	for i, size := range []int{10, 3 << 19, 10, 256<<10 - 100, 5 << 20, 3 << 19} {
 		transaction := h.store.Begin()
-		h.put(transaction, []byte{'k', byte(i % 4)}, bytes.Repeat([]byte{byte(i)}, size), 0)
-		h.commit(transaction)
+		h.putKey(transaction, []byte{'k', byte(i % 4)}, bytes.Repeat([]byte{byte(i)}, size), 0)
+		h.commitTransaction(transaction)
 	}
 	checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage(), nil), nil)
 	h.checkContent()
@@ -146,8 +146,8 @@ func TestImportKeepsRevisionsInAnyOrder(t *testing.T) {
 		h.checkContent()
 		checkError(t, "Restore", h.store.Restore(h.store.Capture().BuildImage(), nil), nil)
 		transaction := h.store.Begin()
-		h.put(transaction, []byte("key/7"), nil, 0)
-		h.commit(transaction)
+		h.putKey(transaction, []byte("key/7"), nil, 0)
+		h.commitTransaction(transaction)
 		h.checkContent()
 		hashes = append(hashes, h.store.GetHash())
 	}

@@ -17,14 +17,14 @@ type tableDirectory[T any] struct {
 	pages     []*tablePage[T]
 }
 
-// get returns the element at index, which must have been set and not trimmed.
-func (t *pagedTable[T]) get(index uint64) *T {
+// getElement returns the element at index, which must have been set and not trimmed.
+func (t *pagedTable[T]) getElement(index uint64) *T {
 	directory := t.directory.Load()
 	return directory.pages[index/tablePageLength-directory.firstPage][index%tablePageLength].Load()
 }
 
-// set stores element at index, which must not be below the first index that was set.
-func (t *pagedTable[T]) set(index uint64, element *T) {
+// setElement stores element at index, which must not be below the first index that was set.
+func (t *pagedTable[T]) setElement(index uint64, element *T) {
 	page := index / tablePageLength
 	directory := t.directory.Load()
 	if directory == nil {
@@ -38,9 +38,9 @@ func (t *pagedTable[T]) set(index uint64, element *T) {
 	directory.pages[page-directory.firstPage][index%tablePageLength].Store(element)
 }
 
-// trim removes the element at index, which must be the lowest remaining index.
-func (t *pagedTable[T]) trim(index uint64) {
-	t.set(index, nil)
+// trimPages removes the element at index, which must be the lowest remaining index.
+func (t *pagedTable[T]) trimPages(index uint64) {
+	t.setElement(index, nil)
 	if (index+1)%tablePageLength == 0 {
 		directory := t.directory.Load()
 		t.directory.Store(&tableDirectory[T]{directory.firstPage + 1, directory.pages[1:]})

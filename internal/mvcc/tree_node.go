@@ -74,7 +74,7 @@ func (r keyRange) containsKey(key []byte) bool {
 	return bytes.Compare(key, r.start) >= 0 && (len(r.end) == 0 || bytes.Compare(key, r.end) < 0)
 }
 
-func (r keyRange) intersect(other keyRange) (common keyRange, isEmpty bool) {
+func (r keyRange) findIntersection(other keyRange) (common keyRange, isEmpty bool) {
 	if bytes.Compare(other.start, r.start) > 0 {
 		r.start = other.start
 	}

@@ -60,8 +60,8 @@ func buildSeparator(low, high []byte) []byte {
 	return bytes.Clone(high[:getCommonPrefixLength(low, high)+1])
 }
 
-// dissolveLeaf appends the slots of a leaf that is being replaced to slots, in key order.
-func (s *state) dissolveLeaf(slots []leafSlot, leaf *node) []leafSlot {
+// removeLeaf appends the slots of a leaf that is being replaced to slots, in key order.
+func (s *state) removeLeaf(slots []leafSlot, leaf *node) []leafSlot {
 	for _, slotIndex := range leaf.order.Load().getSlotIndexes() {
 		slots = append(slots, leaf.slots[slotIndex])
 	}
@@ -147,7 +147,7 @@ func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id keyID) 
 		return nil
 	}
 	var buffer [leafCapacity + 1]leafSlot
-	slots := slices.Insert(s.dissolveLeaf(buffer[:0], leaf), position, slot)
+	slots := slices.Insert(s.removeLeaf(buffer[:0], leaf), position, slot)
 	splitIndex := len(slots) / 2
 	if position >= len(slots)-minNodeSize {
 		// Ascending insertions never return to the left leaf, so it stays nearly full.
@@ -203,6 +203,6 @@ func (s *state) mergeNodes(left, right *node, bounds keyRange) []child {
 		return buildParents(slices.Concat(left.branch.Load().children, right.branch.Load().children), bounds.end)
 	}
 	var buffer [2 * leafCapacity]leafSlot
-	slots := s.dissolveLeaf(s.dissolveLeaf(buffer[:0], left), right)
+	slots := s.removeLeaf(s.removeLeaf(buffer[:0], left), right)
 	return s.buildLeaves(slots, len(slots)/2, staleHints, bounds, max(left.changeSequence.Load(), right.changeSequence.Load()))
 }
