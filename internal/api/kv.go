@@ -11,37 +11,23 @@ import (
 
 // RegisterKV adds etcd's KV service to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
-	router.HandleUnary(pb.KV_Range_FullMethodName, backend.refuseUnderOverload(backend.handleRange))
-	router.HandleUnary(pb.KV_Put_FullMethodName, backend.refuseUnderOverload(backend.handlePut))
-	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, backend.refuseUnderOverload(backend.handleDeleteRange))
-	router.HandleUnary(pb.KV_Txn_FullMethodName, backend.refuseUnderOverload(backend.handleTxn))
+	router.HandleUnary(pb.KV_Range_FullMethodName, refuseUnderOverload(backend.handleRange))
+	router.HandleUnary(pb.KV_Put_FullMethodName, refuseUnderOverload(backend.handlePut))
+	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, refuseUnderOverload(backend.handleDeleteRange))
+	router.HandleUnary(pb.KV_Txn_FullMethodName, refuseUnderOverload(backend.handleTxn))
 	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildIntegerWriteHandler(fsm.KindCompact, wire.CompactRevisionField))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
 }
 
 // refuseUnderOverload marks the calls that make room for lease renewals, watches and administration.
-func (b *Backend) refuseUnderOverload(handler rpc.UnaryHandler) rpc.UnaryHandler {
+func refuseUnderOverload(handler rpc.UnaryHandler) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
-		switch {
-		case !batch.ShouldRefuseCall():
-			handler(batch, call, message)
-		case b.reserveRead(nil):
-			b.deferRead(batch, &refusedCall{b, call})
-		default:
+		if batch.ShouldRefuseCall() {
 			call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		} else {
+			handler(batch, call, message)
 		}
 	}
-}
-
-// refusedCall waits for the reads that arrived with it, so that it costs no socket write of its own.
-type refusedCall struct {
-	backend *Backend
-	call    rpc.Call
-}
-
-func (r *refusedCall) executeRead(batch *rpc.Batch, _ error) {
-	r.backend.releaseRead(nil)
-	r.call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {
