@@ -21,6 +21,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
 | | [threading](threading.md) | Dedicated threads, pacing and core binding |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
+| | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
+| | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, catch-up, coalescing and cut-offs |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |

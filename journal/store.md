@@ -81,8 +81,7 @@ slabs, Restore 14 s.
 
 ## Limits
 
-- A range delete is linear and blocks apply: 0.4-0.5 s per million keys. Range tombstones would remove that,
-  at the cost of a second lookup in every read.
+- The range delete measured here blocks apply. Large ones are now lazy: see [slow-requests](slow-requests.md).
 - Writes to cold keys miss the goal of 1 µs: they take several dependent cache misses.
 - While dead and compacted bytes exceed 15% of the records plus 64 MiB, Maintain may take 6 µs more per
   write since its last call, up to 12 ms. Without that, a saturated writer outruns it.
