@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ const (
 	// Timeout bounds every wait of the harness.
 	Timeout          = 60 * time.Second
 	pollInterval     = 20 * time.Millisecond
+	pauseTimeout     = 5 * time.Second
 	printedLineCount = 40
 )
 
@@ -205,8 +207,23 @@ func (p *Process) Stop() {
 	}
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() { p.SendSignal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP and waits until it has taken effect. The kernel delivers it to one thread, and
+// the others go on serving until that one is scheduled. The wait is bounded, because a Resume may overlap it.
+func (p *Process) Pause() {
+	p.SendSignal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(pauseTimeout); p.IsRunning() && !p.isPaused() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// isPaused reports whether every thread has stopped, or is in an uninterruptible call after which it stops.
+func (p *Process) isPaused() bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.GetPID()))
+	return !slices.ContainsFunc(paths, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return bytes.Contains(status, []byte("State:\tR")) || bytes.Contains(status, []byte("State:\tS"))
+	})
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.SendSignal(syscall.SIGCONT) }
