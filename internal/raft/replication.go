@@ -8,8 +8,11 @@ import (
 const (
 	// maxMessageBytes limits the entries of one message, unless a single entry is larger.
 	maxMessageBytes = 1 << 20
-	// recoveryRetentionFactor multiplies the retained log while a follower installs a snapshot.
+	// recoveryRetentionFactor multiplies the retained log from the start of a snapshot transfer
+	// until its follower has caught up. A shorter log would force one transfer after another.
 	recoveryRetentionFactor = 4
+	// recoveryTimeoutFactor election timeouts without a response end that retention.
+	recoveryTimeoutFactor = 10
 )
 
 // progress is the leader's knowledge of one incarnation of a peer.
@@ -40,7 +43,7 @@ type progress struct {
 
 type snapshotTransfer struct {
 	isNeeded, isSending bool
-	// index is that of the last snapshot sent, until the peer has saved it.
+	// index is that of the last snapshot sent, until the peer has caught up with the entries after it.
 	index uint64
 	// retryTime is the earliest start of another transfer.
 	retryTime time.Duration
@@ -90,7 +93,8 @@ func (n *Node) handleAppendResponse(m *Message) {
 	if knownIndex := max(peer.matchIndex, m.Commit); knownIndex > peer.sentIndex {
 		peer.rewindSentIndex(min(knownIndex, n.log.lastIndex))
 	}
-	if peer.matchIndex >= peer.snapshot.index {
+	if peer.snapshot.index != 0 && peer.matchIndex >= peer.snapshot.index &&
+		n.log.countBytes(peer.matchIndex, n.log.lastIndex) <= n.config.RetainedLogBytes/2 {
 		peer.snapshot.index = 0
 	}
 	for _, proposal := range m.Proposals {
@@ -102,7 +106,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 func (n *Node) replicateLog(peer *progress) {
 	hasEntries := peer.sentIndex >= n.log.baseIndex
 	transfer := &peer.snapshot
-	if !n.isResponsive(peer) {
+	if n.now.Boot-peer.contactTime > recoveryTimeoutFactor*n.config.ElectionTimeout {
 		transfer.index = 0
 	}
 	transfer.isNeeded = !hasEntries && !transfer.isSending && n.isResponsive(peer) && n.now.Boot >= transfer.retryTime
