@@ -19,8 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"quorate/internal/cli"
 )
 
@@ -224,20 +222,6 @@ func (p *Process) isPaused() bool {
 	return !slices.ContainsFunc(paths, func(path string) bool {
 		status, _ := os.ReadFile(path)
 		return bytes.Contains(status, []byte("State:\tR")) || bytes.Contains(status, []byte("State:\tS"))
-	})
-}
-
-// WaitForPause waits until every thread has stopped. On a busy machine they run on after Pause.
-func (p *Process) WaitForPause() {
-	p.t.Helper()
-	command, _ := p.getState()
-	WaitUntil(p.t, p.Name+" has stopped", func() error {
-		var info unix.Siginfo
-		err := unix.Waitid(unix.P_PID, command.Process.Pid, &info, unix.WSTOPPED|unix.WNOWAIT|unix.WNOHANG, nil)
-		if err == nil && info.Signo == 0 {
-			return errors.New("a thread is still running")
-		}
-		return err
 	})
 }
 

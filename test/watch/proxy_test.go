@@ -207,7 +207,6 @@ func TestWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
 	client := proxy.NewClient()
 	frozen := findUpstream(t, c, client)
 	frozen.Pause()
-	frozen.WaitForPause()
 	_, err := client.Put(newContext(t), "a", "")
 	// If the proxy moved before the write arrived, the write succeeded; either way it was sent once.
 	response := testutil.RequireResult(client.Get(newContext(t), "a"))(t)
