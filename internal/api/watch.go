@@ -19,7 +19,7 @@ const (
 	// watchIntervalPerWatcher limits one group to 25,000 sends a second.
 	watchIntervalPerWatcher  = 40 * time.Microsecond
 	watchMaxInterval         = 25 * time.Millisecond
-	watchSweepTimePerWatcher = 1500 * time.Nanosecond
+	watchSweepTimePerWatcher = 2200 * time.Nanosecond
 	watchFlushDelay          = 18 * time.Millisecond
 )
 
