@@ -147,7 +147,12 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 
 // adoptIdentity looks for this replica in the newest membership that members report.
 func (t *Transport) adoptIdentity(members []hello) (Identity, error) {
-	newest := slices.MaxFunc(members, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	// An old membership may name a removed member at this address, and an adopted identity is permanent.
+	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
+	if len(loaded) == 0 {
+		return Identity{}, fmt.Errorf("%s is still loading its data", members[0].Name)
+	}
+	newest := slices.MaxFunc(loaded, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
 	for _, remote := range members {
 		if remote.ClusterID != newest.ClusterID {
 			return Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",

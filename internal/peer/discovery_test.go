@@ -84,6 +84,21 @@ func TestEmptyReplicaAdoptsNewestMembership(t *testing.T) {
 	}
 }
 
+func TestEmptyReplicaIgnoresMembershipOfLoadingPeer(t *testing.T) {
+	nodes, old := newNodes(t, 2)
+	current := slices.Clone(old)
+	current[1].ID = 9
+	nodes[0].options.Identity = Identity{ClusterID: testClusterID, MemberID: old[0].ID, Name: old[0].Name, Membership: old}
+	nodes[0].openTransport(t)
+	nodes[1].openEmpty(t, old)
+	nodes[1].requireWaitReason(t, "still loading")
+	nodes[0].updateState(func(state *nodeState) { state.membership = current })
+	nodes[0].Start(nodes[0])
+	if identity, err := nodes[1].discoverIdentity(t); err != nil || identity.MemberID != 9 {
+		t.Fatalf("identity is %+v, %v; expected member 9", identity, err)
+	}
+}
+
 func TestEmptySeedsJoinMemberThatDialsIn(t *testing.T) {
 	nodes, membership := newNodes(t, 3)
 	nodes[0].openEmpty(t, membership[:2])

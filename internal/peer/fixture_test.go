@@ -180,7 +180,7 @@ func (n *testNode) ReportPeerConnected(raft.MemberID) {
 
 func (n *testNode) ReportRemoved() { n.updateState(func(state *nodeState) { state.isRemoved = true }) }
 
-func (n *testNode) GetAppliedMembership() (raft.Membership, uint64) {
+func (n *testNode) GetMembership() (raft.Membership, uint64) {
 	state := n.getState()
 	return state.membership, state.appliedIndex
 }

@@ -34,6 +34,8 @@ type hello struct {
 	Identity
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
+	// IsLoading means that the sender has restarted and not yet read its log, so Membership is the one with which it joined.
+	IsLoading bool `json:"isLoading,omitempty"`
 	// Seeds, ClientAddress and HasData are the sender's Options.
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
@@ -78,9 +80,9 @@ func (t *Transport) buildHello() hello {
 	identity, handler := t.identity, t.handler
 	t.mutex.Unlock()
 	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
-	message.Name = t.options.Name
+	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
 	if handler != nil {
-		message.Membership, message.AppliedIndex = handler.GetAppliedMembership()
+		message.Membership, message.AppliedIndex = handler.GetMembership()
 	}
 	return message
 }

@@ -129,7 +129,7 @@ func (l *link) confirmRemoval() bool {
 	if l.transport.handler.WaitForReadBarrier(ctx) != nil {
 		return false
 	}
-	membership, _ := l.transport.handler.GetAppliedMembership()
+	membership, _ := l.transport.handler.GetMembership()
 	_, isMember := membership.FindMember(l.id)
 	return !isMember
 }

@@ -33,8 +33,8 @@ type Handler interface {
 	ReportPeerConnected(id raft.MemberID)
 	// ReportRemoved means that a peer has confirmed this member's removal.
 	ReportRemoved()
-	// GetAppliedMembership returns the committed membership, and the applied index.
-	GetAppliedMembership() (raft.Membership, uint64)
+	// GetMembership returns the committed membership, and the applied index.
+	GetMembership() (raft.Membership, uint64)
 	// WaitForReadBarrier returns once everything that committed before the call is applied.
 	WaitForReadBarrier(ctx context.Context) error
 }

@@ -33,6 +33,14 @@ func (r *Replica) GetStatus() Status {
 	}
 }
 
+// GetCommittedMembership returns the committed membership. Unlike the applied one, it is current before the log is replayed.
+func (r *Replica) GetCommittedMembership() raft.Membership {
+	r.nodeMutex.Lock()
+	defer r.nodeMutex.Unlock()
+	committed, _ := r.consensus.node.GetMemberships()
+	return committed
+}
+
 // GetTerm returns the current Raft term.
 func (r *Replica) GetTerm() uint64 { return r.term.Load() }
 

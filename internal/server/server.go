@@ -234,7 +234,7 @@ type peerHandler struct {
 	*replica.Replica
 }
 
-func (h peerHandler) GetAppliedMembership() (raft.Membership, uint64) {
-	status := h.GetStatus()
-	return status.Membership, status.AppliedIndex
+func (h peerHandler) GetMembership() (raft.Membership, uint64) {
+	appliedIndex := h.GetStatus().AppliedIndex
+	return h.GetCommittedMembership(), appliedIndex
 }

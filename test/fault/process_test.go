@@ -105,5 +105,10 @@ func TestMembershipChangesAndLeaderTransfer(t *testing.T) {
 		h.removeAndAddMembers(0, replicas[:2]...)
 		// The new members count: the cluster survives the loss of two others.
 		h.stopAndRestart(0, replicas[2:4]...)
+
+		// An empty replica asks peers that are still starting, and must not adopt the ID of its removed predecessor.
+		h.cutPower(h.Replicas...)
+		replicas[0].WipeDisk()
+		replicas[0].Start()
 	})
 }
