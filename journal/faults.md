@@ -26,8 +26,9 @@ runs all of them, and sees only what clients see. Its author had written none of
 | Symptom | Cause | Fix |
 |---|---|---|
 | With three follower disks stalled, a 12 s lease expired after 0.6 s in which it could be renewed | The followers still answered heartbeats, so the leader advanced log time although no renewal could commit | Log time stays within half an election timeout of the committed entry's |
-| A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced. Rebuilding a replica with 1 GB, beside four others on one disk, took 21 s instead of 47 s (one run each) |
+| A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced. Rebuilding a replica with 1 GB, beside four others on one disk, took 21 s instead of 47 s (one run each, and the threading changed between them) |
 | Two scenarios with 1 MiB values crashed a replica, minutes after the peer sockets moved to the consensus thread | The goroutine that drains a backed-up queue could empty it between a write and its flush, and the flush indexed an empty buffer | The flush returns if the queue is empty |
+| After 49 minutes of random faults and a power loss on all replicas, the cluster waited for ever | A replica had lost its identity file. Its peers were still loading and reported the membership with which they had joined, so it adopted the ID of a removed member at its address. The unanimous election needed its real ID | A loading peer's membership is ignored, and a loaded one reports the committed membership, not the applied one. If the only peers that answer have missed the change, it can still happen |
 
 The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
 workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
@@ -39,6 +40,34 @@ workload's clients resend renewals, and those were appended in time. The exit of
   documented limit. The checker allows proxied leases one more TTL, and is unchanged for the others.
 - **A saturated load generator.** One shard at scale 0.1 fell up to 18 s behind. It lost 184 leases, and reported six late expiries,
   probably because its backlog hid the outages that it should have discounted. The recording clients of the same run lost none and saw none.
+
+## Long runs
+
+All ran on 8-core VMs, with one cluster per read mode at once unless noted, and `fleet` at scale 0.05.
+
+| Commit | Run | Result |
+|---|---|---|
+| `112f887` | One hour: 581 faults, 117 million fleet requests, 1.9 million recorded reads and writes, 8.9 million deliveries | No violation, no lease lost |
+| `3ed45ad` | One hour, another seed | Both clusters stopped at the identity bug after 49 minutes, so their histories were not checked |
+| `65913d2` | 40 minutes, 705 faults | No violation. It failed all the same: the fleet lost two leases while its generator was 8 s behind, on a host that stole about 14% of the CPU |
+| `629298b` | 10 minutes, read-index, 1 GB of keys, scale 0.1, 64 faults | No violation, no lease lost |
+| `65913d2` | 6 minutes over TLS at scale 0.03, with the pacing thresholds lowered so that the loops were paced; then every scenario under the race detector | No violation, no race |
+
+## Failover
+
+The longest gap between the acknowledged writes of one client of a follower, when the leader fails: p90 of 20 trials in
+milliseconds, with the maximum in brackets. Five replicas, a proxy and `fleet` at scale 0.1 (34,000 requests/s, 200 MB) shared
+one 8-core AMD EPYC VM, with a 1 s election timeout. The command is in [the manual](../docs/fault-suite.md). No lease was lost in any trial.
+
+| Fault | Target | Read-index, `112f887` | Read-index, `b5fbcb4` | Lease, `112f887` | Lease, `b5fbcb4` |
+|---|---|---|---|---|---|
+| Shutdown | 50 | 36 (41) | 42 (56) | 49 (82) | **92** (104) |
+| Kill | 300, read-index only | 58 (93) | 79 (90) | 1,119 (1,238) | 1,268 (1,632) |
+| Freeze | 1,500 | 1,203 (1,226) | 1,215 (1,266) | 1,200 (1,241) | 1,308 (1,419) |
+| Cut-off | 1,500 | 1,250 (1,320) | 1,266 (1,309) | 1,203 (2,378) | 1,302 (1,376) |
+
+The miss follows the host, not the read mode. Three more shutdown runs on `2dd3677` gave 104 in lease mode with 22% of the
+CPU stolen, 33 in read-index mode with 2%, and 28 in lease mode with 1%. After a kill, lease mode must outwait the followers' promises.
 
 ## Mutations
 
@@ -52,6 +81,11 @@ workload's clients resend renewals, and those were appended in time. The exit of
 | The Lock service does not wait | `KillAnyTwo` | `lock-exclusion`, `fencing` |
 | A cut-off replica keeps its keepalive streams | `StreamsOnCutOffReplicaEnd` | The stock client loses its lease |
 | A long catch-up skips a revision | `KillAnyTwo`, `RandomFaults` | Missed at first, because no watcher lagged by more than one scan. With lagging and replaying watchers, `watch-completeness` in one of three short runs |
+
+## Review of other test changes
+
+`Process.Pause` now waits until the process has stopped, which only removes a race. `TestFleetSurvivesLossOfLeader` accepts an
+acquisition in any second from the fourth on, not only in the last: it still shows the recovery, but no longer that it lasts.
 
 ## Review of the simulator's harness
 
