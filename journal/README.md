@@ -29,5 +29,6 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | Measuring | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
+| | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
