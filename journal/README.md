@@ -27,7 +27,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
-| Measuring | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
+| Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
+| | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 

@@ -61,6 +61,15 @@ variant had a p99 between 15 and 90 ms. Rows are comparable within a block.
   the read p99 is inside the noise of the two runs above.
 - **Prefaulting** the heap was not measured by itself. Page faults were 1% of each replica's CPU, in stalls of milliseconds.
 
+## Over ten minutes
+
+Short runs flattered the result. With 2 GB and ten minutes, the read p99 was 9.2 ms and the write p99 22 ms, although the medians were unchanged
+(1.3 and 1.9 ms). Of the 4 s windows, about half had no second above 8 ms, and the rest had one of 9 to 78 ms. This is open.
+
+Counting read barriers toward the consensus loop's pacing was also tried, for a read-only load of 340,000/s (three alternating 3 s runs, with steal).
+CPU per read fell from 29.2, 29.8 and 25.4 µs to 27.0, 25.7 and 24.6, and the median rose from 0.97, 0.95 and 1.17 ms to 1.42, 1.27 and 2.11. It was not
+adopted: `experiments/pace-reads.patch`.
+
 ## Where the CPU goes
 
 From `perf` at 240,000 requests/s, in cores for all five replicas, before the changes of block 2:
