@@ -64,7 +64,15 @@ variant had a p99 between 15 and 90 ms. Rows are comparable within a block.
 ## Over ten minutes
 
 Short runs flattered the result. With 2 GB and ten minutes, the read p99 was 9.2 ms and the write p99 22 ms, although the medians were unchanged
-(1.3 and 1.9 ms). Of the 4 s windows, about half had no second above 8 ms, and the rest had one of 9 to 78 ms. This is open.
+(1.3 and 1.9 ms). Of the 4 s windows, about half had no second above 8 ms, and the rest had one of 9 to 78 ms.
+
+Two 70 s runs with `gctrace`, one on disk and one on tmpfs, each with about a core of steal, showed two causes:
+
+- The snapshots of the 2 GB load were still running for the first 15 to 20 s. The write p99 of those seconds was 30 to 90 ms on disk, and
+  20 to 30 ms on tmpfs. Later snapshots did not stand out.
+- Each replica collected about every 45 s. Marking took 70 to 120 ms, and the run had about as many isolated seconds with a p99 of 40 ms as collections.
+  The collector's idle workers take every spare processor, so seven threads compete with the loops for three cores. A small heap
+  had 700,000 objects, mostly peer frames in the retained log, watch selectors and lease key sets. Moving those into slabs is the next step.
 
 Counting read barriers toward the consensus loop's pacing was also tried, for a read-only load of 340,000/s (three alternating 3 s runs, with steal).
 CPU per read fell from 29.2, 29.8 and 25.4 µs to 27.0, 25.7 and 24.6, and the median rose from 0.97, 0.95 and 1.17 ms to 1.42, 1.27 and 2.11. It was not
