@@ -74,6 +74,9 @@ Two 70 s runs with `gctrace`, one on disk and one on tmpfs, each with about a co
   The collector's idle workers take every spare processor, so seven threads compete with the loops for three cores. A small heap
   had 700,000 objects, mostly peer frames in the retained log, watch selectors and lease key sets. Moving those into slabs is the next step.
 
+The guess that a 30 s warm-up would bring the ten-minute run inside the objective was wrong: it gave a read p99 of 24 ms and a write p99 of 30 ms, with
+0.4 core of steal. The three ten-minute p99s rise with steal (9 ms at 0.2 core, 24 at 0.4, 31 at 2), so a dedicated host is needed to separate it from the collector.
+
 Counting read barriers toward the consensus loop's pacing was also tried, for a read-only load of 340,000/s (three alternating 3 s runs, with steal).
 CPU per read fell from 29.2, 29.8 and 25.4 µs to 27.0, 25.7 and 24.6, and the median rose from 0.97, 0.95 and 1.17 ms to 1.42, 1.27 and 2.11. It was not
 adopted: `experiments/pace-reads.patch`.
