@@ -2,8 +2,8 @@ package eventloop
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,9 +13,14 @@ import (
 // timeSlice is short so that a waking loop preempts other threads at once. Linux before 6.12 ignores it.
 const timeSlice = 100 * time.Microsecond
 
-// corePlan divides the process's cores.
+// corePlan divides the process's cores: the first pollerCount go to the pollers, the others to the service loops.
 type corePlan struct {
-	pollerCores, serviceCores []int
+	cores       []int
+	pollerCount int
+
+	mutex sync.Mutex
+	// owners maps the ID of each bound thread to its loop.
+	owners map[int]*Loop
 }
 
 // plan is nil unless PlanCores has made one.
@@ -36,34 +41,30 @@ func PlanCores(coreCount, pollerCount int) {
 		}
 	}
 	start := rand.IntN(coreCount)
-	cores = slices.Concat(cores[start:], cores[:start])
-	plan.Store(&corePlan{pollerCores: cores[:pollerCount], serviceCores: cores[pollerCount:]})
+	plan.Store(&corePlan{cores: slices.Concat(cores[start:], cores[:start]), pollerCount: pollerCount, owners: map[int]*Loop{}})
 }
 
-// BindPoller binds the calling goroutine to the core of the poller with the given index, if there is a plan.
-func BindPoller(index int) {
-	if p := plan.Load(); p != nil {
-		bindToCores(p.pollerCores[index : index+1])
+// moveLoop binds the thread threadID to the cores of loop, and releases the thread that loop has left.
+func (p *corePlan) moveLoop(loop *Loop, threadID int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.owners[loop.threadID] == loop {
+		delete(p.owners, loop.threadID)
+		configureThread(loop.threadID, p.cores, 0)
 	}
+	p.owners[threadID], loop.threadID = loop, threadID
+	configureThread(threadID, loop.cores, timeSlice)
 }
 
-// BindService binds the calling goroutine to the service cores, if there is a plan.
-func BindService() {
-	if p := plan.Load(); p != nil {
-		bindToCores(p.serviceCores)
-	}
-}
-
-// bindToCores ignores failures: the thread then runs wherever the kernel puts it.
-func bindToCores(cores []int) {
-	runtime.LockOSThread()
+// configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.
+func configureThread(threadID int, cores []int, slice time.Duration) {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
 	}
-	_ = unix.SchedSetaffinity(0, &set)
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
-		attributes.Runtime = uint64(timeSlice)
-		_ = unix.SchedSetAttr(0, attributes, 0)
+	_ = unix.SchedSetaffinity(threadID, &set)
+	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
+		attributes.Runtime = uint64(slice)
+		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}
 }

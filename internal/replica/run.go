@@ -39,10 +39,12 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 	var stages sync.WaitGroup
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
 		stages.Go(func() {
+			var loop eventloop.Loop
 			if stage != StageSnapshot {
-				eventloop.BindService()
+				loop.BindService()
 			}
 			for r.Step(stage) == nil {
+				loop.RenewTurn(clock.ReadMonotonic())
 				r.signals[stage].Wait()
 			}
 		})
@@ -69,12 +71,15 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 // runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
 // interval and followers wake for its messages only, so that local inputs wake nobody.
 func (r *Replica) runConsensus() {
-	eventloop.BindService()
+	var loop eventloop.Loop
+	loop.BindService()
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}
 	for r.Step(StageConsensus) == nil {
-		isPaced := pacer.RecordEvents(clock.ReadMonotonic(), int(r.commandCount.Swap(0)))
+		now := clock.ReadMonotonic()
+		loop.RenewTurn(now)
+		isPaced := pacer.RecordEvents(now, int(r.commandCount.Swap(0)))
 		if isPaced != r.isPaced.Load() {
 			r.isPaced.Store(isPaced)
 		}

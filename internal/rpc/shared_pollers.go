@@ -95,7 +95,8 @@ const (
 )
 
 func (p *Poller) runDedicated(pollerCount int) {
-	eventloop.BindPoller(p.index)
+	var loop eventloop.Loop
+	loop.BindPoller(p.index)
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(pollerCount, 2), minPacedEventsPerSecond)}
 	var batch Batch
 	hasMoreWork := false
@@ -109,6 +110,7 @@ func (p *Poller) runDedicated(pollerCount int) {
 			p.epoll.Interrupt()
 		}
 		hasMoreWork = p.handleEvents(&batch, events)
+		loop.RenewTurn(p.now)
 		if !pacer.RecordEvents(p.now, socketCount) {
 			p.prepareWait(hasMoreWork)
 			timeout = noDeadline

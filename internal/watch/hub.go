@@ -209,6 +209,7 @@ func (h *Hub) EndStreams(getError func(Session) error) {
 func (h *Hub) Run(ctx context.Context) {
 	timer := time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
+	var loop eventloop.Loop
 	var pacer eventloop.Pacer
 	var tasks []func()
 	for isStopped := false; !isStopped; {
@@ -218,6 +219,7 @@ func (h *Hub) Run(ctx context.Context) {
 		h.inboxMutex.Unlock()
 		wakeTime := h.runRound(clock.ReadMonotonic(), tasks)
 		clear(tasks)
+		loop.RenewTurn(h.now)
 		switch {
 		case len(h.activeFeeds) > 0:
 			h.writer.yieldProcessor()

@@ -17,8 +17,10 @@ const apiserverModule = "k8s.io/apiserver@v0.37.4"
 
 // TestKubernetesStorageSuite runs every test of Kubernetes' etcd3 storage package, which calls the suite in
 // pkg/storage/testing. Only the file that starts the server is replaced, in a temporary copy of the module.
+//
+// The suite expects an embedded server that never syncs its disk, and gives some writes only 100 ms. So
+// it runs before the parallel tests, and its replicas keep their data on tmpfs.
 func TestKubernetesStorageSuite(t *testing.T) {
-	t.Parallel()
 	requireSuccess(t, "go", "mod", "download", apiserverModule)
 	source := requireSuccess(t, "go", "list", "-m", "-f", "{{.Dir}}", apiserverModule)
 	root := requireSuccess(t, "go", "list", "-m", "-f", "{{.Dir}}", "quorate")
@@ -29,7 +31,7 @@ func TestKubernetesStorageSuite(t *testing.T) {
 	requireSuccess(t, "cp", "testdata/kubernetes/test_server.go", directory+"/pkg/storage/etcd3/testserver/")
 	requireSuccess(t, "go", "-C", directory, "work", "init", ".", root)
 
-	command := exec.Command("go", "test", "-vet=off", "-count=1", "-v", "-timeout=15m", "./pkg/storage/etcd3")
+	command := exec.Command("go", "test", "-vet=off", "-count=1", "-v", "-timeout=15m", "-exec=env GOTMPDIR=/dev/shm", "./pkg/storage/etcd3")
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	if err != nil {

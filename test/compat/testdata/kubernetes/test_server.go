@@ -29,6 +29,12 @@ func RunEtcd(t testing.TB, config *embed.Config) *kubernetes.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close() })
+	// The embedded server's client is connected when it is returned.
+	for range c.Replicas {
+		if _, err := client.KV.Get(t.Context(), "/"); err != nil {
+			t.Fatal(err)
+		}
+	}
 	recorder := storagetesting.NewKubernetesRecorder(client.Kubernetes)
 	client.KV, client.Kubernetes = storagetesting.NewKVRecorder(client.KV, recorder), recorder
 	return client

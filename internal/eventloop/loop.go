@@ -1,0 +1,64 @@
+package eventloop
+
+import (
+	"runtime"
+	"time"
+	_ "unsafe" // for go:linkname
+
+	"golang.org/x/sys/unix"
+)
+
+// turnDuration is below the 10 ms after which the Go runtime preempts a goroutine.
+const turnDuration = 4 * time.Millisecond
+
+// yieldLocally is runtime.Gosched without its wake-up of another thread. The runtime keeps this symbol for outside use.
+//
+//go:linkname yieldLocally runtime.goyield
+func yieldLocally()
+
+// Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
+type Loop struct {
+	// cores is nil if the loop is not bound. Otherwise the goroutine is locked to the thread threadID.
+	cores       []int
+	threadID    int
+	turnEndTime time.Duration
+}
+
+// BindPoller binds the calling goroutine to the core of the poller with the given index, if there is a plan.
+func (l *Loop) BindPoller(index int) {
+	if p := plan.Load(); p != nil {
+		l.cores = p.cores[index : index+1]
+		l.lockThread()
+	}
+}
+
+// BindService binds the calling goroutine to the service cores, if there is a plan.
+func (l *Loop) BindService() {
+	if p := plan.Load(); p != nil {
+		l.cores = p.cores[p.pollerCount:]
+		l.lockThread()
+	}
+}
+
+func (l *Loop) lockThread() {
+	runtime.LockOSThread()
+	if threadID := unix.Gettid(); threadID != l.threadID {
+		plan.Load().moveLoop(l, threadID)
+	}
+}
+
+// RenewTurn passes through the Go scheduler often enough that the runtime never preempts the loop.
+// The loop calls it in every iteration. A preemption takes a signal and several thread wake-ups,
+// during which the loop stands still; this takes none, unless the runtime has other work for the thread.
+func (l *Loop) RenewTurn(now time.Duration) {
+	if now < l.turnEndTime {
+		return
+	}
+	l.turnEndTime = now + turnDuration
+	if l.cores != nil {
+		// A locked goroutine would be handed back by a second thread.
+		runtime.UnlockOSThread()
+		defer l.lockThread()
+	}
+	yieldLocally()
+}
