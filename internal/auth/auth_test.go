@@ -116,6 +116,21 @@ func TestTokenRevocation(t *testing.T) {
 	}
 }
 
+// Whoever has read the signing key can choose any version for a token.
+func TestNewSigningKeyInvalidatesCachedTokenOfFutureVersion(t *testing.T) {
+	state := buildEnabledState(t)
+	signer := *state
+	signer.Version += 1000
+	token := signer.SignToken(RootName, time.Hour)
+	var verifier TokenVerifier
+	verifier.VerifyToken(state, token)
+	state = applyChanges(t, state, Change{Operation: Disable}, Change{Operation: Enable, SigningKey: []byte("second key")})
+	claims, isValid := verifier.VerifyToken(state, token)
+	if _, err := state.ResolveUser(claims.Identity); isValid && err == nil {
+		t.Fatalf("a token of the previous signing key is accepted with the claims %+v", claims)
+	}
+}
+
 func TestModifiedTokenIsInvalid(t *testing.T) {
 	state := buildEnabledState(t)
 	data, err := base64.RawURLEncoding.DecodeString(state.SignToken("alice", time.Hour))

@@ -48,8 +48,8 @@ type TokenVerifier struct {
 	cachedCount   atomic.Int64
 }
 
-// VerifyToken returns the claims of token and whether its signature is valid. The claims of an invalid
-// token are untrusted. Expiry is left to the caller, and revocation to State.ResolveUser.
+// VerifyToken returns the claims of token and whether its signature is valid and its version is not above
+// that of state. The claims of an invalid token are untrusted. Expiry is left to the caller, and revocation to State.ResolveUser.
 func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, isValid bool) {
 	if cached, isCached := v.claimsByToken.Load(token); isCached {
 		return cached.(Claims), true
@@ -63,7 +63,8 @@ func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, 
 		Identity: Identity{Name: string(content[tokenHeaderBytes:]), CredentialVersion: binary.BigEndian.Uint64(content[1:])},
 		Expiry:   time.Duration(binary.BigEndian.Uint64(content[9:])),
 	}
-	if len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
+	// A cached token of a future version would outlive its signing key: no later EnableVersion need exceed it.
+	if claims.Identity.CredentialVersion > state.Version || len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
 		return claims, false
 	}
 	if v.cachedCount.Add(1) > maxCachedTokens {
