@@ -144,7 +144,7 @@ func (k *linkKeeper) considerCandidate(candidate *link, probeResults chan error)
 // switchLink makes next the current link, and ends the calls of failed, which may be nil.
 func (k *linkKeeper) switchLink(next, failed *link) {
 	k.stopSearch()
-	k.options.Logger.Info("using replica", "endpoint", k.options.Endpoints[next.endpointIndex], "previousWasUnresponsive", failed != nil)
+	k.options.Logger.Info("using replica", "endpoint", k.options.Endpoints[next.endpointIndex], "preferenceIndex", next.endpointIndex, "previousWasUnresponsive", failed != nil)
 	k.current, k.isSuspect = next, false
 	k.upstream.replaceLink(next)
 	k.connectionCount.Add(1)

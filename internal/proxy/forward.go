@@ -20,7 +20,11 @@ const (
 	maxAttempts = 3
 	// maxCachedMethods bounds the encoded headers that are kept.
 	maxCachedMethods = 1024
+	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
+	maxMetadataBytes = 32 << 10
 )
+
+var errMetadataSize = status.Errorf(codes.ResourceExhausted, "quorate proxy: metadata exceeds %d bytes", maxMetadataBytes)
 
 // isReadByMethod lists the unary methods that take the fast path. A read is sent again if its
 // connection fails. A write is sent again only if the replica never received it. Other methods use relay.
@@ -44,7 +48,7 @@ type methodCache struct {
 }
 
 // getMethod returns the upstream method for a call to path, with the call's metadata.
-func (c *methodCache) getMethod(path string, info rpc.CallInfo) *rpc.Method {
+func (c *methodCache) getMethod(path string, info rpc.CallInfo) (*rpc.Method, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// The protobuf encoding makes the key unambiguous for binary values.
@@ -52,6 +56,9 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo) *rpc.Method {
 	info.VisitMetadata(func(key, value string) {
 		c.key = wire.AppendBytes(wire.AppendBytes(c.key, 2, []byte(key)), 3, []byte(value))
 	})
+	if len(c.key) > maxMetadataBytes {
+		return nil, errMetadataSize
+	}
 	method := c.methods[string(c.key)]
 	if method == nil {
 		pairs := []string{wire.ProxiedMetadataKey, "true"}
@@ -62,7 +69,7 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo) *rpc.Method {
 		method = rpc.NewMethod(path, pairs...)
 		c.methods[string(c.key)] = method
 	}
-	return method
+	return method, nil
 }
 
 // forwardedCall is a unary call on its way through the proxy.
@@ -78,11 +85,15 @@ type forwardedCall struct {
 
 func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		if err := p.checkAvailability(requiresLeader(call)); err != nil {
+		method, err := p.methods.getMethod(path, call)
+		if err == nil {
+			err = p.checkAvailability(requiresLeader(call))
+		}
+		if err != nil {
 			call.Fail(batch, err)
 			return
 		}
-		f := &forwardedCall{proxy: p, call: call, method: p.methods.getMethod(path, call), request: bytes.Clone(request), isRead: isRead}
+		f := &forwardedCall{proxy: p, call: call, method: method, request: bytes.Clone(request), isRead: isRead}
 		p.upstream.waitForLink(batch, f.sendRequest)
 	}
 }

@@ -23,7 +23,12 @@ type relay struct {
 func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
 		r := &relay{downstream: downstream}
-		method, refusal := p.methods.getMethod(path, downstream), errNoReplica
+		method, err := p.methods.getMethod(path, downstream)
+		if err != nil {
+			downstream.Finish(batch, err)
+			return r
+		}
+		refusal := errNoReplica
 		if requiresLeader(downstream) {
 			if err := p.checkAvailability(true); err != nil {
 				refusal = err

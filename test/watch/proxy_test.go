@@ -3,7 +3,9 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -248,6 +250,23 @@ func TestOtherCallsPassThroughWithTLS(t *testing.T) {
 	testutil.RequireResult(c.NewClient().Get(ctx, "a"))(t)
 	if _, err := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
 		t.Errorf("read without a token returned %v, expected %v", err, rpctypes.ErrGRPCUserEmpty)
+	}
+}
+
+// The gateway sends Authorization under two names, so the metadata can exceed the header block that closes a connection.
+func TestLargeHeaderLeavesUpstreamConnectionOpen(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	proxy := c.StartProxy()
+	for _, path := range []string{"/v3/lease/timetolive", "/v3/maintenance/status"} {
+		request := testutil.RequireResult(http.NewRequestWithContext(newContext(t), http.MethodPost, proxy.GetURL(path), strings.NewReader("{}")))(t)
+		request.Header.Set("Authorization", strings.Repeat("~", 34<<10))
+		response := testutil.RequireResult(c.NewHTTPClient().Do(request))(t)
+		body := testutil.RequireResult(io.ReadAll(response.Body))(t)
+		response.Body.Close()
+		if response.StatusCode != http.StatusTooManyRequests || strings.Contains(proxy.ReadLog(), "connection to the replica ended") {
+			t.Errorf("response to %s is %s %s, expected ResourceExhausted and an open connection", path, response.Status, body)
+		}
 	}
 }
 
