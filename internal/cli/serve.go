@@ -17,8 +17,8 @@ const (
 	defaultMemberName    = "n1"
 	defaultDataDirectory = "quorate-data"
 	defaultPeerAddress   = "127.0.0.1:2380"
-	// exitMemberRemoved is EX_CONFIG: restarting the process cannot help.
-	exitMemberRemoved exitCodeError = 78
+	// exitNoRestart is EX_CONFIG. A removed member cannot rejoin, and a diverged one would serve its wrong state until the next hash comparison.
+	exitNoRestart exitCodeError = 78
 )
 
 func newServeCommand() *cobra.Command {
@@ -38,8 +38,11 @@ func newServeCommand() *cobra.Command {
 			config.Logger = logging.buildLogger()
 			config.UseLeaderLease, config.UseGRPCGo = readMode == "lease", transport == "grpc-go"
 			err := server.Run(command.Context(), config)
-			if errors.Is(err, replica.ErrRemoved) {
-				return reportFailure(command, exitMemberRemoved, "%v; to rejoin, delete %s and run `quorate member add`", err, config.DataDirectory)
+			switch {
+			case errors.Is(err, replica.ErrDiverged):
+				return reportFailure(command, exitNoRestart, "%v", err)
+			case errors.Is(err, replica.ErrRemoved):
+				return reportFailure(command, exitNoRestart, "%v; to rejoin, delete %s and run `quorate member add`", err, config.DataDirectory)
 			}
 			return err
 		},

@@ -51,6 +51,7 @@ func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
 		return nil
 	})
 	diverged.WaitForLog(replica.ErrDiverged.Error())
+	requireNoRestartExit(t, diverged)
 	for _, other := range others {
 		testutil.RequireNoError(t, other.CheckReady())
 	}

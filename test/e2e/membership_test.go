@@ -14,7 +14,7 @@ import (
 	"quorate/test/cluster"
 )
 
-const exitMemberRemoved = 78
+const exitNoRestart = 78
 
 func runInBothReadModes(t *testing.T, test func(t *testing.T, options cluster.Options)) {
 	t.Parallel()
@@ -45,10 +45,10 @@ func waitForVoters(t *testing.T, c *cluster.Cluster, expected []*cluster.Replica
 	})
 }
 
-func requireRemovalExit(t *testing.T, replica *cluster.Replica) {
+func requireNoRestartExit(t *testing.T, replica *cluster.Replica) {
 	t.Helper()
-	if exitCode := replica.WaitForExit(); exitCode != exitMemberRemoved {
-		t.Fatalf("exit code of the removed %s is %d, expected %d", replica.Name, exitCode, exitMemberRemoved)
+	if exitCode := replica.WaitForExit(); exitCode != exitNoRestart {
+		t.Fatalf("exit code of %s is %d, expected %d", replica.Name, exitCode, exitNoRestart)
 	}
 }
 
@@ -97,7 +97,7 @@ func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
 				// The old machine returns, unaware of its removal.
 				old.Start()
 			}
-			requireRemovalExit(t, old)
+			requireNoRestartExit(t, old)
 			load.waitForProgress()
 		}
 		load.finishLoad(c.Replicas)
@@ -130,7 +130,7 @@ func TestEtcdctlRemovesLeaderUnderLoad(t *testing.T) {
 	status, err := leader.GetStatus()
 	testutil.RequireNoError(t, err)
 	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", status.Leader))
-	requireRemovalExit(t, leader)
+	requireNoRestartExit(t, leader)
 	load.finishLoad(c.ListReplicasExcept(leader))
 
 	// The same machine can rejoin as a new member.
