@@ -109,6 +109,9 @@ func (g Generator) issueCertificate(files Files, caName, name string, hosts []st
 func (g Generator) ensureCA(name string) (tls.Certificate, error) {
 	files := getFiles(g.Directory, name, name)
 	if _, err := os.Stat(files.Certificate); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(files.Key); err == nil {
+			return tls.Certificate{}, fmt.Errorf("%s exists without %s: restore the certificate, or delete the key to create a new CA", files.Key, files.Certificate)
+		}
 		if err := os.MkdirAll(g.Directory, 0o700); err != nil {
 			return tls.Certificate{}, err
 		}
