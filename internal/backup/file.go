@@ -28,6 +28,9 @@ type ProgressFunc func(done, total int64)
 // SaveFile downloads a backup and returns its size. The file appears at
 // path only when it is complete and durable, and has passed its checksum.
 func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (int64, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return 0, fmt.Errorf("%s is a directory, expected the path of a file", path)
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {
 		return 0, err

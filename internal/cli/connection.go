@@ -90,7 +90,10 @@ func (o *connectionOptions) loadTransport() ([]string, *tls.Config, error) {
 			return nil, nil, fmt.Errorf("--cacert %s contains no PEM certificate", o.caFile)
 		}
 	}
-	if o.certFile != "" || o.keyFile != "" {
+	if (o.certFile == "") != (o.keyFile == "") {
+		return nil, nil, errors.New("--cert and --key must be given together")
+	}
+	if o.certFile != "" {
 		certificate, err := tls.LoadX509KeyPair(o.certFile, o.keyFile)
 		if err != nil {
 			return nil, nil, fmt.Errorf("load --cert %q and --key %q: %w", o.certFile, o.keyFile, err)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 
@@ -40,6 +42,9 @@ func newGetCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.isKeysOnly, "keys-only", false, "omit the values")
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.query.revision < 0 {
+			return fmt.Errorf("--revision is %d, expected 0 or more", options.query.revision)
+		}
 		options.query.key = arguments[0]
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runGet(command, client) })
 	}
@@ -47,7 +52,8 @@ func newGetCommand() *cobra.Command {
 }
 
 func (o *getOptions) runGet(command *cobra.Command, client *clientv3.Client) (err error) {
-	output := command.OutOrStdout()
+	// Flush returns the error of any earlier write.
+	output := bufio.NewWriter(command.OutOrStdout())
 	result, keyCount := getResultJSON{Keys: []keyValueJSON{}}, 0
 	result.Revision, err = o.scanRange(command.Context(), client, o.query, func(keyValue *mvccpb.KeyValue) {
 		keyCount++
@@ -65,7 +71,7 @@ func (o *getOptions) runGet(command *cobra.Command, client *clientv3.Client) (er
 	if err == nil && o.isJSON {
 		err = printJSON(output, result)
 	}
-	if err == nil && keyCount == 0 && !o.query.isPrefix {
+	if err = cmp.Or(err, output.Flush()); err == nil && keyCount == 0 && !o.query.isPrefix {
 		return reportFailure(command, exitConditionFailed, "key %q does not exist", o.query.key)
 	}
 	return err
@@ -96,7 +102,7 @@ func (o *connectionOptions) scanRange(ctx context.Context, client *clientv3.Clie
 		if err != nil {
 			return 0, err
 		}
-		if query.revision <= 0 {
+		if query.revision == 0 {
 			query.revision = response.Header.Revision
 		}
 		for _, keyValue := range response.Kvs {

@@ -75,7 +75,7 @@ func (a *memberAdmin) findMember(ctx context.Context, reference string) (*pb.Mem
 	}
 	var descriptions []string
 	for _, member := range members {
-		if reference != "" && slices.Contains([]string{formatID(member.ID), member.Name, getFirstAddress(member.PeerURLs)}, reference) {
+		if reference != "" && slices.Contains([]string{formatID(member.ID), member.Name, getFirstAddress(member.PeerURLs)}, netaddr.StripScheme(reference)) {
 			return member, nil
 		}
 		descriptions = append(descriptions, describeMember(member))
@@ -143,10 +143,8 @@ func (a *memberAdmin) promoteWhenReady(ctx context.Context, member *pb.Member) e
 		if attempt == 0 {
 			fmt.Fprintf(a.progress, "waiting until %s has caught up\n", describeMember(member))
 		}
-		select {
-		case <-ctx.Done():
+		if !sleepUnlessDone(ctx, memberPollInterval) {
 			return fmt.Errorf("interrupted; run the command again to continue: %w", err)
-		case <-time.After(memberPollInterval):
 		}
 	}
 }

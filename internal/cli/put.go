@@ -59,7 +59,7 @@ func (o *putOptions) runPut(command *cobra.Command, client *clientv3.Client, key
 	var leaseID int64
 	var err error
 	switch {
-	case o.lease != "":
+	case command.Flags().Changed("lease"):
 		if leaseID, err = strconv.ParseInt(o.lease, 16, 64); err != nil {
 			return fmt.Errorf("--lease %q is not a hexadecimal lease ID", o.lease)
 		}

@@ -94,6 +94,10 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		// An environment file with CRLF line ends leaves a carriage return in each value.
 		value := strings.TrimSuffix(os.Getenv(variable), "\r")
+		// A space can be part of a password or a path, but not of a number or a choice.
+		if flag.Value.Type() != "string" {
+			value = strings.TrimSpace(value)
+		}
 		if value == "" || flag.Changed {
 			return
 		}

@@ -96,7 +96,7 @@ func (s *byteSize) String() string {
 func (s *byteSize) Set(text string) error {
 	number := strings.TrimRight(text, "BKMGTi")
 	unit := slices.Index(byteUnits, cmp.Or(text[len(number):], "B"))
-	value, err := strconv.ParseFloat(number, 64)
+	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 	value = math.Ldexp(value, 10*unit)
 	if unit < 0 || err != nil || !(value >= 1 && value < 1<<62) {
 		return fmt.Errorf("expected a positive number with an optional unit (%s)", strings.Join(byteUnits, ", "))

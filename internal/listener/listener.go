@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"quorate/internal/certs"
+	"quorate/internal/netaddr"
 )
 
 // Security is the protection of one listener.
@@ -58,7 +59,7 @@ func IsLoopback(host string) bool {
 func GuardHTTP(next http.Handler, allowedHosts []string) http.Handler {
 	isAllowed := func(host string) bool {
 		return net.ParseIP(host) != nil || IsLoopback(host) || slices.ContainsFunc(allowedHosts, func(allowed string) bool {
-			return strings.EqualFold(host, getHostName(allowed))
+			return strings.EqualFold(host, getHostName(netaddr.StripScheme(strings.TrimSpace(allowed))))
 		})
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -59,12 +59,23 @@ func TestKeyCommands(t *testing.T) {
 		{"watch a --prefix --after-revision 2 --count 3", 0, "3\tPUT\ta\t2\n4\tPUT\tab\t.*\n5\tDELETE\ta"},
 		{"watch a --after-revision 4 --count 1 --json", 0, regexp.QuoteMeta(`{"type":"DELETE","key":"a","mod_revision":5}`)},
 		{"put a 1 --lock-key l --fencing-token 3", 76, ".*is not held with fencing token 3"},
+		{"put a 1 --lease=", 1, `.*--lease "" is not a hexadecimal lease ID`},
+		{"get a --revision=-1", 1, ".*--revision is -1.*"},
+		{"get a --cert a.crt", 1, ".*must be given together"},
+		{"snapshot save .", 1, `.*\. is a directory.*`},
+		{"member move-leader http://" + c.Replicas[0].PeerAddress, 0, "NAME.*"},
 		{"put a 1 --ttl 0s", 1, ".*expected a positive duration.*"},
 		{"put expiring 1 --ttl 1500ms --json", 0, `\{"revision":6,"lease":"\w+"\}`},
 		{"watch expiring --after-revision 6 --count 1", 0, "7\tDELETE\texpiring"},
 	} {
 		expectExit(t, startCommand(t, c, strings.Fields(step.commandLine)...), step.expectedCode, step.pattern)
 	}
+	fullOutput := cluster.BuildCommand(t.Context(), []string{"sh", "-c", `exec "$0" "$@" >/dev/full`}, "get", "a", "--revision", "2")
+	fullOutput.Env = append(fullOutput.Env, "QUORATE_ENDPOINTS="+c.GetEndpoints()[0]+" \r", "QUORATE_TIMEOUT=1m \r")
+	if output, err := fullOutput.CombinedOutput(); err == nil || !strings.Contains(string(output), "no space left") {
+		t.Errorf("get with a full output device gave %q and error %v, expected a write error", output, err)
+	}
+
 	client := c.NewClient()
 	testutil.RequireResult(client.Compact(t.Context(), 7))(t)
 	expectExit(t, startCommand(t, c, "watch", "a", "--after-revision", "2"), 3, ".*cut off after revision 2.*")

@@ -50,7 +50,10 @@ func TestTLSRequiresCertificateAndReloadsNewCAs(t *testing.T) {
 	for _, replica := range c.Replicas {
 		arguments = append(arguments, "--replica", replica.Name+"="+replica.Host)
 	}
-	for _, name := range []string{"ca.crt", "peer-ca.crt"} {
+	// A CA's key cannot be replaced, so it is not overwritten when only its certificate is missing.
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "ca.crt")))
+	requireFailure(t, "ca.key exists without", cluster.RunQuorate, arguments...)
+	for _, name := range []string{"ca.key", "peer-ca.crt", "peer-ca.key"} {
 		testutil.RequireNoError(t, os.Remove(filepath.Join(directory, name)))
 	}
 	requireOutput(t, "n3-peer.crt", cluster.RunQuorate, arguments...)
@@ -66,7 +69,7 @@ func TestTLSRequiresCertificateAndReloadsNewCAs(t *testing.T) {
 
 func TestWebPagesCannotWriteToLoopbackPorts(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--allowed-hosts", "store.example"}})
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--allowed-hosts", "other.example, store.example"}})
 	requireStatus := func(expected int, method, url string, adjust func(*http.Request)) {
 		t.Helper()
 		if statusCode, err := sendHTTPRequest(t, c.NewHTTPClient(), method, url, adjust); statusCode != expected {
