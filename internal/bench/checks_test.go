@@ -229,6 +229,9 @@ func TestPermittedFailuresAreCountedWithoutViolation(t *testing.T) {
 			if result.GetCount(counter) == 0 || result.GetViolationCount() > 0 || len(result.ObjectiveMisses) == 0 {
 				t.Fatalf("expected %s, a missed objective and no violation:\n%s", counter, result.FormatSummary())
 			}
+			if counter == report.LeasesLost && (len(result.LeaseLosses) == 0 || result.GetCount(report.LeasesUnrenewed) == result.GetCount(counter)) {
+				t.Fatalf("expected the losses to be charged to the server:\n%s", result.FormatSummary())
+			}
 		})
 	}
 }

@@ -62,6 +62,6 @@ func (f *fleetLoad) stopAndCheck() {
 	testutil.RequireNoError(f.t, errors.Join(err, json.Unmarshal(content, &f.result)))
 	f.t.Logf("fleet: %v", f.result.Counters)
 	if lostCount := f.result.Counters["leases_lost"]; lostCount > 0 {
-		f.t.Errorf("the fleet lost %d live leases\n%s", lostCount, f.readLog())
+		f.t.Errorf("the fleet lost %d live leases, %d of them because the generator was late\n%s", lostCount, f.result.Counters["leases_unrenewed"], f.readLog())
 	}
 }

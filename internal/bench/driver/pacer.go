@@ -48,14 +48,15 @@ func (s *Shard) runPacer(ctx context.Context) {
 	}
 }
 
-// runDueWork runs arrivals and timers in the order of their scheduled times, and returns when to run it again.
+// runDueWork runs the timers and arrivals that are due, and returns when to run it again. Timers go first:
+// they renew leases and reopen streams, which no real client delays for the backlog of other clients.
 func (s *Shard) runDueWork() time.Duration {
 	for range maxSendsPerFlush {
 		dueTime, isTimer := s.Now+maxPacerSleep, false
 		if s.IsLoading && s.arrivals.send != nil {
 			dueTime = min(dueTime, s.arrivals.nextTime)
 		}
-		if len(s.timers) > 0 && s.timers[0].dueTime < dueTime {
+		if len(s.timers) > 0 && s.timers[0].dueTime <= max(dueTime, s.Now) {
 			dueTime, isTimer = s.timers[0].dueTime, true
 		}
 		switch {

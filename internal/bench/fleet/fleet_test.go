@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/report"
@@ -19,6 +20,28 @@ func TestRecordsTotalTwoGigabytes(t *testing.T) {
 	}
 	if gigabytes := float64(totalBytes) / sampleCount * baseRecordCount / 1e9; gigabytes < 2 || gigabytes > 2.1 {
 		t.Fatalf("records total %.2f GB, expected 2", gigabytes)
+	}
+}
+
+func TestLeaseLossIsChargedToGeneratorOnlyIfItMissedTheTTL(t *testing.T) {
+	const second, ttl = time.Second, 10 * time.Second
+	cases := []struct {
+		name                string
+		lease               lease
+		expectedIsUnrenewed bool
+	}{
+		{"sent on schedule", lease{renewals: []renewal{{3 * second, 3 * second, 3 * second}}}, false},
+		{"sent late, within the TTL", lease{renewals: []renewal{{3 * second, 9 * second, 9 * second}}}, false},
+		{"repeated after the TTL", lease{renewals: []renewal{{3 * second, 3 * second, 11 * second}}}, false},
+		{"grant answered after the TTL", lease{nextRenewalTime: 13 * second}, false},
+		{"sent after the TTL", lease{renewals: []renewal{{3 * second, 11 * second, 11 * second}}}, true},
+		{"never sent", lease{nextRenewalTime: 3 * second}, true},
+	}
+	for _, testCase := range cases {
+		testCase.lease.earliestExpiry = ttl
+		if description, isUnrenewed := testCase.lease.explainLoss(ttl, 12*second); isUnrenewed != testCase.expectedIsUnrenewed {
+			t.Errorf("%s: isUnrenewed is %v: %s", testCase.name, isUnrenewed, description)
+		}
 	}
 }
 

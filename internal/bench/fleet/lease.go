@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,10 @@ type lease struct {
 	renewals []renewal
 	// earliestExpiry is the TTL after the send time of the last acknowledged renewal. latestExpiry is the granted TTL after its answer.
 	earliestExpiry, latestExpiry time.Duration
+	// initialOutage is the run's total outage when latestExpiry was set.
+	initialOutage time.Duration
+	// nextRenewalTime is when the first renewal that is not yet in renewals is due.
+	nextRenewalTime time.Duration
 	// hasUnknownRenewal is set once a broken stream took a renewal with it, which may still extend the lease.
 	hasUnknownRenewal bool
 	// shouldAbandon ends the renewals when those in flight are answered.
@@ -48,7 +53,9 @@ type lease struct {
 }
 
 type renewal struct {
-	scheduledTime, sendTime time.Duration
+	scheduledTime time.Duration
+	// firstSendTime is when the renewal was given to the stream, and sendTime when it was last repeated.
+	firstSendTime, sendTime time.Duration
 }
 
 func (s *fleetShard) startLease(link *driver.Link, finishSetup func()) *lease {
@@ -65,7 +72,7 @@ func (s *fleetShard) startLease(link *driver.Link, finishSetup func()) *lease {
 		l.extendExpiry(sendTime, s.Response.TTLSeconds)
 		l.stream = link.OpenStream(driver.LeaseKeepAlive, l)
 		// The random phase spreads the renewals evenly, however fast the leases were granted.
-		s.Schedule(s.Now+time.Duration(s.Random.Int64N(int64(s.fleet.renewalInterval))), l)
+		l.scheduleRenewal(s.Now + time.Duration(s.Random.Int64N(int64(s.fleet.renewalInterval))))
 		l.putPresenceKey()
 	})
 	return l
@@ -92,14 +99,20 @@ func (l *lease) putPresenceKey() {
 func (l *lease) extendExpiry(sendTime time.Duration, grantedSeconds int64) {
 	l.earliestExpiry = sendTime + l.shard.fleet.leaseTTL
 	l.latestExpiry = l.shard.Now + time.Duration(grantedSeconds)*time.Second
+	l.initialOutage = l.shard.Run.GetTotalOutage(l.shard.Now)
 }
 
 // HandleTimer sends a periodic renewal.
 func (l *lease) HandleTimer(scheduledTime time.Duration) {
 	if l.state < leaseAbandoned && !l.shouldAbandon {
 		l.sendRenewal(scheduledTime)
-		l.shard.Schedule(scheduledTime+l.shard.fleet.renewalInterval, l)
+		l.scheduleRenewal(scheduledTime + l.shard.fleet.renewalInterval)
 	}
+}
+
+func (l *lease) scheduleRenewal(dueTime time.Duration) {
+	l.nextRenewalTime = dueTime
+	l.shard.Schedule(dueTime, l)
 }
 
 func (l *lease) sendRenewal(scheduledTime time.Duration) {
@@ -107,7 +120,7 @@ func (l *lease) sendRenewal(scheduledTime time.Duration) {
 		l.shard.AddCount(report.Dropped, 1)
 		return
 	}
-	l.renewals = append(l.renewals, renewal{scheduledTime: scheduledTime, sendTime: l.shard.Now})
+	l.renewals = append(l.renewals, renewal{scheduledTime: scheduledTime, firstSendTime: l.shard.Now, sendTime: l.shard.Now})
 	l.sendID(l.stream)
 }
 
@@ -134,12 +147,12 @@ func (l *lease) HandleMessage(message []byte) {
 		s.ReportViolation(report.MalformedResponse, "stream of lease %x with %d unanswered renewals received an answer for lease %x", l.id, len(l.renewals), response.LeaseID)
 		return
 	}
-	answered := l.renewals[0]
-	l.renewals = slices.Delete(l.renewals, 0, 1)
 	if response.TTLSeconds <= 0 {
 		l.handleEnd()
 		return
 	}
+	answered := l.renewals[0]
+	l.renewals = slices.Delete(l.renewals, 0, 1)
 	s.RecordRequest(report.Renewal, answered.scheduledTime)
 	l.extendExpiry(answered.sendTime, response.TTLSeconds)
 	if l.shouldAbandon && len(l.renewals) == 0 {
@@ -161,9 +174,31 @@ func (l *lease) handleEnd() {
 		return
 	}
 	s.AddCount(report.LeasesLost, 1)
+	description, isUnrenewed := l.explainLoss(s.fleet.leaseTTL, s.Now)
+	s.Run.Findings.ReportLeaseLoss(description)
+	if isUnrenewed {
+		s.AddCount(report.LeasesUnrenewed, 1)
+	}
 	if l.handleLoss != nil {
 		l.handleLoss(l.finishSetup)
 	}
+}
+
+// explainLoss describes a lease whose end was seen at now. isUnrenewed means that the generator missed
+// the TTL with a renewal that was due within it. Time spent without a connection counts against the server.
+func (l *lease) explainLoss(ttl, now time.Duration) (description string, isUnrenewed bool) {
+	dueTime, sendTime, action := l.nextRenewalTime, now, "still unsent"
+	if len(l.renewals) > 0 {
+		dueTime, sendTime, action = l.renewals[0].scheduledTime, l.renewals[0].firstSendTime, "sent"
+	}
+	isUnrenewed = dueTime < l.earliestExpiry && sendTime >= l.earliestExpiry
+	verdict := "although the generator kept within its TTL"
+	if isUnrenewed {
+		verdict = "because the generator was late"
+	}
+	origin := l.earliestExpiry - ttl
+	return fmt.Sprintf("lease %x was lost %s: after its last acknowledged renewal was sent, the next was due at %.1f s and %s at %.1f s, and the end was seen at %.1f s",
+		l.id, verdict, (dueTime - origin).Seconds(), action, (sendTime - origin).Seconds(), (now - origin).Seconds()), isUnrenewed
 }
 
 func (l *lease) stopRenewals() {
@@ -180,10 +215,9 @@ func (l *lease) abandonLease() {
 		return
 	}
 	s := l.shard
-	initialOutage := s.Run.GetTotalOutage(s.Now)
 	// Time without a leader is not charged to a lease, so it moves the deadline.
 	getDeadline := func(now time.Duration) time.Duration {
-		return l.latestExpiry + s.fleet.ExpiryTolerance + s.Run.GetTotalOutage(now) - initialOutage
+		return l.latestExpiry + s.fleet.ExpiryTolerance + s.Run.GetTotalOutage(now) - l.initialOutage
 	}
 	var checkExpiry driver.TimerFunc
 	checkExpiry = func(time.Duration) {
@@ -198,7 +232,8 @@ func (l *lease) abandonLease() {
 		request := codec.AppendRange(nil, codec.Range{Key: s.registry.getKey(l)})
 		s.registry.link.SendUntilSuccess(driver.Range, request, nil, func(message []byte, sendTime time.Duration) {
 			if s.CheckDecoding(s.Response.DecodeRange(message)) && len(s.Response.KeyValues) > 0 {
-				s.ReportViolation(report.LateExpiry, "lease %x still existed %v after its TTL had passed", l.id, sendTime-l.latestExpiry)
+				s.ReportViolation(report.LateExpiry, "lease %x still existed %v after its TTL had passed, with %v of write outages since its last renewal",
+					l.id, sendTime-l.latestExpiry, s.Run.GetTotalOutage(s.Now)-l.initialOutage)
 			}
 		})
 	}

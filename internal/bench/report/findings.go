@@ -28,6 +28,7 @@ const (
 const (
 	maxExamplesPerViolation = 3
 	maxErrorTexts           = 12
+	maxLeaseLossExamples    = 8
 )
 
 // Findings collects violations and error texts over a whole run, including
@@ -37,6 +38,7 @@ type Findings struct {
 	violations  map[Violation]int64
 	examples    []string
 	errorCounts map[string]int64
+	leaseLosses []string
 }
 
 // ReportViolation counts a failed check, and keeps the first few descriptions.
@@ -62,6 +64,15 @@ func (f *Findings) ReportError(err error) {
 	}
 	if f.errorCounts[text] > 0 || len(f.errorCounts) < maxErrorTexts {
 		f.errorCounts[text]++
+	}
+}
+
+// ReportLeaseLoss keeps the first few descriptions of lost leases.
+func (f *Findings) ReportLeaseLoss(description string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.leaseLosses) < maxLeaseLossExamples {
+		f.leaseLosses = append(f.leaseLosses, description)
 	}
 }
 

@@ -54,12 +54,14 @@ const (
 	StalledCutoffs
 	// LeasesLost counts leases that ended while their owner was renewing them.
 	LeasesLost
+	// LeasesUnrenewed counts those of LeasesLost whose renewal was due within the TTL, but which the generator sent later or never.
+	LeasesUnrenewed
 	counterCount
 )
 
 var counterNames = [counterCount]string{
 	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "refusals", "errors",
-	"dropped", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost",
+	"dropped", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost", "leases_unrenewed",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -23,6 +23,7 @@ type Result struct {
 	Violations  map[Violation]int64      `json:"violations"`
 	Examples    []string                 `json:"violation_examples,omitempty"`
 	ErrorCounts map[string]int64         `json:"error_counts,omitempty"`
+	LeaseLosses []string                 `json:"lease_loss_examples,omitempty"`
 	// WriteGapMilliseconds is the longest time in which one process saw no acknowledged write.
 	WriteGapMilliseconds float64 `json:"write_gap_ms"`
 
@@ -90,7 +91,7 @@ func (r *Result) Complete(recorder *Recorder, findings *Findings) error {
 	r.Violations, r.ErrorCounts = map[Violation]int64{}, map[string]int64{}
 	maps.Copy(r.Violations, findings.violations)
 	maps.Copy(r.ErrorCounts, findings.errorCounts)
-	r.Examples = slices.Clone(findings.examples)
+	r.Examples, r.LeaseLosses = slices.Clone(findings.examples), slices.Clone(findings.leaseLosses)
 	findings.mutex.Unlock()
 
 	r.Counters, r.Latencies = map[string]int64{}, map[string]*Distribution{}
@@ -163,6 +164,9 @@ func Merge(results []*Result) (*Result, error) {
 		addCounts(findings.violations, result.Violations)
 		addCounts(findings.errorCounts, result.ErrorCounts)
 		findings.examples = append(findings.examples, result.Examples...)
+		for _, description := range result.LeaseLosses {
+			findings.ReportLeaseLoss(description)
+		}
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.WriteGapMilliseconds = max(merged.WriteGapMilliseconds, result.WriteGapMilliseconds)
 		merged.Generators = append(merged.Generators, result.Generators...)

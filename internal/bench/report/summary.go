@@ -58,6 +58,9 @@ func (r *Result) FormatSummary() string {
 	for _, errorText := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
 		fmt.Fprintf(&text, "  %d x %s\n", r.ErrorCounts[errorText], errorText)
 	}
+	for _, description := range r.LeaseLosses {
+		fmt.Fprintf(&text, "  %s\n", description)
+	}
 	if len(r.Violations) == 0 {
 		text.WriteString("  checks: no violation\n")
 	} else {
