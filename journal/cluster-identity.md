@@ -7,7 +7,7 @@ wrongly exactly when a disk was lost.
 
 ## Discovery
 
-An empty replica adopts the newest membership that any peer reports, and forms a cluster only if every seed is empty
+An empty replica finds itself in the membership that its peers report, and forms a cluster only if every seed is empty
 and has the same list. It listens for 300 ms first, so that a member that was added later can dial in even when all the
 original seeds were wiped.
 
@@ -15,6 +15,18 @@ original seeds were wiped.
 started a replacement machine before running `member replace` then got a second process with the old member's ID. If the
 old machine was only partitioned, both could vote. Probing the old address does not help, for the same reason. Only the
 address matches now, and `member update` is the operator's statement that a member has moved.
+
+**The newest membership of any peer was not enough.** If the only peers that answered had missed the removal of a member and the
+addition of another at its address, the replica took the removed ID for good. A unanimous election then waited for ever for the real one.
+
+| Option | Why not |
+|---|---|
+| Wait for a majority of answers | After a power loss none of them need know that the change has committed |
+| Keep the identity provisional, and restart with another if a peer objects | A stored flag, an order of memberships and a restart of the process's services |
+| **Adopt only after a peer's read barrier, or when a peer would win a unanimous election with this vote** | Chosen. An empty replica is verified in one of these two ways anyway, so it loses nothing by waiting |
+
+The second condition uses the candidate's latest membership, as the election does. The committed one could include a dead member whose removal
+nobody knows to have committed. The cost: a replica that lost only its identity file, and has a valid witness, waits like an empty one.
 
 **A cluster ID derived from the seed list was dropped.** It let every seed form the cluster without a message. But a cluster
 that was wiped and started with the same flags kept its ID, so it accepted a disk of its predecessor, whose entries have the same

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,7 @@ const (
 )
 
 // Discover finds the identity of a replica that has none, and passes it to save before
-// peers can see it. If a peer's committed membership holds this replica's peer address, it is that member.
+// peers can see it. If the current membership holds this replica's peer address, it is that member.
 // If every seed is empty and has the same seeds, the first one forms a new cluster, which the others then find.
 // Until then, or until ctx ends, Discover calls reportWait after each round.
 func (t *Transport) Discover(ctx context.Context, save func(Identity) error, reportWait func(reason error)) (Identity, error) {
@@ -79,9 +78,14 @@ func (t *Transport) queryPeers() *observations {
 	t.mutex.Unlock()
 	var members raft.Membership
 	for _, remote := range o.listMembers() {
-		members = append(members, remote.Membership...)
+		members = slices.Concat(members, remote.Membership, remote.Log.Membership)
 	}
 	t.queryMembers(o, members)
+	if _, hasCandidate := o.findUnanimousCandidate(t.options.PeerAddress); !hasCandidate {
+		addresses := maps.Clone(o.responses)
+		maps.DeleteFunc(addresses, func(_ string, remote hello) bool { return remote.ClusterID == 0 })
+		t.queryAddresses(o, slices.Collect(maps.Keys(addresses)), purposeConfirmation)
+	}
 	return o
 }
 
@@ -93,11 +97,15 @@ func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 			addresses[address] = true
 		}
 	}
+	t.queryAddresses(o, slices.Collect(maps.Keys(addresses)), purposeDiscovery)
+}
+
+func (t *Transport) queryAddresses(o *observations, addresses []string, purpose purpose) {
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
-	for address := range addresses {
+	for _, address := range addresses {
 		queries.Go(func() {
-			c, err := t.dialPeer(address, purposeDiscovery, 0)
+			c, err := t.dialPeer(address, purpose, 0)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -113,8 +121,8 @@ func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 
 // chooseIdentity returns an error that says what is missing if it cannot decide yet.
 func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity, error) {
-	if members := o.listMembers(); len(members) > 0 {
-		return t.adoptIdentity(members)
+	if len(o.listMembers()) > 0 {
+		return t.adoptIdentity(o)
 	}
 	seeds := slices.Clone(t.options.Seeds)
 	seedList := FormatSeeds(seeds)
@@ -143,34 +151,4 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 		return Identity{}, errors.New("an existing cluster may still dial in")
 	}
 	return NewIdentity(seeds, t.options.Name), nil
-}
-
-// adoptIdentity looks for this replica in the newest membership that members report.
-func (t *Transport) adoptIdentity(members []hello) (Identity, error) {
-	// An old membership may name a removed member at this address, and an adopted identity is permanent.
-	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
-	if len(loaded) == 0 {
-		return Identity{}, fmt.Errorf("%s is still loading its data", members[0].Name)
-	}
-	newest := slices.MaxFunc(loaded, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
-	for _, remote := range members {
-		if remote.ClusterID != newest.ClusterID {
-			return Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",
-				newest.Name, newest.ClusterID, remote.Name, remote.ClusterID)
-		}
-	}
-	index := slices.IndexFunc(newest.Membership, func(member raft.Member) bool {
-		return netaddr.StripScheme(member.PeerAddress) == t.options.PeerAddress
-	})
-	// A matching name is not enough: the member may still run at its old address, behind
-	// a partition, and two processes must never act as one member.
-	if index < 0 {
-		return Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
-			newest.ClusterID, t.options.PeerAddress)
-	}
-	member := newest.Membership[index]
-	if slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }) {
-		return Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
-	}
-	return Identity{ClusterID: newest.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: newest.Membership}, nil
 }

@@ -74,13 +74,41 @@ func TestEmptyReplicaAdoptsNewestMembership(t *testing.T) {
 	current := slices.Clone(old)
 	current[2].ID, current[2].Name = 9, ""
 	nodes[0].startMember(t, testClusterID, old)
-	nodes[1].state.appliedIndex = 5
+	nodes[1].state.appliedIndex, nodes[1].state.log.LastIndex = 5, 5
 	nodes[1].startMember(t, testClusterID, current)
 	// The only other seed is the stale member.
 	nodes[2].openEmpty(t, raft.Membership{old[0], old[2]})
 	identity, err := nodes[2].discoverIdentity(t)
 	if err != nil || identity.ClusterID != testClusterID || identity.MemberID != 9 {
 		t.Fatalf("identity is %+v, %v; expected member 9 of cluster %d", identity, err, testClusterID)
+	}
+}
+
+func TestEmptyReplicaWaitsForCurrentMembership(t *testing.T) {
+	cases := map[string]func(state *nodeState, current raft.Membership){
+		"a peer has a quorum": func(state *nodeState, current raft.Membership) { state.membership, state.hasQuorum = current, true },
+		"every voter answers, and none knows that the change has committed": func(state *nodeState, current raft.Membership) {
+			// The fourth member never answers, but it was removed.
+			state.log = raft.LogSummary{LastTerm: 2, LastIndex: 1, Membership: current[:3]}
+		},
+	}
+	for name, learnChange := range cases {
+		t.Run(name, func(t *testing.T) {
+			nodes, old := newNodes(t, 4)
+			current := slices.Clone(old)
+			current[2].ID = 9
+			for _, node := range nodes[:2] {
+				node.state.log = raft.LogSummary{LastTerm: 1, LastIndex: 5}
+				node.startMember(t, testClusterID, old)
+			}
+			nodes[3].listener.Close()
+			nodes[2].openEmpty(t, old)
+			nodes[2].requireWaitReason(t, "no peer has a quorum that confirms the membership; waiting for n4")
+			nodes[1].updateState(func(state *nodeState) { learnChange(state, current) })
+			if identity, err := nodes[2].discoverIdentity(t); err != nil || identity.MemberID != 9 {
+				t.Fatalf("identity is %+v, %v; expected member 9", identity, err)
+			}
+		})
 	}
 }
 

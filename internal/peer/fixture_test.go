@@ -34,6 +34,7 @@ type nodeState struct {
 
 	membership   raft.Membership
 	appliedIndex uint64
+	log          raft.LogSummary
 	hasQuorum    bool
 }
 
@@ -184,6 +185,8 @@ func (n *testNode) GetMembership() (raft.Membership, uint64) {
 	state := n.getState()
 	return state.membership, state.appliedIndex
 }
+
+func (n *testNode) SummarizeLog() raft.LogSummary { return n.getState().log }
 
 func (n *testNode) WaitForReadBarrier(context.Context) error {
 	n.updateState(func(state *nodeState) { state.barrierCount++ })

@@ -26,7 +26,11 @@ const (
 	purposeFrames    purpose = "frames"
 	purposeSnapshot  purpose = "snapshot"
 	purposeDiscovery purpose = "discovery"
+	// purposeConfirmation is a discovery whose response follows a read barrier.
+	purposeConfirmation purpose = "confirmation"
 )
+
+func (p purpose) isQuery() bool { return p == purposeDiscovery || p == purposeConfirmation }
 
 // hello describes its sender.
 type hello struct {
@@ -34,6 +38,8 @@ type hello struct {
 	Identity
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
+	// Log is absent until the sender has read it. The receiver then assumes an empty log with Membership.
+	Log raft.LogSummary `json:"log,omitzero"`
 	// IsLoading means that the sender has restarted and not yet read its log, so Membership is the one with which it joined.
 	IsLoading bool `json:"isLoading,omitempty"`
 	// Seeds, ClientAddress and HasData are the sender's Options.
@@ -45,7 +51,8 @@ type hello struct {
 	Purpose purpose       `json:"purpose,omitempty"`
 	Target  raft.MemberID `json:"target,omitempty"`
 
-	// Refusal and IsReceiverRemoved are set by the side that accepts.
+	// The remaining fields are set by the side that accepts. IsConfirmed means that a read barrier preceded Membership.
+	IsConfirmed       bool   `json:"isConfirmed,omitempty"`
 	Refusal           string `json:"refusal,omitempty"`
 	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
 }
@@ -72,7 +79,11 @@ func readHello(stream io.Reader) (hello, error) {
 	if err != nil {
 		return message, fmt.Errorf("read hello: %w", err)
 	}
-	return message, json.Unmarshal(payload, &message)
+	err = json.Unmarshal(payload, &message)
+	if message.Log.Membership == nil {
+		message.Log.Membership = message.Membership
+	}
+	return message, err
 }
 
 func (t *Transport) buildHello() hello {
@@ -83,8 +94,19 @@ func (t *Transport) buildHello() hello {
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetMembership()
+		message.Log = handler.SummarizeLog()
 	}
 	return message
+}
+
+// passReadBarrier reports whether the handler's membership now holds every change that committed before the call.
+func (t *Transport) passReadBarrier() bool {
+	t.mutex.Lock()
+	handler := t.handler
+	t.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.Timeout)
+	defer cancel()
+	return handler != nil && handler.WaitForReadBarrier(ctx) == nil
 }
 
 // limitHandshake closes c unless the returned timer is stopped in time.
@@ -93,7 +115,7 @@ func (t *Transport) limitHandshake(c *connection) *time.Timer {
 	return time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("handshake exceeded %v", timeout)) })
 }
 
-// dialPeer connects to address and exchanges hellos. Unless purpose is discovery,
+// dialPeer connects to address and exchanges hellos. Unless purpose is a query,
 // the peer must be the member target of this replica's cluster.
 func (t *Transport) dialPeer(address string, purpose purpose, target raft.MemberID) (*connection, error) {
 	address = netaddr.StripScheme(address)
@@ -114,7 +136,7 @@ func (t *Transport) dialPeer(address string, purpose purpose, target raft.Member
 	if err = writeHello(c.stream, local); err == nil {
 		c.remote, err = readHello(c.stream)
 	}
-	if err == nil && purpose != purposeDiscovery {
+	if err == nil && !purpose.isQuery() {
 		err = t.checkResponse(local, c.remote)
 	}
 	if err != nil {
@@ -144,9 +166,11 @@ func (t *Transport) acceptPeer(c *connection) (err error) {
 	if c.remote, err = readHello(c.stream); err != nil {
 		return err
 	}
+	isConfirmed := c.remote.Purpose == purposeConfirmation && t.passReadBarrier()
 	local := t.buildHello()
+	local.IsConfirmed = isConfirmed
 	var refusal error
-	if c.remote.Purpose != purposeDiscovery {
+	if !c.remote.Purpose.isQuery() {
 		refusal = t.checkRequest(c.remote)
 	}
 	if refusal != nil {

@@ -124,9 +124,7 @@ func (l *link) connectPeer(address string) error {
 // confirmRemoval reports whether the peer's removal has committed. A peer has an identity
 // only after its addition committed, so absence after a read barrier proves the removal.
 func (l *link) confirmRemoval() bool {
-	ctx, cancel := context.WithTimeout(l.transport.ctx, l.transport.options.Timeout)
-	defer cancel()
-	if l.transport.handler.WaitForReadBarrier(ctx) != nil {
+	if !l.transport.passReadBarrier() {
 		return false
 	}
 	membership, _ := l.transport.handler.GetMembership()

@@ -35,6 +35,7 @@ type Handler interface {
 	ReportRemoved()
 	// GetMembership returns the committed membership, and the applied index.
 	GetMembership() (raft.Membership, uint64)
+	SummarizeLog() raft.LogSummary
 	// WaitForReadBarrier returns once everything that committed before the call is applied.
 	WaitForReadBarrier(ctx context.Context) error
 }
@@ -230,7 +231,7 @@ func (t *Transport) serveIncoming(conn net.Conn) {
 		l.serveConnection(c, directionIncoming)
 	case purposeSnapshot:
 		t.receiveSnapshot(c)
-	case purposeDiscovery:
+	case purposeDiscovery, purposeConfirmation:
 	}
 }
 

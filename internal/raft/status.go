@@ -37,6 +37,24 @@ func (n *Node) ListPeers() []PeerStatus {
 	return peers
 }
 
+// LogSummary is the part of a log that decides an election.
+type LogSummary struct {
+	LastTerm  uint64 `json:"lastTerm"`
+	LastIndex uint64 `json:"lastIndex"`
+	// Membership is the latest one, whose voters a candidate needs.
+	Membership Membership `json:"membership"`
+}
+
+// IsBehind reports whether a candidate with the log s is refused by a voter with the log other.
+func (s LogSummary) IsBehind(other LogSummary) bool {
+	return s.LastTerm < other.LastTerm || (s.LastTerm == other.LastTerm && s.LastIndex < other.LastIndex)
+}
+
+// SummarizeLog includes entries that are not yet saved.
+func (n *Node) SummarizeLog() LogSummary {
+	return LogSummary{LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership()}
+}
+
 // GetMemberships returns the committed membership and the latest one, which is already in effect.
 func (n *Node) GetMemberships() (committed, latest Membership) {
 	return n.log.getMembershipAt(n.commitIndex), n.log.getMembership()

@@ -41,6 +41,13 @@ func (r *Replica) GetCommittedMembership() raft.Membership {
 	return committed
 }
 
+// SummarizeLog returns what decides whether this replica can win an election.
+func (r *Replica) SummarizeLog() raft.LogSummary {
+	r.nodeMutex.Lock()
+	defer r.nodeMutex.Unlock()
+	return r.consensus.node.SummarizeLog()
+}
+
 // GetTerm returns the current Raft term.
 func (r *Replica) GetTerm() uint64 { return r.term.Load() }
 

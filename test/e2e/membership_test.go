@@ -104,6 +104,27 @@ func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
 	})
 }
 
+func TestEmptyReplicaTakesNoRemovedIDFromStalePeer(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 5})
+	stale, replaced := c.Replicas[0], c.Replicas[4]
+	stale.Stop()
+	requireOutput(t, "", c.RunQuorate, "member", "remove", replaced.Name)
+	requireRemovalExit(t, replaced)
+	requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", replaced.Name, replaced.PeerAddress)
+	for _, replica := range c.Replicas[1:4] {
+		replica.Kill()
+	}
+
+	replaced.WipeDisk()
+	stale.Start()
+	replaced.Start()
+	replaced.WaitForLog("no peer has a quorum that confirms the membership")
+	c.StartAll()
+	requireOutput(t, "", c.RunQuorate, "member", "promote", replaced.PeerAddress)
+	waitForVoters(t, c, c.Replicas)
+}
+
 func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
 	runInBothReadModes(t, func(t *testing.T, options cluster.Options) {
 		c := cluster.Start(t, options)
