@@ -75,7 +75,7 @@ CPU stolen, 33 in read-index mode with 2%, and 28 in lease mode with 1%. After a
 |---|---|---|
 | The leader lease never ends | `LeaderFrozenFor12Seconds` | Not caught: the leader also resigns for lack of a quorum before it serves reads |
 | The same, and the leader never resigns | The same | `linearizability`, `revisions`, `minority-refusal` |
-| Every restarted disk is trusted | `LostDiskFormsNoQuorumWithLaggards` | A replica panics on a conflict with a committed entry |
+| Every restarted disk is trusted | `LostDiskFormsNoQuorumWithLaggingReplicas` | A replica panics on a conflict with a committed entry |
 | Log time runs 20% fast | `OneWayPartitions` | `early-expiry`, `lock-exclusion`, and the fleet's checks |
 | Log time runs at a third of real time | `OneWayPartitions` | `late-expiry` alone on a machine; not caught with nine clusters on 8 cores |
 | The Lock service does not wait | `KillAnyTwo` | `lock-exclusion`, `fencing` |

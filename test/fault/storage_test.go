@@ -62,14 +62,14 @@ func TestOldEmptyAndDamagedDisks(t *testing.T) {
 }
 
 // etcd 3.7.4 loses acknowledged writes in this schedule.
-func TestLostDiskFormsNoQuorumWithLaggards(t *testing.T) {
+func TestLostDiskFormsNoQuorumWithLaggingReplicas(t *testing.T) {
 	runScenario(t, func(h *harness) {
 		for _, isDiskEmpty := range []bool{false, true} {
 			replicas := h.shuffleReplicas(2)
-			laggards, target, writers := replicas[:2], replicas[2], replicas[2:]
+			laggingReplicas, target, writers := replicas[:2], replicas[2], replicas[2:]
 			oldDisk := h.copyDisks(target)[target]
-			h.logStep("%s commit writes without %s", formatNames(writers), formatNames(laggards))
-			killReplicas(laggards...)
+			h.logStep("%s commit writes without %s", formatNames(writers), formatNames(laggingReplicas))
+			killReplicas(laggingReplicas...)
 			h.waitForWrites(writers...)
 			killReplicas(writers...)
 			if target.RestoreDisk(oldDisk); isDiskEmpty {

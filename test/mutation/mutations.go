@@ -69,7 +69,7 @@ var mutations = []mutation{
 	{
 		"old disk is trusted", "internal/replica/recovery.go",
 		" && sequence <= r.log.GetSequence()", "",
-		selectSchedule("OldDiskFormsNoQuorumWithTwoLaggards"),
+		selectSchedule("OldDiskFormsNoQuorumWithTwoLaggingNodes"),
 	},
 	{
 		"witness is written during catch-up", "internal/replica/storage.go",
@@ -77,9 +77,9 @@ var mutations = []mutation{
 		selectSchedule("WipedReplicaSavesPrefixAndRestarts"),
 	},
 	{
-		"leftover witness stays valid", "internal/replica/recovery.go",
+		"stale witness stays valid", "internal/replica/recovery.go",
 		"if !state.IsVerified {", "if false {",
-		selectSchedule("LeftoverWitnessIsOvertakenDuringCatchUp"),
+		selectSchedule("StaleWitnessIsOvertakenDuringCatchUp"),
 	},
 	{
 		"witness stays behind the recovered WAL", "internal/replica/recovery.go",

@@ -12,7 +12,7 @@ func TestVoteIsDurableBeforeItCounts(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		first, second, voter := nodes[0], nodes[1], nodes[2]
 		s.deposeLeader()
-		s.network.cutLinks([]*node{first}, []*node{second}, verdictDrop)
+		s.network.cutLinks([]*node{first}, []*node{second}, actionDrop)
 		voter.stalledUntil[replica.StageStorage] = s.now + time.Minute
 		s.requireNoElection(first)
 		first.killProcess()
@@ -26,7 +26,7 @@ func TestEntryOfEarlierTermDoesNotCommitByCounting(t *testing.T) {
 	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
 		first, second := nodes[0], nodes[1]
 		firstTerm := first.replica.GetTerm()
-		s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
 		first.submitWrite(&write{key: "overwritten"})
 		s.runFor(10 * time.Millisecond)
 		first.killProcess()
@@ -35,7 +35,7 @@ func TestEntryOfEarlierTermDoesNotCommitByCounting(t *testing.T) {
 		second.killProcess()
 
 		first.startProcess()
-		s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Entries[0].Term > firstTerm })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Entries[0].Term > firstTerm })
 		s.electLeader(first)
 		s.runFor(500 * time.Millisecond)
 		first.killProcess()

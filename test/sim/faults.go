@@ -66,15 +66,15 @@ func startFaults(c *cluster, duration time.Duration) *faultInjector {
 	w := &c.network
 	w.maxDelay, w.isOrdered = drawElement(c.random, time.Millisecond, timeout/100, timeout/20), c.drawChance(0.5)
 	w.lossRate, w.duplicationRate = drawElement(c.random, 0, 0, 0.01, 0.15), drawElement(c.random, 0, 0.05)
-	w.stragglerRate = drawElement(c.random, 0, 0.01, 0.1)
+	w.longDelayRate = drawElement(c.random, 0, 0.01, 0.1)
 	// Faults during elections and transfers are the most revealing, and too brief to hit by chance.
 	triggerRate := drawElement(c.random, 0, 0.05, 0.2)
-	w.intercept = func(m *raft.Message) verdict {
+	w.intercept = func(m *raft.Message) linkAction {
 		if m.Type >= raft.MessageVote && c.drawChance(triggerRate) {
 			target := c.getNode(drawElement(c.random, m.From, m.To))
 			c.scheduleAfter(c.drawDuration(2*w.maxDelay), func() { f.injectFault(target) })
 		}
-		return verdictDeliver
+		return actionDeliver
 	}
 	for _, n := range c.nodes {
 		f.superviseProcess(n)
@@ -118,7 +118,7 @@ func (f *faultInjector) injectFault(target *node) {
 // stopFaults ends the faults that have no end of their own.
 func (f *faultInjector) stopFaults() {
 	w := &f.network
-	w.lossRate, w.duplicationRate, w.stragglerRate, w.intercept = 0, 0, 0, nil
+	w.lossRate, w.duplicationRate, w.longDelayRate, w.intercept = 0, 0, 0, nil
 	// With the smallest flow-control window, a slow disk or reordering leaves less capacity than the load needs.
 	w.isOrdered, f.config.maxSyncDelay = true, min(f.config.maxSyncDelay, f.config.electionTimeout/50)
 	w.healLinks()
@@ -206,15 +206,15 @@ func (f *faultInjector) stallStage(target *node) {
 	}
 }
 
-// drawCut returns the fate of messages on a failed link, and schedules the repair of all links.
-func (f *faultInjector) drawCut() verdict {
+// drawCut returns the action for messages on a failed link, and schedules the repair of all links.
+func (f *faultInjector) drawCut() linkAction {
 	f.scheduleAfter(f.drawFaultDuration(), func() {
 		f.network.healLinks()
 		if f.drawChance(0.7) {
 			f.network.releaseHeld()
 		}
 	})
-	return drawElement(f.random, verdictDrop, verdictHold)
+	return drawElement(f.random, actionDrop, actionHold)
 }
 
 func (f *faultInjector) drawSide(target *node) []*node {
@@ -235,9 +235,9 @@ func (f *faultInjector) cutOneWay(target *node) {
 }
 
 func (f *faultInjector) cutRandomLinks(*node) {
-	fate := f.drawCut()
+	action := f.drawCut()
 	for range 2 * len(f.nodes) {
-		f.network.links[f.random.IntN(len(f.nodes))][f.random.IntN(len(f.nodes))] = fate
+		f.network.links[f.random.IntN(len(f.nodes))][f.random.IntN(len(f.nodes))] = action
 	}
 }
 

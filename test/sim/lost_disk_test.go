@@ -15,8 +15,8 @@ var (
 	fiveReplicas  = clusterConfig{replicaCount: 5}
 )
 
-// requireLaggardNotElected stops leader, the only intact copy of the last writes, and reconnects the other nodes.
-func (s *scenario) requireLaggardNotElected(leader *node) {
+// requireLaggingNodeNotElected stops leader, the only intact copy of the last writes, and reconnects the other nodes.
+func (s *scenario) requireLaggingNodeNotElected(leader *node) {
 	leader.killProcess()
 	s.filter = nil
 	s.network.healLinks()
@@ -24,40 +24,40 @@ func (s *scenario) requireLaggardNotElected(leader *node) {
 }
 
 // catchUpPartially restarts n with disk, and lets it save only some of the writes that it acknowledged before.
-func (s *scenario) catchUpPartially(leader, laggard, n *node, disk *vfs.Memory) {
-	s.network.isolateNodes(verdictDrop, laggard)
+func (s *scenario) catchUpPartially(leader, laggingNode, n *node, disk *vfs.Memory) {
+	s.network.isolateNodes(actionDrop, laggingNode)
 	prefixIndex := leader.replica.GetStatus().LastIndex + 5
 	s.commitWrites(leader, 15)
-	s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index >= prefixIndex })
+	s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index >= prefixIndex })
 	n.restartWithDisk(disk)
 	s.waitUntil("a saved prefix", func() bool { return n.replica.GetStatus().SavedIndex >= prefixIndex })
 }
 
 func TestWipedReplicaSavesPrefixAndRestarts(t *testing.T) {
 	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
-		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
-		s.catchUpPartially(leader, laggard, wiped, s.newEmptyDisk())
+		leader, laggingNode, wiped := nodes[0], nodes[1], nodes[2]
+		s.catchUpPartially(leader, laggingNode, wiped, s.newEmptyDisk())
 		wiped.restartProcess()
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
-func TestLeftoverWitnessIsOvertakenDuringCatchUp(t *testing.T) {
+func TestStaleWitnessIsOvertakenDuringCatchUp(t *testing.T) {
 	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
-		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
-		s.catchUpPartially(leader, laggard, restored, restored.disk.Clone())
+		leader, laggingNode, restored := nodes[0], nodes[1], nodes[2]
+		s.catchUpPartially(leader, laggingNode, restored, restored.disk.Clone())
 		// Each start writes a batch, which takes the sequence past that of the former witness.
 		for range 30 {
 			restored.restartProcess()
 		}
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
 func TestOldDiskHoldsLongerLogThatWasTruncated(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		restored, laggard, leader := nodes[0], nodes[1], nodes[2]
-		s.network.isolateNodes(verdictDrop, restored)
+		restored, laggingNode, leader := nodes[0], nodes[1], nodes[2]
+		s.network.isolateNodes(actionDrop, restored)
 		for range 30 {
 			restored.submitWrite(&write{key: "uncommitted"})
 			s.runFor(time.Millisecond)
@@ -67,35 +67,35 @@ func TestOldDiskHoldsLongerLogThatWasTruncated(t *testing.T) {
 		s.electLeader(leader)
 		s.commitWrites(leader, 1)
 		s.network.healLinks()
-		s.network.isolateNodes(verdictDrop, laggard)
+		s.network.isolateNodes(actionDrop, laggingNode)
 		restored.startProcess()
 		s.commitWrites(leader, 1)
 		restored.restartWithDisk(oldDisk)
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
 func TestSecondRollbackReturnsToHigherSequence(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
+		leader, laggingNode, restored := nodes[0], nodes[1], nodes[2]
 		olderDisk := restored.disk.Clone()
 		s.commitWrites(leader, 30)
 		oldDisk := restored.disk.Clone()
 		// The catch-up takes a few batches, so the witness stays below the sequence of oldDisk.
 		restored.restartWithDisk(olderDisk)
 		s.waitUntil("verification", restored.replica.IsVerified)
-		s.network.isolateNodes(verdictDrop, laggard)
+		s.network.isolateNodes(actionDrop, laggingNode)
 		s.commitWrites(leader, 1)
 		restored.restartWithDisk(oldDisk)
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
 func TestWitnessCoversBatchOfDeadProcess(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		leader, laggard, restored := nodes[0], nodes[1], nodes[2]
+		leader, laggingNode, restored := nodes[0], nodes[1], nodes[2]
 		oldDisk := restored.disk.Clone()
-		s.network.isolateNodes(verdictDrop, laggard)
+		s.network.isolateNodes(actionDrop, laggingNode)
 		restored.interceptIO = func(operation vfs.Operation) error {
 			if operation == operationWitness {
 				return errProcessDied
@@ -108,11 +108,11 @@ func TestWitnessCoversBatchOfDeadProcess(t *testing.T) {
 		restored.startProcess()
 		s.waitUntil("the write", put.hasSucceeded)
 		restored.restartWithDisk(oldDisk)
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
-func TestOldDiskFormsNoQuorumWithTwoLaggards(t *testing.T) {
+func TestOldDiskFormsNoQuorumWithTwoLaggingNodes(t *testing.T) {
 	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
 		oldDisk := nodes[2].disk.Clone()
 		nodes[3].killProcess()
@@ -134,12 +134,12 @@ func TestWipedVoterIgnoresDelayedVoteRequest(t *testing.T) {
 		candidate.rebootMachine()
 		candidate.startProcess()
 		s.candidates = []*node{candidate}
-		s.setFilter(verdictHold, func(m *raft.Message) bool { return m.Type == raft.MessageVote && m.To == wiped.id })
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.Type == raft.MessageVote && m.To == wiped.id })
 		s.waitUntil("a vote request", func() bool { return len(s.network.held) > 0 })
 		s.runFor(10 * time.Millisecond)
 		// The candidate lacks only the held vote, and sleeps through the next term.
 		candidate.pausedUntil, s.filter = s.now+3*time.Second, nil
-		s.network.cutLinks([]*node{leader}, []*node{candidate}, verdictDrop)
+		s.network.cutLinks([]*node{leader}, []*node{candidate}, actionDrop)
 		s.electLeader(leader)
 		s.commitWrites(leader, 1)
 		leader.killProcess()
@@ -155,7 +155,7 @@ func TestRolledBackLeaderCannotWinSameTermAgain(t *testing.T) {
 		s.deposeLeader()
 		oldDisk := leader.disk.Clone()
 		// Without appends, the voters' logs do not rule out the old disk.
-		s.setFilter(verdictDrop, func(m *raft.Message) bool { return m.Type == raft.MessageAppend })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.Type == raft.MessageAppend })
 		s.electLeader(leader)
 		firstTerm := leader.replica.GetTerm()
 		s.runFor(10 * time.Millisecond)
@@ -169,38 +169,38 @@ func TestRolledBackLeaderCannotWinSameTermAgain(t *testing.T) {
 
 func TestEmptyVoterIsNotVerifiedBeforeItHasLog(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
-		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
-		s.network.isolateNodes(verdictDrop, laggard)
+		leader, laggingNode, wiped := nodes[0], nodes[1], nodes[2]
+		s.network.isolateNodes(actionDrop, laggingNode)
 		s.commitWrites(leader, 1)
-		s.setFilter(verdictDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
 		wiped.restartWithDisk(s.newEmptyDisk())
 		s.deposeLeader()
 		s.network.healLinks()
 		s.electLeader(leader)
 		s.runFor(500 * time.Millisecond) // Heartbeats announce the unanimous election.
-		s.requireLaggardNotElected(leader)
+		s.requireLaggingNodeNotElected(leader)
 	})
 }
 
 func TestUnverifiedCandidateNeedsEveryVote(t *testing.T) {
 	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
-		rival, sharedVoter, restored := nodes[0], nodes[1], nodes[2]
+		otherCandidate, sharedVoter, restored := nodes[0], nodes[1], nodes[2]
 		s.deposeLeader()
 		oldDisk, term := restored.disk.Clone(), restored.replica.GetTerm()
-		// The rival collects the vote of restored two terms ahead, and that of sharedVoter is delayed.
-		s.candidates = []*node{rival}
-		s.filter = func(m *raft.Message) verdict {
+		// otherCandidate collects the vote of restored two terms ahead, and that of sharedVoter is delayed.
+		s.candidates = []*node{otherCandidate}
+		s.filter = func(m *raft.Message) linkAction {
 			switch {
 			case m.Type != raft.MessageVote || (m.Term == term+2 && m.To == restored.id):
-				return verdictDeliver
+				return actionDeliver
 			case m.Term == term+2 && m.To == sharedVoter.id:
-				return verdictHold
+				return actionHold
 			}
-			return verdictDrop
+			return actionDrop
 		}
-		s.waitUntil("the rival's second campaign", func() bool { return len(s.network.held) > 0 })
+		s.waitUntil("the second campaign of otherCandidate", func() bool { return len(s.network.held) > 0 })
 		s.runFor(10 * time.Millisecond)
-		rival.pausedUntil, s.filter = s.now+6*time.Second, nil
+		otherCandidate.pausedUntil, s.filter = s.now+6*time.Second, nil
 		// The other three are a verified majority that would grant the term in between.
 		restored.restartWithDisk(oldDisk)
 		s.requireNoElection(restored)
@@ -212,7 +212,7 @@ func TestDeposedLeaderCannotAdmitWipedReplica(t *testing.T) {
 		deposed, leader, wiped := nodes[0], nodes[1], nodes[2]
 		s.transferUnnoticed(deposed, leader)
 		s.commitWrites(leader, 1)
-		s.network.isolateNodes(verdictDrop, leader)
+		s.network.isolateNodes(actionDrop, leader)
 		s.runFor(10 * time.Millisecond) // No message in flight tells the wiped replica of the new term.
 		wiped.restartWithDisk(s.newEmptyDisk())
 		read, lastIndex := deposed.submitRead("key"), deposed.replica.GetStatus().LastIndex
@@ -259,13 +259,13 @@ func TestTrustDiskEndsWaitForMissingMember(t *testing.T) {
 
 func TestUnanimousLeaderOutlastsSlowSnapshotTransfer(t *testing.T) {
 	runScenario(t, clusterConfig{replicaCount: 3, retainedLogBytes: 1}, func(s *scenario, nodes []*node) {
-		leader, laggard, wiped := nodes[0], nodes[1], nodes[2]
-		laggard.rebootMachine()
+		leader, laggingNode, wiped := nodes[0], nodes[1], nodes[2]
+		laggingNode.rebootMachine()
 		s.commitWrites(leader, 5)
-		s.setFilter(verdictHold, func(m *raft.Message) bool { return m.Type == raft.MessageSnapshot })
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.Type == raft.MessageSnapshot })
 		s.deposeLeader()
 		wiped.restartWithDisk(s.newEmptyDisk())
-		laggard.startProcess()
+		laggingNode.startProcess()
 		s.electLeader(leader)
 		s.requireNever("the leader resigned", func() bool { return !leader.isLeader() })
 	})

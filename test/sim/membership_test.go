@@ -42,7 +42,7 @@ func (s *scenario) addLearner(leader *node) *node {
 func TestAddedVoterThatNeverStartedDoesNotBlockRecovery(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		joiner := s.addNode()
-		s.network.isolateNodes(verdictDrop, joiner)
+		s.network.isolateNodes(actionDrop, joiner)
 		s.requireChange(nodes[0], raft.ChangeAdd, describeMember(joiner.id))
 		for _, n := range nodes {
 			n.rebootMachine()

@@ -13,14 +13,14 @@ import (
 
 var errTransferFailed = errors.New("simulated snapshot transfer failure")
 
-// verdict is the fate of a message.
-type verdict int
+// linkAction is what the network does with a message.
+type linkAction int
 
 const (
-	verdictDeliver verdict = iota
-	verdictDrop
-	// verdictHold keeps a message until releaseHeld, as a retransmitting connection does.
-	verdictHold
+	actionDeliver linkAction = iota
+	actionDrop
+	// actionHold keeps a message until releaseHeld, as a retransmitting connection does.
+	actionHold
 )
 
 // envelope is a message in flight.
@@ -36,14 +36,14 @@ type envelope struct {
 type network struct {
 	cluster  *cluster
 	maxDelay time.Duration
-	// A straggler is a message that is delayed by up to four election timeouts.
-	lossRate, duplicationRate, stragglerRate float64
-	// isOrdered keeps the order of a link's messages, except for stragglers.
+	// A long delay is up to four election timeouts.
+	lossRate, duplicationRate, longDelayRate float64
+	// isOrdered keeps the order of a link's messages, except for those with a long delay.
 	isOrdered bool
-	// links holds the verdict for each sender and recipient index.
-	links [maxNodeCount][maxNodeCount]verdict
+	// links holds the action for each sender and recipient index.
+	links [maxNodeCount][maxNodeCount]linkAction
 	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
-	intercept func(*raft.Message) verdict
+	intercept func(*raft.Message) linkAction
 
 	held          []*envelope
 	deliveryTimes [maxNodeCount][maxNodeCount]time.Duration
@@ -81,36 +81,36 @@ func (w *network) sendEnvelope(e *envelope) bool {
 	e.from.contactTimes[m.From-1] = c.now
 	e.contactTimes = e.from.contactTimes
 
-	fate := w.links[m.From-1][m.To-1]
+	action := w.links[m.From-1][m.To-1]
 	if w.intercept != nil {
-		if overruled := w.intercept(m); fate == verdictDeliver {
-			fate = overruled
+		if intercepted := w.intercept(m); action == actionDeliver {
+			action = intercepted
 		}
 	}
 	if c.drawChance(w.lossRate) {
-		fate = verdictDrop
+		action = actionDrop
 	}
 	if c.trace != nil {
-		c.tracef("%s%s", formatMessage(m), []string{"", " DROPPED", " HELD"}[fate])
+		c.tracef("%s%s", formatMessage(m), []string{"", " DROPPED", " HELD"}[action])
 	}
-	switch fate {
-	case verdictHold:
+	switch action {
+	case actionHold:
 		w.held = append(w.held, e)
-	case verdictDeliver:
+	case actionDeliver:
 		w.scheduleDelivery(e)
 		if c.drawChance(w.duplicationRate) {
 			w.scheduleDelivery(e)
 		}
-	case verdictDrop:
+	case actionDrop:
 	}
-	return fate == verdictDeliver
+	return action == actionDeliver
 }
 
 func (w *network) scheduleDelivery(e *envelope) {
 	c := w.cluster
 	delay := c.drawDuration(w.maxDelay)
 	switch deliveryTime := &w.deliveryTimes[e.from.id-1][e.to.id-1]; {
-	case c.drawChance(w.stragglerRate):
+	case c.drawChance(w.longDelayRate):
 		delay = c.drawDuration(4 * c.config.electionTimeout)
 	case e.stream != nil:
 		delay *= 20
@@ -155,20 +155,20 @@ func (w *network) releaseHeld() {
 	w.held = nil
 }
 
-// cutLinks applies fate to the messages from senders to recipients.
-func (w *network) cutLinks(senders, recipients []*node, fate verdict) {
+// cutLinks applies action to the messages from senders to recipients.
+func (w *network) cutLinks(senders, recipients []*node, action linkAction) {
 	for _, sender := range senders {
 		for _, recipient := range recipients {
-			w.links[sender.id-1][recipient.id-1] = fate
+			w.links[sender.id-1][recipient.id-1] = action
 		}
 	}
 }
 
-// isolateNodes applies fate in both directions between side and all other nodes.
-func (w *network) isolateNodes(fate verdict, side ...*node) {
+// isolateNodes applies action in both directions between side and all other nodes.
+func (w *network) isolateNodes(action linkAction, side ...*node) {
 	others := w.cluster.listNodesExcept(side...)
-	w.cutLinks(side, others, fate)
-	w.cutLinks(others, side, fate)
+	w.cutLinks(side, others, action)
+	w.cutLinks(others, side, action)
 }
 
 func (c *cluster) listNodesExcept(excluded ...*node) []*node {
@@ -177,7 +177,7 @@ func (c *cluster) listNodesExcept(excluded ...*node) []*node {
 
 func (w *network) healLinks() {
 	w.cluster.tracef("links heal")
-	w.links = [maxNodeCount][maxNodeCount]verdict{}
+	w.links = [maxNodeCount][maxNodeCount]linkAction{}
 }
 
 func (w *network) reportConnections(started *node) {

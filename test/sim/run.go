@@ -81,17 +81,17 @@ func (c *cluster) checkRecovery() {
 // requireOfMembers runs until isDone holds for all members at once.
 func (c *cluster) requireOfMembers(goal string, isDone func(*node) bool) {
 	for deadline := c.now + livenessTimeout; ; c.runFor(pollInterval) {
-		var laggardNames []string
+		var pendingNames []string
 		for _, member := range c.checker.membership {
 			if n := c.getNode(member.ID); !n.isRunning() || !isDone(n) {
-				laggardNames = append(laggardNames, member.Name)
+				pendingNames = append(pendingNames, member.Name)
 			}
 		}
-		if len(laggardNames) == 0 {
+		if len(pendingNames) == 0 {
 			return
 		}
 		if c.now > deadline {
-			reportViolation(checkerLiveness, "%v failed to %s within %v\n%s", laggardNames, goal, livenessTimeout, c.describeNodes())
+			reportViolation(checkerLiveness, "%v failed to %s within %v\n%s", pendingNames, goal, livenessTimeout, c.describeNodes())
 		}
 	}
 }

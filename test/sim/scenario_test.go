@@ -19,8 +19,8 @@ type scenario struct {
 	*cluster
 	// candidates are the only nodes whose pre-votes are delivered.
 	candidates []*node
-	// filter, if set, decides the fate of all other messages.
-	filter func(*raft.Message) verdict
+	// filter, if set, decides the action for all other messages.
+	filter func(*raft.Message) linkAction
 }
 
 // runScenario starts a cluster that its first node leads, runs script, ends all faults and requires recovery.
@@ -49,23 +49,23 @@ func runScenario(t *testing.T, config clusterConfig, script func(s *scenario, no
 	}
 }
 
-func (s *scenario) interceptMessage(m *raft.Message) verdict {
+func (s *scenario) interceptMessage(m *raft.Message) linkAction {
 	if m.Type == raft.MessagePreVote && !slices.Contains(s.candidates, s.getNode(m.From)) {
-		return verdictDrop
+		return actionDrop
 	}
 	if s.filter == nil {
-		return verdictDeliver
+		return actionDeliver
 	}
 	return s.filter(m)
 }
 
-// setFilter applies fate to the messages that match, and delivers the others.
-func (s *scenario) setFilter(fate verdict, isMatch func(*raft.Message) bool) {
-	s.filter = func(m *raft.Message) verdict {
+// setFilter applies action to the messages that match, and delivers the others.
+func (s *scenario) setFilter(action linkAction, isMatch func(*raft.Message) bool) {
+	s.filter = func(m *raft.Message) linkAction {
 		if isMatch(m) {
-			return fate
+			return action
 		}
-		return verdictDeliver
+		return actionDeliver
 	}
 }
 
@@ -104,14 +104,14 @@ func (s *scenario) deposeLeader() {
 // transferUnnoticed makes successor the leader, while leader hears nothing of the new term and stays in office.
 func (s *scenario) transferUnnoticed(leader, successor *node) {
 	term, previousFilter := leader.replica.GetTerm(), s.filter
-	s.filter = func(m *raft.Message) verdict {
+	s.filter = func(m *raft.Message) linkAction {
 		if m.To == leader.id && m.Term > term {
-			return verdictDrop
+			return actionDrop
 		}
 		if previousFilter != nil {
 			return previousFilter(m)
 		}
-		return verdictDeliver
+		return actionDeliver
 	}
 	if err := leader.replica.StartTransfer(successor.id); err != nil {
 		reportViolation("schedule", "transfer to n%d: %v", successor.id, err)

@@ -15,7 +15,7 @@ func TestDelayedAcknowledgementsDoNotConfirmLaterRead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 				deposed, leader := nodes[0], nodes[1]
-				s.setFilter(verdictHold, func(m *raft.Message) bool {
+				s.setFilter(actionHold, func(m *raft.Message) bool {
 					return m.To == deposed.id && slices.Contains(nodes[3-heldSenderCount:], s.getNode(m.From))
 				})
 				deposed.submitRead("key")
@@ -37,11 +37,11 @@ func TestLeaderServesNoStaleReadAfterPause(t *testing.T) {
 	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
 		paused, leader := nodes[0], nodes[1]
 		// The responses to the last heartbeat wait in the paused leader's sockets.
-		s.setFilter(verdictHold, func(m *raft.Message) bool { return m.To == paused.id })
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.To == paused.id })
 		s.waitUntil("heartbeat responses", func() bool { return len(s.network.held) >= 4 })
 		paused.pausedUntil, s.filter = s.now+12*time.Second, nil
 		s.network.releaseHeld()
-		s.network.isolateNodes(verdictDrop, paused)
+		s.network.isolateNodes(actionDrop, paused)
 		s.electLeader(leader)
 		s.commitWrites(leader, 1)
 		read, put := paused.submitRead("key"), paused.submitWrite(&write{key: "key"})
@@ -53,7 +53,7 @@ func TestLeaderServesNoStaleReadAfterPause(t *testing.T) {
 func TestRestartedVoterKeepsItsPromise(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		isolated, successor := nodes[0], nodes[1]
-		s.network.isolateNodes(verdictDrop, isolated)
+		s.network.isolateNodes(actionDrop, isolated)
 		for _, n := range nodes[1:] {
 			n.restartProcess()
 		}
@@ -67,7 +67,7 @@ func TestNewLeaderReadsOnlyAfterItsFirstCommit(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		first, successor := nodes[0], nodes[1]
 		commitIndex := first.replica.GetStatus().CommitIndex
-		s.setFilter(verdictDrop, func(m *raft.Message) bool { return m.From == first.id && m.Commit > commitIndex })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.From == first.id && m.Commit > commitIndex })
 		s.commitWrites(first, 1)
 		s.runFor(10 * time.Millisecond)
 		first.killProcess()
@@ -87,7 +87,7 @@ func TestLeaderLeaseEndsBeforePromisesUnderClockDrift(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		// The report makes the followers campaign as soon as their promises end.
-		s.network.isolateNodes(verdictDrop, isolated)
+		s.network.isolateNodes(actionDrop, isolated)
 		s.runFor(5 * time.Millisecond)
 		s.network.reportPeerDown(isolated)
 		s.electLeader(successor)

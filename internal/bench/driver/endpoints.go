@@ -15,9 +15,9 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// minRivalIntervals is in how many probe intervals other endpoints must answer during a
+	// minActiveIntervalCount is in how many probe intervals other endpoints must answer during a
 	// silence. It gives every live endpoint time to learn of a new leader.
-	minRivalIntervals = 5
+	minActiveIntervalCount = 5
 	// maxProbedEndpoints keeps the probes' load negligible. Longer lists are per-host proxies.
 	maxProbedEndpoints = 16
 )
@@ -50,7 +50,7 @@ func newEndpointSet(addresses []string) *endpointSet {
 func (s *endpointSet) getInitial(clientIndex int) *endpoint {
 	initial := s.endpoints[clientIndex%len(s.endpoints)]
 	if initial.getIsFrozen() {
-		return s.pickOther(initial)
+		return s.selectOtherEndpoint(initial)
 	}
 	return initial
 }
@@ -68,8 +68,8 @@ func (s *endpointSet) getResponsiveAddresses() (addresses []string) {
 	return addresses
 }
 
-// pickOther returns a random endpoint that is not frozen, and current only if there is no other.
-func (s *endpointSet) pickOther(current *endpoint) *endpoint {
+// selectOtherEndpoint returns a random endpoint that is not frozen, and current only if there is no other.
+func (s *endpointSet) selectOtherEndpoint(current *endpoint) *endpoint {
 	for _, index := range rand.Perm(len(s.endpoints)) {
 		if candidate := s.endpoints[index]; candidate != current && !candidate.getIsFrozen() {
 			return candidate
@@ -153,7 +153,7 @@ func (r *Run) detectFrozenEndpoints() {
 			if target.hasAnswered.Swap(false) {
 				*last, activeIntervalCount = current, current.activeIntervalCount+1
 				target.setFrozen(false)
-			} else if current.time-last.time > r.Options.FailoverTimeout && activeIntervalCount-last.activeIntervalCount > minRivalIntervals {
+			} else if current.time-last.time > r.Options.FailoverTimeout && activeIntervalCount-last.activeIntervalCount > minActiveIntervalCount {
 				target.setFrozen(true)
 			}
 		}

@@ -69,7 +69,7 @@ func (l *Link) Close() {
 
 func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 	run := l.Shard.Run
-	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.pickOther(target) {
+	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.selectOtherEndpoint(target) {
 		dialTime := clock.ReadMonotonic()
 		connection, err := run.dialer.dialTransport(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
 		if err == nil {

@@ -16,7 +16,7 @@ import (
 const (
 	// sparsePrefix holds the locks. Its watchers skip most revisions, so progress notices move their resume points.
 	sparsePrefix = "lock/"
-	// maxStreamLifetime is how long a roaming watcher stays on one endpoint.
+	// maxStreamLifetime is how long a watcher of random endpoints stays on one endpoint.
 	maxStreamLifetime       = time.Second
 	maxLag                  = 20 * time.Second
 	progressRequestInterval = 200 * time.Millisecond
@@ -49,7 +49,7 @@ func (r *Recorder) startWatchers(ctx, workerContext context.Context, revision in
 	followRandomEndpoint := func(w *watcher) { w.followRawStream(ctx, r.chooseEndpoint(), true) }
 	startWatcher("reference", "", followRandomEndpoint)
 	for _, suffix := range []string{"", sparsePrefix} {
-		startWatcher("roaming", suffix, followRandomEndpoint)
+		startWatcher("reconnecting", suffix, followRandomEndpoint)
 		startWatcher("stock", suffix, func(w *watcher) { w.followStockWatch(ctx, r.balanced) })
 	}
 	// Catching up over many revisions takes several scans on a replica, and several pages on a proxy.
@@ -75,11 +75,11 @@ func (w *watcher) recordWatch() {
 	w.recorder.updateHistory(func(history *History) { history.Watches = append(history.Watches, w.record) })
 }
 
-// followRawStream returns when the stream fails or, if isRoaming, after a random time.
-func (w *watcher) followRawStream(ctx context.Context, target endpoint, isRoaming bool) {
+// followRawStream returns when the stream fails or, if changesEndpoint, after a random time.
+func (w *watcher) followRawStream(ctx context.Context, target endpoint, changesEndpoint bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if isRoaming {
+	if changesEndpoint {
 		defer time.AfterFunc(rand.N(maxStreamLifetime), cancel).Stop()
 	}
 	stream, err := etcdserverpb.NewWatchClient(target.ActiveConnection()).Watch(ctx)
