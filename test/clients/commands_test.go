@@ -19,7 +19,7 @@ import (
 func startCommand(t *testing.T, c *cluster.Cluster, arguments ...string) *cluster.Process {
 	t.Helper()
 	process := cluster.NewProcess(t, arguments[0], arguments...)
-	process.Environment = []string{"QUORATE_ENDPOINTS=http://" + strings.Join(c.GetEndpoints(), ", ")}
+	process.Environment = []string{"QUORATE_ENDPOINTS=http://" + strings.Join(c.GetEndpoints(), ", "), "QUORATE_TIMEOUT=" + cluster.Timeout.String()}
 	process.Start()
 	return process
 }
@@ -136,7 +136,7 @@ func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
 	leader := c.WaitForLeader()
 	follower, output := c.ListReplicasExcept(leader)[0], t.TempDir()+"/output"
 	// The writer is a grandchild that ignores SIGTERM.
-	holder := startCommand(t, c, "lock", "job", "--ttl", "5s", "--endpoints", follower.ClientAddress, "--",
+	holder := startCommand(t, c, "lock", "job", "--endpoints", follower.ClientAddress, "--",
 		"sh", "-c", `trap "" TERM; (while echo first >> "$0"; do sleep 0.01; done) & echo started; wait`, output)
 	holder.WaitForLog("started")
 	follower.Pause()

@@ -63,7 +63,8 @@ func isLockHeld(t *testing.T, client *clientv3.Client, lock *v3lockpb.LockRespon
 func TestLockService(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	client, proxyClient := c.NewClient(), c.StartProxy().NewClient()
+	// With other endpoints, the proxy would leave a replica that a busy machine delays, and fail the waiting calls.
+	client, proxyClient := c.NewClient(), c.StartProxy("--endpoints", c.Replicas[0].ClientAddress).NewClient()
 	for name, test := range map[string]func(*testing.T, *clientv3.Client, string){
 		"ServesWaitersInOrder":       testLockOrder,
 		"ExcludesStockMutex":         testLockExcludesStockMutex,

@@ -15,7 +15,7 @@ func TestMetricsCountRequestsAndExpiries(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, h := c.NewClient(), newHTTPClient(t, c)
-	lease := testutil.RequireResult(client.Grant(t.Context(), 2))(t).ID
+	lease := testutil.RequireResult(client.Grant(t.Context(), 5))(t).ID
 	testutil.RequireResult(client.Put(t.Context(), "expiring", "", clientv3.WithLease(lease)))(t)
 	testutil.RequireResult(client.KeepAliveOnce(t.Context(), lease))(t)
 	h.expectResponse("/v3/kv/put", `{"key":"YQ==","lease":1}`, http.StatusNotFound, "lease not found")

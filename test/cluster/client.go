@@ -125,7 +125,9 @@ func (e *Endpoint) RunEtcdctl(arguments ...string) (string, error) {
 	path := BuildTool(e.t, "etcdctl")
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
-	return runCommand(exec.CommandContext(ctx, path, slices.Concat(e.cluster.BuildClientFlags(e.ClientAddress), arguments)...))
+	// The defaults of 2 s and 5 s are too short for a busy machine.
+	timeoutFlags := []string{"--dial-timeout", Timeout.String(), "--command-timeout", Timeout.String()}
+	return runCommand(exec.CommandContext(ctx, path, slices.Concat(e.cluster.BuildClientFlags(e.ClientAddress), timeoutFlags, arguments)...))
 }
 
 var toolMutex sync.Mutex

@@ -23,8 +23,6 @@ import (
 const (
 	rootPassword  = "root-secret-4711"
 	alicePassword = "alice-secret-4712"
-	// etcdctlTimeouts leaves time for bcrypt under the race detector.
-	etcdctlTimeouts = "--dial-timeout 30s --command-timeout 30s "
 )
 
 // enableAuth uses etcdctl to create root, and alice with read-write access to the prefix "jobs/".
@@ -34,7 +32,7 @@ func enableAuth(t *testing.T, c *cluster.Cluster) {
 		"user add root:" + rootPassword, "user grant-role root root", "user add alice:" + alicePassword, "role add jobs",
 		"role grant-permission jobs readwrite jobs/ --prefix", "user grant-role alice jobs", "auth enable",
 	} {
-		if _, err := c.Replicas[0].RunEtcdctl(strings.Fields(etcdctlTimeouts + command)...); err != nil {
+		if _, err := c.Replicas[0].RunEtcdctl(strings.Fields(command)...); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -100,7 +98,7 @@ func TestEtcdctlAuthCommands(t *testing.T) {
 		{asRoot + "auth disable", "Authentication Disabled"},
 		{"get jobs/1", "queued"},
 	} {
-		if output, err := c.Replicas[0].RunEtcdctl(strings.Fields(etcdctlTimeouts + step[0])...); !strings.Contains(fmt.Sprint(output, err), step[1]) {
+		if output, err := c.Replicas[0].RunEtcdctl(strings.Fields(step[0])...); !strings.Contains(fmt.Sprint(output, err), step[1]) {
 			t.Fatalf("etcdctl %s: output is %q, error is %v, expected %q", step[0], output, err, step[1])
 		}
 	}

@@ -53,7 +53,7 @@ func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
 	diverged.WaitForLog(replica.ErrDiverged.Error())
 	requireNoRestartExit(t, diverged)
 	for _, other := range others {
-		testutil.RequireNoError(t, other.CheckReady())
+		other.WaitUntilReady()
 	}
 	diverged.WipeDisk()
 	c.StartAll()

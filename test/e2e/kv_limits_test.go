@@ -18,7 +18,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestQuotaRefusesPutsUntilThereIsRoom(t *testing.T) {
+func TestQuotaRefusesPutsUntilKeysAreDeleted(t *testing.T) {
 	t.Parallel()
 	client := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--quota", "1MiB"}}).NewClient()
 	ctx := t.Context()

@@ -45,6 +45,11 @@ func waitForVoters(t *testing.T, c *cluster.Cluster, expected []*cluster.Replica
 	})
 }
 
+func getMemberID(t *testing.T, replica *cluster.Replica) uint64 {
+	t.Helper()
+	return testutil.RequireResult(replica.NewClient().Status(newTestContext(t), replica.ClientAddress))(t).Header.MemberId
+}
+
 func requireNoRestartExit(t *testing.T, replica *cluster.Replica) {
 	t.Helper()
 	if exitCode := replica.WaitForExit(); exitCode != exitNoRestart {
@@ -148,9 +153,7 @@ func TestEtcdctlRemovesLeaderUnderLoad(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	load := startLoad(t, c)
 	leader := c.WaitForLeader()
-	status, err := leader.GetStatus()
-	testutil.RequireNoError(t, err)
-	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", status.Leader))
+	requireOutput(t, "removed from cluster", leader.RunEtcdctl, "member", "remove", fmt.Sprintf("%x", getMemberID(t, leader)))
 	requireNoRestartExit(t, leader)
 	load.finishLoad(c.ListReplicasExcept(leader))
 
@@ -218,11 +221,10 @@ func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "3s"}})
 	leader := c.WaitForLeader()
 	followers, client := c.ListReplicasExcept(leader), leader.NewClient()
-	status, err := followers[1].GetStatus()
-	testutil.RequireNoError(t, err)
+	removedID := getMemberID(t, followers[1])
 	putValue(t, client, "key", "before")
 	followers[0].Pause()
-	_, err = client.MemberRemove(newTestContext(t), status.Header.MemberId)
+	_, err := client.MemberRemove(newTestContext(t), removedID)
 	requireError(t, err, "too few healthy voters")
 	putValue(t, client, "key", "after")
 }

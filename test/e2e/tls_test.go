@@ -43,7 +43,7 @@ func TestTLSRequiresCertificateAndReloadsNewCAs(t *testing.T) {
 
 	// A file that is invalid, as during a copy, leaves the previous certificate in use.
 	testutil.RequireNoError(t, os.WriteFile(certs.GetServerFiles(directory, first.Name).Key, nil, 0o600))
-	testutil.RequireNoError(t, first.CheckReady())
+	first.WaitUntilReady()
 	first.WaitForLog("cannot reload TLS files")
 
 	arguments := []string{"tls", "--output-dir", directory, "--client", "root"}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -166,6 +167,21 @@ func findUpstream(t *testing.T, c *cluster.Cluster, client *clientv3.Client) *cl
 	}
 	t.Fatalf("member %x is not in %v", members.Header.MemberId, members.Members)
 	return nil
+}
+
+var preferencePattern = regexp.MustCompile(`msg="using replica" endpoint=(\S+) preferenceIndex=(\d+)`)
+
+// waitForPreferredReplica waits until proxy uses its first choice, which it skips if that is slow to answer.
+func waitForPreferredReplica(t *testing.T, c *cluster.Cluster, proxy *cluster.Endpoint) *cluster.Replica {
+	t.Helper()
+	var lastMatch []string
+	testutil.WaitUntil(t, "the proxy uses its preferred replica", func() bool {
+		for _, match := range preferencePattern.FindAllStringSubmatch(proxy.ReadLog(), -1) {
+			lastMatch = match
+		}
+		return lastMatch != nil && lastMatch[2] == "0"
+	})
+	return c.Replicas[slices.Index(c.GetEndpoints(), lastMatch[1])]
 }
 
 // peerNetwork relays the peer connections of a cluster, and holds the bytes from and to an isolated replica.

@@ -30,17 +30,17 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			c, isolate := startIsolatableCluster(t)
-			proxy := c.StartProxy()
-			client, ctx := proxy.NewClient(), newContext(t)
-			lease := testutil.RequireResult(client.Grant(ctx, leaseTTLSeconds))(t)
-			renewals := testutil.RequireResult(client.KeepAlive(ctx, lease.ID))(t)
+			proxy := c.StartProxy("--rebalance-interval", "1s")
+			client := proxy.NewClient()
+			lease := testutil.RequireResult(client.Grant(newContext(t), leaseTTLSeconds))(t)
+			renewals := testutil.RequireResult(client.KeepAlive(t.Context(), lease.ID))(t)
 			revision := putKey(t, client, "worker", "", clientv3.WithLease(lease.ID))
 			followers := []*follower{startFollower(t, client, revision+1), startFollower(t, proxy.NewClient(), revision+1)}
 			raw := openRawWatch(t, c, proxy, &pb.WatchCreateRequest{Key: []byte(loadPrefix + "last")})
 			stopLoad := startLoad(t, client)
 			followers[0].waitForEvents(t, 20)
 
-			failed := findUpstream(t, c, client)
+			failed := waitForPreferredReplica(t, c, proxy)
 			endFault := failed.Start
 			switch fault {
 			case "killed":
@@ -53,7 +53,7 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			}
 			faultEnd := time.After(faultDuration)
 			// The read is sent to the failed replica first.
-			testutil.RequireResult(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("worker")}))(t)
+			testutil.RequireResult(pb.NewKVClient(client.ActiveConnection()).Range(newContext(t), &pb.RangeRequest{Key: []byte("worker")}))(t)
 			followers[0].waitForEvents(t, 20)
 			for isFaulty := true; isFaulty; {
 				select {
@@ -85,7 +85,7 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			if response := testutil.RequireResult(raw.Recv())(t); len(response.Events) != 1 {
 				t.Errorf("a stream that never reconnects received %v, expected one event", response)
 			}
-			if response := testutil.RequireResult(client.Get(ctx, "worker"))(t); response.Count != 1 {
+			if response := testutil.RequireResult(client.Get(newContext(t), "worker"))(t); response.Count != 1 {
 				t.Error("the leased key expired")
 			}
 		})

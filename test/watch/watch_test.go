@@ -121,7 +121,7 @@ func TestSlowWorkerIsCutOffAndDelaysNoOther(t *testing.T) {
 func TestPermissionsApplyPerUser(t *testing.T) {
 	runDirectAndProxied(t, nil, func(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint) {
 		admin, ctx := endpoint.NewClient(), newContext(t)
-		for _, name := range []string{"root", "reader", "stranger"} {
+		for _, name := range []string{"root", "reader", "unprivileged"} {
 			testutil.RequireResult(admin.UserAdd(ctx, name, "password"))(t)
 			testutil.RequireResult(admin.RoleAdd(ctx, name))(t)
 			testutil.RequireResult(admin.UserGrantRole(ctx, name, name))(t)
@@ -146,7 +146,7 @@ func TestPermissionsApplyPerUser(t *testing.T) {
 		root, reader := logIn("root"), logIn("reader")
 		rootWatch := root.Watch(ctx, "a", clientv3.WithRev(2))
 		revoked, kept := reader.Watch(ctx, "a", clientv3.WithRev(2)), reader.Watch(ctx, "b", clientv3.WithRev(2))
-		expectDenied(logIn("stranger").Watch(ctx, "a"))
+		expectDenied(logIn("unprivileged").Watch(ctx, "a"))
 		testutil.RequireResult(root.RoleRevokePermission(ctx, "reader", "a", ""))(t)
 		putKey(t, root, "a", "")
 		putKey(t, root, "b", "")
