@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/cacheline"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -54,6 +56,8 @@ type Backend struct {
 
 	queries    sync.Pool
 	largeReads []*readTier
+
+	_ cacheline.Padding
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
 	pendingReadBytes atomic.Int64
 	// chunkedReadCount is the number of RangeStream calls and of responses that are sent in parts.

@@ -3,6 +3,9 @@ package api
 import (
 	"sync"
 
+	"quorate/internal/cacheline"
+	"quorate/internal/mvcc"
+
 	"quorate/internal/rpc"
 )
 
@@ -64,10 +67,32 @@ func (g *readGroup) CompleteRead(err error) {
 
 func (g *readGroup) executeReads(batch *rpc.Batch) {
 	err := convertError(g.err)
+	g.prefetchReads()
 	for _, read := range g.reads {
 		read.executeRead(batch, err)
 	}
 	clear(g.reads)
 	*g = readGroup{reads: g.reads[:0]}
 	readGroupPool.Put(g)
+}
+
+// prefetchReads overlaps the cache misses of the group's point reads and their responses.
+func (g *readGroup) prefetchReads() {
+	var buffer [maxReadsPerGroup]mvcc.KeyHash
+	keyHashes := buffer[:0]
+	for _, read := range g.reads {
+		if r, isRange := read.(*pendingRead); isRange {
+			cacheline.PrefetchValue(r)
+		}
+	}
+	for _, read := range g.reads {
+		if r, isRange := read.(*pendingRead); isRange {
+			cacheline.PrefetchBytes(r.request, 2*cacheline.Bytes)
+			rpc.Prefetch(r.call)
+			if r.keyHash != 0 {
+				keyHashes = append(keyHashes, r.keyHash)
+			}
+		}
+	}
+	g.backend.store.PrefetchKeys(keyHashes)
 }

@@ -4,6 +4,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/mvcc"
+
 	"quorate/internal/fsm"
 	"quorate/internal/rpc"
 	"quorate/internal/wire"
@@ -36,7 +38,11 @@ func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {
 		call.Fail(batch, err)
 		return
 	}
-	b.startRead(batch, call, message, false, request.IsSerializable)
+	var keyHash mvcc.KeyHash
+	if len(request.End) == 0 {
+		keyHash = mvcc.HashKey(request.Key)
+	}
+	b.startRead(batch, call, message, keyHash, false, request.IsSerializable)
 }
 
 func (b *Backend) handlePut(batch *rpc.Batch, call rpc.Call, message []byte) {
@@ -67,7 +73,7 @@ func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
 	case err != nil:
 		call.Fail(batch, err)
 	case summary.PutCount+summary.DeleteCount == 0:
-		b.startRead(batch, call, message, true, summary.IsSerializable)
+		b.startRead(batch, call, message, 0, true, summary.IsSerializable)
 	default:
 		b.startWrite(batch, call, fsm.KindTxn, message)
 	}

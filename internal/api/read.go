@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/mvcc"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/fsm"
@@ -82,6 +84,8 @@ type pendingRead struct {
 	// costs less than keeping the decoded form of every pending transaction.
 	request []byte
 	isTxn   bool
+	// keyHash is that of a point read's key, or 0. It serves only to prefetch.
+	keyHash mvcc.KeyHash
 	options fsm.QueryOptions
 }
 
@@ -91,7 +95,7 @@ var (
 )
 
 // startRead answers a validated read, after a barrier unless it is serializable.
-func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, isTxn, isSerializable bool) {
+func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, keyHash mvcc.KeyHash, isTxn, isSerializable bool) {
 	if err := b.admitCall(call); err != nil {
 		call.Fail(batch, err)
 		return
@@ -102,6 +106,7 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, isT
 	}
 	read := pendingReadPool.Get().(*pendingRead)
 	read.backend, read.call, read.isTxn, read.request = b, call, isTxn, append(read.request, request...)
+	read.keyHash = keyHash
 	if isSerializable {
 		if _, err := b.identifyCaller(call); err == nil {
 			read.executeRead(batch, nil)

@@ -77,6 +77,8 @@ func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
 	c.releaseCall().Fail(batch, err)
 }
 
+func (c *measuredCall) PrefetchState() { rpc.Prefetch(c.Call) }
+
 func (c *measuredCall) releaseCall() rpc.Call {
 	call := c.Call
 	c.Call = nil

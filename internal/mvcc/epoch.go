@@ -3,12 +3,11 @@ package mvcc
 import (
 	"sync/atomic"
 	"unsafe"
+
+	"quorate/internal/cacheline"
 )
 
-const (
-	readerStripeCount = 32
-	cacheLineBytes    = 64
-)
+const readerStripeCount = 32
 
 // epoch implements epoch-based reclamation. A reader pins the current epoch for one operation.
 // Until it unpins, the writer retains the events from the epoch's firstSequence on, and reuses
@@ -16,7 +15,7 @@ const (
 type epoch struct {
 	readers [readerStripeCount]struct {
 		count atomic.Int64
-		_     [cacheLineBytes - 8]byte
+		_     [cacheline.Bytes - 8]byte
 	}
 	// viewCount is the number of open views. Between its operations a view holds no ID,
 	// so it retains only the events. It is incremented while the epoch is pinned.

@@ -182,7 +182,7 @@ func (h *harness) checkContent() {
 func checkInvariants(t reporter, s *state) {
 	var referenced []recordRef
 	leafCount := checkSubtree(t, s, s.root.Load(), keyRange{}, func(id keyID) {
-		foundID, entry := s.findKey(s.getKey(id), hashKey(s.getKey(id)))
+		foundID, entry := s.findKey(s.getKey(id), HashKey(s.getKey(id)))
 		checkEqual(t, "key ID in the hash index", foundID, id)
 		if entry.getLastSequence() < s.history.firstSequence {
 			checkEqual(t, "isValue of a head without events", entry.getHead().isValue(), true)

@@ -27,7 +27,11 @@ const (
 // It affects only the memory layout, never a result or an image.
 var keyHashSeed = maphash.MakeSeed()
 
-func hashKey(key []byte) uint64 { return maphash.Bytes(keyHashSeed, key) }
+// KeyHash is the hash by which this process indexes a key.
+type KeyHash = uint64
+
+// HashKey returns the hash of key.
+func HashKey(key []byte) KeyHash { return maphash.Bytes(keyHashSeed, key) }
 
 func getShardIndex(keyHash uint64) int { return int(keyHash >> (64 - hashShardBits)) }
 

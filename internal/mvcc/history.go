@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"sort"
 	"sync/atomic"
+
+	"quorate/internal/cacheline"
 )
 
 const (
@@ -42,6 +44,7 @@ type eventChunk struct {
 // history is the event log. Readers access only chunks.
 type history struct {
 	chunks pagedTable[eventChunk]
+	_      cacheline.Padding
 	// The events in [firstSequence, nextSequence) are retained. firstSequence trails the
 	// compaction revision until readers have unpinned and Maintain has run.
 	firstSequence, nextSequence uint64

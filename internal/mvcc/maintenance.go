@@ -114,7 +114,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 func (s *state) expireTombstone(ref recordRef) (cost workUnits) {
 	var kv KeyValue
 	size := len(s.readRecord(ref, &kv))
-	keyHash := hashKey(kv.Key)
+	keyHash := HashKey(kv.Key)
 	cost = 2*costExpireRecord + workUnits(size/bytesPerWorkUnit)
 	if id, entry := s.findRecordKey(ref, keyHash); entry.getHead() == ref {
 		s.removeHashSlot(keyHash, id)
@@ -196,7 +196,7 @@ func (s *state) cleanNextRecord() (cost workUnits) {
 // moveRecord copies a live record whose own event has expired. Exactly one reference to it
 // remains: the key's head, or the previous value of the key's first retained event.
 func (s *state) moveRecord(ref recordRef, record, key []byte) {
-	_, entry := s.findRecordKey(ref, hashKey(key))
+	_, entry := s.findRecordKey(ref, HashKey(key))
 	if entry.getHead() == ref {
 		entry.head.Store(uint64(s.copyRecord(streamSurvivor, record)))
 	} else if e := s.findFirstEvent(entry.getLastSequence(), s.history.firstSequence); e.getPrevious() == ref {

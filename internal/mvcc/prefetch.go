@@ -1,42 +1,33 @@
 package mvcc
 
 import (
-	"runtime"
-	"sync/atomic"
+	"slices"
+
+	"quorate/internal/cacheline"
 )
 
-// Go has no prefetch instruction, so these functions load a byte from each of several
-// locations in a short loop. The loads are independent and their cache misses overlap,
-// unlike those of a loop that also processes each element.
+// These functions start to load several locations in a short loop, so that their cache
+// misses overlap, unlike those of a loop that also processes each element.
 
 // prefetchLength is the number of elements that a loop prefetches at a time.
 const prefetchLength = 16
 
 // prefetchRecords skips the refs that are 0.
 func (s *state) prefetchRecords(refs []recordRef) {
-	var sum byte
 	for _, ref := range refs {
 		if ref != 0 {
-			sum += s.getRecord(ref)[sequenceBytes]
+			cacheline.PrefetchBytes(s.getRecord(ref)[sequenceBytes:], 1)
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
 // prefetchValues loads the first cache lines of each value, after which the hardware takes over.
-// It may read past a record's end, so only the writer may call it.
 func (s *state) prefetchValues(refs []recordRef) {
-	const prefetchBytes = 6 * cacheLineBytes
-	var sum byte
 	for _, ref := range refs {
 		if ref.isValue() {
-			data := s.getRecord(ref)
-			for offset := 0; offset < min(prefetchBytes, len(data)); offset += cacheLineBytes {
-				sum += data[offset]
-			}
+			cacheline.PrefetchBytes(s.getRecord(ref), 6*cacheline.Bytes)
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
 // prefetchEvents loads both records of up to prefetchLength events from sequence up to endSequence.
@@ -51,27 +42,39 @@ func (s *state) prefetchEvents(sequence, endSequence uint64) {
 }
 
 // prefetchHashSlots loads the first slot of the probe for each hash.
-func (s *state) prefetchHashSlots(keyHashes []uint64) {
-	var sum uint64
+func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
 	for _, keyHash := range keyHashes {
 		if directory := s.hashShards[getShardIndex(keyHash)].Load(); directory != nil {
 			slots := directory.getSegment(uint32(keyHash)).slots
-			sum += atomic.LoadUint64(&slots[int(uint32(keyHash))&(len(slots)-1)])
+			cacheline.PrefetchValue(&slots[int(uint32(keyHash))&(len(slots)-1)])
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
-// prefetchKeys loads the hash slots, entries and values of up to prefetchLength keys. Only the writer may call it.
+// PrefetchKeys starts to load the latest versions of the keys that have the given hashes.
+func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
+	current := s.state.Load()
+	_, readerCount := current.pinEpoch()
+	for chunk := range slices.Chunk(keyHashes, prefetchLength) {
+		current.prefetchHashes(chunk)
+	}
+	readerCount.Add(-1)
+}
+
+// prefetchKeys loads the hash slots, entries and values of up to prefetchLength keys.
 func (s *state) prefetchKeys(keys [][]byte) {
-	var keyHashes [prefetchLength]uint64
-	var heads [prefetchLength]recordRef
+	var keyHashes [prefetchLength]KeyHash
 	for i, key := range keys {
-		keyHashes[i] = hashKey(key)
+		keyHashes[i] = HashKey(key)
 	}
-	s.prefetchHashSlots(keyHashes[:len(keys)])
-	for i := range keys {
-		s.findEntry(keyHashes[i], func(head recordRef) bool { heads[i] = head; return true })
+	s.prefetchHashes(keyHashes[:len(keys)])
+}
+
+func (s *state) prefetchHashes(keyHashes []KeyHash) {
+	var heads [prefetchLength]recordRef
+	s.prefetchHashSlots(keyHashes)
+	for i, keyHash := range keyHashes {
+		s.findEntry(keyHash, func(head recordRef) bool { heads[i] = head; return true })
 	}
-	s.prefetchValues(heads[:len(keys)])
+	s.prefetchValues(heads[:len(keyHashes)])
 }

@@ -21,7 +21,7 @@ func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) 
 	if deletion := current.pendingDeletion.Load(); deletion != nil && deletion.bounds.containsKey(key) {
 		committed := reader{state: current, endSequence: current.findSequenceAfter(revision, pinned.firstSequence)}
 		kv, _ = committed.Get(key)
-	} else if _, entry := current.findKey(key, hashKey(key)); entry != nil {
+	} else if _, entry := current.findKey(key, HashKey(key)); entry != nil {
 		ref := entry.getHead()
 		if current.readRecord(ref, &kv); kv.ModRevision > revision || ref.isTombstone() {
 			if kv.ModRevision > revision {
@@ -46,7 +46,7 @@ func (s *state) readValue(ref recordRef, kv *KeyValue) []byte {
 // Get returns the version of key, and whether the key exists.
 func (r *reader) Get(key []byte) (kv KeyValue, found bool) {
 	deletion := r.state.pendingDeletion.Load()
-	if _, entry := r.state.findKey(key, hashKey(key)); entry != nil {
+	if _, entry := r.state.findKey(key, HashKey(key)); entry != nil {
 		if ref := r.state.resolveEntry(entry, r.endSequence); !r.state.isHidden(deletion, ref, r.endSequence) {
 			r.state.readValue(ref, &kv)
 		}

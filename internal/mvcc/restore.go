@@ -156,7 +156,7 @@ func (r *restorer) parseSlab(b *slab, pool *keyIDPool, baseKeys *[hashShardCount
 			b.deadBytes += size
 			continue
 		}
-		sequence, keyHash := decodeSequence(data), hashKey(kv.Key)
+		sequence, keyHash := decodeSequence(data), HashKey(kv.Key)
 		b.lastSequence = max(b.lastSequence, sequence)
 		ref := makeRecordRef(b.id, b.recordCount, b.usedBytes)
 		if kv.Version == 0 {

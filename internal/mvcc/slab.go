@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"slices"
+
+	"quorate/internal/cacheline"
 )
 
 const minSlabBytes = 512
@@ -50,6 +52,7 @@ const (
 // slabSet is the record storage. Readers access only table.
 type slabSet struct {
 	table pagedTable[slab]
+	_     cacheline.Padding
 	// lastID is the highest ID ever used; IDs start at 1.
 	lastID  uint32
 	freeIDs []uint32

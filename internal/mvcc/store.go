@@ -18,6 +18,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"quorate/internal/cacheline"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -64,11 +66,13 @@ type state struct {
 	// rangeDeletions lists the lazy deletions in order. It may start with expired ones.
 	rangeDeletions atomic.Pointer[[]rangeDeletion]
 
+	_ cacheline.Padding
 	// Commit stores committedEndSequence before revision, so a reader that loads them in
 	// the opposite order finds all events of its revision.
 	committedEndSequence atomic.Uint64
 	revision             atomic.Int64
 
+	_                                                 cacheline.Padding
 	liveBytes, historyBytes, allocatedBytes, keyCount atomic.Int64
 
 	// Only the writer accesses the remaining fields.

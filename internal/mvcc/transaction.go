@@ -43,7 +43,7 @@ func (t *Transaction) Commit() int64 {
 // Put copies key and value into the store and returns the version that it replaced,
 // whose Version is 0 if the key did not exist.
 func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
-	s, keyHash := t.state, hashKey(key)
+	s, keyHash := t.state, HashKey(key)
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
 	_, entry := s.findKey(key, keyHash)
@@ -73,7 +73,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 	s, deletion := t.state, t.state.pendingDeletion.Load()
 	if len(end) == 0 {
-		_, entry := s.findKey(key, hashKey(key))
+		_, entry := s.findKey(key, HashKey(key))
 		if entry == nil || !entry.getHead().isValue() || s.isHidden(deletion, entry.getHead(), t.endSequence) {
 			return 0
 		}
@@ -148,7 +148,7 @@ func (s *state) deleteEntry(entry *keyEntry, visit func(KeyValue)) uint64 {
 // no write other than imports. Afterwards, call AdvanceRevision with a revision above every
 // imported ModRevision. A Version below 1 is stored as 1.
 func (s *Store) Import(kv KeyValue) {
-	current, keyHash := s.state.Load(), hashKey(kv.Key)
+	current, keyHash := s.state.Load(), HashKey(kv.Key)
 	if eventCount := current.history.nextSequence - 1; eventCount != 0 {
 		panic(fmt.Sprintf("mvcc: Import after %d events, expected 0", eventCount))
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/cacheline"
+
 	"quorate/internal/eventloop"
 	"quorate/internal/fsm"
 	"quorate/internal/raft"
@@ -45,6 +47,7 @@ type Replica struct {
 	// poller is set by Run.
 	poller Poller
 
+	_       cacheline.Padding
 	signals [StageCount]eventloop.Signal
 	// commandCount counts applied commands. isPaced is true while they are frequent enough to pace the consensus loop.
 	commandCount atomic.Int64
@@ -68,10 +71,14 @@ type Replica struct {
 	apply        applyStage
 	snapshotting snapshotStage
 
+	// Every request reads these, and they rarely change.
+	_                       cacheline.Padding
 	term, leaderID          atomic.Uint64
-	savedIndex              atomic.Uint64
-	appliedIndex            atomic.Uint64
 	isVerified, isAvailable atomic.Bool
+	_                       cacheline.Padding
+
+	savedIndex   atomic.Uint64
+	appliedIndex atomic.Uint64
 	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
 	expiryDeadline atomic.Int64
 	// barrierTime is the request time of the latest successful periodic read barrier.

@@ -43,6 +43,8 @@ type writerState struct {
 	epollEvents    uint32
 	// scheduledBatch is the batch in which a flush was last scheduled.
 	scheduledBatch *Batch
+	// delayedBatch is the first delayed batch that has added to output.
+	delayedBatch *Batch
 
 	// lastDataStreamID is non-zero if output ends with a DATA frame of that stream, at lastDataOffset.
 	lastDataStreamID uint32
@@ -149,10 +151,31 @@ func (c *connection) drainBlockedStreamsLocked() {
 
 // scheduleFlushLocked registers the connection in batch. A nil batch means that a write is in progress.
 func (c *connection) scheduleFlushLocked(batch *Batch) {
-	if batch != nil && c.scheduledBatch != batch {
+	switch {
+	case batch == nil:
+	case batch.IsDelayed:
+		if c.delayedBatch == nil {
+			c.delayedBatch = batch
+			batch.Defer((*delayedFlush)(c))
+		}
+	case c.scheduledBatch != batch:
 		c.scheduledBatch = batch
 		batch.Defer(c)
 	}
+}
+
+// delayedFlush is a connection in a delayed Batch.
+type delayedFlush connection
+
+// FlushBatch writes the queued frames, unless those of batch have been written.
+func (d *delayedFlush) FlushBatch(batch *Batch) {
+	c := (*connection)(d)
+	c.mutex.Lock()
+	if c.delayedBatch == batch {
+		c.delayedBatch = nil
+		c.writeOutputLocked()
+	}
+	c.mutex.Unlock()
 }
 
 // FlushBatch writes the queued frames, whichever batch they were queued with.
@@ -199,7 +222,7 @@ func (c *connection) writeOutputLocked() {
 		}
 		if isNewOutput {
 			c.piggybackProbeAckLocked()
-			c.unsent, c.lastDataStreamID = c.output.takeBytes(), 0
+			c.unsent, c.lastDataStreamID, c.delayedBatch = c.output.takeBytes(), 0, nil
 			c.unsentBytes = c.unsent.getLength()
 		}
 		c.mutex.Unlock()

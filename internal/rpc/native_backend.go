@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/cacheline"
+
 	"golang.org/x/net/http2"
 )
 
@@ -24,6 +26,7 @@ type nativeBackend struct {
 	maxQueuedResponseBytes int
 	lastFailure            atomic.Pointer[encodedFailure]
 	queuedResponseBytes    atomic.Int64
+	_                      cacheline.Padding
 	bufferedInputBytes     atomic.Int64
 
 	mutex          sync.Mutex

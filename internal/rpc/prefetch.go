@@ -1,26 +1,41 @@
 package rpc
 
-import "unsafe"
+import (
+	"unsafe"
 
-const cacheLineBytes = 64
+	"quorate/internal/cacheline"
+)
 
-// prefetchLine hints that the cache line at address is about to be used. It is safe for any address.
-//
-//go:noescape
-func prefetchLine(address unsafe.Pointer)
+// Prefetcher is a call or stream that can start to load the state that its next response uses.
+type Prefetcher interface {
+	PrefetchState()
+}
+
+// Prefetch calls PrefetchState if call has it. A unary call must not be complete.
+func Prefetch(call CallInfo) {
+	if prefetcher, canPrefetch := call.(Prefetcher); canPrefetch {
+		prefetcher.PrefetchState()
+	}
+}
+
+// PrefetchState implements Prefetcher.
+func (s *stream) PrefetchState() {
+	cacheline.PrefetchValue(s)
+	c := s.connection
+	cacheline.Prefetch(unsafe.Pointer(c))
+	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.id))
+}
 
 // prefetchState starts to load the fields that every request uses. Among thousands of connections
 // they are never cached, and the misses overlap with the system call for the previous connection.
 func (c *connection) prefetchState() {
-	for offset := uintptr(0); offset < unsafe.Offsetof(c.id); offset += cacheLineBytes {
-		prefetchLine(unsafe.Add(unsafe.Pointer(c), offset))
-	}
+	cacheline.PrefetchRange(unsafe.Pointer(c), 0, unsafe.Offsetof(c.id))
 }
 
 // prefetchTable starts to load the header table, before the system call that reads the headers.
 func (d *headerDecoder) prefetchTable() {
 	const maxEntryCount = 16
 	for index := 0; index < min(len(d.ring), maxEntryCount); index += 2 {
-		prefetchLine(unsafe.Pointer(&d.ring[index]))
+		cacheline.Prefetch(unsafe.Pointer(&d.ring[index]))
 	}
 }

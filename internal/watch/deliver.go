@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/cacheline"
+	"quorate/internal/rpc"
+
 	"quorate/internal/wire"
 )
 
@@ -16,7 +19,8 @@ const (
 	// minFeedInterval is the least time between two sends of a group of proxies, each of which fans out again.
 	minFeedInterval = 5 * time.Millisecond
 	// sendsPerYield bounds the time for which a large group keeps a processor.
-	sendsPerYield = 256
+	sendsPerYield  = 256
+	prefetchLength = 16
 	// maxRetainedEvents bounds the capacity that an idle group keeps.
 	maxRetainedEvents = 16
 )
@@ -93,9 +97,25 @@ func (h *Hub) continueSweep(g *group) bool {
 func (h *Hub) sendToWatchers(g *group, watchers []*watcher) {
 	h.payload.resetPayload(g.feedMode == feedCompressed)
 	for index, w := range slices.Backward(watchers) {
+		if index == len(watchers)-1 || index%prefetchLength == prefetchLength-1 {
+			prefetchWatchers(watchers[index-index%prefetchLength : index+1])
+		}
 		if h.sendGroupEvents(w); index%sendsPerYield == sendsPerYield-1 {
 			h.writer.yieldProcessor()
 		}
+	}
+}
+
+// prefetchWatchers follows each pointer for all watchers before the next one, so that the cache misses overlap.
+func prefetchWatchers(watchers []*watcher) {
+	for _, w := range watchers {
+		cacheline.PrefetchValue(w)
+	}
+	for _, w := range watchers {
+		cacheline.PrefetchValue(&w.stream.transport)
+	}
+	for _, w := range watchers {
+		rpc.Prefetch(w.stream.transport)
 	}
 }
 

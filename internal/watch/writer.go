@@ -68,6 +68,7 @@ func (w *socketWriter) getBatch(now time.Duration, payloadBytes int, canDefer bo
 	}
 	last := (*queue)[len(*queue)-1]
 	last.sendCount++
+	last.IsDelayed = queue == &w.deferred
 	return &last.Batch
 }
 

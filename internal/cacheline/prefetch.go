@@ -1,0 +1,33 @@
+// Package cacheline hides memory latency. A request touches state that thousands of other
+// connections have evicted from the cache, so misses that overlap save more than fewer instructions do.
+package cacheline
+
+import "unsafe"
+
+// Bytes is the size of a cache line.
+const Bytes = 64
+
+// Padding keeps a field that is written often from sharing a line with fields that other cores read.
+type Padding [Bytes]byte
+
+// Prefetch hints that the line at address is about to be used. It is safe for any address.
+//
+//go:noescape
+func Prefetch(address unsafe.Pointer)
+
+// PrefetchRange calls Prefetch for the offsets [start, end) of the object at address.
+func PrefetchRange(address unsafe.Pointer, start, end uintptr) {
+	for offset := start; offset < end; offset += Bytes {
+		Prefetch(unsafe.Add(address, offset))
+	}
+}
+
+// PrefetchValue calls Prefetch for all of *value.
+func PrefetchValue[T any](value *T) {
+	PrefetchRange(unsafe.Pointer(value), 0, unsafe.Sizeof(*value))
+}
+
+// PrefetchBytes calls Prefetch for up to maxBytes at the start of data.
+func PrefetchBytes(data []byte, maxBytes int) {
+	PrefetchRange(unsafe.Pointer(unsafe.SliceData(data)), 0, uintptr(min(len(data), maxBytes)))
+}
