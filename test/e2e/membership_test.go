@@ -115,7 +115,7 @@ func TestEmptyReplicaTakesNoRemovedIDFromStalePeer(t *testing.T) {
 	stale, replaced := c.Replicas[0], c.Replicas[4]
 	stale.Stop()
 	requireOutput(t, "", c.RunQuorate, "member", "remove", replaced.Name)
-	requireRemovalExit(t, replaced)
+	requireNoRestartExit(t, replaced)
 	requireOutput(t, "learner", c.RunQuorate, "member", "add", "--learner", replaced.Name, replaced.PeerAddress)
 	for _, replica := range c.Replicas[1:4] {
 		replica.Kill()

@@ -73,7 +73,7 @@ func checkStaticBinary(t *testing.T, path string, expectedMachine elf.Machine) {
 // checkMainJob starts five replicas, and checks a lock, a fenced write, a read, a watch and an expiry.
 func checkMainJob(t *testing.T, binary string) {
 	// The range lies below the ephemeral ports, and above those of the other tests.
-	directory, basePort := t.TempDir(), 20000+50*rand.IntN(200)
+	directory, basePort := t.TempDir(), 31000+50*rand.IntN(30)
 	dev := cluster.StartProgram(t, "dev", "env", "--chdir", directory, binary, "dev", "--base-port", strconv.Itoa(basePort))
 	dev.WaitForLog("ready: ")
 	for index, step := range []struct {
