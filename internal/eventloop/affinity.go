@@ -44,11 +44,14 @@ func PlanCores(coreCount, pollerCount int) {
 	plan.Store(&corePlan{cores: slices.Concat(cores[start:], cores[:start]), pollerCount: pollerCount, owners: map[int]*Loop{}})
 }
 
-// moveLoop binds the thread threadID to the cores of loop, and releases the thread that loop has left.
-func (p *corePlan) moveLoop(loop *Loop, threadID int) {
+// assignThread binds the thread threadID to the cores of loop, and releases the thread that loop has left, if any.
+func (p *corePlan) assignThread(loop *Loop, threadID int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.owners[loop.threadID] == loop {
+		if loop.threadID == threadID {
+			return
+		}
 		delete(p.owners, loop.threadID)
 		configureThread(loop.threadID, p.cores, 0)
 	}

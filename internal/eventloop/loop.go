@@ -42,9 +42,7 @@ func (l *Loop) BindService() {
 
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
-	if threadID := unix.Gettid(); threadID != l.threadID {
-		plan.Load().moveLoop(l, threadID)
-	}
+	plan.Load().assignThread(l, unix.Gettid())
 }
 
 // RenewTurn passes through the Go scheduler often enough that the runtime never preempts the loop.

@@ -177,6 +177,7 @@ func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
 	}
 
 	r.writeGaps.longestGap.value.Store(0)
+	startStealSeconds := procfs.ReadStealSeconds()
 	generator := procfs.StartMeter([]int{os.Getpid()})
 	servers, proxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs)
 	r.runIntervals(ctx, 0, r.Options.Duration, func(recorder *report.Recorder, interval report.Interval) {
@@ -188,6 +189,7 @@ func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
 		r.Result.DurationSeconds = interval.EndSeconds
 	})
 	r.VisitShards(func(shard *Shard) { shard.IsLoading = false })
+	r.Result.StealSeconds = procfs.ReadStealSeconds() - startStealSeconds
 	r.Result.Generators, r.Result.Servers, r.Result.Proxies = convertUsages(generator), convertUsages(servers), convertUsages(proxies)
 	if r.writeGaps.lastWriteTime.Load() != 0 {
 		r.writeGaps.recordWrite(clock.ReadMonotonic())

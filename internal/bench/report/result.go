@@ -31,6 +31,9 @@ type Result struct {
 	Servers    []ProcessUsage `json:"servers,omitempty"`
 	Proxies    []ProcessUsage `json:"proxies,omitempty"`
 
+	// StealSeconds is the core time that the hypervisor withheld from the generator's machine; after a merge, the largest.
+	StealSeconds float64 `json:"steal_seconds"`
+
 	// HasObjective is set for workloads that the latency objective applies to.
 	HasObjective bool `json:"has_objective"`
 	// AllowanceMilliseconds is added to each latency limit of the objective.
@@ -169,6 +172,7 @@ func Merge(results []*Result) (*Result, error) {
 		}
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.WriteGapMilliseconds = max(merged.WriteGapMilliseconds, result.WriteGapMilliseconds)
+		merged.StealSeconds = max(merged.StealSeconds, result.StealSeconds)
 		merged.Generators = append(merged.Generators, result.Generators...)
 		// Processes that measure servers measure the same ones.
 		if len(merged.Servers) == 0 {

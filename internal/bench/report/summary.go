@@ -55,6 +55,9 @@ func (r *Result) FormatSummary() string {
 	r.formatUsage(&text, "generator", r.Generators)
 	r.formatUsage(&text, "servers", r.Servers)
 	r.formatUsage(&text, "proxies", r.Proxies)
+	if r.StealSeconds > 0 {
+		fmt.Fprintf(&text, "  steal: %.2f cores were withheld by the hypervisor\n", r.StealSeconds/r.DurationSeconds)
+	}
 	for _, errorText := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
 		fmt.Fprintf(&text, "  %d x %s\n", r.ErrorCounts[errorText], errorText)
 	}

@@ -1,0 +1,42 @@
+package rpc
+
+import (
+	"testing"
+
+	"quorate/internal/testutil"
+)
+
+func TestDelayedBatchSkipsOnlyWrittenConnections(t *testing.T) {
+	server := startTestServer(t, ServerOptions{})
+	_, responses := openTestStream(server.dialNative(t, ClientOptions{}), NewMethod("/test/Stream"))
+	sender := receiveValue(t, server.streams).stream.(*stream)
+	requireMessage := func(expected string) {
+		t.Helper()
+		message, err := responses.popMessage(newTestContext(t))
+		testutil.RequireNoError(t, err)
+		requireBytes(t, message, []byte(expected))
+	}
+	first, second := &Batch{IsDelayed: true}, &Batch{IsDelayed: true}
+
+	sender.Send(first, []byte("a"))
+	sender.Send(second, []byte("b"))
+	first.Flush()
+	requireMessage("a")
+	requireMessage("b")
+	second.Flush()
+
+	sender.Send(first, []byte("c"))
+	runBatch(func(batch *Batch) { sender.Send(batch, []byte("d")) })
+	requireMessage("c")
+	requireMessage("d")
+	sender.Send(second, []byte("e"))
+	first.Flush()
+	sender.connection.mutex.Lock()
+	queuedBytes := sender.connection.output.getLength()
+	sender.connection.mutex.Unlock()
+	if queuedBytes == 0 {
+		t.Error("the first batch wrote a message of the second one")
+	}
+	second.Flush()
+	requireMessage("e")
+}
