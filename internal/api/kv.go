@@ -85,7 +85,7 @@ func (b *Backend) checkTxn(message []byte) (wire.TxnSummary, error) {
 	if err := request.Decode(message); err != nil {
 		return wire.TxnSummary{}, err
 	}
-	summary := request.Summarize()
+	summary := request.SummarizeOperations()
 	if summary.PutCount == 0 {
 		return summary, nil
 	}

@@ -51,9 +51,9 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 	return now.UnixMicro(), nil
 }
 
-// Restore writes machine's state into the target's empty data directory, under a new cluster ID.
+// RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
-func Restore(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (peer.Identity, error) {
+func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (peer.Identity, error) {
 	identity := peer.NewIdentity(target.Seeds, target.Name)
 	if err := target.Validate(); err != nil {
 		return identity, err

@@ -42,7 +42,7 @@ func newSmallSingle(operation string) *single.Config {
 
 func runWorkload(t *testing.T, options driver.Options, workload driver.Workload) *report.Result {
 	t.Helper()
-	result, err := driver.Execute(t.Context(), "test", options, workload)
+	result, err := driver.RunWorkload(t.Context(), "test", options, workload)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -144,13 +144,13 @@ func TestFleetProcessesShareOneRunOverTLS(t *testing.T) {
 		options, config := newOptions(c.GetEndpoints()...), newSmallFleet()
 		options.TLSConfig, options.ProcessIndex, options.ProcessCount, options.StartBarrier = c.BuildTLSConfig("root"), index, len(results), "test"
 		config.ConnectionPerWorker = true
-		processes.Go(func() { results[index], errs[index] = driver.Execute(t.Context(), "fleet", options, config) })
+		processes.Go(func() { results[index], errs[index] = driver.RunWorkload(t.Context(), "fleet", options, config) })
 	}
 	processes.Wait()
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
 	}
-	merged, err := report.Merge(results)
+	merged, err := report.MergeResults(results)
 	if err != nil {
 		t.Fatal(err)
 	}

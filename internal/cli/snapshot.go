@@ -138,7 +138,7 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 			return err
 		}
 	}
-	identity, err := backup.Restore(command.Context(), machine, result.Revision, o.target)
+	identity, err := backup.RestoreState(command.Context(), machine, result.Revision, o.target)
 	if err != nil {
 		return err
 	}

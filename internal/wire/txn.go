@@ -198,8 +198,8 @@ type TxnSummary struct {
 	IsSerializable bool
 }
 
-// Summarize classifies the operations of t.
-func (t *TxnRequest) Summarize() TxnSummary {
+// SummarizeOperations classifies the operations of t.
+func (t *TxnRequest) SummarizeOperations() TxnSummary {
 	var summary TxnSummary
 	var hasLinearizableRange bool
 	t.visitOperations(func(operation *Operation) {

@@ -51,7 +51,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 		return fmt.Errorf("hosts, streams and changes must be positive, and values at least %d bytes", codec.MinValueBytes)
 	}
 	keys := driver.NewKeySet(fmt.Sprintf("%sall/%d/", driver.KeyPrefix, c.ValueBytes), keyCount, func(int) int { return c.ValueBytes })
-	if err := run.Control.Preload(ctx, keys.Dataset); err != nil {
+	if err := run.Control.PreloadDataset(ctx, keys.Dataset); err != nil {
 		return err
 	}
 	// One read gives the versions at a single revision.
@@ -82,7 +82,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	if err != nil {
 		return err
 	}
-	err = run.Measure(ctx, func(shard *driver.Shard) {
+	err = run.MeasureLoad(ctx, func(shard *driver.Shard) {
 		links := shards[shard.Index].links
 		shard.StartArrivals(c.ChangesPerSecond*float64(len(links))/float64(c.HostCount), func(scheduledTime time.Duration, random *rand.Rand) {
 			links[random.IntN(len(links))].SendPut(keys, random.IntN(keyCount), scheduledTime, nil)

@@ -100,12 +100,12 @@ func (c *comparison) assignCores() error {
 	if err := errors.Join(allowedErr, serverErr, clientErr, proxyErr); err != nil {
 		return err
 	}
-	free := allowed.Subtract(clients).Subtract(proxies)
+	free := allowed.ExcludeCores(clients).ExcludeCores(proxies)
 	if count := defaultCoresPerReplica * c.cluster.ReplicaCount; len(servers) == 0 && len(free) >= count && len(free)+len(clients) > count {
 		servers = free[:count]
 	}
 	if len(clients) == 0 {
-		clients = free.Subtract(servers)
+		clients = free.ExcludeCores(servers)
 	}
 	if len(proxies) == 0 {
 		proxies = clients

@@ -121,7 +121,7 @@ func newWorkloadCommand(name, description string, workload driver.Workload, defa
 				defer pprof.StopCPUProfile()
 			}
 			memory.RequestHugePages(hugePageBytes)
-			result, err := driver.Execute(command.Context(), name, options, workload)
+			result, err := driver.RunWorkload(command.Context(), name, options, workload)
 			if err != nil {
 				return err
 			}

@@ -76,14 +76,14 @@ func (c *Control) retryCall(ctx context.Context, call func(context.Context, *grp
 		cancel()
 		code := status.Code(err)
 		isTransient := code == codes.Unavailable || code == codes.DeadlineExceeded || IsRefusal(err)
-		if !isTransient || clock.ReadMonotonic() > deadline || !Sleep(ctx, minRetryDelay) {
+		if !isTransient || clock.ReadMonotonic() > deadline || !SleepUnlessDone(ctx, minRetryDelay) {
 			return err
 		}
 	}
 }
 
-// Call sends the encoded request and returns the encoded response.
-func (c *Control) Call(ctx context.Context, method Method, request []byte) (response []byte, err error) {
+// CallMethod sends the encoded request and returns the encoded response.
+func (c *Control) CallMethod(ctx context.Context, method Method, request []byte) (response []byte, err error) {
 	err = c.retryCall(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
 		return connection.Invoke(ctx, methodDescriptions[method].path, &request, &response, grpc.ForceCodec(rawCodec{}))
 	})
@@ -92,7 +92,7 @@ func (c *Control) Call(ctx context.Context, method Method, request []byte) (resp
 
 // ReadRange makes a linearizable read of keys.
 func (c *Control) ReadRange(ctx context.Context, keys codec.Range) (*codec.Response, error) {
-	message, err := c.Call(ctx, Range, codec.AppendRange(nil, keys))
+	message, err := c.CallMethod(ctx, Range, codec.AppendRange(nil, keys))
 	if err != nil {
 		return nil, fmt.Errorf("read %q: %w", keys.Key, err)
 	}
@@ -118,9 +118,9 @@ type Dataset struct {
 	GetValueSize func(index int) int
 }
 
-// Preload makes sure that dataset exists. A marker key holds the number of keys
+// PreloadDataset makes sure that dataset exists. A marker key holds the number of keys
 // loaded so far, so a later run loads only what is missing. Process 0 loads, and the others wait for it.
-func (c *Control) Preload(ctx context.Context, dataset Dataset) error {
+func (c *Control) PreloadDataset(ctx context.Context, dataset Dataset) error {
 	marker := []byte(KeyPrefix + "loaded/" + dataset.Prefix)
 	for {
 		response, err := c.ReadRange(ctx, codec.Range{Key: marker})
@@ -137,18 +137,18 @@ func (c *Control) Preload(ctx context.Context, dataset Dataset) error {
 			return nil
 		}
 		if c.run.Options.ProcessIndex == 0 {
-			if err := c.Load(ctx, dataset, loadedCount); err != nil {
+			if err := c.LoadDataset(ctx, dataset, loadedCount); err != nil {
 				return err
 			}
-			_, err := c.Call(ctx, Put, codec.AppendPut(nil, marker, []byte(strconv.Itoa(dataset.Count)), 0))
+			_, err := c.CallMethod(ctx, Put, codec.AppendPut(nil, marker, []byte(strconv.Itoa(dataset.Count)), 0))
 			return err
 		}
-		Sleep(ctx, probeInterval)
+		SleepUnlessDone(ctx, probeInterval)
 	}
 }
 
-// Load writes the keys of dataset from firstIndex on, in concurrent transactions.
-func (c *Control) Load(ctx context.Context, dataset Dataset, firstIndex int) error {
+// LoadDataset writes the keys of dataset from firstIndex on, in concurrent transactions.
+func (c *Control) LoadDataset(ctx context.Context, dataset Dataset, firstIndex int) error {
 	startTime := clock.ReadMonotonic()
 	var loadedBytes atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -170,7 +170,7 @@ func (c *Control) Load(ctx context.Context, dataset Dataset, firstIndex int) err
 				request = codec.AppendTxnPut(request, codec.Then, key, value, 0)
 			}
 			loadedBytes.Add(int64(valueBytes + (end-start)*len(key)))
-			_, err := c.Call(groupCtx, Txn, request)
+			_, err := c.CallMethod(groupCtx, Txn, request)
 			return err
 		})
 		if now := clock.ReadMonotonic(); now-logTime > 5*time.Second {

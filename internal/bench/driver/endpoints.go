@@ -126,7 +126,7 @@ func (r *Run) probeEndpoint(target *endpoint) {
 	// Probes overlap, because etcd may never answer one that it received during an election.
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for Sleep(r.ctx, probeInterval) {
+	for SleepUnlessDone(r.ctx, probeInterval) {
 		probes.Go(func() {
 			ctx, cancel := context.WithTimeout(r.dialer.attachToken(r.ctx), attemptTimeout)
 			defer cancel()
@@ -146,7 +146,7 @@ func (r *Run) detectFrozenEndpoints() {
 		activeIntervalCount int
 	}
 	lastAnswers := slices.Repeat([]answer{{time: clock.ReadMonotonic()}}, len(r.endpoints.endpoints))
-	for Sleep(r.ctx, probeInterval) {
+	for SleepUnlessDone(r.ctx, probeInterval) {
 		current := answer{clock.ReadMonotonic(), activeIntervalCount}
 		for index, target := range r.endpoints.endpoints {
 			last := &lastAnswers[index]

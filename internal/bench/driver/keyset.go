@@ -43,7 +43,7 @@ func (k *KeySet) CheckKeyValue(shard *Shard, index int, keyValue *codec.KeyValue
 		shard.ReportViolation(report.RevisionOrder, "read of %q at revision %d returned mod revision %d", keyValue.Key, readRevision, keyValue.ModRevision)
 		return
 	}
-	if knownRevision := k.KnownRevisions[index].Raise(keyValue.ModRevision); knownRevision <= readRevision {
+	if knownRevision := k.KnownRevisions[index].StoreIfGreater(keyValue.ModRevision); knownRevision <= readRevision {
 		minModRevision = max(minModRevision, knownRevision)
 	}
 	if keyValue.ModRevision < minModRevision {
@@ -111,7 +111,7 @@ func (p *putRequest) CompleteCall(message []byte, err error) {
 	if err == nil && s.CheckDecoding(s.Response.DecodeHeader(message)) {
 		s.RecordRequest(report.Write, p.scheduledTime)
 		s.CheckWriteRevision(s.Response.Revision, p.minRevision)
-		p.keys.KnownRevisions[p.index].Raise(s.Response.Revision)
+		p.keys.KnownRevisions[p.index].StoreIfGreater(s.Response.Revision)
 	}
 	s.puts.Put(p)
 	if completer != nil {

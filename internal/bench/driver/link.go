@@ -80,11 +80,11 @@ func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 		if clock.ReadMonotonic()-dialTime > maxRetryDelay {
 			retryDelay = minRetryDelay
 		} else {
-			Sleep(ctx, rand.N(retryDelay))
+			SleepUnlessDone(ctx, rand.N(retryDelay))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
-	l.Shard.Execute(func() {
+	l.Shard.RunFunction(func() {
 		for _, call := range l.takeWaitingCalls() {
 			call.completeCall(nil, errLinkClosed)
 		}
@@ -94,7 +94,7 @@ func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
 var errLinkClosed = errors.New("link closed before it connected")
 
 func (l *Link) useConnection(ctx context.Context, connection transport, target *endpoint) {
-	l.Shard.Execute(func() {
+	l.Shard.RunFunction(func() {
 		l.transport = connection
 		for _, stream := range l.streams {
 			stream.openAttempt()
@@ -109,7 +109,7 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 	case <-connection.getDone():
 	case <-target.getFrozenSignal():
 	}
-	l.Shard.Execute(func() {
+	l.Shard.RunFunction(func() {
 		l.detachTransport()
 		if len(l.replaceRequests) > 0 {
 			<-l.replaceRequests
@@ -120,7 +120,7 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 	})
 	run := l.Shard.Run
 	run.goroutines.Go(func() {
-		Sleep(run.ctx, closeDelay)
+		SleepUnlessDone(run.ctx, closeDelay)
 		connection.closeConnection()
 	})
 }
@@ -204,5 +204,5 @@ func IsRefusal(err error) bool {
 // ScheduleRetry runs timer after a short random delay.
 func (s *Shard) ScheduleRetry(timer Timer) {
 	const retryJitter = 5 * minRetryDelay
-	s.Schedule(s.Now+minRetryDelay+time.Duration(s.Random.Int64N(int64(retryJitter))), timer)
+	s.ScheduleTimer(s.Now+minRetryDelay+time.Duration(s.Random.Int64N(int64(retryJitter))), timer)
 }

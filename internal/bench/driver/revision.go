@@ -12,13 +12,13 @@ type Maximum struct {
 	value atomic.Int64
 }
 
-// Load returns the largest value passed to Raise, or 0.
+// Load returns the largest value passed to StoreIfGreater, or 0.
 func (m *Maximum) Load() int64 {
 	return m.value.Load()
 }
 
-// Raise increases the value to candidate, and returns the previous value.
-func (m *Maximum) Raise(candidate int64) int64 {
+// StoreIfGreater increases the value to candidate, and returns the previous value.
+func (m *Maximum) StoreIfGreater(candidate int64) int64 {
 	for {
 		if current := m.value.Load(); current >= candidate || m.value.CompareAndSwap(current, candidate) {
 			return current
@@ -32,7 +32,7 @@ func (s *Shard) CheckReadRevision(revision, minRevision int64) {
 	if revision < minRevision {
 		s.ReportViolation(report.StaleRead, "answer has revision %d, but revision %d was observed before the request was sent", revision, minRevision)
 	}
-	s.Run.ObservedRevision.Raise(revision)
+	s.Run.ObservedRevision.StoreIfGreater(revision)
 }
 
 // CheckWriteRevision checks that a change took a revision above minRevision, which is as in CheckReadRevision.
@@ -40,7 +40,7 @@ func (s *Shard) CheckWriteRevision(revision, minRevision int64) {
 	if revision <= minRevision {
 		s.ReportViolation(report.RevisionOrder, "write took revision %d, but revision %d was observed before it was sent", revision, minRevision)
 	}
-	s.Run.ObservedRevision.Raise(revision)
+	s.Run.ObservedRevision.StoreIfGreater(revision)
 }
 
 const (
@@ -57,9 +57,9 @@ type writeGapTracker struct {
 }
 
 func (t *writeGapTracker) recordWrite(now time.Duration) {
-	if previous := t.lastWriteTime.Raise(int64(now)); previous != 0 {
+	if previous := t.lastWriteTime.StoreIfGreater(int64(now)); previous != 0 {
 		gap := int64(now) - previous
-		t.longestGap.Raise(gap)
+		t.longestGap.StoreIfGreater(gap)
 		if gap >= int64(minOutage) {
 			t.totalOutage.Add(gap)
 		}

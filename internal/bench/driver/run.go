@@ -14,7 +14,7 @@ import (
 	"quorate/internal/clock"
 )
 
-// Workload sets up its clients, calls Run.Measure once and makes its final checks.
+// Workload sets up its clients, calls Run.MeasureLoad once and makes its final checks.
 type Workload interface {
 	Execute(ctx context.Context, run *Run) error
 }
@@ -50,8 +50,8 @@ const (
 	pollInterval   = 5 * time.Millisecond
 )
 
-// Execute runs workload and returns its result. If ctx ends during the measurement, the result covers the time until then.
-func Execute(ctx context.Context, name string, options Options, workload Workload) (*report.Result, error) {
+// RunWorkload runs workload and returns its result. If ctx ends during the measurement, the result covers the time until then.
+func RunWorkload(ctx context.Context, name string, options Options, workload Workload) (*report.Result, error) {
 	if err := options.validateOptions(); err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func Execute(ctx context.Context, name string, options Options, workload Workloa
 		return nil, err
 	}
 	run.addLateMeasurements()
-	return &run.Result, run.Result.Complete(run.total, &run.Findings)
+	return &run.Result, run.Result.SetMeasurements(run.total, &run.Findings)
 }
 
 // The random streams of a shard.
@@ -115,7 +115,7 @@ func (r *Run) GetShare(shard *Shard, count int) (first, end int) {
 // VisitShards runs visit as a callback of each shard in turn.
 func (r *Run) VisitShards(visit func(*Shard)) {
 	for _, shard := range r.Shards {
-		shard.Execute(func() { visit(shard) })
+		shard.RunFunction(func() { visit(shard) })
 	}
 }
 
@@ -130,7 +130,7 @@ func (r *Run) WaitUntilZero(ctx context.Context, timeout time.Duration, getCount
 		if minSum < 0 || sum < minSum {
 			minSum, progressTime = sum, now
 		}
-		if sum == 0 || now-progressTime > timeout || !Sleep(ctx, pollInterval) {
+		if sum == 0 || now-progressTime > timeout || !SleepUnlessDone(ctx, pollInterval) {
 			return sum
 		}
 	}
@@ -147,8 +147,8 @@ func (r *Run) WaitForSetup(ctx context.Context, subject string, getCount func(*S
 	return nil
 }
 
-// Sleep waits for duration and returns true, or returns false when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) bool {
+// SleepUnlessDone waits for duration and returns true, or returns false when ctx ends.
+func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false
@@ -157,10 +157,10 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// Measure runs the warm-up and the measurement, and then waits for outstanding requests.
+// MeasureLoad runs the warm-up and the measurement, and then waits for outstanding requests.
 // It calls startLoad for each shard at the start. Latencies and errors during the
 // drain are part of the result, but only the measurement counts toward rates.
-func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
+func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 	// Collecting the garbage of setup now leaves the heap room to last the measurement.
 	runtime.GC()
 	if err := r.waitForStart(ctx); err != nil {
@@ -181,9 +181,9 @@ func (r *Run) Measure(ctx context.Context, startLoad func(*Shard)) error {
 	generator := procfs.StartMeter([]int{os.Getpid()})
 	servers, proxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs)
 	r.runIntervals(ctx, 0, r.Options.Duration, func(recorder *report.Recorder, interval report.Interval) {
-		generator.Sample()
-		servers.Sample()
-		proxies.Sample()
+		generator.SampleUsage()
+		servers.SampleUsage()
+		proxies.SampleUsage()
 		r.total.Add(recorder)
 		r.Result.Timeline = append(r.Result.Timeline, interval)
 		r.Result.DurationSeconds = interval.EndSeconds
@@ -211,7 +211,7 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 	previousEnd := start
 	for deadline := start; deadline < end && ctx.Err() == nil; {
 		deadline = min(deadline+time.Second, end)
-		Sleep(ctx, origin+deadline-clock.ReadMonotonic())
+		SleepUnlessDone(ctx, origin+deadline-clock.ReadMonotonic())
 		intervalEnd := clock.ReadMonotonic() - origin
 		outstandingCount := r.collectMeasurements(recorder)
 		interval := recorder.BuildInterval(intervalEnd.Seconds())
@@ -225,7 +225,7 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 func (r *Run) collectMeasurements(recorder *report.Recorder) (outstandingCount int) {
 	recorder.Reset()
 	for _, shard := range r.Shards {
-		shard.Execute(func() {
+		shard.RunFunction(func() {
 			shard.recorder, r.spare = r.spare, shard.recorder
 			outstandingCount += shard.outstandingCount
 		})

@@ -27,7 +27,7 @@ func (r *Run) RunSetup(ctx context.Context, subject string, getCount func(*Shard
 				start(shard, startedCount, finish)
 			}
 			if startedCount < count {
-				shard.Schedule(shard.Now+time.Millisecond, startTasks)
+				shard.ScheduleTimer(shard.Now+time.Millisecond, startTasks)
 			}
 		}
 		startTasks(shard.Now)
@@ -61,7 +61,7 @@ func (r *Run) RevokeLeases(ctx context.Context, leaseIDs []int64) {
 	group.SetLimit(revokeConcurrency)
 	for _, leaseID := range leaseIDs {
 		group.Go(func() error {
-			_, _ = r.Control.Call(ctx, LeaseRevoke, codec.AppendLeaseID(nil, leaseID))
+			_, _ = r.Control.CallMethod(ctx, LeaseRevoke, codec.AppendLeaseID(nil, leaseID))
 			return nil
 		})
 	}
@@ -72,7 +72,7 @@ func (r *Run) RevokeLeases(ctx context.Context, leaseIDs []int64) {
 func (r *Run) waitForStart(ctx context.Context) error {
 	if name := r.Options.StartBarrier; name != "" {
 		prefix := KeyPrefix + "barrier/" + name + "/"
-		if _, err := r.Control.Call(ctx, Put, codec.AppendPut(nil, codec.AppendKey(nil, prefix, r.Options.ProcessIndex), nil, 0)); err != nil {
+		if _, err := r.Control.CallMethod(ctx, Put, codec.AppendPut(nil, codec.AppendKey(nil, prefix, r.Options.ProcessIndex), nil, 0)); err != nil {
 			return fmt.Errorf("enter start barrier %q: %w", name, err)
 		}
 		for {
@@ -83,14 +83,14 @@ func (r *Run) waitForStart(ctx context.Context) error {
 			if len(response.KeyValues) >= r.Options.ProcessCount {
 				break
 			}
-			Sleep(ctx, 4*pollInterval)
+			SleepUnlessDone(ctx, 4*pollInterval)
 		}
 	}
 	if startTime := r.Options.StartTime; !startTime.IsZero() {
 		if lateness := time.Since(startTime); lateness > 0 {
 			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
 		}
-		Sleep(ctx, time.Until(startTime))
+		SleepUnlessDone(ctx, time.Until(startTime))
 	}
 	return nil
 }
@@ -99,7 +99,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 func (r *Run) CountFailure(err error) {
 	if err != nil {
 		shard := r.Shards[0]
-		shard.Execute(func() { shard.CountError(err) })
+		shard.RunFunction(func() { shard.CountError(err) })
 	}
 }
 
@@ -114,7 +114,7 @@ func (r *Run) ReadKeys(ctx context.Context, keys *KeySet, visit func(index int, 
 			return err
 		}
 		shard := r.Shards[0]
-		shard.Execute(func() {
+		shard.RunFunction(func() {
 			shard.CheckReadRevision(response.Revision, minRevision)
 			if keys.CheckConsecutiveKeys(shard, response.KeyValues, first, count, response.Revision, 0) {
 				for offset := range response.KeyValues {

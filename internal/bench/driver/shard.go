@@ -14,7 +14,7 @@ import (
 
 // Shard is an independent part of the load: connections, timers, a random
 // source and a recorder under one mutex. Every callback of a workload runs with
-// that mutex held; other goroutines use Execute.
+// that mutex held; other goroutines use RunFunction.
 type Shard struct {
 	Index int
 	Run   *Run
@@ -64,8 +64,8 @@ type arrivalProcess struct {
 	maxOutstanding int
 }
 
-// Execute runs function as a callback of the shard, and sends what it queued.
-func (s *Shard) Execute(function func()) {
+// RunFunction runs function as a callback of the shard, and sends what it queued.
+func (s *Shard) RunFunction(function func()) {
 	var batch rpc.Batch
 	s.lockShard(&batch)
 	function()
@@ -82,8 +82,8 @@ func (s *Shard) unlockShard() {
 	s.mutex.Unlock()
 }
 
-// Schedule runs timer at dueTime. A timer cannot be canceled: it checks its own state.
-func (s *Shard) Schedule(dueTime time.Duration, timer Timer) {
+// ScheduleTimer runs timer at dueTime. A timer cannot be canceled: it checks its own state.
+func (s *Shard) ScheduleTimer(dueTime time.Duration, timer Timer) {
 	s.timers = append(s.timers, scheduledTimer{dueTime, timer})
 	heap.Fix(&s.timers, len(s.timers)-1)
 }

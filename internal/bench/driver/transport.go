@@ -132,7 +132,7 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 		return fmt.Errorf("authenticate as %q: %w", r.Options.User, err)
 	}
 	r.goroutines.Go(func() {
-		for Sleep(r.ctx, tokenRefreshInterval) {
+		for SleepUnlessDone(r.ctx, tokenRefreshInterval) {
 			if err := r.Control.fetchToken(r.ctx); err != nil {
 				r.Findings.ReportError(err)
 			}

@@ -61,7 +61,7 @@ func (f *fleet) readFinalLocks(ctx context.Context, state *finalState) error {
 	}
 	state.lockRevision = response.Revision
 	shard := f.run.Shards[0]
-	shard.Execute(func() {
+	shard.RunFunction(func() {
 		shard.CheckReadRevision(response.Revision, minRevision)
 		for _, keyValue := range response.KeyValues {
 			if index, isValid := codec.ParseKey(keyValue.Key, f.lockKeys.Prefix); isValid && index < len(f.locks) {

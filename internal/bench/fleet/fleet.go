@@ -73,7 +73,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	var scenarioGroup sync.WaitGroup
 	var scenarioError error
 	scenarioCtx, cancelScenario := context.WithCancel(ctx)
-	err := run.Measure(ctx, func(shard *driver.Shard) {
+	err := run.MeasureLoad(ctx, func(shard *driver.Shard) {
 		f.shards[shard.Index].startLoad()
 		if shard.Index == 0 && scenario.execute != nil {
 			scenarioGroup.Go(func() { scenarioError = f.runScenario(scenarioCtx, scenario) })
@@ -127,7 +127,7 @@ func newFleet(config Config, run *driver.Run) *fleet {
 
 func (f *fleet) setUp(ctx context.Context) error {
 	for _, keys := range append(f.configs[:], f.records) {
-		if err := f.run.Control.Preload(ctx, keys.Dataset); err != nil {
+		if err := f.run.Control.PreloadDataset(ctx, keys.Dataset); err != nil {
 			return err
 		}
 	}

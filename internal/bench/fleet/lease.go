@@ -112,7 +112,7 @@ func (l *lease) HandleTimer(scheduledTime time.Duration) {
 
 func (l *lease) scheduleRenewal(dueTime time.Duration) {
 	l.nextRenewalTime = dueTime
-	l.shard.Schedule(dueTime, l)
+	l.shard.ScheduleTimer(dueTime, l)
 }
 
 func (l *lease) sendRenewal(scheduledTime time.Duration) {
@@ -225,7 +225,7 @@ func (l *lease) abandonLease() {
 			return
 		}
 		if deadline := getDeadline(s.Now); deadline > s.Now {
-			s.Schedule(deadline, checkExpiry)
+			s.ScheduleTimer(deadline, checkExpiry)
 			return
 		}
 		// The deletion may merely be undelivered. Only a linearizable read proves that it has not happened.
@@ -237,5 +237,5 @@ func (l *lease) abandonLease() {
 			}
 		})
 	}
-	s.Schedule(getDeadline(s.Now), checkExpiry)
+	s.ScheduleTimer(getDeadline(s.Now), checkExpiry)
 }

@@ -152,7 +152,7 @@ func (a *lockAttempt) completeAcquisition(response *codec.Response) {
 	}
 	a.step, a.scheduledTime = stepRelease, s.Now+a.holdTime
 	s.AddOutstanding(1)
-	s.Schedule(a.scheduledTime, a)
+	s.ScheduleTimer(a.scheduledTime, a)
 }
 
 // HandleTimer sends the release or the cleanup. A dead worker sends neither.
@@ -204,7 +204,7 @@ func (a *lockAttempt) scheduleCleanup() {
 		return
 	}
 	a.step = stepCleanUp
-	a.shard.Schedule(a.shard.Now+cleanupDelays[a.cleanupCount], a)
+	a.shard.ScheduleTimer(a.shard.Now+cleanupDelays[a.cleanupCount], a)
 	a.cleanupCount++
 }
 

@@ -135,7 +135,7 @@ func (s *fleetShard) recordLockChange(lockIndex int, change lockChange) (release
 		s.ReportViolation(violation, "lock %d: the change at revision %d (delete: %t), reported as the next after %d, contradicts the one at %d",
 			lockIndex, change.revision, change.isDelete, change.previousRevision, conflictingRevision)
 	}
-	s.fleet.lockKeys.KnownRevisions[lockIndex].Raise(change.revision)
+	s.fleet.lockKeys.KnownRevisions[lockIndex].StoreIfGreater(change.revision)
 	return releaseTime
 }
 

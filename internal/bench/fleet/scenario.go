@@ -51,7 +51,7 @@ func (f *fleet) runScenario(ctx context.Context, scenario scenario) error {
 	if scenario.isSingleRequest && f.run.Options.ProcessIndex != 0 {
 		return nil
 	}
-	if !driver.Sleep(ctx, f.run.Options.Warmup+f.ScenarioDelay) {
+	if !driver.SleepUnlessDone(ctx, f.run.Options.Warmup+f.ScenarioDelay) {
 		return fmt.Errorf("the measurement ended before scenario %s began", f.Scenario)
 	}
 	f.run.Logf("scenario %s begins", f.Scenario)
@@ -60,7 +60,7 @@ func (f *fleet) runScenario(ctx context.Context, scenario scenario) error {
 		return fmt.Errorf("scenario %s: %w", f.Scenario, err)
 	}
 	shard := f.shards[0]
-	shard.Execute(func() { shard.RecordLatency(report.Scenario, startTime, 1) })
+	shard.RunFunction(func() { shard.RecordLatency(report.Scenario, startTime, 1) })
 	f.run.Logf("scenario %s ended after %.3f s", f.Scenario, (clock.ReadMonotonic() - startTime).Seconds())
 	return nil
 }
@@ -195,7 +195,7 @@ func loadScratchKeys(ctx context.Context, f *fleet) error {
 	if f.run.Options.ProcessIndex != 0 {
 		return nil
 	}
-	return f.run.Control.Load(ctx, f.getScratchKeys(), 0)
+	return f.run.Control.LoadDataset(ctx, f.getScratchKeys(), 0)
 }
 
 func deleteScratchKeys(ctx context.Context, f *fleet) error {

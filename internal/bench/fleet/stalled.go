@@ -46,7 +46,7 @@ func stallStreams(ctx context.Context, f *fleet) error {
 			watchers[s.Index] = append(watchers[s.Index], w)
 		}
 	})
-	if !driver.Sleep(ctx, f.StallDuration) {
+	if !driver.SleepUnlessDone(ctx, f.StallDuration) {
 		return fmt.Errorf("the measurement ended within the stall duration of %v", f.StallDuration)
 	}
 	// The streams resume one per shard at a time, so that their backlog does not delay the other traffic.

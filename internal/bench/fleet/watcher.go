@@ -199,10 +199,10 @@ func (w *watcher) checkEvents(watchID int64, events []byte) {
 				s.ReportViolation(report.WatchGap, "watch delivered %q with version %d after version %d", event.Key, event.Version, *version)
 			}
 			*version = uint32(event.Version)
-			keys.KnownRevisions[index].Raise(event.ModRevision)
+			keys.KnownRevisions[index].StoreIfGreater(event.ModRevision)
 		}
 		cursor.revision = event.ModRevision
-		s.Run.ObservedRevision.Raise(event.ModRevision)
+		s.Run.ObservedRevision.StoreIfGreater(event.ModRevision)
 	}
 }
 

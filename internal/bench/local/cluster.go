@@ -148,7 +148,7 @@ func waitUntilReady(ctx context.Context, servers []*server, probe func(address s
 			if exitErr := checkServers(servers); exitErr != nil {
 				return exitErr
 			}
-			if !driver.Sleep(ctx, readyPollInterval) {
+			if !driver.SleepUnlessDone(ctx, readyPollInterval) {
 				return fmt.Errorf("%s is not ready: %w", s.address, err)
 			}
 		}

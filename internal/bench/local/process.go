@@ -57,8 +57,8 @@ func GetAllowedCores() (Cores, error) {
 	return cores, nil
 }
 
-// Subtract returns the cores of c that are not in other.
-func (c Cores) Subtract(other Cores) Cores {
+// ExcludeCores returns the cores of c that are not in other.
+func (c Cores) ExcludeCores(other Cores) Cores {
 	return slices.DeleteFunc(slices.Clone(c), func(core int) bool { return slices.Contains(other, core) })
 }
 

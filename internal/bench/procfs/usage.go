@@ -47,13 +47,13 @@ type Meter struct {
 // StartMeter takes the first reading of pids.
 func StartMeter(pids []int) *Meter {
 	meter := &Meter{pids: pids, last: make([]time.Duration, len(pids)), peakResident: make([]int64, len(pids))}
-	meter.Sample()
+	meter.SampleUsage()
 	meter.first = append(meter.first, meter.last...)
 	return meter
 }
 
-// Sample takes another reading.
-func (m *Meter) Sample() {
+// SampleUsage takes another reading.
+func (m *Meter) SampleUsage() {
 	for index, pid := range m.pids {
 		if usage, err := ReadUsage(pid); err == nil {
 			m.last[index] = usage.CPUTime

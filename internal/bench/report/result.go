@@ -88,8 +88,8 @@ func (r *Recorder) BuildInterval(endSeconds float64) Interval {
 	return interval
 }
 
-// Complete stores the measurements and findings in r, and computes the derived fields.
-func (r *Result) Complete(recorder *Recorder, findings *Findings) error {
+// SetMeasurements stores the measurements and findings in r, and computes the derived fields.
+func (r *Result) SetMeasurements(recorder *Recorder, findings *Findings) error {
 	findings.mutex.Lock()
 	r.Violations, r.ErrorCounts = map[Violation]int64{}, map[string]int64{}
 	maps.Copy(r.Violations, findings.violations)
@@ -144,9 +144,9 @@ func (r *Result) GetViolationCount() int64 {
 	return sumValues(r.Violations)
 }
 
-// Merge combines the results of processes that ran one workload at the same time.
+// MergeResults combines the results of processes that ran one workload at the same time.
 // Histograms merge exactly. The timeline keeps the highest p99 of any process.
-func Merge(results []*Result) (*Result, error) {
+func MergeResults(results []*Result) (*Result, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no results to merge")
 	}
@@ -180,7 +180,7 @@ func Merge(results []*Result) (*Result, error) {
 		}
 		merged.addTimeline(result.Timeline)
 	}
-	return merged, merged.Complete(recorder, findings)
+	return merged, merged.SetMeasurements(recorder, findings)
 }
 
 func (r *Recorder) addResult(result *Result) error {
@@ -239,5 +239,5 @@ func MergeFiles(paths []string) (*Result, error) {
 			return nil, fmt.Errorf("parse %s: %w", path, err)
 		}
 	}
-	return Merge(results)
+	return MergeResults(results)
 }

@@ -16,7 +16,7 @@ func buildResult(t *testing.T, latency time.Duration, count int64, findings *Fin
 		recorder.RecordLatency(kind, latency, count)
 	}
 	result := &Result{Workload: "fleet", DurationSeconds: 10, HasObjective: true}
-	if err := result.Complete(recorder, findings); err != nil {
+	if err := result.SetMeasurements(recorder, findings); err != nil {
 		t.Fatal(err)
 	}
 	return result

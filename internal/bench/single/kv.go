@@ -32,7 +32,7 @@ func (d *dataset) prepareRun(ctx context.Context, w *workload) error {
 	}
 	d.keys = driver.NewKeySet(fmt.Sprintf("%s%d/", singlePrefix, w.ValueBytes), count, func(int) int { return w.ValueBytes })
 	d.zipf, d.hasHotKeys = sample.NewZipf(count), w.HasHotKeys
-	return w.run.Control.Preload(ctx, d.keys.Dataset)
+	return w.run.Control.PreloadDataset(ctx, d.keys.Dataset)
 }
 
 func (d *dataset) drawIndex(random *rand.Rand) int {
@@ -186,7 +186,7 @@ func (r *swapRequest) checkOutcome(response *codec.Response) {
 	}
 	shard.AddCount(report.Acquisitions, 1)
 	shard.CheckWriteRevision(response.Revision, r.minRevision)
-	if known := r.keys.KnownRevisions[r.index].Raise(response.Revision); r.modRevision < known && known < response.Revision {
+	if known := r.keys.KnownRevisions[r.index].StoreIfGreater(response.Revision); r.modRevision < known && known < response.Revision {
 		shard.ReportViolation(report.Fencing, "swap of key %d from revision %d succeeded at %d, after a change at %d", r.index, r.modRevision, response.Revision, known)
 	}
 }

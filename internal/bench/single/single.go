@@ -104,7 +104,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	if err := w.operation.prepareRun(ctx, w); err != nil {
 		return err
 	}
-	if err := run.Measure(ctx, w.startLoad); err != nil {
+	if err := run.MeasureLoad(ctx, w.startLoad); err != nil {
 		return err
 	}
 	run.CountFailure(w.operation.finishRun(context.WithoutCancel(ctx), w))
