@@ -35,7 +35,7 @@ type snapshotTask struct {
 
 type snapshotStage struct {
 	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
-	unsaved *snapshot.Snapshot
+	unsaved *snapshot.Draft
 	// isSaving is set by the apply stage and cleared once the snapshot is saved.
 	isSaving atomic.Bool
 	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
@@ -88,23 +88,23 @@ func (r *Replica) stepSnapshot() error {
 		if task.header != nil {
 			r.startSnapshotTransfer(task.header, task.state.buildSnapshot())
 		} else {
-			r.snapshotting.unsaved = task.state.buildSnapshot()
+			r.snapshotting.unsaved = snapshot.NewDraft(task.state.buildSnapshot())
 		}
 	}
 	clear(tasks)
 	unsaved := r.snapshotting.unsaved
-	if unsaved == nil || unsaved.Position.Index > r.savedIndex.Load() {
+	if unsaved == nil || unsaved.GetIndex() > r.savedIndex.Load() {
 		return nil
 	}
 	startTime := clock.ReadMonotonic()
-	if err := r.snapshots.Save(ctx, unsaved, true); err != nil {
+	if err := r.snapshots.SaveDraft(ctx, unsaved, true); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
-		return fmt.Errorf("save snapshot at index %d: %w", unsaved.Position.Index, err)
+		return fmt.Errorf("save snapshot at index %d: %w", unsaved.GetIndex(), err)
 	}
-	r.log.Release(unsaved.Position.Index)
-	r.config.Logger.Info("snapshot saved", "index", unsaved.Position.Index, "duration", clock.ReadMonotonic()-startTime)
+	r.log.Release(unsaved.GetIndex())
+	r.config.Logger.Info("snapshot saved", "index", unsaved.GetIndex(), "duration", clock.ReadMonotonic()-startTime)
 	r.snapshotting.unsaved = nil
 	r.snapshotting.isSaving.Store(false)
 	return nil

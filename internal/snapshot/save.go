@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -22,27 +23,53 @@ const (
 	removalCostBytes = 128 << 10
 )
 
-// Save durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
-// If isPaced, it limits its I/O so that the WAL's syncs stay fast. After an error, including the
-// end of ctx, the store holds the old or the new snapshot. A snapshot below the saved index is
-// ignored, because the log that follows it may have been released.
+// Draft is a snapshot that is being saved. It drops each chunk once that is on disk, because
+// a save takes seconds and would otherwise keep alive all that the store frees meanwhile.
+type Draft struct {
+	manifest *description
+	keys     []chunkKey
+	// blobs has nil in place of those that are saved.
+	blobs [][]byte
+}
+
+// NewDraft returns a draft that refers to the chunks of snapshot, but not to snapshot itself.
+func NewDraft(snapshot *Snapshot) *Draft {
+	blobs := snapshot.listBlobs()
+	return &Draft{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs}
+}
+
+// GetIndex returns the log index of the snapshot.
+func (d *Draft) GetIndex() uint64 { return d.manifest.Position.Index }
+
+// Save is SaveDraft for a snapshot that the caller retains.
 func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) error {
+	return s.SaveDraft(ctx, NewDraft(snapshot), isPaced)
+}
+
+// SaveDraft durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
+// If isPaced, it limits its I/O so that the WAL's syncs stay fast. After an error, the store holds
+// the old or the new snapshot; after the end of ctx, another call resumes the draft. A snapshot
+// below the saved index is ignored, because the log that follows it may have been released.
+func (s *Store) SaveDraft(ctx context.Context, draft *Draft, isPaced bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if snapshot.Position.Index < s.savedIndex {
+	if draft.GetIndex() < s.savedIndex {
 		return nil
 	}
-	manifest, blobs := snapshot.buildDescription(), snapshot.listBlobs()
+	manifest, blobs := draft.manifest, draft.blobs
 	previousFileNumber := s.lastFileNumber
 	var newIndexes []int
 	var newBytes, maxBlobBytes int
 	for index, blob := range blobs {
-		if len(blob) == 0 {
+		if manifest.Blobs[index].Length == 0 {
 			continue
 		}
-		if saved, isSaved := s.savedChunks[makeChunkKey(blob)]; isSaved {
-			manifest.Blobs[index] = saved
+		if saved, isSaved := s.savedChunks[draft.keys[index]]; isSaved {
+			manifest.Blobs[index], blobs[index] = saved, nil
 			continue
+		}
+		if blob == nil {
+			return fmt.Errorf("blob %d of the draft at index %d is neither in memory nor on disk", index, draft.GetIndex())
 		}
 		s.lastFileNumber++
 		manifest.Blobs[index].FileNumber = s.lastFileNumber
@@ -63,6 +90,7 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 		blob.Checksum = xxh3.Hash(blobs[index])
 		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, pacer)
 		if err == nil {
+			blobs[index] = nil
 			continue
 		}
 		if ctx.Err() == nil {
@@ -72,7 +100,7 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 		}
 		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
 		for _, index := range newIndexes[:writtenCount] {
-			s.savedChunks[makeChunkKey(blobs[index])] = manifest.Blobs[index]
+			s.savedChunks[draft.keys[index]] = manifest.Blobs[index]
 		}
 		return err
 	}
@@ -85,7 +113,7 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) erro
 	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, manifestName), encodeHeader(manifestMagic, manifest)); err != nil {
 		return err
 	}
-	s.recordSavedSnapshot(manifest, blobs)
+	s.recordSavedSnapshot(manifest, draft.keys)
 
 	isReferenced := make(map[uint64]bool, len(blobs))
 	for _, blob := range manifest.Blobs {

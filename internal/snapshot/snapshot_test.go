@@ -145,6 +145,42 @@ func TestInterruptedSavesMakeProgress(t *testing.T) {
 	}
 }
 
+func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
+	newSnapshot := func() *Snapshot { return makeSnapshot(rand.New(rand.NewPCG(1, 0)), 2, 5000, 5000, 5000) }
+	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
+	store, source := openStore(t, memory, testDirectory), newSnapshot()
+	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: Image{Chunks: source.Image.Chunks[2:]}}
+	testutil.RequireNoError(t, store.Save(t.Context(), previous, true))
+	draft := NewDraft(source)
+
+	// The save is canceled during its second sync, after the metadata and the first chunk.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	syncCount := 0
+	memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync {
+			if syncCount++; syncCount == 2 {
+				cancel()
+			}
+		}
+		return nil
+	})
+	if err := store.SaveDraft(ctx, draft, true); !errors.Is(err, context.Canceled) {
+		t.Fatalf("SaveDraft returned %v, expected %v", err, context.Canceled)
+	}
+	runtime.GC()
+	for index, expected := range []bool{false, true, false} {
+		if isAlive := draft.keys[1+index].firstByte.Value() != nil; isAlive != expected {
+			t.Fatalf("chunk %d is alive: %t, expected %t", index, isAlive, expected)
+		}
+	}
+	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, true))
+	memory.Crash()
+	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), newSnapshot()) {
+		t.Fatal("resumed snapshot differs after loading")
+	}
+}
+
 func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	directory := t.TempDir()

@@ -38,7 +38,16 @@ type chunkKey struct {
 	length    int
 }
 
-func makeChunkKey(chunk []byte) chunkKey { return chunkKey{weak.Make(&chunk[0]), len(chunk)} }
+// makeChunkKeys returns the zero key for an empty chunk.
+func makeChunkKeys(chunks [][]byte) []chunkKey {
+	keys := make([]chunkKey, len(chunks))
+	for index, chunk := range chunks {
+		if len(chunk) > 0 {
+			keys[index] = chunkKey{weak.Make(&chunk[0]), len(chunk)}
+		}
+	}
+	return keys
+}
 
 // Store keeps one snapshot in a directory: a file per blob, and a manifest whose atomic
 // replacement commits a snapshot. Its methods exclude each other.
@@ -113,7 +122,7 @@ func (s *Store) Load() (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.recordSavedSnapshot(manifest, blobs)
+	s.recordSavedSnapshot(manifest, makeChunkKeys(blobs))
 	return manifest.buildSnapshot(blobs), nil
 }
 
@@ -134,11 +143,11 @@ func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
 	return content[:blob.Length:blob.Length], nil
 }
 
-func (s *Store) recordSavedSnapshot(manifest *description, blobs [][]byte) {
-	s.savedIndex, s.savedChunks = manifest.Position.Index, make(map[chunkKey]blobInfo, len(blobs))
-	for index := 1; index < len(blobs); index++ {
-		if len(blobs[index]) > 0 {
-			s.savedChunks[makeChunkKey(blobs[index])] = manifest.Blobs[index]
+func (s *Store) recordSavedSnapshot(manifest *description, keys []chunkKey) {
+	s.savedIndex, s.savedChunks = manifest.Position.Index, make(map[chunkKey]blobInfo, len(keys))
+	for index := 1; index < len(keys); index++ {
+		if keys[index].length > 0 {
+			s.savedChunks[keys[index]] = manifest.Blobs[index]
 		}
 	}
 }
