@@ -42,7 +42,7 @@ func (a *jsonAPI) serveDirectly(ctx context.Context, writer http.ResponseWriter,
 	}
 	err := a.conn.Invoke(ctx, route.method, message, response)
 	if err == nil {
-		body, err = marshaler.MarshalAppend(body[:0], response)
+		body, err = appendResponse(body[:0], response)
 	}
 	if err != nil {
 		runtime.HTTPError(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), a.mux, marshaler, writer, request, err)
