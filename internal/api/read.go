@@ -87,6 +87,8 @@ type pendingRead struct {
 	// keyHash is that of a point read's key, or 0. It serves only to prefetch.
 	keyHash mvcc.KeyHash
 	options fsm.QueryOptions
+	// value is the part of the response that is sent from the store's memory.
+	value fsm.ValueReference
 }
 
 var (
@@ -193,11 +195,16 @@ func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]by
 	if err := request.Decode(r.request); err != nil {
 		return nil, err
 	}
+	r.options.ValueReference = &r.value
 	return query.ReadRange(&r.options, &request)
 }
 
 func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
-	completeCall(batch, r.call, response, err)
+	if value := r.value; err == nil && value.Value != nil {
+		r.call.ReplyVectored(batch, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
+	} else {
+		completeCall(batch, r.call, response, err)
+	}
 	r.releaseRead()
 }
 

@@ -48,6 +48,22 @@ func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno
 	}
 }
 
+// SendVectors is TransferBytes for sendmsg. It sends at most the first 1,024 vectors, the kernel's limit.
+func SendVectors(descriptor int, vectors []unix.Iovec) (int, unix.Errno) {
+	const maxVectorCount = 1024
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(min(len(vectors), maxVectorCount))
+	for {
+		byteCount, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		if errno == 0 {
+			return int(byteCount), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
 // ErrWouldBlock is a temporary net.Error, so crypto/tls keeps a partial record and can be called again.
 var ErrWouldBlock error = wouldBlockError{}
 

@@ -59,6 +59,8 @@ type executor struct {
 	isOverBudget bool
 	budget       Budget
 	response     []byte
+	// valueReference, if set, takes a large value in place of the response. Only a point read sets it.
+	valueReference *ValueReference
 
 	// outcomes holds the result of the compares of each executed transaction, in preorder.
 	outcomes     []bool
@@ -129,6 +131,11 @@ func (e *executor) appendKeyValue(number byte, keyValue *mvcc.KeyValue) {
 	requiredBytes := len(e.response) + len(keyValue.Key) + len(keyValue.Value) + maxOverheadBytes
 	if requiredBytes > e.budget.ResponseBytes {
 		e.exhaustBudget()
+		return
+	}
+	if reference := e.valueReference; reference != nil && len(keyValue.Value) >= minReferencedValueBytes {
+		e.response, reference.Offset = wire.AppendKeyValueWithoutValue(e.response, number, keyValue)
+		reference.Value = keyValue.Value
 		return
 	}
 	if requiredBytes > cap(e.response) {

@@ -23,6 +23,18 @@ type QueryOptions struct {
 	Header   wire.Header
 	Identity auth.Identity
 	Budget   Budget
+	// ValueReference, if set, lets ReadRange omit the large value of a single key from its response.
+	ValueReference *ValueReference
+}
+
+// minReferencedValueBytes is the size from which a copy costs more than a reference.
+const minReferencedValueBytes = 16 << 10
+
+// ValueReference is a value in the store's immutable memory that belongs at Offset of a response.
+// Value is nil if the response is complete.
+type ValueReference struct {
+	Value  []byte
+	Offset int
 }
 
 // NewQuery returns a Query on m. Any goroutine may call it.
@@ -67,7 +79,9 @@ func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]
 			return nil, err
 		}
 		e.appendHeader(revision)
+		e.valueReference = options.ValueReference
 		e.appendSingleKey(request, &keyValue, isFound)
+		e.valueReference = nil
 		return e.finishRead(nil)
 	}
 	view, revision, err := e.openRange(options, request)

@@ -44,6 +44,28 @@ func TestTopKeysMatchFullSort(t *testing.T) {
 	}
 }
 
+func TestValueReferenceCompletesResponse(t *testing.T) {
+	m := newTestMachine(t)
+	for _, valueBytes := range []int{minReferencedValueBytes - 1, minReferencedValueBytes} {
+		m.applyRequest(&pb.PutRequest{Key: []byte("key"), Value: slices.Repeat([]byte{7}, valueBytes)})
+		for _, isKeysOnly := range []bool{false, true} {
+			request := m.decodeRange(&pb.RangeRequest{Key: []byte("key"), KeysOnly: isKeysOnly})
+			var reference ValueReference
+			expected, expectedErr := m.NewQuery().ReadRange(&QueryOptions{Budget: UnlimitedBudget}, request)
+			response, err := m.NewQuery().ReadRange(&QueryOptions{Budget: UnlimitedBudget, ValueReference: &reference}, request)
+			if err := errors.Join(expectedErr, err); err != nil {
+				t.Fatal(err)
+			}
+			if isReferenced := reference.Value != nil; isReferenced != (valueBytes >= minReferencedValueBytes && !isKeysOnly) {
+				t.Errorf("value of %d bytes, keysOnly %t: isReferenced is %t", valueBytes, isKeysOnly, isReferenced)
+			}
+			if !slices.Equal(slices.Insert(response, reference.Offset, reference.Value...), expected) {
+				t.Errorf("value of %d bytes, keysOnly %t: the completed response differs", valueBytes, isKeysOnly)
+			}
+		}
+	}
+}
+
 func TestReadStopsAtBudget(t *testing.T) {
 	m, _ := buildFilledMachine(t)
 	for name, test := range map[string]struct {

@@ -23,8 +23,9 @@ type discardedCall struct{ rpc.CallInfo }
 func (discardedCall) IsAbandoned() bool                { return false }
 func (discardedCall) ReplyInParts(rpc.PartialResponse) {}
 
-func (discardedCall) Reply(*rpc.Batch, []byte) {}
-func (discardedCall) Fail(*rpc.Batch, error)   {}
+func (discardedCall) Reply(*rpc.Batch, []byte)           {}
+func (discardedCall) ReplyVectored(*rpc.Batch, [][]byte) {}
+func (discardedCall) Fail(*rpc.Batch, error)             {}
 
 // BenchmarkMeasuredCall reports the cost that monitoring adds to a request.
 func BenchmarkMeasuredCall(b *testing.B) {

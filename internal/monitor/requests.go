@@ -63,8 +63,16 @@ type measuredCall struct {
 var measuredCallPool = sync.Pool{New: func() any { return new(measuredCall) }}
 
 func (c *measuredCall) Reply(batch *rpc.Batch, message []byte) {
+	c.recordSuccess(batch).Reply(batch, message)
+}
+
+func (c *measuredCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+	c.recordSuccess(batch).ReplyVectored(batch, parts)
+}
+
+func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
 	c.statistics.latencyShards[batch.GetShardIndex()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
-	c.releaseCall().Reply(batch, message)
+	return c.releaseCall()
 }
 
 func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {

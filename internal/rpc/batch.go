@@ -17,14 +17,19 @@ type Batch struct {
 	flushers []Flusher
 	// poller is set if a Poller owns the batch.
 	poller *Poller
+	// waiter is set if a bridged call owns the batch. It is unbuffered.
+	waiter chan Flusher
 }
 
 // Executor runs work where a call arrived. Answering there keeps the connection's
 // state, in the process and in the kernel, in one core's cache.
-type Executor struct{ poller *Poller }
+type Executor struct {
+	poller *Poller
+	waiter chan<- Flusher
+}
 
 // GetExecutor returns the Executor of the goroutine that owns b.
-func (b *Batch) GetExecutor() Executor { return Executor{b.poller} }
+func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter} }
 
 // GetShardIndex returns a small number that differs between pollers, to spread counters over cache lines.
 func (b *Batch) GetShardIndex() int {
@@ -39,7 +44,11 @@ func (b *Batch) GetShardIndex() int {
 func (e Executor) Post(task Flusher) {
 	p := e.poller
 	if p == nil {
-		go (&Batch{flushers: []Flusher{task}}).Flush()
+		select {
+		case e.waiter <- task:
+		default:
+			go (&Batch{flushers: []Flusher{task}}).Flush()
+		}
 		return
 	}
 	p.mutex.Lock()

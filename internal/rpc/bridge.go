@@ -73,9 +73,17 @@ func (c *bridgedCall) serveUnary(handler UnaryHandler, transport blockingTranspo
 	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
-	var batch Batch
+	batch := Batch{waiter: make(chan Flusher)}
 	handler(&batch, c, request)
 	batch.Flush()
+	// This goroutine runs the task that usually completes the call, which saves starting and waking another.
+	select {
+	case task := <-batch.waiter:
+		task.FlushBatch(&batch)
+		batch.Flush()
+	case <-c.responses.signal:
+	case <-c.ctx.Done():
+	}
 	return c.forwardResponses(transport, nil)
 }
 
@@ -144,6 +152,11 @@ func (c *bridgedCall) Finish(_ *Batch, err error) { c.responses.closeQueue(conve
 
 func (c *bridgedCall) Reply(batch *Batch, message []byte) {
 	c.Send(batch, message)
+	c.Finish(batch, nil)
+}
+
+func (c *bridgedCall) ReplyVectored(batch *Batch, parts [][]byte) {
+	c.Send(batch, parts...)
 	c.Finish(batch, nil)
 }
 

@@ -73,10 +73,14 @@ type writerState struct {
 func (c *connection) appendFrameLocked(kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) []byte {
 	c.lastDataStreamID = 0
 	encoded := c.output.extendBytes(frameHeaderBytes + payloadBytes)
-	binary.BigEndian.PutUint32(encoded, uint32(payloadBytes)<<8|uint32(kind))
-	encoded[4] = byte(flags)
-	binary.BigEndian.PutUint32(encoded[5:], streamID)
+	encodeFrameHeader(encoded, kind, flags, streamID, payloadBytes)
 	return encoded[frameHeaderBytes:]
+}
+
+func encodeFrameHeader(header []byte, kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) {
+	binary.BigEndian.PutUint32(header, uint32(payloadBytes)<<8|uint32(kind))
+	header[4] = byte(flags)
+	binary.BigEndian.PutUint32(header[5:], streamID)
 }
 
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.

@@ -17,10 +17,13 @@ const maxUndroppableResponseBytes = 512
 const serverResponseLimitFactor = 2
 
 // Reply implements Call.
-func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, message, nil) }
+func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil, message) }
+
+// ReplyVectored implements Call.
+func (s *stream) ReplyVectored(batch *Batch, parts [][]byte) { s.completeCall(batch, nil, parts...) }
 
 // Fail implements Call.
-func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, nil, err) }
+func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, err) }
 
 // IsAbandoned implements Call.
 func (s *stream) IsAbandoned() bool {
@@ -29,27 +32,32 @@ func (s *stream) IsAbandoned() bool {
 	return s.isRemoved
 }
 
-func (s *stream) completeCall(batch *Batch, response []byte, err error) {
+func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 	c := s.connection
 	if c == nil || !s.isDispatched {
 		panic("rpc: a unary call was completed twice")
 	}
 	isServerFull := c.server.queuedResponseBytes.Load() >= serverResponseLimitFactor*int64(c.server.maxQueuedResponseBytes)
-	if isServerFull && len(response) > maxDirectOutputBytes {
-		response, err = nil, errResponseDropped
+	_, responseBytes := encodeMessagePrefix(parts)
+	if isServerFull && responseBytes > maxDirectOutputBytes {
+		parts, err = nil, errResponseDropped
 	}
-	staged := stageLargeMessage(response)
+	staged := stageLargeMessage(parts...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !s.markCompletedLocked() {
 		return
 	}
 	isConnectionFull := c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes || (isServerFull && c.pendingUnaryBytes > 0)
-	if isConnectionFull && len(response) > maxUndroppableResponseBytes {
+	if isConnectionFull && responseBytes > maxUndroppableResponseBytes {
 		err = errResponseDropped
 	}
+	if err == nil && s.canWriteVectoredLocked(responseBytes) {
+		s.writeVectoredResponseLocked(batch, parts)
+		return
+	}
 	if err == nil {
-		s.appendMessageLocked(staged, response)
+		s.appendMessageLocked(staged, parts...)
 	}
 	c.finishStreamLocked(batch, s, err)
 }

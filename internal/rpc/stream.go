@@ -3,7 +3,8 @@
 // Handlers and receivers run on I/O goroutines and must not block. A message
 // passed to one is valid only until it returns. Sending copies the message into
 // the connection's buffer and registers the connection in a Batch; the socket
-// is written once, when that Batch is flushed.
+// is written once, when that Batch is flushed. A large unary response is instead
+// written at once and without that copy, if its connection is idle.
 package rpc
 
 import "crypto/tls"
@@ -26,6 +27,8 @@ type Call interface {
 	CallInfo
 	// Reply sends the response message and the OK status.
 	Reply(batch *Batch, message []byte)
+	// ReplyVectored is Reply for the concatenation of parts.
+	ReplyVectored(batch *Batch, parts [][]byte)
 	// ReplyInParts is Reply for a message that is built as the client reads it. It blocks until the call ends.
 	ReplyInParts(response PartialResponse)
 	// Fail sends err, converted by status.Convert.

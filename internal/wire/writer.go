@@ -96,11 +96,25 @@ func getBytesSize(value []byte) int {
 
 // AppendKeyValue appends keyValue as an mvccpb.KeyValue field.
 func AppendKeyValue(buffer []byte, number byte, keyValue *mvcc.KeyValue) []byte {
+	buffer = append(appendKeyValueHead(buffer, number, keyValue), keyValue.Value...)
+	return AppendInt(buffer, 6, keyValue.Lease)
+}
+
+// AppendKeyValueWithoutValue is AppendKeyValue without the bytes of the value, which belong at valueOffset.
+func AppendKeyValueWithoutValue(buffer []byte, number byte, keyValue *mvcc.KeyValue) (extended []byte, valueOffset int) {
+	buffer = appendKeyValueHead(buffer, number, keyValue)
+	return AppendInt(buffer, 6, keyValue.Lease), len(buffer)
+}
+
+// appendKeyValueHead appends everything that precedes the bytes of the value.
+func appendKeyValueHead(buffer []byte, number byte, keyValue *mvcc.KeyValue) []byte {
 	buffer = appendLength(buffer, number, GetKeyValueSize(keyValue))
 	buffer = AppendBytes(buffer, 1, keyValue.Key)
 	buffer = AppendInt(buffer, 2, keyValue.CreateRevision)
 	buffer = AppendInt(buffer, 3, keyValue.ModRevision)
 	buffer = AppendInt(buffer, 4, keyValue.Version)
-	buffer = AppendBytes(buffer, 5, keyValue.Value)
-	return AppendInt(buffer, 6, keyValue.Lease)
+	if len(keyValue.Value) == 0 {
+		return buffer
+	}
+	return appendLength(buffer, 5, len(keyValue.Value))
 }

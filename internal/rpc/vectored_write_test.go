@@ -1,0 +1,53 @@
+package rpc
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"golang.org/x/net/http2"
+
+	"quorate/internal/testutil"
+)
+
+func TestReplyVectoredDeliversConcatenation(t *testing.T) {
+	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+		conn := server.dialNative(t, ClientOptions{})
+		const wholeFramesBytes = 4*defaultMaxFrameBytes - messageHeaderBytes
+		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
+			payload, results := makePayload(byteCount), startCall(conn, NewMethod("/test/Hold"), nil)
+			parts := [][]byte{nil, payload[:7], nil, nil, payload[7 : byteCount-3], payload[byteCount-3:], nil}
+			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).ReplyVectored(batch, parts) })
+			result := receiveValue(t, results)
+			testutil.RequireNoError(t, result.err)
+			requireBytes(t, result.response, payload)
+		}
+	})
+}
+
+// The peer reads only after all replies, so one vectored write is partial and the later ones find a backlog.
+func TestVectoredWriteCopiesWhatSocketRefuses(t *testing.T) {
+	const callCount, payloadBytes = 32, 1_000_003
+	server := startTestServer(t, ServerOptions{})
+	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
+	peer.writeFrames(encodeFrame(http2.FrameWindowUpdate, 0, 0, encodeSize(1<<30)))
+	var calls []Call
+	for index := range uint32(callCount) {
+		peer.writeFrames(encodeCall(2*index+1, "/test/Hold", nil))
+		calls = append(calls, receiveValue(t, server.heldCalls))
+	}
+	for index, call := range calls {
+		payload := slices.Clone(makePayload(payloadBytes + index))
+		runBatch(func(batch *Batch) { call.Reply(batch, payload) })
+		clear(payload)
+	}
+	var received [callCount][]byte
+	for completeCount := 0; completeCount < callCount; {
+		frame := readFrameOfType[*http2.DataFrame](peer)
+		index := int(frame.StreamID / 2)
+		if received[index] = append(received[index], frame.Data()...); len(received[index]) >= messageHeaderBytes+payloadBytes+index {
+			requireBytes(t, received[index], encodeMessage(makePayload(payloadBytes+index)))
+			completeCount++
+		}
+	}
+}
