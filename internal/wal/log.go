@@ -2,7 +2,8 @@
 //
 // An append is one block-aligned write and one fdatasync. It never touches a block of an earlier
 // append, and it overwrites blocks that were written in the background, so the sync needs no file
-// system journal commit. Recovery trims a torn last batch and reports any other loss as damage.
+// system journal commit. Only a bulk load, which bandwidth limits, extends its files instead.
+// Recovery trims a torn last batch and reports any other loss as damage.
 package wal
 
 import (
@@ -219,8 +220,12 @@ func (l *Log) writeBatch(b *batch) error {
 		return l.err
 	}
 	batchBytes := b.getEncodedBytes()
+	limitBytes := l.current.sizeBytes
+	if l.pool.recordBatch(batchBytes) {
+		limitBytes = max(limitBytes, l.pool.maxSegmentBytes)
+	}
 	// Without a spare segment the batch extends the current file, which is slower but never waits.
-	if l.offset+batchBytes > l.current.sizeBytes {
+	if l.offset+batchBytes > limitBytes {
 		if spare := l.pool.exchangeSegment(l.current); spare != nil {
 			l.current, l.offset = spare, 0
 		}

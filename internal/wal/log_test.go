@@ -200,6 +200,25 @@ func TestReleasedSegmentsAreRecycled(t *testing.T) {
 	}
 }
 
+func TestBulkLoadSuspendsZeroFill(t *testing.T) {
+	memory := newMemory(1)
+	log, _ := openLog(t, memory, raft.Position{})
+	var entries []raft.Entry
+	for _, phase := range []struct{ dataBytes, expectedSpareBytes int }{{7 * vfs.BlockBytes, 0}, {10, int(testOptions.SegmentBytes)}} {
+		for _, entry := range makeEntries(uint64(len(entries)+1), 50, 1, phase.dataBytes) {
+			testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
+			entries = append(entries, entry)
+		}
+		if actual := log.pool.spare.sizeBytes; actual != phase.expectedSpareBytes {
+			t.Fatalf("spare has %d bytes after entries of %d bytes, expected %d", actual, phase.dataBytes, phase.expectedSpareBytes)
+		}
+	}
+	memory.Crash()
+	if _, recovered := openLog(t, memory, raft.Position{}); recovered.IsDamaged || !areEntriesEqual(recovered.Entries, entries) {
+		t.Fatalf("recovered %d entries with damage %q, expected %d", len(recovered.Entries), recovered.Damage, len(entries))
+	}
+}
+
 func TestAppendAndReleaseOnRealDisk(t *testing.T) {
 	directory, snapshot := filepath.Join(t.TempDir(), "wal"), raft.Position{}
 	entries := makeEntries(1, 600, 1, 3000)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/vfs"
@@ -25,6 +26,10 @@ const (
 	// fillBytesPerSecond paces the zero fill. A faster log extends its current file meanwhile.
 	fillBytesPerSecond = 32 << 20
 	retryInterval      = time.Second
+	// bulkBatchBytes is the mean size, over about meanBatchCount batches, from which the zero fill
+	// stops. It would save such a batch little latency, and take disk bandwidth from it.
+	bulkBatchBytes = 512 << 10
+	meanBatchCount = 16
 )
 
 var getZeroBlocks = sync.OnceValue(func() []byte { return vfs.AllocateBlocks(vfs.PacedWriteBytes) })
@@ -62,6 +67,10 @@ type segmentPool struct {
 	lastNumber  uint64
 	freeNumbers []uint64
 	spareBytes  int
+
+	// Only the log's writer uses meanBatchBytes and stores isBulkLoad.
+	meanBatchBytes int
+	isBulkLoad     atomic.Bool
 
 	wakeup     chan struct{}
 	cancel     context.CancelFunc
@@ -146,6 +155,14 @@ func (p *segmentPool) runMaintainer(ctx context.Context) {
 	}
 }
 
+// recordBatch updates the mean batch size, and reports whether it indicates a bulk load.
+func (p *segmentPool) recordBatch(batchBytes int) (isBulkLoad bool) {
+	p.meanBatchBytes += (batchBytes - p.meanBatchBytes) / meanBatchCount
+	isBulkLoad = p.meanBatchBytes >= min(bulkBatchBytes, p.maxSegmentBytes/2)
+	p.isBulkLoad.Store(isBulkLoad)
+	return isBulkLoad
+}
+
 // exchangeSegment returns the spare segment and takes over current, or returns nil if no spare is ready.
 func (p *segmentPool) exchangeSegment(current *segmentFile) *segmentFile {
 	p.mutex.Lock()
@@ -198,7 +215,7 @@ func (p *segmentPool) freeSegment(number uint64) error {
 	return nil
 }
 
-// prepareSpare returns a fully written file that durably has the name of the next segment.
+// prepareSpare returns a file that durably has the name of the next segment. It is fully written, except in a bulk load.
 func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 	number := p.allocateNumber()
 	freeNumber := number
@@ -236,7 +253,7 @@ func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 
 func (p *segmentPool) fillWithZeros(ctx context.Context, spare *segmentFile) error {
 	pacer := vfs.NewPacer(p.fileSystem, fillBytesPerSecond)
-	for spare.sizeBytes < p.spareBytes {
+	for spare.sizeBytes < p.spareBytes && !p.isBulkLoad.Load() {
 		blocks := getZeroBlocks()[:min(vfs.PacedWriteBytes, p.spareBytes-spare.sizeBytes)]
 		if err := pacer.WaitForBudget(ctx, len(blocks)); err != nil {
 			return err
