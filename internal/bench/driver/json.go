@@ -1,12 +1,7 @@
 package driver
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"math"
-	"net/http"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -26,21 +21,14 @@ var jsonRoutes = map[Method]struct {
 
 // jsonTransport translates the calls in jsonRoutes. HTTP/1.1 needs one connection per concurrent call.
 type jsonTransport struct {
-	dialer  *dialer
-	baseURL string
-	pool    *http.Transport
-	ctx     context.Context
-	cancel  context.CancelFunc
+	dialer *dialer
+	pool   *httpPool
+	cancel context.CancelFunc
 }
 
 func newJSONTransport(dialer *dialer, address string) *jsonTransport {
-	scheme := "http://"
-	if dialer.options.TLSConfig != nil {
-		scheme = "https://"
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	pool := &http.Transport{TLSClientConfig: dialer.options.TLSConfig, MaxIdleConnsPerHost: math.MaxInt, DisableCompression: true}
-	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
+	return &jsonTransport{dialer: dialer, pool: &httpPool{address: address, tlsConfig: dialer.options.TLSConfig, ctx: ctx}, cancel: cancel}
 }
 
 func (t *jsonTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
@@ -60,23 +48,8 @@ func (t *jsonTransport) postRequest(method Method, encodedRequest []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	httpRequest, err := http.NewRequestWithContext(t.ctx, http.MethodPost, t.baseURL+route.path, bytes.NewReader(body))
-	if err != nil {
+	if body, err = t.pool.postJSON(route.path, t.dialer.credentials.Load().token, body); err != nil {
 		return nil, err
-	}
-	if token := t.dialer.credentials.Load().token; token != "" {
-		httpRequest.Header.Set("Authorization", token)
-	}
-	httpResponse, err := t.pool.RoundTrip(httpRequest)
-	if err != nil {
-		return nil, err
-	}
-	defer httpResponse.Body.Close()
-	if body, err = io.ReadAll(httpResponse.Body); err != nil {
-		return nil, err
-	}
-	if httpResponse.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("POST %s: %s: %s", route.path, httpResponse.Status, body)
 	}
 	if err := protojson.Unmarshal(body, response); err != nil {
 		return nil, err
@@ -90,7 +63,4 @@ func (t *jsonTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientS
 
 func (t *jsonTransport) getDone() <-chan struct{} { return nil }
 
-func (t *jsonTransport) closeConnection() {
-	t.cancel()
-	t.pool.CloseIdleConnections()
-}
+func (t *jsonTransport) closeConnection() { t.cancel() }
