@@ -82,11 +82,13 @@ func (m *Machine) SetIdentity(clusterID, memberID uint64) {
 // BeginEntry must be called for every entry, before its commands. It expires up
 // to MaxExpiriesPerEntry leases that are due at logTime.
 func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
-	if previous := m.GetLogTime(); logTime < previous {
+	previous := m.GetLogTime()
+	if logTime < previous {
 		panic(fmt.Sprintf("begin entry %d: logTime is %v, expected at least %v", index, logTime, previous))
 	}
 	m.executor.header.Term = term
 	m.logTime.Store(int64(logTime))
+	m.store.AdvanceTime(logTime - previous)
 	m.expireLeases(logTime)
 }
 

@@ -44,8 +44,8 @@ func (w *workload) drawDataKey() []byte {
 	return w.formatKey(dataPrefix, w.random.IntN(*benchmarkKeyCount))
 }
 
-func (w *workload) toggleLock() {
-	transaction, key := w.store.Begin(), w.formatKey(lockPrefix, w.random.IntN(benchmarkLockCount))
+func (w *workload) toggleLock(lockCount int) {
+	transaction, key := w.store.Begin(), w.formatKey(lockPrefix, w.random.IntN(lockCount))
 	if transaction.DeleteRange(key, nil, nil) == 0 {
 		transaction.Put(key, lockValue, math.MaxInt64)
 	}
@@ -57,7 +57,7 @@ func (w *workload) writeMixed() {
 	if w.random.IntN(10) == 0 {
 		putKey(w.store, w.drawDataKey(), dataValue)
 	} else {
-		w.toggleLock()
+		w.toggleLock(benchmarkLockCount)
 	}
 }
 
@@ -162,7 +162,7 @@ func BenchmarkWrite(b *testing.B) {
 	w := loadWorkload(b)
 	b.Run("ToggleLock", func(b *testing.B) {
 		for b.Loop() {
-			w.toggleLock()
+			w.toggleLock(benchmarkLockCount)
 		}
 	})
 	b.Run("OverwriteUniform", func(b *testing.B) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -169,6 +170,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"writeTwice":      func(t *rapid.T) { m.runTransaction(t); m.runTransaction(t) },
 			"compact":         func(t *rapid.T) { m.compactHistory(m.drawRevision(t)) },
 			"compactToBudget": m.compactToBudget,
+			"advanceTime":     func(*rapid.T) { m.store.AdvanceTime(time.Hour) },
 			"maintainOnce":    func(*rapid.T) { m.store.Maintain() },
 			"maintain":        m.maintainStore,
 			"reclaim":         func(t *rapid.T) { m.closeViews(t); m.maintainStore(t) },

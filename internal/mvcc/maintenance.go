@@ -1,6 +1,9 @@
 package mvcc
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // workUnits estimates time in nanoseconds, because the store must not read a clock.
 type workUnits int64
@@ -29,6 +32,12 @@ const (
 	// A slab that is at least half dead is always cleaned. Others are cleaned, most dead first,
 	// while more than 1/deadBytesDivisor of all record bytes are dead.
 	deadBytesDivisor = 10
+	// Scattered overwrites take hours to reach that share, and memory would grow all the while. So slabs that are
+	// 1/pacedDeadBytesDivisor dead are cleaned too, at a rate that covers the store in pacedPassSeconds. The rate has
+	// a limit, because snapshots write every copy to disk (journal/store.md).
+	pacedDeadBytesDivisor  = 100
+	pacedPassSeconds       = 1200
+	maxPacedBytesPerSecond = 2 << 20
 	// A slab is cleaned only after expiry has passed it by this fraction of the history.
 	// Until then the last versions of its short-lived keys are live, and moving them is wasted.
 	cleaningDelayDivisor = 32
@@ -41,6 +50,9 @@ type cleaner struct {
 	// searchID is the next slab that the search inspects, or 0 if no search is running.
 	searchID  uint32
 	candidate *slab
+
+	// pacedDelay is the time until the next paced cleaning.
+	pacedDelay time.Duration
 
 	source                    *slab
 	sourceOffset, sourceIndex int
@@ -67,6 +79,14 @@ func (s *Store) Maintain() (hasMore bool) {
 	current.releaseEpochs()
 	c := &current.cleaner
 	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence || s.HasPendingDeletion()
+}
+
+// AdvanceTime paces the cleaning that is not urgent. It affects only the memory layout.
+func (s *Store) AdvanceTime(elapsed time.Duration) {
+	if c := &s.state.Load().cleaner; c.pacedDelay > 0 {
+		c.pacedDelay -= elapsed
+		c.isSearchDue = c.isSearchDue || c.pacedDelay <= 0
+	}
 }
 
 func (s *state) getMaintenanceBudget() workUnits {
@@ -169,9 +189,14 @@ func (s *state) inspectNextSlab() {
 	}
 	// The dead bytes may be in slabs that cannot be cleaned yet; copying a nearly live one would not help.
 	isOverTarget := s.slabs.deadBytes*deadBytesDivisor > s.slabs.usedBytes && best.deadBytes*deadBytesDivisor > best.usedBytes
-	if isOverTarget || 2*best.deadBytes >= best.usedBytes {
-		c.source, c.sourceOffset, c.sourceIndex = best, 0, 0
+	if !isOverTarget && 2*best.deadBytes < best.usedBytes {
+		if c.pacedDelay > 0 || best.deadBytes*pacedDeadBytesDivisor < best.usedBytes {
+			return
+		}
+		bytesPerSecond := min(s.slabs.usedBytes/pacedPassSeconds+1, maxPacedBytesPerSecond)
+		c.pacedDelay = time.Second * time.Duration(best.usedBytes) / time.Duration(bytesPerSecond)
 	}
+	c.source, c.sourceOffset, c.sourceIndex = best, 0, 0
 }
 
 // cleanNextRecord moves the next record of the source slab if it is live.

@@ -1,6 +1,6 @@
 // Package mvcc stores keys, their revisions and the history of changes in memory.
 //
-// One goroutine, the writer, calls Begin, Compact, Maintain, AdvanceRevision, Import,
+// One goroutine, the writer, calls Begin, Compact, Maintain, AdvanceTime, AdvanceRevision, Import,
 // GetHash, FindCompactionRevision, Capture and Restore. Any goroutine may call the other
 // methods. Readers and the writer share no lock, and readers see only committed revisions.
 // Ranges use etcd's (key, end) convention: an empty end selects one key, and the end "\x00"
