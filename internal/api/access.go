@@ -78,29 +78,16 @@ func (b *Backend) getAuthVersion() uint64 {
 	return b.machine.GetAuthState().Version
 }
 
-// accessLevel is what a call requires while auth is enabled.
-type accessLevel int
-
-const (
-	accessUser accessLevel = iota // any user
-	accessRoot                    // a user with the root role
-)
-
-// authorizeCall admits and authorizes the call of a generated handler. It may block.
-//
-// accessRoot always takes the barrier, because a lagging or restarted replica may not know yet that a role was
-// revoked or that auth was enabled. accessUser takes it only to refuse, so that status calls work without a quorum.
-func (b *Backend) authorizeCall(ctx context.Context, level accessLevel) error {
+// authorizeUser admits the call of a generated handler that any user may make.
+// It takes the barrier only to refuse, so that status calls work without a quorum.
+func (b *Backend) authorizeUser(ctx context.Context) error {
 	info := rpc.GetCallInfo(ctx)
 	if err := b.admitCall(info); err != nil {
 		return err
 	}
-	if _, err := b.identifyCaller(info); err == nil && level == accessUser {
-		return nil
-	}
-	caller, err := b.confirmCall(ctx)
-	if err == nil && level == accessRoot && !caller.user.IsRoot() {
-		return rpctypes.ErrGRPCPermissionDenied
+	_, err := b.identifyCaller(info)
+	if err != nil {
+		_, err = b.confirmCall(ctx)
 	}
 	return err
 }
@@ -130,5 +117,15 @@ func (b *Backend) confirmCall(ctx context.Context) (caller confirmedCaller, err 
 	}
 	caller.state = b.machine.GetAuthState()
 	caller.user, err = caller.state.ResolveUser(caller.identity)
+	return caller, err
+}
+
+// confirmRoot is confirmCall for a call that needs the root role. It always takes the barrier, because
+// a lagging or restarted replica may not know yet that a role was revoked or that auth was enabled.
+func (b *Backend) confirmRoot(ctx context.Context) (confirmedCaller, error) {
+	caller, err := b.confirmCall(ctx)
+	if err == nil && !caller.user.IsRoot() {
+		return caller, rpctypes.ErrGRPCPermissionDenied
+	}
 	return caller, err
 }

@@ -28,18 +28,10 @@ type authService struct {
 	passwords *passwordHasher
 }
 
-// confirmRoot refuses a caller without the root role before any costly work. Apply checks the role again.
-func (s *authService) confirmRoot(ctx context.Context) (confirmedCaller, error) {
-	caller, err := s.backend.confirmCall(ctx)
-	if err == nil && !caller.user.IsRoot() {
-		return caller, rpctypes.ErrGRPCPermissionDenied
-	}
-	return caller, err
-}
-
 // proposeChange commits change with the hash of password, if that is not nil, and returns the response header.
+// It refuses a caller without the root role before any costly work. Apply checks the role again.
 func (s *authService) proposeChange(ctx context.Context, change auth.Change, password *string) (*pb.ResponseHeader, error) {
-	caller, err := s.confirmRoot(ctx)
+	caller, err := s.backend.confirmRoot(ctx)
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
 	}
@@ -162,7 +154,7 @@ func (s *authService) RoleRevokePermission(ctx context.Context, request *pb.Auth
 }
 
 func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
-	caller, err := s.confirmRoot(ctx)
+	caller, err := s.backend.confirmRoot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +162,7 @@ func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (
 }
 
 func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
-	caller, err := s.confirmRoot(ctx)
+	caller, err := s.backend.confirmRoot(ctx)
 	if err != nil {
 		return nil, err
 	}

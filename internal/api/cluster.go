@@ -44,7 +44,7 @@ var etcdChangeErrors = map[raft.ChangeError]error{
 
 // changeMembership authorizes and commits one change. peerURLs applies to additions and updates.
 func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) ([]*pb.Member, error) {
-	err := s.backend.authorizeCall(ctx, accessRoot)
+	_, err := s.backend.confirmRoot(ctx)
 	if err == nil && (kind == raft.ChangeAdd || kind == raft.ChangeUpdate) {
 		member.PeerAddress, err = parsePeerURLs(peerURLs)
 	}

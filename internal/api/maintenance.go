@@ -38,11 +38,11 @@ type maintenanceService struct {
 	backupSlots chan struct{}
 }
 
-// authorizeDiagnosticCall is authorizeCall for accessUser, except that an unverified
+// authorizeDiagnosticCall is authorizeUser, except that an unverified
 // replica answers too: operators ask it what it is waiting for.
 func (b *Backend) authorizeDiagnosticCall(ctx context.Context) error {
 	if b.replica.IsVerified() {
-		return b.authorizeCall(ctx, accessUser)
+		return b.authorizeUser(ctx)
 	}
 	_, err := b.confirmCaller(rpc.GetCallInfo(ctx))
 	return err
@@ -115,11 +115,13 @@ func (s *maintenanceService) listAlarms() []*pb.AlarmMember {
 
 // Alarm accepts a deactivation and deactivates nothing, because an alarm ends with its cause.
 func (s *maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
-	level := accessRoot
+	var err error
 	if request.Action == pb.AlarmRequest_GET {
-		level = accessUser
+		err = s.backend.authorizeUser(ctx)
+	} else {
+		_, err = s.backend.confirmRoot(ctx)
 	}
-	if err := s.backend.authorizeCall(ctx, level); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	response := &pb.AlarmResponse{Header: s.backend.newHeader(0)}
@@ -137,14 +139,14 @@ func (s *maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest
 
 // Defragment does nothing, because memory is reclaimed continuously.
 func (s *maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	if err := s.backend.authorizeCall(ctx, accessRoot); err != nil {
+	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: s.backend.newHeader(0)}, nil
 }
 
 func (s *maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
-	if err := s.backend.authorizeCall(ctx, accessRoot); err != nil {
+	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
 	return nil, status.Error(codes.Unimplemented, "Quorate has no downgrade procedure")
@@ -157,10 +159,7 @@ func (s *maintenanceService) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.H
 
 // HashKV hashes the keys that exist at a revision. Unlike etcd's hash, it does not depend on compaction.
 func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	if err := s.backend.authorizeCall(ctx, accessRoot); err != nil {
-		return nil, err
-	}
-	if err := s.backend.waitForBarrier(ctx); err != nil {
+	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
 	view, err := s.backend.store.OpenView(max(request.Revision, 0))
@@ -184,7 +183,7 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 }
 
 func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	if err := s.backend.authorizeCall(ctx, accessRoot); err != nil {
+	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
 	switch err := s.backend.replica.TransferLeadership(ctx, raft.MemberID(request.TargetID)); {
@@ -199,7 +198,7 @@ func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLea
 
 // Snapshot streams a backup file that holds every write acknowledged before the call.
 func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	if err := s.backend.authorizeCall(stream.Context(), accessRoot); err != nil {
+	if _, err := s.backend.confirmRoot(stream.Context()); err != nil {
 		return err
 	}
 	select {

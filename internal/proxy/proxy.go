@@ -24,9 +24,8 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultHistoryBytes       = 4 << 20
-	DefaultRebalanceInterval  = 10 * time.Second
-	DefaultUnavailableTimeout = 5 * time.Second
+	DefaultHistoryBytes      = 4 << 20
+	DefaultRebalanceInterval = 10 * time.Second
 )
 
 const (
@@ -50,8 +49,6 @@ type Options struct {
 	HistoryBytes int
 	// RebalanceInterval is the mean time between attempts to return to a more preferred replica.
 	RebalanceInterval time.Duration
-	// UnavailableTimeout is how long calls and streams wait for a working replica before they fail.
-	UnavailableTimeout time.Duration
 	// StallTimeout and ProgressInterval are those of watch.Options.
 	StallTimeout, ProgressInterval time.Duration
 	Logger                         *slog.Logger
@@ -72,10 +69,8 @@ type Proxy struct {
 func New(router *rpc.Router, options Options) *Proxy {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
-	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, DefaultUnavailableTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	p := &Proxy{options: options}
-	p.upstream.unavailableTimeout = options.UnavailableTimeout
 	p.upstream.header.Store(&wire.Header{})
 	p.upstream.lastProbeTime.Store(int64(clock.ReadMonotonic()))
 	p.renewals = &renewalService{proxy: p, renewers: map[identity]*renewer{}}
@@ -130,25 +125,6 @@ func (p *Proxy) CheckReady(ctx context.Context) error {
 	}
 	defer l.releaseReference()
 	return p.upstream.probeReplica(ctx, l)
-}
-
-// Status describes a Proxy.
-type Status struct {
-	// Endpoint is the current replica, or "".
-	Endpoint string
-	// ConnectionCount counts the upstream connections that have been used.
-	ConnectionCount uint64
-	Watches         watch.Statistics
-}
-
-// GetStatus is safe for concurrent use.
-func (p *Proxy) GetStatus() Status {
-	result := Status{ConnectionCount: p.connectionCount.Load(), Watches: p.hub.GetStatistics()}
-	if l := p.upstream.acquireLink(); l != nil {
-		result.Endpoint = p.options.Endpoints[l.endpointIndex]
-		l.releaseReference()
-	}
-	return result
 }
 
 func (p *Proxy) checkAvailability(requiresLeader bool) error {

@@ -14,8 +14,12 @@ import (
 	"quorate/internal/wire"
 )
 
-// maxWaitingCalls bounds the calls that wait for a connection.
-const maxWaitingCalls = 4096
+const (
+	// maxWaitingCalls bounds the calls that wait for a connection.
+	maxWaitingCalls = 4096
+	// unavailableTimeout is how long calls and streams wait for a working replica before they fail.
+	unavailableTimeout = 5 * time.Second
+)
 
 // errNoReplica means that the call was not sent.
 var errNoReplica = status.Error(codes.Unavailable, "quorate proxy: no replica is available")
@@ -48,7 +52,6 @@ type linkUser func(batch *rpc.Batch, l *link)
 
 // upstream publishes the link that new calls use.
 type upstream struct {
-	unavailableTimeout time.Duration
 	// lastProbeTime is the clock.ReadMonotonic of the last successful probe, or of the start.
 	lastProbeTime atomic.Int64
 	header        atomic.Pointer[wire.Header]
@@ -60,7 +63,7 @@ type upstream struct {
 
 // isAvailable reports whether some replica has passed a read barrier within unavailableTimeout.
 func (u *upstream) isAvailable() bool {
-	return clock.ReadMonotonic()-time.Duration(u.lastProbeTime.Load()) < u.unavailableTimeout
+	return clock.ReadMonotonic()-time.Duration(u.lastProbeTime.Load()) < unavailableTimeout
 }
 
 func (u *upstream) recordProbe(header wire.Header) {

@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -73,11 +71,6 @@ func (r *Router) WrapUnaryHandlers(wrap func(method string, handler UnaryHandler
 			r.HandleUnary(method, wrap(method, existing.unaryHandler))
 		}
 	}
-}
-
-// ListMethods returns the registered method paths in sorted order.
-func (r *Router) ListMethods() []string {
-	return slices.Sorted(maps.Keys(r.routes))
 }
 
 // findRoute returns the route of method, or an Unimplemented error with grpc-go's text.

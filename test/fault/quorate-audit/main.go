@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
+	"quorate/internal/netaddr"
 	"quorate/test/fault/audit"
 )
 
@@ -22,9 +22,8 @@ func main() {
 	duration := flag.Duration("duration", time.Minute, "length of the recording; SIGINT ends it earlier. All endpoints must be healthy within 60 s of its end")
 	requestInterval := flag.Duration("request-interval", 10*time.Millisecond, "mean pause between the requests of one client")
 	flag.Parse()
-	splitAddresses := func(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
-	violations, err := runAudit(audit.Config{Replicas: splitAddresses(*replicas), Proxies: splitAddresses(*proxies), RequestInterval: *requestInterval}, *duration)
+	violations, err := runAudit(audit.Config{Replicas: netaddr.SplitList(*replicas), Proxies: netaddr.SplitList(*proxies), RequestInterval: *requestInterval}, *duration)
 	for _, violation := range violations {
 		fmt.Printf("VIOLATION %s: %s\n", violation.Checker, violation.Description)
 	}
