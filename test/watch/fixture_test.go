@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -137,13 +139,22 @@ func openRawWatch(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint, 
 	return stream
 }
 
+func sendHTTPRequest(t *testing.T, c *cluster.Cluster, method, url string, header http.Header) (statusCode int, body []byte) {
+	t.Helper()
+	request := testutil.RequireResult(http.NewRequestWithContext(t.Context(), method, url, nil))(t)
+	maps.Copy(request.Header, header)
+	response, err := c.NewHTTPClient().Do(request)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode, testutil.RequireResult(io.ReadAll(response.Body))(t)
+}
+
 func waitForMetric(t *testing.T, c *cluster.Cluster, endpoint *cluster.Endpoint, name string, expected float64) {
 	t.Helper()
 	pattern := regexp.MustCompile("(?m)^" + regexp.QuoteMeta(name) + " (.+)$")
 	cluster.WaitUntil(t, name+" has its value", func() error {
-		response := testutil.RequireResult(c.NewHTTPClient().Get(endpoint.GetURL("/metrics")))(t)
-		defer response.Body.Close()
-		match := pattern.FindSubmatch(testutil.RequireResult(io.ReadAll(response.Body))(t))
+		_, body := sendHTTPRequest(t, c, http.MethodGet, endpoint.GetURL("/metrics"), nil)
+		match := pattern.FindSubmatch(body)
 		if match == nil {
 			t.Fatalf("%s has no metric %s", endpoint.Name, name)
 		}

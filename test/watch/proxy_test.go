@@ -3,7 +3,6 @@ package watch
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -259,13 +258,9 @@ func TestLargeHeaderLeavesUpstreamConnectionOpen(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	proxy := c.StartProxy()
 	for _, path := range []string{"/v3/lease/timetolive", "/v3/maintenance/status"} {
-		request := testutil.RequireResult(http.NewRequestWithContext(newContext(t), http.MethodPost, proxy.GetURL(path), strings.NewReader("{}")))(t)
-		request.Header.Set("Authorization", strings.Repeat("~", 34<<10))
-		response := testutil.RequireResult(c.NewHTTPClient().Do(request))(t)
-		body := testutil.RequireResult(io.ReadAll(response.Body))(t)
-		response.Body.Close()
-		if response.StatusCode != http.StatusTooManyRequests || strings.Contains(proxy.ReadLog(), "connection to the replica ended") {
-			t.Errorf("response to %s is %s %s, expected ResourceExhausted and an open connection", path, response.Status, body)
+		statusCode, body := sendHTTPRequest(t, c, http.MethodPost, proxy.GetURL(path), http.Header{"Authorization": {strings.Repeat("~", 34<<10)}})
+		if statusCode != http.StatusTooManyRequests || strings.Contains(proxy.ReadLog(), "connection to the replica ended") {
+			t.Errorf("response to %s is %d %s, expected ResourceExhausted and an open connection", path, statusCode, body)
 		}
 	}
 }
