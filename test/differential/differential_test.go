@@ -39,7 +39,9 @@ type comparison struct {
 	t             *testing.T
 	generator     *generator
 	etcd, quorate server
-	replicas      []*grpc.ClientConn
+	// endpoints holds the replicas and proxy.
+	endpoints []*grpc.ClientConn
+	proxy     *grpc.ClientConn
 	// user is the caller of the next requests, or "" for none.
 	user            string
 	step            int
@@ -57,10 +59,14 @@ func startComparison(t *testing.T) *comparison {
 		t: t, generator: &generator{Rand: rand.New(rand.NewPCG(*seed, 0)), revision: 1}, outcomeCounts: map[string]int{},
 		etcd: server{conn: startEtcd(t), tokens: map[string]string{}}, quorate: server{tokens: map[string]string{}},
 	}
-	for _, address := range cluster.Start(t, cluster.Options{}).GetEndpoints() {
-		c.replicas = append(c.replicas, dialServer(t, address))
+	replicas := cluster.Start(t, cluster.Options{})
+	// A proxy of one replica cannot move to another that lags, which would change serializable reads.
+	c.proxy = dialServer(t, replicas.StartProxy("--endpoints", replicas.Replicas[1].ClientAddress).ClientAddress)
+	for _, address := range replicas.GetEndpoints() {
+		c.endpoints = append(c.endpoints, dialServer(t, address))
 	}
-	c.quorate.conn = c.replicas[0]
+	c.endpoints = append(c.endpoints, c.proxy)
+	c.quorate.conn = c.endpoints[0]
 	return c
 }
 
@@ -158,9 +164,9 @@ func (c *comparison) compareCall(next call) {
 	}
 }
 
-// switchReplica moves to a random replica, and brings it up to date for serializable reads.
-func (c *comparison) switchReplica() {
-	c.quorate.conn = chooseValue(c.generator, c.replicas...)
+// switchEndpoint moves to a random replica or to the proxy, and brings it up to date for serializable reads.
+func (c *comparison) switchEndpoint() {
+	c.quorate.conn = chooseValue(c.generator, c.endpoints...)
 	c.compareCall(call{pb.Auth_AuthStatus_FullMethodName, &pb.AuthStatusRequest{}, new(pb.AuthStatusResponse)})
 }
 
@@ -178,7 +184,7 @@ func TestKVLeaseAndWatch(t *testing.T) {
 	for c.step = range *requestCount {
 		switch choice := c.generator.IntN(100); {
 		case choice < 3:
-			c.switchReplica()
+			c.switchEndpoint()
 		case choice < 6:
 			c.openWatch(c.generator.generateWatch())
 		case choice < 20:
@@ -231,7 +237,7 @@ func TestLargeRanges(t *testing.T) {
 	c.compareCall(call{pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}, new(pb.LeaseTimeToLiveResponse)})
 	c.compareCall(call{pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: 1}, new(pb.LeaseRevokeResponse)})
 	c.compareWatches()
-	c.switchReplica()
+	c.switchEndpoint()
 	c.compareCall(call{pb.KV_Range_FullMethodName, list, new(pb.RangeResponse)})
 	c.requireOutcomes("watch events", pb.KV_DeleteRange_FullMethodName)
 }
@@ -266,7 +272,7 @@ func TestAuth(t *testing.T) {
 		var next call
 		switch choice := c.generator.IntN(100); {
 		case choice < 3:
-			c.switchReplica()
+			c.switchEndpoint()
 			continue
 		case choice < 30:
 			c.user = chooseValue(c.generator, c.user, "root")
@@ -283,6 +289,6 @@ func TestAuth(t *testing.T) {
 	}
 	c.user = "root"
 	c.compareCall(call{pb.Auth_AuthDisable_FullMethodName, &pb.AuthDisableRequest{}, new(pb.AuthDisableResponse)})
-	c.switchReplica()
+	c.switchEndpoint()
 	c.requireOutcomes(pb.Auth_RoleRevokePermission_FullMethodName, "etcdserver: permission denied", "etcdserver: user name is empty")
 }

@@ -25,6 +25,10 @@ type watchStream struct {
 
 func (c *comparison) openWatch(request *pb.WatchCreateRequest) {
 	pair := &watchPair{request: request, etcd: c.openWatchStream(c.etcd, request), quorate: c.openWatchStream(c.quorate, request)}
+	// A proxy refuses an invalid watch itself, with the revision of its last probe.
+	if refusal := pair.quorate.created; refusal.Canceled && c.quorate.conn == c.proxy {
+		refusal.Header.Revision = max(refusal.Header.Revision, pair.etcd.created.Header.Revision)
+	}
 	c.requireEqual(request, pair.etcd.created, pair.quorate.created)
 	c.watches = append(c.watches, pair)
 }
