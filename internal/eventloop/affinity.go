@@ -10,13 +10,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSlice is short so that a waking loop preempts other threads at once. Linux before 6.12 ignores it.
-const timeSlice = 100 * time.Microsecond
+const (
+	// timeSlice is short so that a waking loop preempts other threads at once. Linux before 6.12 ignores it.
+	timeSlice = 100 * time.Microsecond
+	// niceDecrement gives a loop nine times the weight of the process's other threads, so that the garbage
+	// collector and snapshots run in the loops' idle time. It needs CAP_SYS_NICE or RLIMIT_NICE.
+	niceDecrement = 10
+)
 
 // corePlan divides the process's cores: the first pollerCount go to the pollers, the others to the service loops.
 type corePlan struct {
 	cores       []int
 	pollerCount int
+	// nice is the value of the threads without a loop.
+	nice int32
 
 	mutex sync.Mutex
 	// owners maps the ID of each bound thread to its loop.
@@ -31,7 +38,8 @@ var plan atomic.Pointer[corePlan]
 // a core idles. The division starts at a random core, so that replicas that share cores spread out.
 func PlanCores(coreCount, pollerCount int) {
 	var set unix.CPUSet
-	if unix.SchedGetaffinity(0, &set) != nil || set.Count() != coreCount || pollerCount >= coreCount {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() != coreCount || pollerCount >= coreCount {
 		return
 	}
 	var cores []int
@@ -41,7 +49,7 @@ func PlanCores(coreCount, pollerCount int) {
 		}
 	}
 	start := rand.IntN(coreCount)
-	plan.Store(&corePlan{cores: slices.Concat(cores[start:], cores[:start]), pollerCount: pollerCount, owners: map[int]*Loop{}})
+	plan.Store(&corePlan{cores: slices.Concat(cores[start:], cores[:start]), pollerCount: pollerCount, nice: attributes.Nice, owners: map[int]*Loop{}})
 }
 
 // assignThread binds the thread threadID to the cores of loop, and releases the thread that loop has left, if any.
@@ -53,14 +61,14 @@ func (p *corePlan) assignThread(loop *Loop, threadID int) {
 			return
 		}
 		delete(p.owners, loop.threadID)
-		configureThread(loop.threadID, p.cores, 0)
+		configureThread(loop.threadID, p.cores, 0, p.nice)
 	}
 	p.owners[threadID], loop.threadID = loop, threadID
-	configureThread(threadID, loop.cores, timeSlice)
+	configureThread(threadID, loop.cores, timeSlice, p.nice-niceDecrement)
 }
 
 // configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.
-func configureThread(threadID int, cores []int, slice time.Duration) {
+func configureThread(threadID int, cores []int, slice time.Duration, nice int32) {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
@@ -68,6 +76,9 @@ func configureThread(threadID int, cores []int, slice time.Duration) {
 	_ = unix.SchedSetaffinity(threadID, &set)
 	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
 		attributes.Runtime = uint64(slice)
+		// Threads that this one creates start with the defaults.
+		attributes.Flags |= unix.SCHED_FLAG_RESET_ON_FORK
 		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}
+	_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, int(nice))
 }

@@ -19,7 +19,7 @@ const (
 	// maxRebuiltLeafSize leaves free slots in a new leaf, to amortize the next rebuild.
 	maxRebuiltLeafSize = 56
 	// leafBytes is a leaf's node, slots and order, plus its share of the branches.
-	leafBytes = 640 + 64 + 64
+	leafBytes = 48 + 512 + 64 + 64
 )
 
 // node is a leaf if slots is set, and a branch otherwise.

@@ -10,15 +10,8 @@ const staleHints = -1
 
 // newLeaf returns a leaf of slots, which are in key order and whose hints skip prefixLength bytes.
 func (s *state) newLeaf(slots []leafSlot, prefixLength int, keyCount int64, changeSequence uint64) *node {
-	// One object instead of three shortens the garbage collector's marking, most of which is this tree.
-	parts := new(struct {
-		node
-		slotArray  [leafCapacity]leafSlot
-		firstOrder leafOrder
-	})
-	leaf, order := &parts.node, &parts.firstOrder
-	leaf.slots, leaf.prefixLength, leaf.usedSlotCount = &parts.slotArray, uint32(prefixLength), uint8(len(slots))
-	order.length = uint8(len(slots))
+	leaf := &node{slots: new([leafCapacity]leafSlot), prefixLength: uint32(prefixLength), usedSlotCount: uint8(len(slots))}
+	order := &leafOrder{length: uint8(len(slots))}
 	for i, slot := range slots {
 		leaf.slots[i], order.slotIndexes[i] = slot, uint8(i)
 	}
@@ -76,27 +69,7 @@ func (s *state) removeLeaf(slots []leafSlot, leaf *node) []leafSlot {
 	return slots
 }
 
-// packLowerBounds copies the short lower bounds of children into one object, which is cheaper to mark and to search.
-func packLowerBounds(children []child) {
-	const maxPackedBytes = 128
-	byteCount := 0
-	for _, c := range children {
-		if len(c.lowerBound) <= maxPackedBytes {
-			byteCount += len(c.lowerBound)
-		}
-	}
-	packed := make([]byte, 0, byteCount)
-	for i, c := range children {
-		if len(c.lowerBound) <= maxPackedBytes {
-			packed = append(packed, c.lowerBound...)
-			children[i].lowerBound = packed[len(packed)-len(c.lowerBound):]
-		}
-	}
-}
-
-// buildBranch keeps and modifies children.
 func buildBranch(children []child, upperBound []byte) *branch {
-	packLowerBounds(children)
 	b := &branch{children: children, prefixLength: getCommonPrefixLength(children[0].lowerBound, upperBound)}
 	for i := range children {
 		b.hints[i] = getKeyHint(children[i].lowerBound, b.prefixLength)
