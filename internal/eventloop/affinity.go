@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// timeSlice is short so that a waking loop preempts other threads at once. Linux before 6.12 ignores it.
-	timeSlice = 100 * time.Microsecond
+	// shortTimeSlice lets a waking loop preempt other threads at once. Linux before 6.12 ignores it.
+	shortTimeSlice = 100 * time.Microsecond
 	// niceDecrement gives a loop nine times the weight of the process's other threads, so that the garbage
 	// collector and snapshots run in the loops' idle time. It needs CAP_SYS_NICE or RLIMIT_NICE.
 	niceDecrement = 10
@@ -64,7 +64,7 @@ func (p *corePlan) assignThread(loop *Loop, threadID int) {
 		configureThread(loop.threadID, p.cores, 0, p.nice)
 	}
 	p.owners[threadID], loop.threadID = loop, threadID
-	configureThread(threadID, loop.cores, timeSlice, p.nice-niceDecrement)
+	configureThread(threadID, loop.cores, loop.timeSlice, p.nice-niceDecrement)
 }
 
 // configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.

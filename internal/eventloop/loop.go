@@ -20,6 +20,7 @@ func yieldLocally()
 type Loop struct {
 	// cores is nil if the loop is not bound. Otherwise the goroutine is locked to the thread threadID.
 	cores       []int
+	timeSlice   time.Duration
 	threadID    int
 	turnEndTime time.Duration
 }
@@ -27,7 +28,7 @@ type Loop struct {
 // BindPoller binds the calling goroutine to the core of the poller with the given index, if there is a plan.
 func (l *Loop) BindPoller(index int) {
 	if p := plan.Load(); p != nil {
-		l.cores = p.cores[index : index+1]
+		l.cores, l.timeSlice = p.cores[index:index+1], shortTimeSlice
 		l.lockThread()
 	}
 }
@@ -35,7 +36,16 @@ func (l *Loop) BindPoller(index int) {
 // BindService binds the calling goroutine to the service cores, if there is a plan.
 func (l *Loop) BindService() {
 	if p := plan.Load(); p != nil {
-		l.cores = p.cores[p.pollerCount:]
+		l.cores, l.timeSlice = p.cores[p.pollerCount:], shortTimeSlice
+		l.lockThread()
+	}
+}
+
+// BindAnyCore gives the calling goroutine a loop's priority on all cores, if there is
+// a plan. It keeps the default time slice, so that the other loops preempt it.
+func (l *Loop) BindAnyCore() {
+	if p := plan.Load(); p != nil {
+		l.cores = p.cores
 		l.lockThread()
 	}
 }

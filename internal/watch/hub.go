@@ -210,6 +210,7 @@ func (h *Hub) Run(ctx context.Context) {
 	timer := time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
 	var loop eventloop.Loop
+	loop.BindAnyCore()
 	var pacer eventloop.Pacer
 	var tasks []func()
 	for isStopped := false; !isStopped; {
