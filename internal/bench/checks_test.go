@@ -2,7 +2,9 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/fleet"
 	"quorate/internal/bench/report"
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -126,6 +129,8 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 		fault    *tamperer
 		expected report.Violation
 		duration time.Duration
+		// isFinalCheck means that the violation is found only after the measurement.
+		isFinalCheck bool
 	}{
 		{name: "corrupt read", workload: newSmallFleet(), fault: corruptRanges(), expected: report.WrongValue},
 		{name: "missing record", workload: newSmallFleet(), expected: report.WrongValue, fault: tamperResponses(func(_ int, response *pb.RangeResponse) {
@@ -156,15 +161,15 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 			event.Kv.Version++
 			return []*mvccpb.Event{event}
 		})},
-		{name: "silent configuration watch", workload: newSmallFleet(), fault: dropEvents("/host/", 1, never), expected: report.WatchIncomplete},
-		{name: "silent lock watch", workload: newSmallFleet(), fault: dropEvents("/lock/", 1, never), expected: report.WatchIncomplete},
+		{name: "silent configuration watch", workload: newSmallFleet(), fault: dropEvents("/host/", 1, never), expected: report.WatchIncomplete, isFinalCheck: true},
+		{name: "silent lock watch", workload: newSmallFleet(), fault: dropEvents("/lock/", 1, never), expected: report.WatchIncomplete, isFinalCheck: true},
 		{name: "cancellation without a revision", workload: newSmallFleet(), fault: cancelFirstWatch(0), expected: report.SilentCancel},
 		{name: "early expiry", fault: replaceTTL(2, 60), expected: report.EarlyExpiry, duration: 4 * time.Second,
 			workload: newFleetWith(func(c *fleet.Config) { c.TTL = time.Minute })},
 		{name: "late expiry", fault: replaceTTL(60, 1), expected: report.LateExpiry, duration: 5 * time.Second,
 			workload: newFleetWith(func(c *fleet.Config) { c.Scenario, c.ScenarioDelay, c.ExpiryTolerance = "mass-expiry", 0, 0 })},
 
-		{name: "broadcast gap in all streams", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, 5), expected: report.WatchIncomplete},
+		{name: "broadcast gap in all streams", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, 5), expected: report.WatchIncomplete, isFinalCheck: true},
 		{name: "broadcast gap in some streams", workload: newSmallBroadcast(""), expected: report.WatchGap, fault: func() *tamperer {
 			isDone := false
 			return tamperEvents("/all/", func(_, number int, event *mvccpb.Event) []*mvccpb.Event {
@@ -177,12 +182,12 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 		}()},
 		{name: "broadcast duplicate", workload: newSmallBroadcast(""), fault: duplicateEvents("/all/"), expected: report.WatchOrder},
 		{name: "broadcast corruption", workload: newSmallBroadcast(""), fault: corruptEvents("/all/"), expected: report.WrongValue},
-		{name: "broadcast silence", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, never), expected: report.WatchIncomplete},
+		{name: "broadcast silence", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, never), expected: report.WatchIncomplete, isFinalCheck: true},
 
 		{name: "get corruption", workload: newSmallSingle("get"), fault: corruptRanges(), expected: report.WrongValue},
 		{name: "unconditional swap", workload: newSmallSingle("txn"), fault: ignoreConditions(isPut), expected: report.Fencing},
 		{name: "catch-up gap", workload: newSmallSingle("watch-catch-up"), fault: dropEvents("/history/", 5, 5), expected: report.WatchGap},
-		{name: "Lock without exclusion", workload: newSmallSingle("lock"), expected: report.LockExclusion, fault: tamperRequests(func(request *v3lockpb.LockRequest) {
+		{name: "Lock without exclusion", workload: newSmallSingle("lock"), expected: report.LockExclusion, isFinalCheck: true, fault: tamperRequests(func(request *v3lockpb.LockRequest) {
 			request.Name = append(request.Name, byte('a'+request.Lease%16))
 		})},
 		{name: "renewal of an ended lease", workload: newSmallSingle("keepalive"), expected: report.EarlyExpiry, fault: tamperResponses(func(_ int, response *pb.LeaseKeepAliveResponse) {
@@ -192,7 +197,7 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			result := runWithFault(t, testCase.workload, testCase.fault, max(testCase.duration, time.Second))
+			result := runWithFault(t, testCase.workload, testCase.fault, max(testCase.duration, time.Second), testCase.isFinalCheck)
 			if result.Violations[testCase.expected] == 0 {
 				t.Fatalf("expected a violation of %s:\n%s", testCase.expected, result.FormatSummary())
 			}
@@ -200,11 +205,22 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 	}
 }
 
-func runWithFault(t *testing.T, workload driver.Workload, fault *tamperer, duration time.Duration) *report.Result {
+// runWithFault measures for minDuration. Unless isFinalCheck, it then continues until there is a violation.
+func runWithFault(t *testing.T, workload driver.Workload, fault *tamperer, minDuration time.Duration, isFinalCheck bool) *report.Result {
 	replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
 	options := newOptions(fault.startProxy(t, replica.ClientAddress))
-	options.Duration, options.DrainTimeout = duration, time.Second
-	return runWorkload(t, options, workload)
+	options.Duration, options.DrainTimeout = minDuration, time.Second
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if !isFinalCheck {
+		var elapsed time.Duration
+		options.Duration, options.Progress = cluster.Timeout, progressHook(func(line string) {
+			if elapsed += time.Second; elapsed >= minDuration && strings.Contains(line, "VIOLATIONS") {
+				cancel()
+			}
+		})
+	}
+	return testutil.RequireResult(driver.RunWorkload(ctx, "test", options, workload))(t)
 }
 
 func TestPermittedFailuresAreCountedWithoutViolation(t *testing.T) {

@@ -173,15 +173,12 @@ func TestFleetAuthenticatesWithPassword(t *testing.T) {
 	requireCleanResult(t, runWorkload(t, options, newSmallFleet()), report.Deliveries)
 }
 
-// progressHook calls its function for the first progress line.
-type progressHook struct {
-	once     sync.Once
-	function func()
-}
+// progressHook is called with the progress line of each second.
+type progressHook func(line string)
 
-func (h *progressHook) Write(line []byte) (int, error) {
+func (h progressHook) Write(line []byte) (int, error) {
 	if strings.Contains(string(line), "req/s") {
-		h.once.Do(h.function)
+		h(string(line))
 	}
 	return len(line), nil
 }
@@ -195,7 +192,8 @@ func TestFleetSurvivesLossOfLeader(t *testing.T) {
 			leader := c.WaitForLeader()
 			options, config := newOptions(c.GetEndpoints()...), newSmallFleet()
 			options.Duration, options.FailoverTimeout = 7*time.Second, time.Second
-			options.Progress = &progressHook{function: func() { injectFault(leader) }}
+			injectOnce := sync.OnceFunc(func() { injectFault(leader) })
+			options.Progress = progressHook(func(string) { injectOnce() })
 			result := runWorkload(t, options, config)
 			// The fault follows the first interval. A generator that fell behind ends with empty intervals.
 			hasRecovered := slices.ContainsFunc(result.Timeline[3:], func(interval report.Interval) bool {
