@@ -31,5 +31,6 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
+| Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
