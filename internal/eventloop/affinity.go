@@ -56,10 +56,10 @@ func PlanCores(coreCount, pollerCount int) {
 func (p *corePlan) assignThread(loop *Loop, threadID int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.owners[loop.threadID] == loop {
-		if loop.threadID == threadID {
-			return
-		}
+	if previous := p.owners[threadID]; previous != nil {
+		previous.ownsThread.Store(false)
+	}
+	if loop.ownsThread.Swap(true) {
 		delete(p.owners, loop.threadID)
 		configureThread(loop.threadID, p.cores, 0, p.nice)
 	}

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 	_ "unsafe" // for go:linkname
 
@@ -9,7 +10,7 @@ import (
 )
 
 // turnDuration is below the 10 ms after which the Go runtime preempts a goroutine.
-const turnDuration = 4 * time.Millisecond
+const turnDuration = 7 * time.Millisecond
 
 // yieldLocally is runtime.Gosched without its wake-up of another thread. The runtime keeps this symbol for outside use.
 //
@@ -19,9 +20,11 @@ func yieldLocally()
 // Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
 type Loop struct {
 	// cores is nil if the loop is not bound. Otherwise the goroutine is locked to the thread threadID.
-	cores       []int
-	timeSlice   time.Duration
-	threadID    int
+	cores     []int
+	timeSlice time.Duration
+	threadID  int
+	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
+	ownsThread  atomic.Bool
 	turnEndTime time.Duration
 }
 
@@ -52,7 +55,9 @@ func (l *Loop) BindAnyCore() {
 
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
-	plan.Load().assignThread(l, unix.Gettid())
+	if threadID := unix.Gettid(); threadID != l.threadID || !l.ownsThread.Load() {
+		plan.Load().assignThread(l, threadID)
+	}
 }
 
 // RenewTurn passes through the Go scheduler often enough that the runtime never preempts the loop.

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"slices"
-
 	"quorate/internal/cacheline"
 )
 
@@ -55,8 +53,8 @@ func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
 func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
-	for chunk := range slices.Chunk(keyHashes, prefetchLength) {
-		current.prefetchHashes(chunk)
+	for start := 0; start < len(keyHashes); start += prefetchLength {
+		current.prefetchHashes(keyHashes[start:min(start+prefetchLength, len(keyHashes))])
 	}
 	readerCount.Add(-1)
 }

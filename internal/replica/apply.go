@@ -32,6 +32,9 @@ type applyStage struct {
 	// snapshotLogBytes is the appended size of the WAL at which the next snapshot is due.
 	snapshotLogBytes int64
 	compaction       compactionWaiter
+	// laterEntries follow the entry that is being applied. The next prefetchedCount commands have been prefetched.
+	laterEntries    []raft.Entry
+	prefetchedCount int
 }
 
 func (r *Replica) enqueueApplyTask(task applyTask) {
@@ -69,6 +72,7 @@ func (r *Replica) runApplyTask(task *applyTask) error {
 		r.proposeCompaction()
 	}
 	for index := range task.entries {
+		r.apply.laterEntries = task.entries[index+1:]
 		if err := r.applyEntry(&task.entries[index]); err != nil {
 			return err
 		}
@@ -140,6 +144,10 @@ func (r *Replica) applyCommands(entry *raft.Entry) error {
 	index := 0
 	defer func() { r.commandCount.Add(int64(index)) }()
 	for ; len(payload) > 0; index++ {
+		if r.apply.prefetchedCount == 0 {
+			r.prefetchCommands(payload)
+		}
+		r.apply.prefetchedCount--
 		var next command
 		next, payload = cutCommand(payload)
 		switch {
@@ -158,6 +166,26 @@ func (r *Replica) applyCommands(entry *raft.Entry) error {
 		}
 	}
 	return nil
+}
+
+// prefetchCommands prefetches from payload, which is not empty, and from the later entries of the task.
+func (r *Replica) prefetchCommands(payload []byte) {
+	commands := make([][]byte, 0, fsm.PrefetchLength)
+	for entries := r.apply.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
+		if len(payload) > 0 {
+			var next command
+			next, payload = cutCommand(payload)
+			commands = append(commands, next.data)
+			continue
+		}
+		if entries[0].Type == raft.EntryCommands {
+			_, payload = raft.DecodeProposal(&entries[0])
+		}
+		entries = entries[1:]
+	}
+	if r.apply.prefetchedCount = len(commands); len(commands) > 1 {
+		r.machine.Prefetch(commands)
+	}
 }
 
 // publishApplied makes the applied entries visible to read barriers, subscribers and the consensus stage.

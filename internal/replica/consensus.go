@@ -33,6 +33,10 @@ type consensusStage struct {
 func (r *Replica) advanceConsensus() {
 	r.nodeMutex.Lock()
 	defer r.nodeMutex.Unlock()
+	r.advanceConsensusLocked()
+}
+
+func (r *Replica) advanceConsensusLocked() {
 	c := &r.consensus
 	// The clock is sampled after the inputs are closed: see package raft.
 	c.inputs = r.inbox.swapInputs(c.inputs)

@@ -31,10 +31,16 @@ func (r *Replica) stepStorage() error {
 // A paced leader learns of the write in its next cycle.
 func (r *Replica) reportSaved() {
 	r.inbox.appendFrame(receivedFrame{report: (*raft.Node).ReportSaved})
-	if r.poller == nil {
+	switch {
+	case r.poller == nil:
 		r.signalStage(StageConsensus)
-	} else if !r.isPaced.Load() || !r.isLeader() {
-		r.advanceConsensus()
+	case r.isPaced.Load() && r.isLeader():
+	case r.nodeMutex.TryLock():
+		defer r.nodeMutex.Unlock()
+		r.advanceConsensusLocked()
+	default:
+		// The holder is usually the consensus loop, preempted by this one. Waiting for it would cost several wake-ups.
+		r.poller.Interrupt()
 	}
 }
 
