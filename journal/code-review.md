@@ -12,6 +12,7 @@ Each has a test, and all but that of `get` were seen to fail before the fix; tha
 | The gateway sends `Authorization` under two names. Through a proxy, 34 KiB of it made the replica close the connection that all workers share | The proxy refuses more than 32 KiB of metadata | A larger limit on the replica only moves the boundary |
 | A diverged replica exited with 1, so systemd would restart it, and it would serve its wrong state until the next hash comparison | Exit code 78 | Deleting the data directory by itself destroys the evidence |
 | `quorate tls` overwrote a CA's key if the certificate had been moved away | It refuses | |
+| Through a proxy, an expired token could join the upstream stream that it had opened while valid | Probes return the log time, and an expired token gets a stream of its own, which the replica refuses | |
 | `quorate get` exited with 0 when its output could not be written, and `put --lease ""` wrote a key that never expires | Errors | |
 
 A first attempt at the header bug used random non-ASCII bytes and showed nothing: the gateway drops the second copy of such a value.

@@ -127,6 +127,7 @@ func (p probeCall) executeRead(batch *rpc.Batch, err error) {
 	if err != nil {
 		p.call.Fail(batch, err)
 	} else {
-		p.call.Reply(batch, wire.AppendHeader(nil, p.backend.getHeader(0)))
+		response := wire.AppendHeader(nil, p.backend.getHeader(0))
+		p.call.Reply(batch, wire.AppendInt(response, wire.ProbeLogTimeField, int64(p.backend.machine.GetLogTime())))
 	}
 }

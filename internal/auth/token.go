@@ -41,6 +41,25 @@ func (s *State) computeSignature(content []byte) []byte {
 	return signer.Sum(nil)
 }
 
+// decodeToken returns zero values if token is malformed.
+func decodeToken(token string) (claims Claims, content, signature []byte) {
+	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	if err != nil || len(data) <= tokenHeaderBytes+sha256.Size || data[0] != tokenFormat {
+		return Claims{}, nil, nil
+	}
+	content, signature = data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
+	return Claims{
+		Identity: Identity{Name: string(content[tokenHeaderBytes:]), CredentialVersion: binary.BigEndian.Uint64(content[1:])},
+		Expiry:   time.Duration(binary.BigEndian.Uint64(content[9:])),
+	}, content, signature
+}
+
+// IsTokenExpired reports whether token claims an expiry at or before logTime. It verifies nothing.
+func IsTokenExpired(token string, logTime time.Duration) bool {
+	claims, content, _ := decodeToken(token)
+	return content != nil && claims.Expiry <= logTime
+}
+
 // TokenVerifier caches the claims of tokens whose signature was valid. The zero
 // value is ready for use, and it is safe for concurrent use.
 type TokenVerifier struct {
@@ -54,17 +73,9 @@ func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, 
 	if cached, isCached := v.claimsByToken.Load(token); isCached {
 		return cached.(Claims), true
 	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
-	if err != nil || len(data) <= tokenHeaderBytes+sha256.Size || data[0] != tokenFormat {
-		return Claims{}, false
-	}
-	content, signature := data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
-	claims = Claims{
-		Identity: Identity{Name: string(content[tokenHeaderBytes:]), CredentialVersion: binary.BigEndian.Uint64(content[1:])},
-		Expiry:   time.Duration(binary.BigEndian.Uint64(content[9:])),
-	}
+	claims, content, signature := decodeToken(token)
 	// A cached token of a future version would outlive its signing key: no later EnableVersion need exceed it.
-	if claims.Identity.CredentialVersion > state.Version || len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
+	if content == nil || claims.Identity.CredentialVersion > state.Version || len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
 		return claims, false
 	}
 	if v.cachedCount.Add(1) > maxCachedTokens {

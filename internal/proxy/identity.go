@@ -1,7 +1,13 @@
 package proxy
 
 import (
+	"cmp"
+	"strings"
+	"time"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/auth"
 
 	"quorate/internal/rpc"
 	"quorate/internal/wire"
@@ -11,10 +17,15 @@ import (
 // upstream stream only between calls whose credentials are equal byte for byte.
 type identity struct {
 	token, authorization string
+	// isExpired keeps a call from joining a stream that opened while the token was valid, so the replica checks it anew.
+	isExpired bool
 }
 
-func getIdentity(info rpc.CallInfo) identity {
-	return identity{token: info.GetMetadata(rpctypes.TokenFieldNameGRPC), authorization: info.GetMetadata(rpctypes.TokenFieldNameSwagger)}
+func (u *upstream) getIdentity(info rpc.CallInfo) identity {
+	caller := identity{token: info.GetMetadata(rpctypes.TokenFieldNameGRPC), authorization: info.GetMetadata(rpctypes.TokenFieldNameSwagger)}
+	token := strings.TrimPrefix(cmp.Or(caller.token, caller.authorization), "Bearer ")
+	caller.isExpired = auth.IsTokenExpired(token, time.Duration(u.logTime.Load()))
+	return caller
 }
 
 // newMethod returns a method whose calls carry the credentials and metadataPairs.

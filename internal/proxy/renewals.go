@@ -60,7 +60,7 @@ type renewalStream struct {
 func (s *renewalService) acceptStream(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	caller := getIdentity(transport)
+	caller := s.proxy.upstream.getIdentity(transport)
 	r := s.renewers[caller]
 	if r == nil {
 		r = &renewer{service: s, identity: caller, clients: map[*keepAliveStream]struct{}{}}

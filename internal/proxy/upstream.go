@@ -55,6 +55,8 @@ type upstream struct {
 	// lastProbeTime is the clock.ReadMonotonic of the last successful probe, or of the start.
 	lastProbeTime atomic.Int64
 	header        atomic.Pointer[wire.Header]
+	// logTime is that of the last successful probe.
+	logTime atomic.Int64
 
 	mutex   sync.Mutex
 	current *link
@@ -129,6 +131,8 @@ func (u *upstream) probeReplica(ctx context.Context, l *link) error {
 	}
 	header, err := wire.DecodeResponseHeader(response)
 	if err == nil {
+		logTime, _ := wire.DecodeInt(response, wire.ProbeLogTimeField)
+		u.logTime.Store(logTime)
 		u.recordProbe(header)
 	}
 	return err

@@ -23,7 +23,7 @@ type watchService struct {
 }
 
 func (s *watchService) OpenSession(info rpc.CallInfo) (watch.Session, error) {
-	session := &watchSession{service: s, identity: getIdentity(info), requiresLeader: requiresLeader(info)}
+	session := &watchSession{service: s, identity: s.proxy.upstream.getIdentity(info), requiresLeader: requiresLeader(info)}
 	return session, session.CheckAvailability()
 }
 

@@ -180,6 +180,41 @@ func TestTokenExpiresAndClientRefreshesIt(t *testing.T) {
 	}
 }
 
+func TestExpiredTokenJoinsNoStreamOfProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--auth-token-ttl", "5s"}})
+	enableAuth(t, c)
+	connection := c.StartProxy().NewClient().ActiveConnection()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, fetchToken(t, c, "alice", alicePassword))
+	// Each call leaves its stream open, and so keeps the proxy's upstream stream open.
+	openWatch := func() error {
+		stream, err := pb.NewWatchClient(connection).Watch(ctx)
+		requireEtcdError(t, "open watch stream", err, nil)
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("jobs/1")}}})
+		response, err := stream.Recv()
+		if response.GetCanceled() {
+			return errors.New(response.GetCancelReason())
+		}
+		return err
+	}
+	openKeepAlive := func() error {
+		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
+		requireEtcdError(t, "open keepalive stream", err, nil)
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1})
+		_, err = stream.Recv()
+		return err
+	}
+	requireEtcdError(t, "streams with a valid token", errors.Join(openWatch(), openKeepAlive()), nil)
+	for _, openStream := range []func() error{openWatch, openKeepAlive} {
+		cluster.WaitUntil(t, "a new stream is refused", func() error {
+			if err := openStream(); err == nil || !strings.Contains(err.Error(), "invalid auth token") {
+				return fmt.Errorf("result is %w", err)
+			}
+			return nil
+		})
+	}
+}
+
 func TestCertificateNamesTheUser(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
