@@ -39,7 +39,16 @@ progress, and a comparison with etcd cover the rest. The simulator deletes only 
 
 A range in a write transaction, or `prev_kv`, was encoded by apply. Apply now reads at most 2,048 keys or 2 MiB. Beyond that
 it opens a view at the transaction's current event, and a large-read tier completes the response. The pause for a
-million keys is 0.9-1.2 ms. A compare over a range decides the outcome, so it stays on apply: 214 ms.
+million keys is 0.9-1.2 ms.
+
+A compare over a range decides the outcome, so it stays on apply. Two kinds need no scan. `version > 0` holds for every key, so the first decides.
+Only a key with an event since R can fail `mod < R`, so apply reads those events if they are fewer than the keys. Three alternating runs on a million keys:
+
+| `BenchmarkLargeWrite` | Scan, ms | Now, ms |
+|---|---|---|
+| `compareExists` | 187, 167, 102 | 0.09, 0.11, 0.06 |
+| `compareUnchanged`, 20,000 events since R | 104, 178, 146 | 1.5, 1.6, 1.6 |
+| `compareLease` | 128, 173, 170 | 156, 154, 175 |
 
 ## Revoking a lease of a million keys
 
@@ -49,7 +58,18 @@ million keys is 0.9-1.2 ms. A compare over a range decides the outcome, so it st
 | Sort by 8-byte hints and prefetch 16 keys at a time (`revokeScattered`) | 1.5 s |
 | Keys with no other key between them become a lazy range delete (`revoke`) | 64 ms |
 
-Hiding scattered keys by lease ID would make every count in the tree inexact, so they remain linear.
+That scattered lease had one other key in its range. It now has seven after each of its own. Alternating runs on an 8-core VM with small pages:
+
+| `revokeScattered` | Time, s |
+|---|---|
+| Sort and prefetch | 1.24, 0.93, 1.07, 1.25, 1.15, 1.47, 1.54 |
+| **No sort: mark the key IDs in a bitmap, and walk the leaves** | 1.08, 0.99, 0.47, 0.83, 0.95, 0.76, 0.69 |
+| Also prefetch each key's last event, which the profile blamed for a fifth | 0.74, 0.59, 0.81, 0.72, beside the last four above; within the noise, and dropped |
+
+The estimate was 0.4 s. Finding the IDs takes 0.16 s, the walk 0.28 s and the tombstones 0.28 s, nearly all in cache misses.
+A lease with less than one in 256 of its range's keys is still sorted.
+
+Hiding scattered keys by lease ID would make every count in the tree inexact, and a put on a hidden key would need its rank, so they remain linear.
 
 ## Listing a million keys
 

@@ -21,7 +21,7 @@ The alternatives in this table were rejected by reasoning, not built.
 | Ordered index | A B+ tree of key IDs that keeps deleted keys until their tombstones expire. Nodes have fixed bounds; a split builds new ones | Path copying: every lock operation would copy a root-to-leaf path |
 | Counts | Each node has a key count and the sequence of its last change. A reader uses the count if that is older than its view, and otherwise descends | A sequence lock: a saturated writer starves readers |
 | Reclamation | Epochs. An operation pins IDs and events; an open view retains only events | A read-write lock: one descheduled reader stalls apply |
-| Cleaning | Slabs that are half dead, and the most dead ones while over 10% of all bytes are dead. Moved records go to separate slabs for current and for replaced versions | |
+| Cleaning | Slabs that are half dead, and the most dead ones while over 10% of all bytes are dead. Otherwise those that are 1% dead, at up to 2 MiB/s. Moved records go to separate slabs for current and for replaced versions | |
 
 ## Measurements
 
@@ -67,6 +67,26 @@ slabs, Restore 14 s.
 | Range delete: prefetch whole records, which the content hash reads | 458, 493, 498 ns per key | 379, 402, 527 ns; kept, though one run of three was slower |
 | Prefetch the line with the end of each key ([patch](experiments/store-prefetch-key-end.patch)) | Restore 4.34 s | 4.39 s; dropped |
 | Transparent huge pages for the whole heap (`madvise` on a large freed allocation at start) | Restore 4.62, 4.32 s | 3.81, 3.24 s; a setting of the whole process, so not part of the store; the other figures here are without it |
+
+## Flat memory
+
+A replica under `fleet` grew by 0.3 GiB in an hour. `BenchmarkFleetHour` makes the same changes in simulated time, and shows the store growing by 2.8 MiB
+a minute, all of it dead records. The rewrites of rarely written records leave holes in every old slab alike, so none becomes half dead,
+and the limit of 10% is reached only after 100 minutes. The earlier steady-state benchmark had rewritten four times as many records, uniformly, and reported only its peak.
+
+    go test ./internal/mvcc -run '^$' -bench FleetHour -benchtime 1x
+
+| Peak of the store, MiB, in minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | 110-120 | Time for the first hour |
+|---|---|---|---|---|---|---|---|---|
+| Cleaning above 10% only | 3,296 | 3,317 | 3,346 | 3,374 | 3,404 | 3,433 | 3,560 | 133 s |
+| **Also paced cleaning at 2 MiB/s** | 3,296 | 3,307 | 3,312 | 3,312 | 3,308 | 3,306 | 3,306 | 173 s |
+
+The cleaning costs 1.1% of a core, and snapshots write its 2 MiB/s to disk. A prototype had 61 MiB of dead records after 40 minutes at 1 MiB/s, 24 at 2 MiB/s
+and about 20 at 4 MiB/s, against 110 without. The pace is in log time, so the store still reads no clock. Rejected by reasoning:
+
+- **A limit of 1% instead of 10%** copies up to 50 bytes per overwritten byte at any write rate, and would starve a write-heavy load.
+- **A budget per write** has the same fault: it costs most when apply is saturated.
+- **Charging dead records to `--history-size`** is flat for free, but silently takes up to a third of the history.
 
 ## Wrong guesses
 

@@ -3,6 +3,7 @@ package fsm
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -128,10 +129,14 @@ func BenchmarkLargeWrite(b *testing.B) {
 	const keyCount = 1_000_000
 	start, end := []byte("large/"), []byte("large0")
 	for name, request := range map[string]proto.Message{
-		"delete":          buildLargeDelete(),
-		"deletePrevious":  &pb.DeleteRangeRequest{Key: start, RangeEnd: end, PrevKv: true},
-		"range":           buildTxn(buildPut("a", 0), &pb.RangeRequest{Key: start, RangeEnd: end}),
-		"compare":         &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER}}},
+		"delete":         buildLargeDelete(),
+		"deletePrevious": &pb.DeleteRangeRequest{Key: start, RangeEnd: end, PrevKv: true},
+		"range":          buildTxn(buildPut("a", 0), &pb.RangeRequest{Key: start, RangeEnd: end}),
+		"compareExists":  &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER}}},
+		"compareUnchanged": &pb.TxnRequest{Compare: []*pb.Compare{{
+			Key: start, RangeEnd: end, Result: pb.Compare_LESS, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: keyCount + 2},
+		}}},
+		"compareLease":    &pb.TxnRequest{Compare: []*pb.Compare{{Key: start, RangeEnd: end, Result: pb.Compare_GREATER, Target: pb.Compare_LEASE}}},
 		"revokeScattered": &pb.LeaseRevokeRequest{ID: 1},
 		"revoke":          &pb.LeaseRevokeRequest{ID: 1},
 	} {
@@ -143,9 +148,19 @@ func BenchmarkLargeWrite(b *testing.B) {
 				for index := range keyCount {
 					m.Apply(m.buildCommand(buildPut(getLargeKey(index*389%keyCount), 1)), nil)
 				}
-				if name == "revokeScattered" {
-					m.applyRequest(buildPut(getLargeKey(keyCount/2), 0))
+				switch name {
+				case "revokeScattered":
+					// Seven other keys follow each key of the lease.
+					for index := range 7 * keyCount {
+						m.Apply(m.buildCommand(buildPut(fmt.Sprint(getLargeKey(index%keyCount), "/", index/keyCount), 0)), nil)
+					}
+				case "compareUnchanged":
+					// The compared revision is one second of the fleet's changes old.
+					for index := range 20_000 {
+						m.Apply(m.buildCommand(buildPut(string(formatLockKey(index)), 0)), nil)
+					}
 				}
+				runtime.GC()
 				command := m.buildCommand(request)
 				var result Result
 				b.StartTimer()

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/auth"
+	"quorate/internal/mvcc"
+	"quorate/internal/wire"
 )
 
 const largeKeyCount = 3 * maxInlineKeyCount
@@ -86,6 +88,48 @@ func TestLargeDeleteReturnsPreviousValues(t *testing.T) {
 		if expected := buildPut(getLargeKey(index), 1); string(previous.Value) != string(expected.Value) {
 			t.Fatalf("previous value %d is %q, expected %q", index, previous.Value, expected.Value)
 		}
+	}
+}
+
+func TestLargeComparesAgreeWithEachKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	m := newTestMachine(t)
+	m.loadLargeRange(1)
+	outcomeCounts := map[bool]int{}
+	for step := range 600 {
+		revision := m.GetStore().GetRevision()
+		key := getLargeKey(random.IntN(largeKeyCount))
+		switch {
+		case step == 300:
+			// Its tombstones stay pending.
+			m.applyRequest(&pb.DeleteRangeRequest{Key: []byte(getLargeKey(0)), RangeEnd: []byte(getLargeKey(maxInlineKeyCount))})
+		case step%50 == 49:
+			m.applyRequest(&pb.CompactionRequest{Revision: revision - 2})
+		default:
+			m.applyRequest([]proto.Message{buildPut(key, 0), &pb.DeleteRangeRequest{Key: []byte(key)}, buildPut("a", 0), buildPut("z", 0)}[random.IntN(4)])
+		}
+		number := []int64{revision + 2 - random.Int64N(6), revision + 2 - random.Int64N(6), random.Int64N(3) - 1}[random.IntN(3)]
+		compare := []*pb.Compare{
+			{Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: number}},
+			{Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: number}},
+			{Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: number}},
+		}[random.IntN(3)]
+		compare.Result = []pb.Compare_CompareResult{pb.Compare_LESS, pb.Compare_LESS, pb.Compare_GREATER, pb.Compare_NOT_EQUAL}[random.IntN(4)]
+		compare.Key, compare.RangeEnd = []byte("large/"), []byte([]string{"large0", "\x00"}[random.IntN(2)])
+
+		expected := true
+		m.GetStore().Begin().Scan(compare.Key, compare.RangeEnd, func(keyValue mvcc.KeyValue) bool {
+			expected = matchesCompare(&wire.Compare{Target: compare.Target, Result: compare.Result, Number: number}, &keyValue)
+			return expected
+		})
+		response := decodeResponse[pb.TxnResponse](t, m.applyRequest(&pb.TxnRequest{Compare: []*pb.Compare{compare}}))
+		if response.Succeeded != expected {
+			t.Fatalf("step %d: outcome of %v is %v, expected %v", step, compare, response.Succeeded, expected)
+		}
+		outcomeCounts[expected]++
+	}
+	if len(outcomeCounts) != 2 {
+		t.Fatalf("outcome counts are %v, expected both outcomes", outcomeCounts)
 	}
 }
 

@@ -1,13 +1,10 @@
 package fsm
 
 import (
-	"bytes"
 	"cmp"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/mvcc"
 	"quorate/internal/wire"
 )
 
@@ -137,54 +134,4 @@ func (e *executor) executeOperation(source keySource, operation *wire.Operation)
 		e.response = wire.AppendHeader(e.response, header)
 	}
 	return err
-}
-
-// evaluateCompare reports whether compare holds for every key of its range. An
-// empty range counts as one key with zero fields, for which value compares fail.
-func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool {
-	if len(compare.End) == 0 {
-		if keyValue, isFound := source.Get(compare.Key); isFound {
-			return matchesCompare(compare, &keyValue)
-		}
-	} else {
-		e.compare, e.compareKeyCount = compare, 0
-		if source.Scan(compare.Key, compare.End, e.compareVisitor); e.compareKeyCount > 0 {
-			return e.isCompareTrue
-		}
-	}
-	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &mvcc.KeyValue{})
-}
-
-func (e *executor) visitComparedKey(keyValue mvcc.KeyValue) bool {
-	e.compareKeyCount++
-	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
-	return e.isCompareTrue && e.chargeKey()
-}
-
-// matchesCompare follows etcd for unknown enum values: such a target is equal, and such a result is true.
-func matchesCompare(compare *wire.Compare, keyValue *mvcc.KeyValue) bool {
-	var order int
-	switch compare.Target {
-	case pb.Compare_VERSION:
-		order = cmp.Compare(keyValue.Version, compare.Number)
-	case pb.Compare_CREATE:
-		order = cmp.Compare(keyValue.CreateRevision, compare.Number)
-	case pb.Compare_MOD:
-		order = cmp.Compare(keyValue.ModRevision, compare.Number)
-	case pb.Compare_VALUE:
-		order = bytes.Compare(keyValue.Value, compare.Value)
-	case pb.Compare_LEASE:
-		order = cmp.Compare(keyValue.Lease, compare.Number)
-	}
-	switch compare.Result {
-	case pb.Compare_EQUAL:
-		return order == 0
-	case pb.Compare_NOT_EQUAL:
-		return order != 0
-	case pb.Compare_GREATER:
-		return order > 0
-	case pb.Compare_LESS:
-		return order < 0
-	}
-	return true
 }

@@ -86,6 +86,25 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (ke
 	}
 }
 
+// findOnlyTagMatch identifies a key that is known to exist without reading its entry or record.
+// It returns 0 if another key has the same tag. Only the writer may call it.
+func (s *state) findOnlyTagMatch(keyHash KeyHash) (match keyID) {
+	tag := uint32(keyHash)
+	slots := s.hashShards[getShardIndex(keyHash)].Load().getSegment(tag).slots
+	for position := int(tag); ; position++ {
+		slot := slots[position&(len(slots)-1)]
+		if slot == emptySlot {
+			return match
+		}
+		if id := keyID(slot); uint32(slot>>32) == tag && id != 0 {
+			if match != 0 {
+				return 0
+			}
+			match = id
+		}
+	}
+}
+
 // createShard allocates an empty shard that holds keyCount keys without growing.
 func (s *state) createShard(shardIndex, keyCount int) {
 	slotCount := getSlotCount(keyCount)

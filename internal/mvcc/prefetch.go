@@ -59,15 +59,6 @@ func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	readerCount.Add(-1)
 }
 
-// prefetchKeys loads the hash slots, entries and values of up to prefetchLength keys.
-func (s *state) prefetchKeys(keys [][]byte) {
-	var keyHashes [prefetchLength]KeyHash
-	for i, key := range keys {
-		keyHashes[i] = HashKey(key)
-	}
-	s.prefetchHashes(keyHashes[:len(keys)])
-}
-
 func (s *state) prefetchHashes(keyHashes []KeyHash) {
 	var heads [prefetchLength]recordRef
 	s.prefetchHashSlots(keyHashes)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Transaction is the writer's access to the store. It reads its own writes, which share one
@@ -84,9 +85,14 @@ func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 	if isEmpty {
 		return 0
 	}
-	var count int64
+	return t.deleteWithin(bounds, nil, visit)
+}
+
+// deleteWithin deletes the keys within bounds, and only those of selectedIDs if that is not nil.
+func (t *Transaction) deleteWithin(bounds keyRange, selectedIDs keyIDSet, visit func(KeyValue)) (count int64) {
+	s := t.state
 	t.visitParts(bounds, func(part reader, partBounds keyRange) bool {
-		deleter := rangeDeleter{minSequence: part.minSequence, endSequence: math.MaxUint64, remainingCount: math.MaxInt64}
+		deleter := rangeDeleter{selectedIDs: selectedIDs, minSequence: part.minSequence, endSequence: math.MaxUint64, remainingCount: math.MaxInt64}
 		count += s.deleteBelow(s.root.Load(), partBounds, &deleter, func(entry *keyEntry) uint64 { return s.deleteEntry(entry, visit) })
 		return true
 	})
@@ -95,6 +101,8 @@ func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 
 // rangeDeleter selects the keys that deleteBelow deletes.
 type rangeDeleter struct {
+	// selectedIDs, if not nil, must hold a key's ID.
+	selectedIDs keyIDSet
 	// A key's last event must be in [minSequence, endSequence).
 	minSequence, endSequence uint64
 	// No further leaf is entered once remainingCount is not positive.
@@ -110,6 +118,12 @@ func (s *state) deleteBelow(n *node, bounds keyRange, deleter *rangeDeleter, wri
 	case n.isLeaf():
 		var buffer [leafCapacity]recordRef
 		slotIndexes := s.findLeafSlots(n, bounds)
+		if deleter.selectedIDs != nil {
+			var selected [leafCapacity]uint8
+			slotIndexes = slices.DeleteFunc(append(selected[:0], slotIndexes...), func(index uint8) bool {
+				return !deleter.selectedIDs.hasID(n.slots[index].id)
+			})
+		}
 		refs := s.transaction.resolveSlots(buffer[:0], n, slotIndexes)
 		s.prefetchValues(refs)
 		for i, ref := range refs {
