@@ -1,0 +1,3 @@
+module firsttouch
+
+go 1.26
