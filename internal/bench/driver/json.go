@@ -1,7 +1,12 @@
 package driver
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -21,14 +26,21 @@ var jsonRoutes = map[Method]struct {
 
 // jsonTransport translates the calls in jsonRoutes. HTTP/1.1 needs one connection per concurrent call.
 type jsonTransport struct {
-	dialer *dialer
-	pool   *httpPool
-	cancel context.CancelFunc
+	dialer  *dialer
+	baseURL string
+	pool    *http.Transport
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 func newJSONTransport(dialer *dialer, address string) *jsonTransport {
+	scheme := "http://"
+	if dialer.options.TLSConfig != nil {
+		scheme = "https://"
+	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &jsonTransport{dialer: dialer, pool: &httpPool{address: address, tlsConfig: dialer.options.TLSConfig, ctx: ctx}, cancel: cancel}
+	pool := &http.Transport{TLSClientConfig: dialer.options.TLSConfig, MaxIdleConnsPerHost: math.MaxInt, DisableCompression: true}
+	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
 }
 
 func (t *jsonTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
@@ -48,8 +60,23 @@ func (t *jsonTransport) postRequest(method Method, encodedRequest []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if body, err = t.pool.postJSON(route.path, t.dialer.credentials.Load().token, body); err != nil {
+	httpRequest, err := http.NewRequestWithContext(t.ctx, http.MethodPost, t.baseURL+route.path, bytes.NewReader(body))
+	if err != nil {
 		return nil, err
+	}
+	if token := t.dialer.credentials.Load().token; token != "" {
+		httpRequest.Header.Set("Authorization", token)
+	}
+	httpResponse, err := t.pool.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer httpResponse.Body.Close()
+	if body, err = io.ReadAll(httpResponse.Body); err != nil {
+		return nil, err
+	}
+	if httpResponse.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("POST %s: %s: %s", route.path, httpResponse.Status, body)
 	}
 	if err := protojson.Unmarshal(body, response); err != nil {
 		return nil, err
@@ -63,4 +90,7 @@ func (t *jsonTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientS
 
 func (t *jsonTransport) getDone() <-chan struct{} { return nil }
 
-func (t *jsonTransport) closeConnection() { t.cancel() }
+func (t *jsonTransport) closeConnection() {
+	t.cancel()
+	t.pool.CloseIdleConnections()
+}

@@ -1,3 +1,0 @@
-module diskbandwidth
-
-go 1.26
