@@ -53,6 +53,11 @@ func (c *connection) writeFrame(kind frameKind, payload []byte) error {
 	if c.socket.isQueueFull() {
 		return errQueueFull
 	}
+	if len(payload) >= minVectoredBytes && c.stream == c.socket && c.socket.file != nil {
+		c.sendBuffer = appendFrameHeader(c.sendBuffer, kind, payload)[:0]
+		c.socket.writeVectored(c.sendBuffer[:frameHeaderBytes], payload)
+		return nil
+	}
 	frame := appendFrame(c.sendBuffer, kind, payload)
 	c.sendBuffer = recycleBuffer(frame)
 	if _, err := c.stream.Write(frame); err != nil {

@@ -46,11 +46,14 @@ func computeChecksum(header, payload []byte) uint32 {
 }
 
 func appendFrame(buffer []byte, kind frameKind, payload []byte) []byte {
+	return append(appendFrameHeader(buffer, kind, payload), payload...)
+}
+
+func appendFrameHeader(buffer []byte, kind frameKind, payload []byte) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
 	buffer = append(buffer, byte(kind))
-	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payload))
-	return append(buffer, payload...)
+	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payload))
 }
 
 // frameReader reads frames, and nothing beyond them, from source. After

@@ -25,6 +25,8 @@ const (
 	maxRetainedBufferBytes = 4 << 20
 	// maxReadBytesPerPoll keeps one peer's entries from delaying the other peers.
 	maxReadBytesPerPoll = 4 << 20
+	// minVectoredBytes is the size from which a plaintext frame is sent without copying it.
+	minVectoredBytes = 32 << 10
 )
 
 var errQueueFull = fmt.Errorf("send queue exceeds %d bytes", maxQueuedBytes)
@@ -142,6 +144,27 @@ func (s *socket) Write(data []byte) (int, error) {
 	defer s.mutex.Unlock()
 	s.queue = append(s.queue, data...)
 	return len(data), nil
+}
+
+// writeVectored is Write and flushQueue for a frame in two parts. It queues only what the kernel does not accept at once.
+func (s *socket) writeVectored(header, payload []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	byteCount := 0
+	if !s.isDraining && len(s.queue) == 0 {
+		// After an error, drainQueue repeats the write and handles it.
+		_ = s.raw.Control(func(descriptor uintptr) {
+			byteCount, _ = eventloop.SendVectors(int(descriptor), []unix.Iovec{
+				{Base: &header[0], Len: uint64(len(header))}, {Base: &payload[0], Len: uint64(len(payload))},
+			})
+		})
+	}
+	s.queue = append(s.queue, header[min(byteCount, len(header)):]...)
+	s.queue = append(s.queue, payload[max(byteCount-len(header), 0):]...)
+	if !s.isDraining && len(s.queue) > 0 {
+		s.isDraining = true
+		go s.drainQueue(0)
+	}
 }
 
 // isQueueFull reports whether the queue has passed its limit.
