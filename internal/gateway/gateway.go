@@ -61,7 +61,11 @@ func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady Read
 
 // GetCallInfo returns the credentials of an HTTP request: its Authorization header and its client certificate.
 func GetCallInfo(request *http.Request) rpc.CallInfo {
-	return rpc.NewCallInfo(metadata.Pairs("authorization", request.Header.Get("Authorization")), request.TLS)
+	var credentials metadata.MD
+	if authorization := request.Header.Get("Authorization"); authorization != "" {
+		credentials = metadata.Pairs("authorization", authorization)
+	}
+	return rpc.NewCallInfo(credentials, request.TLS)
 }
 
 func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {

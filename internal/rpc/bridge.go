@@ -37,13 +37,14 @@ type bridgedCall struct {
 // serveBridgedCall runs one call to its end and returns its status.
 // If shutdownCtx ends, a streaming call ends with Unavailable.
 func serveBridgedCall(ctx, shutdownCtx context.Context, target route, description *callDescription, transport blockingTransport) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	call := &bridgedCall{callDescription: description, ctx: ctx, resumeSignal: newWakeSignal()}
+	call := &bridgedCall{callDescription: description, ctx: ctx}
 	call.responses = newMessageQueue(func(_ *Batch, isFull bool) { call.isFull.Store(isFull) })
 	if target.unaryHandler != nil {
 		return call.serveUnary(target.unaryHandler, transport)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call.ctx, call.resumeSignal = ctx, newWakeSignal()
 	if !target.isUnary {
 		defer context.AfterFunc(shutdownCtx, func() { call.responses.closeQueue(errShuttingDown) })()
 	}

@@ -28,9 +28,12 @@ func (l localConn) prepareCall(ctx context.Context, method string) (route, *call
 		return route{}, nil, status.FromContextError(err).Err()
 	}
 	target, err := l.router.findRoute(method)
-	description := copyCallInfo(GetCallInfo(ctx))
-	outgoing, _ := metadata.FromOutgoingContext(ctx)
-	maps.Copy(description.metadata, outgoing)
+	info := GetCallInfo(ctx)
+	description, isImmutable := info.(*callDescription)
+	if outgoing, _ := metadata.FromOutgoingContext(ctx); !isImmutable || len(outgoing) > 0 {
+		description = copyCallInfo(info)
+		maps.Copy(description.metadata, outgoing)
+	}
 	return target, description, err
 }
 
