@@ -19,9 +19,13 @@ type connection struct {
 	cancel context.CancelCauseFunc
 
 	// sendMutex orders frames, and guards the fields below.
-	sendMutex  sync.Mutex
-	sendBuffer []byte
-	hasSent    bool
+	sendMutex sync.Mutex
+	hasSent   bool
+	// backgroundFrames starts with the frame that runSender is writing. While it is
+	// not empty, that goroutine alone calls writeFrame and uses sendBuffer.
+	backgroundFrames []backgroundFrame
+	backgroundBytes  int
+	sendBuffer       []byte
 
 	// silentTickCount counts consecutive ticks without received bytes. Only checkLiveness uses it.
 	silentTickCount int
@@ -44,7 +48,9 @@ func (c *connection) sendFrame(kind frameKind, payload []byte) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	if err := c.writeFrame(kind, payload); err != nil {
+	if len(c.backgroundFrames) > 0 {
+		c.enqueueCopyLocked(kind, payload)
+	} else if err := c.writeFrame(kind, payload); err != nil {
 		c.cancel(err)
 	}
 }

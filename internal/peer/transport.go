@@ -131,17 +131,22 @@ func (t *Transport) Close() {
 
 // Send writes or copies frame, and never blocks. Without a connection it drops frame.
 func (t *Transport) Send(to raft.MemberID, frame []byte) {
-	if l := (*t.links.Load())[to]; l != nil {
-		if c := l.active.Load(); c != nil {
-			c.sendFrame(kindData, frame)
-		}
+	if c := t.findActiveConnection(to); c != nil {
+		c.sendFrame(kindData, frame)
 	}
+}
+
+// findActiveConnection returns nil if there is no live connection to the member.
+func (t *Transport) findActiveConnection(id raft.MemberID) *connection {
+	if l := (*t.links.Load())[id]; l != nil {
+		return l.active.Load()
+	}
+	return nil
 }
 
 // IsConnected reports whether a live connection to the member exists.
 func (t *Transport) IsConnected(id raft.MemberID) bool {
-	l := (*t.links.Load())[id]
-	return l != nil && l.active.Load() != nil
+	return t.findActiveConnection(id) != nil
 }
 
 // SetMembership sets the members to dial. It never blocks.

@@ -61,7 +61,11 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 			}
 			_, _ = random.Read(frame)
 			expected = append(expected, slices.Clone(frame))
-			first.Send(2, frame)
+			if sent := expected[index]; index%25 == 0 {
+				first.SendInBackground(2, len(sent), func(buffer []byte) []byte { return append(buffer, sent...) })
+			} else {
+				first.Send(2, frame)
+			}
 			second.Send(1, frame)
 			clear(frame)
 		}
@@ -98,6 +102,24 @@ func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 		t.Fatalf("connection ended with %v, expected %v", cause, errQueueFull)
 	}
 	testutil.WaitUntil(t, "a new connection is reported", func() bool { return first.getState().connectedCount >= 2 })
+}
+
+func TestBackgroundBacklogClosesConnection(t *testing.T) {
+	released := make(chan struct{})
+	defer close(released)
+	first, _ := startPair(t, false, func(first, second *testNode) {
+		first.options.Timeout, second.options.Timeout = time.Hour, time.Hour
+	})
+	connection := first.findActiveConnection(2)
+	for range 4 {
+		first.SendInBackground(2, maxQueuedBytes/2, func(buffer []byte) []byte {
+			<-released
+			return buffer
+		})
+	}
+	if cause := context.Cause(connection.ctx); !errors.Is(cause, errQueueFull) {
+		t.Fatalf("connection ended with %v, expected %v", cause, errQueueFull)
+	}
 }
 
 func TestClosedPeerIsReportedDownAndReconnects(t *testing.T) {

@@ -1,6 +1,9 @@
 package raft
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Incarnation identifies one run of a replica's process. It is drawn at random.
 type Incarnation [16]byte
@@ -74,4 +77,21 @@ type Message struct {
 	IsTransfer bool
 	// IsEmpty reports that the voter has no log.
 	IsEmpty bool
+}
+
+// CountDataBytes returns the size of the data of m's entries and proposals.
+func (m *Message) CountDataBytes() (byteCount int) {
+	for _, entries := range [...][]Entry{m.Entries, m.Proposals} {
+		for index := range entries {
+			byteCount += len(entries[index].Data)
+		}
+	}
+	return byteCount
+}
+
+// Clone returns a copy that stays valid after the node's next step. It shares the entries' data, which is immutable.
+func (m *Message) Clone() *Message {
+	clone := *m
+	clone.Entries, clone.Proposals = slices.Clone(m.Entries), slices.Clone(m.Proposals)
+	return &clone
 }

@@ -10,6 +10,9 @@ import (
 
 const noDeadline = -1
 
+// minBackgroundBytes is the size from which encoding and writing a message costs more than waking another thread.
+const minBackgroundBytes = 128 << 10
+
 type consensusStage struct {
 	node   *raft.Node
 	inputs inputs
@@ -91,8 +94,13 @@ func (r *Replica) sendMessages() {
 	c := &r.consensus
 	messages := c.node.TakeMessages()
 	for index := range messages {
-		c.frameBuffer = messages[index].AppendEncoded(c.frameBuffer[:0])
-		r.config.Transport.Send(messages[index].To, c.frameBuffer)
+		message := &messages[index]
+		if dataBytes := message.CountDataBytes(); dataBytes >= minBackgroundBytes {
+			r.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().AppendEncoded)
+			continue
+		}
+		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])
+		r.config.Transport.Send(message.To, c.frameBuffer)
 	}
 }
 

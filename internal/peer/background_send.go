@@ -1,0 +1,70 @@
+package peer
+
+import (
+	"bytes"
+	"sync"
+
+	"quorate/internal/raft"
+)
+
+// backgroundFrame waits for the sender goroutine of its connection.
+type backgroundFrame struct {
+	kind frameKind
+	// byteCount is about the size of the payload.
+	byteCount     int
+	appendPayload func(buffer []byte) []byte
+}
+
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// SendInBackground is Send for a large frame of about byteCount bytes. Another goroutine calls appendFrame
+// and then checksums and writes the result, so that the caller's core does not do this once per peer.
+func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, appendFrame func(buffer []byte) []byte) {
+	if c := t.findActiveConnection(to); c != nil {
+		c.sendMutex.Lock()
+		defer c.sendMutex.Unlock()
+		c.hasSent = true
+		c.enqueueFrameLocked(backgroundFrame{kindData, byteCount, appendFrame})
+	}
+}
+
+// enqueueCopyLocked keeps a frame behind those that wait for the sender goroutine.
+func (c *connection) enqueueCopyLocked(kind frameKind, payload []byte) {
+	copied := bytes.Clone(payload)
+	c.enqueueFrameLocked(backgroundFrame{kind, len(copied), func(buffer []byte) []byte { return append(buffer, copied...) }})
+}
+
+func (c *connection) enqueueFrameLocked(frame backgroundFrame) {
+	if c.backgroundBytes > maxQueuedBytes {
+		c.cancel(errQueueFull)
+	}
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.backgroundFrames = append(c.backgroundFrames, frame)
+	c.backgroundBytes += frame.byteCount
+	if len(c.backgroundFrames) == 1 {
+		go c.runSender(frame)
+	}
+}
+
+// runSender writes backgroundFrames, which start with frame, until none is left.
+func (c *connection) runSender(frame backgroundFrame) {
+	payload := payloadPool.Get().(*[]byte)
+	defer payloadPool.Put(payload)
+	for hasMore := true; hasMore; {
+		if c.ctx.Err() == nil {
+			*payload = frame.appendPayload((*payload)[:0])
+			if err := c.writeFrame(frame.kind, *payload); err != nil {
+				c.cancel(err)
+			}
+		}
+		c.sendMutex.Lock()
+		c.backgroundBytes -= frame.byteCount
+		c.backgroundFrames[0], c.backgroundFrames = backgroundFrame{}, c.backgroundFrames[1:]
+		if hasMore = len(c.backgroundFrames) > 0; hasMore {
+			frame = c.backgroundFrames[0]
+		}
+		c.sendMutex.Unlock()
+	}
+}
