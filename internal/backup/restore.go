@@ -77,7 +77,7 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 		if err != nil {
 			return err
 		}
-		if err := store.Save(ctx, restored, false); err != nil {
+		if err := store.Save(ctx, restored); err != nil {
 			return err
 		}
 		return directory.SaveIdentity(identity)

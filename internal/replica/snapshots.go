@@ -97,7 +97,7 @@ func (r *Replica) stepSnapshot() error {
 		return nil
 	}
 	startTime := clock.ReadMonotonic()
-	if err := r.snapshots.SaveDraft(ctx, unsaved, true); err != nil {
+	if err := r.snapshots.SaveDraft(ctx, unsaved, r.machine.GetStore().GetWrittenBytes); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}

@@ -49,7 +49,7 @@ func (r *Replica) saveWrite(task *storageTask) error {
 	if task.snapshot != nil {
 		r.interruptSave()
 		// Pacing would protect no WAL write, since they all wait for this one, and the quorum may be waiting too.
-		if err := r.snapshots.Save(r.lifetime, task.snapshot, false); err != nil {
+		if err := r.snapshots.Save(r.lifetime, task.snapshot); err != nil {
 			return fmt.Errorf("save received snapshot: %w", err)
 		}
 		if err := r.log.Reset(write.HardState, write.Snapshot); err != nil {

@@ -26,7 +26,7 @@ func makeLargeSnapshot(totalBytes int) *Snapshot {
 
 func BenchmarkLoad(b *testing.B) {
 	directory := b.TempDir()
-	testutil.RequireNoError(b, openStore(b, vfs.OS, directory).Save(b.Context(), makeLargeSnapshot(3<<30), false))
+	testutil.RequireNoError(b, openStore(b, vfs.OS, directory).Save(b.Context(), makeLargeSnapshot(3<<30)))
 	b.SetBytes(3 << 30)
 	for b.Loop() {
 		loadSnapshot(b, openStore(b, vfs.OS, directory))
@@ -81,7 +81,11 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 				testutil.RequireNoError(b, err)
 				workers.Go(func() {
 					for ctx.Err() == nil {
-						if err := store.Save(ctx, makeLargeSnapshot(32<<20), load.mebibytesPerSecond > 0); ctx.Err() == nil && err != nil {
+						var getWrittenBytes func() int64
+						if load.mebibytesPerSecond > 0 {
+							getWrittenBytes = getNoWrites
+						}
+						if err := store.SaveDraft(ctx, NewDraft(makeLargeSnapshot(32<<20)), getWrittenBytes); ctx.Err() == nil && err != nil {
 							b.Error(err)
 						}
 					}

@@ -11,18 +11,6 @@ import (
 	"quorate/internal/vfs"
 )
 
-const (
-	// maxPacedSeconds makes the rate follow the write load: the more has changed, the faster it is saved.
-	maxPacedSeconds = 20
-	// New data beyond toleratedBacklogBytes is saved within backlogSeconds. Under a sustained load the
-	// rate settles at that of the load either way, but with less log to replay at a restart.
-	toleratedBacklogBytes = 256 << 20
-	backlogSeconds        = 3
-	unpacedWriteBytes     = 1 << 20
-	// removalCostBytes is charged to the pacer for the removal of one file.
-	removalCostBytes = 128 << 10
-)
-
 // Draft is a snapshot that is being saved. It drops each chunk once that is on disk, because
 // a save takes seconds and would otherwise keep alive all that the store frees meanwhile.
 type Draft struct {
@@ -41,16 +29,17 @@ func NewDraft(snapshot *Snapshot) *Draft {
 // GetIndex returns the log index of the snapshot.
 func (d *Draft) GetIndex() uint64 { return d.manifest.Position.Index }
 
-// Save is SaveDraft for a snapshot that the caller retains.
-func (s *Store) Save(ctx context.Context, snapshot *Snapshot, isPaced bool) error {
-	return s.SaveDraft(ctx, NewDraft(snapshot), isPaced)
+// Save is SaveDraft without pacing, for a snapshot that the caller retains.
+func (s *Store) Save(ctx context.Context, snapshot *Snapshot) error {
+	return s.SaveDraft(ctx, NewDraft(snapshot), nil)
 }
 
 // SaveDraft durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
-// If isPaced, it limits its I/O so that the WAL's syncs stay fast. After an error, the store holds
+// If getWrittenBytes, the running total of new state, is not nil, it paces its I/O so that the WAL's syncs stay fast.
+// After an error, the store holds
 // the old or the new snapshot; after the end of ctx, another call resumes the draft. A snapshot
 // below the saved index is ignored, because the log that follows it may have been released.
-func (s *Store) SaveDraft(ctx context.Context, draft *Draft, isPaced bool) error {
+func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getWrittenBytes func() int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if draft.GetIndex() < s.savedIndex {
@@ -76,26 +65,20 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, isPaced bool) error
 		newIndexes, newBytes, maxBlobBytes = append(newIndexes, index), newBytes+len(blob), max(maxBlobBytes, len(blob))
 	}
 
-	bytesPerSecond, writeBytes := int64(0), unpacedWriteBytes
-	if isPaced {
-		bytesPerSecond, writeBytes = max(s.bytesPerSecond, computePacedRate(newBytes)), vfs.PacedWriteBytes
-	}
-	// Small writes protect the WAL's latency, but cannot keep up with a bulk load.
-	if newBytes > 2*toleratedBacklogBytes {
-		writeBytes = unpacedWriteBytes
-	}
-	pacer, buffer := vfs.NewPacer(s.fileSystem, bytesPerSecond), vfs.AllocateBlocks(min(writeBytes, maxBlobBytes))
+	schedule := s.newSchedule(newBytes, getWrittenBytes)
+	buffer := vfs.AllocateBlocks(min(schedule.catchUp.writeBytes, maxBlobBytes))
 	for writtenCount, index := range newIndexes {
 		blob := &manifest.Blobs[index]
 		blob.Checksum = xxh3.Hash(blobs[index])
-		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, pacer)
+		speed := schedule.selectSpeed(len(blobs[index]))
+		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer[:min(len(buffer), speed.writeBytes)], speed.pacer)
 		if err == nil {
 			blobs[index] = nil
 			continue
 		}
 		if ctx.Err() == nil {
 			// On a full disk, the removal returns the space to the WAL.
-			s.removeBlobs(ctx, vfs.NewPacer(s.fileSystem, 0), func(fileNumber uint64) bool { return fileNumber > previousFileNumber })
+			s.removeBlobs(ctx, s.newSchedule(0, nil), func(fileNumber uint64) bool { return fileNumber > previousFileNumber })
 			return err
 		}
 		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
@@ -119,12 +102,8 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, isPaced bool) error
 	for _, blob := range manifest.Blobs {
 		isReferenced[blob.FileNumber] = true
 	}
-	s.removeBlobs(ctx, pacer, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
+	s.removeBlobs(ctx, schedule, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
 	return nil
-}
-
-func computePacedRate(newBytes int) (bytesPerSecond int64) {
-	return int64(max(newBytes/maxPacedSeconds, (newBytes-toleratedBacklogBytes)/backlogSeconds))
 }
 
 // writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.
@@ -149,13 +128,13 @@ func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffe
 }
 
 // removeBlobs stops at the first error, which costs only space: the next Save removes the remaining files.
-func (s *Store) removeBlobs(ctx context.Context, pacer *vfs.Pacer, isObsolete func(fileNumber uint64) bool) {
+func (s *Store) removeBlobs(ctx context.Context, schedule *saveSchedule, isObsolete func(fileNumber uint64) bool) {
 	names, _ := s.fileSystem.ListDirectory(s.directory)
 	for _, name := range names {
 		if fileNumber := parseFileNumber(name); fileNumber == 0 || !isObsolete(fileNumber) {
 			continue
 		}
-		if pacer.WaitForBudget(ctx, removalCostBytes) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
+		if schedule.waitForRemoval(ctx) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
 			return
 		}
 	}

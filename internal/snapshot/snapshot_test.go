@@ -20,6 +20,8 @@ import (
 
 const testDirectory = "/data/snapshot"
 
+func getNoWrites() int64 { return 0 }
+
 func makeChunk(random *rand.Rand, byteCount int) []byte {
 	chunk := make([]byte, byteCount)
 	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}).Read(chunk)
@@ -85,7 +87,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 			next := makeSnapshot(random, index, random.IntN(10000), random.IntN(2))
 			chunks = append(slices.Clone(chunks[random.IntN(len(chunks)+1):]), next.Image.Chunks...)
 			next.Image.Chunks, candidates = chunks, append(candidates, next)
-			if err := store.Save(t.Context(), next, true); err == nil {
+			if err := store.SaveDraft(t.Context(), NewDraft(next), getNoWrites); err == nil {
 				candidates = []*Snapshot{next}
 			} else if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
@@ -98,7 +100,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	memory := vfs.NewMemory(random)
-	testutil.RequireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000), false))
+	testutil.RequireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000)))
 	store := openStore(t, memory, testDirectory)
 	next := loadSnapshot(t, store)
 	next.Position.Index++
@@ -111,12 +113,12 @@ func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 		}
 		return nil
 	})
-	testutil.RequireNoError(t, store.Save(t.Context(), next, true))
+	testutil.RequireNoError(t, store.Save(t.Context(), next))
 	if fileCount := len(memory.ListAllFiles()); creationCount != 3 || fileCount != 6 {
 		t.Fatalf("created %d blob files and left %d files, expected 3 and 6", creationCount, fileCount)
 	}
 
-	testutil.RequireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100), true))
+	testutil.RequireNoError(t, store.Save(t.Context(), makeSnapshot(random, 1, 100)))
 	if !areSnapshotsEqual(loadSnapshot(t, store), next) {
 		t.Fatal("loaded snapshot differs from the newest saved one")
 	}
@@ -135,7 +137,7 @@ func TestInterruptedSavesMakeProgress(t *testing.T) {
 			}
 			return nil
 		})
-		if err := store.Save(ctx, expected, true); !errors.Is(err, expectedErr) {
+		if err := store.Save(ctx, expected); !errors.Is(err, expectedErr) {
 			t.Fatalf("Save returned %v, expected %v", err, expectedErr)
 		}
 	}
@@ -150,7 +152,7 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
 	store, source := openStore(t, memory, testDirectory), newSnapshot()
 	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: Image{Chunks: source.Image.Chunks[2:]}}
-	testutil.RequireNoError(t, store.Save(t.Context(), previous, true))
+	testutil.RequireNoError(t, store.Save(t.Context(), previous))
 	draft := NewDraft(source)
 
 	// The save is canceled during its second sync, after the metadata and the first chunk.
@@ -165,7 +167,7 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 		}
 		return nil
 	})
-	if err := store.SaveDraft(ctx, draft, true); !errors.Is(err, context.Canceled) {
+	if err := store.SaveDraft(ctx, draft, getNoWrites); !errors.Is(err, context.Canceled) {
 		t.Fatalf("SaveDraft returned %v, expected %v", err, context.Canceled)
 	}
 	runtime.GC()
@@ -174,7 +176,7 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 			t.Fatalf("chunk %d is alive: %t, expected %t", index, isAlive, expected)
 		}
 	}
-	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, true))
+	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, getNoWrites))
 	memory.Crash()
 	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), newSnapshot()) {
 		t.Fatal("resumed snapshot differs after loading")
@@ -198,7 +200,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	original := vfs.NewMemory(random)
-	testutil.RequireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100), false))
+	testutil.RequireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100)))
 	for _, path := range original.ListAllFiles() {
 		for name, damage := range map[string]func([]byte) []byte{
 			"bit flip":   func(content []byte) []byte { content[9] ^= 1; return content },
@@ -268,9 +270,30 @@ func TestReadDoesNotAllocateDeclaredLengths(t *testing.T) {
 }
 
 func TestPacedRateBoundsSaveTime(t *testing.T) {
-	for newBytes, expectedSeconds := range map[int]int64{200 << 20: maxPacedSeconds, 512 << 20: 6, 2 << 30: 3} {
-		if seconds := int64(newBytes) / computePacedRate(newBytes); seconds != expectedSeconds {
+	for newBytes, expectedSeconds := range map[int]int64{200 << 20: maxCatchUpSeconds, 512 << 20: 6, 2 << 30: 3} {
+		if seconds := int64(newBytes) / computeCatchUpRate(newBytes); seconds != expectedSeconds {
 			t.Errorf("saving %d bytes takes %d s, expected %d s", newBytes, seconds, expectedSeconds)
+		}
+	}
+}
+
+func TestScheduleIsFastOnlyWhileBehindTheWrites(t *testing.T) {
+	const blobBytes = 2 << 20
+	var writtenBytes int64
+	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(1<<30, func() int64 { return writtenBytes })
+	for _, phase := range []struct {
+		writtenBytesPerBlob int64
+		expectedFastCount   int
+	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {0, maxLagBytes/blobBytes - 1}} {
+		fastCount := 0
+		for range 100 {
+			writtenBytes += phase.writtenBytesPerBlob
+			if schedule.selectSpeed(blobBytes) == schedule.catchUp {
+				fastCount++
+			}
+		}
+		if fastCount != phase.expectedFastCount {
+			t.Errorf("with %d bytes written per blob, %d of 100 blobs are fast, expected %d", phase.writtenBytesPerBlob, fastCount, phase.expectedFastCount)
 		}
 	}
 }

@@ -26,8 +26,7 @@ const (
 
 // Options configures a store.
 type Options struct {
-	// BytesPerSecond is the rate of a paced Save. The default is 8 MiB/s.
-	// A Save that would take longer than 20 s at this rate runs faster, and a very large one faster still.
+	// BytesPerSecond is the lowest rate of a paced save. The default is 8 MiB/s.
 	BytesPerSecond int64
 }
 

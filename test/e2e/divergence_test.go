@@ -26,7 +26,7 @@ func addKeyToSnapshot(t *testing.T, dataDirectory string) {
 	transaction.Put([]byte("diverged"), nil, 0)
 	transaction.Commit()
 	saved.Image = machine.Capture().BuildImage()
-	testutil.RequireNoError(t, store.Save(t.Context(), saved, false))
+	testutil.RequireNoError(t, store.Save(t.Context(), saved))
 }
 
 func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
