@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxBackgroundSeconds bounds a save during which little is written.
-	maxBackgroundSeconds = 90
+	maxBackgroundSeconds = 60
 	// While it is behind the writes, a save runs at the rate that finishes it in maxCatchUpSeconds, and its
 	// data beyond toleratedBacklogBytes in backlogSeconds. That bounds the log to replay at a restart.
 	maxCatchUpSeconds     = 20
@@ -27,6 +27,7 @@ type writeSpeed struct {
 
 // saveSchedule keeps a save half again as fast as the current writes to the store, and otherwise slow. A fast
 // save delays the WAL's syncs, which is acceptable during a bulk load but not for the traffic that follows it.
+// Without writes there is nothing to delay.
 type saveSchedule struct {
 	background, catchUp writeSpeed
 	getWrittenBytes     func() int64
@@ -57,8 +58,9 @@ func computeCatchUpRate(newBytes int) (bytesPerSecond int64) {
 func (s *saveSchedule) selectSpeed(blobBytes int) writeSpeed {
 	writtenBytes := s.getWrittenBytes()
 	s.lagBytes = min(max(s.lagBytes+(writtenBytes-s.writtenBytes)*3/2-int64(blobBytes), 0), maxLagBytes)
+	isIdle := writtenBytes == s.writtenBytes
 	s.writtenBytes = writtenBytes
-	if s.lagBytes > 0 {
+	if s.lagBytes > 0 || isIdle {
 		return s.catchUp
 	}
 	return s.background

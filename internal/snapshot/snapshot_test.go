@@ -190,7 +190,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 	for index := range uint64(10) {
 		runtime.GC()
 		expected := makeSnapshot(random, index, 300_000, 0, 1)
-		testutil.RequireNoError(t, store.Save(t.Context(), expected, index%2 == 0))
+		testutil.RequireNoError(t, store.Save(t.Context(), expected))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
 			t.Fatalf("snapshot %d differs after loading", index)
 		}
@@ -284,7 +284,7 @@ func TestScheduleIsFastOnlyWhileBehindTheWrites(t *testing.T) {
 	for _, phase := range []struct {
 		writtenBytesPerBlob int64
 		expectedFastCount   int
-	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {0, maxLagBytes/blobBytes - 1}} {
+	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {1, maxLagBytes/blobBytes}, {0, 100}} {
 		fastCount := 0
 		for range 100 {
 			writtenBytes += phase.writtenBytesPerBlob
