@@ -175,7 +175,7 @@ func (l *lease) handleEnd() {
 	}
 	s.AddCount(report.LeasesLost, 1)
 	description, isUnrenewed := l.explainLoss(s.fleet.leaseTTL, s.Now)
-	s.Run.Findings.ReportLeaseLoss(description)
+	s.Run.Findings.ReportLeaseLoss(description, isUnrenewed)
 	if isUnrenewed {
 		s.AddCount(report.LeasesUnrenewed, 1)
 	}

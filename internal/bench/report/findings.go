@@ -34,11 +34,12 @@ const (
 // Findings collects violations and error texts over a whole run, including
 // setup and warm-up. The zero value is ready, and it is safe for concurrent use.
 type Findings struct {
-	mutex       sync.Mutex
-	violations  map[Violation]int64
-	examples    []string
-	errorCounts map[string]int64
-	leaseLosses []string
+	mutex           sync.Mutex
+	violations      map[Violation]int64
+	examples        []string
+	errorCounts     map[string]int64
+	leaseLosses     []string
+	leaseLossCounts map[bool]int
 }
 
 // ReportViolation counts a failed check, and keeps the first few descriptions.
@@ -67,11 +68,14 @@ func (f *Findings) ReportError(err error) {
 	}
 }
 
-// ReportLeaseLoss keeps the first few descriptions of lost leases.
-func (f *Findings) ReportLeaseLoss(description string) {
+// ReportLeaseLoss keeps the first few descriptions of lost leases, separately for those that LeasesUnrenewed counts.
+func (f *Findings) ReportLeaseLoss(description string, isUnrenewed bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.leaseLosses) < maxLeaseLossExamples {
+	if f.leaseLossCounts == nil {
+		f.leaseLossCounts = map[bool]int{}
+	}
+	if f.leaseLossCounts[isUnrenewed]++; f.leaseLossCounts[isUnrenewed] <= maxLeaseLossExamples {
 		f.leaseLosses = append(f.leaseLosses, description)
 	}
 }

@@ -167,9 +167,7 @@ func MergeResults(results []*Result) (*Result, error) {
 		addCounts(findings.violations, result.Violations)
 		addCounts(findings.errorCounts, result.ErrorCounts)
 		findings.examples = append(findings.examples, result.Examples...)
-		for _, description := range result.LeaseLosses {
-			findings.ReportLeaseLoss(description)
-		}
+		findings.leaseLosses = append(findings.leaseLosses, result.LeaseLosses...)
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.WriteGapMilliseconds = max(merged.WriteGapMilliseconds, result.WriteGapMilliseconds)
 		merged.StealSeconds = max(merged.StealSeconds, result.StealSeconds)
