@@ -20,6 +20,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
 | | [threading](threading.md) | Dedicated threads, pacing and core binding |
+| | [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |

@@ -72,7 +72,7 @@ Two 70 s runs with `gctrace`, one on disk and one on tmpfs, each with about a co
   20 to 30 ms on tmpfs. Later snapshots did not stand out.
 - Each replica collected about every 45 s. Marking took 70 to 120 ms, and the run had about as many isolated seconds with a p99 of 40 ms as collections.
   The collector's idle workers take every spare processor, so seven threads compete with the loops for three cores. A small heap
-  had 700,000 objects, mostly peer frames in the retained log, watch selectors and lease key sets. Moving those into slabs is the next step.
+  had 700,000 objects, mostly peer frames in the retained log, watch selectors and lease key sets. [loop-scheduling](loop-scheduling.md) continues from here.
 
 The guess that a 30 s warm-up would bring the ten-minute run inside the objective was wrong: it gave a read p99 of 24 ms and a write p99 of 30 ms, with
 0.4 core of steal. The three ten-minute p99s rise with steal (9 ms at 0.2 core, 24 at 0.4, 31 at 2), so a dedicated host is needed to separate it from the collector.
