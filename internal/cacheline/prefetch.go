@@ -22,7 +22,7 @@ func PrefetchRange(address unsafe.Pointer, start, end uintptr) {
 	}
 }
 
-// PrefetchValue calls Prefetch for all of *value.
+// PrefetchValue calls Prefetch for all of *value, which must not be nil.
 func PrefetchValue[T any](value *T) {
 	PrefetchRange(unsafe.Pointer(value), 0, unsafe.Sizeof(*value))
 }

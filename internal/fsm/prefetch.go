@@ -23,7 +23,9 @@ func (m *Machine) Prefetch(commands [][]byte) {
 		}
 	}
 	for _, id := range leaseIDs {
-		cacheline.PrefetchValue(m.leases.Find(id))
+		if target := m.leases.Find(id); target != nil {
+			cacheline.PrefetchValue(target)
+		}
 	}
 	m.store.PrefetchKeys(keyHashes)
 }

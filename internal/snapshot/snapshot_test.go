@@ -284,7 +284,7 @@ func TestScheduleIsFastOnlyWhileBehindTheWrites(t *testing.T) {
 	for _, phase := range []struct {
 		writtenBytesPerBlob int64
 		expectedFastCount   int
-	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {1, maxLagBytes/blobBytes}, {0, 100}} {
+	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {1, maxLagBytes / blobBytes}, {0, 100}} {
 		fastCount := 0
 		for range 100 {
 			writtenBytes += phase.writtenBytesPerBlob
