@@ -87,3 +87,9 @@ their resync error and no other stream did. With all 600 on one replica (`--rate
 
 A revoked permission ends the whole stream with `Unavailable`. A cancellation with a reason reaches a Go application as a silent
 close. After `Unavailable` the client creates its watches again, and the forbidden one is refused with the right error.
+
+## A resync below the reported progress
+
+The model test failed once in CI-sized runs: a stalled watcher was cut off at revision 23 after a progress response for 28. Its cursor was
+taken from the group's first held event, which it had already received ahead of the group. No event was lost, but a client would have
+resumed further back than it needed to. The cursor is now the first held event that the watcher lacks. 35,000 further schedules passed.

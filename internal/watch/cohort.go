@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"sort"
 	"time"
 )
 
@@ -24,14 +25,15 @@ type watcher struct {
 
 // getCursor returns the lowest revision that may have an undelivered event for w.
 func (w *watcher) getCursor() int64 {
-	switch {
-	case w.group == nil:
+	g := w.group
+	if g == nil {
 		return w.nextRevision
-	case len(w.group.pending) > 0:
-		return max(w.nextRevision, w.group.pending[0].revision)
-	default:
-		return max(w.nextRevision, w.group.cohort.position)
 	}
+	// w may have received the first pending events ahead of its group, and a progress response after them.
+	if index := sort.Search(len(g.pending), func(i int) bool { return g.pending[i].revision >= w.nextRevision }); index < len(g.pending) {
+		return g.pending[index].revision
+	}
+	return max(w.nextRevision, g.cohort.position)
 }
 
 func (w *watcher) isLive() bool {

@@ -282,3 +282,26 @@ func TestCatchUpSharesOneScanBetweenRanges(t *testing.T) {
 		t.Errorf("read %d events for a history of %d", session.source.eventCount, eventCount)
 	}
 }
+
+func TestResyncRevisionIsNotBelowReportedProgress(t *testing.T) {
+	h := newHarness(t, Options{IntervalPerWatcher: time.Hour, MaxInterval: time.Hour})
+	s := h.openWatch(&Request{Key: []byte("a")})
+	h.putKeys(nil, "a")
+	h.runRound(0)
+	// The group holds the next event, which a progress request sends ahead to this watcher.
+	h.putKeys(nil, "a")
+	h.putKeys(nil, "b")
+	s.requestProgress()
+	h.runRound(0)
+	h.putKeys(nil, "b")
+	s.requestProgress()
+	h.runRound(0)
+	s.setFull(true)
+	undeliveredRevision := h.putKeys(nil, "a")
+	h.runRound(time.Hour)
+	h.runRound(DefaultStallTimeout)
+	responses := s.takeResponses()
+	if last := responses[len(responses)-1]; !last.Canceled || last.CompactRevision != undeliveredRevision {
+		t.Fatalf("received %v, expected a resync at revision %d", responses, undeliveredRevision)
+	}
+}
