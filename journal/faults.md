@@ -35,6 +35,8 @@ workload's clients resend renewals, and those were appended in time. The exit of
 
 ## Failures that were not bugs
 
+- **Thousands of stale reads and two lock holders, once.** The proxy of that run had exited with `address already in use`: two tests had drawn the same
+  random loopback subnet, so the clients used another cluster's proxy. With 40 clusters that has a chance of 1% per run. A cluster now reserves its subnet.
 - **A late expiry behind the proxy.** A 5 s lease lasted 9.4 s. The proxy's replica was cut off with a renewal in flight, the proxy
   repeated it elsewhere, and the first copy committed when the link returned. A proposal cannot be recalled, so this is now a
   documented limit. The checker allows proxied leases one more TTL, and is unchanged for the others.

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,10 +83,28 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
+// reserveSubnet returns a loopback subnet that no other cluster, in any process, has until the test ends.
+// With a shared address, one test's clients would reach another's cluster.
+func reserveSubnet(t testing.TB) string {
+	const maxAttemptCount = 100
+	for attempt := 1; ; attempt++ {
+		subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256))
+		reservation, err := net.Listen("tcp", net.JoinHostPort(subnet+".254", strconv.Itoa(PeerPort)))
+		if errors.Is(err, syscall.EADDRINUSE) && attempt < maxAttemptCount {
+			continue
+		}
+		if err != nil {
+			t.Fatalf("reserve subnet %s: %v", subnet, err)
+		}
+		t.Cleanup(func() { reservation.Close() })
+		return subnet
+	}
+}
+
 // New returns a cluster whose replicas have not started.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options, subnet: fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256))}
+	c := &Cluster{t: t, options: options, subnet: reserveSubnet(t)}
 	if options.UseTLS {
 		c.Certificates = certs.Generator{Directory: t.TempDir(), Now: time.Now(), Validity: 24 * time.Hour}
 		c.requireFiles(c.Certificates.IssueClient("root"))
