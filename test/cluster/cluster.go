@@ -83,9 +83,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-// reserveSubnet returns a loopback subnet that no other cluster, in any process, has until the test ends.
+// ReserveSubnet returns a loopback subnet that no other cluster, in any process, has until the test ends.
 // With a shared address, one test's clients would reach another's cluster.
-func reserveSubnet(t testing.TB) string {
+func ReserveSubnet(t testing.TB) string {
 	const maxAttemptCount = 100
 	for attempt := 1; ; attempt++ {
 		subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(256))
@@ -104,7 +104,7 @@ func reserveSubnet(t testing.TB) string {
 // New returns a cluster whose replicas have not started.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: options, subnet: reserveSubnet(t)}
+	c := &Cluster{t: t, options: options, subnet: ReserveSubnet(t)}
 	if options.UseTLS {
 		c.Certificates = certs.Generator{Directory: t.TempDir(), Now: time.Now(), Validity: 24 * time.Hour}
 		c.requireFiles(c.Certificates.IssueClient("root"))

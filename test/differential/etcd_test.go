@@ -3,7 +3,6 @@ package differential
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -19,7 +18,7 @@ import (
 
 // startEtcd starts a one-member etcd on a random loopback address and connects to it.
 func startEtcd(t *testing.T) *grpc.ClientConn {
-	host := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
+	host := cluster.ReserveSubnet(t) + ".1"
 	address, peerURL := fmt.Sprintf("%s:%d", host, cluster.ClientPort), fmt.Sprintf("http://%s:%d", host, cluster.PeerPort)
 	command := exec.Command(cluster.BuildTool(t, "etcd"), "--data-dir", t.TempDir(), "--unsafe-no-fsync", "--bcrypt-cost", "4",
 		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
