@@ -1,0 +1,3 @@
+module diskbandwidth
+
+go 1.26
