@@ -18,6 +18,8 @@ Peak resident size after 1.9 GB of overwrites with a 256 MiB history, one run ea
 `GOMEMLIMIT` needs a number that only the operator knows. A percentage alone would be 6,400% for a 4 MiB heap, and the
 heap can grow a hundredfold between two adjustments when a snapshot loads. An untouched 128 MiB ballast caps it at 200%.
 
+The growth was later limited to 448 MiB or 8% ([single-operations.md](single-operations.md#memory-under-saturating-puts)).
+
 ## Huge pages
 
 With small data, killing the leader stopped writes for tens of milliseconds. With 2 GB it was 877 ms, of which the election

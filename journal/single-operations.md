@@ -4,7 +4,9 @@
 operation was timed alone, at several sizes and through each client. The target is 3x etcd's throughput with a p99 no worse,
 and one idle client no slower.
 
-## Results
+## The first matrix
+
+[docs/performance.md](../docs/performance.md#single-operations) has the current one.
 
 Five replicas on 3 cores each and the generator on 16 or 17 other cores of one 32-vCPU AMD EPYC VM, over loopback, all on one disk.
 Each figure is the median and range of three alternating runs of 1 to 4 s against etcd 3.7.4. No run had an error or a
@@ -82,7 +84,7 @@ Pipelined on 100 connections, a `get` costs the five replicas 9.7 µs against et
 | 1 MiB `get` 1.1x | A response buffer above 256 KiB was dropped after use, so each read allocated and zeroed 2 MiB | Buffers up to 4 MiB are reused | 1,262 (1,221-1,629) → 883 (878-911) µs; a 2,000-key range 1,188 → 992 µs |
 | Stock `get` 2.0x | Not the server: the client used 8.6 of its 10 cores, and the replicas 6.3 of 15 | 17 client cores | 188,000 → 286,000 a second. The client is still the limit |
 
-## What remains
+## What remained
 
 - **1 MiB `get`, 1.4x.** It moves 6 GB/s. Before the buffer fix, the kernel's send path was 42% of the profile and two copies in user
   space 27%. Sending straight from the store's slabs would remove those copies, for at most 1.4x more. Not built.
@@ -93,3 +95,82 @@ Pipelined on 100 connections, a `get` costs the five replicas 9.7 µs against et
   its leader's memory. This is the price of the durability promise.
 - **A saturated point read, 2.3x the floor.** 78% of that profile is the kernel, and 18% is waking other threads. Why a send costs more
   here than in the echo server was not found.
+
+## Large values and JSON
+
+The figures below are from otherwise idle 32-vCPU VMs. Each comparison alternated its variants on one VM; the VMs differ by 20% and more.
+"Before" is `f455ba1`. A range without a median is of two runs.
+
+### Large puts: not the disk
+
+The guess was write amplification on the shared disk. Three measurements refuted it:
+
+- With the data on tmpfs, 1 MiB puts ran at 198 a second, against 202 on the disk.
+- Five writers append 2.1 to 2.9 GB/s to that disk and overwrite 3.6 to 4.4 GB/s ([disk-bandwidth](experiments/disk-bandwidth)). The replicas wrote 1.1 GB/s.
+- Over 25 s, the disk took 1.03 bytes per byte and replica (with the zero fill already suspended, and the first snapshot still paced over 20 s).
+
+The second guess was the first touch of memory, which was half of a profile on the development VM. One thread there makes 230 MB/s resident
+([first-touch](experiments/first-touch)), almost exactly the put rate. It was a coincidence: another VM touches 13 GB/s and had the same rate.
+
+The limit was one core. Of a replica's three, two belong to pollers, and consensus, storage and apply share the third. The leader used 0.97 cores.
+For each of four followers it copied every value three times, checksummed it and sent it.
+
+Three runs, each variant without one change:
+
+| Variant | 1 MiB puts/s | 64 KiB puts/s | Server CPU per 1 MiB put |
+|---|---|---|---|
+| Before | 250, 231, 199 | 4,750, 4,010, 4,070 | 18.1 ms |
+| **All three changes** | 234, 440, 350 | 4,270, 7,180, 6,590 | 14.7 ms |
+| Large messages sent by the consensus loop, not by a goroutine per follower | 218, 323, 314 | 4,160, 5,620, 4,910 | 13.2 ms |
+| Peer frames copied twice, not written as vectors | 356, 380, 324 | 4,310, 6,550, 5,910 | 16.4 ms |
+| The WAL's zero fill not suspended during a bulk load | 376, 388, 296 | 6,000, 7,250, 5,780 | 16.5 ms |
+
+The first round was disturbed, and the ranges overlap. In the other two, the background sender gains 11% to 36%. The other two changes each save
+a tenth of the CPU, and their effect on the rate is within the noise. The zero fill is at most 32 MiB/s per replica. It stops when the mean batch
+reaches 512 KiB, so that one large put among small ones does not cost those their pre-written segment.
+
+The rate is now 65% to 85% of the disk's appending roofline. In one 25 s run it fell from 260 to 90 a second for 9 s, after about 13 GB.
+Other sustained runs, and etcd's, dropped too. A limit in the host's storage is likely, but was not confirmed.
+
+### Large gets
+
+A point read now refers to the value in its slab. If the connection is plaintext and has no backlog, one `sendmsg` takes the headers,
+the frames and the trailers, and only what the socket refuses is copied. No reference outlives the call, so there is no lifetime to manage.
+
+| 1 MiB `get` | Before | After | Server CPU per read |
+|---|---|---|---|
+| 16 clients | 5,830, 5,100, 5,500 | 8,340, 6,870, 5,990 | 1,470 → 923 µs |
+| 64 clients | 7,220, 6,820, 7,010 | 12,500, 12,300, 11,800 | 1,620 → 827 µs |
+| 16 stock clients | 4,650, 4,700, 4,440 | 4,760, 5,760, 5,690 | 1,600 → 1,060 µs |
+
+At 64 KiB the rate is unchanged and the CPU falls from 94 to 86 µs. The generator is not the limit: it used 4.3 of its 17 cores.
+What is left is the kernel's copy. `vmsplice` could avoid it, but the kernel would then read a slab that the collector may have reused. Not built.
+
+### JSON
+
+Range and put responses are encoded without reflection; a test compares them with `protojson` on random messages. A bridged call runs its
+completion on the goroutine that waits for it, and allocates less. Together: 93,900, 90,700, 99,800 → 88,200, 123,000, 130,000 gets a second, and
+134 → 110 µs. They were not timed separately; `protojson`'s encoding had been 6% of the profile. The ratio to etcd was 3.5 in those runs, and 2.7 to 2.9
+in an earlier pair without the smaller allocations, so the margin is thin. Half of the rest is `net/http`, its system calls and the scheduler.
+
+### Lock
+
+A hand-over takes 1.9 ms. An idle put and an idle read barrier, which it must contain, take 1.3 ms, so the roofline is about 750 a second against
+the 518 measured. Nothing was changed: dropping the barrier is the only large gain, and [lock-service.md](lock-service.md) says why it stays.
+
+### Memory under saturating puts
+
+A paced save held every slab of its capture until it ended, including those that compaction freed meanwhile. It now drops each chunk that
+is on disk. The collector's headroom of 15% was another 630 MiB, and is now at most 448 MiB, or 8% of a larger heap. One replica, 4 million keys of 512 B, 20 s,
+one run each: 5,549 MiB before, 5,135 MiB with the first change, 4,977 MiB with both. The largest of five replicas had 4,950 MiB.
+The price is up to 1.4 times as many collections at 4 GiB.
+
+### Tried and dropped
+
+| Design | Result |
+|---|---|
+| 1 MiB reads on the poller instead of a goroutine | 8,880-8,980 against 8,100-8,360 a second. Each would stall the poller's small reads for 0.5 ms |
+| `--pin-threads=false` for large puts | 288-289 against 267-327: the consensus thread was itself nearly saturated |
+| Four threads that prefault the heap ([patch](experiments/parallel-prefault.patch)) | 267-327 against 287-307 puts a second, on the VM whose first touch is fast. Not measured on the slow one |
+| No wake-up of a follower whose read request is in flight ([patch](experiments/read-wake-suppression.patch)) | JSON `get` 90,200-93,400 against 94,900-108,000, at equal CPU |
+| A JSON generator without `http.Transport`'s goroutines (`1b269b2`) | 97,000-107,000 against 111,000 in a separate run. The replicas were the limit, at 12.8 of 15 cores |

@@ -32,7 +32,8 @@ meanwhile. Three alternating runs, in µs:
 A background goroutine keeps one spare segment: a released file under a new name, or else zeros written
 at 32 MiB/s. Sizes double from 1 MiB to 32 MiB, so an empty replica writes one block before it is ready
 and takes about 1 MiB. If no spare is ready, the batch extends the current file. That costs the
-"appending" latency above, but an append never waits for the background work.
+"appending" latency above, but an append never waits for the background work. While the mean batch is 512 KiB or
+more, spares are not filled at all ([single-operations.md](single-operations.md#large-puts-not-the-disk)).
 
 ## Torn tail or damage
 
