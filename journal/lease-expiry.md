@@ -19,6 +19,11 @@ One entry expires at most 512 leases, so that a mass expiry interleaves with oth
 due, the leader appends the next entry at once. 20,000 leases of one key each take 25 ms of apply time in
 total (`BenchmarkMassExpiry`), about 0.6 ms per entry. The constant is part of the log's meaning.
 
+That bound was not enough under the full `fleet` load, where entries follow each other within 0.1 ms and an expiry with its cache misses costs
+several times as much. All 20,000 expired back to back, and the read p99.9 of an 18 s run was 142 ms (2 GB, one core of steal). An entry now also
+expires at most one lease per 18 µs of log time since the previous entry. In three 13 s runs with 200 MB the read p99.9 was 10, 14 and 26 ms.
+The p99 of the expiry delay rose from 250 ms to 283-297 ms. The budget depends only on two log times, so it needs no state.
+
 ## Finding the due leases
 
 `go test -bench Renew ./internal/lease`, 60,000 leases renewed in random order every 3 s, three runs on a

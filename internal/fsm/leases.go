@@ -15,6 +15,10 @@ import (
 // log's meaning: replicas with different values would diverge.
 const MaxExpiriesPerEntry = 512
 
+// timePerExpiry spreads a mass expiry over log time, however frequent the entries are, so that it
+// takes about half of the apply loop. Like MaxExpiriesPerEntry, it must be the same on all replicas.
+const timePerExpiry = 18 * time.Microsecond
+
 func (m *Machine) applyLeaseGrant(request []byte) error {
 	id, ttlSeconds, err := wire.DecodeGrant(request)
 	switch {
@@ -102,13 +106,13 @@ func (m *Machine) dropDeletedKeys(attachedKeys []string) []string {
 	return slices.DeleteFunc(attachedKeys, m.isKeyDeleted)
 }
 
-func (m *Machine) expireLeases(logTime time.Duration) {
+func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 	if deadline, hasLeases := m.leases.GetEarliestDeadline(); !hasLeases || deadline > logTime {
 		return
 	}
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	for range MaxExpiriesPerEntry {
+	for range min(max(logTime/timePerExpiry-previousTime/timePerExpiry, 1), MaxExpiriesPerEntry) {
 		expired := m.leases.FindExpired(logTime)
 		if expired == nil {
 			return

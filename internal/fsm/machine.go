@@ -79,8 +79,8 @@ func (m *Machine) SetIdentity(clusterID, memberID uint64) {
 	m.executor.header.ClusterID, m.executor.header.MemberID = clusterID, memberID
 }
 
-// BeginEntry must be called for every entry, before its commands. It expires up
-// to MaxExpiriesPerEntry leases that are due at logTime.
+// BeginEntry must be called for every entry, before its commands. It expires leases that are
+// due at logTime: at least one, and at most one per timePerExpiry since the previous entry, up to MaxExpiriesPerEntry.
 func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	previous := m.GetLogTime()
 	if logTime < previous {
@@ -89,7 +89,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.executor.header.Term = term
 	m.logTime.Store(int64(logTime))
 	m.store.AdvanceTime(logTime - previous)
-	m.expireLeases(logTime)
+	m.expireLeases(previous, logTime)
 }
 
 // Apply executes a command. result is nil if no local client waits; no response is built then.

@@ -80,6 +80,10 @@ func TestMassExpiryIsBoundedPerEntry(t *testing.T) {
 		t.Fatalf("expiry deadline is %v, %v, expected one that has passed", deadline, hasLeases)
 	}
 	m.setLogTime(time.Second)
+	m.requireKeyCount(9)
+	m.setLogTime(time.Second + 4*timePerExpiry)
+	m.requireKeyCount(5)
+	m.setLogTime(time.Second + time.Millisecond)
 	m.requireKeyCount(0)
 	if actual := m.GetStore().GetRevision(); actual != 1+2*leaseCount {
 		t.Fatalf("revision is %d, expected %d: one per put and one per expiry", actual, 1+2*leaseCount)
