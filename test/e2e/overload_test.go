@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/test/cluster"
+)
+
+// While its followers are paused, a leader queues 32 MiB of writes and refuses the others.
+func TestRefusedWritesAreNotExecuted(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s"}})
+	leader := c.WaitForLeader()
+	client := leader.NewClient()
+	for _, follower := range c.ListReplicasExcept(leader) {
+		follower.Pause()
+	}
+	value, results := strings.Repeat("x", 1<<20), make([]error, 48)
+	var puts sync.WaitGroup
+	var hasRefusal atomic.Bool
+	for index := range results {
+		puts.Go(func() {
+			if _, results[index] = client.Put(t.Context(), fmt.Sprint(index), value); errors.Is(results[index], rpctypes.ErrTooManyRequests) {
+				hasRefusal.Store(true)
+			}
+		})
+	}
+	cluster.WaitUntil(t, "a put is refused", func() error {
+		if !hasRefusal.Load() {
+			return errors.New("no refusal yet")
+		}
+		return nil
+	})
+	for _, follower := range c.ListReplicasExcept(leader) {
+		follower.Resume()
+	}
+	puts.Wait()
+	// A write that was queued precedes this one in the log.
+	cluster.WaitUntil(t, "puts are accepted again", func() error {
+		_, err := client.Put(t.Context(), "last", value)
+		return err
+	})
+	for index, result := range results {
+		response, err := client.Get(t.Context(), fmt.Sprint(index), clientv3.WithCountOnly())
+		requireEtcdError(t, "get", err, nil)
+		if isStored := response.Count == 1; (isStored && errors.Is(result, rpctypes.ErrTooManyRequests)) || (!isStored && result == nil) {
+			t.Errorf("put %d returned %v, but its key count is %d", index, result, response.Count)
+		}
+	}
+}
