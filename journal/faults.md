@@ -28,7 +28,7 @@ runs all of them, and sees only what clients see. Its author had written none of
 | With three follower disks stalled, a 12 s lease expired after 0.6 s in which it could be renewed | The followers still answered heartbeats, so the leader advanced log time although no renewal could commit | Log time stays within half an election timeout of the committed entry's |
 | A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced. Rebuilding a replica with 1 GB, beside four others on one disk, took 21 s instead of 47 s (one run each, and the threading changed between them) |
 | Two scenarios with 1 MiB values crashed a replica, minutes after the peer sockets moved to the consensus thread | The goroutine that drains a backed-up queue could empty it between a write and its flush, and the flush indexed an empty buffer | The flush returns if the queue is empty |
-| After 49 minutes of random faults and a power loss on all replicas, the cluster waited for ever | A replica had lost its identity file. Its peers were still loading and reported the membership with which they had joined, so it adopted the ID of a removed member at its address. The unanimous election needed its real ID | A loading peer's membership is ignored, and a loaded one reports the committed membership, not the applied one. If the only peers that answer have missed the change, it can still happen |
+| After 49 minutes of random faults and a power loss on all replicas, the cluster waited for ever | A replica had lost its identity file. Its peers were still loading and reported the membership with which they had joined, so it adopted the ID of a removed member at its address. The unanimous election needed its real ID | Ignoring loading peers left the case in which all that answer have missed the change. The membership must now be [known to be current](cluster-identity.md#discovery) |
 
 The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
 workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
@@ -40,8 +40,27 @@ workload's clients resend renewals, and those were appended in time. The exit of
 - **A late expiry behind the proxy.** A 5 s lease lasted 9.4 s. The proxy's replica was cut off with a renewal in flight, the proxy
   repeated it elsewhere, and the first copy committed when the link returned. A proposal cannot be recalled, so this is now a
   documented limit. The checker allows proxied leases one more TTL, and is unchanged for the others.
-- **A saturated load generator.** One shard at scale 0.1 fell up to 18 s behind. It lost 184 leases, and reported six late expiries,
-  probably because its backlog hid the outages that it should have discounted. The recording clients of the same run lost none and saw none.
+- **A saturated load generator.** One shard at scale 0.1 fell up to 18 s behind. It lost 184 leases, and reported six late expiries.
+  The recording clients of the same run lost none and saw none. See the next section.
+
+## Leases that the generator lost
+
+The generator ran renewals and arrivals in one order of scheduled times, so a backlog of reads delayed every renewal by as much.
+For each lost lease it now reports when the next renewal was due and when it was sent. `leases_unrenewed` counts those that it did not send within the TTL.
+Both counts fail a test. Random faults with one shard, overloaded on purpose, on an 8-core VM:
+
+| Order | Run | Leases lost | Not renewed within the TTL |
+|---|---|---|---|
+| By scheduled time | 5 minutes at scale 0.2 | 3,130 | 3,130 |
+| | 12 minutes at scale 0.08, four clusters | 806; 3,629; 7; 42 | 806; 3,591; 7; 42 |
+| | 9 minutes at scale 0.1, four clusters | 126; 202; 96; 111 | 126; 202; 93; 111 |
+| **Timers before overdue arrivals** | 5 minutes at scale 0.2, the same seed | 0 | 0 |
+
+The three exceptions at scale 0.1 were renewed 9.7-9.9 s into a TTL of 10 s. The times of the other 38 were not kept; that generator was 76 s behind.
+The original runs kept no such record either, so their 184 and 2 losses are explained by reproduction only.
+
+**The six late expiries did not recur** in these runs. Reading the check found an error that could produce them: it discounted outages from the abandonment
+of a lease, although the TTL runs from the last renewal. These are at most 3 s apart, within the tolerance of 5 s, unless the generator lags. It now counts from the renewal.
 
 ## Long runs
 
@@ -54,6 +73,11 @@ All ran on 8-core VMs, with one cluster per read mode at once unless noted, and 
 | `65913d2` | 40 minutes, 705 faults | No violation. It failed all the same: the fleet lost two leases while its generator was 8 s behind, on a host that stole about 14% of the CPU |
 | `629298b` | 10 minutes, read-index, 1 GB of keys, scale 0.1, 64 faults | No violation, no lease lost |
 | `65913d2` | 6 minutes over TLS at scale 0.03, with the pacing thresholds lowered so that the loops were paced; then every scenario under the race detector | No violation, no race |
+| `f455ba1` | One hour: 981 faults, 109 million fleet requests, 1.6 million recorded reads and writes, 9.1 million deliveries | No violation, no lease lost |
+| `f455ba1` | 10 minutes, read-index, 1 GB of keys, one shard at scale 0.1, 67 faults | No violation, no lease lost |
+| `8691f56` | 40 minutes, 817 faults; before it, every scenario | No violation, no lease lost |
+| `f1e8f75` | 10 minutes, lease mode, 1 GB of keys, one shard at scale 0.1, 62 faults | No violation, no lease lost |
+| `cc8db30` | 8 minutes over TLS at scale 0.03, 207 faults; before it, every scenario | No violation, no lease lost |
 
 ## Failover
 
