@@ -95,6 +95,15 @@ one 8-core AMD EPYC VM, with a 1 s election timeout. The command is in [the manu
 The miss follows the host, not the read mode. Three more shutdown runs on `629298b` gave 104 in lease mode with 22% of the
 CPU stolen, 33 in read-index mode with 2%, and 28 in lease mode with 1%. After a kill, lease mode must outwait the followers' promises.
 
+`9a23e63` on two VMs, which lost 2-3% and 0.1% of their CPU:
+
+| Fault | Read-index | Lease |
+|---|---|---|
+| Shutdown | 30 (31); 23 (31) | 30 (44); 20 (23) |
+| Kill | 80 (174); 50 (54) | 1,109 (1,124); 1,081 (1,089) |
+| Freeze | 1,210 (1,230); 1,195 (1,296) | 1,175 (1,277); 1,133 (1,207) |
+| Cut-off | 1,248 (1,260); 1,242 (1,295) | 1,266 (1,301); 1,218 (1,300) |
+
 ## Mutations
 
 | Deliberate bug | Scenario | Result |
