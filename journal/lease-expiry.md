@@ -23,6 +23,8 @@ That bound was not enough under the full `fleet` load, where entries follow each
 several times as much. All 20,000 expired back to back, and the read p99.9 of an 18 s run was 142 ms (2 GB, one core of steal). An entry now also
 expires at most one lease per 18 µs of log time since the previous entry. In three 13 s runs with 200 MB the read p99.9 was 10, 14 and 26 ms.
 The p99 of the expiry delay rose from 250 ms to 283-297 ms. The budget depends only on two log times, so it needs no state.
+It changes the meaning of a log: the audit replayed one from the previous commit, and about 30 puts took other revisions. No format had been
+released, so the version stayed 1. After a release, a change to either constant needs a command that switches it on.
 
 ## Finding the due leases
 
