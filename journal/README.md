@@ -33,5 +33,6 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
+| | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.

@@ -193,6 +193,11 @@ func (h *harness) fillDisks(duration time.Duration, targets ...*cluster.Replica)
 	h.holdFault(duration, targets...)
 	for _, target := range targets {
 		h.disks[target].freeSpace()
+		// A replica prints its fatal error before it exits, and restoreCluster starts only those that have exited.
+		log := strings.TrimSpace(target.ReadLog())
+		if strings.HasPrefix(log[strings.LastIndexByte(log, '\n')+1:], "quorate: ") {
+			target.WaitForExit()
+		}
 	}
 	h.restoreCluster()
 }

@@ -1,0 +1,103 @@
+# The audit
+
+A model that wrote none of the product listed the promises, read the changes since `f455ba1`, recorded clients under random
+faults, and checked the records. No run showed a wrong answer, a lost acknowledged write or a lost live lease.
+One wrong answer was reproduced across two builds; see [findings](#findings).
+
+## Promises and their checks
+
+| Promise | Checked on every history | Not checked by these runs |
+|---|---|---|
+| Durability | `durability`, `value-history` | Writes that reached the device without a sync (simulator) |
+| Linearizability; no write twice | `linearizability`, `value-order`, `value-history` | |
+| Revisions; a transaction is one change | `revisions`, `range-model` | |
+| Watches | `watch-completeness`, `value-watch`, `idle-watch` | The memory bound of slow watchers |
+| No early expiry | `early-expiry`, `mass-expiry` | Wall-clock jumps (simulator) |
+| Abandoned leases expire; live ones survive | `late-expiry`, `live-leases`, the fleet's count | |
+| Locks and fencing | `lock-exclusion`, `fencing` | `quorate lock`'s signals |
+| Minority | `minority-refusal` | |
+| A refused write is not executed | `value-history` | |
+| Membership changes; the same command restarts any disk; no divergence | The faults themselves, and the replicas' state hashes | |
+| JSON and the proxy answer like gRPC | `value-bytes`, `json` | |
+
+Backup, restore, import, auth, quota, descriptor limits and third-party clients have only the tests that
+[guarantees](../docs/guarantees.md) names. No history was recorded with auth enabled. Performance targets were not audited.
+
+## What the fault suite could not see
+
+- It gives each replica two processors, so no thread is bound, and its load is far below the rates at which loops are paced.
+- It checks no large value and no JSON response.
+- Its raw watchers send a progress request every 200 ms. The response would carry an event whose delayed flush was lost.
+- It treats every error as an unknown outcome, also a refusal.
+- The simulator's `SendInBackground` is synchronous.
+
+`TestExtendedAudit` adds workloads for these to the random faults, with checkers that share no code with `test/fault/audit`.
+Each was tried on a deliberate bug, for 15 s or less without faults:
+
+| Deliberate bug | Violations |
+|---|---|
+| A write of the connection makes it skip later delayed flushes | 28 `idle-watch`; none from the suite's own checkers |
+| The last two bytes of a vectored value are swapped | 57 `value-bytes`; none from the suite's |
+| A partial vectored write queues the wrong remainder | 1 `value-bytes`; none from the suite's |
+| A range compare reads the history from R+1 | 4 `range-compare`; none from the suite's |
+| Revoking scattered keys deletes their neighbors in some leaves | 2 `range-model`; none from the suite's |
+| `Range` takes no read barrier | 29 `value-order`, and the suite's `linearizability` and `revisions` |
+
+`mass-expiry`, `value-watch`, `value-history` and `json` had no deliberate bug of their own.
+
+## Runs on `9a23e63`
+
+Each has five replicas with bound threads and a proxy on one machine, with clients on every endpoint. All passed.
+
+| Read mode | TLS | Seed | Minutes | Faults | Fleet requests | Recorded reads, writes | Values of 48 KiB or more compared | Idle events |
+|---|---|---|---|---|---|---|---|---|
+| read-index | no | 31 | 15 | 59 | 160 million | 185,000, 107,000 | 149,000 | 152,000 |
+| lease | no | 32 | 15 | 39 | 145 million | 176,000, 103,000 | 138,000 | 125,000 |
+| read-index | yes | 42 | 16 | 117 | 9.4 million | 183,000, 100,000 | 157,000 | 239,000 |
+| lease | yes | 41 | 16 | 122 | 9.4 million | 186,000, 105,000 | 162,000 | 232,000 |
+
+The first two offered 190,000 requests/s on 16 cores each, with the disk images on tmpfs:
+
+```sh
+taskset -c 0-15 go test ./test/fault -v -timeout 0 -extended -run Extended/read-index -duration 905s -seed 31 \
+  -replica-processors 3 -replica-cores 5-7/7-9/9-11/11-13/13-15 -proxy-processors 3 \
+  -serve-flags '--snapshot-log-size 64MiB --history-size 1GiB' -scale 0.1 -fleet-flags '--rate 5.5 --shards 5'
+```
+
+They served 170,000/s or more in 64% and 43% of their seconds; in most others a fault was active or the proxy was saturated.
+Lock acquisitions averaged 1,500/s and 500/s instead of 5,000/s, so the write rate was probably often below the 20,000/s that
+paces consensus. The other two ran at `-scale 0.03` on 8-core VMs. Every scenario of the fault suite also passed once with
+`-tls` and once without.
+
+Before the last change, these passed on `695755c`: 17 minutes in lease mode, 17 in read-index mode with TLS, 150 s and 90 s (TLS) at 190,000 requests/s,
+and every scenario with `-tls`.
+
+## Findings
+
+1. **`9a23e63` changes what an existing log means, and no format version changed.** One replica of the previous build expired 2,000
+   leases under puts and restarted on the new build. In two trials, 31 and 28 acknowledged puts came back with another
+   `mod_revision`; with one build on both sides, none did. It stays, because no format has been released. After a release, a
+   change to `timePerExpiry` or `MaxExpiriesPerEntry` needs a new WAL and peer version.
+2. **A saturated proxy blames its replica.** Its probe waits behind its own backlog. With a sixth of 190,000 requests/s and no
+   fault, it switched 22 times in a minute, and each switch failed the writes in flight. `GOMAXPROCS=3` did not prevent that: the two
+   long runs had 359 and 629 switches. The answers stayed right. The manual now says so; the behavior is unchanged.
+3. `docs/guarantees.md` omitted the cancellation of a watch by a revoked permission, and named no test for refusals or for
+   identity adoption. Both are corrected.
+
+## Failed runs
+
+| Failure | Cause | Action |
+|---|---|---|
+| `idle-watch` without faults: one event took over 1.5 s | It was on the proxy, during the switches of finding 2. The check stopped waiting, so delivery is not proven for that event | The limit is unchanged, but the check now keeps waiting. At 80,000 requests/s, with no switch, none of 70,000 events took 1 s. In the four long runs 36 took 1 to 6 s, all through the proxy, and all arrived |
+| The deliberate flush bug passed at first | Some later write carried the events after about 3 s, within the 30 s that partitions need | Without faults the limit is 1.5 s; with faults, delays from 1 s are logged |
+| A data race under `-race` | The audit printed its counters without their mutex. The replicas and the proxy reported none | Fixed |
+| "n4 is not running" after a full disk, under `-race` | The replica printed its fatal error, and had not yet exited when the harness looked for replicas to restart | `fillDisks` waits for that exit |
+
+## Changed tests
+
+No safety check under `test/fault`, `test/sim`, `test/e2e`, `test/watch`, `test/compat`, `internal/bench/fleet` or
+`internal/bench/report` became weaker since `f455ba1`. A lease that the generator lost still fails the suite. These became more tolerant:
+
+- The fleet's late-expiry check credits write outages since the last renewal, not only since the lease was abandoned. That is what the guarantee says.
+- The divergence and TLS reload tests wait for readiness instead of checking it once, so a brief outage passes.
+- Kubernetes' suite runs alone and on tmpfs.
