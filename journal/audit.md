@@ -69,6 +69,9 @@ Lock acquisitions averaged 1,500/s and 500/s instead of 5,000/s, so the write ra
 paces consensus. The other two ran at `-scale 0.03` on 8-core VMs. Every scenario of the fault suite also passed once with
 `-tls` and once without.
 
+The mass-expiry workload was added after those runs had begun. With it, 8 minutes in each read mode and 5.5 minutes at 50,000
+requests/s passed: 198 faults and 226,000 expired keys. So did 5.5 minutes under `-race`, with the seed of the full-disk failure below.
+
 Before the last change, these passed on `695755c`: 17 minutes in lease mode, 17 in read-index mode with TLS, 150 s and 90 s (TLS) at 190,000 requests/s,
 and every scenario with `-tls`.
 
