@@ -7,6 +7,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/clock"
 )
 
 // unchargedHeaderListBytes is the header list size up to which the stream limit alone bounds metadata.
@@ -76,6 +78,7 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 		return route{}, "", errHeaderListSize
 	}
 	var method, path, contentType string
+	var hasZeroTimeout bool
 	for index := range headers.entries {
 		entry := &headers.entries[index]
 		field := entry.field
@@ -92,7 +95,9 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 		case headerContentType:
 			contentType = field.value
 		case headerTimeout:
-			s.deadline = c.poller.now + entry.timeout
+			// poller.now may precede the request by the length of a pause. The deadline would then pass before
+			// the client's, and etcd's Go client repeats even a write after such a DeadlineExceeded.
+			s.deadline, hasZeroTimeout = clock.ReadMonotonic()+entry.timeout, entry.timeout == 0
 		case headerEncoding:
 			s.encoding = field.value
 		}
@@ -104,7 +109,7 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 		return route{}, "405", status.Errorf(codes.Internal, "rpc: :method is %q, expected POST", method)
 	case s.encoding != "" && s.encoding != "identity" && s.encoding != "gzip":
 		return route{}, "", status.Errorf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %q", s.encoding)
-	case s.deadline <= c.poller.now:
+	case hasZeroTimeout:
 		return route{}, "", errDeadlineExceeded
 	}
 	if headers.sizeBytes > unchargedHeaderListBytes {
