@@ -29,6 +29,7 @@ runs all of them, and sees only what clients see. Its author had written none of
 | A random run had no service for 14 s, and lost a live lease through the first bug | The quorum needed a follower that was saving a received snapshot. That save was paced, at 8 MiB/s or over 20 s, to protect WAL writes that were all waiting for it | It is not paced. Rebuilding a replica with 1 GB, beside four others on one disk, took 21 s instead of 47 s (one run each, and the threading changed between them) |
 | Two scenarios with 1 MiB values crashed a replica, minutes after the peer sockets moved to the consensus thread | The goroutine that drains a backed-up queue could empty it between a write and its flush, and the flush indexed an empty buffer | The flush returns if the queue is empty |
 | After 49 minutes of random faults and a power loss on all replicas, the cluster waited for ever | A replica had lost its identity file. Its peers were still loading and reported the membership with which they had joined, so it adopted the ID of a removed member at its address. The unanimous election needed its real ID | Ignoring loading peers left the case in which all that answer have missed the change. The membership must now be [known to be current](cluster-identity.md#discovery) |
+| One write in an hour was executed twice, 35 ms after a replica resumed from a 4 s pause | A poller samples the clock once per iteration. Paused in between, it gave a new request a deadline that had already passed, proposed the write and answered `DeadlineExceeded`. etcd's Go client repeats any call after that code while its own deadline lasts | The deadline counts from a clock reading after the request arrived. The history was not kept, so the cause was inferred; a test of 40 short pauses then repeated a write in three of four runs, and in none of 16 with the fix |
 
 The first came from reading `stampLogTime`, and the stalled-majority test passed until it checked the lease directly: the
 workload's clients resend renewals, and those were appended in time. The exit of a diverged replica had no test; it has one now.
@@ -78,6 +79,7 @@ All ran on 8-core VMs, with one cluster per read mode at once unless noted, and 
 | `8691f56` | 40 minutes, 817 faults; before it, every scenario | No violation, no lease lost |
 | `f1e8f75` | 10 minutes, lease mode, 1 GB of keys, one shard at scale 0.1, 62 faults | No violation, no lease lost |
 | `cc8db30` | 8 minutes over TLS at scale 0.03, 207 faults; before it, every scenario | No violation, no lease lost |
+| `cc8db30` | One hour: 921 faults, 107 million fleet requests | **One write executed twice** in lease mode: the deadline bug above. No lease lost. No hour has run since its fix |
 
 ## Failover
 

@@ -138,7 +138,7 @@ The retention now ends when the follower has caught up, or after ten election ti
 | After, scale 1 | 30 | 1 |
 | After, scale 1, link limited to 500 Mbit/s | 57 | 1 |
 
-## Soak
+## First soak
 
 One hour at scale 1 on set A: 1.23 billion requests at 340,900/s and 0.94 billion deliveries, with about 70 snapshots per replica and no violation.
 A first attempt was stopped after seven minutes to take a newer build. The build predates pinned threads and the changes to overload.
@@ -149,10 +149,37 @@ A first attempt was stopped after seven minutes to take a newer build. The build
 | Largest disk use, GiB | 4.72 | 4.79 | 4.81 | 4.84 | 4.86 | 4.91 |
 
 Memory stayed below the 5 GiB target, but **it was not flat**: it grew by 0.3 GiB. That matches the 500 rewrites/s, which leave 0.45 GiB of dead records an hour.
-The store cleans such slabs only once 10% of its bytes are dead, about 0.33 GiB here, so the growth should end shortly after the hour. No run was long enough to show that.
+That estimate was too high: most rewrites hit a few hot records. Dead records explain 0.17 GiB, which is the growth of the disk, and are now [cleaned steadily](store.md#flat-memory).
 
 A replica used 1.9-2.3 cores, which is 31 µs per request for all five, without the tunnel.
 
 **The objective was missed**, even with three times the echo p99 (2,180 ms) added. The p99s were just inside it: read 2,163, write 2,146, watch 2,073. The p99.9s were 3.5 s,
 0.15% of the requests were refused, dropped or failed, and 20 leases were lost. There were two elections. The errors were all of generators that left a replica after 2 s of silence, or of those leases.
 The first twelve minutes had no failure. After them the replicas' machines lost more CPU to their neighbors, with the tunnel already saturated; the floor was not measured again on this set.
+
+## Second soak
+
+`cc8db30`, on five other machines. Each ran a replica on five cores and one generator on three, whose only endpoint was that replica. The full load then fits,
+because only peer traffic crosses the tunnel. The cost is that clients have no network and no failover, and that `watch` latencies include the machines' clock offsets.
+
+```sh
+taskset -c 5-7 quorate-bench fleet --endpoints 127.0.0.1:2379 --process-count 5 --process-index $I --start-barrier soak --warmup 20s --duration 60m --shards 2
+```
+
+One follower's machine disappeared in minute 54, with its results; until minute 15 it had no failure. The others had no violation, error, refusal, lost lease or election.
+
+| Machine | Read p50 / p99 | Write p99 | `send_lag` p99 | Median of the seconds' read p99s | Steal, cores | Peak RSS per ten minutes, GiB |
+|---|---|---|---|---|---|---|
+| Leader | 6 / 67 | 43 | 54 | 29 | 0.18 | 4.24, 4.38, 4.50, 4.51, 4.56, 4.61 |
+| 2 | 7 / 30 | 27 | 12 | 20 | 0.34 | 4.21, 4.34, 4.46, 4.46, 4.49, 4.51 |
+| 3 | 8 / 9,830 | 5,276 | 9,830 | 24 | 0.81; 2-3 from minute 45 | 4.22, 4.30, 4.42, 4.46, 4.47, 4.54 |
+| 4 | 7 / 34 | 27 | 18 | 22 | 0.05 | 4.22, 4.36, 4.44, 4.46, 4.53, 4.59 |
+
+The third generator was 11 s behind and still lost no lease: its renewals had a p99 of 69 ms. An earlier build ran 22 minutes in the same way, with a read p99 of 21-91 ms and no failure.
+
+**Wrong guess: dead records were the only cause of the growth.** Disk use was level from minute 15, and the leader's store ended at 3,272 MiB, no more than the benchmark's steady size.
+RSS still grew by 0.3-0.4 GiB after minute 10, half of it or more by minute 30. The leader's heap goal was 3.9 GiB at the end, so the excess is memory that the runtime holds
+beyond its goal. Fragmentation around the 2 MiB slabs, and huge pages that refill released memory, are candidates; neither was tested.
+
+The echo between the machines had a p50 / p99 of 2.3 / 8.1 ms during the soak, at 1,000 requests/s. Just after the previous replicas were killed it had a p99 of 98-385 ms
+at 5,000 requests/s; that was not explained, and is not used as the floor. A local echo at one generator's rate had a p99 of 3-48 ms.
