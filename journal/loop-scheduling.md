@@ -77,3 +77,19 @@ the write p99 of each second was 20 to 60 ms. That alone put the write p99 of fi
 The rate now follows the writes that arrive during the save: 1.5 times their rate, at least 8 MiB/s, done within 60 s, and fast if there are none.
 In one run afterwards, with 0.3 core of steal, no second of the first 20 had a write p99 more than 6 ms above its read p99.
 The cost is a longer log to replay if a replica restarts within a minute or two of a bulk load.
+At full load, a follower that was killed 75 to 80 s after the load served again in 8.0, 12.5 and 16.2 s, and one killed directly after it in 14 to 21 s. The earlier
+pacing was measured only at `--rate 0.2` (6.8 and 7.6 s), so the share of this change is not known.
+
+## Over ten minutes
+
+With all of the above, three runs met the objective; [the manual](../docs/performance.md) has the figures. The median of each second's p99, by what happened in that second:
+
+| Second | Share of seconds | Read p99, ms | Lock p99, ms |
+|---|---|---|---|
+| Nothing special | 25-33% | 2.3-2.6 | 3.2-3.5 |
+| A snapshot is being saved | 44-57% | 2.3-2.5 | 3.1-3.3 |
+| A follower collects | 8-11% | 5.8-9.2 | 6.1-9.5 |
+| The leader collects | 3% | 8-15 | 9-17 |
+
+Snapshots no longer show. The collector is what separates the lock p99 of 5 to 6 ms from about 3.3 ms. The guess that
+its remaining stalls were too short to move a p99 was wrong.
