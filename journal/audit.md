@@ -3,6 +3,7 @@
 A model that wrote none of the product listed the promises, read the changes since `f455ba1`, recorded clients under random
 faults, and checked the records. No run showed a wrong answer, a lost acknowledged write or a lost live lease.
 One wrong answer was reproduced across two builds; see [findings](#findings).
+A later hour of random faults executed one write twice; see [the repeat after its fix](#repeat-on-a272114).
 
 ## Promises and their checks
 
@@ -104,3 +105,31 @@ No safety check under `test/fault`, `test/sim`, `test/e2e`, `test/watch`, `test/
 - The fleet's late-expiry check credits write outages since the last renewal, not only since the lease was abandoned. That is what the guarantee says.
 - The divergence and TLS reload tests wait for readiness instead of checking it once, so a brief outage passes.
 - Kubernetes' suite runs alone and on tmpfs.
+
+## Repeat on `a272114`
+
+Another model that wrote none of the product repeated the extended audit after `e6df72c`, which counts a call's deadline from its arrival.
+Each run had an 8-core VM, TLS and `-scale 0.03`. Both passed, with no lost lease. They are too short to show the absence of a bug that took an hour to appear.
+
+| Read mode | Seed | Minutes | Faults | Fleet requests | Recorded reads, writes | Values of 48 KiB or more compared | Idle events |
+|---|---|---|---|---|---|---|---|
+| read-index | 51 | 6 | 45 | 3.3 million | 62,000, 32,000 | 54,000 | 94,000 |
+| lease | 52 | 6 | 49 | 3.5 million | 70,000, 38,000 | 61,000 | 98,000 |
+
+`TestPauseLongerThanDeadlineExecutesNoWriteTwice` and three variants, which are not in the repository, tested the fix itself:
+
+| Variant | Runs that repeated a write, with the fix reverted | With the fix |
+|---|---|---|
+| The replica is paused | 6 of 6 | 0 of 6 |
+| The proxy is paused | 6 of 6 | 0 of 6 |
+| The replica behind a proxy is paused | 0 of 6 | 0 of 6 |
+| Both followers of three replicas are paused, and each attempt sends half of its remaining time as `grpc-timeout` | not run | **4 of 4** |
+
+- **The fix covers pauses, also in the proxy**, which uses the same server and forwards no deadline. The JSON gateway was only read:
+  its deadlines come from `context`, not from the poller's clock, and it repeats no call.
+- **A write can still be repeated if the server's deadline passes before the client's.** The server answers `DeadlineExceeded` for a write that it
+  has proposed, and etcd's Go client sends it again. The last variant simulates a client clock at half speed, and executed a put three times.
+  A real cause would be a client whose monotonic clock stops during host suspension, or is slewed; neither was tried.
+  A first version of that variant passed, because its fixed early deadline also kept the client from sending the repeat.
+- **`d7ceddc` makes the fleet's late-expiry check more tolerant, within the guarantee.** It also credits write outages between the last acknowledged
+  renewal and the abandonment. Without an outage the limit is unchanged. A lost lease still fails the suite, also if the generator was late.
