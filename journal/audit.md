@@ -133,3 +133,6 @@ Each run had an 8-core VM, TLS and `-scale 0.03`. Both passed, with no lost leas
   A first version of that variant passed, because its fixed early deadline also kept the client from sending the repeat.
 - **`d7ceddc` makes the fleet's late-expiry check more tolerant, within the guarantee.** It also credits write outages between the last acknowledged
   renewal and the abandonment. Without an outage the limit is unchanged. A lost lease still fails the suite, also if the generator was late.
+
+After this audit, the server stopped answering `DeadlineExceeded` for an executing unary call: it waits a second for the client's cancellation, and then
+answers `Unavailable`. `TestWriteIsNotRepeatedAfterServerDeadline` covers it. The fault suite ran on that change; the independent audit was not repeated.

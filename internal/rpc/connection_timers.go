@@ -92,13 +92,21 @@ func (c *connection) handleTimer(batch *Batch, now time.Duration) {
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = noDeadline
 		for s := range c.streams.iterateStreams() {
-			if s.deadline <= now {
-				c.abortStreamLocked(batch, s, errDeadlineExceeded)
+			deadline, err := s.deadline, errDeadlineExceeded
+			if s.isDispatched && deadline < noDeadline-cancellationDelay {
+				deadline, err = deadline+cancellationDelay, errCallTimedOut
+			}
+			if deadline <= now {
+				c.abortStreamLocked(batch, s, err)
 			} else {
-				c.earliestDeadline = min(c.earliestDeadline, s.deadline)
+				c.earliestDeadline = min(c.earliestDeadline, deadline)
 			}
 		}
 	}
 	c.scheduleFlushLocked(batch)
 	c.poller.scheduleTimer(c, c.getWakeTimeLocked())
 }
+
+// cancellationDelay is how long past its deadline a dispatched call waits for the client to cancel it, so
+// that the client reports its own DeadlineExceeded. If its clock is behind, it receives errCallTimedOut instead.
+const cancellationDelay = time.Second

@@ -19,6 +19,8 @@ var ErrTooManyCalls = status.Error(codes.ResourceExhausted, "rpc: call was not s
 var (
 	errCanceled         = status.Error(codes.Canceled, "context canceled")
 	errDeadlineExceeded = status.Error(codes.DeadlineExceeded, "context deadline exceeded")
+	// errCallTimedOut ends a call that may still take effect. etcd's Go client would repeat even a write after DeadlineExceeded.
+	errCallTimedOut     = status.Error(codes.Unavailable, "etcdserver: request timed out")
 	errShuttingDown     = status.Error(codes.Unavailable, "rpc: server is shutting down")
 	errResponseDropped  = status.Error(codes.Unavailable, "rpc: call was executed, but its response was dropped: too many responses are unread")
 	errInputBudget      = status.Error(codes.ResourceExhausted, "rpc: call was not executed: too many bytes of incomplete requests")

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -54,5 +56,44 @@ func TestRefusedWritesAreNotExecuted(t *testing.T) {
 		if isStored := response.Count == 1; (isStored && errors.Is(result, rpctypes.ErrTooManyRequests)) || (!isStored && result == nil) {
 			t.Errorf("put %d returned %v, but its key count is %d", index, result, response.Count)
 		}
+	}
+}
+
+// slowClockContext reports half of its remaining time, so the server's deadline passes before the client's.
+type slowClockContext struct {
+	context.Context //nolint:containedctx // It is itself a context.
+}
+
+func (c slowClockContext) Deadline() (time.Time, bool) {
+	deadline, hasDeadline := c.Context.Deadline()
+	return deadline.Add(-time.Until(deadline) / 2), hasDeadline
+}
+
+func TestWriteIsNotRepeatedAfterServerDeadline(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s"}})
+	leader := c.WaitForLeader()
+	client := leader.NewClient()
+	_, err := client.Put(t.Context(), "key", "first")
+	requireEtcdError(t, "first put", err, nil)
+	for _, follower := range c.ListReplicasExcept(leader) {
+		follower.Pause()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err = client.Put(slowClockContext{ctx}, "key", "second"); err == nil {
+		t.Fatal("a put succeeded without a majority")
+	}
+	for _, follower := range c.ListReplicasExcept(leader) {
+		follower.Resume()
+	}
+	cluster.WaitUntil(t, "puts are accepted again", func() error {
+		_, err := client.Put(t.Context(), "last", "")
+		return err
+	})
+	response, err := client.Get(t.Context(), "key")
+	requireEtcdError(t, "get", err, nil)
+	if version := response.Kvs[0].Version; version > 2 {
+		t.Fatalf("version after two puts is %d", version)
 	}
 }
