@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -57,11 +56,7 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 }
 
 func getToken(info rpc.CallInfo) string {
-	token := info.GetMetadata(rpctypes.TokenFieldNameGRPC)
-	if token == "" {
-		token = info.GetMetadata(rpctypes.TokenFieldNameSwagger)
-	}
-	return strings.TrimPrefix(token, "Bearer ")
+	return auth.SelectToken(info.GetMetadata(rpctypes.TokenFieldNameGRPC), info.GetMetadata(rpctypes.TokenFieldNameSwagger))
 }
 
 // authorizeRead returns etcd's error unless identity may read the range now.

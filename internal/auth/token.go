@@ -1,10 +1,12 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +41,11 @@ func (s *State) computeSignature(content []byte) []byte {
 	signer := hmac.New(sha256.New, s.SigningKey)
 	signer.Write(content)
 	return signer.Sum(nil)
+}
+
+// SelectToken returns a call's token, given the values of its token and authorization metadata.
+func SelectToken(token, authorization string) string {
+	return strings.TrimPrefix(cmp.Or(token, authorization), "Bearer ")
 }
 
 // decodeToken returns zero values if token is malformed.

@@ -53,6 +53,7 @@ func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
 func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
+	// slices.Chunk would make every caller's keyHashes escape to the heap.
 	for start := 0; start < len(keyHashes); start += prefetchLength {
 		current.prefetchHashes(keyHashes[start:min(start+prefetchLength, len(keyHashes))])
 	}

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"cmp"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,7 +21,7 @@ type identity struct {
 
 func (u *upstream) getIdentity(info rpc.CallInfo) identity {
 	caller := identity{token: info.GetMetadata(rpctypes.TokenFieldNameGRPC), authorization: info.GetMetadata(rpctypes.TokenFieldNameSwagger)}
-	token := strings.TrimPrefix(cmp.Or(caller.token, caller.authorization), "Bearer ")
+	token := auth.SelectToken(caller.token, caller.authorization)
 	caller.isExpired = auth.IsTokenExpired(token, time.Duration(u.logTime.Load()))
 	return caller
 }
