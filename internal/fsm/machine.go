@@ -21,6 +21,12 @@ import (
 	"quorate/internal/wire"
 )
 
+// The cost of replaying a command, each operation of a transaction, and its bytes (journal/restart.md).
+const (
+	operationTime      = time.Microsecond
+	bytesPerNanosecond = 2
+)
+
 // Result is the outcome of a command.
 type Result struct {
 	// Response is the encoded etcd response. It is valid until the next Apply.
@@ -44,6 +50,9 @@ type Machine struct {
 	leaseMutex   sync.Mutex
 	leases       *lease.Table
 	expiredCount atomic.Uint64
+
+	// replayTime is the estimate that GetReplayTime returns.
+	replayTime time.Duration
 
 	// Scratch space of the command being applied.
 	executor executor
@@ -74,6 +83,9 @@ func (m *Machine) GetLogTime() time.Duration {
 	return time.Duration(m.logTime.Load())
 }
 
+// GetReplayTime estimates the time that a restart would take to replay all commands that were passed to Apply.
+func (m *Machine) GetReplayTime() time.Duration { return m.replayTime }
+
 // SetIdentity sets the IDs that response headers carry.
 func (m *Machine) SetIdentity(clusterID, memberID uint64) {
 	m.executor.header.ClusterID, m.executor.header.MemberID = clusterID, memberID
@@ -99,6 +111,7 @@ func (m *Machine) Apply(command []byte, result *Result) {
 	m.leaseMutex.Lock()
 	err := m.executeCommand(command)
 	m.leaseMutex.Unlock()
+	m.replayTime += time.Duration(1+m.executor.operationCount)*operationTime + time.Duration(len(command)/bytesPerNanosecond)
 	if result == nil {
 		return
 	}

@@ -59,8 +59,6 @@ type slabSet struct {
 	open    [streamCount]*slab
 	// usedBytes and deadBytes are sums over the slabs that are not retired.
 	usedBytes, deadBytes int64
-	// writtenBytes is the size of all records that were ever allocated.
-	writtenBytes int64
 }
 
 // getRecord returns a slice that starts with the record at ref.
@@ -114,7 +112,6 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 	target.recordCount++
 	target.lastSequence = max(target.lastSequence, sequence)
 	s.slabs.usedBytes += int64(size)
-	s.slabs.writtenBytes += int64(size)
 	return ref, target.data[offset:target.usedBytes]
 }
 

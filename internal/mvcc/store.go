@@ -72,8 +72,8 @@ type state struct {
 	committedEndSequence atomic.Uint64
 	revision             atomic.Int64
 
-	_                                                               cacheline.Padding
-	liveBytes, historyBytes, allocatedBytes, writtenBytes, keyCount atomic.Int64
+	_                                                 cacheline.Padding
+	liveBytes, historyBytes, allocatedBytes, keyCount atomic.Int64
 
 	// Only the writer accesses the remaining fields.
 	totals totals
@@ -141,7 +141,6 @@ func (s *Store) getCommittedState() *state {
 func (s *state) publishSizes() {
 	s.liveBytes.Store(s.totals.liveBytes)
 	s.keyCount.Store(s.totals.keyCount)
-	s.writtenBytes.Store(s.slabs.writtenBytes + int64(s.history.nextSequence)*eventBytes)
 	s.historyBytes.Store(s.history.totalBytes - s.history.compactedBytes)
 }
 
@@ -202,6 +201,3 @@ func (s *Store) GetSizes() Sizes {
 		KeyCount:       current.keyCount.Load(),
 	}
 }
-
-// GetWrittenBytes returns a running total of the records and events that were written, and so need a snapshot. Restore resets it.
-func (s *Store) GetWrittenBytes() int64 { return s.state.Load().writtenBytes.Load() }

@@ -31,6 +31,8 @@ type applyStage struct {
 	checkpoints      []checkpoint
 	// snapshotLogBytes is the appended size of the WAL at which the next snapshot is due.
 	snapshotLogBytes int64
+	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
+	minSnapshotIndex uint64
 	compaction       compactionWaiter
 	// laterEntries follow the entry that is being applied. The next prefetchedCount commands have been prefetched.
 	laterEntries    []raft.Entry
@@ -196,6 +198,7 @@ func (r *Replica) publishApplied() {
 		deadline = noDeadline
 	}
 	r.expiryDeadline.Store(int64(deadline))
+	r.snapshotting.replayTime.Store(int64(r.machine.GetReplayTime()))
 	r.appliedIndex.Store(r.apply.position.Index)
 	r.apply.reads = r.completeAppliedReads(r.apply.reads)
 	r.notifySubscribers()

@@ -127,6 +127,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 			return fmt.Errorf("update witness: %w", err)
 		}
 	}
+	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
 	r.apply.scheduleSnapshot(config, 0, r.incarnation)
 	r.signalStage(StageConsensus)
 	return nil

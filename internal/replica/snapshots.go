@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/clock"
 	"quorate/internal/fsm"
@@ -40,7 +41,11 @@ type snapshotStage struct {
 	isSaving atomic.Bool
 	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
 	cancelSave atomic.Pointer[context.CancelFunc]
+	// replayTime is the apply stage's latest result of fsm.Machine.GetReplayTime.
+	replayTime atomic.Int64
 }
+
+func (s *snapshotStage) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
 
 // scheduleSnapshot adds up to 25%, different for each replica, so that they do not write at the same time.
 func (a *applyStage) scheduleSnapshot(config *Config, appendedBytes int64, incarnation raft.Incarnation) {
@@ -54,7 +59,7 @@ func (r *Replica) startSnapshotIfDue() {
 	if r.machine.GetStore().HasPendingDeletion() {
 		dueBytes += r.config.SnapshotLogBytes / 2
 	}
-	if appendedBytes >= dueBytes && r.apply.position.Index > 0 && r.snapshotting.isSaving.CompareAndSwap(false, true) {
+	if appendedBytes >= dueBytes && r.apply.position.Index >= r.apply.minSnapshotIndex && r.snapshotting.isSaving.CompareAndSwap(false, true) {
 		r.apply.scheduleSnapshot(&r.config, appendedBytes, r.incarnation)
 		r.enqueueSnapshotTask(snapshotTask{state: r.captureState()})
 	}
@@ -97,7 +102,7 @@ func (r *Replica) stepSnapshot() error {
 		return nil
 	}
 	startTime := clock.ReadMonotonic()
-	if err := r.snapshots.SaveDraft(ctx, unsaved, r.machine.GetStore().GetWrittenBytes); err != nil {
+	if err := r.snapshots.SaveDraft(ctx, unsaved, r.snapshotting.getReplayTime); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}

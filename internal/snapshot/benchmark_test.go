@@ -81,11 +81,11 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 				testutil.RequireNoError(b, err)
 				workers.Go(func() {
 					for ctx.Err() == nil {
-						var getWrittenBytes func() int64
+						var getReplayTime func() time.Duration
 						if load.mebibytesPerSecond > 0 {
-							getWrittenBytes = getNoWrites
+							getReplayTime = getConstantReplayTime
 						}
-						if err := store.SaveDraft(ctx, NewDraft(makeLargeSnapshot(32<<20)), getWrittenBytes); ctx.Err() == nil && err != nil {
+						if err := store.SaveDraft(ctx, NewDraft(makeLargeSnapshot(32<<20)), getReplayTime); ctx.Err() == nil && err != nil {
 							b.Error(err)
 						}
 					}

@@ -2,72 +2,66 @@ package snapshot
 
 import (
 	"context"
+	"time"
 
 	"quorate/internal/vfs"
 )
 
 const (
-	// maxBackgroundSeconds bounds a save during which little is written.
-	maxBackgroundSeconds = 60
-	// While it is behind the writes, a save runs at the rate that finishes it in maxCatchUpSeconds, and its
-	// data beyond toleratedBacklogBytes in backlogSeconds. That bounds the log to replay at a restart.
-	maxCatchUpSeconds     = 20
-	toleratedBacklogBytes = 256 << 20
-	backlogSeconds        = 3
-	// maxLagBytes bounds the fast writes that follow the end of a bulk load.
-	maxLagBytes       = 128 << 20
-	unpacedWriteBytes = 1 << 20
+	// maxReplayGrowth is the replay time that the log may gain during one save. A restart
+	// replays the log since the saved snapshot's capture, so this bounds its duration.
+	maxReplayGrowth = 750 * time.Millisecond
+	// maxBackgroundSeconds bounds a save during which the log hardly grows.
+	maxBackgroundSeconds = 30
+	// Small writes protect the WAL's latency, but cannot keep up with a bulk
+	// load. A save that is more than maxSmallWriteLagBytes behind uses large ones.
+	maxSmallWriteLagBytes = 4 << 20
+	largeWriteBytes       = 1 << 20
+	// removalCostBytes is the write that costs the disk as much as the removal of one file.
+	removalCostBytes = 128 << 10
 )
 
-// writeSpeed is a rate of writes and their size.
-type writeSpeed struct {
-	pacer      *vfs.Pacer
-	writeBytes int
-}
-
-// saveSchedule keeps a save half again as fast as the current writes to the store, and otherwise slow. A fast
-// save delays the WAL's syncs, which is acceptable during a bulk load but not for the traffic that follows it.
-// Without writes there is nothing to delay.
+// saveSchedule advances a save in proportion to the log's replay time, and at least at a background rate.
+// A fast save delays the WAL's syncs. That is acceptable during a bulk load, but not for the
+// traffic that follows it, so the rate depends on the current load and not on the save's size.
 type saveSchedule struct {
-	background, catchUp writeSpeed
-	getWrittenBytes     func() int64
-	writtenBytes        int64
-	lagBytes            int64
+	background *vfs.Pacer
+	// getReplayTime is nil if the save is not paced.
+	getReplayTime   func() time.Duration
+	startReplayTime time.Duration
+	// totalBytes and completedBytes include the cost of removals.
+	totalBytes, completedBytes int64
 }
 
-// newSchedule returns the schedule for saving newBytes. A nil getWrittenBytes means no pacing.
-func (s *Store) newSchedule(newBytes int, getWrittenBytes func() int64) *saveSchedule {
-	if getWrittenBytes == nil {
-		unpaced := writeSpeed{vfs.NewPacer(s.fileSystem, 0), unpacedWriteBytes}
-		return &saveSchedule{background: unpaced, catchUp: unpaced, getWrittenBytes: func() int64 { return 0 }}
+func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration) *saveSchedule {
+	if getReplayTime == nil {
+		return &saveSchedule{}
 	}
-	catchUp := writeSpeed{vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, computeCatchUpRate(newBytes))), vfs.PacedWriteBytes}
-	// Small writes protect the WAL's latency, but cannot keep up with a bulk load.
-	if newBytes > 2*toleratedBacklogBytes {
-		catchUp.writeBytes = unpacedWriteBytes
+	return &saveSchedule{
+		background:    vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
+		getReplayTime: getReplayTime, startReplayTime: getReplayTime(), totalBytes: totalBytes,
 	}
-	background := writeSpeed{vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, int64(newBytes/maxBackgroundSeconds))), vfs.PacedWriteBytes}
-	return &saveSchedule{background: background, catchUp: catchUp, getWrittenBytes: getWrittenBytes, writtenBytes: getWrittenBytes()}
 }
 
-func computeCatchUpRate(newBytes int) (bytesPerSecond int64) {
-	return int64(max(newBytes/maxCatchUpSeconds, (newBytes-toleratedBacklogBytes)/backlogSeconds))
+// getLagBytes returns the work that is due and not completed. It is negative if the save is ahead.
+func (s *saveSchedule) getLagBytes() int64 {
+	dueShare := float64(s.getReplayTime()-s.startReplayTime) / float64(maxReplayGrowth)
+	return int64(dueShare*float64(s.totalBytes)) - s.completedBytes
 }
 
-// selectSpeed returns the speed for the next blob, which has blobBytes.
-func (s *saveSchedule) selectSpeed(blobBytes int) writeSpeed {
-	writtenBytes := s.getWrittenBytes()
-	s.lagBytes = min(max(s.lagBytes+(writtenBytes-s.writtenBytes)*3/2-int64(blobBytes), 0), maxLagBytes)
-	isIdle := writtenBytes == s.writtenBytes
-	s.writtenBytes = writtenBytes
-	if s.lagBytes > 0 || isIdle {
-		return s.catchUp
+// selectWriteBytes returns the size limit of the next write.
+func (s *saveSchedule) selectWriteBytes() int {
+	if s.getReplayTime == nil || s.getLagBytes() > maxSmallWriteLagBytes {
+		return largeWriteBytes
 	}
-	return s.background
+	return vfs.PacedWriteBytes
 }
 
-// waitForRemoval paces the removal of one file.
-func (s *saveSchedule) waitForRemoval(ctx context.Context) error {
-	const removalCostBytes = 128 << 10
-	return s.selectSpeed(removalCostBytes).pacer.WaitForBudget(ctx, removalCostBytes)
+// waitForBudget blocks until byteCount more bytes may be written, and returns ctx's error if it ended.
+func (s *saveSchedule) waitForBudget(ctx context.Context, byteCount int) error {
+	s.completedBytes += int64(byteCount)
+	if s.getReplayTime == nil || s.getLagBytes() >= 0 {
+		return ctx.Err()
+	}
+	return s.background.WaitForBudget(ctx, byteCount)
 }

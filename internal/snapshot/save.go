@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,11 +36,11 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot) error {
 }
 
 // SaveDraft durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
-// If getWrittenBytes, the running total of new state, is not nil, it paces its I/O so that the WAL's syncs stay fast.
+// If getReplayTime, the running total of the log's replay time, is not nil, it paces its I/O so that the WAL's syncs stay fast.
 // After an error, the store holds
 // the old or the new snapshot; after the end of ctx, another call resumes the draft. A snapshot
 // below the saved index is ignored, because the log that follows it may have been released.
-func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getWrittenBytes func() int64) error {
+func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func() time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if draft.GetIndex() < s.savedIndex {
@@ -65,13 +66,13 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getWrittenBytes fun
 		newIndexes, newBytes, maxBlobBytes = append(newIndexes, index), newBytes+len(blob), max(maxBlobBytes, len(blob))
 	}
 
-	schedule := s.newSchedule(newBytes, getWrittenBytes)
-	buffer := vfs.AllocateBlocks(min(schedule.catchUp.writeBytes, maxBlobBytes))
+	obsoleteCount := max(len(s.savedChunks)+len(newIndexes)-len(blobs), 0)
+	schedule := s.newSchedule(int64(newBytes+obsoleteCount*removalCostBytes), getReplayTime)
+	buffer := vfs.AllocateBlocks(min(largeWriteBytes, maxBlobBytes))
 	for writtenCount, index := range newIndexes {
 		blob := &manifest.Blobs[index]
 		blob.Checksum = xxh3.Hash(blobs[index])
-		speed := schedule.selectSpeed(len(blobs[index]))
-		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer[:min(len(buffer), speed.writeBytes)], speed.pacer)
+		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, schedule)
 		if err == nil {
 			blobs[index] = nil
 			continue
@@ -107,17 +108,17 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getWrittenBytes fun
 }
 
 // writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.
-func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffer []byte, pacer *vfs.Pacer) (err error) {
+func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffer []byte, schedule *saveSchedule) (err error) {
 	file, err := s.fileSystem.CreateFile(s.getBlobPath(fileNumber))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	for offset := 0; offset < len(content); offset += len(buffer) {
-		byteCount := copy(buffer, content[offset:])
+	for offset, byteCount := 0, 0; offset < len(content); offset += byteCount {
+		byteCount = copy(buffer[:min(len(buffer), schedule.selectWriteBytes())], content[offset:])
 		blocks := buffer[:vfs.RoundUpToBlock(byteCount)]
 		clear(blocks[byteCount:])
-		if err := pacer.WaitForBudget(ctx, len(blocks)); err != nil {
+		if err := schedule.waitForBudget(ctx, len(blocks)); err != nil {
 			return err
 		}
 		if _, err := file.WriteAt(blocks, int64(offset)); err != nil {
@@ -134,7 +135,7 @@ func (s *Store) removeBlobs(ctx context.Context, schedule *saveSchedule, isObsol
 		if fileNumber := parseFileNumber(name); fileNumber == 0 || !isObsolete(fileNumber) {
 			continue
 		}
-		if schedule.waitForRemoval(ctx) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
+		if schedule.waitForBudget(ctx, removalCostBytes) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
 			return
 		}
 	}

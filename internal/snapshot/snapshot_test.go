@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"quorate/internal/raft"
 	"quorate/internal/testutil"
@@ -20,7 +21,7 @@ import (
 
 const testDirectory = "/data/snapshot"
 
-func getNoWrites() int64 { return 0 }
+func getConstantReplayTime() time.Duration { return 0 }
 
 func makeChunk(random *rand.Rand, byteCount int) []byte {
 	chunk := make([]byte, byteCount)
@@ -87,7 +88,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 			next := makeSnapshot(random, index, random.IntN(10000), random.IntN(2))
 			chunks = append(slices.Clone(chunks[random.IntN(len(chunks)+1):]), next.Image.Chunks...)
 			next.Image.Chunks, candidates = chunks, append(candidates, next)
-			if err := store.SaveDraft(t.Context(), NewDraft(next), getNoWrites); err == nil {
+			if err := store.SaveDraft(t.Context(), NewDraft(next), getConstantReplayTime); err == nil {
 				candidates = []*Snapshot{next}
 			} else if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
@@ -167,7 +168,7 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 		}
 		return nil
 	})
-	if err := store.SaveDraft(ctx, draft, getNoWrites); !errors.Is(err, context.Canceled) {
+	if err := store.SaveDraft(ctx, draft, getConstantReplayTime); !errors.Is(err, context.Canceled) {
 		t.Fatalf("SaveDraft returned %v, expected %v", err, context.Canceled)
 	}
 	runtime.GC()
@@ -176,7 +177,7 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 			t.Fatalf("chunk %d is alive: %t, expected %t", index, isAlive, expected)
 		}
 	}
-	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, getNoWrites))
+	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, getConstantReplayTime))
 	memory.Crash()
 	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), newSnapshot()) {
 		t.Fatal("resumed snapshot differs after loading")
@@ -269,31 +270,42 @@ func TestReadDoesNotAllocateDeclaredLengths(t *testing.T) {
 	}
 }
 
-func TestPacedRateBoundsSaveTime(t *testing.T) {
-	for newBytes, expectedSeconds := range map[int]int64{200 << 20: maxCatchUpSeconds, 512 << 20: 6, 2 << 30: 3} {
-		if seconds := int64(newBytes) / computeCatchUpRate(newBytes); seconds != expectedSeconds {
-			t.Errorf("saving %d bytes takes %d s, expected %d s", newBytes, seconds, expectedSeconds)
+func TestScheduleFollowsReplayTime(t *testing.T) {
+	const totalBytes = 1 << 30
+	replayTime := time.Hour
+	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(totalBytes, func() time.Duration { return replayTime })
+	for _, phase := range []struct {
+		addedReplayTime    time.Duration
+		expectedWriteBytes int
+		expectedDueBytes   int64
+	}{
+		{0, vfs.PacedWriteBytes, 0},
+		{maxReplayGrowth / 2, largeWriteBytes, totalBytes / 2},
+		{0, vfs.PacedWriteBytes, totalBytes / 2},
+		{maxReplayGrowth / 2, largeWriteBytes, totalBytes},
+	} {
+		replayTime += phase.addedReplayTime
+		if writeBytes := schedule.selectWriteBytes(); writeBytes != phase.expectedWriteBytes {
+			t.Errorf("at replay time %v, writeBytes is %d, expected %d", replayTime, writeBytes, phase.expectedWriteBytes)
+		}
+		// Work that is due must not consult the background pacer.
+		schedule.background = nil
+		for schedule.getLagBytes() > 0 {
+			testutil.RequireNoError(t, schedule.waitForBudget(t.Context(), schedule.selectWriteBytes()))
+		}
+		if schedule.completedBytes != phase.expectedDueBytes {
+			t.Errorf("at replay time %v, completedBytes is %d, expected %d", replayTime, schedule.completedBytes, phase.expectedDueBytes)
 		}
 	}
 }
 
-func TestScheduleIsFastOnlyWhileBehindTheWrites(t *testing.T) {
-	const blobBytes = 2 << 20
-	var writtenBytes int64
-	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(1<<30, func() int64 { return writtenBytes })
-	for _, phase := range []struct {
-		writtenBytesPerBlob int64
-		expectedFastCount   int
-	}{{blobBytes / 2, 0}, {2 * blobBytes, 100}, {1, maxLagBytes / blobBytes}, {0, 100}} {
-		fastCount := 0
-		for range 100 {
-			writtenBytes += phase.writtenBytesPerBlob
-			if schedule.selectSpeed(blobBytes) == schedule.catchUp {
-				fastCount++
-			}
-		}
-		if fastCount != phase.expectedFastCount {
-			t.Errorf("with %d bytes written per blob, %d of 100 blobs are fast, expected %d", phase.writtenBytesPerBlob, fastCount, phase.expectedFastCount)
-		}
+func TestScheduleWaitsWhileAheadOfReplayTime(t *testing.T) {
+	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(1<<20, getConstantReplayTime)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	// The first write uses the budget of a minute.
+	_ = schedule.waitForBudget(ctx, 60*defaultBytesPerSecond)
+	if err := schedule.waitForBudget(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("waitForBudget returned %v, expected %v", err, context.DeadlineExceeded)
 	}
 }
