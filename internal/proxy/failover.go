@@ -17,6 +17,12 @@ const (
 	// switchDelay lets the current replica answer after another one has. When an
 	// election ends, all of them answer at about the same time, and no proxy should move.
 	switchDelay = 100 * time.Millisecond
+	// switchDelay counts only consecutive samples in which the current connection has no backlog: fewer than minBacklogBytes
+	// were transferred or are unread. Behind a backlog, a late probe says nothing about the replica.
+	sampleInterval  = 10 * time.Millisecond
+	minBacklogBytes = 4 << 10
+	// maxBacklogWait ends the wait for a replica that passes no barrier but keeps sending, such as a backup.
+	maxBacklogWait = 4 * time.Second
 	// candidateDelay separates the first two connection attempts. It doubles up to maxCandidateDelay.
 	candidateDelay    = 200 * time.Millisecond
 	maxCandidateDelay = time.Second
@@ -98,7 +104,7 @@ func (k *linkKeeper) monitorLink(ctx context.Context) {
 				k.startSearch(ctx, current.endpointIndex)
 			}
 		case candidate := <-k.candidates:
-			k.considerCandidate(candidate, probeResults)
+			k.considerCandidate(ctx, candidate, probeResults)
 		case <-current.conn.Done():
 			k.options.Logger.Warn("connection to the replica ended", "endpoint", k.options.Endpoints[current.endpointIndex])
 			k.current = nil
@@ -119,7 +125,7 @@ func (k *linkKeeper) setSuspect(ctx context.Context, isSuspect bool) {
 	}
 }
 
-func (k *linkKeeper) considerCandidate(candidate *link, probeResults chan error) {
+func (k *linkKeeper) considerCandidate(ctx context.Context, candidate *link, probeResults chan error) {
 	if candidate == nil {
 		k.stopSearch()
 		return
@@ -129,16 +135,38 @@ func (k *linkKeeper) considerCandidate(candidate *link, probeResults chan error)
 		k.switchLink(candidate, nil)
 		return
 	}
-	select {
-	case err := <-probeResults:
-		if err == nil {
-			probeResults <- nil
-			candidate.releaseReference()
-			return
-		}
-	case <-time.After(switchDelay):
+	// Without new calls the backlog ends, also on a cut-off replica that still serves serializable reads.
+	k.upstream.pauseCalls()
+	if !waitForProbe(ctx, k.current.conn, probeResults) {
+		k.switchLink(candidate, k.current)
+		return
 	}
-	k.switchLink(candidate, k.current)
+	probeResults <- nil
+	candidate.releaseReference()
+	k.upstream.resumeCalls(k.current)
+}
+
+// waitForProbe reports whether the pending probe succeeds before conn has been without a backlog for switchDelay.
+// It counts samples instead of reading a clock, so time in which this process did not run is not charged to the replica.
+func waitForProbe(ctx context.Context, conn *rpc.ClientConn, probeResults <-chan error) bool {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	previousBytes, _ := conn.GetSocketCounters()
+	for idleTime, totalTime := time.Duration(0), time.Duration(0); idleTime < switchDelay && totalTime < maxBacklogWait; totalTime += sampleInterval {
+		select {
+		case err := <-probeResults:
+			return err == nil
+		case <-ticker.C:
+		case <-ctx.Done():
+			return false
+		}
+		transferredBytes, unreadBytes := conn.GetSocketCounters()
+		if idleTime += sampleInterval; transferredBytes-previousBytes+unreadBytes >= minBacklogBytes {
+			idleTime = 0
+		}
+		previousBytes = transferredBytes
+	}
+	return false
 }
 
 // switchLink makes next the current link, and ends the calls of failed, which may be nil.
@@ -244,6 +272,7 @@ func (p *Proxy) connectReplica(ctx context.Context, endpointIndex int) *link {
 		StreamWindowBytes: streamWindowBytes,
 		KeepaliveInterval: keepaliveInterval,
 		KeepaliveTimeout:  keepaliveTimeout,
+		HasReadPriority:   true,
 	})
 	if err == nil {
 		l := &link{conn: conn, endpointIndex: endpointIndex}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -22,6 +23,10 @@ const (
 	maxCachedMethods = 1024
 	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
 	maxMetadataBytes = 32 << 10
+	// maxForwardedCalls and maxForwardedBytes bound the unanswered unary calls and their requests. They stay far below
+	// the limits of the upstream connection, which probes, renewals and watches need too.
+	maxForwardedCalls = 16384
+	maxForwardedBytes = 32 << 20
 )
 
 var errMetadataSize = status.Errorf(codes.ResourceExhausted, "quorate proxy: metadata exceeds %d bytes", maxMetadataBytes)
@@ -72,6 +77,26 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo) (*rpc.Method, er
 	return method, nil
 }
 
+// callBudget counts the forwarded calls that have not been answered.
+type callBudget struct {
+	callCount, requestBytes atomic.Int64
+}
+
+// reserveCall reports whether a call is admitted. If so, releaseCall must follow.
+func (b *callBudget) reserveCall(requestBytes int) bool {
+	callCount, totalBytes := b.callCount.Add(1), b.requestBytes.Add(int64(requestBytes))
+	if callCount > maxForwardedCalls || totalBytes > maxForwardedBytes {
+		b.releaseCall(requestBytes)
+		return false
+	}
+	return true
+}
+
+func (b *callBudget) releaseCall(requestBytes int) {
+	b.callCount.Add(-1)
+	b.requestBytes.Add(-int64(requestBytes))
+}
+
 // forwardedCall is a unary call on its way through the proxy.
 type forwardedCall struct {
 	proxy        *Proxy
@@ -84,10 +109,16 @@ type forwardedCall struct {
 }
 
 func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
+	// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
+	isKVCall := strings.HasPrefix(path, "/"+pb.KV_ServiceDesc.ServiceName+"/")
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
 		method, err := p.methods.getMethod(path, call)
 		if err == nil {
 			err = p.checkAvailability(requiresLeader(call))
+		}
+		if err == nil && ((isKVCall && batch.ShouldRefuseCall()) || !p.calls.reserveCall(len(request))) {
+			p.refusalCount.Add(1)
+			err = rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		if err != nil {
 			call.Fail(batch, err)
@@ -100,7 +131,7 @@ func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
 
 func (f *forwardedCall) sendRequest(batch *rpc.Batch, l *link) {
 	if l == nil {
-		f.call.Fail(batch, errNoReplica)
+		f.failCall(batch, errNoReplica)
 		return
 	}
 	f.link = l
@@ -112,6 +143,7 @@ func (f *forwardedCall) HandleResponse(batch *rpc.Batch, response []byte, err er
 	l := f.link
 	defer l.releaseReference()
 	if err == nil {
+		f.proxy.calls.releaseCall(len(f.request))
 		f.call.Reply(batch, response)
 		return
 	}
@@ -120,10 +152,15 @@ func (f *forwardedCall) HandleResponse(batch *rpc.Batch, response []byte, err er
 	case f.attemptCount < maxAttempts && (wasNotProcessed || (f.isRead && isUnavailable && (l.isDone() || !isReplicaError(err)))):
 		f.proxy.upstream.waitForLink(batch, f.sendRequest)
 	case isUnavailable && l.isDone() && !wasNotProcessed && !isReplicaError(err):
-		f.call.Fail(batch, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+		f.failCall(batch, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 	default:
-		f.call.Fail(batch, err)
+		f.failCall(batch, err)
 	}
+}
+
+func (f *forwardedCall) failCall(batch *rpc.Batch, err error) {
+	f.proxy.calls.releaseCall(len(f.request))
+	f.call.Fail(batch, err)
 }
 
 // isReplicaError distinguishes a replica's answer from a failure of the transport.

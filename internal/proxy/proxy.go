@@ -59,10 +59,12 @@ type Proxy struct {
 	options         Options
 	upstream        upstream
 	methods         methodCache
+	calls           callBudget
 	hub             *watch.Hub
 	watches         *watchService
 	renewals        *renewalService
 	connectionCount atomic.Uint64
+	refusalCount    atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router. Calls make progress while Run is running.

@@ -110,6 +110,9 @@ func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "quorate_proxy_upstream_connections_total", Help: "Connections to replicas that the proxy has used."},
 		func() float64 { return float64(p.connectionCount.Load()) }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "quorate_proxy_refused_calls_total", Help: "Calls that the proxy refused because it was overloaded."},
+		func() float64 { return float64(p.refusalCount.Load()) }))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	if enablePprof {
 		mux.Handle(listener.PprofPath, listener.NewPprofHandler())

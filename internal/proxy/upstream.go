@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxWaitingCalls bounds the calls that wait for a connection.
-	maxWaitingCalls = 4096
+	// maxWaitingCalls bounds the calls that wait for a connection: all forwarded ones, and 4,096 relayed ones.
+	maxWaitingCalls = maxForwardedCalls + 4096
 	// unavailableTimeout is how long calls and streams wait for a working replica before they fail.
 	unavailableTimeout = 5 * time.Second
 )
@@ -60,7 +60,9 @@ type upstream struct {
 
 	mutex   sync.Mutex
 	current *link
-	waiters []linkUser
+	// isPaused makes new calls wait although current is open.
+	isPaused bool
+	waiters  []linkUser
 }
 
 // isAvailable reports whether some replica has passed a read barrier within unavailableTimeout.
@@ -89,7 +91,7 @@ func (u *upstream) waitForLink(batch *rpc.Batch, use linkUser) {
 	u.mutex.Lock()
 	l := u.current
 	switch {
-	case l != nil && !l.isDone():
+	case l != nil && !l.isDone() && !u.isPaused:
 		l.referenceCount.Add(1)
 	case u.isAvailable() && len(u.waiters) < maxWaitingCalls:
 		u.waiters = append(u.waiters, use)
@@ -102,11 +104,24 @@ func (u *upstream) waitForLink(batch *rpc.Batch, use linkUser) {
 	use(batch, l)
 }
 
+// pauseCalls makes waitForLink queue its users until resumeCalls or replaceLink.
+func (u *upstream) pauseCalls() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.isPaused = true
+}
+
+// resumeCalls passes current, which must be the current link, to the waiting calls.
+func (u *upstream) resumeCalls(current *link) {
+	current.referenceCount.Add(1)
+	u.replaceLink(current)
+}
+
 // replaceLink takes over the caller's reference to next, and passes next to the waiting calls. next may be nil.
 func (u *upstream) replaceLink(next *link) {
 	u.mutex.Lock()
 	previous, waiters := u.current, u.waiters
-	u.current, u.waiters = next, nil
+	u.current, u.waiters, u.isPaused = next, nil, false
 	u.mutex.Unlock()
 	var batch rpc.Batch
 	for _, use := range waiters {

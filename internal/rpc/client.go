@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/clock"
@@ -37,6 +38,9 @@ type ClientOptions struct {
 	KeepaliveInterval time.Duration
 	// KeepaliveTimeout is the further time after which the connection is closed. The default is 20 s.
 	KeepaliveTimeout time.Duration
+	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
+	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
+	HasReadPriority bool
 }
 
 // ClientConn is one connection to a gRPC server. It does not reconnect.
@@ -82,6 +86,7 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 		maxControlFramesPerSecond: math.MaxInt,
 		keepaliveInterval:         cmp.Or(options.KeepaliveInterval, maxTimeout),
 		keepaliveTimeout:          cmp.Or(options.KeepaliveTimeout, 20*time.Second),
+		hasReadPriority:           options.HasReadPriority,
 	}
 	conn := &ClientConn{}
 	c := &conn.connection
@@ -184,6 +189,21 @@ func (c *ClientConn) Close() {
 // Done is closed when the connection accepts no more calls: it has closed, received GOAWAY
 // or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
 func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
+
+// GetSocketCounters returns the TCP payload bytes that were received or acknowledged so far, and the
+// received bytes that the poller has not read. A counter that the socket cannot report is 0.
+func (c *ClientConn) GetSocketCounters() (transferredBytes, unreadBytes int) {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.connection.isClosed {
+		return 0, 0
+	}
+	if info, err := unix.GetsockoptTCPInfo(c.connection.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		transferredBytes = int(info.Bytes_received + info.Bytes_acked)
+	}
+	unreadCount, _ := unix.IoctlGetUint32(c.connection.descriptor, unix.SIOCINQ)
+	return transferredBytes, int(unreadCount)
+}
 
 // CloseSend implements ClientStream.
 func (s *stream) CloseSend(batch *Batch) {

@@ -34,6 +34,7 @@ type connectionLimits struct {
 	maxControlFramesPerSecond int
 	keepaliveInterval         time.Duration
 	keepaliveTimeout          time.Duration
+	hasReadPriority           bool
 }
 
 // connectionRole is the behavior in which a server's and a client's connection differ.

@@ -64,6 +64,7 @@ func (c *connection) handleEvent(batch *Batch, events uint32) (isStillReady bool
 		return false
 	}
 	c.lastInputTime = c.poller.now
+	c.poller.bytesSincePriorityRead += byteCount
 	// After a short read only an end of file can remain, and epoll reported it if it preceded the event.
 	return isStillReady || byteCount == readBytesPerPoll || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,9 @@ type Poller struct {
 	spareNotified    []*connection
 	spareTasks       []Flusher
 	events           [maxEventsPerPoll]unix.EpollEvent
+	// priorityConnections and bytesSincePriorityRead are the state of readPriorityConnections.
+	priorityConnections    []*connection
+	bytesSincePriorityRead int
 	// readBuffer has room for a connection's incomplete frame followed by new input.
 	readBuffer       []byte
 	ciphertextBuffer []byte
@@ -143,6 +147,9 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 		}
 		// Slots are assigned only in handleNotifications, so an event never reaches a slot's next user.
 		if c := p.slots[event.Fd].connection; c != nil && c.handleEvent(batch, event.Events) {
+			hasMoreWork = true
+		}
+		if p.readPriorityConnections(batch) {
 			hasMoreWork = true
 		}
 	}
@@ -234,6 +241,9 @@ func (p *Poller) registerConnection(c *connection) error {
 	}
 	p.slots[c.slotIndex] = pollerSlot{connection: c, wakeTime: noDeadline}
 	c.isRegistered = true
+	if c.limits.hasReadPriority {
+		p.priorityConnections = append(p.priorityConnections, c)
+	}
 	return p.controlEpoll(unix.EPOLL_CTL_ADD, c)
 }
 
@@ -254,6 +264,7 @@ func (p *Poller) unregisterConnection(c *connection) {
 	p.slots[c.slotIndex] = pollerSlot{wakeTime: noDeadline}
 	p.freeSlotIndexes = append(p.freeSlotIndexes, c.slotIndex)
 	c.isRegistered = false
+	p.priorityConnections = slices.DeleteFunc(p.priorityConnections, func(other *connection) bool { return other == c })
 }
 
 func (p *Poller) controlEpoll(operation int, c *connection) error {

@@ -66,9 +66,12 @@ func (p *Poller) runInScheduler() {
 		panic(fmt.Sprintf("add epoll descriptor to the runtime's poller: %v", err))
 	}
 	var batch Batch
-	armedScanTime := noDeadline
+	armedScanTime, hasMoreWork := noDeadline, false
 	runIteration := func(uintptr) (isDone bool) {
-		p.Poll(&batch, 0)
+		events := p.waitForEvents(0)
+		p.recordEvents(events, hasMoreWork)
+		hasMoreWork = p.handleEvents(&batch, events)
+		p.prepareWait(hasMoreWork)
 		if scanTime := p.getNextScanTime(); scanTime < armedScanTime {
 			armedScanTime = scanTime
 			_ = file.SetReadDeadline(time.Now().Add(scanTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
@@ -102,13 +105,7 @@ func (p *Poller) runDedicated(pollerCount int) {
 	hasMoreWork := false
 	for timeout := noDeadline; ; {
 		events := p.waitForEvents(timeout)
-		socketCount := len(events)
-		if slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == eventloop.InterruptToken }) {
-			socketCount--
-		}
-		if p.admission.recordPoll(clock.ReadMonotonic(), hasMoreWork, socketCount < len(events)) {
-			p.epoll.Interrupt()
-		}
+		socketCount := p.recordEvents(events, hasMoreWork)
 		hasMoreWork = p.handleEvents(&batch, events)
 		loop.RenewTurn(p.now)
 		if !pacer.RecordEvents(p.now, socketCount) {
@@ -118,4 +115,16 @@ func (p *Poller) runDedicated(pollerCount int) {
 			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
 		}
 	}
+}
+
+// recordEvents updates the admission controller, and returns the number of events that belong to sockets.
+func (p *Poller) recordEvents(events []unix.EpollEvent, isSaturated bool) (socketCount int) {
+	socketCount = len(events)
+	if slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == eventloop.InterruptToken }) {
+		socketCount--
+	}
+	if p.admission.recordPoll(clock.ReadMonotonic(), isSaturated, socketCount < len(events)) {
+		p.epoll.Interrupt()
+	}
+	return socketCount
 }

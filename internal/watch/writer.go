@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"quorate/internal/clock"
 	"quorate/internal/rpc"
 )
 
@@ -25,8 +26,9 @@ const (
 // makes anyway, for another response, and cost no system call of their own.
 type socketWriter struct {
 	// flushDelay is 0 if flushes are never deferred.
-	flushDelay  time.Duration
-	shouldYield bool
+	flushDelay    time.Duration
+	shouldYield   bool
+	nextYieldTime time.Duration
 	// immediate and deferred are in order of flushTime.
 	immediate, deferred []*timedBatch
 	free                []*timedBatch
@@ -102,8 +104,15 @@ func (w *socketWriter) flushBatches(now time.Duration) (nextFlushTime time.Durat
 	return w.deferred[0].flushTime
 }
 
+// yieldProcessor first lets the Hub run for as long as its last yield took. A saturated poller
+// keeps the processor for 10 ms, so with unconditional yields the events would fall behind without bound.
 func (w *socketWriter) yieldProcessor() {
-	if w.shouldYield {
+	if !w.shouldYield {
+		return
+	}
+	if startTime := clock.ReadMonotonic(); startTime >= w.nextYieldTime {
 		runtime.Gosched()
+		endTime := clock.ReadMonotonic()
+		w.nextYieldTime = endTime + (endTime - startTime)
 	}
 }
