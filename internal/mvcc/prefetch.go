@@ -19,6 +19,15 @@ func (s *state) prefetchRecords(refs []recordRef) {
 	}
 }
 
+// prefetchHeaders loads the first two cache lines of each record that is not 0, which usually hold all but its value.
+func (s *state) prefetchHeaders(refs []recordRef) {
+	for _, ref := range refs {
+		if ref != 0 {
+			cacheline.PrefetchBytes(s.getRecord(ref), 2*cacheline.Bytes)
+		}
+	}
+}
+
 // prefetchValues loads the first cache lines of each value, after which the hardware takes over.
 func (s *state) prefetchValues(refs []recordRef) {
 	for _, ref := range refs {

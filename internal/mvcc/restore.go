@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/cacheline"
 	"quorate/internal/snapshot"
 )
 
@@ -24,23 +25,23 @@ func (s *Store) Restore(image snapshot.Image, visitLeased func(KeyValue)) error 
 	return nil
 }
 
-// restorer builds a state from an image, in phases that each run as parallel tasks.
+// restorer builds a state from an image, in phases that each run as parallel tasks. Cache and TLB misses
+// dominate their cost, so only the first phase reads whole records, and the others keep to slab order where they can.
 type restorer struct {
 	*state
 	workerCount int
 	// pools has each worker's unused key IDs.
 	pools []keyIDPool
-	// baseKeys lists, per chunk and hash shard, the keys that exist before the retained events.
-	baseKeys [][hashShardCount][]baseKey
-	// eventKeyHashes is indexed by sequence - history.firstSequence.
-	eventKeyHashes []uint64
+	// parsedSlabs has one element per chunk.
+	parsedSlabs []parsedSlab
+	// The first baseChunkCount chunks of the key table hold the keys that exist before the retained events.
+	baseChunkCount int
+	// eventShards and eventKeys are indexed by sequence - history.firstSequence. An element of eventKeys is first the
+	// tag of the event's key. Once the event is replayed, it is the key's ID if the event added the key, and otherwise 0.
+	eventShards []byte
+	eventKeys   []uint32
 	// leasedRecords lists the current values that have a lease.
 	leasedRecords []recordRef
-}
-
-type baseKey struct {
-	id  keyID
-	tag uint32
 }
 
 func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(KeyValue)) (*state, error) {
@@ -48,24 +49,29 @@ func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(Key
 	if err != nil {
 		return nil, err
 	}
+	eventCount := metadata.nextSequence - metadata.firstSequence
 	r := &restorer{
-		state:          newState(storeLimits, metadata.revision, metadata.firstSequence, metadata.nextSequence),
-		workerCount:    min(runtime.GOMAXPROCS(0), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
-		baseKeys:       make([][hashShardCount][]baseKey, len(image.Chunks)),
-		eventKeyHashes: make([]uint64, metadata.nextSequence-metadata.firstSequence),
+		state:       newState(storeLimits, metadata.revision, metadata.firstSequence, metadata.nextSequence),
+		workerCount: min(runtime.GOMAXPROCS(0), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
+		parsedSlabs: make([]parsedSlab, len(image.Chunks)),
+		eventShards: make([]byte, eventCount),
+		eventKeys:   make([]uint32, eventCount),
 	}
 	r.pools = make([]keyIDPool, r.workerCount)
 	if err := r.adoptChunks(image.Chunks, metadata.deadRecords); err != nil {
 		return nil, err
 	}
+	r.baseChunkCount = int(r.keys.chunkCount)
+	r.releasePools()
 	if err := r.runFallibleTasks(hashShardCount, r.buildShard); err != nil {
 		return nil, err
 	}
-	r.keys.freeIDs = slices.Concat(r.pools...)
-	r.baseKeys, r.eventKeyHashes = nil, nil
-	if err := r.sumEventCosts(); err != nil {
+	r.releasePools()
+	if err := r.runFallibleTasks(len(r.parsedSlabs), r.checkRunStarts); err != nil {
 		return nil, err
 	}
+	r.parsedSlabs, r.eventShards = nil, nil
+	r.sumEventCosts()
 	r.buildTree()
 	r.compactHistory(metadata.compactRevision)
 	if hash := r.getHash(); hash != metadata.hash {
@@ -78,6 +84,12 @@ func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(Key
 	}
 	r.cleaner.isSearchDue = true
 	return r.state, nil
+}
+
+// releasePools moves the workers' unused key IDs to the key table.
+func (r *restorer) releasePools() {
+	r.keys.freeIDs = append(r.keys.freeIDs, slices.Concat(r.pools...)...)
+	clear(r.pools)
 }
 
 // runTasks calls run for each task below taskCount. With one worker it starts no goroutine.
@@ -117,87 +129,26 @@ func (s *state) getEventChunkRange() (firstChunk uint64, chunkCount int) {
 	return firstChunk, int((s.history.nextSequence-1)/eventChunkLength + 1 - firstChunk)
 }
 
-func (r *restorer) adoptChunks(chunks, deadRecords [][]byte) error {
-	firstChunk, eventChunkCount := r.getEventChunkRange()
-	for i := range uint64(eventChunkCount) {
-		r.addEventChunk(firstChunk + i)
-	}
-	slabs := make([]*slab, len(chunks))
-	for i, chunk := range chunks {
-		slabs[i] = r.addSlab(chunk)
-		slabs[i].isSealed, slabs[i].deadRecords, slabs[i].isBitmapShared = true, deadRecords[i], true
-	}
-	buffers := make([][hashShardCount][]baseKey, r.workerCount)
-	err := r.runFallibleTasks(len(slabs), func(worker, i int) error {
-		err := r.parseSlab(slabs[i], &r.pools[worker], &buffers[worker])
-		for shard, buffer := range buffers[worker] {
-			r.baseKeys[i][shard], buffers[worker][shard] = slices.Clone(buffer), buffer[:0]
-		}
-		return err
-	})
-	for _, b := range slabs {
-		r.slabs.usedBytes += int64(b.usedBytes)
-		r.slabs.deadBytes += int64(b.deadBytes)
-		r.retireSlabIfDead(b)
-	}
-	return err
-}
-
-// parseSlab validates the records of b, and assigns the live ones to events and to new baseKeys.
-func (r *restorer) parseSlab(b *slab, pool *keyIDPool, baseKeys *[hashShardCount][]baseKey) error {
-	var kv KeyValue
-	var size int
-	for ; b.usedBytes < len(b.data); b.usedBytes, b.recordCount = b.usedBytes+size, b.recordCount+1 {
-		data := b.data[b.usedBytes:]
-		if size = decodeRecord(data, &kv); size == 0 || b.usedBytes >= 1<<offsetBits {
-			return fmt.Errorf("chunk %d has an invalid record at offset %d", b.id-1, b.usedBytes)
-		}
-		if b.isDead(b.recordCount) {
-			b.deadBytes += size
-			continue
-		}
-		sequence, keyHash := decodeSequence(data), HashKey(kv.Key)
-		b.lastSequence = max(b.lastSequence, sequence)
-		ref := makeRecordRef(b.id, b.recordCount, b.usedBytes)
-		if kv.Version == 0 {
-			ref |= tombstoneFlag
-		}
-		switch {
-		case sequence < r.history.firstSequence && ref.isValue():
-			shard := getShardIndex(keyHash)
-			id, entry := r.allocateKey(pool)
-			entry.head.Store(uint64(ref))
-			baseKeys[shard] = append(baseKeys[shard], baseKey{id, uint32(keyHash)})
-		case sequence >= r.history.firstSequence && sequence < r.history.nextSequence &&
-			atomic.CompareAndSwapUint64((*uint64)(&r.getEvent(sequence).record), 0, uint64(ref)):
-			r.eventKeyHashes[sequence-r.history.firstSequence] = keyHash
-		default:
-			return fmt.Errorf("chunk %d has a record with duplicate or out-of-range sequence %d", b.id-1, sequence)
-		}
-	}
-	return nil
-}
-
 // buildShard indexes the base keys of one hash shard and replays the shard's events.
 func (r *restorer) buildShard(worker, shard int) error {
 	if err := r.insertBaseKeys(shard); err != nil {
 		return err
 	}
 	var sequences, keyHashes [prefetchLength]uint64
-	var refs [prefetchLength]recordRef
-	for next := 0; next < len(r.eventKeyHashes); {
+	for next := 0; next < len(r.eventShards); {
 		count := 0
-		for ; next < len(r.eventKeyHashes) && count < prefetchLength; next++ {
-			if keyHash := r.eventKeyHashes[next]; getShardIndex(keyHash) == shard {
-				sequences[count], keyHashes[count] = r.history.firstSequence+uint64(next), keyHash
-				count++
+		for ; count < prefetchLength; count++ {
+			distance := bytes.IndexByte(r.eventShards[next:], byte(shard))
+			if distance < 0 {
+				next = len(r.eventShards)
+				break
 			}
+			index := next + distance
+			sequences[count], keyHashes[count] = r.history.firstSequence+uint64(index), makeKeyHash(shard, r.eventKeys[index])
+			cacheline.PrefetchValue(&r.getEvent(sequences[count]).record)
+			next = index + 1
 		}
-		for i, sequence := range sequences[:count] {
-			refs[i] = r.getEvent(sequence).record
-		}
-		r.prefetchRecords(refs[:count])
-		r.prefetchHashSlots(keyHashes[:count])
+		r.prefetchKnownKeys(sequences[:count], keyHashes[:count])
 		for i, sequence := range sequences[:count] {
 			if err := r.replayEvent(sequence, keyHashes[i], &r.pools[worker]); err != nil {
 				return err
@@ -207,19 +158,38 @@ func (r *restorer) buildShard(worker, shard int) error {
 	return nil
 }
 
+// makeKeyHash returns the bits of a key's hash that the index uses.
+func makeKeyHash(shard int, tag uint32) KeyHash {
+	return uint64(shard)<<(64-hashShardBits) | uint64(tag)
+}
+
+// prefetchKnownKeys loads the records that replayEvent compares. An event that adds a key needs none.
+func (r *restorer) prefetchKnownKeys(sequences []uint64, keyHashes []KeyHash) {
+	var buffer [2 * prefetchLength]recordRef
+	refs := buffer[:0]
+	r.prefetchHashSlots(keyHashes)
+	for i, keyHash := range keyHashes {
+		r.findEntry(keyHash, func(head recordRef) bool {
+			refs = append(refs, head, r.getEvent(sequences[i]).record)
+			return true
+		})
+	}
+	r.prefetchRecords(refs)
+}
+
 func (r *restorer) insertBaseKeys(shard int) error {
 	keyCount := 0
-	for i := range r.baseKeys {
-		keyCount += len(r.baseKeys[i][shard])
+	for i := range r.parsedSlabs {
+		keyCount += r.parsedSlabs[i].keyCounts[shard]
 	}
 	if keyCount > 0 {
 		r.createShard(shard, keyCount)
 	}
 	var keyHashes [prefetchLength]uint64
-	for chunk := range r.baseKeys {
-		for batch := range slices.Chunk(r.baseKeys[chunk][shard], prefetchLength) {
+	for chunk := range r.parsedSlabs {
+		for batch := range slices.Chunk(r.parsedSlabs[chunk].baseKeys[shard], prefetchLength) {
 			for i, base := range batch {
-				keyHashes[i] = uint64(shard)<<(64-hashShardBits) | uint64(base.tag)
+				keyHashes[i] = makeKeyHash(shard, base.tag)
 			}
 			r.prefetchHashSlots(keyHashes[:len(batch)])
 			for i, base := range batch {
@@ -247,41 +217,57 @@ func (r *restorer) replayEvent(sequence, keyHash uint64, pool *keyIDPool) error 
 	if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
 		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
 	}
+	addedID := keyID(0)
 	if isNewKey {
 		r.insertHashSlot(keyHash, id)
+		addedID = id
 	}
+	r.eventKeys[sequence-r.history.firstSequence] = uint32(addedID)
 	return nil
 }
 
-// sumEventCosts computes the history's byte counts and validates its revision order.
-func (r *restorer) sumEventCosts() error {
+// getChunkSequences returns the range of the retained events in the event chunk at chunkIndex.
+func (r *restorer) getChunkSequences(chunkIndex uint64) (start, end uint64) {
+	return max(chunkIndex*eventChunkLength, r.history.firstSequence), min((chunkIndex+1)*eventChunkLength, r.history.nextSequence)
+}
+
+// sumEventCosts computes the history's byte counts, and subtracts the replaced values from the totals.
+func (r *restorer) sumEventCosts() {
 	h := &r.history
 	firstChunk, chunkCount := r.getEventChunkRange()
-	err := r.runFallibleTasks(chunkCount, func(_, task int) error {
-		chunkIndex := firstChunk + uint64(task)
-		start, end := max(chunkIndex*eventChunkLength, h.firstSequence), min((chunkIndex+1)*eventChunkLength, h.nextSequence)
-		previousRevision, chunkBytes := int64(1), int64(0)
-		if start > h.firstSequence {
-			previousRevision = r.getEventRevision(start - 1)
-		}
+	workerTotals := make([]totals, r.workerCount)
+	r.runTasks(chunkCount, func(worker, task int) {
+		var kv KeyValue
+		var chunkTotals totals
+		var chunkBytes int64
+		start, end := r.getChunkSequences(firstChunk + uint64(task))
 		for sequence := start; sequence < end; sequence++ {
 			if (sequence-start)%prefetchLength == 0 {
-				r.prefetchEvents(sequence, end)
+				r.prefetchReplacedValues(sequence, min(sequence+prefetchLength, end))
 			}
-			revision := r.getEventRevision(sequence)
-			if revision < previousRevision || revision > r.revision.Load() {
-				return fmt.Errorf("event %d has revision %d, expected %d to %d", sequence, revision, previousRevision, r.revision.Load())
+			if previous := r.getEvent(sequence).getPrevious(); previous != 0 {
+				chunkTotals.addValue(r.readRecord(previous, &kv), &kv, -1)
 			}
-			previousRevision = revision
 			chunkBytes += r.readEventCost(sequence)
 		}
-		h.chunks.getElement(chunkIndex).endBytes = chunkBytes
-		return nil
+		h.chunks.getElement(firstChunk + uint64(task)).endBytes = chunkBytes
+		workerTotals[worker].addTotals(chunkTotals)
 	})
+	for _, replaced := range workerTotals {
+		r.totals.addTotals(replaced)
+	}
 	for i := range uint64(chunkCount) {
 		chunk := h.chunks.getElement(firstChunk + i)
 		h.totalBytes += chunk.endBytes
 		chunk.endBytes = h.totalBytes
 	}
-	return err
+}
+
+func (r *restorer) prefetchReplacedValues(startSequence, endSequence uint64) {
+	var buffer [prefetchLength]recordRef
+	refs := buffer[:0]
+	for sequence := startSequence; sequence < endSequence; sequence++ {
+		refs = append(refs, r.getEvent(sequence).getPrevious())
+	}
+	r.prefetchValues(refs)
 }

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"sort"
 )
@@ -12,46 +11,60 @@ const (
 	samplesPerBucket = 8
 	// maxCopiedKeyBytes bounds the memory of a keySorter. Longer keys are compared in their slabs.
 	maxCopiedKeyBytes = 256
+	bucketBatchLength = 128
 )
 
 // keyDistribution is one worker's result of the first pass of buildTree.
 type keyDistribution struct {
-	buckets [][]keyID
-	totals  totals
-	leased  []recordRef
+	lowerBounds [][]byte
+	// buckets holds each bucket's keys in batches, which grow without copying.
+	buckets    [][][]keyID
+	lastBucket int
 }
 
-// buildTree builds the ordered index and the totals by a sample sort. The first pass reads the
-// records in key ID order, which is mostly slab order. The second sorts each bucket in the cache.
+func (d *keyDistribution) addKey(key []byte, id keyID) {
+	bounds, bucket := d.lowerBounds, d.lastBucket
+	// Keys that were written together are often adjacent.
+	if bytes.Compare(key, bounds[bucket]) < 0 || bucket+1 < len(bounds) && bytes.Compare(key, bounds[bucket+1]) >= 0 {
+		bucket = sort.Search(len(bounds), func(i int) bool { return bytes.Compare(bounds[i], key) > 0 }) - 1
+		d.lastBucket = bucket
+	}
+	batches := d.buckets[bucket]
+	if len(batches) == 0 || len(batches[len(batches)-1]) == bucketBatchLength {
+		batches = append(batches, make([]keyID, 0, bucketBatchLength))
+		d.buckets[bucket] = batches
+	}
+	batches[len(batches)-1] = append(batches[len(batches)-1], id)
+}
+
+// buildTree builds the ordered index by a sample sort. The first pass reads one record
+// of each key, in slab order. The second sorts each bucket in the cache.
 func (r *restorer) buildTree() {
 	lowerBounds := r.sampleLowerBounds()
-	distributions := make([]keyDistribution, r.workerCount)
-	for i := range distributions {
-		distributions[i].buckets = make([][]keyID, len(lowerBounds))
-	}
-	r.runTasks(int(r.keys.chunkCount), func(worker, chunk int) {
-		r.distributeKeys(keyID(chunk*keyChunkLength), lowerBounds, &distributions[worker])
-	})
-	for _, distribution := range distributions {
-		r.totals.addTotals(distribution.totals)
-		r.leasedRecords = append(r.leasedRecords, distribution.leased...)
-	}
-
+	distributions := r.distributeKeys(lowerBounds)
 	leaves := make([][]child, len(lowerBounds))
+	leased := make([][]recordRef, len(lowerBounds))
 	sorters := make([]keySorter, r.workerCount)
+	firstRevision := int64(0)
+	if r.history.firstSequence < r.history.nextSequence {
+		firstRevision = r.getEventRevision(r.history.firstSequence)
+	}
 	r.runTasks(len(lowerBounds), func(worker, bucket int) {
 		bounds := keyRange{start: lowerBounds[bucket]}
 		if bucket+1 < len(lowerBounds) {
 			bounds.end = lowerBounds[bucket+1]
 		}
 		sorter := &sorters[worker]
-		*sorter = keySorter{sorter.keys[:0], sorter.items[:0], sorter.keyBytes[:0]}
+		sorter.keys, sorter.keyBytes, sorter.leased = sorter.keys[:0], sorter.keyBytes[:0], nil
 		for _, distribution := range distributions {
-			sorter.addKeys(r.state, distribution.buckets[bucket])
+			for _, ids := range distribution.buckets[bucket] {
+				sorter.addKeys(r.state, ids, firstRevision)
+			}
 		}
 		sorter.sortItems(getCommonPrefixLength(bounds.start, bounds.end))
-		leaves[bucket] = sorter.buildLeaves(r.state, bounds)
+		leaves[bucket], leased[bucket] = sorter.buildLeaves(r.state, bounds), sorter.leased
 	})
+	r.leasedRecords = slices.Concat(leased...)
 	r.setRoot(slices.Concat(leaves...))
 }
 
@@ -71,41 +84,52 @@ func (r *restorer) sampleLowerBounds() [][]byte {
 	return lowerBounds
 }
 
-// distributeKeys adds the keys of the chunk that starts at firstID to distribution.
-func (r *restorer) distributeKeys(firstID keyID, lowerBounds [][]byte, distribution *keyDistribution) {
-	var heads [keyChunkLength]recordRef
-	for i := range heads {
-		heads[i] = r.getEntry(firstID + keyID(i)).getHead()
+// distributeKeys returns each worker's share of the base keys and of those that events added.
+func (r *restorer) distributeKeys(lowerBounds [][]byte) []keyDistribution {
+	distributions := make([]keyDistribution, r.workerCount)
+	for i := range distributions {
+		distributions[i] = keyDistribution{lowerBounds: lowerBounds, buckets: make([][][]keyID, len(lowerBounds))}
 	}
-	r.prefetchRecords(heads[:])
-	var kv KeyValue
-	var chunkTotals totals
-	for i, head := range heads {
-		if head == 0 {
-			continue
-		}
-		if record := r.readRecord(head, &kv); head.isValue() {
-			chunkTotals.addValue(record, &kv, 1)
-			if kv.Lease != 0 {
-				distribution.leased = append(distribution.leased, head)
+	firstEventChunk, eventChunkCount := r.getEventChunkRange()
+	r.runTasks(r.baseChunkCount+eventChunkCount, func(worker, task int) {
+		ids, refs := make([]keyID, 0, keyChunkLength), make([]recordRef, 0, keyChunkLength)
+		if task < r.baseChunkCount {
+			for i := range keyChunkLength {
+				id := keyID(task*keyChunkLength + i)
+				ids, refs = append(ids, id), append(refs, r.getEntry(id).getHead())
+			}
+		} else {
+			start, end := r.getChunkSequences(firstEventChunk + uint64(task-r.baseChunkCount))
+			for sequence := start; sequence < end; sequence++ {
+				if id := keyID(r.eventKeys[sequence-r.history.firstSequence]); id != 0 {
+					ids, refs = append(ids, id), append(refs, r.getEvent(sequence).record)
+				}
 			}
 		}
-		bucket := sort.Search(len(lowerBounds), func(i int) bool { return bytes.Compare(lowerBounds[i], kv.Key) > 0 }) - 1
-		distribution.buckets[bucket] = append(distribution.buckets[bucket], firstID+keyID(i))
-	}
-	distribution.totals.addTotals(chunkTotals)
+		r.prefetchHeaders(refs)
+		distribution := distributions[worker]
+		for i, ref := range refs {
+			if ref != 0 {
+				distribution.addKey(decodeKey(r.getRecord(ref)), ids[i])
+			}
+		}
+	})
+	return distributions
 }
 
 // keySorter is a worker's reusable memory for one bucket.
 type keySorter struct {
-	keys  []bucketKey
-	items []sortItem
+	keys              []bucketKey
+	items, spareItems []sortItem
 	// keyBytes holds copies of the keys, so that each record is accessed only once.
 	keyBytes []byte
+	// leased lists the bucket's current values that have a lease.
+	leased []recordRef
 }
 
 type bucketKey struct {
-	key            []byte
+	key []byte
+	// changeSequence is an upper bound of the last retained event that created or deleted the key.
 	changeSequence uint64
 	id             keyID
 	exists         bool
@@ -116,49 +140,79 @@ type sortItem struct {
 	keyIndex int
 }
 
-func (k *keySorter) addKeys(s *state, ids []keyID) {
-	var heads [prefetchLength]recordRef
+// addKeys adds up to bucketBatchLength keys. firstRevision is that of the first retained event.
+func (k *keySorter) addKeys(s *state, ids []keyID, firstRevision int64) {
+	var heads [bucketBatchLength]recordRef
+	var lastSequences [bucketBatchLength]uint64
+	for i, id := range ids {
+		entry := s.getEntry(id)
+		heads[i], lastSequences[i] = entry.getHead(), entry.getLastSequence()
+	}
+	s.prefetchHeaders(heads[:len(ids)])
+	var kv KeyValue
 	keys, keyBytes := k.keys, k.keyBytes
-	for batch := range slices.Chunk(ids, prefetchLength) {
-		for i, id := range batch {
-			heads[i] = s.getEntry(id).getHead()
+	for i, id := range ids {
+		s.readRecord(heads[i], &kv)
+		added := bucketKey{kv.Key, lastSequences[i], id, heads[i].isValue()}
+		if len(kv.Key) <= maxCopiedKeyBytes {
+			keyBytes = append(keyBytes, kv.Key...)
+			added.key = keyBytes[len(keyBytes)-len(kv.Key):]
 		}
-		s.prefetchRecords(heads[:len(batch)])
-		for i, id := range batch {
-			key := decodeKey(s.getRecord(heads[i]))
-			if len(key) <= maxCopiedKeyBytes {
-				keyBytes = append(keyBytes, key...)
-				key = keyBytes[len(keyBytes)-len(key):]
-			}
-			keys = append(keys, bucketKey{key, s.getChangeSequence(s.getEntry(id)), id, heads[i].isValue()})
+		if added.exists && kv.CreateRevision < firstRevision {
+			added.changeSequence = 0
 		}
+		if kv.Lease != 0 {
+			k.leased = append(k.leased, heads[i])
+		}
+		keys = append(keys, added)
 	}
 	k.keys, k.keyBytes = keys, keyBytes
 }
 
-// getChangeSequence returns an upper bound of the last retained event that created or deleted a key.
-func (s *state) getChangeSequence(entry *keyEntry) uint64 {
-	var kv KeyValue
-	lastSequence := entry.getLastSequence()
-	if lastSequence != 0 && s.readValue(entry.getHead(), &kv) != nil && kv.CreateRevision < s.getEventRevision(s.history.firstSequence) {
-		return 0
-	}
-	return lastSequence
-}
-
 // sortItems sets items to the keys in ascending order. All keys share their first prefixLength bytes.
 func (k *keySorter) sortItems(prefixLength int) {
-	keys, items := k.keys, k.items
+	keys, items := k.keys, k.items[:0]
 	for i := range keys {
 		items = append(items, sortItem{getKeyHint(keys[i].key, prefixLength), i})
 	}
-	slices.SortFunc(items, func(a, b sortItem) int {
-		if a.hint != b.hint {
-			return cmp.Compare(a.hint, b.hint)
+	items, k.spareItems = sortByHint(items, slices.Grow(k.spareItems[:0], len(items))[:len(items)])
+	for start, end := 0, 0; start < len(items); start = end {
+		for end = start + 1; end < len(items) && items[end].hint == items[start].hint; {
+			end++
 		}
-		return bytes.Compare(keys[a.keyIndex].key, keys[b.keyIndex].key)
-	})
+		if end-start > 1 {
+			slices.SortFunc(items[start:end], func(a, b sortItem) int { return bytes.Compare(keys[a.keyIndex].key, keys[b.keyIndex].key) })
+		}
+	}
 	k.items = items
+}
+
+// sortByHint is a radix sort that alternates between two slices of equal length, and returns the sorted one first.
+func sortByHint(items, spare []sortItem) (sorted, other []sortItem) {
+	var differingBits uint64
+	for _, item := range items {
+		differingBits |= item.hint ^ items[0].hint
+	}
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differingBits>>shift) == 0 {
+			continue
+		}
+		var offsets [256]int
+		for _, item := range items {
+			offsets[byte(item.hint>>shift)]++
+		}
+		total := 0
+		for digit, count := range offsets {
+			offsets[digit], total = total, total+count
+		}
+		for _, item := range items {
+			digit := byte(item.hint >> shift)
+			spare[offsets[digit]] = item
+			offsets[digit]++
+		}
+		items, spare = spare, items
+	}
+	return items, spare
 }
 
 func (k *keySorter) buildLeaves(s *state, bounds keyRange) []child {
