@@ -1,8 +1,11 @@
 package eventloop
 
 import (
+	"context"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +16,9 @@ import (
 const (
 	// shortTimeSlice lets a waking loop preempt other threads at once. Linux before 6.12 ignores it.
 	shortTimeSlice = 100 * time.Microsecond
+	// otherTimeSlice is for the threads without a loop. The collector stops each loop several times per cycle, and one
+	// of those threads must then restart it. With the default, that thread waits milliseconds behind the marking ones.
+	otherTimeSlice = 150 * time.Microsecond
 	// niceDecrement gives a loop nine times the weight of the process's other threads, so that the garbage
 	// collector and snapshots run in the loops' idle time. It needs CAP_SYS_NICE or RLIMIT_NICE.
 	niceDecrement = 10
@@ -61,10 +67,38 @@ func (p *corePlan) assignThread(loop *Loop, threadID int) {
 	}
 	if loop.ownsThread.Swap(true) {
 		delete(p.owners, loop.threadID)
-		configureThread(loop.threadID, p.cores, 0, p.nice)
+		configureThread(loop.threadID, p.cores, otherTimeSlice, p.nice)
 	}
 	p.owners[threadID], loop.threadID = loop, threadID
 	configureThread(threadID, loop.cores, loop.timeSlice, p.nice-niceDecrement)
+}
+
+// ConfigureOtherThreads applies the plan, if there is one, to the threads without a loop until ctx ends.
+// It polls, because the runtime does not report a new thread.
+func ConfigureOtherThreads(ctx context.Context) {
+	isConfigured := map[int]bool{}
+	for p := plan.Load(); p != nil; {
+		tasks, _ := os.ReadDir("/proc/self/task")
+		for _, task := range tasks {
+			if threadID, err := strconv.Atoi(task.Name()); err == nil && !isConfigured[threadID] {
+				isConfigured[threadID] = true
+				p.configureOtherThread(threadID)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (p *corePlan) configureOtherThread(threadID int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.owners[threadID] == nil {
+		configureThread(threadID, p.cores, otherTimeSlice, p.nice)
+	}
 }
 
 // configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.

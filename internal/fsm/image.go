@@ -48,6 +48,7 @@ func (c *Capture) BuildImage() snapshot.Image {
 	slices.SortFunc(c.leases, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
 	metadata := binary.LittleEndian.AppendUint64([]byte{imageFormat}, uint64(c.logTime))
 	metadata = binary.AppendUvarint(metadata, uint64(len(c.leases)*lease.RecordBytes))
+	metadata = slices.Grow(metadata, len(c.leases)*lease.RecordBytes)
 	for _, record := range c.leases {
 		metadata = lease.AppendRecord(metadata, record)
 	}

@@ -26,7 +26,9 @@ type Lease struct {
 	// key. It is a local cache that keeps the permission check of a renewal O(1).
 	AuthorizedWriter *auth.User
 
-	keys       []string
+	keys []string
+	// firstKeys is the initial array of keys, which saves most leases an object.
+	firstKeys  [2]string
 	keyIndexes map[string]int
 	queueIndex int
 }
@@ -39,6 +41,9 @@ func (l *Lease) GetKeys() []string {
 
 // AttachKey adds a key that is not attached.
 func (l *Lease) AttachKey(key []byte) {
+	if l.keys == nil {
+		l.keys = l.firstKeys[:0]
+	}
 	l.keys = append(l.keys, string(key))
 	if l.keyIndexes == nil && len(l.keys) > maxUnindexedKeys {
 		l.keyIndexes = make(map[string]int, 2*len(l.keys))

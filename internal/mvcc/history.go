@@ -12,9 +12,9 @@ import (
 
 const (
 	eventBytes = 24
-	// eventChunkLength makes an eventChunk fill the allocator's 6 KiB size class.
-	eventChunkLength = 255
-	eventChunkBytes  = 6 << 10
+	// eventChunkLength makes an eventChunk fill the allocator's 24 KiB size class.
+	eventChunkLength = 1023
+	eventChunkBytes  = 24 << 10
 	// deletedKeyBytes is the index memory that a deleted key holds until its tombstone
 	// expires: its entry, and a hash slot and a leaf slot at their typical fill.
 	deletedKeyBytes = 48

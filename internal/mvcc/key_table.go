@@ -11,7 +11,7 @@ import (
 type keyID uint32
 
 const (
-	keyChunkLength = 256
+	keyChunkLength = 1024
 	keyEntryBytes  = 16
 	chainDepthBits = 16
 )

@@ -12,14 +12,15 @@ import (
 // updating the old ones. A reader that is still in an old node misses only changes made after
 // it opened its view, which it must not see anyway. So readers neither lock nor retry.
 const (
-	leafCapacity   = 63
+	// leafCapacity is the most that a leafOrder can index. A leaf is four objects for the garbage collector to mark.
+	leafCapacity   = 255
 	branchCapacity = 64
 	// minNodeSize is the size below which a removal merges a node with its sibling.
-	minNodeSize = 8
+	minNodeSize = 16
 	// maxRebuiltLeafSize leaves free slots in a new leaf, to amortize the next rebuild.
-	maxRebuiltLeafSize = 56
+	maxRebuiltLeafSize = 224
 	// leafBytes is a leaf's node, slots and order, plus its share of the branches.
-	leafBytes = 48 + 512 + 64 + 64
+	leafBytes = 48 + 2048 + 256 + 64
 )
 
 // node is a leaf if slots is set, and a branch otherwise.

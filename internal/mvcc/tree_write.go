@@ -149,9 +149,9 @@ func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id keyID) 
 	var buffer [leafCapacity + 1]leafSlot
 	slots := slices.Insert(s.removeLeaf(buffer[:0], leaf), position, slot)
 	splitIndex := len(slots) / 2
-	if position >= len(slots)-minNodeSize {
+	if position >= maxRebuiltLeafSize {
 		// Ascending insertions never return to the left leaf, so it stays nearly full.
-		splitIndex = len(slots) - minNodeSize - 2
+		splitIndex = maxRebuiltLeafSize
 	}
 	return s.buildLeaves(slots, splitIndex, int(leaf.prefixLength), bounds, leaf.changeSequence.Load())
 }

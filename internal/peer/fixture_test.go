@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -162,7 +163,7 @@ func (n *testNode) ReceiveFrame(from raft.MemberID, frame []byte) {
 		n.handleFrame(from, frame)
 		return
 	}
-	n.updateState(func(state *nodeState) { state.frames = append(state.frames, frame) })
+	n.updateState(func(state *nodeState) { state.frames = append(state.frames, bytes.Clone(frame)) })
 }
 
 func (n *testNode) ReceiveSnapshot(_ raft.MemberID, header []byte, s *snapshot.Snapshot) {

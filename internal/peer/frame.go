@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"quorate/internal/raft"
 )
 
 // A frame, in little-endian order:
@@ -62,8 +64,9 @@ type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte
 	// payload is nil until the header is complete. offset is the filled length of the current one of the two.
-	payload []byte
-	offset  int
+	payload      []byte
+	offset       int
+	shortPayload [raft.MinSharedDataBytes - 1]byte
 }
 
 func (r *frameReader) fillBuffer(buffer []byte) error {
@@ -74,7 +77,7 @@ func (r *frameReader) fillBuffer(buffer []byte) error {
 	return err
 }
 
-// readFrame returns a newly allocated payload of at most maxBytes.
+// readFrame returns a payload of at most maxBytes. The next call overwrites one that is shorter than raft.MinSharedDataBytes.
 func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
 	header := r.header[:]
 	if r.payload == nil {
@@ -85,7 +88,11 @@ func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
 		if length > maxBytes {
 			return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
 		}
-		r.payload = make([]byte, length)
+		if length <= len(r.shortPayload) {
+			r.payload = r.shortPayload[:length]
+		} else {
+			r.payload = make([]byte, length)
+		}
 	}
 	payload := r.payload
 	if err := r.fillBuffer(payload); err != nil {

@@ -24,7 +24,7 @@ const ticksPerTimeout = 10
 
 // Handler is the replica as the transport sees it. Its methods are called concurrently.
 type Handler interface {
-	// ReceiveFrame takes ownership of frame.
+	// ReceiveFrame may keep frame only if it has at least raft.MinSharedDataBytes.
 	ReceiveFrame(from raft.MemberID, frame []byte)
 	ReceiveSnapshot(from raft.MemberID, header []byte, s *snapshot.Snapshot)
 	// ReportPeerDown means that the connection closed and the peer's host refused a new one.

@@ -17,7 +17,11 @@ const (
 	EntryMembership
 )
 
-// Entry is one log entry. Data is immutable once the entry exists.
+// MinSharedDataBytes is the length from which a Node keeps the Data of an Entry that it receives, which must
+// then never change. It copies shorter Data, so the driver may reuse the buffer of a shorter message.
+const MinSharedDataBytes = 4 << 10
+
+// Entry is one log entry. The Data of an entry that a Node returns never changes.
 type Entry struct {
 	Index uint64
 	Term  uint64

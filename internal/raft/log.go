@@ -12,6 +12,8 @@ const (
 	// logBlockLength is the number of entries in a block. Blocks keep the cost
 	// of an append constant, where one slice would be copied as it grows.
 	logBlockLength = 256
+	// arenaChunkBytes is the allocation unit for copied entry data.
+	arenaChunkBytes = 64 * MinSharedDataBytes
 )
 
 type logSlot struct {
@@ -31,6 +33,8 @@ type memoryLog struct {
 	baseIndex, lastIndex uint64
 	// blocks[0] holds baseIndex.
 	blocks []*[logBlockLength]logSlot
+	// arena is the unused remainder of the chunk that receives copied data.
+	arena []byte
 	// memberships is ordered by index; the first is at or below baseIndex.
 	memberships []membershipRecord
 }
@@ -77,12 +81,27 @@ func (l *memoryLog) appendEntry(entry Entry) {
 	if l.lastIndex/logBlockLength-l.baseIndex/logBlockLength == uint64(len(l.blocks)) {
 		l.blocks = append(l.blocks, new([logBlockLength]logSlot))
 	}
+	entry.Data = l.retainData(entry.Data)
 	*l.getSlot(l.lastIndex) = logSlot{entry, endOffset}
 	if entry.Type == EntryTermStart || entry.Type == EntryMembership {
 		if membership := DecodeChangeOutcome(&entry).Membership; membership != nil {
 			l.memberships = append(l.memberships, membershipRecord{entry.Index, membership})
 		}
 	}
+}
+
+// retainData packs short data into large chunks, which the garbage collector marks far faster than an object per entry.
+func (l *memoryLog) retainData(data []byte) []byte {
+	length := len(data)
+	switch {
+	case length == 0 || length >= MinSharedDataBytes:
+		return data
+	case length > len(l.arena):
+		l.arena = make([]byte, arenaChunkBytes)
+	}
+	retained := l.arena[:length:length]
+	l.arena = l.arena[copy(retained, data):]
+	return retained
 }
 
 // copyEntries appends the entries in (afterIndex, lastIndex] to entries.

@@ -23,6 +23,8 @@ type receivedFrame struct {
 type inputs struct {
 	frames []receivedFrame
 	reads  []ReadWaiter
+	// shortData holds the data of the frames that the node does not keep.
+	shortData []byte
 }
 
 type inbox struct {
@@ -38,7 +40,7 @@ func (b *inbox) swapInputs(previous inputs) inputs {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	arrived := b.inputs
-	b.inputs = inputs{previous.frames[:0], previous.reads[:0]}
+	b.inputs = inputs{previous.frames[:0], previous.reads[:0], previous.shortData[:0]}
 	return arrived
 }
 
@@ -46,9 +48,14 @@ func (b *inbox) swapInputs(previous inputs) inputs {
 func (b *inbox) appendFrame(frame receivedFrame) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isClosed {
-		b.inputs.frames = append(b.inputs.frames, frame)
+	if b.isClosed {
+		return
 	}
+	if start := len(b.inputs.shortData); len(frame.data) < raft.MinSharedDataBytes {
+		b.inputs.shortData = append(b.inputs.shortData, frame.data...)
+		frame.data = b.inputs.shortData[start:]
+	}
+	b.inputs.frames = append(b.inputs.frames, frame)
 }
 
 func (r *Replica) enqueueFrame(frame receivedFrame) {
@@ -60,7 +67,7 @@ func (r *Replica) enqueueReport(report func(*raft.Node)) {
 	r.enqueueFrame(receivedFrame{report: report})
 }
 
-// ReceiveFrame delivers a frame from a peer. The replica keeps frame.
+// ReceiveFrame delivers a frame from a peer. The replica keeps frame if it has at least raft.MinSharedDataBytes.
 func (r *Replica) ReceiveFrame(from raft.MemberID, frame []byte) {
 	r.enqueueFrame(receivedFrame{from: from, data: frame})
 }

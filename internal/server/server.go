@@ -147,6 +147,7 @@ func (s *server) serveClients(ctx context.Context) error {
 		return errors.Join(err, s.replica.Close())
 	}
 	s.dedicateProcessors()
+	go eventloop.ConfigureOtherThreads(ctx)
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()

@@ -102,7 +102,8 @@ func (c *cohort) addWatcher(w *watcher) {
 		c.groups[w.selector] = g
 		c.index.insertGroup(g)
 	}
-	w.group, w.groupIndex = g, len(g.watchers)
+	// Sharing the selector's strings leaves fewer objects for the garbage collector to mark.
+	w.selector, w.group, w.groupIndex = g.selector, g, len(g.watchers)
 	g.watchers = append(g.watchers, w)
 }
 
