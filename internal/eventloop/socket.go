@@ -33,12 +33,13 @@ func DetachSocket(socket net.Conn) (int, error) {
 	return descriptor, nil
 }
 
-// TransferBytes calls recvfrom or sendto with a non-empty buffer. The call cannot
-// block, so it bypasses the scheduler, which would otherwise hand the processor to
-// another thread whenever sysmon observes a slow call.
-func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+const transferFlags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
+
+// callSocket makes a system call that cannot block, and repeats it after EINTR. It bypasses the scheduler,
+// which would otherwise hand the processor to another thread whenever sysmon observes a slow call.
+func callSocket(trap uintptr, descriptor int, pointer unsafe.Pointer, third, fourth uintptr) (int, unix.Errno) {
 	for {
-		byteCount, _, errno := unix.RawSyscall6(trap, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		byteCount, _, errno := unix.RawSyscall6(trap, uintptr(descriptor), uintptr(pointer), third, fourth, 0, 0)
 		if errno == 0 {
 			return int(byteCount), 0
 		}
@@ -48,20 +49,17 @@ func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno
 	}
 }
 
-// SendVectors is TransferBytes for sendmsg. It sends at most the first 1,024 vectors, the kernel's limit.
-func SendVectors(descriptor int, vectors []unix.Iovec) (int, unix.Errno) {
+// TransferBytes calls recvfrom or sendto with a non-empty buffer. It never blocks.
+func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+	return callSocket(trap, descriptor, unsafe.Pointer(&buffer[0]), uintptr(len(buffer)), transferFlags)
+}
+
+// SendVectors is TransferBytes for sendmsg, with additional flags. It sends at most the first 1,024 vectors, the kernel's limit.
+func SendVectors(descriptor int, vectors []unix.Iovec, flags uintptr) (int, unix.Errno) {
 	const maxVectorCount = 1024
 	message := unix.Msghdr{Iov: &vectors[0]}
 	message.SetIovlen(min(len(vectors), maxVectorCount))
-	for {
-		byteCount, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-		if errno == 0 {
-			return int(byteCount), 0
-		}
-		if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
+	return callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&message), transferFlags|flags, 0)
 }
 
 // ErrWouldBlock is a temporary net.Error, so crypto/tls keeps a partial record and can be called again.

@@ -53,9 +53,8 @@ func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided
 		return false, false
 	}
 	isTrue = true
-	isUnbounded := string(compare.End) == "\x00"
 	err := e.machine.store.ReadHistory(compare.Number, revision, nil, func(event *mvcc.Event) bool {
-		if bytes.Compare(event.Key, compare.Key) >= 0 && (isUnbounded || bytes.Compare(event.Key, compare.End) < 0) {
+		if mvcc.IsKeyInRange(event.Key, compare.Key, compare.End) {
 			keyValue, isFound := e.transaction.Get(event.Key)
 			isTrue = !isFound || matchesCompare(compare, &keyValue)
 		}

@@ -156,7 +156,7 @@ func (s *socket) writeVectored(header, payload []byte) {
 		_ = s.raw.Control(func(descriptor uintptr) {
 			byteCount, _ = eventloop.SendVectors(int(descriptor), []unix.Iovec{
 				{Base: &header[0], Len: uint64(len(header))}, {Base: &payload[0], Len: uint64(len(payload))},
-			})
+			}, 0)
 		})
 	}
 	s.queue = append(s.queue, header[min(byteCount, len(header)):]...)

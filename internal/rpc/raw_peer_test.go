@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"net"
 	"runtime/debug"
@@ -39,6 +40,11 @@ func dialSocket(t *testing.T, address string) net.Conn {
 
 func (s *testServer) dialRaw(t *testing.T, settings ...http2.Setting) *rawPeer {
 	socket := dialSocket(t, s.address)
+	if s.clientTLS != nil {
+		config := s.clientTLS.Clone()
+		config.NextProtos, config.ServerName = []string{http2.NextProtoTLS}, "127.0.0.1"
+		socket = tls.Client(socket, config)
+	}
 	peer := &rawPeer{t: t, socket: socket, framer: http2.NewFramer(socket, socket)}
 	peer.framer.AllowIllegalWrites = true
 	peer.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)

@@ -9,15 +9,24 @@ import (
 	"quorate/internal/eventloop"
 )
 
-// minVectoredBytes is the size from which a response saves more by avoiding
-// the copy into output than by sharing a system call with other responses.
-const minVectoredBytes = 48 << 10
+const (
+	// minVectoredBytes is the size from which a response saves more by avoiding
+	// the copy into output than by sharing a system call with other responses.
+	minVectoredBytes = 48 << 10
+	// writeSliceBytes is the amount of one system call, about 60 µs. A loop that wakes on the same core may have
+	// to wait for the call's end. Under TLS, the peer decrypts one slice while the next is encrypted.
+	writeSliceBytes = 100_000
+	// maxWriteSliceBytes is the remainder that is not worth dividing.
+	maxWriteSliceBytes = writeSliceBytes * 3 / 2
+)
 
-// vectoredWrite lists the buffers of one system call.
+// vectoredWrite lists the buffers of one response.
 type vectoredWrite struct {
 	buffers [][]byte
-	vectors []unix.Iovec
-	prefix  [messageHeaderBytes]byte
+	// remainingBytes is the size of the buffers that no slice has taken.
+	remainingBytes int
+	vectors        []unix.Iovec
+	prefix         [messageHeaderBytes]byte
 	// frameHeaders suffices for a message of maxDirectOutputBytes.
 	frameHeaders [maxDirectOutputBytes/defaultMaxFrameBytes + 1][frameHeaderBytes]byte
 }
@@ -25,16 +34,16 @@ type vectoredWrite struct {
 var vectoredWritePool = sync.Pool{New: func() any { return new(vectoredWrite) }}
 
 // canWriteVectoredLocked reports whether a response of bodyBytes may go to the socket at once and as a whole.
-// TLS needs a buffer for the ciphertext, and a connection with a backlog shares its socket round-robin.
+// A connection with a backlog shares its socket round-robin.
 func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 	c := s.connection
 	return bodyBytes >= minVectoredBytes && bodyBytes <= maxDirectOutputBytes &&
 		messageHeaderBytes+bodyBytes <= min(s.sendWindowBytes, c.sendWindowBytes) &&
-		c.tlsSession == nil && !c.isWriting && !c.isWriteBlocked && c.unsentBytes == 0 && c.lingerDeadline == 0 &&
+		!c.isWriting && !c.isWriteBlocked && c.unsentBytes == 0 && c.lingerDeadline == 0 &&
 		len(c.blockedStreamIDs) == 0 && c.output.getLength() < writableOutputBytes
 }
 
-// writeVectoredResponseLocked writes the queued output, the message and the trailers with one system call,
+// writeVectoredResponseLocked writes the queued output, the message and the trailers from where they are,
 // and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
 func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
@@ -51,7 +60,7 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c.isWriting, c.unsentBytes = true, messageBytes
 	c.mutex.Unlock()
 
-	err := write.writeBuffers(c.descriptor, &c.unsent)
+	err := write.writeBuffers(c)
 	vectoredWritePool.Put(write)
 	precedingOutput.clearBytes()
 	trailingOutput.clearBytes()
@@ -70,6 +79,7 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 func (w *vectoredWrite) addBuffer(buffer []byte) {
 	if len(buffer) > 0 {
 		w.buffers = append(w.buffers, buffer)
+		w.remainingBytes += len(buffer)
 	}
 }
 
@@ -94,27 +104,67 @@ func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameByte
 	return messageBytes
 }
 
-// writeBuffers appends to unsent whatever the socket does not accept, and then drops the buffers.
-func (w *vectoredWrite) writeBuffers(descriptor int, unsent *byteQueue) error {
-	totalBytes := 0
-	for _, buffer := range w.buffers {
-		w.vectors = append(w.vectors, unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))})
-		totalBytes += len(buffer)
-	}
-	writtenBytes, errno := eventloop.SendVectors(descriptor, w.vectors)
-	if writtenBytes < totalBytes {
-		unsent.reserveBytes(totalBytes - writtenBytes)
-		for _, buffer := range w.buffers {
-			skippedBytes := min(writtenBytes, len(buffer))
-			unsent.appendBytes(buffer[skippedBytes:])
-			writtenBytes -= skippedBytes
+// writeBuffers writes one slice at a time, appends to c.unsent whatever the socket does not accept, and then drops the buffers.
+func (w *vectoredWrite) writeBuffers(c *connection) (err error) {
+	for remaining := w.buffers; len(remaining) > 0 && err == nil; {
+		bufferCount, sliceBytes := len(remaining), w.remainingBytes
+		if sliceBytes > maxWriteSliceBytes && c.unsent.getLength() == 0 {
+			for bufferCount, sliceBytes = 0, 0; sliceBytes < writeSliceBytes; bufferCount++ {
+				sliceBytes += len(remaining[bufferCount])
+			}
+		}
+		slice := remaining[:bufferCount]
+		remaining, w.remainingBytes = remaining[bufferCount:], w.remainingBytes-sliceBytes
+		if c.tlsSession == nil {
+			err = w.writeSlice(c, slice, sliceBytes)
+		} else {
+			err = w.writeEncryptedSlice(c, slice, sliceBytes)
 		}
 	}
 	clear(w.buffers)
-	clear(w.vectors)
-	w.buffers, w.vectors = w.buffers[:0], w.vectors[:0]
-	if errno != 0 && errno != unix.EAGAIN {
-		return errno
+	w.buffers, w.remainingBytes = w.buffers[:0], 0
+	return err
+}
+
+func (w *vectoredWrite) writeEncryptedSlice(c *connection, slice [][]byte, sliceBytes int) error {
+	var content byteQueue
+	defer content.clearBytes()
+	content.reserveBytes(sliceBytes)
+	for _, buffer := range slice {
+		content.appendBytes(buffer)
+	}
+	if err := c.tlsSession.encryptQueue(&content); err != nil {
+		return err
+	}
+	return w.writeSlice(c, [][]byte{content.getBytes()}, content.getLength())
+}
+
+// writeSlice uses the socket only if it has accepted all earlier slices.
+func (w *vectoredWrite) writeSlice(c *connection, slice [][]byte, sliceBytes int) error {
+	var writtenBytes int
+	if c.unsent.getLength() == 0 {
+		for _, buffer := range slice {
+			w.vectors = append(w.vectors, unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))})
+		}
+		var flags uintptr
+		if w.remainingBytes > 0 {
+			// The next slice fills the last segment of this one.
+			flags = unix.MSG_MORE
+		}
+		var errno unix.Errno
+		writtenBytes, errno = eventloop.SendVectors(c.descriptor, w.vectors, flags)
+		clear(w.vectors)
+		if w.vectors = w.vectors[:0]; errno != 0 && errno != unix.EAGAIN {
+			return errno
+		}
+	}
+	if writtenBytes < sliceBytes {
+		c.unsent.reserveBytes(sliceBytes - writtenBytes + w.remainingBytes)
+		for _, buffer := range slice {
+			skippedBytes := min(writtenBytes, len(buffer))
+			c.unsent.appendBytes(buffer[skippedBytes:])
+			writtenBytes -= skippedBytes
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"math"
 	"slices"
 	"testing"
@@ -14,7 +15,7 @@ func TestReplyVectoredDeliversConcatenation(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		const wholeFramesBytes = 4*defaultMaxFrameBytes - messageHeaderBytes
-		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
+		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxWriteSliceBytes, 3 * writeSliceBytes, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
 			payload, results := makePayload(byteCount), startCall(conn, NewMethod("/test/Hold"), nil)
 			parts := [][]byte{nil, payload[:7], nil, nil, payload[7 : byteCount-3], payload[byteCount-3:], nil}
 			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).ReplyVectored(batch, parts) })
@@ -27,8 +28,16 @@ func TestReplyVectoredDeliversConcatenation(t *testing.T) {
 
 // The peer reads only after all replies, so one vectored write is partial and the later ones find a backlog.
 func TestVectoredWriteCopiesWhatSocketRefuses(t *testing.T) {
+	serverTLS, _ := getTestTLSConfigs()
+	for name, tlsConfig := range map[string]*tls.Config{"plaintext": nil, "TLS": serverTLS} {
+		t.Run(name, func(t *testing.T) {
+			checkRepliesToStalledPeer(t, startTestServer(t, ServerOptions{TLSConfig: tlsConfig}))
+		})
+	}
+}
+
+func checkRepliesToStalledPeer(t *testing.T, server *testServer) {
 	const callCount, payloadBytes = 32, 1_000_003
-	server := startTestServer(t, ServerOptions{})
 	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
 	peer.writeFrames(encodeFrame(http2.FrameWindowUpdate, 0, 0, encodeSize(1<<30)))
 	var calls []Call
