@@ -71,6 +71,8 @@ type Poller struct {
 	ciphertextBuffer []byte
 	headers          headerList
 	decompressor     decompressor
+	// vectoredFrameCount is the size of the iteration's vectored responses, in DATA frames of the default size.
+	vectoredFrameCount int
 }
 
 // NewPoller returns a Poller without connections.

@@ -108,6 +108,8 @@ func (p *Poller) runDedicated(pollerCount int) {
 		socketCount := p.recordEvents(events, hasMoreWork)
 		hasMoreWork = p.handleEvents(&batch, events)
 		loop.RenewTurn(p.now)
+		// Pacing saves a wake-up per event, which is little beside the cost of a large response, and idles its clients.
+		socketCount, p.vectoredFrameCount = socketCount-p.vectoredFrameCount, 0
 		if !pacer.RecordEvents(p.now, socketCount) {
 			p.prepareWait(hasMoreWork)
 			timeout = noDeadline

@@ -53,6 +53,9 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	messageBytes := write.addMessage(s.id, parts, c.peerMaxFrameBytes)
 	c.sendWindowBytes -= messageBytes
 	c.bytesSinceProbeAck += messageBytes
+	if batch.poller != nil {
+		batch.poller.vectoredFrameCount += messageBytes / defaultMaxFrameBytes
+	}
 	c.finishStreamLocked(batch, s, nil)
 	c.piggybackProbeAckLocked()
 	trailingOutput := c.output.takeBytes()
