@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/vfs"
@@ -17,6 +18,10 @@ const (
 	// load. A save that is more than maxSmallWriteLagBytes behind uses large ones.
 	maxSmallWriteLagBytes = 4 << 20
 	largeWriteBytes       = 1 << 20
+	// On a saturated disk, one file at a time gets a fraction of the WAL's bandwidth, and the log would grow
+	// until the disk is full. A save that is more than maxSerialLagBytes behind works on several.
+	maxSerialLagBytes = 256 << 20
+	parallelFileCount = 8
 	// removalCostBytes is the write that costs the disk as much as the removal of one file.
 	removalCostBytes = 128 << 10
 )
@@ -25,12 +30,15 @@ const (
 // A fast save delays the WAL's syncs. That is acceptable during a bulk load, but not for the
 // traffic that follows it, so the rate depends on the current load and not on the save's size.
 type saveSchedule struct {
+	fileSystem vfs.FS
+	// background is nil if the save is not paced, and while runFileTasks runs several tasks at once.
 	background *vfs.Pacer
 	// getReplayTime is nil if the save is not paced.
 	getReplayTime   func() time.Duration
 	startReplayTime time.Duration
 	// totalBytes and completedBytes include the cost of removals.
-	totalBytes, completedBytes int64
+	totalBytes     int64
+	completedBytes atomic.Int64
 }
 
 func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration) *saveSchedule {
@@ -38,6 +46,7 @@ func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration
 		return &saveSchedule{}
 	}
 	return &saveSchedule{
+		fileSystem:    s.fileSystem,
 		background:    vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
 		getReplayTime: getReplayTime, startReplayTime: getReplayTime(), totalBytes: totalBytes,
 	}
@@ -46,7 +55,7 @@ func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration
 // getLagBytes returns the work that is due and not completed. It is negative if the save is ahead.
 func (s *saveSchedule) getLagBytes() int64 {
 	dueShare := float64(s.getReplayTime()-s.startReplayTime) / float64(maxReplayGrowth)
-	return int64(dueShare*float64(s.totalBytes)) - s.completedBytes
+	return int64(dueShare*float64(s.totalBytes)) - s.completedBytes.Load()
 }
 
 // selectWriteBytes returns the size limit of the next write.
@@ -59,9 +68,25 @@ func (s *saveSchedule) selectWriteBytes() int {
 
 // waitForBudget blocks until byteCount more bytes may be written, and returns ctx's error if it ended.
 func (s *saveSchedule) waitForBudget(ctx context.Context, byteCount int) error {
-	s.completedBytes += int64(byteCount)
-	if s.getReplayTime == nil || s.getLagBytes() >= 0 {
+	s.completedBytes.Add(int64(byteCount))
+	if s.background == nil || s.getLagBytes() >= 0 {
 		return ctx.Err()
 	}
 	return s.background.WaitForBudget(ctx, byteCount)
+}
+
+// runFileTasks calls run for each task below taskCount, and stops after an error.
+// Concurrent calls have different values of worker, which is below parallelFileCount.
+func (s *saveSchedule) runFileTasks(taskCount int, run func(worker, task int) error) (err error) {
+	background := s.background
+	for first, count := 0, 0; first < taskCount && err == nil; first += count {
+		if background == nil || s.getLagBytes() <= maxSerialLagBytes {
+			count, err = 1, run(0, first)
+			continue
+		}
+		count, s.background = min(parallelFileCount, taskCount-first), nil
+		err = vfs.RunParallel(s.fileSystem, count, func(worker int) error { return run(worker, first+worker) })
+		s.background = background
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -68,23 +69,31 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 
 	obsoleteCount := max(len(s.savedChunks)+len(newIndexes)-len(blobs), 0)
 	schedule := s.newSchedule(int64(newBytes+obsoleteCount*removalCostBytes), getReplayTime)
-	buffer := vfs.AllocateBlocks(min(largeWriteBytes, maxBlobBytes))
-	for writtenCount, index := range newIndexes {
+	var buffers [parallelFileCount][]byte
+	err := schedule.runFileTasks(len(newIndexes), func(worker, task int) error {
+		if buffers[worker] == nil {
+			buffers[worker] = vfs.AllocateBlocks(min(largeWriteBytes, maxBlobBytes))
+		}
+		index := newIndexes[task]
 		blob := &manifest.Blobs[index]
 		blob.Checksum = xxh3.Hash(blobs[index])
-		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffer, schedule)
+		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffers[worker], schedule)
 		if err == nil {
 			blobs[index] = nil
-			continue
 		}
+		return err
+	})
+	if err != nil {
 		if ctx.Err() == nil {
 			// On a full disk, the removal returns the space to the WAL.
 			s.removeBlobs(ctx, s.newSchedule(0, nil), func(fileNumber uint64) bool { return fileNumber > previousFileNumber })
 			return err
 		}
 		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
-		for _, index := range newIndexes[:writtenCount] {
-			s.savedChunks[draft.keys[index]] = manifest.Blobs[index]
+		for _, index := range newIndexes {
+			if blobs[index] == nil {
+				s.savedChunks[draft.keys[index]] = manifest.Blobs[index]
+			}
 		}
 		return err
 	}
@@ -131,12 +140,14 @@ func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffe
 // removeBlobs stops at the first error, which costs only space: the next Save removes the remaining files.
 func (s *Store) removeBlobs(ctx context.Context, schedule *saveSchedule, isObsolete func(fileNumber uint64) bool) {
 	names, _ := s.fileSystem.ListDirectory(s.directory)
-	for _, name := range names {
-		if fileNumber := parseFileNumber(name); fileNumber == 0 || !isObsolete(fileNumber) {
-			continue
+	names = slices.DeleteFunc(names, func(name string) bool {
+		fileNumber := parseFileNumber(name)
+		return fileNumber == 0 || !isObsolete(fileNumber)
+	})
+	_ = schedule.runFileTasks(len(names), func(_, task int) error {
+		if err := schedule.waitForBudget(ctx, removalCostBytes); err != nil {
+			return err
 		}
-		if schedule.waitForBudget(ctx, removalCostBytes) != nil || s.fileSystem.Remove(filepath.Join(s.directory, name)) != nil {
-			return
-		}
-	}
+		return s.fileSystem.Remove(filepath.Join(s.directory, names[task]))
+	})
 }

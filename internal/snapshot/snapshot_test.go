@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -288,13 +289,11 @@ func TestScheduleFollowsReplayTime(t *testing.T) {
 		if writeBytes := schedule.selectWriteBytes(); writeBytes != phase.expectedWriteBytes {
 			t.Errorf("at replay time %v, writeBytes is %d, expected %d", replayTime, writeBytes, phase.expectedWriteBytes)
 		}
-		// Work that is due must not consult the background pacer.
-		schedule.background = nil
 		for schedule.getLagBytes() > 0 {
 			testutil.RequireNoError(t, schedule.waitForBudget(t.Context(), schedule.selectWriteBytes()))
 		}
-		if schedule.completedBytes != phase.expectedDueBytes {
-			t.Errorf("at replay time %v, completedBytes is %d, expected %d", replayTime, schedule.completedBytes, phase.expectedDueBytes)
+		if completedBytes := schedule.completedBytes.Load(); completedBytes != phase.expectedDueBytes {
+			t.Errorf("at replay time %v, completedBytes is %d, expected %d", replayTime, completedBytes, phase.expectedDueBytes)
 		}
 	}
 }
@@ -307,5 +306,39 @@ func TestScheduleWaitsWhileAheadOfReplayTime(t *testing.T) {
 	_ = schedule.waitForBudget(ctx, 60*defaultBytesPerSecond)
 	if err := schedule.waitForBudget(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("waitForBudget returned %v, expected %v", err, context.DeadlineExceeded)
+	}
+}
+
+func TestScheduleRunsFileTasksInParallelOnlyFarBehind(t *testing.T) {
+	const taskCount = parallelFileCount + 3
+	for replayGrowth, expectedWorkerCount := range map[time.Duration]int{maxReplayGrowth / 8: 1, maxReplayGrowth: parallelFileCount} {
+		var replayTime time.Duration
+		schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(4*maxSerialLagBytes, func() time.Duration { return replayTime })
+		replayTime = replayGrowth
+		workers := slices.Repeat([]int{-1}, taskCount)
+		testutil.RequireNoError(t, schedule.runFileTasks(taskCount, func(worker, task int) error { workers[task] = worker; return nil }))
+		if slices.Min(workers) != 0 || slices.Max(workers) != expectedWorkerCount-1 {
+			t.Errorf("with replayGrowth %v, the tasks ran on workers %v, expected %d workers", replayGrowth, workers, expectedWorkerCount)
+		}
+	}
+}
+
+func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
+	const chunkCount = 3*parallelFileCount + 1
+	random, directory := rand.New(rand.NewPCG(1, 0)), t.TempDir()
+	store := openStore(t, vfs.OS, directory)
+	var replayTime atomic.Int64
+	getReplayTime := func() time.Duration { return time.Duration(replayTime.Add(int64(time.Hour))) }
+	for index := range uint64(2) {
+		expected := makeSnapshot(random, index, slices.Repeat([]int{100_000}, chunkCount)...)
+		testutil.RequireNoError(t, store.SaveDraft(t.Context(), NewDraft(expected), getReplayTime))
+		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
+			t.Fatalf("snapshot %d differs after loading", index)
+		}
+	}
+	names, err := vfs.OS.ListDirectory(directory)
+	testutil.RequireNoError(t, err)
+	if expectedCount := chunkCount + 2; len(names) != expectedCount {
+		t.Fatalf("directory has %d files, expected %d: the chunks, the metadata and the manifest", len(names), expectedCount)
 	}
 }
