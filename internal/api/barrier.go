@@ -62,7 +62,7 @@ func (g *readGroup) FlushBatch(batch *rpc.Batch) {
 // CompleteRead implements replica.ReadWaiter.
 func (g *readGroup) CompleteRead(err error) {
 	g.err = err
-	g.executor.Post(g)
+	g.executor.PostAtLowPriority(g)
 }
 
 func (g *readGroup) executeReads(batch *rpc.Batch) {

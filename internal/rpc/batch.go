@@ -1,5 +1,10 @@
 package rpc
 
+import (
+	"math"
+	"slices"
+)
+
 // Flusher is work that a Batch runs when it is flushed.
 type Flusher interface {
 	FlushBatch(batch *Batch)
@@ -41,7 +46,12 @@ func (b *Batch) GetShardIndex() int {
 
 // Post schedules task, which must not block, and flushes the batch that it receives.
 // Any goroutine may call it. Tasks may run concurrently and in any order.
-func (e Executor) Post(task Flusher) {
+func (e Executor) Post(task Flusher) { e.postTask(task, false) }
+
+// PostAtLowPriority is Post for a task whose socket writes may wait for new input and for the tasks of Post.
+func (e Executor) PostAtLowPriority(task Flusher) { e.postTask(task, true) }
+
+func (e Executor) postTask(task Flusher, isLowPriority bool) {
 	p := e.poller
 	if p == nil {
 		select {
@@ -53,7 +63,7 @@ func (e Executor) Post(task Flusher) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.tasks = append(p.tasks, task)
+	p.tasks = append(p.tasks, postedTask{task, isLowPriority})
 	p.wakeLocked()
 }
 
@@ -63,10 +73,13 @@ func (b *Batch) Defer(flusher Flusher) {
 }
 
 // Flush runs the deferred work, including work that is deferred meanwhile. It never blocks on a socket.
-func (b *Batch) Flush() {
-	for index := 0; index < len(b.flushers); index++ {
+func (b *Batch) Flush() { b.flushOldest(math.MaxInt) }
+
+// flushOldest is Flush for at most maxCount flushers.
+func (b *Batch) flushOldest(maxCount int) {
+	index := 0
+	for ; index < min(len(b.flushers), maxCount); index++ {
 		b.flushers[index].FlushBatch(b)
-		b.flushers[index] = nil
 	}
-	b.flushers = b.flushers[:0]
+	b.flushers = slices.Delete(b.flushers, 0, index)
 }

@@ -33,6 +33,11 @@ type pollerSlot struct {
 	wakeTime   time.Duration
 }
 
+type postedTask struct {
+	Flusher
+	isLowPriority bool
+}
+
 // Poller reads a set of connections with epoll and runs their callbacks.
 //
 // By default connections use shared pollers that run by themselves. A program that
@@ -47,12 +52,14 @@ type Poller struct {
 	// notified lists the connections that have work for the polling goroutine.
 	notified []*connection
 	// tasks holds the work of Executor.Post. Its producers bound it.
-	tasks []Flusher
+	tasks []postedTask
 	// needsWake is true while a notification or task must also interrupt epoll.
 	needsWake bool
 
 	// The polling goroutine owns the remaining fields.
 	now time.Duration
+	// isPaced means that the caller of handleEvents flushes lowPriorityBatch.
+	isPaced bool
 	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
 	earliestWakeTime time.Duration
 	admission        admissionController
@@ -61,7 +68,9 @@ type Poller struct {
 	slots            []pollerSlot
 	freeSlotIndexes  []int32
 	spareNotified    []*connection
-	spareTasks       []Flusher
+	spareTasks       []postedTask
+	// lowPriorityBatch holds the socket writes of low-priority tasks, also between iterations.
+	lowPriorityBatch Batch
 	events           [maxEventsPerPoll]unix.EpollEvent
 	// priorityConnections and bytesSincePriorityRead are the state of readPriorityConnections.
 	priorityConnections    []*connection
@@ -122,18 +131,18 @@ func (p *Poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
 
 // handleEvents runs one iteration, and reports whether input or timers remain.
 func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWork bool) {
-	batch.poller = p
+	batch.poller, p.lowPriorityBatch.poller = p, p
 	p.now = clock.ReadMonotonic()
 	p.mutex.Lock()
 	tasks := p.tasks
 	p.tasks, p.needsWake = p.spareTasks, false
 	p.mutex.Unlock()
-	for index, task := range tasks {
-		if task.FlushBatch(batch); (index+1)%maxTasksPerFlush == 0 {
-			batch.Flush()
-		}
-	}
+	p.runTasks(batch, tasks, false)
 	batch.Flush()
+	p.runTasks(&p.lowPriorityBatch, tasks, true)
+	if !p.isPaced {
+		p.lowPriorityBatch.Flush()
+	}
 	clear(tasks)
 	p.spareTasks = tasks[:0]
 
@@ -161,6 +170,19 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 	p.handleNotifications(batch)
 	batch.Flush()
 	return hasMoreWork
+}
+
+func (p *Poller) runTasks(batch *Batch, tasks []postedTask, isLowPriority bool) {
+	taskCount := 0
+	for _, task := range tasks {
+		if task.isLowPriority != isLowPriority {
+			continue
+		}
+		task.FlushBatch(batch)
+		if taskCount++; taskCount%maxTasksPerFlush == 0 {
+			batch.Flush()
+		}
+	}
 }
 
 // prepareWait ensures that epoll has an event whenever there is work.

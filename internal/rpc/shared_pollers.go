@@ -95,6 +95,10 @@ const (
 	minPacedInterval  = 100 * time.Microsecond
 	maxPacedInterval  = 400 * time.Microsecond
 	eventsPerInterval = 3
+	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, and at
+	// least minLowPriorityWrites. So a burst of read responses delays neither the requests nor the responses of writes.
+	lowPriorityDivisor   = 4
+	minLowPriorityWrites = 6
 )
 
 func (p *Poller) runDedicated(pollerCount int) {
@@ -110,10 +114,14 @@ func (p *Poller) runDedicated(pollerCount int) {
 		loop.RenewTurn(p.now)
 		// Pacing saves a wake-up per event, which is little beside the cost of a large response, and idles its clients.
 		socketCount, p.vectoredFrameCount = socketCount-p.vectoredFrameCount, 0
-		if !pacer.RecordEvents(p.now, socketCount) {
+		if p.isPaced = pacer.RecordEvents(p.now, socketCount); !p.isPaced {
+			p.lowPriorityBatch.Flush()
 			p.prepareWait(hasMoreWork)
 			timeout = noDeadline
-		} else if timeout = 0; !hasMoreWork {
+			continue
+		}
+		p.lowPriorityBatch.flushOldest(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor))
+		if timeout = 0; !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
 			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
 		}
 	}
