@@ -20,10 +20,13 @@ func checkError(err error) {
 	}
 }
 
-func writeFile(path string, flags int, buffer []byte) {
+func writeFile(path string, flags int, isPreallocated bool, buffer []byte) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|flags, 0o600)
 	checkError(err)
 	defer file.Close()
+	if isPreallocated {
+		checkError(syscall.Fallocate(int(file.Fd()), 0, 0, fileBytes))
+	}
 	for offset := 0; offset < fileBytes; offset += len(buffer) {
 		_, err := file.WriteAt(buffer, int64(offset))
 		checkError(err)
@@ -36,22 +39,29 @@ func main() {
 	checkError(err)
 	checkError(syscall.Madvise(memory, syscall.MADV_HUGEPAGE))
 	rand.Read(memory)
-	getPath := func(index int) string { return filepath.Join(os.Args[1], fmt.Sprint("bandwidth-", index)) }
+	directory, err := os.MkdirTemp(os.Args[1], "bandwidth")
+	checkError(err)
+	// Nothing is removed before the end, because discards would compete with the writes.
+	defer os.RemoveAll(directory)
 	for _, writeBytes := range []int{1 << 20, 8 << 20} {
 		for _, variant := range []struct {
-			name  string
-			flags int
-		}{{"direct, appending", syscall.O_DIRECT | os.O_TRUNC}, {"direct, overwriting", syscall.O_DIRECT}, {"buffered, appending", os.O_TRUNC}} {
+			name, fileName string
+			flags          int
+			isPreallocated bool
+		}{
+			{"direct, appending", "direct", syscall.O_DIRECT, false},
+			{"direct, overwriting", "direct", syscall.O_DIRECT, false},
+			{"direct, after fallocate", "preallocated", syscall.O_DIRECT, true},
+			{"buffered, appending", "buffered", 0, false},
+		} {
 			startTime := time.Now()
 			var writers sync.WaitGroup
 			for index := range writerCount {
-				writers.Go(func() { writeFile(getPath(index), variant.flags, memory[:writeBytes]) })
+				path := filepath.Join(directory, fmt.Sprint(variant.fileName, writeBytes, "-", index))
+				writers.Go(func() { writeFile(path, variant.flags, variant.isPreallocated, memory[:writeBytes]) })
 			}
 			writers.Wait()
 			fmt.Printf("%d MiB, %s: %.0f MB/s\n", writeBytes>>20, variant.name, writerCount*fileBytes/1e6/time.Since(startTime).Seconds())
 		}
-	}
-	for index := range writerCount {
-		checkError(os.Remove(getPath(index)))
 	}
 }
