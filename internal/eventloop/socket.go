@@ -54,12 +54,24 @@ func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno
 	return callSocket(trap, descriptor, unsafe.Pointer(&buffer[0]), uintptr(len(buffer)), transferFlags)
 }
 
-// SendVectors is TransferBytes for sendmsg, with additional flags. It sends at most the first 1,024 vectors, the kernel's limit.
-func SendVectors(descriptor int, vectors []unix.Iovec, flags uintptr) (int, unix.Errno) {
-	const maxVectorCount = 1024
-	message := unix.Msghdr{Iov: &vectors[0]}
-	message.SetIovlen(min(len(vectors), maxVectorCount))
-	return callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&message), transferFlags|flags, 0)
+// SendBuffers is TransferBytes for sendmsg, with additional flags. It returns the suffix of buffers that was not
+// sent, for which it may shorten an element. It sends at most the first 1,024 buffers, the kernel's limit.
+func SendBuffers(descriptor int, buffers [][]byte, flags uintptr) (unsent [][]byte, _ unix.Errno) {
+	const maxVectorCount, stackVectorCount = 1024, 32
+	vectors := make([]unix.Iovec, 0, stackVectorCount)
+	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
+		vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))})
+	}
+	message := unix.Msghdr{Iov: &vectors[0], Iovlen: uint64(len(vectors))}
+	byteCount, errno := callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&message), transferFlags|flags, 0)
+	for index, buffer := range buffers {
+		if byteCount < len(buffer) {
+			buffers[index] = buffer[byteCount:]
+			return buffers[index:], errno
+		}
+		byteCount -= len(buffer)
+	}
+	return nil, errno
 }
 
 // ErrWouldBlock is a temporary net.Error, so crypto/tls keeps a partial record and can be called again.

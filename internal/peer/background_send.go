@@ -11,27 +11,30 @@ import (
 type backgroundFrame struct {
 	kind frameKind
 	// byteCount is about the size of the payload.
-	byteCount     int
-	appendPayload func(buffer []byte) []byte
+	byteCount   int
+	encodeParts func(buffer []byte) [][]byte
 }
 
-var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+// encodingBuffer has room for the copied parts of nearly every frame.
+type encodingBuffer [1<<20 + 256<<10]byte
 
-// SendInBackground is Send for a large frame of about byteCount bytes. Another goroutine calls appendFrame
-// and then checksums and writes the result, so that the caller's core does not do this once per peer.
-func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, appendFrame func(buffer []byte) []byte) {
+var encodingBufferPool = sync.Pool{New: func() any { return new(encodingBuffer) }}
+
+// SendInBackground is Send for a large frame of about byteCount bytes. Another goroutine calls encodeParts with an empty
+// buffer and then checksums and writes the result, so that the caller's core does not do this once per peer.
+func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, encodeParts func(buffer []byte) [][]byte) {
 	if c := t.findActiveConnection(to); c != nil {
 		c.sendMutex.Lock()
 		defer c.sendMutex.Unlock()
 		c.hasSent = true
-		c.enqueueFrameLocked(backgroundFrame{kindData, byteCount, appendFrame})
+		c.enqueueFrameLocked(backgroundFrame{kindData, byteCount, encodeParts})
 	}
 }
 
 // enqueueCopyLocked keeps a frame behind those that wait for the sender goroutine.
 func (c *connection) enqueueCopyLocked(kind frameKind, payload []byte) {
 	copied := bytes.Clone(payload)
-	c.enqueueFrameLocked(backgroundFrame{kind, len(copied), func(buffer []byte) []byte { return append(buffer, copied...) }})
+	c.enqueueFrameLocked(backgroundFrame{kind, len(copied), func([]byte) [][]byte { return [][]byte{copied} }})
 }
 
 func (c *connection) enqueueFrameLocked(frame backgroundFrame) {
@@ -50,12 +53,11 @@ func (c *connection) enqueueFrameLocked(frame backgroundFrame) {
 
 // runSender writes backgroundFrames, which start with frame, until none is left.
 func (c *connection) runSender(frame backgroundFrame) {
-	payload := payloadPool.Get().(*[]byte)
-	defer payloadPool.Put(payload)
+	buffer := encodingBufferPool.Get().(*encodingBuffer)
+	defer encodingBufferPool.Put(buffer)
 	for hasMore := true; hasMore; {
 		if c.ctx.Err() == nil {
-			*payload = frame.appendPayload((*payload)[:0])
-			if err := c.writeFrame(frame.kind, *payload); err != nil {
+			if err := c.writeFrame(frame.kind, frame.encodeParts(buffer[:0])...); err != nil {
 				c.cancel(err)
 			}
 		}

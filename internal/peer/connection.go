@@ -55,16 +55,16 @@ func (c *connection) sendFrame(kind frameKind, payload []byte) {
 	}
 }
 
-func (c *connection) writeFrame(kind frameKind, payload []byte) error {
+func (c *connection) writeFrame(kind frameKind, payloadParts ...[]byte) error {
 	if c.socket.isQueueFull() {
 		return errQueueFull
 	}
-	if len(payload) >= minVectoredBytes && c.stream == c.socket && c.socket.file != nil {
-		c.sendBuffer = appendFrameHeader(c.sendBuffer, kind, payload)[:0]
-		c.socket.writeVectored(c.sendBuffer[:frameHeaderBytes], payload)
+	if countBytes(payloadParts) >= minVectoredBytes && c.stream == c.socket && c.socket.file != nil {
+		c.sendBuffer = appendFrameHeader(c.sendBuffer, kind, payloadParts)[:0]
+		c.socket.writeVectored(append([][]byte{c.sendBuffer[:frameHeaderBytes]}, payloadParts...))
 		return nil
 	}
-	frame := appendFrame(c.sendBuffer, kind, payload)
+	frame := appendFrame(c.sendBuffer, kind, payloadParts...)
 	c.sendBuffer = recycleBuffer(frame)
 	if _, err := c.stream.Write(frame); err != nil {
 		return err

@@ -43,19 +43,34 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func computeChecksum(header, payload []byte) uint32 {
-	return crc32.Update(crc32.Checksum(header[:checksumOffset], castagnoliTable), castagnoliTable, payload)
+func computeChecksum(header []byte, payloadParts ...[]byte) uint32 {
+	checksum := crc32.Checksum(header[:checksumOffset], castagnoliTable)
+	for _, part := range payloadParts {
+		checksum = crc32.Update(checksum, castagnoliTable, part)
+	}
+	return checksum
 }
 
-func appendFrame(buffer []byte, kind frameKind, payload []byte) []byte {
-	return append(appendFrameHeader(buffer, kind, payload), payload...)
+func countBytes(parts [][]byte) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
 }
 
-func appendFrameHeader(buffer []byte, kind frameKind, payload []byte) []byte {
+func appendFrame(buffer []byte, kind frameKind, payloadParts ...[]byte) []byte {
+	buffer = appendFrameHeader(buffer, kind, payloadParts)
+	for _, part := range payloadParts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
+
+func appendFrameHeader(buffer []byte, kind frameKind, payloadParts [][]byte) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(countBytes(payloadParts)))
 	buffer = append(buffer, byte(kind))
-	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payload))
+	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payloadParts...))
 }
 
 // frameReader reads frames, and nothing beyond them, from source. After

@@ -146,21 +146,17 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// writeVectored is Write and flushQueue for a frame in two parts. It queues only what the kernel does not accept at once.
-func (s *socket) writeVectored(header, payload []byte) {
+// writeVectored is Write and flushQueue for a frame in parts. It queues only what the kernel does not accept at once.
+func (s *socket) writeVectored(parts [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	byteCount := 0
 	if !s.isDraining && len(s.queue) == 0 {
 		// After an error, drainQueue repeats the write and handles it.
-		_ = s.raw.Control(func(descriptor uintptr) {
-			byteCount, _ = eventloop.SendVectors(int(descriptor), []unix.Iovec{
-				{Base: &header[0], Len: uint64(len(header))}, {Base: &payload[0], Len: uint64(len(payload))},
-			}, 0)
-		})
+		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = eventloop.SendBuffers(int(descriptor), parts, 0) })
 	}
-	s.queue = append(s.queue, header[min(byteCount, len(header)):]...)
-	s.queue = append(s.queue, payload[max(byteCount-len(header), 0):]...)
+	for _, part := range parts {
+		s.queue = append(s.queue, part...)
+	}
 	if !s.isDraining && len(s.queue) > 0 {
 		s.isDraining = true
 		go s.drainQueue(0)

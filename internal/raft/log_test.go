@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -61,4 +63,21 @@ func FuzzDecodeMessage(f *testing.F) {
 			t.Fatalf("round trip gave %+v, %v; expected %+v", second, err, first)
 		}
 	})
+}
+
+func TestEncodePartsMatchesAppendEncoded(t *testing.T) {
+	var entries []Entry
+	for index, length := range []int{MinSharedDataBytes, 0, MinSharedDataBytes - 1, 100_000, 100_001, 7} {
+		entries = append(entries, Entry{Index: uint64(index + 1), Data: bytes.Repeat([]byte{byte(index)}, length)})
+	}
+	message := Message{Type: MessageAppend, Term: 2, Entries: entries, Proposals: entries[:4]}
+	for _, capacity := range []int{0, 100, 1 << 20} {
+		parts := message.EncodeParts(make([]byte, 0, capacity))
+		if !bytes.Equal(slices.Concat(parts...), message.AppendEncoded(nil)) {
+			t.Errorf("with a buffer of capacity %d, the parts differ from the encoded message", capacity)
+		}
+		if &parts[1][0] != &entries[0].Data[0] {
+			t.Errorf("with a buffer of capacity %d, data of MinSharedDataBytes was copied", capacity)
+		}
+	}
 }

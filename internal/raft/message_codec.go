@@ -35,6 +35,22 @@ func (m *Message) listNumbers() [12]*uint64 {
 
 // AppendEncoded appends the encoding of m to buffer.
 func (m *Message) AppendEncoded(buffer []byte) []byte {
+	return m.appendFields(buffer, func(buffer, data []byte) []byte { return append(buffer, data...) })
+}
+
+// EncodeParts returns the result of AppendEncoded in parts, of which long entry data is not copied.
+func (m *Message) EncodeParts(buffer []byte) (parts [][]byte) {
+	buffer = m.appendFields(buffer, func(buffer, data []byte) []byte {
+		if len(data) < MinSharedDataBytes {
+			return append(buffer, data...)
+		}
+		parts = append(parts, buffer, data)
+		return buffer[len(buffer):]
+	})
+	return append(parts, buffer)
+}
+
+func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byte) []byte) []byte {
 	var flags byte
 	for bit, flag := range m.listFlags() {
 		if *flag {
@@ -49,10 +65,10 @@ func (m *Message) AppendEncoded(buffer []byte) []byte {
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(m.SendTime))
 	buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
-	return appendEntries(appendEntries(buffer, m.Entries), m.Proposals)
+	return appendEntries(appendEntries(buffer, m.Entries, appendData), m.Proposals, appendData)
 }
 
-func appendEntries(buffer []byte, entries []Entry) []byte {
+func appendEntries(buffer []byte, entries []Entry, appendData func(buffer, data []byte) []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
 	for index := range entries {
 		entry := &entries[index]
@@ -61,7 +77,7 @@ func appendEntries(buffer []byte, entries []Entry) []byte {
 		} {
 			buffer = binary.AppendUvarint(buffer, number)
 		}
-		buffer = append(buffer, entry.Data...)
+		buffer = appendData(buffer, entry.Data)
 	}
 	return buffer
 }

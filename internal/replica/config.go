@@ -24,7 +24,7 @@ type Transport interface {
 	// Send must not block or keep frame. It may drop it.
 	Send(to raft.MemberID, frame []byte)
 	// SendInBackground is Send for a frame of about byteCount bytes that any goroutine may build later. It keeps the order.
-	SendInBackground(to raft.MemberID, byteCount int, appendFrame func(buffer []byte) []byte)
+	SendInBackground(to raft.MemberID, byteCount int, encodeParts func(buffer []byte) [][]byte)
 	// SendSnapshot transfers s in the background and then calls done.
 	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
 	// SetMembership names the members to connect to.

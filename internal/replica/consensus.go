@@ -96,7 +96,7 @@ func (r *Replica) sendMessages() {
 	for index := range messages {
 		message := &messages[index]
 		if dataBytes := message.CountDataBytes(); dataBytes >= minBackgroundBytes {
-			r.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().AppendEncoded)
+			r.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().EncodeParts)
 			continue
 		}
 		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])

@@ -74,6 +74,18 @@ func (q *byteQueue) appendBytes(data []byte) {
 	}
 }
 
+// appendBuffers appends all buffers, and reserves room for followingBytes more.
+func (q *byteQueue) appendBuffers(buffers [][]byte, followingBytes int) {
+	totalBytes := followingBytes
+	for _, buffer := range buffers {
+		totalBytes += len(buffer)
+	}
+	q.reserveBytes(totalBytes)
+	for _, buffer := range buffers {
+		q.appendBytes(buffer)
+	}
+}
+
 // consumeBytes removes the first byteCount bytes.
 func (q *byteQueue) consumeBytes(byteCount int) {
 	if byteCount == q.getLength() {

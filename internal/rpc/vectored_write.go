@@ -25,7 +25,6 @@ type vectoredWrite struct {
 	buffers [][]byte
 	// remainingBytes is the size of the buffers that no slice has taken.
 	remainingBytes int
-	vectors        []unix.Iovec
 	prefix         [messageHeaderBytes]byte
 	// frameHeaders suffices for a message of maxDirectOutputBytes.
 	frameHeaders [maxDirectOutputBytes/defaultMaxFrameBytes + 1][frameHeaderBytes]byte
@@ -119,9 +118,9 @@ func (w *vectoredWrite) writeBuffers(c *connection) (err error) {
 		slice := remaining[:bufferCount]
 		remaining, w.remainingBytes = remaining[bufferCount:], w.remainingBytes-sliceBytes
 		if c.tlsSession == nil {
-			err = w.writeSlice(c, slice, sliceBytes)
+			err = w.writeSlice(c, slice)
 		} else {
-			err = w.writeEncryptedSlice(c, slice, sliceBytes)
+			err = w.writeEncryptedSlice(c, slice)
 		}
 	}
 	clear(w.buffers)
@@ -129,45 +128,31 @@ func (w *vectoredWrite) writeBuffers(c *connection) (err error) {
 	return err
 }
 
-func (w *vectoredWrite) writeEncryptedSlice(c *connection, slice [][]byte, sliceBytes int) error {
+func (w *vectoredWrite) writeEncryptedSlice(c *connection, slice [][]byte) error {
 	var content byteQueue
 	defer content.clearBytes()
-	content.reserveBytes(sliceBytes)
-	for _, buffer := range slice {
-		content.appendBytes(buffer)
-	}
+	content.appendBuffers(slice, 0)
 	if err := c.tlsSession.encryptQueue(&content); err != nil {
 		return err
 	}
-	return w.writeSlice(c, [][]byte{content.getBytes()}, content.getLength())
+	return w.writeSlice(c, [][]byte{content.getBytes()})
 }
 
 // writeSlice uses the socket only if it has accepted all earlier slices.
-func (w *vectoredWrite) writeSlice(c *connection, slice [][]byte, sliceBytes int) error {
-	var writtenBytes int
+func (w *vectoredWrite) writeSlice(c *connection, slice [][]byte) error {
 	if c.unsent.getLength() == 0 {
-		for _, buffer := range slice {
-			w.vectors = append(w.vectors, unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))})
-		}
 		var flags uintptr
 		if w.remainingBytes > 0 {
 			// The next slice fills the last segment of this one.
 			flags = unix.MSG_MORE
 		}
 		var errno unix.Errno
-		writtenBytes, errno = eventloop.SendVectors(c.descriptor, w.vectors, flags)
-		clear(w.vectors)
-		if w.vectors = w.vectors[:0]; errno != 0 && errno != unix.EAGAIN {
+		if slice, errno = eventloop.SendBuffers(c.descriptor, slice, flags); errno != 0 && errno != unix.EAGAIN {
 			return errno
 		}
 	}
-	if writtenBytes < sliceBytes {
-		c.unsent.reserveBytes(sliceBytes - writtenBytes + w.remainingBytes)
-		for _, buffer := range slice {
-			skippedBytes := min(writtenBytes, len(buffer))
-			c.unsent.appendBytes(buffer[skippedBytes:])
-			writtenBytes -= skippedBytes
-		}
+	if len(slice) > 0 {
+		c.unsent.appendBuffers(slice, w.remainingBytes)
 	}
 	return nil
 }

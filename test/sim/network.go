@@ -60,8 +60,8 @@ func (t transport) Send(to raft.MemberID, frame []byte) {
 	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame)})
 }
 
-func (t transport) SendInBackground(to raft.MemberID, _ int, appendFrame func([]byte) []byte) {
-	t.Send(to, appendFrame(nil))
+func (t transport) SendInBackground(to raft.MemberID, _ int, encodeParts func([]byte) [][]byte) {
+	t.Send(to, slices.Concat(encodeParts(nil)...))
 }
 
 func (t transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error)) {
