@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/cacheline"
+	"quorate/internal/memory"
 )
 
 const minSlabBytes = 512
@@ -103,7 +104,7 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 			s.retireSlabIfDead(target)
 			s.cleaner.isSearchDue = true
 		}
-		target = s.addSlab(make([]byte, min(max(slabBytes, size), s.limits.maxSlabBytes)))
+		target = s.addSlab(memory.AllocateSlab(min(max(slabBytes, size), s.limits.maxSlabBytes)))
 		s.slabs.open[stream] = target
 	}
 	offset := target.usedBytes

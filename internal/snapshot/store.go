@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/memory"
 	"quorate/internal/vfs"
 )
 
@@ -31,7 +32,7 @@ type Options struct {
 }
 
 // chunkKey identifies an immutable chunk without keeping it alive. Unlike an
-// address, a weak pointer differs from that of a later allocation at the same address.
+// address, a weak pointer differs from that of a later allocation or recycled slab at the same address.
 type chunkKey struct {
 	firstByte weak.Pointer[byte]
 	length    int
@@ -130,7 +131,11 @@ func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
 		return nil, nil
 	}
 	path := s.getBlobPath(blob.FileNumber)
-	content, err := vfs.ReadFile(s.fileSystem, path, nil)
+	var buffer []byte
+	if memory.IsSlabLength(blob.Length) {
+		buffer = memory.AllocateSlab(memory.SlabBytes)
+	}
+	content, err := vfs.ReadFile(s.fileSystem, path, buffer)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
