@@ -84,7 +84,7 @@ and every scenario with `-tls`.
    change to `timePerExpiry` or `MaxExpiriesPerEntry` needs a new WAL and peer version.
 2. **A saturated proxy blames its replica.** Its probe waits behind its own backlog. With a sixth of 190,000 requests/s and no
    fault, it switched 22 times in a minute, and each switch failed the writes in flight. `GOMAXPROCS=3` did not prevent that: the two
-   long runs had 359 and 629 switches. The answers stayed right. The manual now says so; the behavior is unchanged.
+   long runs had 359 and 629 switches. The answers stayed right. It was [fixed later](proxy-fan-out.md#saturation).
 3. `docs/guarantees.md` omitted the cancellation of a watch by a revoked permission, and named no test for refusals or for
    identity adoption. Both are corrected.
 

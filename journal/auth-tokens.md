@@ -43,3 +43,15 @@ the field, so the check is one pointer comparison.
 Calls that need the root role first skipped the read barrier if the local state had auth disabled. A replica
 that has just restarted is in that state until it has replayed its log, and would have served a backup to
 anyone. These calls now always take the barrier.
+
+## Histories with auth
+
+`TestFaultsWithAuth` found one bug, in 2 of its first 20 or so clusters: both watches of a stock client with a password ended with
+`etcdserver: server stopped`. That client calls `Authenticate` before it opens a stream, and does not retry the call. It converts each of etcd's error texts
+to a type without a gRPC status, which its watch loop then takes as permanent. A login that met a stopping replica or a lost quorum therefore ended the watch.
+`Authenticate` now reports those failures, and overload, as `Unavailable` with a text of its own. `TestWatchOfPasswordClientSurvivesLostQuorum` fails without that.
+
+The first guess was that the client had used up its 100 retries. Reading its source showed that there are none.
+
+The workload's first version sent root's requests through a balanced client. Every grant then met a faulty replica, and almost no access was revoked during a fault.
+It now picks one replica per grant.

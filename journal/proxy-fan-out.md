@@ -61,3 +61,46 @@ Random preference orders need no coordination: the 60 proxies started as 13, 12,
 
 A proxy outlives its cluster. After a wipe it would have started new watches at the old, higher revision and stayed silent. Comparing cluster IDs
 did not catch that, because the same flags give the same ID. The proxy now also takes a barrier on each new stream, and cuts its watchers off if the revision fell.
+
+## Saturation
+
+The audit saw a proxy switch replicas 22 times in a minute without a fault, at about 30,000 calls/s, and concluded that this was its capacity.
+It was a congestion collapse. The poller read 128 KiB from each ready connection in turn, so with 300 workers the upstream connection had
+one read in 301. Requests were accepted faster than responses were read. The probe's response waited behind up to 65,536 others, a new connection
+to another replica had no backlog and answered first, and the switch sent every read again. More processors do not change that share.
+
+The command is in [the manual](../docs/proxy.md#overload). Old and new alternated, with a steal of at most 0.03 core:
+
+| `--rate` | Version | Answered/s | Switches | Errors | Refusals | Watch p99, s |
+|---|---|---|---|---|---|---|
+| 3 | old | 39,000; 102,000; 18,000 | 12, 0, 13 | 522,000; 0; 712,000 | 0 | 1.1, 0.53, 2.5 |
+| 3 | new | 103,000; 104,000; 102,000 | 0 | 0 | 0, 0, 665 | 0.10, 0.07, 0.25 |
+| 12 | old | 640; 4,900; 440 | 5, 10, 5 | 2.4 to 3.0 million | 0 | 12.7, 12.2, 13.6 |
+| 12 | new | 164,000; 172,000; 105,000 | 0 | 0 | 1.7 to 2.1 million | 2.1, 2.2, 4.8 |
+
+Four changes, each measured on top of those before it, in single runs:
+
+| Change | Its own effect |
+|---|---|
+| The upstream connection is read until it is empty after every 128 KiB of input | 170,000/s at `--rate 5`, with no switch. This is the fix of the collapse |
+| Limits on forwarded calls, and the replicas' refusals by turn time | None at `--rate 5`. Before, the connection's own limit of 65,536 streams failed calls with a text that clients do not know, and could fail probes too |
+| Before a switch, new calls wait, and the 100 ms count only while the connection has no backlog | None at `--rate 5`. It covers backlogs that priority cannot remove, as in `TestProxyOnSaturatedLinkKeepsItsReplica` |
+| After a yield, the watch hub runs for as long as the yield took | Watch p99 at `--rate 12` from 13.1 s, still growing by a second each second, to 1.8 s. Answered requests fell from 249,000/s to 181,000/s |
+
+**The late event.** The hub yielded after every 32 socket writes, and a saturated poller then kept the processor for 10 ms. Events also waited in
+the upstream backlog. Both only delay: a watcher is a cursor into a history without gaps, a switch resumes after the last complete revision, and a replica that cuts
+the proxy off ends the watches explicitly. The generator's checks found no gap or missing event in any of these runs, including the old version's with up to 16 switches
+and delays of 14 s. So the audit's unconfirmed event was very probably late; that one run cannot be repeated.
+
+**Failover is as fast as before.** Milliseconds from the fault of a follower to the switch, five trials each on cores shared with other jobs:
+
+| Load | Frozen, old | Frozen, new | Isolated, old | Isolated, new |
+|---|---|---|---|---|
+| None | 475-694 | 495-703 | 466-602 | 463-620 |
+| 50 serializable reads at a time | 486-676 | 563-664 | 496-642 | 507-715 |
+| 10,000 reads at a time | 249-655 | 497-690 | 149-828 | 509-702 |
+
+The timers allow 450 to 700 ms, so the old version's shorter times were suspicions that its backlog had already started.
+
+Rejected by reasoning: counting any response as a sign of health, because a cut-off replica still answers serializable reads; and a second
+connection for probes, which doubles the replicas' connections and misses a failure of the first one.

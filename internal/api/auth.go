@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"maps"
 	"runtime"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/auth"
 	"quorate/internal/fsm"
@@ -71,7 +74,7 @@ func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (
 // the password was checked against, so a concurrent password change invalidates it.
 func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	if err := s.backend.waitForBarrier(ctx); err != nil {
-		return nil, err
+		return nil, convertLoginError(err)
 	}
 	state := s.backend.machine.GetAuthState()
 	if !state.IsEnabled {
@@ -82,10 +85,21 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 		passwordHash = user.PasswordHash
 	}
 	if err := s.passwords.checkPassword(ctx, passwordHash, request.Password); err != nil {
-		return nil, err
+		return nil, convertLoginError(err)
 	}
 	token := state.SignToken(request.Name, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)
 	return &pb.AuthenticateResponse{Header: s.backend.newHeader(0), Token: token}, nil
+}
+
+// convertLoginError gives a transient failure a text that etcd's Go client does not know. That client logs in before
+// it resumes a watch, and it ends the watch for good if the login fails with any of etcd's own errors.
+func convertLoginError(err error) error {
+	for _, transient := range []error{rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped, rpctypes.ErrGRPCRequestTooManyRequests} {
+		if errors.Is(err, transient) {
+			return status.Error(codes.Unavailable, "quorate: retry the login: "+status.Convert(err).Message())
+		}
+	}
+	return err
 }
 
 func (s *authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {

@@ -10,13 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -301,5 +304,36 @@ func TestJSONGatewayEnforcesPermissions(t *testing.T) {
 		if err != nil || !strings.Contains(string(body), test.expected) {
 			t.Errorf("body is %s, error is %v, expected %q", body, err, test.expected)
 		}
+	}
+}
+
+// etcd's Go client logs in before it resumes a watch, and ends the watch if that fails with one of etcd's error texts.
+func TestWatchOfPasswordClientSurvivesLostQuorum(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	enableAuth(t, c)
+	config := c.BuildClientConfig(c.Replicas[0].ClientAddress)
+	var failedLoginCount atomic.Int64
+	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, response, conn, options...)
+			if err != nil && method == pb.Auth_Authenticate_FullMethodName {
+				failedLoginCount.Add(1)
+			}
+			return err
+		}))
+	client := newUserClient(t, config, "alice", alicePassword)
+	responses := client.Watch(t.Context(), "jobs/1", clientv3.WithCreatedNotify())
+	<-responses
+	c.Replicas[1].Kill()
+	c.Replicas[2].Kill()
+	testutil.WaitUntil(t, "a login fails", func() bool { return failedLoginCount.Load() > 0 })
+	c.StartAll()
+	cluster.WaitUntil(t, "a put succeeds", func() error {
+		_, err := client.Put(t.Context(), "jobs/1", "")
+		return err
+	})
+	if response := <-responses; len(response.Events) == 0 {
+		t.Fatalf("the watch ended with %v, expected an event", response.Err())
 	}
 }

@@ -51,11 +51,16 @@ type harness struct {
 
 // runScenario runs injectFaults in both read modes, and then checks the history.
 func runScenario(t *testing.T, injectFaults func(*harness)) {
-	runScenarioWithOptions(t, cluster.Options{}, injectFaults)
+	runScenarioWithOptions(t, scenarioOptions{}, injectFaults)
 }
 
-// runScenarioWithOptions uses the Flags and UseTLS of options.
-func runScenarioWithOptions(t *testing.T, options cluster.Options, injectFaults func(*harness)) {
+// scenarioOptions configures a harness. useAuth implies useTLS.
+type scenarioOptions struct {
+	flags           []string
+	useTLS, useAuth bool
+}
+
+func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults func(*harness)) {
 	t.Parallel()
 	for _, readMode := range readModes {
 		t.Run(readMode, func(t *testing.T) {
@@ -69,12 +74,12 @@ func runScenarioWithOptions(t *testing.T, options cluster.Options, injectFaults 
 	}
 }
 
-func startHarness(t testing.TB, readMode string, options cluster.Options) *harness {
+func startHarness(t testing.TB, readMode string, options scenarioOptions) *harness {
 	h := &harness{t: t, readMode: readMode, random: rand.New(rand.NewPCG(*randomSeed, 0)), network: createNetwork(t), disks: map[*cluster.Replica]*disk{}}
 	h.Cluster = cluster.New(t, cluster.Options{
 		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.network.buildCommandPrefix,
-		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), options.Flags),
-		UseTLS:      options.UseTLS || *useTLS,
+		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), options.flags),
+		UseTLS:      options.useTLS || options.useAuth || *useTLS,
 		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", *processorCount)},
 	})
 	for _, replica := range h.Replicas {
@@ -84,11 +89,16 @@ func startHarness(t testing.TB, readMode string, options cluster.Options) *harne
 	h.client = h.NewClient()
 	h.proxy = h.StartProxy("--watch-stall-timeout", watchStallTimeout.String())
 	t.Cleanup(h.saveLogs)
-	h.fleet = startFleet(t, h.BuildClientFlags(append(h.GetEndpoints(), h.proxy.ClientAddress)...))
+	fleetConnectionFlags := h.BuildClientFlags(append(h.GetEndpoints(), h.proxy.ClientAddress)...)
+	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
+	if options.useAuth {
+		config.Auth = h.enableAuth()
+		config.TLS = h.BuildTLSConfig(config.Auth.GuestUser)
+		fleetConnectionFlags = append(fleetConnectionFlags, "--user", config.Auth.User, "--password", config.Auth.Password)
+	}
+	h.fleet = startFleet(t, fleetConnectionFlags)
 	var err error
-	h.recorder, err = audit.StartRecorder(audit.Config{
-		Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval,
-	})
+	h.recorder, err = audit.StartRecorder(config)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)

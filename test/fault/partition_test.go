@@ -48,7 +48,7 @@ func TestBridgePartition(t *testing.T) {
 // The election timeout is long, so that a slow machine does not cause the election that this test forbids.
 func TestFlappingFollowerDoesNotDisturbLeader(t *testing.T) {
 	const longTimeout = 3 * time.Second
-	runScenarioWithOptions(t, cluster.Options{Flags: []string{"--election-timeout", longTimeout.String()}}, func(h *harness) {
+	runScenarioWithOptions(t, scenarioOptions{flags: []string{"--election-timeout", longTimeout.String()}}, func(h *harness) {
 		replicas := h.shuffleReplicas(1)
 		follower, leader, others := replicas[:1], replicas[1], replicas[1:]
 		before, err := leader.GetStatus()

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/test/cluster"
 	"quorate/test/fault/audit"
 )
 
@@ -91,7 +90,7 @@ func TestLeaderFrozenBriefly(t *testing.T) {
 }
 
 func TestFaultsOverTLS(t *testing.T) {
-	runScenarioWithOptions(t, cluster.Options{UseTLS: true}, func(h *harness) {
+	runScenarioWithOptions(t, scenarioOptions{useTLS: true}, func(h *harness) {
 		for _, injectFault := range []faultFunc{(*harness).pauseAndResume, (*harness).disconnectHosts, (*harness).losePackets, (*harness).wipeDisks} {
 			injectFault(h, electionTimeout, h.shuffleReplicas(0)[:2]...)
 		}

@@ -31,6 +31,7 @@ var checkers = []struct {
 	{"late-expiry", checkLateExpiry},
 	{"live-leases", checkLiveLeases},
 	{"minority-refusal", checkMinorityRefusal},
+	{"access", checkAccess},
 }
 
 // CheckHistory runs every checker, and returns the first few violations of each.
@@ -162,7 +163,7 @@ func checkWatchCompleteness(history *History, _ keyChanges, report reportFunc) {
 	}
 	for _, watch := range history.Watches {
 		if watch.IsCanceledSilently {
-			report("%s was canceled without a compact revision", watch.Name)
+			report("%s was canceled without a compact revision: %s", watch.Name, watch.CancelReason)
 		}
 		if err := compareDeliveries(history, digests, &watch); err != nil {
 			report("%s, from revision %d: %v", watch.Name, watch.StartRevision, err)

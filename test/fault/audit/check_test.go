@@ -39,7 +39,13 @@ func buildValidHistory() *History {
 			{Lock: "l/", Key: "l/second", Token: 6, HoldStart: 13 * second, HoldEnd: 14 * second},
 		},
 		Isolations: []Isolation{{Endpoint: "n1", Start: 4 * second, End: 7 * second, ReadGrace: 2 * second}},
-		Watches:    []Watch{{StartRevision: 2, ThroughRevision: 201}},
+		Grants: []Grant{{Key: "r", RevokeStart: 5 * second, RevokeEnd: 6 * second, RevokedRevision: 4, LastDeliveredRevision: 3, Attempts: []AccessAttempt{
+			{Kind: Put, Value: "2", Start: 3 * second, End: 4 * second},
+			{Kind: Get, Start: 5 * second, End: 7 * second, IsAllowed: true},
+			{Kind: Get, Start: 4 * second, End: 6 * second, IsDenied: true},
+			{Kind: Get, Start: 1 * second, End: 2 * second, IsDenied: true, IsAnonymous: true},
+		}}},
+		Watches: []Watch{{StartRevision: 2, ThroughRevision: 201}},
 	}
 	for index, change := range history.Changes {
 		delivery := Delivery{Revision: change.Revision, Digest: change.computeDigest(), IsFirstInResponse: index != 3}
@@ -121,6 +127,13 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"live-leases", "lost lease", func(h *History) { h.Leases[0].IsLive, h.Leases[0].StopTime = true, 20*second }},
 		{"minority-refusal", "read without a lease", func(h *History) { h.Isolations[0].ReadGrace = 0 }},
 		{"minority-refusal", "renewal", func(h *History) { h.Operations[2].Kind = Renew }},
+		{"access", "refused token", func(h *History) { h.Denials = []string{"invalid auth token"} }},
+		{"access", "denial before the revocation", func(h *History) { h.Grants[0].Attempts[2].End = 5*second - 1 }},
+		{"access", "read after the revocation", func(h *History) { h.Grants[0].Attempts[1].Start = 6*second + 1 }},
+		{"access", "delayed write after the revocation", func(h *History) { h.Grants[0].RevokedRevision, h.Grants[0].LastDeliveredRevision = 2, 0 }},
+		{"access", "denied write that was executed", func(h *History) { h.Grants[0].Attempts[0].IsDenied, h.Grants[0].RevokeStart = true, 0 }},
+		{"access", "event after the revocation", func(h *History) { h.Grants[0].LastDeliveredRevision = 4 }},
+		{"access", "identity of the proxy", func(h *History) { h.Grants[0].Attempts[1].IsAnonymous = true }},
 	}
 	for _, c := range cases {
 		t.Run(c.checker+"/"+c.name, func(t *testing.T) {

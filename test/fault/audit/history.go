@@ -27,6 +27,9 @@ type History struct {
 	Leases       []Lease
 	Acquisitions []Acquisition
 	Isolations   []Isolation
+	Grants       []Grant
+	// Denials describes the requests with valid credentials that were refused for their credentials.
+	Denials []string
 }
 
 // OperationKind names a request.
@@ -98,6 +101,7 @@ type Watch struct {
 	Deliveries      []Delivery
 	// IsCanceledSilently is true if the server canceled the watch without a compact revision.
 	IsCanceledSilently bool
+	CancelReason       string
 }
 
 // Delivery is the compact form of a received event.
@@ -152,6 +156,29 @@ type Isolation struct {
 	Start, End time.Duration
 	// ReadGrace is how long reads may still succeed, as they do under a leader lease.
 	ReadGrace time.Duration
+}
+
+// Grant is one user's permission on Key, which was acknowledged before the first attempt.
+type Grant struct {
+	Key, Revocation string
+	// RevokeStart is when the revocation was first sent, and RevokeEnd when it was acknowledged.
+	RevokeStart, RevokeEnd time.Duration
+	// RevokedRevision is that of a change of Key that was sent after RevokeEnd.
+	RevokedRevision int64
+	// LastDeliveredRevision is the highest revision of an event that the user's watches received.
+	LastDeliveredRevision int64
+	Attempts              []AccessAttempt
+}
+
+// AccessAttempt is one request under a Grant. ReadRevision stands for the creation of a watch.
+type AccessAttempt struct {
+	Kind            OperationKind
+	Endpoint, Value string
+	Start, End      time.Duration
+	// IsAnonymous is true for a request through a proxy without a token.
+	IsAnonymous bool
+	// Both are false after any other error.
+	IsAllowed, IsDenied bool
 }
 
 // keyChanges holds each key's changes in revision order.

@@ -24,12 +24,17 @@ const (
 	settleTimeout = 60 * time.Second
 )
 
+// KeyPrefix starts every key of the workload.
+const KeyPrefix = "/audit/"
+
 // Config describes the service to record.
 type Config struct {
 	// Replicas and Proxies hold client addresses.
 	Replicas, Proxies []string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// Auth is nil if auth is disabled.
+	Auth *AuthConfig
 	// RequestInterval is the mean pause between the requests of one client.
 	RequestInterval time.Duration
 }
@@ -48,6 +53,9 @@ type Recorder struct {
 	// endpoints has one entry for each replica and then each proxy.
 	endpoints []endpoint
 	balanced  endpoint
+	// With auth, accessEndpoints is endpoints without a token, and rootEndpoints has root's client of each replica.
+	accessEndpoints, rootEndpoints []endpoint
+	guestToken                     string
 
 	// Watchers outlive the other workers, to receive their last changes.
 	stopWorkers, stopWatchers context.CancelFunc
@@ -62,7 +70,7 @@ type Recorder struct {
 
 // StartRecorder starts the workload under a new key prefix. The caller must call Close.
 func StartRecorder(config Config) (*Recorder, error) {
-	r := &Recorder{config: config, prefix: fmt.Sprintf("/audit/%08x/", rand.Uint32()), startTime: time.Now(), counts: map[string]int{}}
+	r := &Recorder{config: config, prefix: fmt.Sprintf("%s%08x/", KeyPrefix, rand.Uint32()), startTime: time.Now(), counts: map[string]int{}}
 	var workerContext, watcherContext context.Context
 	workerContext, r.stopWorkers = context.WithCancel(context.Background())
 	watcherContext, r.stopWatchers = context.WithCancel(context.Background())
@@ -75,20 +83,41 @@ func StartRecorder(config Config) (*Recorder, error) {
 	r.startKeyWorkers(workerContext)
 	r.startLeaseWorkers(workerContext)
 	r.startLockWorkers(workerContext)
+	if config.Auth != nil {
+		r.startAccessWorkers(workerContext)
+	}
 	return r, nil
 }
 
 // connectClients returns a revision that precedes the workload's changes.
 func (r *Recorder) connectClients() (revision int64, err error) {
-	if r.balanced, err = r.dialEndpoint("balanced", r.config.Replicas...); err != nil {
+	config := clientv3.Config{Endpoints: r.config.Replicas, TLS: r.config.TLS, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(r.interceptCall)}}
+	auth := r.config.Auth
+	if auth != nil {
+		config.Username, config.Password = auth.User, auth.Password
+	}
+	if r.balanced, err = dialEndpoint("balanced", config); err != nil {
 		return 0, err
 	}
+	if auth != nil {
+		// The balanced client logs in for each stream. The others share one token, which they never replace.
+		config.Username, config.Password = "", ""
+		if config.Token, err = r.fetchToken(auth.User); err != nil {
+			return 0, err
+		}
+	}
 	for _, address := range slices.Concat(r.config.Replicas, r.config.Proxies) {
-		target, err := r.dialEndpoint(address, address)
+		config.Endpoints = []string{address}
+		target, err := dialEndpoint(address, config)
 		if err != nil {
 			return 0, err
 		}
 		r.endpoints = append(r.endpoints, target)
+	}
+	if auth != nil {
+		if err := r.connectAccessClients(); err != nil {
+			return 0, err
+		}
 	}
 	err = retryRequest("read the initial revision", func(ctx context.Context) error {
 		response, err := r.balanced.Get(ctx, r.prefix)
@@ -100,10 +129,11 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 	return revision, err
 }
 
-func (r *Recorder) dialEndpoint(name string, addresses ...string) (endpoint, error) {
+func dialEndpoint(name string, config clientv3.Config) (endpoint, error) {
 	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: requestTimeout}
 	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, 4*retryInterval
-	client, err := clientv3.New(clientv3.Config{Endpoints: addresses, TLS: r.config.TLS, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithConnectParams(reconnection)}})
+	config.Logger, config.DialOptions = zap.NewNop(), append(slices.Clip(config.DialOptions), grpc.WithConnectParams(reconnection))
+	client, err := clientv3.New(config)
 	return endpoint{name: name, Client: client}, err
 }
 
@@ -138,6 +168,7 @@ func (r *Recorder) RecordIsolation(isolation Isolation) {
 
 func (r *Recorder) recordOperation(operation Operation, err error) {
 	operation.End, operation.IsAcknowledged = r.ReadClock(), err == nil
+	r.recordDenial(string(operation.Kind)+" on "+operation.Endpoint, err)
 	r.updateHistory(func(history *History) {
 		history.Operations = append(history.Operations, operation)
 		switch {
@@ -177,6 +208,9 @@ func (r *Recorder) CheckCoverage() error {
 	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter}
 	for _, style := range lockStyles {
 		required = append(required, string(style))
+	}
+	if r.config.Auth != nil {
+		required = append(required, r.listAccessCounters()...)
 	}
 	counts := r.GetCounts()
 	if missing := slices.DeleteFunc(required, func(name string) bool { return counts[name] > 0 }); len(missing) > 0 {
@@ -253,7 +287,7 @@ func (r *Recorder) readState(target endpoint, revision int64) (map[string]KeySta
 func (r *Recorder) Close() {
 	r.stopWorkers()
 	r.stopWatchers()
-	for _, target := range append(r.endpoints, r.balanced) {
+	for _, target := range slices.Concat(r.endpoints, r.accessEndpoints, r.rootEndpoints, []endpoint{r.balanced}) {
 		if target.Client != nil {
 			target.Close()
 		}

@@ -102,7 +102,7 @@ func (w *watcher) followRawStream(ctx context.Context, target endpoint, changesE
 		}
 		switch {
 		case response.Canceled:
-			w.handleCancellation(response.CompactRevision)
+			w.handleCancellation(response.CompactRevision, response.CancelReason)
 			return
 		case !response.Created:
 			w.handleEvents(response.Header.Revision, response.Events)
@@ -115,9 +115,10 @@ func (w *watcher) followStockWatch(ctx context.Context, target endpoint) {
 	watchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var compactRevision int64
+	var reason string
 	for response := range target.Watch(watchContext, w.record.Prefix, clientv3.WithPrefix(), clientv3.WithRev(w.nextRevision), clientv3.WithProgressNotify()) {
 		if response.Canceled {
-			compactRevision = response.CompactRevision
+			compactRevision, reason = response.CompactRevision, fmt.Sprint(response.Err())
 			break
 		}
 		if w.handleEvents(response.Header.Revision, response.Events); w.isComplete {
@@ -125,12 +126,12 @@ func (w *watcher) followStockWatch(ctx context.Context, target endpoint) {
 		}
 	}
 	if ctx.Err() == nil {
-		w.handleCancellation(compactRevision)
+		w.handleCancellation(compactRevision, reason)
 	}
 }
 
 // handleCancellation ends the record, and starts another at the revision that the server named.
-func (w *watcher) handleCancellation(compactRevision int64) {
+func (w *watcher) handleCancellation(compactRevision int64, reason string) {
 	r := w.recorder
 	r.incrementCount("watch cut-offs")
 	if w.isReference && compactRevision > w.nextRevision {
@@ -139,7 +140,7 @@ func (w *watcher) handleCancellation(compactRevision int64) {
 			r.failure = fmt.Errorf("the history is incomplete: revisions %d to %d were compacted before they were recorded", w.nextRevision, compactRevision)
 		})
 	}
-	w.record.IsCanceledSilently = compactRevision <= 0
+	w.record.IsCanceledSilently, w.record.CancelReason = compactRevision <= 0, fmt.Sprintf("%q at %v", reason, r.ReadClock())
 	w.recordWatch()
 	w.nextRevision = max(w.nextRevision, compactRevision)
 	w.record = Watch{Name: w.record.Name, Prefix: w.record.Prefix, StartRevision: w.nextRevision}
