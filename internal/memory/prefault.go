@@ -2,7 +2,9 @@ package memory
 
 import (
 	"context"
+	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,11 +43,31 @@ func PrefaultHeap(ctx context.Context, reservation Reservation) {
 			continue
 		}
 		for end := min(heapBytes+prefaultLeadBytes, len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
-			address := reservation[offset/pieceBytes] + uintptr(offset%pieceBytes)
-			// This changes no content. Linux before 5.14 refuses it.
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+			if !reservation.populatePage(offset) {
 				return
 			}
 		}
 	}
+}
+
+// StartPrefault makes the first byteCount reserved bytes resident in the background, on all cores. It precedes a load
+// that is known to need them, whose sequential phases would otherwise take their page faults on one core.
+// It proceeds downward, because a page that two threads touch at once is cleared twice.
+func (r Reservation) StartPrefault(byteCount int64) {
+	var remainingCount atomic.Int64
+	remainingCount.Store(min(byteCount, int64(len(r))*pieceBytes) / hugePageBytes)
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			for page := remainingCount.Add(-1); page >= 0 && r.populatePage(int(page)*hugePageBytes); {
+				page = remainingCount.Add(-1)
+			}
+		}()
+	}
+}
+
+// populatePage makes the huge page at offset resident, and changes no content. It fails on Linux before 5.14.
+func (r Reservation) populatePage(offset int) (isResident bool) {
+	address := r[offset/pieceBytes] + uintptr(offset%pieceBytes)
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE)
+	return errno == 0
 }

@@ -23,6 +23,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/rpc"
+	"quorate/internal/snapshot"
 	"quorate/internal/version"
 	"quorate/internal/vfs"
 	"quorate/internal/wal"
@@ -37,6 +38,7 @@ type server struct {
 	peerOptions peer.Options
 	clientTLS   *tls.Config
 	coreCount   int
+	reservation memory.Reservation
 	transport   *peer.Transport
 	replica     *replica.Replica
 	// syncLatency exists before the replica that reports to it.
@@ -84,7 +86,8 @@ func Run(ctx context.Context, config Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go memory.PrefaultHeap(ctx, memory.RequestHugePages(config.QuotaBytes+config.HistoryBytes))
+	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
+	go memory.PrefaultHeap(ctx, s.reservation)
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
@@ -118,9 +121,16 @@ func (s *server) openReplica(identity peer.Identity) error {
 		UseLeaderLease:    s.config.UseLeaderLease,
 		HistoryBytes:      s.config.HistoryBytes,
 		SnapshotLogBytes:  s.config.SnapshotLogBytes,
+		Snapshots:         snapshot.Options{ObserveLoad: s.prefaultForLoad},
 		ObserveSync:       s.syncLatency.Observe,
 	})
 	return err
+}
+
+// prefaultForLoad covers a snapshot, and an estimate of its indexes and of the log after it.
+func (s *server) prefaultForLoad(snapshotBytes int64) {
+	const maxExtraBytes = 1 << 30
+	s.reservation.StartPrefault(snapshotBytes + min(snapshotBytes/2, maxExtraBytes))
 }
 
 func (s *server) listenForClients() (net.Listener, error) {

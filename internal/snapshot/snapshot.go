@@ -62,6 +62,13 @@ func (s *Snapshot) buildDescription() *description {
 	return d
 }
 
+func (d *description) countBlobBytes() (byteCount int) {
+	for _, blob := range d.Blobs {
+		byteCount += blob.Length
+	}
+	return byteCount
+}
+
 func (d *description) buildSnapshot(blobs [][]byte) *Snapshot {
 	return &Snapshot{Position: d.Position, Membership: d.Membership, Image: Image{Metadata: blobs[0], Chunks: blobs[1:]}}
 }

@@ -343,3 +343,16 @@ func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
 		t.Fatalf("directory has %d files, expected %d: the chunks, the metadata and the manifest", len(names), expectedCount)
 	}
 }
+
+func TestLoadReportsSnapshotSize(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var observedBytes int64
+	store, err := Open(vfs.NewMemory(random), testDirectory, Options{ObserveLoad: func(totalBytes int64) { observedBytes = totalBytes }})
+	testutil.RequireNoError(t, err)
+	saved := makeSnapshot(random, 1, 5000, 0, 300)
+	testutil.RequireNoError(t, store.Save(t.Context(), saved))
+	loadSnapshot(t, store)
+	if expectedBytes := int64(len(saved.Image.Metadata) + 5300); observedBytes != expectedBytes {
+		t.Fatalf("ObserveLoad received %d, expected %d", observedBytes, expectedBytes)
+	}
+}

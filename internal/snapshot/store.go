@@ -29,6 +29,8 @@ const (
 type Options struct {
 	// BytesPerSecond is the lowest rate of a paced save. The default is 8 MiB/s.
 	BytesPerSecond int64
+	// ObserveLoad, if set, receives the size of a snapshot before Load reads it.
+	ObserveLoad func(totalBytes int64)
 }
 
 // chunkKey identifies an immutable chunk without keeping it alive. Unlike an
@@ -55,6 +57,7 @@ type Store struct {
 	fileSystem     vfs.FS
 	directory      string
 	bytesPerSecond int64
+	observeLoad    func(totalBytes int64)
 
 	mutex          sync.Mutex
 	lastFileNumber uint64
@@ -75,7 +78,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 		return nil, err
 	}
 	s := &Store{
-		fileSystem: fileSystem, directory: directory,
+		fileSystem: fileSystem, directory: directory, observeLoad: options.ObserveLoad,
 		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
 	}
 	for _, name := range names {
@@ -113,6 +116,9 @@ func (s *Store) Load() (*Snapshot, error) {
 	manifest, err := decodeHeader(manifestMagic, content)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", manifestPath, err)
+	}
+	if s.observeLoad != nil {
+		s.observeLoad(int64(manifest.countBlobBytes()))
 	}
 	blobs := make([][]byte, len(manifest.Blobs))
 	err = vfs.RunParallel(s.fileSystem, len(blobs), func(index int) (err error) {

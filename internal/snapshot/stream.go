@@ -19,11 +19,7 @@ const (
 )
 
 func getPaddingBytes(headerBytes int, d *description) int {
-	byteCount := headerBytes
-	for _, blob := range d.Blobs {
-		byteCount += blob.Length
-	}
-	return -byteCount & (streamAlignment - 1)
+	return -(headerBytes + d.countBlobBytes()) & (streamAlignment - 1)
 }
 
 // listStreamParts returns the stream without its trailer.
