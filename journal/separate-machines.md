@@ -183,3 +183,42 @@ beyond its goal. Fragmentation around the 2 MiB slabs, and huge pages that refil
 
 The echo between the machines had a p50 / p99 of 2.3 / 8.1 ms during the soak, at 1,000 requests/s. Just after the previous replicas were killed it had a p99 of 98-385 ms
 at 5,000 requests/s; that was not explained, and is not used as the floor. A local echo at one generator's rate had a p99 of 3-48 ms.
+
+## The cause of the growth
+
+Five machines as in the second soak, with `--pprof`. Every 5 s a script read RSS and the runtime's memory statistics, and every minute a heap profile and `smaps`.
+Each replica of a run had its own setting, so that all saw the same log. Sizes are in MiB, and "retained" is the heap that the runtime has not released.
+
+The first run, of `73a65fb`, showed no leak. The history is full at minute 8, and from then on the store and the heap goal are constant:
+
+| Replica | Heap goal, minutes 10 and 16 | Retained | RSS |
+|---|---|---|---|
+| Leader | 4,114, 4,103 | 4,402, 4,464 | 4,442, 4,506 |
+| Follower | 4,041, 4,051 | 4,252, 4,345 | 4,285, 4,379 |
+| Huge pages `never` | 4,069, 4,095 | 4,281, 4,354 | 4,203, 4,276 |
+| `max_ptes_none` 0 | 4,045, 4,061 | 4,252, 4,342 | 4,288, 4,378 |
+| After two received snapshots | 4,049, 4,056 | 4,281, 4,519 | 4,745, 4,990 |
+
+What grew was free, resident pages. **The page heap fragments:** the runtime allocates at the lowest free address, so small objects move into the pages of a freed 2 MiB slab.
+One that lives long keeps the next slab out, and that one extends the heap. The runtime releases nothing until it retains 1.1 times its goal, about 4.5 GiB, which the second soak reached at minute 30.
+From then on `khugepaged` fills released pages again, at up to 96 MiB a minute. The last replica shows that early: it had released much of a 5.3 GiB peak, and had 441 collapses by minute 12, against 0-2 on the others.
+
+**Slabs are now recycled.** A finalizer puts an unreachable slab into a pool of at most 256 MiB, so its pages never return to the runtime. The second run had the wider leaves and the log arena:
+
+| Largest RSS in the two minutes from | 10 | 12 | 14 | 16 | 20 | 26 | Seconds between collections |
+|---|---|---|---|---|---|---|---|
+| No pool; leader | 4,455 | 4,495 | 4,523 | 4,543 | 4,547 | 4,562 | 40 |
+| Pool of 256 | 4,381 | 4,435 | 4,495 | 4,505 | 4,505 | 4,505 | 57 |
+| **Pool of 256, deducted from the collector's headroom** | 4,324 | 4,338 | 4,378 | 4,378 | 4,378 | 4,378 | 38 |
+| Pool of 128, deducted | 4,308 | 4,354 | 4,396 | 4,398 | 4,398 | 4,398 | 44 |
+| Pool of 192, deducted; after two received snapshots | 4,488 | 4,649 | 4,751 | 4,699 | 4,699 | 4,699 | 27 |
+
+The slabs of a loaded or received snapshot bypassed the pool in that build; they use it now. The pool fills until minute 14, when the paced cleaning reaches its rate.
+Under saturating 512 B puts on one replica (tmpfs, 4 million keys, 200,000-300,000 a second, five runs each) the peak follows the rate: 5.4-6.4 GiB without the pool, 5.5-5.9 GiB with it.
+
+Wrong guesses and rejected designs:
+
+- **A queue or map that only grows.** Differences of heap profiles showed none.
+- **Huge pages as the first cause.** The growth was the same without them.
+- **Slabs outside the Go heap** would need a reference count on every slice that a response or a snapshot holds.
+- **A memory limit**, to make the runtime release sooner, would split huge pages, which `khugepaged` then fills again.
