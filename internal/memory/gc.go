@@ -36,14 +36,10 @@ func TuneCollector(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()
-	var peakPooledBytes uint64
 	for appliedPercent := 0; ; {
 		metrics.Read(samples)
-		// Each cycle refills the pool to about its peak.
-		peakPooledBytes = max(peakPooledBytes, getPooledBytes())
-		percent := computeGrowthPercent(samples[0].Value.Uint64(), peakPooledBytes)
 		// SetGCPercent stops the world, so small differences are ignored.
-		if 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
+		if percent := computeGrowthPercent(samples[0].Value.Uint64()); 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
@@ -55,11 +51,7 @@ func TuneCollector(ctx context.Context) {
 	}
 }
 
-// computeGrowthPercent deducts pooledBytes from the growth, up to half of it:
-// the runtime counts them as live, and does not see their reuse as allocation.
-func computeGrowthPercent(liveBytes, pooledBytes uint64) int {
+func computeGrowthPercent(liveBytes uint64) int {
 	liveBytes = max(liveBytes, ballastBytes)
-	growthBytes := max(minGrowthBytes, min(liveBytes*growthPercent/100, maxGrowthBytes), liveBytes*minGrowthPercent/100)
-	growthBytes -= min(pooledBytes, growthBytes/2)
-	return int((100*growthBytes + liveBytes/2) / liveBytes)
+	return int(max(100*minGrowthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
 }

@@ -39,5 +39,3 @@ func recycleSlab(slab *[SlabBytes]byte) {
 	default:
 	}
 }
-
-func getPooledBytes() uint64 { return uint64(len(pooledSlabs)) * SlabBytes }

@@ -16,6 +16,8 @@ func resetPool() {
 	}
 }
 
+func getPooledBytes() int { return len(pooledSlabs) * SlabBytes }
+
 // runFinalizers returns after the finalizers of all unreachable objects have run.
 // They run in batches, in no order within one, so the second sentinel follows the whole first batch.
 func runFinalizers() {

@@ -12,6 +12,7 @@ const (
 	// logBlockLength is the number of entries in a block. Blocks keep the cost
 	// of an append constant, where one slice would be copied as it grows.
 	logBlockLength = 256
+	maxSpareBlocks = 16
 	// arenaChunkBytes is the allocation unit for copied entry data.
 	arenaChunkBytes = 64 * MinSharedDataBytes
 )
@@ -33,6 +34,8 @@ type memoryLog struct {
 	baseIndex, lastIndex uint64
 	// blocks[0] holds baseIndex.
 	blocks []*[logBlockLength]logSlot
+	// spareBlocks are those that the latest discard removed.
+	spareBlocks []*[logBlockLength]logSlot
 	// arena is the unused remainder of the chunk that receives copied data.
 	arena []byte
 	// memberships is ordered by index; the first is at or below baseIndex.
@@ -79,7 +82,7 @@ func (l *memoryLog) appendEntry(entry Entry) {
 	endOffset := l.getSlot(l.lastIndex).endOffset + int64(len(entry.Data)) + entryOverheadBytes
 	l.lastIndex++
 	if l.lastIndex/logBlockLength-l.baseIndex/logBlockLength == uint64(len(l.blocks)) {
-		l.blocks = append(l.blocks, new([logBlockLength]logSlot))
+		l.blocks = append(l.blocks, l.allocateBlock())
 	}
 	entry.Data = l.retainData(entry.Data)
 	*l.getSlot(l.lastIndex) = logSlot{entry, endOffset}
@@ -88,6 +91,15 @@ func (l *memoryLog) appendEntry(entry Entry) {
 			l.memberships = append(l.memberships, membershipRecord{entry.Index, membership})
 		}
 	}
+}
+
+func (l *memoryLog) allocateBlock() *[logBlockLength]logSlot {
+	if len(l.spareBlocks) == 0 {
+		return new([logBlockLength]logSlot)
+	}
+	block := l.spareBlocks[0]
+	l.spareBlocks = slices.Delete(l.spareBlocks, 0, 1)
+	return block
 }
 
 // retainData packs short data into large chunks, which the garbage collector marks far faster than an object per entry.
@@ -147,7 +159,9 @@ func (l *memoryLog) discardThrough(index uint64) {
 	for discarded := l.baseIndex + 1; discarded <= index; discarded++ {
 		l.getSlot(discarded).entry.Data = nil
 	}
-	l.blocks = slices.Delete(l.blocks, 0, int(index/logBlockLength-l.baseIndex/logBlockLength))
+	blockCount := int(index/logBlockLength - l.baseIndex/logBlockLength)
+	l.spareBlocks = slices.Clone(l.blocks[:min(blockCount, maxSpareBlocks)])
+	l.blocks = slices.Delete(l.blocks, 0, blockCount)
 	l.baseIndex = index
 	for len(l.memberships) > 1 && l.memberships[1].index <= index {
 		l.memberships = l.memberships[1:]

@@ -191,6 +191,9 @@ func (c *comparison) buildGeneratorArguments(cluster *local.Cluster, workload []
 		workload[0], "--endpoints", strings.Join(cluster.GetEndpoints(), ","),
 		"--seed", strconv.Itoa(repeat), "--process-count", strconv.Itoa(c.processCount),
 	}
+	if len(c.cluster.ServerCores) > 0 && c.cluster.ProxyCount == 0 {
+		arguments = append(arguments, "--pin-shards")
+	}
 	if cluster.CertificatePath != "" {
 		arguments = append(arguments, "--cacert", cluster.CertificatePath)
 	}

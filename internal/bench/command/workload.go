@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/eventloop"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -38,7 +40,7 @@ type runFlags struct {
 	tls                      transport.TLSInfo
 	startUnixSeconds         float64
 	jsonPath, cpuProfilePath string
-	isQuiet                  bool
+	isQuiet, pinsShards      bool
 }
 
 // addFlags takes the defaults of the client, the times and the failover timeout from f.
@@ -64,6 +66,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix time, in `seconds`")
 
 	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core, at most 12)")
+	flags.BoolVar(&f.pinsShards, "pin-shards", false, "bind each shard to a core if there are more cores than shards; for cores that nothing else uses")
 	flags.IntVar(&f.MaxOutstanding, "max-outstanding", 0, "drop scheduled requests above this many unanswered (default 2 s of load)")
 	flags.DurationVar(&f.FailoverTimeout, "failover-timeout", f.FailoverTimeout, "leave an endpoint that is silent this long while others answer; 0 never does")
 	flags.DurationVar(&f.DrainTimeout, "drain-timeout", 15*time.Second, "wait this long without progress for the last answers and events")
@@ -82,6 +85,10 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
 	if options.Client == driver.LeanClient || options.Client == driver.EchoClient {
 		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
+		// Unbound, two polling shards often share a core for milliseconds, which counts as latency (journal/load-generator.md).
+		if f.pinsShards {
+			eventloop.PlanCores(runtime.NumCPU(), options.ShardCount)
+		}
 	}
 	user, password, _ := strings.Cut(f.User, ":")
 	options.User, options.Password = user, cmp.Or(password, f.Password, os.Getenv(passwordVariable))

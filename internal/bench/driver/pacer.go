@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/eventloop"
+
 	"quorate/internal/bench/report"
 	"quorate/internal/clock"
 	"quorate/internal/rpc"
@@ -25,6 +27,8 @@ const (
 // ctx ends. It waits in epoll with a timeout in nanoseconds: Go's own timers round up to a millisecond when idle.
 func (s *Shard) runPacer(ctx context.Context) {
 	defer s.poller.Close()
+	var loop eventloop.Loop
+	loop.BindPoller(s.Index)
 	var batch rpc.Batch
 	var flushTime time.Duration
 	for flushCount := 1; ctx.Err() == nil; flushCount++ {
@@ -38,6 +42,7 @@ func (s *Shard) runPacer(ctx context.Context) {
 		s.unlockShard()
 		batch.Flush()
 		flushTime = clock.ReadMonotonic()
+		loop.RenewTurn(flushTime)
 		switch timeout := wakeTime - flushTime; {
 		case isBehind && flushCount%maxFlushesPerPoll != 0:
 		case timeout < minPacerSleep:
