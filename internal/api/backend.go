@@ -56,7 +56,6 @@ type Backend struct {
 
 	queries    sync.Pool
 	largeReads []*readTier
-	valueReads *readTier
 
 	_ cacheline.Padding
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
@@ -80,7 +79,6 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		clusterID:  replicaStatus.ClusterID,
 		memberID:   uint64(replicaStatus.MemberID),
 		largeReads: buildReadTiers(max(options.CoreCount, 1)),
-		valueReads: buildValueTier(max(options.CoreCount, 1)),
 	}
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
 	return backend

@@ -45,23 +45,11 @@ func buildReadTiers(processorCount int) []*readTier {
 	}
 }
 
-// buildValueTier returns the tier for a single value. That is written to the socket from the store's memory, which
-// takes a core but no buffer. A read of one value therefore never queues behind a scan.
-func buildValueTier(processorCount int) *readTier {
-	return &readTier{budget: fsm.UnlimitedBudget, slots: make(chan struct{}, processorCount)}
-}
-
 // acquireSlot waits for a slot and reports whether it got one. The caller must then call releaseSlot.
 func (t *readTier) acquireSlot() bool {
 	defer t.queuedCount.Add(-1)
 	if t.queuedCount.Add(1) > maxQueuedReadsPerTier {
 		return false
-	}
-	select {
-	case t.slots <- struct{}{}:
-		return true
-	default:
-		// A timer can wake the runtime's network poller, so only a read that waits starts one.
 	}
 	select {
 	case t.slots <- struct{}{}:
@@ -144,11 +132,8 @@ func (r *pendingRead) executeRead(batch *rpc.Batch, err error) {
 func (r *pendingRead) runLargeRead() {
 	tiers := r.backend.largeReads
 	var request wire.RangeRequest
-	isRange := !r.isTxn && request.Decode(r.request) == nil
-	switch {
-	case isRange && len(request.End) == 0:
-		tiers = []*readTier{r.backend.valueReads}
-	case isRange && request.IsKeyOrder() && !request.HasRevisionFilters():
+	canUseParts := !r.isTxn && request.Decode(r.request) == nil && request.IsKeyOrder() && !request.HasRevisionFilters()
+	if canUseParts {
 		tiers = tiers[:1]
 	}
 	if !r.backend.runInTiers(tiers, r.call, r.evaluateRequest, r.finishRead, rpctypes.ErrGRPCRequestTooManyRequests) {

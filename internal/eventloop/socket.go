@@ -54,16 +54,16 @@ func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno
 	return callSocket(trap, descriptor, unsafe.Pointer(&buffer[0]), uintptr(len(buffer)), transferFlags)
 }
 
-// SendBuffers is TransferBytes for sendmsg, with additional flags. It returns the suffix of buffers that was not
+// SendBuffers is TransferBytes for sendmsg. It returns the suffix of buffers that was not
 // sent, for which it may shorten an element. It sends at most the first 1,024 buffers, the kernel's limit.
-func SendBuffers(descriptor int, buffers [][]byte, flags uintptr) (unsent [][]byte, _ unix.Errno) {
-	const maxVectorCount, stackVectorCount = 1024, 32
+func SendBuffers(descriptor int, buffers [][]byte) (unsent [][]byte, _ unix.Errno) {
+	const maxVectorCount, stackVectorCount = 1024, 160
 	vectors := make([]unix.Iovec, 0, stackVectorCount)
 	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
 		vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(buffer), Len: uint64(len(buffer))})
 	}
 	message := unix.Msghdr{Iov: &vectors[0], Iovlen: uint64(len(vectors))}
-	byteCount, errno := callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&message), transferFlags|flags, 0)
+	byteCount, errno := callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&message), transferFlags, 0)
 	for index, buffer := range buffers {
 		if byteCount < len(buffer) {
 			buffers[index] = buffer[byteCount:]

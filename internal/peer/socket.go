@@ -152,7 +152,7 @@ func (s *socket) writeVectored(parts [][]byte) {
 	defer s.mutex.Unlock()
 	if !s.isDraining && len(s.queue) == 0 {
 		// After an error, drainQueue repeats the write and handles it.
-		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = eventloop.SendBuffers(int(descriptor), parts, 0) })
+		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = eventloop.SendBuffers(int(descriptor), parts) })
 	}
 	for _, part := range parts {
 		s.queue = append(s.queue, part...)

@@ -74,13 +74,15 @@ func (q *byteQueue) appendBytes(data []byte) {
 	}
 }
 
-// appendBuffers appends all buffers, and reserves room for followingBytes more.
-func (q *byteQueue) appendBuffers(buffers [][]byte, followingBytes int) {
-	totalBytes := followingBytes
+// appendBuffers appends all buffers with at most one reallocation.
+func (q *byteQueue) appendBuffers(buffers [][]byte) {
+	totalBytes := 0
 	for _, buffer := range buffers {
 		totalBytes += len(buffer)
 	}
-	q.reserveBytes(totalBytes)
+	if totalBytes > 0 {
+		q.reserveBytes(totalBytes)
+	}
 	for _, buffer := range buffers {
 		q.appendBytes(buffer)
 	}

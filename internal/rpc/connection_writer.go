@@ -230,7 +230,7 @@ func (c *connection) writeOutputLocked() {
 			c.unsentBytes = c.unsent.getLength()
 		}
 		c.mutex.Unlock()
-		isSocketFull, err := c.writeUnsent(isNewOutput)
+		isSocketFull, err := c.writeUnsent(isNewOutput, maxWriteBytes)
 		c.mutex.Lock()
 		c.unsentBytes, c.isWriteBlocked = c.unsent.getLength(), isSocketFull
 		if err != nil {
@@ -242,14 +242,14 @@ func (c *connection) writeOutputLocked() {
 	c.finishWriteLocked()
 }
 
-func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error) {
+func (c *connection) writeUnsent(isNewOutput bool, maxBytes int) (isSocketFull bool, err error) {
 	if isNewOutput && c.tlsSession != nil {
 		if err := c.tlsSession.encryptQueue(&c.unsent); err != nil {
 			return false, err
 		}
 	}
 	data := c.unsent.getBytes()
-	data = data[:min(len(data), maxWriteBytes)]
+	data = data[:min(len(data), maxBytes)]
 	byteCount, errno := eventloop.TransferBytes(unix.SYS_SENDTO, c.descriptor, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return false, errno

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"sync"
 
 	"golang.org/x/net/http2"
@@ -9,23 +10,15 @@ import (
 	"quorate/internal/eventloop"
 )
 
-const (
-	// minVectoredBytes is the size from which a response saves more by avoiding
-	// the copy into output than by sharing a system call with other responses.
-	minVectoredBytes = 48 << 10
-	// writeSliceBytes is the amount of one system call, about 60 µs. A loop that wakes on the same core may have
-	// to wait for the call's end. Under TLS, the peer decrypts one slice while the next is encrypted.
-	writeSliceBytes = 100_000
-	// maxWriteSliceBytes is the remainder that is not worth dividing.
-	maxWriteSliceBytes = writeSliceBytes * 3 / 2
-)
+// minVectoredBytes is the size from which a response saves more by avoiding
+// the copy into output than by sharing a system call with other responses.
+const minVectoredBytes = 48 << 10
 
-// vectoredWrite lists the buffers of one response.
+// vectoredWrite lists the buffers of one system call. Several shorter calls would delay the loops
+// on the same core less, but make TCP BBR stall the connection (journal/single-operations.md).
 type vectoredWrite struct {
 	buffers [][]byte
-	// remainingBytes is the size of the buffers that no slice has taken.
-	remainingBytes int
-	prefix         [messageHeaderBytes]byte
+	prefix  [messageHeaderBytes]byte
 	// frameHeaders suffices for a message of maxDirectOutputBytes.
 	frameHeaders [maxDirectOutputBytes/defaultMaxFrameBytes + 1][frameHeaderBytes]byte
 }
@@ -42,7 +35,7 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 		len(c.blockedStreamIDs) == 0 && c.output.getLength() < writableOutputBytes
 }
 
-// writeVectoredResponseLocked writes the queued output, the message and the trailers from where they are,
+// writeVectoredResponseLocked writes the queued output, the message and the trailers with one system call,
 // and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
 func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
@@ -81,7 +74,6 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 func (w *vectoredWrite) addBuffer(buffer []byte) {
 	if len(buffer) > 0 {
 		w.buffers = append(w.buffers, buffer)
-		w.remainingBytes += len(buffer)
 	}
 }
 
@@ -106,53 +98,23 @@ func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameByte
 	return messageBytes
 }
 
-// writeBuffers writes one slice at a time, appends to c.unsent whatever the socket does not accept, and then drops the buffers.
-func (w *vectoredWrite) writeBuffers(c *connection) (err error) {
-	for remaining := w.buffers; len(remaining) > 0 && err == nil; {
-		bufferCount, sliceBytes := len(remaining), w.remainingBytes
-		if sliceBytes > maxWriteSliceBytes && c.unsent.getLength() == 0 {
-			for bufferCount, sliceBytes = 0, 0; sliceBytes < writeSliceBytes; bufferCount++ {
-				sliceBytes += len(remaining[bufferCount])
-			}
-		}
-		slice := remaining[:bufferCount]
-		remaining, w.remainingBytes = remaining[bufferCount:], w.remainingBytes-sliceBytes
-		if c.tlsSession == nil {
-			err = w.writeSlice(c, slice)
-		} else {
-			err = w.writeEncryptedSlice(c, slice)
-		}
-	}
-	clear(w.buffers)
-	w.buffers, w.remainingBytes = w.buffers[:0], 0
-	return err
-}
-
-func (w *vectoredWrite) writeEncryptedSlice(c *connection, slice [][]byte) error {
-	var content byteQueue
-	defer content.clearBytes()
-	content.appendBuffers(slice, 0)
-	if err := c.tlsSession.encryptQueue(&content); err != nil {
+// writeBuffers appends to c.unsent whatever the socket does not accept, and then drops the buffers.
+func (w *vectoredWrite) writeBuffers(c *connection) error {
+	defer w.clearBuffers()
+	if c.tlsSession != nil {
+		c.unsent.appendBuffers(w.buffers)
+		_, err := c.writeUnsent(true, math.MaxInt)
 		return err
 	}
-	return w.writeSlice(c, [][]byte{content.getBytes()})
-}
-
-// writeSlice uses the socket only if it has accepted all earlier slices.
-func (w *vectoredWrite) writeSlice(c *connection, slice [][]byte) error {
-	if c.unsent.getLength() == 0 {
-		var flags uintptr
-		if w.remainingBytes > 0 {
-			// The next slice fills the last segment of this one.
-			flags = unix.MSG_MORE
-		}
-		var errno unix.Errno
-		if slice, errno = eventloop.SendBuffers(c.descriptor, slice, flags); errno != 0 && errno != unix.EAGAIN {
-			return errno
-		}
-	}
-	if len(slice) > 0 {
-		c.unsent.appendBuffers(slice, w.remainingBytes)
+	unsent, errno := eventloop.SendBuffers(c.descriptor, w.buffers)
+	c.unsent.appendBuffers(unsent)
+	if errno != 0 && errno != unix.EAGAIN {
+		return errno
 	}
 	return nil
+}
+
+func (w *vectoredWrite) clearBuffers() {
+	clear(w.buffers)
+	w.buffers = w.buffers[:0]
 }

@@ -15,7 +15,7 @@ func TestReplyVectoredDeliversConcatenation(t *testing.T) {
 	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		const wholeFramesBytes = 4*defaultMaxFrameBytes - messageHeaderBytes
-		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxWriteSliceBytes, 3 * writeSliceBytes, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
+		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
 			payload, results := makePayload(byteCount), startCall(conn, NewMethod("/test/Hold"), nil)
 			parts := [][]byte{nil, payload[:7], nil, nil, payload[7 : byteCount-3], payload[byteCount-3:], nil}
 			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).ReplyVectored(batch, parts) })
