@@ -14,8 +14,8 @@ type parsedSlab struct {
 	keyCounts [hashShardCount]int
 	// runStarts lists the events whose predecessor is not the slab's previous event.
 	runStarts []uint64
-	// totals covers all live values, also those that an event has replaced.
-	totals totals
+	// valueTotals covers all live values, also those that an event has replaced.
+	valueTotals totals
 }
 
 type baseKey struct {
@@ -54,7 +54,7 @@ func (r *restorer) adoptChunks(chunks, deadRecords [][]byte) error {
 		return err
 	})
 	for i, b := range slabs {
-		r.totals.addTotals(r.parsedSlabs[i].totals)
+		r.totals.addTotals(r.parsedSlabs[i].valueTotals)
 		r.slabs.usedBytes += int64(b.usedBytes)
 		r.slabs.deadBytes += int64(b.deadBytes)
 		r.retireSlabIfDead(b)
@@ -65,9 +65,10 @@ func (r *restorer) adoptChunks(chunks, deadRecords [][]byte) error {
 // parseSlab validates the records of b, and assigns the live ones to events and to base keys.
 func (p *slabParser) parseSlab(b *slab) error {
 	var kv KeyValue
+	var size int
 	// Workers would share the cache lines of adjacent slabs, so this one updates a copy.
 	parsed := *b
-	for size := 0; parsed.usedBytes < len(parsed.data); parsed.usedBytes, parsed.recordCount = parsed.usedBytes+size, parsed.recordCount+1 {
+	for ; parsed.usedBytes < len(parsed.data); parsed.usedBytes, parsed.recordCount = parsed.usedBytes+size, parsed.recordCount+1 {
 		data := parsed.data[parsed.usedBytes:]
 		if size = decodeRecord(data, &kv); size == 0 || parsed.usedBytes >= 1<<offsetBits {
 			return fmt.Errorf("chunk %d has an invalid record at offset %d", b.id-1, parsed.usedBytes)
@@ -80,7 +81,7 @@ func (p *slabParser) parseSlab(b *slab) error {
 		if kv.Version == 0 {
 			ref |= tombstoneFlag
 		} else {
-			p.parsedSlab.totals.addValue(data[:size], &kv, 1)
+			p.valueTotals.addValue(data[:size], &kv, 1)
 		}
 		parsed.lastSequence = max(parsed.lastSequence, sequence)
 		if sequence < p.history.firstSequence && ref.isValue() {

@@ -176,7 +176,8 @@ func (k *keySorter) sortItems(prefixLength int) {
 		items = append(items, sortItem{getKeyHint(keys[i].key, prefixLength), i})
 	}
 	items, k.spareItems = sortByHint(items, slices.Grow(k.spareItems[:0], len(items))[:len(items)])
-	for start, end := 0, 0; start < len(items); start = end {
+	var end int
+	for start := 0; start < len(items); start = end {
 		for end = start + 1; end < len(items) && items[end].hint == items[start].hint; {
 			end++
 		}

@@ -79,7 +79,8 @@ func (s *saveSchedule) waitForBudget(ctx context.Context, byteCount int) error {
 // Concurrent calls have different values of worker, which is below parallelFileCount.
 func (s *saveSchedule) runFileTasks(taskCount int, run func(worker, task int) error) (err error) {
 	background := s.background
-	for first, count := 0, 0; first < taskCount && err == nil; first += count {
+	var count int
+	for first := 0; first < taskCount && err == nil; first += count {
 		if background == nil || s.getLagBytes() <= maxSerialLagBytes {
 			count, err = 1, run(0, first)
 			continue

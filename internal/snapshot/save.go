@@ -123,7 +123,8 @@ func (s *Store) writeBlob(ctx context.Context, fileNumber uint64, content, buffe
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	for offset, byteCount := 0, 0; offset < len(content); offset += byteCount {
+	var byteCount int
+	for offset := 0; offset < len(content); offset += byteCount {
 		byteCount = copy(buffer[:min(len(buffer), schedule.selectWriteBytes())], content[offset:])
 		blocks := buffer[:vfs.RoundUpToBlock(byteCount)]
 		clear(blocks[byteCount:])
