@@ -22,7 +22,7 @@ A later hour of random faults executed one write twice; see [the repeat after it
 | JSON and the proxy answer like gRPC | `value-bytes`, `json` | |
 
 Backup, restore, import, auth, quota, descriptor limits and third-party clients have only the tests that
-[guarantees](../docs/guarantees.md) names. No history was recorded with auth enabled. Performance targets were not audited.
+[guarantees](../docs/guarantees.md) names. No history was recorded with auth enabled; [later ones](auth-tokens.md#histories-with-auth) were. Performance targets were not audited.
 
 ## What the fault suite could not see
 

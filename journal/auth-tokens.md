@@ -46,7 +46,7 @@ anyone. These calls now always take the barrier.
 
 ## Histories with auth
 
-`TestFaultsWithAuth` found one bug, in 2 of its first 20 or so clusters: both watches of a stock client with a password ended with
+`TestFaultsWithAuth` found one bug, in 1 of 16 clusters, and probably in one earlier run that did not record the reason: both watches of a stock client with a password ended with
 `etcdserver: server stopped`. That client calls `Authenticate` before it opens a stream, and does not retry the call. It converts each of etcd's error texts
 to a type without a gRPC status, which its watch loop then takes as permanent. A login that met a stopping replica or a lost quorum therefore ended the watch.
 `Authenticate` now reports those failures, and overload, as `Unavailable` with a text of its own. `TestWatchOfPasswordClientSurvivesLostQuorum` fails without that.
@@ -55,3 +55,7 @@ The first guess was that the client had used up its 100 retries. Reading its sou
 
 The workload's first version sent root's requests through a balanced client. Every grant then met a faulty replica, and almost no access was revoked during a fault.
 It now picks one replica per grant.
+
+After the fix, 16 clusters passed the scenario and 6 passed 45 s of `TestRandomFaults -auth`. No run before or after it had an `access` violation.
+That checker caught each of three deliberate bugs in one run: a replica that accepts the proxy's certificate for its callers,
+a watch hub that never checks permissions again, and `authorizeRead` without its range check.
