@@ -19,7 +19,7 @@ const timerStepsPerElectionTimeout = 100
 
 const (
 	// pacedInterval is the leader's cycle under load. Each cycle costs every replica a wake-up and a WAL sync.
-	pacedInterval = 200 * time.Microsecond
+	pacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
 )

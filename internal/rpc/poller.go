@@ -148,10 +148,8 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 
 	hasMoreWork = len(events) == maxEventsPerPoll
 	for index, event := range events {
-		if next := index + 1; next < len(events) && events[next].Fd != eventloop.InterruptToken {
-			if c := p.slots[events[next].Fd].connection; c != nil {
-				c.prefetchState()
-			}
+		if index%eventsPerPrefetch == 0 {
+			p.prefetchConnections(events[index:min(index+eventsPerPrefetch, len(events))])
 		}
 		if event.Fd == eventloop.InterruptToken {
 			continue

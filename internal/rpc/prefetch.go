@@ -3,6 +3,10 @@ package rpc
 import (
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/eventloop"
+
 	"quorate/internal/cacheline"
 )
 
@@ -26,10 +30,19 @@ func (s *stream) PrefetchState() {
 	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.id))
 }
 
-// prefetchState starts to load the fields that every request uses. Among thousands of connections
-// they are never cached, and the misses overlap with the system call for the previous connection.
-func (c *connection) prefetchState() {
-	cacheline.PrefetchRange(unsafe.Pointer(c), 0, unsafe.Offsetof(c.id))
+const eventsPerPrefetch = 8
+
+// prefetchConnections starts to load the fields that every request uses. Among thousands of
+// connections they are never cached, and the misses overlap with each other and with a system call.
+func (p *Poller) prefetchConnections(events []unix.EpollEvent) {
+	for _, event := range events {
+		if event.Fd == eventloop.InterruptToken {
+			continue
+		}
+		if c := p.slots[event.Fd].connection; c != nil {
+			cacheline.PrefetchRange(unsafe.Pointer(c), 0, unsafe.Offsetof(c.id))
+		}
+	}
 }
 
 // prefetchTable starts to load the header table, before the system call that reads the headers.

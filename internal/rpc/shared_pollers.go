@@ -92,7 +92,7 @@ const (
 	pacedEventsPerSecond    = 24_000
 	minPacedEventsPerSecond = 5_000
 	// Within these bounds, the interval is the time in which eventsPerInterval events arrive.
-	minPacedInterval  = 100 * time.Microsecond
+	minPacedInterval  = 150 * time.Microsecond
 	maxPacedInterval  = 400 * time.Microsecond
 	eventsPerInterval = 3
 	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, and at
