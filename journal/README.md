@@ -21,6 +21,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Serving | [transport](transport.md) | A gRPC server on epoll, against grpc-go |
 | | [threading](threading.md) | Dedicated threads, pacing and core binding |
 | | [loop-scheduling](loop-scheduling.md) | Keeping preemption, the collector and snapshots out of the p99 |
+| | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |

@@ -63,6 +63,13 @@ So each check uses a constant amount of state:
 - **Expiry** is seen through a presence key per lease. A late deletion may be only a late delivery, so the violation needs
   a linearizable read that still finds the key.
 
+## Shards that shared a core
+
+On a quiet host, some seconds of `fleet` had a `send_lag` p99 of 2 to 7 ms, and every latency rose with it. The polling shards were
+ordinary goroutines, which the runtime preempts every 10 ms, and the kernel often queued one behind another. With 12 shards on 13 cores they waited for a core
+for 1.3 s in 5 s; bound to cores (`--pin-shards`), for 0.16 s. One run each, with 0.2 and 0 core of steal. In a bound run of 45 s, six iterations took over 1.3 ms.
+Part of the improvement in the fleet's p99s is therefore the instrument's, and applies to every system that it measures.
+
 ## Wrong guesses
 
 - The first check of the Lock service required the Lock response's revision to be at least the previous Unlock's. etcd

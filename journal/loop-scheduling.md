@@ -92,4 +92,4 @@ With all of the above, three runs met the objective; [the manual](../docs/perfor
 | The leader collects | 3% | 8-15 | 9-17 |
 
 Snapshots no longer show. The collector is what separates the lock p99 of 5 to 6 ms from about 3.3 ms. The guess that
-its remaining stalls were too short to move a p99 was wrong.
+its remaining stalls were too short to move a p99 was wrong. [lock-latency](lock-latency.md) continues from here.

@@ -7,6 +7,9 @@ import "unsafe"
 // Bytes is the size of a cache line.
 const Bytes = 64
 
+// GroupLength is the number of elements that a loop prefetches at a time: about as many misses as a core can overlap.
+const GroupLength = 16
+
 // Padding keeps a field that is written often from sharing a line with fields that other cores read.
 type Padding [Bytes]byte
 

@@ -6,13 +6,10 @@ import (
 	"quorate/internal/wire"
 )
 
-// PrefetchLength is the largest number of commands for one call of Prefetch.
-const PrefetchLength = 16
-
 // Prefetch starts to load the first key and lease that each of the next commands
-// names, so that their cache misses overlap. It changes no state.
+// names, so that their cache misses overlap. It takes up to cacheline.GroupLength commands, and changes no state.
 func (m *Machine) Prefetch(commands [][]byte) {
-	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, PrefetchLength), make([]int64, 0, PrefetchLength)
+	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, cacheline.GroupLength), make([]int64, 0, cacheline.GroupLength)
 	for _, command := range commands {
 		key, leaseID := peekCommand(command)
 		if len(key) > 0 {

@@ -1,6 +1,10 @@
 package mvcc
 
-import "slices"
+import (
+	"slices"
+
+	"quorate/internal/cacheline"
+)
 
 // maxWalkedKeysPerKey is the number of leaf slots that cost about as much to walk as one key costs to sort and delete by itself.
 const maxWalkedKeysPerKey = 256
@@ -35,8 +39,8 @@ func (t *Transaction) DeleteKeys(keys []string) {
 // findKeyIDs returns the IDs of keys, which must exist.
 func (s *state) findKeyIDs(keys []string) keyIDSet {
 	ids := make(keyIDSet, s.keys.chunkCount*keyChunkLength/64)
-	var buffer [prefetchLength]KeyHash
-	for batch := range slices.Chunk(keys, prefetchLength) {
+	var buffer [cacheline.GroupLength]KeyHash
+	for batch := range slices.Chunk(keys, cacheline.GroupLength) {
 		keyHashes := buffer[:len(batch)]
 		for i, key := range batch {
 			keyHashes[i] = HashKey([]byte(key))

@@ -288,7 +288,7 @@ func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filte
 // visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.
 func (s *state) visitEvents(sequence, endSequence uint64, toRevision int64, decoded *Event, visit func(*Event) bool) bool {
 	for ; sequence < endSequence; sequence++ {
-		if sequence%prefetchLength == 0 {
+		if sequence%cacheline.GroupLength == 0 {
 			s.prefetchEvents(sequence, endSequence)
 		}
 		e := s.getEvent(sequence)

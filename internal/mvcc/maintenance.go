@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"time"
+
+	"quorate/internal/cacheline"
 )
 
 // workUnits estimates time in nanoseconds, because the store must not read a clock.
@@ -109,7 +111,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 		endSequence = deletion.firstSequence
 	}
 	for budget > 0 && h.firstSequence < min(s.oldestEpoch.firstSequence, endSequence) {
-		if h.firstSequence%prefetchLength == 0 {
+		if h.firstSequence%cacheline.GroupLength == 0 {
 			s.prefetchEvents(h.firstSequence, endSequence)
 		}
 		e := s.getEvent(h.firstSequence)

@@ -7,9 +7,6 @@ import (
 // These functions start to load several locations in a short loop, so that their cache
 // misses overlap, unlike those of a loop that also processes each element.
 
-// prefetchLength is the number of elements that a loop prefetches at a time.
-const prefetchLength = 16
-
 // prefetchRecords skips the refs that are 0.
 func (s *state) prefetchRecords(refs []recordRef) {
 	for _, ref := range refs {
@@ -37,9 +34,9 @@ func (s *state) prefetchValues(refs []recordRef) {
 	}
 }
 
-// prefetchEvents loads both records of up to prefetchLength events from sequence up to endSequence.
+// prefetchEvents loads both records of up to cacheline.GroupLength events from sequence up to endSequence.
 func (s *state) prefetchEvents(sequence, endSequence uint64) {
-	var buffer [2 * prefetchLength]recordRef
+	var buffer [2 * cacheline.GroupLength]recordRef
 	refs := buffer[:0]
 	for ; sequence < endSequence && len(refs) < len(buffer); sequence++ {
 		e := s.getEvent(sequence)
@@ -63,14 +60,14 @@ func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
 	// slices.Chunk would make every caller's keyHashes escape to the heap.
-	for start := 0; start < len(keyHashes); start += prefetchLength {
-		current.prefetchHashes(keyHashes[start:min(start+prefetchLength, len(keyHashes))])
+	for start := 0; start < len(keyHashes); start += cacheline.GroupLength {
+		current.prefetchHashes(keyHashes[start:min(start+cacheline.GroupLength, len(keyHashes))])
 	}
 	readerCount.Add(-1)
 }
 
 func (s *state) prefetchHashes(keyHashes []KeyHash) {
-	var heads [prefetchLength]recordRef
+	var heads [cacheline.GroupLength]recordRef
 	s.prefetchHashSlots(keyHashes)
 	for i, keyHash := range keyHashes {
 		s.findEntry(keyHash, func(head recordRef) bool { heads[i] = head; return true })

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+
+	"quorate/internal/cacheline"
 )
 
 // reader reads the store as it was before the event at endSequence.
@@ -108,9 +110,9 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 		})
 	}
 	var kv KeyValue
-	var buffer [prefetchLength]recordRef
+	var buffer [cacheline.GroupLength]recordRef
 	for slotIndexes := r.state.findLeafSlots(n, bounds); len(slotIndexes) > 0; {
-		refs := r.resolveSlots(buffer[:0], n, slotIndexes[:min(len(slotIndexes), prefetchLength)])
+		refs := r.resolveSlots(buffer[:0], n, slotIndexes[:min(len(slotIndexes), cacheline.GroupLength)])
 		slotIndexes = slotIndexes[len(refs):]
 		r.state.prefetchRecords(refs)
 		for _, ref := range refs {

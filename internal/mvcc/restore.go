@@ -134,10 +134,10 @@ func (r *restorer) buildShard(worker, shard int) error {
 	if err := r.insertBaseKeys(shard); err != nil {
 		return err
 	}
-	var sequences, keyHashes [prefetchLength]uint64
+	var sequences, keyHashes [cacheline.GroupLength]uint64
 	for next := 0; next < len(r.eventShards); {
 		count := 0
-		for ; count < prefetchLength; count++ {
+		for ; count < cacheline.GroupLength; count++ {
 			distance := bytes.IndexByte(r.eventShards[next:], byte(shard))
 			if distance < 0 {
 				next = len(r.eventShards)
@@ -165,7 +165,7 @@ func makeKeyHash(shard int, tag uint32) KeyHash {
 
 // prefetchKnownKeys loads the records that replayEvent compares. An event that adds a key needs none.
 func (r *restorer) prefetchKnownKeys(sequences []uint64, keyHashes []KeyHash) {
-	var buffer [2 * prefetchLength]recordRef
+	var buffer [2 * cacheline.GroupLength]recordRef
 	refs := buffer[:0]
 	r.prefetchHashSlots(keyHashes)
 	for i, keyHash := range keyHashes {
@@ -185,9 +185,9 @@ func (r *restorer) insertBaseKeys(shard int) error {
 	if keyCount > 0 {
 		r.createShard(shard, keyCount)
 	}
-	var keyHashes [prefetchLength]uint64
+	var keyHashes [cacheline.GroupLength]uint64
 	for chunk := range r.parsedSlabs {
-		for batch := range slices.Chunk(r.parsedSlabs[chunk].baseKeys[shard], prefetchLength) {
+		for batch := range slices.Chunk(r.parsedSlabs[chunk].baseKeys[shard], cacheline.GroupLength) {
 			for i, base := range batch {
 				keyHashes[i] = makeKeyHash(shard, base.tag)
 			}
@@ -242,8 +242,8 @@ func (r *restorer) sumEventCosts() {
 		var chunkBytes int64
 		start, end := r.getChunkSequences(firstChunk + uint64(task))
 		for sequence := start; sequence < end; sequence++ {
-			if (sequence-start)%prefetchLength == 0 {
-				r.prefetchReplacedValues(sequence, min(sequence+prefetchLength, end))
+			if (sequence-start)%cacheline.GroupLength == 0 {
+				r.prefetchReplacedValues(sequence, min(sequence+cacheline.GroupLength, end))
 			}
 			if previous := r.getEvent(sequence).getPrevious(); previous != 0 {
 				chunkTotals.addValue(r.readRecord(previous, &kv), &kv, -1)
@@ -264,7 +264,7 @@ func (r *restorer) sumEventCosts() {
 }
 
 func (r *restorer) prefetchReplacedValues(startSequence, endSequence uint64) {
-	var buffer [prefetchLength]recordRef
+	var buffer [cacheline.GroupLength]recordRef
 	refs := buffer[:0]
 	for sequence := startSequence; sequence < endSequence; sequence++ {
 		refs = append(refs, r.getEvent(sequence).getPrevious())

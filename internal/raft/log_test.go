@@ -19,8 +19,14 @@ func TestMemoryLogMatchesSlice(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
 				for count := range rapid.IntRange(1, 300).Draw(t, "count") {
-					entry := Entry{Index: baseIndex + uint64(len(expected)) + 1, Data: make([]byte, count%7)}
-					log.appendEntry(entry)
+					entry := Entry{Index: baseIndex + uint64(len(expected)) + 1, Data: bytes.Repeat([]byte{byte(count)}, count%7*MinSharedDataBytes/5)}
+					received := entry
+					received.Data = bytes.Clone(entry.Data)
+					log.appendEntry(received)
+					if len(received.Data) < MinSharedDataBytes {
+						// The driver reuses this buffer.
+						clear(received.Data)
+					}
 					expected = append(expected, entry)
 				}
 			},

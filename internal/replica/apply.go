@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"quorate/internal/cacheline"
+
 	"quorate/internal/fsm"
 	"quorate/internal/raft"
 	"quorate/internal/snapshot"
@@ -172,7 +174,7 @@ func (r *Replica) applyCommands(entry *raft.Entry) error {
 
 // prefetchCommands prefetches from payload, which is not empty, and from the later entries of the task.
 func (r *Replica) prefetchCommands(payload []byte) {
-	commands := make([][]byte, 0, fsm.PrefetchLength)
+	commands := make([][]byte, 0, cacheline.GroupLength)
 	for entries := r.apply.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
 		if len(payload) > 0 {
 			var next command

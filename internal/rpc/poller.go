@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/cacheline"
+
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/clock"
@@ -148,8 +150,8 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 
 	hasMoreWork = len(events) == maxEventsPerPoll
 	for index, event := range events {
-		if index%eventsPerPrefetch == 0 {
-			p.prefetchConnections(events[index:min(index+eventsPerPrefetch, len(events))])
+		if index%cacheline.GroupLength == 0 {
+			p.prefetchConnections(events[index:min(index+cacheline.GroupLength, len(events))])
 		}
 		if event.Fd == eventloop.InterruptToken {
 			continue

@@ -30,8 +30,6 @@ func (s *stream) PrefetchState() {
 	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.id))
 }
 
-const eventsPerPrefetch = 8
-
 // prefetchConnections starts to load the fields that every request uses. Among thousands of
 // connections they are never cached, and the misses overlap with each other and with a system call.
 func (p *Poller) prefetchConnections(events []unix.EpollEvent) {

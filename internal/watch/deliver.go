@@ -19,8 +19,7 @@ const (
 	// minFeedInterval is the least time between two sends of a group of proxies, each of which fans out again.
 	minFeedInterval = 5 * time.Millisecond
 	// sendsPerYield bounds the time for which a large group keeps a processor.
-	sendsPerYield  = 256
-	prefetchLength = 16
+	sendsPerYield = 256
 	// maxRetainedEvents bounds the capacity that an idle group keeps.
 	maxRetainedEvents = 16
 )
@@ -97,8 +96,8 @@ func (h *Hub) continueSweep(g *group) bool {
 func (h *Hub) sendToWatchers(g *group, watchers []*watcher) {
 	h.payload.resetPayload(g.feedMode == feedCompressed)
 	for index, w := range slices.Backward(watchers) {
-		if index == len(watchers)-1 || index%prefetchLength == prefetchLength-1 {
-			prefetchWatchers(watchers[index-index%prefetchLength : index+1])
+		if index == len(watchers)-1 || index%cacheline.GroupLength == cacheline.GroupLength-1 {
+			prefetchWatchers(watchers[index-index%cacheline.GroupLength : index+1])
 		}
 		if h.sendGroupEvents(w); index%sendsPerYield == sendsPerYield-1 {
 			h.writer.yieldProcessor()
