@@ -9,7 +9,7 @@ seconds without a collection. Replica CPU was at its limit of 30 µs per request
 
 The host's noise changes from minute to minute by more than any of these gains. So an instrumented build switched between variants every 230 ms,
 in all processes at once, and each request counted toward the variant in which it started. That resolves 0.05 core and about 30 µs of median latency in one 30 s run.
-The same build recorded when each proposal passed each stage. `experiments/stage-tracing.patch` has it.
+The same build recorded when each proposal passed each stage.
 
 The stages of a write on a host without steal, in µs, with a leader cycle of 200 µs:
 
@@ -83,6 +83,5 @@ to meet the CPU target too: about 70 µs for 0.26 core.
 
 ## Wrong guesses
 
-- That the collector was the only obstacle. It was the smallest of the four once its cycles were shorter.
+- That the collector was the only obstacle. Three other causes had to go as well.
 - That five replicas' syncs queue behind each other, so that a leader that rarely syncs would help. It changed nothing.
-- That the development machine's slow syncs were the disk's. Its interrupt was on a core to which other jobs had been confined.
