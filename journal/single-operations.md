@@ -174,3 +174,83 @@ The price is up to 1.4 times as many collections at 4 GiB.
 | Four threads that prefault the heap ([patch](experiments/parallel-prefault.patch)) | 267-327 against 287-307 puts a second, on the VM whose first touch is fast. Not measured on the slow one |
 | No wake-up of a follower whose read request is in flight ([patch](experiments/read-wake-suppression.patch)) | JSON `get` 90,200-93,400 against 94,900-108,000, at equal CPU |
 | A JSON generator without `http.Transport`'s goroutines (`1b269b2`) | 97,000-107,000 against 111,000 in a separate run. The replicas were the limit, at 12.8 of 15 cores |
+
+## Large values, second attempt
+
+"Before" is `73a65fb`. The generator had 15 cores, and other work ran on the VM's last two. The same binary varied by 20% between runs, so small effects were
+measured by alternating the variants every 40 ms inside one run ([patch](experiments/large-read-variants.patch)). That resolves about 5%.
+
+| Workload | Before | After | etcd | Ratio of medians | `baseline` tag, on another day |
+|---|---|---|---|---|---|
+| 64 KiB `get` | 94,800, 114,000, 86,100 | 123,000, 130,000, 162,000 | 47,300, 41,500, 32,400 | 3.1 | 84,400 (82,200-84,800) |
+| 64 KiB `put` | 5,000, 4,010, 4,540 | 3,850, 4,170, 4,700 | 988, 1,150, 979 | 4.2 | 4,500 (4,040-4,500) |
+| 1 MiB `get` | 10,700, 8,580, 8,710 | 10,000, 9,040, 11,500 | 6,320, 4,900, 4,630 | 2.0 | 3,580 (3,440-3,940) |
+| ... 64 clients | 12,300, 14,900, 15,900 | 13,500, 14,200, 17,400 | 9,050, 6,410, 6,840 | 2.1 | 6,460 (5,600-6,650) |
+| ... stock client | 7,230, 6,650, 7,850 | 6,220, 6,480, 7,220 | 5,020, 3,830, 4,220 | 1.5 | 3,880 (2,810-4,000) |
+| ... stock client, TLS | 3,780, 3,700, 4,790 | 3,880, 4,300, 5,050 | 2,290, 2,770, 1,980 | 1.9 | 3,150 (3,100-3,180) |
+| 1 MiB `put` | 277, 228, 209 | 255, 257, 240 | 104, 125, 115 | 2.2 | 260 (242-261) |
+| ... stock client | 244, 241, 295 | 263, 221, 259 | 53, 81, 95 | 3.2 | 254 (237-272) |
+
+The plaintext 1 MiB `get` runs the same code before and after, so its rows show the noise and the effect of other changes. Six more pairs with the stock client had medians of 7,450 before and 7,650 after.
+
+### 64 KiB gets: the poller slept
+
+The barrier took 0.7 ms of a read's 1.0 ms, and the pollers were half idle. They saw enough events to be paced, so a confirmed barrier waited for the next interval.
+Pacing saves a wake-up per event, which matters beside a 10 µs response but not beside a 40 µs one. Each 16 KiB of vectored output now cancels one event in the pacer's count.
+With pacing switched off and nothing else that touches this size: 100,000, 98,400, 96,700 → 119,000, 136,000, 141,000 a second.
+
+### 1 MiB gets: where the time goes
+
+Means from counters in the server and the generator, with 16 clients: 0.55 ms in the barrier, 0.33 ms until a goroutine has a slot (0.13 ms of it is the wake-up),
+0.5 to 0.6 ms in `sendmsg`, and about 0.3 ms for the request and the client's check. The client reads while the server sends. The socket never refused a byte.
+Of `sendmsg`, a quarter is the copy, a tenth the allocation and clearing of pages, and the rest TCP, the receiver's wake-ups and BBR's pacing timer.
+
+The earlier guess that the copy dominates was wrong. [send-cost](experiments/send-cost) times the sender's system calls for one response, in µs, in three runs:
+
+| Method | 16 KiB frames | 256 KiB frames |
+|---|---|---|
+| `sendmsg` | 647, 408, 285 | 693, 312, 339 |
+| `MSG_ZEROCOPY` | 938, 529, 370 | |
+| `vmsplice` and `splice` | 677, 561, 448 | 317, 292, 163 |
+| `splice` from a pipe that was filled earlier, as it could be during the barrier | 854, 844, 598 | |
+
+Only `vmsplice` with large frames wins. grpc-go accepts no frame above 16 KiB, so the stock client would gain nothing, and the slabs' pages could never be reused. Not built.
+Fifteen such pairs with `sendmsg` move 25,000 to 36,000 responses a second.
+
+| Design | Result |
+|---|---|
+| Slices of 100 kB per system call | Committed as `326e167` and reverted; see below |
+| A tier of three slots for single values, instead of two | -2% and +8% with 16 clients, +9% with 64. The median of concurrent small reads rose from 0.72-0.79 to 0.81-1.06 ms |
+| Several read requests in flight per follower | -4% to +2% |
+| Two read rounds in flight on the leader | 9,850, 9,900, 9,470 against 11,100, 12,400, 11,000 |
+| The poller sends the value if no other send is running | No gain over three slots |
+| `--read-mode lease`, the bound of any shorter barrier | 12,900 against 11,600 in one pair |
+| Reno instead of BBR | 8,640, 9,620, 7,660 against 9,830, 9,860, 8,200 |
+| A generator that never sleeps | No gain over three slots |
+| Slices, Reno, several read requests, and a poller that sends until the goroutine is awake | 10,300, 9,850, 11,700 against 9,480, 9,430, 8,270. It overrides the operator's congestion control for a tenth |
+
+**Slices.** The kernel runs with `preempt=none`, so a loop that wakes on a sender's core waits for the end of a 0.5 ms `sendmsg`. Slices cut the barrier to 0.4 ms and
+the median of concurrent small reads to 0.62-0.67 ms, and looked like a gain of 15% in two 1 s runs. Longer runs had a p99.9 of 46 to 94 ms instead of 7, and a sixth less throughput.
+`ss` showed a connection paced at 55 MB/s among others at 1,300 or more, and the stalls vanish with Reno or CUBIC. Presumably BBR takes its rate from a sample that spans
+a preemption between two slices. The comparison had printed only the p99.
+
+**TLS** responses now take the vectored path too: one `sendto` of the whole ciphertext instead of 256 KiB pieces, of which the poller wrote the last. The medians above differ by 14%, but the ranges overlap.
+
+### 1 MiB puts: three limits
+
+| Limit | Evidence | Puts per second |
+|---|---|---|
+| The first touch of memory, until the heap stops growing at 1.9 GB | One thread makes 244 MB/s resident on this VM, and prefaulting was half of the profile | 273-324 without WAL writes; 115-123 without prefaulting |
+| The shared disk | Five plain writers append 1.4 to 1.7 GB/s in 1 MiB writes, and 1.9 to 2.3 GB/s in 8 MiB writes. `fallocate` adds nothing | 251-355 with a warm heap, a 64 MiB history and no snapshots |
+| CPU | The leader used 2.7 of its 3 cores, and each follower 0.7 of its service core | 391-617 with neither of the above |
+
+Three times etcd's rate is 345 to 410. The first two limits are each at or below that, so removing one alone cannot reach it.
+
+The leader copied each value once per follower and checksummed the cold copy. It now sends from the entries' memory. With a warm heap: 251, 254, 276 → 323, 263, 300 a second,
+and 16.9 → 14.2 ms of CPU per put. Without WAL writes it gained nothing: 471, 617, 415 → 473, 439, 408.
+
+| Design | Result |
+|---|---|
+| 16 MiB in flight per follower instead of 8, for larger disk writes | 355, 271, 297 against 323, 263, 300 |
+| Three prefault threads, now on the VM whose first touch is slow | 277, 221 against 251, 200, at a fifth more CPU |
+| No snapshot during the run | 218, 181, 250 against 253, 228, 200. Writing a value only once would therefore help only longer runs; not built |
