@@ -2,17 +2,23 @@ package snapshot
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/clock"
 	"quorate/internal/vfs"
 )
 
 const (
-	// maxReplayGrowth is the replay time that the log may gain during one save. A restart
+	// maxReplayGrowth is the replay time that the log may gain during one save of a bulk load. A restart
 	// replays the log since the saved snapshot's capture, so this bounds its duration.
 	maxReplayGrowth = 750 * time.Millisecond
-	// maxBackgroundSeconds bounds a save during which the log hardly grows.
+	// A load that would need less than minBulkBytesPerSecond for that is not a bulk load. Its latency matters
+	// more than its replay time, so it gets the background rate. The decision is made every sampleInterval.
+	minBulkBytesPerSecond = 32 << 20
+	sampleInterval        = 250 * time.Millisecond
+	// maxBackgroundSeconds bounds a save at the background rate.
 	maxBackgroundSeconds = 30
 	// Small writes protect the WAL's latency, but cannot keep up with a bulk
 	// load. A save that is more than maxSmallWriteLagBytes behind uses large ones.
@@ -26,7 +32,7 @@ const (
 	removalCostBytes = 128 << 10
 )
 
-// saveSchedule advances a save in proportion to the log's replay time, and at least at a background rate.
+// saveSchedule advances a save in proportion to the log's replay time during a bulk load, and otherwise at a background rate.
 // A fast save delays the WAL's syncs. That is acceptable during a bulk load, but not for the
 // traffic that follows it, so the rate depends on the current load and not on the save's size.
 type saveSchedule struct {
@@ -34,11 +40,15 @@ type saveSchedule struct {
 	// background is nil if the save is not paced, and while runFileTasks runs several tasks at once.
 	background *vfs.Pacer
 	// getReplayTime is nil if the save is not paced.
-	getReplayTime   func() time.Duration
-	startReplayTime time.Duration
+	getReplayTime func() time.Duration
 	// totalBytes and completedBytes include the cost of removals.
 	totalBytes     int64
 	completedBytes atomic.Int64
+
+	// mutex guards the remaining fields.
+	mutex                         sync.Mutex
+	dueBytes                      int64
+	sampleTime, sampledReplayTime time.Duration
 }
 
 func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration) *saveSchedule {
@@ -48,14 +58,24 @@ func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration
 	return &saveSchedule{
 		fileSystem:    s.fileSystem,
 		background:    vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
-		getReplayTime: getReplayTime, startReplayTime: getReplayTime(), totalBytes: totalBytes,
+		getReplayTime: getReplayTime, totalBytes: totalBytes,
+		sampleTime: clock.ReadMonotonic(), sampledReplayTime: getReplayTime(),
 	}
 }
 
 // getLagBytes returns the work that is due and not completed. It is negative if the save is ahead.
 func (s *saveSchedule) getLagBytes() int64 {
-	dueShare := float64(s.getReplayTime()-s.startReplayTime) / float64(maxReplayGrowth)
-	return int64(dueShare*float64(s.totalBytes)) - s.completedBytes.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := clock.ReadMonotonic(); now-s.sampleTime >= sampleInterval {
+		replayTime := s.getReplayTime()
+		addedBytes := float64(s.totalBytes) * float64(replayTime-s.sampledReplayTime) / float64(maxReplayGrowth)
+		if addedBytes > minBulkBytesPerSecond*(now-s.sampleTime).Seconds() {
+			s.dueBytes += int64(addedBytes)
+		}
+		s.sampleTime, s.sampledReplayTime = now, replayTime
+	}
+	return s.dueBytes - s.completedBytes.Load()
 }
 
 // selectWriteBytes returns the size limit of the next write.

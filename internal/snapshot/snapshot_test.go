@@ -282,11 +282,13 @@ func TestScheduleFollowsReplayTime(t *testing.T) {
 		expectedDueBytes   int64
 	}{
 		{0, vfs.PacedWriteBytes, 0},
+		{maxReplayGrowth / 256, vfs.PacedWriteBytes, 0},
 		{maxReplayGrowth / 2, largeWriteBytes, totalBytes / 2},
 		{0, vfs.PacedWriteBytes, totalBytes / 2},
 		{maxReplayGrowth / 2, largeWriteBytes, totalBytes},
 	} {
 		replayTime += phase.addedReplayTime
+		schedule.sampleTime -= sampleInterval
 		if writeBytes := schedule.selectWriteBytes(); writeBytes != phase.expectedWriteBytes {
 			t.Errorf("at replay time %v, writeBytes is %d, expected %d", replayTime, writeBytes, phase.expectedWriteBytes)
 		}
@@ -316,6 +318,7 @@ func TestScheduleRunsFileTasksInParallelOnlyFarBehind(t *testing.T) {
 		var replayTime time.Duration
 		schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(4*maxSerialLagBytes, func() time.Duration { return replayTime })
 		replayTime = replayGrowth
+		schedule.sampleTime -= sampleInterval
 		workers := slices.Repeat([]int{-1}, taskCount)
 		testutil.RequireNoError(t, schedule.runFileTasks(taskCount, func(worker, task int) error { workers[task] = worker; return nil }))
 		if slices.Min(workers) != 0 || slices.Max(workers) != expectedWorkerCount-1 {
@@ -329,8 +332,15 @@ func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
 	random, directory := rand.New(rand.NewPCG(1, 0)), t.TempDir()
 	store := openStore(t, vfs.OS, directory)
 	var replayTime atomic.Int64
-	getReplayTime := func() time.Duration { return time.Duration(replayTime.Add(int64(time.Hour))) }
+	getReplayTime := func() time.Duration {
+		// The first call returns when a sample is due.
+		if replayTime.Load() == 0 {
+			time.Sleep(sampleInterval)
+		}
+		return time.Duration(replayTime.Add(int64(time.Hour)))
+	}
 	for index := range uint64(2) {
+		replayTime.Store(0)
 		expected := makeSnapshot(random, index, slices.Repeat([]int{100_000}, chunkCount)...)
 		testutil.RequireNoError(t, store.SaveDraft(t.Context(), NewDraft(expected), getReplayTime))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
