@@ -12,9 +12,9 @@ import (
 
 const (
 	// The growth per cycle is growthPercent, within these limits.
-	growthPercent  = 15
+	growthPercent  = 20
 	minGrowthBytes = 256 << 20
-	maxGrowthBytes = 448 << 20
+	maxGrowthBytes = 608 << 20
 	// minGrowthPercent overrides maxGrowthBytes, because a cycle's cost does grow with the heap.
 	minGrowthPercent = 8
 	ballastBytes     = 128 << 20
@@ -25,7 +25,7 @@ const (
 // percentage low: a high one would overshoot when the heap grows between two adjustments.
 var allocateBallast = sync.OnceValue(func() [][]byte { return allocateUntouched(ballastBytes) })
 
-// TuneCollector lets the heap grow by 15% per cycle, within the limits above, until ctx ends. The default
+// TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
 // of 100% would double a large store's memory, and collect a small one many times a second.
 // Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides this.
 func TuneCollector(ctx context.Context) {
