@@ -5,8 +5,9 @@ import "runtime"
 const (
 	// SlabBytes is the size of the allocations that AllocateSlab recycles.
 	SlabBytes = 2 << 20
-	// maxPooledBytes limits the memory that the pool withholds from the runtime.
-	maxPooledBytes = 256 << 20
+	// maxPooledBytes limits the memory that the pool withholds from the runtime. It must cover the slabs of one
+	// collection cycle: the fleet workload frees 3.4 MiB/s, and takes about 100 s to allocate maxGrowthBytes.
+	maxPooledBytes = 384 << 20
 )
 
 // pooledSlabs holds slabs that the collector found unreachable. If the runtime got them back, it would
