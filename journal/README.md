@@ -13,6 +13,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [faults](faults.md) | What real processes under faults showed |
 | Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
 | | [snapshots](snapshots.md) | Incremental files and pacing |
+| | [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |
 | | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
 | | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |

@@ -78,7 +78,7 @@ The rate now follows the writes that arrive during the save: 1.5 times their rat
 In one run afterwards, with 0.3 core of steal, no second of the first 20 had a write p99 more than 6 ms above its read p99.
 The cost is a longer log to replay if a replica restarts within a minute or two of a bulk load.
 At full load, a follower that was killed 75 to 80 s after the load served again in 8.0, 12.5 and 16.2 s, and one killed directly after it in 14 to 21 s. The earlier
-pacing was measured only at `--rate 0.2` (6.8 and 7.6 s), so the share of this change is not known.
+pacing was measured only at `--rate 0.2` (6.8 and 7.6 s), so the share of this change is not known. [restart](restart.md) replaced this schedule.
 
 ## Over ten minutes
 

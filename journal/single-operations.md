@@ -130,7 +130,7 @@ a tenth of the CPU, and their effect on the rate is within the noise. The zero f
 reaches 512 KiB, so that one large put among small ones does not cost those their pre-written segment.
 
 The rate is now 65% to 85% of the disk's appending roofline. In one 25 s run it fell from 260 to 90 a second for 9 s, after about 13 GB.
-Other sustained runs, and etcd's, dropped too. A limit in the host's storage is likely, but was not confirmed.
+Other sustained runs, and etcd's, dropped too. It is a limit in the host's storage: see [restart](restart.md#sustained-1-mib-puts).
 
 ### Large gets
 

@@ -34,6 +34,7 @@ one write; below 128 KiB the difference is within the noise. The defaults are 8 
 A fixed rate would let the log grow without bound under a heavier load. So a save runs at the higher of
 the default rate and the rate that finishes it in 20 s: the rate follows the amount of new data.
 That rate was later restricted to the time in which the save is behind the writes: see [loop-scheduling](loop-scheduling.md).
+[restart](restart.md) has the present schedule.
 
 A transfer to a peer interrupts a paced save. The synced chunks are kept and the next save resumes, since
 a follower that keeps asking for snapshots could otherwise prevent every save, and the log would never shrink.
