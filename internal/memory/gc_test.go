@@ -9,3 +9,11 @@ func TestComputeGrowthPercent(t *testing.T) {
 		}
 	}
 }
+
+func TestComputePrefaultBytes(t *testing.T) {
+	for _, test := range []struct{ heapMiB, expectedMiB, prefaultMiB int }{{3000, 4200, 4296}, {100, 1400, 246}, {3000, 2800, 3096}} {
+		if actual := computePrefaultBytes(test.heapMiB<<20, test.expectedMiB<<20) >> 20; actual != test.prefaultMiB {
+			t.Errorf("%+v: the result is %d MiB", test, actual)
+		}
+	}
+}

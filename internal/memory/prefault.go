@@ -18,14 +18,18 @@ const (
 	hugePageBytes          = 2 << 20
 )
 
-// PrefaultHeap makes the reserved memory resident shortly before the heap grows into it, until ctx ends.
+// PrefaultHeap makes the reserved memory resident before the heap grows into it, until ctx ends.
 // The first touch of a huge page takes milliseconds on a virtual machine, and would stall
 // whichever request loop allocates there. The runtime allocates at the lowest free address.
-func PrefaultHeap(ctx context.Context, reservation Reservation) {
+//
+// Prefaulting stalls a core too. So the growth that is certain to come, the collector's headroom and the result of
+// getFutureBytes, is prefaulted while the data is being loaded, not during the traffic that follows (journal/lock-latency.md).
+func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes func() int64) {
 	var samples []metrics.Sample
 	for _, class := range []string{"objects", "unused", "free", "stacks"} {
 		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
 	}
+	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	ticker := time.NewTicker(prefaultInterval)
 	defer ticker.Stop()
 	for offset := 0; offset < len(reservation)*pieceBytes; {
@@ -42,12 +46,19 @@ func PrefaultHeap(ctx context.Context, reservation Reservation) {
 		if heapBytes < minPrefaultedHeapBytes {
 			continue
 		}
-		for end := min(heapBytes+prefaultLeadBytes, len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
+		metrics.Read(goal)
+		expectedBytes := int(goal[0].Value.Uint64()) - ballastBytes + int(getFutureBytes())
+		for end := min(computePrefaultBytes(heapBytes, expectedBytes), len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
 			if !reservation.populatePage(offset) {
 				return
 			}
 		}
 	}
+}
+
+// computePrefaultBytes limits the lead to half of the heap, so that a small store stays small.
+func computePrefaultBytes(heapBytes, expectedBytes int) int {
+	return max(heapBytes, min(expectedBytes, heapBytes+heapBytes/2)) + prefaultLeadBytes
 }
 
 // StartPrefault makes the first byteCount reserved bytes resident in the background, on all cores. It precedes a load

@@ -87,7 +87,6 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
-	go memory.PrefaultHeap(ctx, s.reservation)
 	go memory.TuneCollector(ctx)
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
@@ -100,7 +99,16 @@ func Run(ctx context.Context, config Config) error {
 	if err := s.openReplica(identity); err != nil {
 		return err
 	}
+	go memory.PrefaultHeap(ctx, s.reservation, s.getUnusedHistoryBytes)
 	return s.serveClients(ctx)
+}
+
+// getUnusedHistoryBytes returns 0 while the replica catches up, which prefaulting would delay.
+func (s *server) getUnusedHistoryBytes() int64 {
+	if !s.replica.IsAvailable() {
+		return 0
+	}
+	return max(s.config.HistoryBytes-s.replica.GetMachine().GetStore().GetSizes().HistoryBytes, 0)
 }
 
 func (s *server) openReplica(identity peer.Identity) error {
