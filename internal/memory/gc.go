@@ -4,9 +4,11 @@ package memory
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -54,4 +56,26 @@ func TuneCollector(ctx context.Context) {
 func computeGrowthPercent(liveBytes uint64) int {
 	liveBytes = max(liveBytes, ballastBytes)
 	return int(max(100*minGrowthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
+}
+
+// isSuspended keeps a second suspension from saving the settings of the first.
+var isSuspended atomic.Bool
+
+// SuspendCollector collects, and then lets the process grow by its current size, or by minGrowthBytes, before the
+// next cycle. The runtime would otherwise collect every two minutes, however little is allocated.
+func SuspendCollector() {
+	if isSuspended.Swap(true) {
+		return
+	}
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	usedBytes := int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+	limitBytes := min(debug.SetMemoryLimit(-1), usedBytes+max(usedBytes, minGrowthBytes))
+	previousLimit, previousPercent := debug.SetMemoryLimit(limitBytes), debug.SetGCPercent(-1)
+	runtime.AddCleanup(new(*byte), func(percent int) {
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(previousLimit)
+		isSuspended.Store(false)
+	}, previousPercent)
 }

@@ -1,6 +1,13 @@
 package memory
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"testing"
+
+	"quorate/internal/testutil"
+)
 
 func TestComputeGrowthPercent(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 200, 256 << 20: 100, 1 << 30: 25, 2 << 30: 20, 4 << 30: 14, 20 << 30: 8} {
@@ -16,4 +23,21 @@ func TestComputePrefaultBytes(t *testing.T) {
 			t.Errorf("%+v: the result is %d MiB", test, actual)
 		}
 	}
+}
+
+func TestSuspendedCollectorResumesAfterItsNextCycle(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(77))
+	getPercent := func() uint64 {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	previousLimit := debug.SetMemoryLimit(-1)
+	if SuspendCollector(); getPercent() == 77 {
+		t.Fatal("the percentage is still 77, expected the collector to be off")
+	}
+	testutil.WaitUntil(t, "allocation restores the settings", func() bool {
+		runtime.KeepAlive(make([]byte, minGrowthBytes/4))
+		return getPercent() == 77 && debug.SetMemoryLimit(-1) == previousLimit
+	})
 }

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"time"
+
+	"quorate/internal/memory"
 
 	"quorate/internal/bench/procfs"
 	"quorate/internal/bench/report"
@@ -161,8 +162,8 @@ func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 // It calls startLoad for each shard at the start. Latencies and errors during the
 // drain are part of the result, but only the measurement counts toward rates.
 func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
-	// Collecting the garbage of setup now leaves the heap room to last the measurement.
-	runtime.GC()
+	// A collection stalls the shards, which would count as latency.
+	memory.SuspendCollector()
 	if err := r.waitForStart(ctx); err != nil {
 		return err
 	}
