@@ -24,7 +24,8 @@ const (
 //
 // Prefaulting stalls a core too. So the growth that is certain to come, the collector's headroom and the result of
 // getFutureBytes, is prefaulted while the data is being loaded, not during the traffic that follows (journal/lock-latency.md).
-func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes func() int64) {
+// It waits until the replica is serving, because it would delay the catch-up after a restart.
+func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes func() (byteCount int64, isServing bool)) {
 	var samples []metrics.Sample
 	for _, class := range []string{"objects", "unused", "free", "stacks"} {
 		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
@@ -46,8 +47,11 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 		if heapBytes < minPrefaultedHeapBytes {
 			continue
 		}
-		metrics.Read(goal)
-		expectedBytes := int(goal[0].Value.Uint64()) - ballastBytes + int(getFutureBytes())
+		expectedBytes := heapBytes
+		if futureBytes, isServing := getFutureBytes(); isServing {
+			metrics.Read(goal)
+			expectedBytes = int(goal[0].Value.Uint64()) - ballastBytes + int(futureBytes)
+		}
 		for end := min(computePrefaultBytes(heapBytes, expectedBytes), len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
 			if !reservation.populatePage(offset) {
 				return

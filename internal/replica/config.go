@@ -16,7 +16,7 @@ import (
 // Defaults of Config.
 const (
 	DefaultHistoryBytes     = 1 << 30
-	DefaultSnapshotLogBytes = 192 << 20
+	DefaultSnapshotLogBytes = 128 << 20
 )
 
 // Transport carries frames and snapshots to other replicas.

@@ -103,12 +103,9 @@ func Run(ctx context.Context, config Config) error {
 	return s.serveClients(ctx)
 }
 
-// getUnusedHistoryBytes returns 0 while the replica catches up, which prefaulting would delay.
-func (s *server) getUnusedHistoryBytes() int64 {
-	if !s.replica.IsAvailable() {
-		return 0
-	}
-	return max(s.config.HistoryBytes-s.replica.GetMachine().GetStore().GetSizes().HistoryBytes, 0)
+func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {
+	usedBytes := s.replica.GetMachine().GetStore().GetSizes().HistoryBytes
+	return max(s.config.HistoryBytes-usedBytes, 0), s.replica.IsAvailable()
 }
 
 func (s *server) openReplica(identity peer.Identity) error {
