@@ -26,7 +26,7 @@ The stages of a write on a host without steal, in µs, with a leader cycle of 20
 | **Inside the replicas** | 1,383 | 2,149 |
 | **As the client sees it** | 1,617 | 2,867 |
 
-No stage dominates. The tail came from four causes outside this chain.
+No stage dominates. The tail came from five causes outside this chain.
 
 ## 1. Writes waited behind reads in the pollers
 
@@ -52,16 +52,26 @@ Reads gain too, because their requests reach the barrier sooner. Three or twelve
 | A cycle without idle mark workers, which the runtime uses only for its two-minute timer | Forced through a private variable, as an experiment: a median p99 of 10 against 14 ms in six cycles each, with 0.3 core of steal. Reaching it properly needs under 3.7 MB/s of allocation |
 | Reusing the log's chunks, which would get there | Not built. Background sends and deferred responses may refer to an entry's bytes, and a mistake would corrupt data silently. By then a collection delayed only 100 to 250 locks beyond 3 ms |
 
+The heap may now grow by 608 MiB instead of 448, and pooled slabs are not deducted from that, so a replica collects about half as often.
 The marking that remains is mostly leases, watchers and streams. Write barriers add about 45 ms per cycle to the loops themselves.
 
 ## 3. The load generator
 
-Its shards shared cores; see [load-generator](load-generator.md#shards-that-shared-a-core). That was not the product's latency, but it was in the figure.
+Its shards shared cores; see [load-generator](load-generator.md#shards-that-shared-a-core). Its collector also ran every two minutes, on the runtime's timer, with a send lag p99 of 30 ms
+in that second; it is now suspended until the heap doubles. Neither was the product's latency, but both were in the figure.
 
 ## 4. Snapshots on the shared disk
 
 The disk has one queue, and a sync waits for every byte written before it. A faster snapshot after the bulk load, introduced to shorten restarts,
-stalled all five logs for 5 to 9 ms several times a second: 4% of the locks took over 3 ms. [snapshots](snapshots.md) has the remedy.
+stalled all five logs for 5 to 9 ms several times a second: 4% of the locks took over 3 ms. [restart](restart.md#pacing-by-replay-time) has the remedy.
+At 8 MiB/s, a save still raises all five syncs to 2 ms for tens of milliseconds, about once a second. The cause is below the guest and was not found.
+
+## 5. First touch of memory
+
+The heap grows by 1.2 GiB in the first ten minutes, while the history fills. A background thread prefaulted it, but on the replica's own cores, and this kernel
+does not preempt a thread inside a system call. Clearing pages was 0.15 core in a profile of five heaps that grew by 45 MB/s together: 7 ms per huge page, during which a loop
+cannot run on that core. That would delay about 0.4% of the locks beyond 3 ms; this is an estimate, and the change was not measured by itself.
+The collector's headroom and the unused history are now prefaulted while the data is loaded. The replica reaches the same size, sooner.
 
 ## Cycles and the hub
 
@@ -83,5 +93,5 @@ to meet the CPU target too: about 70 µs for 0.26 core.
 
 ## Wrong guesses
 
-- That the collector was the only obstacle. Three other causes had to go as well.
+- That the collector was the only obstacle. Four other causes had to go as well.
 - That five replicas' syncs queue behind each other, so that a leader that rarely syncs would help. It changed nothing.

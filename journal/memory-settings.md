@@ -18,7 +18,8 @@ Peak resident size after 1.9 GB of overwrites with a 256 MiB history, one run ea
 `GOMEMLIMIT` needs a number that only the operator knows. A percentage alone would be 6,400% for a 4 MiB heap, and the
 heap can grow a hundredfold between two adjustments when a snapshot loads. An untouched 128 MiB ballast caps it at 200%.
 
-The growth was later limited to 448 MiB or 8% ([single-operations.md](single-operations.md#memory-under-saturating-puts)).
+The growth was later limited to 448 MiB or 8% ([single-operations.md](single-operations.md#memory-under-saturating-puts)),
+and then raised to 20% and 608 MiB ([lock-latency.md](lock-latency.md#2-the-collector)).
 
 ## Huge pages
 
