@@ -4,6 +4,7 @@ A model that wrote none of the product listed the promises, read the changes sin
 faults, and checked the records. No run showed a wrong answer, a lost acknowledged write or a lost live lease.
 One wrong answer was reproduced across two builds; see [findings](#findings).
 A later hour of random faults executed one write twice; see [the repeat after its fix](#repeat-on-a272114).
+The [latest audit](#buffer-reuse-73a65fb-to-8101072) covers the changes that reuse buffers.
 
 ## Promises and their checks
 
@@ -136,3 +137,65 @@ Each run had an 8-core VM, TLS and `-scale 0.03`. Both passed, with no lost leas
 
 After this audit, the server stopped answering `DeadlineExceeded` for an executing unary call: it waits a second for the client's cancellation, and then
 answers `Unavailable`. `TestWriteIsNotRepeatedAfterServerDeadline` covers it. The fault suite ran on that change; the independent audit was not repeated.
+
+## Buffer reuse: `73a65fb` to `8101072`
+
+Another model that wrote none of the product read these changes and recorded 44 minutes with 190 faults. No run showed a wrong answer,
+a lost acknowledged write, a lost live lease or a differing state hash, and none was repeated.
+
+The reading covered the reused peer frames and inbox, the log's arena and spare blocks, recycled slabs, appends that are sent from the entries' memory,
+the wider leaves, the low-priority batch, the restore, snapshot pacing and the proxy's overload handling. It found no bug. No fault test or checker became weaker.
+All 63 references to tests in `docs/guarantees.md` name a test that exists in the stated directory.
+
+### Runs
+
+Each had five replicas with bound threads and a proxy on 16 cores of a 32-vCPU VM, two runs at a time, with the disk images on tmpfs:
+
+```sh
+taskset -c 0-15 go test ./test/fault -v -timeout 0 -extended -run Extended/read-index -duration 750s -seed 63 -auth -churn-writers 4 \
+  -fault-interval 4s -replica-processors 3 -replica-cores 5-7/7-9/9-11/11-13/13-15 -proxy-processors 3 \
+  -serve-flags '--snapshot-log-size 64MiB --history-size 512MiB' -scale 0.1 -fleet-flags '--rate 5.5 --shards 5'
+```
+
+| Commit | Variant | Read mode | Seed | Seconds | Faults | Fleet requests | Seconds with 180,000/s or more | Recorded reads, writes | Values of 48 KiB or more compared | Snapshots saved, installed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `de58cf8` | Poisoned, `--rate 6` | read-index | 61 | 624 | 52 | 118 million | 490 | 122,000, 67,000 | 103,000 | 301, 19 |
+| `de58cf8` | `-other-build` of `73a65fb`, `--rate 6` | lease | 62 | 424 | 35 | 81 million | 352 | 77,000, 43,000 | 65,000 | 176, 14 |
+| `8101072` | Auth and TLS, 4 churn writers | read-index | 63 | 801 | 53 | 129 million | 464 | 150,000, 85,000 | 130,000 | 181, 30 |
+| `8101072` | Poisoned, 8 churn writers | lease | 64 | 390 | 17 | 69 million | 258 | 74,000, 43,000 | 74,000 | 74, 12 |
+| `8101072` | 8 churn writers | lease | 65 | 399 | 33 | 69 million | 289 | 84,000, 50,000 | 86,000 | 71, 16 |
+
+A *poisoned* build, which is not in the repository, overwrites each slab, short frame, inbox buffer and spare log block when it is released, and counts the reuse.
+Its pollers were paced for 48% and 45% of the time, and carried low-priority writes into a later iteration 4.4 and 1.6 million times.
+Each run recycled at least 35,000 log blocks. The first reused only about 1,000 slabs, so `-churn-writers` was added; the second reused 6,000.
+The other runs have no such counters. The generator was often hundreds of milliseconds late, so these runs say nothing about latency.
+
+Not covered: TLS without auth, auth in lease mode, `-race`, a proxy of the other build, and a bug that needs more than 13 minutes to appear.
+
+### Data of the other build
+
+- In the mixed run, 43 starts ran `73a65fb` and 33 ran `de58cf8`, on the same disks.
+- Three replicas of `73a65fb` wrote 1.6 million keys (391 MB; 158 snapshot files and 24 WAL files on the first) and were killed. On `de58cf8`, each returned the same
+  SHA-256 over all keys, values, revisions, versions and leases, and over 271,000 events. After more writes, the same held in the other direction.
+
+### Deliberate bugs
+
+Each ran on `3634f92` for 15 s or less without faults, and failed the test.
+
+| Deliberate bug | Detected as |
+|---|---|
+| The log does not copy short entries | Followers panic |
+| A slab is recycled after 3 s, while it is reachable | Replicas panic, and `idle-read` |
+| A leaf's split drops its last key | 8 `mass-expiry` |
+| Reads take no barrier | 13 `value-order`, and the suite's `linearizability` and `revisions` |
+| A paced poller drops some low-priority flushes | 30 `idle-read` |
+
+`idle-read` is new: the other checkers count an unanswered read as an unknown outcome. With `de58cf8` unchanged, at 200,000 requests/s without faults,
+all 3,666 reads on silent connections were answered in time.
+
+### Finding
+
+**A saturated proxy's watch delay has no bound.** In the run with auth, overlapping faults left all 300 of the fleet's connections on the proxy.
+It served about 85,000 of 190,000 requests/s, and the rest were refused. The p99 from a write to its watcher grew by almost a second per second, to 68 s, until the next
+fault spread the connections. No event was skipped and no lease was lost. It was not determined whether the events waited in the proxy or in its replica.
+`docs/proxy.md` showed only 4.8 s, from runs of 8 s; it and `docs/guarantees.md` now state the limit.

@@ -12,12 +12,15 @@ import (
 	"quorate/test/fault/audit"
 )
 
+// userPassword is the password of every user that enableAuth creates.
+const userPassword = "password"
+
 // enableAuth creates the users of the workloads. The harness and the proxy keep root's certificate.
 func (h *harness) enableAuth() *audit.AuthConfig {
 	t, root := h.t, h.client
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
 	defer cancel()
-	config := &audit.AuthConfig{User: "worker", Password: "password", GuestUser: "guest", RootTLS: h.BuildTLSConfig("root")}
+	config := &audit.AuthConfig{User: "worker", Password: userPassword, GuestUser: "guest", RootTLS: h.BuildTLSConfig("root")}
 	testutil.RequireResult(h.Certificates.IssueClient(config.GuestUser))(t)
 	for _, user := range []string{"root", config.User, config.GuestUser} {
 		testutil.RequireResult(root.UserAdd(ctx, user, config.Password))(t)

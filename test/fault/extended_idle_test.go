@@ -54,8 +54,21 @@ func (a *extendedAudit) runIdleWatcher(index int, client *clientv3.Client) {
 			if response, err := a.sendRequest(a.chooseClient(), clientv3.OpPut(key, "v")); err == nil {
 				isOpen = a.waitForEvent(probeClient, revisions, response.Put().Header.Revision)
 			}
+			if !*useFaults && rand.IntN(4) == 0 {
+				a.checkIdleRead(client, key)
+			}
 		}
 		cancel()
+	}
+}
+
+// checkIdleRead detects a response that is never flushed, which the other checkers count as an unknown outcome.
+func (a *extendedAudit) checkIdleRead(client *clientv3.Client, key string) {
+	startTime := time.Now()
+	_, err := a.sendRequest(client, clientv3.OpGet(key))
+	a.addCount("idle reads", 1)
+	if delay := time.Since(startTime); delay > maxFaultFreeDelay {
+		a.reportViolation("idle-read", "a read at %s ended after %v with the error %v, expected at most %v", client.Endpoints()[0], delay, err, maxFaultFreeDelay)
 	}
 }
 

@@ -21,6 +21,7 @@ var (
 	isExtended          = flag.Bool("extended", false, "run TestExtendedAudit")
 	replicaCores        = flag.String("replica-cores", "", "one taskset list per replica, separated by slashes; threads are bound only if each has -replica-processors cores")
 	proxyProcessorCount = flag.Int("proxy-processors", 1, "GOMAXPROCS of the proxy in TestExtendedAudit")
+	churnWriterCount    = flag.Int("churn-writers", 0, "clients of TestExtendedAudit that each overwrite up to 2 MiB/s, so that the replicas recycle slabs")
 	useFaults           = flag.Bool("faults", true, "inject faults in TestExtendedAudit")
 	faultInterval       = flag.Duration("fault-interval", 2*time.Second, "mean pause between two faults of TestExtendedAudit, in which the loops become paced")
 )
@@ -43,7 +44,7 @@ func TestExtendedAudit(t *testing.T) {
 	if !*isExtended {
 		t.Skip("-extended is not set")
 	}
-	runScenario(t, func(h *harness) {
+	runScenarioWithOptions(t, scenarioOptions{useAuth: *useRandomAuth}, func(h *harness) {
 		if *replicaCores != "" {
 			for index, cores := range strings.Split(*replicaCores, "/") {
 				replica := h.Replicas[index]
@@ -91,6 +92,10 @@ func TestExtendedAudit(t *testing.T) {
 func (a *extendedAudit) dialEndpoint(endpoint *cluster.Endpoint, options ...grpc.DialOption) *clientv3.Client {
 	config := a.BuildClientConfig(endpoint.ClientAddress)
 	config.DialOptions = append(config.DialOptions, options...)
+	if *useRandomAuth && endpoint == a.proxy {
+		// A certificate identifies no user through a proxy.
+		config.Username, config.Password = "root", userPassword
+	}
 	client, err := clientv3.New(config)
 	testutil.RequireNoError(a.t, err)
 	a.t.Cleanup(func() { client.Close() })

@@ -43,6 +43,11 @@ var valuePattern = func() []byte {
 // getValueBody reads the length from the low 21 bits of id, and the offset from the next 21.
 func getValueBody(id uint64) []byte { return valuePattern[id>>21%(1<<21):][:id%(1<<21)] }
 
+func generateValue(bodyBytes int) (id uint64, value []byte) {
+	id = rand.Uint64()<<21 | uint64(bodyBytes)
+	return id, append(binary.BigEndian.AppendUint64(nil, id), getValueBody(id)...)
+}
+
 // drawValueBytes favors the sizes at which the server changes its code path.
 func drawValueBytes() int {
 	switch rand.IntN(10) {
@@ -101,6 +106,9 @@ func (a *extendedAudit) startValueWorkload() (checkValues func()) {
 			})
 		}
 	}
+	for range *churnWriterCount {
+		a.workers.Go(w.overwriteValues)
+	}
 	// Bursts fill sockets, and put the WAL in its bulk mode.
 	a.workers.Go(func() {
 		for a.sleepRandomly(12 * time.Second) {
@@ -128,6 +136,20 @@ func (a *extendedAudit) startValueWorkload() (checkValues func()) {
 		})
 		stopWatchers()
 		w.checkObservations()
+	}
+}
+
+// overwriteValues writes values that share slabs, and compares the bytes of those that it replaces.
+// The keys are skewed, so that some values outlive the history and are moved by the cleaner.
+func (w *valueWorkload) overwriteValues() {
+	const keyCount, maxBytes = 500, 200 << 10
+	for w.sleepRandomly(50 * time.Millisecond) {
+		_, value := generateValue(rand.IntN(maxBytes))
+		key := fmt.Sprint("/extended/churn/", int(math.Pow(keyCount, rand.Float64())))
+		if response, err := w.sendRequest(w.chooseClient(), clientv3.OpPut(key, string(value), clientv3.WithPrevKV())); err == nil && response.Put().PrevKv != nil {
+			w.decodeValue("overwrite", response.Put().PrevKv)
+			w.addCount("overwritten values", 1)
+		}
 	}
 }
 
@@ -178,8 +200,8 @@ func (w *valueWorkload) postJSON(client *http.Client, index int, path string, re
 }
 
 func (w *valueWorkload) writeValue(index int, httpClient *http.Client, byteCount int) (err error) {
-	key, id := fmt.Sprint(valuePrefix, rand.IntN(valueKeyCount)), rand.Uint64()<<21|uint64(byteCount)
-	value := append(binary.BigEndian.AppendUint64(nil, id), getValueBody(id)...)
+	key := fmt.Sprint(valuePrefix, rand.IntN(valueKeyCount))
+	id, value := generateValue(byteCount)
 	w.recordMutex.Lock()
 	w.sentKeys[id] = key
 	w.recordMutex.Unlock()

@@ -77,7 +77,7 @@ func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults 
 func startHarness(t testing.TB, readMode string, options scenarioOptions) *harness {
 	h := &harness{t: t, readMode: readMode, random: rand.New(rand.NewPCG(*randomSeed, 0)), network: createNetwork(t), disks: map[*cluster.Replica]*disk{}}
 	h.Cluster = cluster.New(t, cluster.Options{
-		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.network.buildCommandPrefix,
+		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.buildCommandPrefix,
 		Flags:       slices.Concat([]string{"--read-mode", readMode, "--election-timeout", electionTimeout.String(), "--watch-stall-timeout", watchStallTimeout.String()}, strings.Fields(*serveFlags), options.flags),
 		UseTLS:      options.useTLS || options.useAuth || *useTLS,
 		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", *processorCount)},
@@ -103,6 +103,17 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)
 	return h
+}
+
+// buildCommandPrefix draws the binary at each start if -other-build is set, so that both builds read each other's disks and messages.
+func (h *harness) buildCommandPrefix(index int) []string {
+	prefix := h.network.buildCommandPrefix(index)
+	if *otherBuildPath == "" {
+		return prefix
+	}
+	// $0 is the other build, and $1 the test binary.
+	const script = `if [ "$(shuf -i 0-1 -n 1)" = 0 ]; then shift; set -- "$0" "$@"; fi; echo "running $1"; exec "$@"`
+	return append(prefix, "sh", "-c", script, *otherBuildPath)
 }
 
 // saveLogs stores the processes' complete logs, which `go test -artifacts` keeps.
