@@ -91,6 +91,15 @@ Against the build with changes 1 to 3, on a host with 0.05 core of steal unless 
 The p99s of the first rows also contain whichever collections fell into their intervals. Pollers every 150 µs and the leader every 240 µs were chosen,
 to meet the CPU target too: about 70 µs for 0.26 core.
 
+## Over ten minutes
+
+Three runs of `c50c68b` had lock p99s of 7.2, 2.64 and 3.06 ms, with 0.36, 0.01 and 0.01 core of steal. Seconds without steal or a collection had a median p99 of 2.3 to 2.6 ms in all three.
+Two things are unexplained. In both quiet runs, seconds 435, 464, 492, 521, 550 and 579, or their neighbors, had a read and lock p99 of 6 to 8 ms; the history is full by then, so compaction is the suspect.
+In the first run, six seconds without steal had a lock p99 of 18 to 70 ms, four of them with an ordinary read p99, which points to the disk.
+
+The larger headroom has a price. An ordinary follower levels off at 4.54-4.61 GiB instead of 4.40, and one that received three snapshots at 5.01 GiB, just over the target.
+About 510 MiB of that are released pages that `khugepaged` filled again, which is the thing to fix; 448 MiB of headroom would also do, at a collection every 57 s instead of 89.
+
 ## Wrong guesses
 
 - That the collector was the only obstacle. Four other causes had to go as well.

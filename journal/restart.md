@@ -76,7 +76,7 @@ Those runs have little history. With 1 GiB of it, from 9 million puts before the
 | Batches of 64 events, and prefetching each key's last event | 7.2-9.5 s of CPU against 7.1-10.9 s. Dropped |
 | No collection during the load; reading the WAL beside the snapshot | Not built: the profile has 0.1 s of CPU and 0.2 s for them |
 
-The snapshot interval was then lowered from 192 to 128 MiB of log, to shorten the replay; [the manual](../docs/performance.md#disturbances) has the result.
+The snapshot interval was then lowered from 192 to 128 MiB of log, to shorten the replay. Its effect has not been measured.
 What would help further is an image that holds the indexes, at the cost of writing them in every snapshot.
 
 ## Sustained 1 MiB puts

@@ -216,6 +216,9 @@ From then on `khugepaged` fills released pages again, at up to 96 MiB a minute. 
 The slabs of a loaded or received snapshot bypassed the pool in that build; they use it now. The pool fills until minute 14, when the paced cleaning reaches its rate.
 Under saturating 512 B puts on one replica (tmpfs, 4 million keys, 200,000-300,000 a second, five runs each) the peak follows the rate: 5.4-6.4 GiB without the pool, 5.5-5.9 GiB with it.
 
+The deduction was later removed and the pool raised to 384 MiB, for fewer collections ([lock-latency](lock-latency.md#over-ten-minutes)).
+The soak of that build was interrupted, and its last samples are from minute 30; [the manual](../docs/performance.md#separate-machines) has them.
+
 Wrong guesses and rejected designs:
 
 - **A queue or map that only grows.** Differences of heap profiles showed none.
