@@ -223,12 +223,20 @@ func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
 }
 
 // Maintain does a bounded amount of memory reclamation and reports whether more is due.
-func (m *Machine) Maintain() (hasMore bool) {
+func (m *Machine) Maintain() (hasMore bool) { return m.runMaintenance((*mvcc.Store).Maintain) }
+
+// MaintainIncrementally is Maintain under load: see mvcc.Store.MaintainIncrementally.
+func (m *Machine) MaintainIncrementally() (hasMore bool) {
+	return m.runMaintenance((*mvcc.Store).MaintainIncrementally)
+}
+
+// runMaintenance holds leaseMutex during a pending deletion, which detaches keys from their leases.
+func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool) {
 	if m.store.HasPendingDeletion() {
 		m.leaseMutex.Lock()
 		defer m.leaseMutex.Unlock()
 	}
-	return m.store.Maintain()
+	return maintain(m.store)
 }
 
 // GetHash returns a hash of the keys, leases and auth state, in constant time.

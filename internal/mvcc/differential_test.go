@@ -165,16 +165,17 @@ func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &storeMachine{harness: newHarness(t, smallLimits)}
 		t.Repeat(map[string]func(*rapid.T){
-			"":                func(*rapid.T) { m.checkContent() },
-			"write":           m.runTransaction,
-			"writeTwice":      func(t *rapid.T) { m.runTransaction(t); m.runTransaction(t) },
-			"compact":         func(t *rapid.T) { m.compactHistory(m.drawRevision(t)) },
-			"compactToBudget": m.compactToBudget,
-			"advanceTime":     func(*rapid.T) { m.store.AdvanceTime(time.Hour) },
-			"maintainOnce":    func(*rapid.T) { m.store.Maintain() },
-			"maintain":        m.maintainStore,
-			"reclaim":         func(t *rapid.T) { m.closeViews(t); m.maintainStore(t) },
-			"readViews":       func(t *rapid.T) { m.addView(t); m.readViews(t) },
+			"":                      func(*rapid.T) { m.checkContent() },
+			"write":                 m.runTransaction,
+			"writeTwice":            func(t *rapid.T) { m.runTransaction(t); m.runTransaction(t) },
+			"compact":               func(t *rapid.T) { m.compactHistory(m.drawRevision(t)) },
+			"compactToBudget":       m.compactToBudget,
+			"advanceTime":           func(*rapid.T) { m.store.AdvanceTime(time.Hour) },
+			"maintainIncrementally": func(*rapid.T) { m.store.MaintainIncrementally() },
+			"maintainOnce":          func(*rapid.T) { m.store.Maintain() },
+			"maintain":              m.maintainStore,
+			"reclaim":               func(t *rapid.T) { m.closeViews(t); m.maintainStore(t) },
+			"readViews":             func(t *rapid.T) { m.addView(t); m.readViews(t) },
 			"readHistory": func(t *rapid.T) {
 				m.checkHistory(m.store.ReadHistory, max(m.drawRevision(t), m.model.compactRevision), m.drawRevision(t))
 			},

@@ -22,6 +22,11 @@ const (
 const (
 	bytesPerWorkUnit = 4
 
+	// The budget of MaintainIncrementally is several times the work that its writes will cause,
+	// and a fraction of the usual budget, so that it makes progress without writes.
+	incrementalBudgetPerEvent = 4000
+	incrementalBudgetDivisor  = 16
+
 	// While reclamation is behind, each new event extends the budget, up to a limit.
 	// Otherwise a saturated writer with large batches would outrun it indefinitely.
 	catchUpBudgetPerEvent = 6000
@@ -59,7 +64,7 @@ type cleaner struct {
 	source                    *slab
 	sourceOffset, sourceIndex int
 
-	// lastNextSequence is history.nextSequence at the previous call of Maintain.
+	// lastNextSequence is history.nextSequence at the previous call of takeNewEventCount.
 	lastNextSequence uint64
 }
 
@@ -70,10 +75,30 @@ type cleaner struct {
 // If reclamation is behind, a call takes longer in proportion to the writes since the last one.
 func (s *Store) Maintain() (hasMore bool) {
 	current := s.getCommittedState()
+	budget, eventCount := current.limits.maintenanceBudget, current.takeNewEventCount()
+	if current.isReclamationBehind() {
+		budget += catchUpBudgetPerEvent * eventCount
+	}
+	return s.runMaintenance(budget)
+}
+
+// MaintainIncrementally is Maintain for a writer that calls it thousands of times a second. Unless reclamation is behind,
+// it works in proportion to the writes since the last call and returns false. That spreads a compaction's work
+// over seconds, instead of saturating the writer's core (journal/lock-latency.md).
+func (s *Store) MaintainIncrementally() (hasMore bool) {
+	current := s.getCommittedState()
+	if current.isReclamationBehind() {
+		return s.Maintain()
+	}
+	s.runMaintenance(current.limits.maintenanceBudget/incrementalBudgetDivisor + incrementalBudgetPerEvent*current.takeNewEventCount())
+	return false
+}
+
+func (s *Store) runMaintenance(budget workUnits) (hasMore bool) {
+	current := s.getCommittedState()
 	current.releaseEpochs()
-	budget := current.getMaintenanceBudget()
 	if deletion := current.pendingDeletion.Load(); deletion != nil {
-		current.advanceDeletion(deletion, deletion.bounds.end, int64(budget/costDeleteKey))
+		current.advanceDeletion(deletion, deletion.bounds.end, int64(max(budget, current.limits.maintenanceBudget)/costDeleteKey))
 	}
 	// Half of the budget is reserved so that a long expiry does not starve cleaning.
 	budget = budget/2 + current.expireEvents(budget-budget/2)
@@ -91,15 +116,17 @@ func (s *Store) AdvanceTime(elapsed time.Duration) {
 	}
 }
 
-func (s *state) getMaintenanceBudget() workUnits {
+// takeNewEventCount returns the number of events since its last call, up to maxCatchUpEventCount.
+func (s *state) takeNewEventCount() workUnits {
 	newEventCount := s.history.nextSequence - s.cleaner.lastNextSequence
 	s.cleaner.lastNextSequence = s.history.nextSequence
+	return workUnits(min(newEventCount, maxCatchUpEventCount))
+}
+
+func (s *state) isReclamationBehind() bool {
 	_, expiredBytes := s.getChunkEnd(s.history.firstSequence / eventChunkLength)
 	reclaimableBytes := s.slabs.deadBytes + max(s.history.compactedBytes-expiredBytes, 0)
-	if reclaimableBytes > s.slabs.usedBytes*toleratedPercent/100+toleratedSlabCount*int64(s.limits.maxSlabBytes) {
-		return s.limits.maintenanceBudget + catchUpBudgetPerEvent*workUnits(min(newEventCount, maxCatchUpEventCount))
-	}
-	return s.limits.maintenanceBudget
+	return reclaimableBytes > s.slabs.usedBytes*toleratedPercent/100+toleratedSlabCount*int64(s.limits.maxSlabBytes)
 }
 
 // expireEvents drops the events that no reader can need, and returns the remaining budget.

@@ -54,7 +54,7 @@ func (m *fleetModel) runMinute(t testing.TB) (maxBytes int64) {
 			enforceHistoryBudget(t, m.store, historyBytes*15/16)
 		}
 		m.store.AdvanceTime(time.Minute / time.Duration(groupCount))
-		m.store.Maintain()
+		m.store.MaintainIncrementally()
 		maxBytes = max(maxBytes, m.store.GetSizes().AllocatedBytes)
 	}
 	return maxBytes

@@ -86,16 +86,36 @@ func TestMemoryStaysBoundedUnderChurn(t *testing.T) {
 func TestReclamationKeepsUpWithLargeBatches(t *testing.T) {
 	storeLimits := defaultLimits
 	storeLimits.maxSlabBytes = 16 << 10
-	store, random, value := newStore(storeLimits), rand.New(rand.NewPCG(1, 0)), make([]byte, 256)
-	for range 60 {
-		for range 2000 {
-			putKey(store, fmt.Appendf(nil, "data/%d", random.IntN(10_000)), value)
+	for name, maintain := range map[string]func(*Store) bool{"Maintain": (*Store).Maintain, "MaintainIncrementally": (*Store).MaintainIncrementally} {
+		store, random, value := newStore(storeLimits), rand.New(rand.NewPCG(1, 0)), make([]byte, 256)
+		for range 60 {
+			for range 2000 {
+				putKey(store, fmt.Appendf(nil, "data/%d", random.IntN(10_000)), value)
+			}
+			enforceHistoryBudget(t, store, 0)
+			maintain(store)
 		}
-		enforceHistoryBudget(t, store, 0)
-		store.Maintain()
+		if sizes := store.GetSizes(); sizes.AllocatedBytes > 2*sizes.LiveBytes {
+			t.Errorf("%s: sizes are %+v, expected AllocatedBytes of at most twice LiveBytes", name, sizes)
+		}
 	}
-	if sizes := store.GetSizes(); sizes.AllocatedBytes > 2*sizes.LiveBytes {
-		t.Fatalf("sizes are %+v, expected AllocatedBytes of at most twice LiveBytes", sizes)
+}
+
+func TestIncrementalMaintenanceSpreadsCompaction(t *testing.T) {
+	const eventCount = 10_000
+	store, key := New(), []byte("key")
+	for range eventCount {
+		putKey(store, key, key)
+		store.MaintainIncrementally()
+	}
+	checkError(t, "Compact", store.Compact(store.GetRevision()), nil)
+	writeCount := 0
+	for h := &store.state.Load().history; h.firstSequence < eventCount && writeCount < eventCount; writeCount++ {
+		putKey(store, key, key)
+		checkEqual(t, "hasMore", store.MaintainIncrementally(), false)
+	}
+	if writeCount < eventCount/100 || writeCount > eventCount/4 {
+		t.Fatalf("%d events expired during %d writes, expected 4 to 100 per write", eventCount, writeCount)
 	}
 }
 

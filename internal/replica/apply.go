@@ -58,7 +58,12 @@ func (r *Replica) stepApply() error {
 		r.publishApplied()
 		r.startSnapshotIfDue()
 	}
-	if r.machine.Maintain() {
+	maintain := r.machine.Maintain
+	if r.isPaced.Load() {
+		// The next step follows within pacedInterval, or with the next housekeeping if the load ends.
+		maintain = r.machine.MaintainIncrementally
+	}
+	if maintain() {
 		r.signalStage(StageApply)
 	}
 	return nil
