@@ -94,11 +94,42 @@ to meet the CPU target too: about 70 µs for 0.26 core.
 ## Over ten minutes
 
 Three runs of `c50c68b` had lock p99s of 7.2, 2.64 and 3.06 ms, with 0.36, 0.01 and 0.01 core of steal. Seconds without steal or a collection had a median p99 of 2.3 to 2.6 ms in all three.
-Two things are unexplained. In both quiet runs, seconds 435, 464, 492, 521, 550 and 579, or their neighbors, had a read and lock p99 of 6 to 8 ms; the history is full by then, so compaction is the suspect.
+In both quiet runs, seconds 435, 464, 492, 521, 550 and 579, or their neighbors, had a read and lock p99 of 6 to 8 ms. That was [compaction](#compaction).
 In the first run, six seconds without steal had a lock p99 of 18 to 70 ms, four of them with an ordinary read p99, which points to the disk.
 
 The larger headroom has a price. An ordinary follower levels off at 4.54-4.61 GiB instead of 4.40, and one that received three snapshots at 5.01 GiB, just over the target.
 About 510 MiB of that are released pages that `khugepaged` filled again, which is the thing to fix; 448 MiB of headroom would also do, at a collection every 57 s instead of 89.
+
+## Compaction
+
+Once the history is full, the leader compacts 64 MiB every 29 s. Each call of `Maintain` was short, but apply signaled itself until the work was done,
+and so saturated the core that it shares with consensus and storage. While consensus is paced, apply now reclaims in proportion to each step's writes and then waits.
+
+An instrumented build with a history of 70 MiB and the same step timed `Maintain` on one replica. One run of 100 s each:
+
+| Variant | Time in `Maintain` after a compaction | Lock p99 of those seconds, ms | Of the run | Steal, cores |
+|---|---|---|---|---|
+| Until done | 360-560 ms in one second | 6.3-7.1 | 4.0 | 0.11 |
+| **4 µs of estimated work per write** | At most 260 ms a second, for five seconds | 1.7-2.9 | 2.3 | 0.03 |
+
+The steal differed, so only the first two columns show the change's own gain. An earlier pair of runs, with 0.85 and 0.17 core of steal, showed nothing.
+A lazy range delete now also waits for the next step. Smaller compactions were rejected by reasoning: one every 100 ms would still be a burst of over 2 ms, in every second.
+
+## The hub's priority under overload
+
+With a connection per worker, the pollers need 65% of their cores, and the hub writes 58,000 sockets a second. At equal weight it takes half of a poller's core,
+so reads queue although five replicas use only 11 of 15 cores. Three alternating runs of 10 s with 200 MB, and 0.1 to 1.0 core of steal:
+
+| The hub's nice value | Read p99, ms | Lock p99 | Watch p99 |
+|---|---|---|---|
+| **-10, as the other loops** | 56-70 | 49-63 | 274-315 |
+| -5 | 12-28 | 9-22 | 457-553 |
+| -3 | 11-30 | 11-23 | 496-510 |
+| 0 (`experiments/hub-priority.patch`) | 13-25 | 12-24 | 494-655 |
+
+No value meets the objective, and none can: the global put needs 12,000 socket writes on each replica, which is 120 ms for one thread and 40 ms for all three cores.
+A lower priority did not help `--scenario reconnect` either. In two runs each, that second's read p99 was 47-50 ms against 48, most of it the generator's send lag,
+and the watch p99.9 rose from 196-223 to 243-352 ms. The priority is unchanged, because the default load has the better watch latency with it.
 
 ## Wrong guesses
 

@@ -76,7 +76,8 @@ Those runs have little history. With 1 GiB of it, from 9 million puts before the
 | Batches of 64 events, and prefetching each key's last event | 7.2-9.5 s of CPU against 7.1-10.9 s. Dropped |
 | No collection during the load; reading the WAL beside the snapshot | Not built: the profile has 0.1 s of CPU and 0.2 s for them |
 
-The snapshot interval was then lowered from 192 to 128 MiB of log, to shorten the replay. Its effect has not been measured.
+The snapshot interval was then lowered from 192 to 128 MiB of log, to shorten the replay. With that and a history of 11 million puts of 64 B, four restarts after 4 s down took
+7.2, 5.6, 6.2 and 6.4 s. The host was faster on that day, and the old interval was not run beside it, so the change's own gain is unknown.
 What would help further is an image that holds the indexes, at the cost of writing them in every snapshot.
 
 ## Sustained 1 MiB puts
@@ -92,4 +93,4 @@ The cost, in one run each before the slow phase, is 160-200 puts a second during
 ## Reconnecting streams
 
 This was profiled and not changed. In the second of `fleet --scenario reconnect`, the read p99 was 74 ms, and the generator's own send lag 39 ms (one run, 0.7 core of steal).
-The pollers of all replicas spend 0.4 s of CPU on the new streams. The hubs spend 1.3 s, mostly on catch-up, at the pollers' priority and on their cores. A lower priority during catch-up is the next thing to try.
+The pollers of all replicas spend 0.4 s of CPU on the new streams. The hubs spend 1.3 s, mostly on catch-up, at the pollers' priority and on their cores. A lower priority [did not help](lock-latency.md#the-hubs-priority-under-overload).
