@@ -4,7 +4,7 @@ A model that wrote none of the product listed the promises, read the changes sin
 faults, and checked the records. No run showed a wrong answer, a lost acknowledged write or a lost live lease.
 One wrong answer was reproduced across two builds; see [findings](#findings).
 A later hour of random faults executed one write twice; see [the repeat after its fix](#repeat-on-a272114).
-The [latest audit](#buffer-reuse-73a65fb-to-8101072) covers the changes that reuse buffers.
+Later audits cover [buffer reuse](#buffer-reuse-73a65fb-to-8101072) and [incremental reclamation](#incremental-reclamation-7974e63).
 
 ## Promises and their checks
 
@@ -199,3 +199,54 @@ all 3,666 reads on silent connections were answered in time.
 It served about 85,000 of 190,000 requests/s, and the rest were refused. The p99 from a write to its watcher grew by almost a second per second, to 68 s, until the next
 fault spread the connections. No event was skipped and no lease was lost. It was not determined whether the events waited in the proxy or in its replica.
 `docs/proxy.md` showed only 4.8 s, from runs of 8 s; it and `docs/guarantees.md` now state the limit.
+
+## Incremental reclamation: `7974e63`
+
+Another model that wrote none of the product read this change and recorded 35 minutes with 143 faults. No run showed a wrong answer,
+a lost acknowledged write, a lost live lease or a differing state hash, and none was repeated. The reading found no safety bug: the change alters only when
+maintenance runs, which already differed between replicas. If the load ends, housekeeping runs apply within 100 ms.
+The [promises](#promises-and-their-checks) are unchanged. Each row of `docs/guarantees.md` names a test, and all 63 references exist in the stated directory.
+
+### Runs
+
+Each had five replicas, a proxy, clients on all six endpoints, and two additions that are not in the repository:
+
+- `quorate-bench put --requests-per-second 26000 --value-size 16 --connections 24 --shards 1`, to pace consensus.
+- A client that deletes ranges of 1,050 to 40,000 keys, half of them leased, and at once may recreate 100 keys and revoke the lease. It compares every endpoint's keys,
+  a read at the previous revision and a watch's events with a model. In 12 s it reported 8 violations for a build whose range reads ignore a pending deletion.
+
+```sh
+# One 8-core VM for each read mode.
+go test ./test/fault -v -timeout 0 -extended -run Extended/read-index -duration 600s -seed 71 -fault-interval 4s \
+  -serve-flags '--snapshot-log-size 64MiB --history-size 192MiB' -scale 0.01
+# Five 4-core VMs with --history-size 96MiB --snapshot-log-size 32MiB, and an 8-core VM for the proxy and the clients.
+quorate-audit -endpoints ... -proxies ... -duration 440s
+quorate-bench fleet --endpoints ... --scale 0.1 --data-scale 0.02 --shards 2 --warmup 0s --duration 440s --drain-timeout 60s
+```
+
+The separate machines had three kills of one replica, two of them with an emptied disk; a kill of all five; a SIGTERM; three pauses of 12 s, two of them of the leader;
+five 2/3 partitions, two of them one-way; and three power losses, two of them on all five.
+
+| Machines | Read mode | Seconds | Faults | Fleet requests, further puts | Recorded reads, writes | Checked range deletes | Seconds with incremental calls | Expired incrementally | Deletions ended incrementally |
+|---|---|---|---|---|---|---|---|---|---|
+| One, seed 71 | read-index | 615 | 58 | 2.0, 14.6 million | 115,000, 59,000 | 342 | 89% | 107 million events, 56% | 2,830 |
+| One, seed 72 | lease | 619 | 53 | 1.9, 13.4 million | 98,000, 44,000 | 277 | 84% | 81 million, 44% | 2,003 |
+| Separate | read-index | 440 | 16 | 14.5, 10.8 million | 149,000, 57,000 | 317 | 93% | 36 million, 93% | 716 |
+| Separate | lease | 440 | 16 | 14.5, 10.7 million | 154,000, 61,000 | 332 | 93% | 40 million, 91% | 852 |
+
+The last three columns are sums over the replicas that had counters in `MaintainIncrementally`: all five on one machine, and two of the separate five, whose others ran the unchanged build.
+They include the deletes that clean up. Its fallback to `Maintain` ran 21,000 times, all on one machine. Each run on separate machines compacted about 200 times or more.
+Three trial runs of 35 s also passed, and so did the unchanged fault suite and the tests of `mvcc` and `fsm`.
+
+Not covered: TLS, auth, `-race`, mixed builds, the full 2 GB, memory over time, performance targets, and a bug that needs more than ten minutes to appear.
+`minority-refusal` had input only on one machine. Of the range client's 1,268 watches, 18 ended incomplete, by its timeout or a cancellation;
+it did not record which. The events that they had received were right.
+
+### Findings
+
+1. **A large delete's remaining work takes about five times as long while consensus is paced.** For a million keys on one replica under 40,000 puts/s, the key count settled after
+   1.40, 1.42 and 1.54 s, against 0.27, 0.25 and 0.27 s with the change to `apply.go` reverted, in alternating runs. The slowest put took 10-15 ms against 8-52 ms.
+   The quota is released later, and the operations that [wait for that work](../docs/load-limits.md) are more likely to meet it.
+2. **A replica skips a hash checkpoint while a deletion is pending**, so divergence is not always detected "within 5 s". That predates this change, which lengthens the interval. `docs/guarantees.md` is corrected.
+3. **No default test is designed to reach the new branch of `stepApply`.** The simulator never paces consensus, and the fault suite's default load is far below 20,000 commands/s.
+   The tests of `mvcc` cover `MaintainIncrementally` itself.
