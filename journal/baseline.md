@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `6cf0d1f4209d4511a27ece0aa6b7e182291d1262`, tagged `baseline`, is the first that ran the whole `fleet` job. It has group
+Commit `6cf0d1f4209d4511a27ece0aa6b7e182291d1262`, called `baseline`, is the first that ran the whole `fleet` job. It has group
 commit, batched read barriers and renewals, shared watch encoding and the slab store.
 
 The plan was to serve it through grpc-go and add the native transport later. Both were ready within minutes of each other, so

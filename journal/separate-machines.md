@@ -217,7 +217,16 @@ The slabs of a loaded or received snapshot bypassed the pool in that build; they
 Under saturating 512 B puts on one replica (tmpfs, 4 million keys, 200,000-300,000 a second, five runs each) the peak follows the rate: 5.4-6.4 GiB without the pool, 5.5-5.9 GiB with it.
 
 The deduction was later removed and the pool raised to 384 MiB, for fewer collections ([lock-latency](lock-latency.md#over-ten-minutes)).
-The soak of that build was interrupted, and its last samples are from minute 30; [the manual](../docs/performance.md#separate-machines) has them.
+The soak of that build was interrupted, and its last samples are from minute 30:
+
+| Largest RSS, GiB, in minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| The largest of three followers | 4.30 | 4.44 | 4.60 | 4.61 | 4.61 | 4.61 |
+| The leader, which sent snapshots during the load | 4.72 | 4.72 | 4.91 | 4.93 | 4.94 | 4.94 |
+| The follower that received three of them | 5.03 | 4.91 | 4.97 | 5.01 | 5.01 | 5.01 |
+
+A [whole hour](../docs/performance.md#the-fleet) of `7974e63` then ran on one machine, without a snapshot transfer. After minute 15, no replica's peak grew by more than 0.07 GiB, and after
+minute 40 by more than 0.01. From minute 24, one second in 120 had p99s near 30 ms, with a send lag to match: the generator's collector had resumed its two-minute timer.
 
 Wrong guesses and rejected designs:
 
