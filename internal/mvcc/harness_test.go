@@ -268,3 +268,5 @@ func maintainFully(store *Store) (callCount int) {
 	}
 	return callCount
 }
+
+var maintenanceMethods = map[string]func(*Store) bool{"Maintain": (*Store).Maintain, "MaintainIncrementally": (*Store).MaintainIncrementally}

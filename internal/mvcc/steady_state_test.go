@@ -40,7 +40,7 @@ func (m *fleetModel) putRecord(index int) {
 }
 
 // runMinute returns the highest AllocatedBytes.
-func (m *fleetModel) runMinute(t testing.TB) (maxBytes int64) {
+func (m *fleetModel) runMinute(t testing.TB, maintain func(*Store) bool) (maxBytes int64) {
 	historyBytes, groupCount := int64(benchmarkHistoryBytes/m.divisor), 60*fleetGroupsPerSecond/m.divisor
 	for range groupCount {
 		m.putRecord(m.recordZipf.DrawScatteredIndex(m.random))
@@ -54,17 +54,17 @@ func (m *fleetModel) runMinute(t testing.TB) (maxBytes int64) {
 			enforceHistoryBudget(t, m.store, historyBytes*15/16)
 		}
 		m.store.AdvanceTime(time.Minute / time.Duration(groupCount))
-		m.store.MaintainIncrementally()
+		maintain(m.store)
 		maxBytes = max(maxBytes, m.store.GetSizes().AllocatedBytes)
 	}
 	return maxBytes
 }
 
 // runHour returns the highest AllocatedBytes of each ten minutes.
-func (m *fleetModel) runHour(t testing.TB) []int64 {
+func (m *fleetModel) runHour(t testing.TB, maintain func(*Store) bool) []int64 {
 	peaks := make([]int64, 6)
 	for minute := range 60 {
-		peaks[minute/10] = max(peaks[minute/10], m.runMinute(t))
+		peaks[minute/10] = max(peaks[minute/10], m.runMinute(t, maintain))
 	}
 	return peaks
 }
@@ -73,16 +73,18 @@ func TestMemoryIsFlatAfterTenMinutesOfFleet(t *testing.T) {
 	const divisor = 100
 	storeLimits := defaultLimits
 	storeLimits.maxSlabBytes /= 32
-	peaks := newFleetModel(newStore(storeLimits), divisor).runHour(t)
-	if slices.Max(peaks) > peaks[0]+peaks[0]/100 {
-		t.Fatalf("peak AllocatedBytes per ten minutes are %v, expected at most 1%% above the first", peaks)
+	for name, maintain := range maintenanceMethods {
+		peaks := newFleetModel(newStore(storeLimits), divisor).runHour(t, maintain)
+		if slices.Max(peaks) > peaks[0]+peaks[0]/100 {
+			t.Errorf("%s: peak AllocatedBytes per ten minutes are %v, expected at most 1%% above the first", name, peaks)
+		}
 	}
 }
 
 func BenchmarkFleetHour(b *testing.B) {
 	m := newFleetModel(New(), 1)
 	for b.Loop() {
-		for index, peak := range m.runHour(b) {
+		for index, peak := range m.runHour(b, (*Store).MaintainIncrementally) {
 			b.ReportMetric(float64(peak>>20), fmt.Sprintf("MiB-until-minute-%d", 10*index+10))
 		}
 	}

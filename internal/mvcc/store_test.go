@@ -86,7 +86,7 @@ func TestMemoryStaysBoundedUnderChurn(t *testing.T) {
 func TestReclamationKeepsUpWithLargeBatches(t *testing.T) {
 	storeLimits := defaultLimits
 	storeLimits.maxSlabBytes = 16 << 10
-	for name, maintain := range map[string]func(*Store) bool{"Maintain": (*Store).Maintain, "MaintainIncrementally": (*Store).MaintainIncrementally} {
+	for name, maintain := range maintenanceMethods {
 		store, random, value := newStore(storeLimits), rand.New(rand.NewPCG(1, 0)), make([]byte, 256)
 		for range 60 {
 			for range 2000 {
