@@ -55,7 +55,7 @@ linters:
       analyze-types: true
       forbid:
         - pattern: ^(time\.(Now|Since|Until)|(unix|syscall)\.(Gettimeofday|Time|ClockGettime|CLOCK_REALTIME\w*))$
-          msg: wall time decides nothing; use internal/clock
+          msg: wall time decides nothing; use internal/platform/clock
         - pattern: ^(time\.(Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|rand\.(Int|IntN|Int64|Int64N|Uint32|Uint64|Uint64N|Float64|N|Perm|Shuffle))$
           msg: deterministic packages take time and randomness as inputs
     depguard:
@@ -63,19 +63,19 @@ linters:
         deterministic:
           files:
             - "**/internal/raft/**"
-            - "**/internal/fsm/**"
-            - "**/internal/mvcc/**"
-            - "**/internal/lease/**"
-            - "**/internal/auth/**"
+            - "**/internal/state/fsm/**"
+            - "**/internal/state/mvcc/**"
+            - "**/internal/state/lease/**"
+            - "**/internal/state/auth/**"
             - "!$test"
           deny:
             - { pkg: os, desc: deterministic packages do no I/O }
             - { pkg: net, desc: deterministic packages do no I/O }
             - { pkg: syscall, desc: deterministic packages do no I/O }
-            - { pkg: quorate/internal/vfs, desc: deterministic packages do no I/O }
-            - { pkg: quorate/internal/clock, desc: deterministic packages take time as an input }
+            - { pkg: quorate/internal/storage/vfs, desc: deterministic packages do no I/O }
+            - { pkg: quorate/internal/platform/clock, desc: deterministic packages take time as an input }
             - { pkg: quorate/internal/replica, desc: imports point from replica to fsm to mvcc }
-            - { pkg: quorate/internal/api, desc: imports point from api to replica to fsm }
+            - { pkg: quorate/internal/service/api, desc: imports point from api to replica to fsm }
         own-consensus:
           files: ["**/internal/**", "**/cmd/**"]
           deny:

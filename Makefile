@@ -16,7 +16,7 @@ release:
 	set -e; for architecture in amd64 arm64; do \
 		name=quorate-$(VERSION)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
-			-ldflags '-s -w -X quorate/internal/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
+			-ldflags '-s -w -X quorate/internal/platform/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
 		cp -r deploy docs $(wildcard README.md LICENSE) dist/$$name; \
 		tar -C dist --sort=name --owner=0 --group=0 --remove-files -czf dist/$$name.tar.gz $$name; \
 	done

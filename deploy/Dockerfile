@@ -3,7 +3,7 @@ FROM golang:1.26 AS build
 ARG VERSION=dev
 WORKDIR /source
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X quorate/internal/version.release=$VERSION" -o /quorate ./cmd/quorate \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X quorate/internal/platform/version.release=$VERSION" -o /quorate ./cmd/quorate \
     && mkdir -m 0700 /data
 
 FROM scratch

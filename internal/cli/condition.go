@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/api"
+	"quorate/internal/service/api"
 )
 
 // writeOptions holds the flags that make put and del conditional.

@@ -22,8 +22,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/api"
-	"quorate/internal/netaddr"
+	"quorate/internal/service/api"
+	"quorate/internal/transport/netaddr"
 )
 
 const (

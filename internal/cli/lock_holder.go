@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 // A holder's schedule, as fractions of the TTL since it sent the last acknowledged renewal.

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/lock"
+	"quorate/internal/service/lock"
 )
 
 type lockJSON struct {

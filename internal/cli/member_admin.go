@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/netaddr"
-	"quorate/internal/peer"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/peer"
 )
 
 const (

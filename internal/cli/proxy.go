@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/netaddr"
 	"quorate/internal/proxy"
+	"quorate/internal/transport/netaddr"
 )
 
 func newProxyCommand() *cobra.Command {

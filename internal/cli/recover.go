@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/datadir"
 	"quorate/internal/replica"
-	"quorate/internal/vfs"
-	"quorate/internal/wal"
+	"quorate/internal/storage/datadir"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 )
 
 func newRecoverCommand() *cobra.Command {

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"quorate/internal/api"
-	"quorate/internal/netaddr"
 	"quorate/internal/replica"
 	"quorate/internal/server"
+	"quorate/internal/service/api"
+	"quorate/internal/transport/netaddr"
 )
 
 const (

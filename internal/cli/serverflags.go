@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
 
-	"quorate/internal/listener"
-	"quorate/internal/watch"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/listener"
 )
 
 // logFlags are the logging flags of the commands that run a server.

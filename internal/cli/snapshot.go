@@ -11,9 +11,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
-	"quorate/internal/backup"
-	"quorate/internal/fsm"
-	"quorate/internal/peer"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/backup"
+	"quorate/internal/transport/peer"
 )
 
 func newSnapshotCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/certs"
-	"quorate/internal/netaddr"
+	"quorate/internal/transport/certs"
+	"quorate/internal/transport/netaddr"
 )
 
 func newTLSCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/version"
+	"quorate/internal/platform/version"
 )
 
 func newVersionCommand() *cobra.Command {

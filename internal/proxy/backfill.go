@@ -3,8 +3,8 @@ package proxy
 import (
 	"slices"
 
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/wire"
 )
 
 const (

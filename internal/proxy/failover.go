@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/rpc"
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // maxQueuedFeedBytes that the Hub's goroutine has not handled withhold a stream's flow-control credit.

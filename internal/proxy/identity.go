@@ -5,10 +5,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/auth"
+	"quorate/internal/state/auth"
 
-	"quorate/internal/rpc"
-	"quorate/internal/wire"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // identity holds a call's credentials. The proxy cannot verify them, so it shares an

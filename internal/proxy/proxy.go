@@ -16,10 +16,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/clock"
-	"quorate/internal/rpc"
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/platform/clock"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // Defaults of Options.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 // relay copies the messages of any call in both directions, with flow control and cancellation.

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/rpc"
-	"quorate/internal/wire"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // maxPendingRenewals of one client stream withhold its flow-control credit.

@@ -17,10 +17,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"quorate/internal/gateway"
-	"quorate/internal/listener"
-	"quorate/internal/netaddr"
-	"quorate/internal/rpc"
+	"quorate/internal/service/gateway"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/rpc"
 )
 
 // drainTimeout bounds the wait for unary calls at shutdown.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"quorate/internal/mvcc"
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/service/watch"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
 )
 
 // blockOverheadBytes is charged per block in addition to its events.

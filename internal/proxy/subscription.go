@@ -5,8 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/wire"
 )
 
 // subscription holds the upstream watches of one identity, on one stream.

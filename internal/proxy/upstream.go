@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/clock"
-	"quorate/internal/rpc"
-	"quorate/internal/wire"
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/rpc"
-	"quorate/internal/watch"
-	"quorate/internal/wire"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // errWatchRefused makes clients create their watches again, with a new token, and see which of them is refused.

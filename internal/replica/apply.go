@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"quorate/internal/cacheline"
+	"quorate/internal/platform/cacheline"
 
-	"quorate/internal/fsm"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
 )
 
 // maxUnpublishedBytes bounds the applied entries whose responses and events wait for the end of a group.

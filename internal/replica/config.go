@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
-	"quorate/internal/vfs"
-	"quorate/internal/wal"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 )
 
 // Defaults of Config.

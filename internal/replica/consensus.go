@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/storage/snapshot"
 )
 
 const noDeadline = -1

@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/storage/snapshot"
 )
 
 // maxInboxReads bounds the read barriers that wait for the consensus stage.

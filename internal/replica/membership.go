@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"quorate/internal/fsm"
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 // maxQuorumChecks attempts, spread over an election timeout, let slow voters confirm a membership change.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"quorate/internal/fsm"
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 // Priority decides which proposals are refused first under overload.

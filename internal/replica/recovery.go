@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"quorate/internal/fsm"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
-	"quorate/internal/vfs"
-	"quorate/internal/wal"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 )
 
 // The subdirectories of a data directory.

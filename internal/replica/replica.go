@@ -11,13 +11,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/cacheline"
+	"quorate/internal/platform/cacheline"
 
-	"quorate/internal/eventloop"
-	"quorate/internal/fsm"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
-	"quorate/internal/wal"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 // Stage identifies a part of the replica's work.

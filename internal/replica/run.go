@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/clock"
-	"quorate/internal/eventloop"
-	"quorate/internal/fsm"
+	"quorate/internal/platform/clock"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/state/fsm"
 )
 
 // LoopCount is the number of goroutines of Run that keep a processor: see package eventloop.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/clock"
-	"quorate/internal/fsm"
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
 )
 
 // capturedState is the applied state at one position. Taking it does not pause apply.

@@ -3,9 +3,9 @@ package replica
 import (
 	"fmt"
 
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/storage/snapshot"
 )
 
 type storageTask struct {

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/certs"
-	"quorate/internal/listener"
-	"quorate/internal/netaddr"
-	"quorate/internal/peer"
 	"quorate/internal/raft"
+	"quorate/internal/transport/certs"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/peer"
 )
 
 const (

@@ -16,13 +16,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/api"
-	"quorate/internal/clock"
-	"quorate/internal/datadir"
-	"quorate/internal/gateway"
-	"quorate/internal/peer"
+	"quorate/internal/platform/clock"
 	"quorate/internal/replica"
-	"quorate/internal/rpc"
+	"quorate/internal/service/api"
+	"quorate/internal/service/gateway"
+	"quorate/internal/storage/datadir"
+	"quorate/internal/transport/peer"
+	"quorate/internal/transport/rpc"
 )
 
 const (

@@ -14,19 +14,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/datadir"
-	"quorate/internal/eventloop"
-	"quorate/internal/listener"
-	"quorate/internal/memory"
-	"quorate/internal/monitor"
-	"quorate/internal/peer"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
+	"quorate/internal/platform/version"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/rpc"
-	"quorate/internal/snapshot"
-	"quorate/internal/version"
-	"quorate/internal/vfs"
-	"quorate/internal/wal"
+	"quorate/internal/service/monitor"
+	"quorate/internal/storage/datadir"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/peer"
+	"quorate/internal/transport/rpc"
 )
 
 // drainTimeout bounds the wait for unary calls at shutdown. A queued Lock call would never end.

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"net/http"
 
-	"quorate/internal/api"
-	"quorate/internal/gateway"
-	"quorate/internal/listener"
-	"quorate/internal/lock"
-	"quorate/internal/monitor"
-	"quorate/internal/rpc"
-	"quorate/internal/watch"
+	"quorate/internal/service/api"
+	"quorate/internal/service/gateway"
+	"quorate/internal/service/lock"
+	"quorate/internal/service/monitor"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/rpc"
 )
 
 // registerServices adds every gRPC service and HTTP path of the client port, and returns their cleanup.

@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"quorate/internal/certs"
+	"quorate/internal/transport/certs"
 )
 
 // BuildClientConfig returns the stock client's configuration for endpoints, by default all replicas.

@@ -20,7 +20,7 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/certs"
+	"quorate/internal/transport/certs"
 )
 
 // Every process has an address of its own, so the ports are fixed. They lie below the ephemeral range.

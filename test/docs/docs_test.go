@@ -70,7 +70,7 @@ func TestGuaranteesNameExistingTests(t *testing.T) {
 	// A reference has the form "fault: `KillAnyTwo`, `PowerLoss`".
 	for _, reference := range findCaptures(t, "[|;] ([\\w/]+: `[^|;]+)", readFiles(t, "docs/guarantees.md")) {
 		directory, names, _ := strings.Cut(reference, ":")
-		source := readFiles(t, directory+"/*_test.go", "test/"+directory+"/*_test.go", "internal/"+directory+"/*_test.go")
+		source := readFiles(t, directory+"/*_test.go", "test/"+directory+"/*_test.go", "internal/"+directory+"/*_test.go", "internal/*/"+directory+"/*_test.go")
 		for _, name := range findCaptures(t, "`(\\w+)`", names) {
 			if !strings.Contains(source, "func Test"+name+"(") {
 				t.Errorf("%s has no test Test%s", directory, name)

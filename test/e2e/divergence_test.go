@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/fsm"
 	"quorate/internal/replica"
-	"quorate/internal/snapshot"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
-	"quorate/internal/vfs"
 	"quorate/test/cluster"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/certs"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/certs"
 	"quorate/test/cluster"
 )
 

@@ -15,7 +15,7 @@ func selectSchedule(name string) suite {
 var mutations = []mutation{
 	// Durability
 	{
-		"WAL acknowledges before fsync", "internal/wal/log.go",
+		"WAL acknowledges before fsync", "internal/storage/wal/log.go",
 		"\t\terr = l.current.Sync()\n", "",
 		randomSeeds,
 	},
@@ -45,14 +45,14 @@ var mutations = []mutation{
 		selectSchedule("EntryOfEarlierTermDoesNotCommitByCounting"),
 	},
 	{
-		"snapshot manifest precedes its chunks' sync", "internal/snapshot/save.go",
+		"snapshot manifest precedes its chunks' sync", "internal/storage/snapshot/save.go",
 		"return file.Sync()", "return nil",
 		randomSeeds,
 	},
 	{
-		"WAL damage passes as a torn tail", "internal/wal/recovery.go",
+		"WAL damage passes as a torn tail", "internal/storage/wal/recovery.go",
 		"newest != nil && newest.sequence >", "newest != nil && false && newest.sequence >",
-		suite{packagePath: "./internal/wal"},
+		suite{packagePath: "./internal/storage/wal"},
 	},
 	{
 		"proposal is repeated within its term", "internal/replica/apply.go",
@@ -92,7 +92,7 @@ var mutations = []mutation{
 		selectSchedule("SecondRollbackReturnsToHigherSequence"),
 	},
 	{
-		"sequence follows the log length", "internal/wal/log.go",
+		"sequence follows the log length", "internal/storage/wal/log.go",
 		"func (l *Log) GetSequence() uint64 { return l.sequence.Load() }", "func (l *Log) GetSequence() uint64 { return l.lastIndex }",
 		selectSchedule("OldDiskHoldsLongerLogThatWasTruncated"),
 	},
@@ -201,18 +201,18 @@ var mutations = []mutation{
 		randomSeeds,
 	},
 	{
-		"renewal is acknowledged without effect", "internal/fsm/leases.go",
+		"renewal is acknowledged without effect", "internal/state/fsm/leases.go",
 		"m.leases.Renew(target, m.GetLogTime())", "",
 		randomSeeds,
 	},
 	{
-		"restore drops a lease's keys", "internal/fsm/image.go",
+		"restore drops a lease's keys", "internal/state/fsm/image.go",
 		"target.AttachKey(keyValue.Key)", "",
 		randomSeeds,
 	},
 	{
-		"catch-up drops an event", "internal/watch/feed.go",
+		"catch-up drops an event", "internal/service/watch/feed.go",
 		"c.position = s.revision + 1", "c.position = s.revision + 2",
-		suite{packagePath: "./internal/watch"},
+		suite{packagePath: "./internal/service/watch"},
 	},
 }

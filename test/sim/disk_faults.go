@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/raft"
-	"quorate/internal/vfs"
+	"quorate/internal/storage/vfs"
 )
 
 const maxDiskImages = 4

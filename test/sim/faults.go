@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/vfs"
+	"quorate/internal/storage/vfs"
 )
 
 // faultKind is one way to disturb a cluster. target is the node that it affects most.

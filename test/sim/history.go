@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"quorate/internal/mvcc"
+	"quorate/internal/state/mvcc"
 )
 
 // version is a comparable mvcc.KeyValue. The zero value stands for a missing key.

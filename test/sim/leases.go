@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/fsm"
+	"quorate/internal/state/fsm"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/vfs"
+	"quorate/internal/storage/vfs"
 )
 
 var (

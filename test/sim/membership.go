@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"quorate/internal/fsm"
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 // changeWaiter receives the outcome of a membership change.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/snapshot"
+	"quorate/internal/storage/snapshot"
 )
 
 var errTransferFailed = errors.New("simulated snapshot transfer failure")

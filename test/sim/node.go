@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/vfs"
-	"quorate/internal/wal"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/auth"
-	"quorate/internal/fsm"
-	"quorate/internal/mvcc"
 	"quorate/internal/replica"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
 )
 
 // operation is one client request to one replica process.

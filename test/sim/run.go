@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/vfs"
+	"quorate/internal/storage/vfs"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/vfs"
+	"quorate/internal/storage/vfs"
 )
 
 // Each schedule runs with several seeds, which vary its timing, in both read modes.

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/fsm"
+	"quorate/internal/state/fsm"
 )
 
 // worker is an open-loop client: it sends its next request without waiting for earlier ones.

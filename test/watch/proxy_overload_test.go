@@ -16,8 +16,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/rpc"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/rpc"
 	"quorate/test/cluster"
 )
 

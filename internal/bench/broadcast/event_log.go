@@ -11,7 +11,7 @@ import (
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/report"
-	"quorate/internal/wire"
+	"quorate/internal/transport/wire"
 )
 
 const (

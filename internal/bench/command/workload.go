@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/eventloop"
+	"quorate/internal/platform/eventloop"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -19,8 +19,8 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/fleet"
 	"quorate/internal/bench/single"
-	"quorate/internal/memory"
-	"quorate/internal/netaddr"
+	"quorate/internal/platform/memory"
+	"quorate/internal/transport/netaddr"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 // ReportViolation records a failed check.

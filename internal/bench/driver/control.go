@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/bench/codec"
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 // KeyPrefix starts every key that a workload writes.

@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 var jsonRoutes = map[Method]struct {

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
-	"quorate/internal/rpc"
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
 )
 
 const (

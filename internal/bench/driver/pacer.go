@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"quorate/internal/eventloop"
+	"quorate/internal/platform/eventloop"
 
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
-	"quorate/internal/rpc"
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
 )
 
 const (

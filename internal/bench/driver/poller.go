@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/bench/echo"
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 // poller is what a pacer waits in. It may run the callbacks of the shard's connections meanwhile.

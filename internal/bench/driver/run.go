@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/memory"
+	"quorate/internal/platform/memory"
 
 	"quorate/internal/bench/procfs"
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 // Workload sets up its clients, calls Run.MeasureLoad once and makes its final checks.

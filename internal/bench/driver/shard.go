@@ -8,8 +8,8 @@ import (
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
-	"quorate/internal/rpc"
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
 )
 
 // Shard is an independent part of the load: connections, timers, a random

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 func newStockClient(options *Options, endpoints []string) (*clientv3.Client, error) {

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 // StreamOwner receives the events of a Stream.

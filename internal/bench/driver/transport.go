@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bench/echo"
-	"quorate/internal/rpc"
-	"quorate/internal/wire"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // ClientKind selects the client stack.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 var errConnectionEnded = errors.New("echo connection ended")

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
-	"quorate/internal/clock"
+	"quorate/internal/platform/clock"
 )
 
 // The sizes of the scenarios at scale 1.

@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/rpc"
+	"quorate/internal/transport/rpc"
 )
 
 // echoReceiver returns each message. It counts the streams that are open.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/netaddr"
+	"quorate/internal/transport/netaddr"
 	"quorate/test/fault/audit"
 )
 

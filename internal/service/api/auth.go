@@ -1,0 +1,224 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+)
+
+// RegisterAuth adds etcd's Auth service to router.
+func RegisterAuth(router *rpc.Router, backend *Backend) {
+	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(runtime.GOMAXPROCS(0))})
+}
+
+type authService struct {
+	pb.UnsafeAuthServer
+	backend   *Backend
+	passwords *passwordHasher
+}
+
+// proposeChange commits change with the hash of password, if that is not nil, and returns the response header.
+// It refuses a caller without the root role before any costly work. Apply checks the role again.
+func (s *authService) proposeChange(ctx context.Context, change auth.Change, password *string) (*pb.ResponseHeader, error) {
+	caller, err := s.backend.confirmRoot(ctx)
+	if err == nil && password != nil {
+		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
+	}
+	if err != nil {
+		return nil, err
+	}
+	request := change.Encode()
+	if len(request) > MaxRequestBytes {
+		return nil, rpctypes.ErrGRPCRequestTooLarge
+	}
+	result, err := s.backend.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindAuthChange, caller.identity, request))
+	return s.backend.newHeader(result.Revision), convertError(err)
+}
+
+func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
+	signingKey := make([]byte, 32)
+	_, _ = rand.Read(signingKey) // It never returns an error.
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Enable, SigningKey: signingKey}, nil)
+	return &pb.AuthEnableResponse{Header: header}, err
+}
+
+func (s *authService) AuthDisable(ctx context.Context, _ *pb.AuthDisableRequest) (*pb.AuthDisableResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Disable}, nil)
+	return &pb.AuthDisableResponse{Header: header}, err
+}
+
+// AuthStatus needs no credentials, so that a client can find out whether it must authenticate.
+func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
+	if err := s.backend.waitForBarrier(ctx); err != nil {
+		return nil, err
+	}
+	state := s.backend.machine.GetAuthState()
+	return &pb.AuthStatusResponse{Header: s.backend.newHeader(0), Enabled: state.IsEnabled, AuthRevision: state.Revision}, nil
+}
+
+// Authenticate writes nothing to the log. The token names the version of the state that
+// the password was checked against, so a concurrent password change invalidates it.
+func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	if err := s.backend.waitForBarrier(ctx); err != nil {
+		return nil, convertLoginError(err)
+	}
+	state := s.backend.machine.GetAuthState()
+	if !state.IsEnabled {
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	var passwordHash []byte
+	if user := state.Users[request.Name]; user != nil {
+		passwordHash = user.PasswordHash
+	}
+	if err := s.passwords.checkPassword(ctx, passwordHash, request.Password); err != nil {
+		return nil, convertLoginError(err)
+	}
+	token := state.SignToken(request.Name, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)
+	return &pb.AuthenticateResponse{Header: s.backend.newHeader(0), Token: token}, nil
+}
+
+// convertLoginError gives a transient failure a text that etcd's Go client does not know. That client logs in before
+// it resumes a watch, and it ends the watch for good if the login fails with any of etcd's own errors.
+func convertLoginError(err error) error {
+	for _, transient := range []error{rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped, rpctypes.ErrGRPCRequestTooManyRequests} {
+		if errors.Is(err, transient) {
+			return status.Error(codes.Unavailable, "quorate: retry the login: "+status.Convert(err).Message())
+		}
+	}
+	return err
+}
+
+func (s *authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {
+	change := auth.Change{Operation: auth.AddUser, User: request.Name, HasNoPassword: request.GetOptions().GetNoPassword()}
+	password := &request.Password
+	if change.HasNoPassword {
+		password = nil
+	}
+	header, err := s.proposeChange(ctx, change, password)
+	return &pb.AuthUserAddResponse{Header: header}, err
+}
+
+// UserChangePassword takes the base64 bcrypt hash in HashedPassword if Password is empty.
+func (s *authService) UserChangePassword(ctx context.Context, request *pb.AuthUserChangePasswordRequest) (*pb.AuthUserChangePasswordResponse, error) {
+	change := auth.Change{Operation: auth.ChangePassword, User: request.Name}
+	password := &request.Password
+	if request.Password == "" {
+		passwordHash, err := base64.StdEncoding.DecodeString(request.HashedPassword)
+		if err != nil {
+			return nil, rpctypes.ErrGRPCInvalidAuthMgmt
+		}
+		change.PasswordHash, password = passwordHash, nil
+	}
+	header, err := s.proposeChange(ctx, change, password)
+	return &pb.AuthUserChangePasswordResponse{Header: header}, err
+}
+
+func (s *authService) UserDelete(ctx context.Context, request *pb.AuthUserDeleteRequest) (*pb.AuthUserDeleteResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.DeleteUser, User: request.Name}, nil)
+	return &pb.AuthUserDeleteResponse{Header: header}, err
+}
+
+func (s *authService) UserGrantRole(ctx context.Context, request *pb.AuthUserGrantRoleRequest) (*pb.AuthUserGrantRoleResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.GrantRole, User: request.User, Role: request.Role}, nil)
+	return &pb.AuthUserGrantRoleResponse{Header: header}, err
+}
+
+func (s *authService) UserRevokeRole(ctx context.Context, request *pb.AuthUserRevokeRoleRequest) (*pb.AuthUserRevokeRoleResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.RevokeRole, User: request.Name, Role: request.Role}, nil)
+	return &pb.AuthUserRevokeRoleResponse{Header: header}, err
+}
+
+func (s *authService) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest) (*pb.AuthRoleAddResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.AddRole, Role: request.Name}, nil)
+	return &pb.AuthRoleAddResponse{Header: header}, err
+}
+
+func (s *authService) RoleDelete(ctx context.Context, request *pb.AuthRoleDeleteRequest) (*pb.AuthRoleDeleteResponse, error) {
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.DeleteRole, Role: request.Role}, nil)
+	return &pb.AuthRoleDeleteResponse{Header: header}, err
+}
+
+func (s *authService) RoleGrantPermission(ctx context.Context, request *pb.AuthRoleGrantPermissionRequest) (*pb.AuthRoleGrantPermissionResponse, error) {
+	if request.Perm == nil {
+		return nil, rpctypes.ErrGRPCPermissionNotGiven
+	}
+	permission := auth.Permission{Type: request.Perm.PermType, Key: request.Perm.Key, End: request.Perm.RangeEnd}
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.GrantPermission, Role: request.Name, Permission: permission}, nil)
+	return &pb.AuthRoleGrantPermissionResponse{Header: header}, err
+}
+
+func (s *authService) RoleRevokePermission(ctx context.Context, request *pb.AuthRoleRevokePermissionRequest) (*pb.AuthRoleRevokePermissionResponse, error) {
+	permission := auth.Permission{Key: request.Key, End: request.RangeEnd}
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.RevokePermission, Role: request.Role, Permission: permission}, nil)
+	return &pb.AuthRoleRevokePermissionResponse{Header: header}, err
+}
+
+func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
+	caller, err := s.backend.confirmRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AuthUserListResponse{Header: s.backend.newHeader(0), Users: slices.Sorted(maps.Keys(caller.state.Users))}, nil
+}
+
+func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
+	caller, err := s.backend.confirmRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AuthRoleListResponse{Header: s.backend.newHeader(0), Roles: slices.Sorted(maps.Keys(caller.state.Roles))}, nil
+}
+
+// UserGet is open to root and to the user itself.
+func (s *authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (*pb.AuthUserGetResponse, error) {
+	caller, err := s.backend.confirmCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.user.IsRoot() && caller.user.Name != request.Name {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	user := caller.state.Users[request.Name]
+	if user == nil {
+		return nil, rpctypes.ErrGRPCUserNotFound
+	}
+	return &pb.AuthUserGetResponse{Header: s.backend.newHeader(0), Roles: user.Roles}, nil
+}
+
+// RoleGet is open to root and to the holders of the role.
+func (s *authService) RoleGet(ctx context.Context, request *pb.AuthRoleGetRequest) (*pb.AuthRoleGetResponse, error) {
+	caller, err := s.backend.confirmCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.user.IsRoot() && !caller.user.HasRole(request.Role) {
+		return nil, rpctypes.ErrGRPCPermissionDenied
+	}
+	role := caller.state.Roles[request.Role]
+	if role == nil {
+		return nil, rpctypes.ErrGRPCRoleNotFound
+	}
+	permissions := role.Permissions
+	if role.Name == auth.RootName {
+		permissions = []auth.Permission{{Type: authpb.Permission_READWRITE, End: []byte{0}}}
+	}
+	response := &pb.AuthRoleGetResponse{Header: s.backend.newHeader(0)}
+	for _, permission := range permissions {
+		response.Perm = append(response.Perm, &authpb.Permission{PermType: permission.Type, Key: permission.Key, RangeEnd: permission.End})
+	}
+	return response, nil
+}

@@ -1,0 +1,144 @@
+// Package api implements etcd's v3 services on a replica: validation, authorization and error mapping.
+package api
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/cacheline"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/replica"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// Defaults of Options.
+const (
+	DefaultQuotaBytes = 8 << 30
+	DefaultTokenTTL   = 24 * time.Hour
+)
+
+// MaxRequestBytes is etcd's limit on a request that goes through the log.
+const MaxRequestBytes = 3 << 19
+
+// Options configures a Backend. A zero field selects its default.
+type Options struct {
+	// QuotaBytes is the size of the current keys and values above which puts and lease grants are refused.
+	QuotaBytes int64
+	// ElectionTimeout determines the minimum lease TTL. The default is one second.
+	ElectionTimeout time.Duration
+	// TokenTTL is the log time for which an auth token is valid.
+	TokenTTL time.Duration
+	// CoreCount bounds the concurrency of large reads.
+	CoreCount int
+}
+
+// Backend is the state that all services share.
+type Backend struct {
+	replica *replica.Replica
+	machine *fsm.Machine
+	store   *mvcc.Store
+	options Options
+
+	clusterID, memberID uint64
+	tokens              auth.TokenVerifier
+
+	queries    sync.Pool
+	largeReads []*readTier
+
+	_ cacheline.Padding
+	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
+	pendingReadBytes atomic.Int64
+	// chunkedReadCount is the number of RangeStream calls and of responses that are sent in parts.
+	chunkedReadCount atomic.Int64
+	renewalCount     atomic.Uint64
+}
+
+// NewBackend returns a Backend on r.
+func NewBackend(r *replica.Replica, options Options) *Backend {
+	options.QuotaBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
+	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, time.Second)
+	options.TokenTTL = cmp.Or(options.TokenTTL, DefaultTokenTTL)
+	replicaStatus := r.GetStatus()
+	backend := &Backend{
+		replica:    r,
+		machine:    r.GetMachine(),
+		store:      r.GetMachine().GetStore(),
+		options:    options,
+		clusterID:  replicaStatus.ClusterID,
+		memberID:   uint64(replicaStatus.MemberID),
+		largeReads: buildReadTiers(max(options.CoreCount, 1)),
+	}
+	backend.queries.New = func() any { return backend.machine.NewQuery() }
+	return backend
+}
+
+// getHeader returns a response header. Revision 0 selects the store's current revision.
+func (b *Backend) getHeader(revision int64) wire.Header {
+	if revision == 0 {
+		revision = b.store.GetRevision()
+	}
+	return wire.Header{ClusterID: b.clusterID, MemberID: b.memberID, Revision: revision, Term: b.replica.GetTerm()}
+}
+
+// newHeader is getHeader for generated handlers.
+func (b *Backend) newHeader(revision int64) *pb.ResponseHeader {
+	header := b.getHeader(revision)
+	return &pb.ResponseHeader{ClusterId: header.ClusterID, MemberId: header.MemberID, Revision: header.Revision, RaftTerm: header.Term}
+}
+
+// ErrUnverified has the one text after which etcd's Go client also retries a write,
+// on another endpoint. That is safe, because the request was not proposed.
+var ErrUnverified = status.Error(codes.Unavailable, "there is no connection available")
+
+// admitCall refuses every call on an unverified replica, and a require-leader call while there is no leader.
+func (b *Backend) admitCall(info rpc.CallInfo) error {
+	if !b.replica.HasLeader() && requiresLeader(info) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	if !b.replica.IsVerified() {
+		return ErrUnverified
+	}
+	return nil
+}
+
+func requiresLeader(info rpc.CallInfo) bool {
+	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+}
+
+// IsOverQuota reports whether puts and lease grants are being refused. Any goroutine may call it.
+func (b *Backend) IsOverQuota() bool {
+	return b.store.GetSizes().LiveBytes > b.options.QuotaBytes
+}
+
+// convertError returns the error that etcd's clients recognize. Status and context errors pass unchanged.
+func convertError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrOverloaded):
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	case errors.Is(err, replica.ErrTimeout):
+		return rpctypes.ErrGRPCTimeout
+	case errors.Is(err, replica.ErrOutcomeUnknown):
+		return rpctypes.ErrGRPCTimeoutDueToLeaderFail
+	case errors.Is(err, replica.ErrStopped):
+		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, mvcc.ErrCompacted):
+		return rpctypes.ErrGRPCCompacted
+	case errors.Is(err, mvcc.ErrFutureRevision):
+		return rpctypes.ErrGRPCFutureRev
+	}
+	return err
+}

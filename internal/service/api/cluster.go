@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/url"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/raft"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/peer"
+	"quorate/internal/transport/rpc"
+)
+
+// ClusterOptions tells which ports use TLS. Members store addresses without a scheme, so
+// the member list shows those of the replica that answers.
+type ClusterOptions struct {
+	HasClientTLS bool
+	HasPeerTLS   bool
+}
+
+// RegisterCluster adds etcd's Cluster service to router.
+func RegisterCluster(router *rpc.Router, backend *Backend, options ClusterOptions) {
+	pb.RegisterClusterServer(router, &clusterService{backend: backend, options: options})
+}
+
+type clusterService struct {
+	pb.UnsafeClusterServer
+	backend *Backend
+	options ClusterOptions
+}
+
+var etcdChangeErrors = map[raft.ChangeError]error{
+	raft.ErrMemberNotFound:  rpctypes.ErrGRPCMemberNotFound,
+	raft.ErrMemberExists:    rpctypes.ErrGRPCMemberExist,
+	raft.ErrAddressExists:   rpctypes.ErrGRPCPeerURLExist,
+	raft.ErrNotLearner:      rpctypes.ErrGRPCMemberNotLearner,
+	raft.ErrLearnerNotReady: rpctypes.ErrGRPCLearnerNotReady,
+}
+
+// changeMembership authorizes and commits one change. peerURLs applies to additions and updates.
+func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) ([]*pb.Member, error) {
+	_, err := s.backend.confirmRoot(ctx)
+	if err == nil && (kind == raft.ChangeAdd || kind == raft.ChangeUpdate) {
+		member.PeerAddress, err = parsePeerURLs(peerURLs)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if member.ID == 0 {
+		return nil, rpctypes.ErrGRPCMemberNotFound
+	}
+	membership, err := s.backend.replica.ChangeMembership(ctx, raft.MembershipChange{Kind: kind, Member: member})
+	if refusal, isRefused := errors.AsType[raft.ChangeError](err); isRefused {
+		if etcdErr, hasEquivalent := etcdChangeErrors[refusal]; hasEquivalent {
+			return nil, etcdErr
+		}
+		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
+	}
+	return s.convertMembers(membership), convertError(err)
+}
+
+// parsePeerURLs returns the HOST:PORT of the only URL.
+func parsePeerURLs(peerURLs []string) (string, error) {
+	const maxURLBytes = 512
+	if len(peerURLs) != 1 || len(peerURLs[0]) > maxURLBytes {
+		return "", rpctypes.ErrGRPCMemberBadURLs
+	}
+	parsed, err := url.Parse(peerURLs[0])
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Path != "" || netaddr.ValidateAddress(parsed.Host) != nil {
+		return "", rpctypes.ErrGRPCMemberBadURLs
+	}
+	return parsed.Host, nil
+}
+
+func formatURLs(address string, hasTLS bool) []string {
+	switch {
+	case address == "":
+		return nil
+	case hasTLS:
+		return []string{"https://" + address}
+	default:
+		return []string{"http://" + address}
+	}
+}
+
+func (s *clusterService) convertMember(member raft.Member) *pb.Member {
+	return &pb.Member{
+		ID:         uint64(member.ID),
+		Name:       member.Name,
+		PeerURLs:   formatURLs(member.PeerAddress, s.options.HasPeerTLS),
+		ClientURLs: formatURLs(member.ClientAddress, s.options.HasClientTLS),
+		IsLearner:  member.IsLearner,
+	}
+}
+
+func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member {
+	members := make([]*pb.Member, len(membership))
+	for index, member := range membership {
+		members[index] = s.convertMember(member)
+	}
+	return members
+}
+
+// MemberAdd adds a member without a name. The member publishes its name when it has started.
+func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
+	member := raft.Member{ID: peer.NewMemberID(), IsLearner: request.IsLearner}
+	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
+	if err != nil {
+		return nil, err
+	}
+	added := &pb.Member{ID: uint64(member.ID), PeerURLs: request.PeerURLs, IsLearner: member.IsLearner}
+	return &pb.MemberAddResponse{Header: s.backend.newHeader(0), Member: added, Members: members}, nil
+}
+
+func (s *clusterService) MemberRemove(ctx context.Context, request *pb.MemberRemoveRequest) (*pb.MemberRemoveResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangeRemove, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	return &pb.MemberRemoveResponse{Header: s.backend.newHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangeUpdate, raft.Member{ID: raft.MemberID(request.ID)}, request.PeerURLs)
+	return &pb.MemberUpdateResponse{Header: s.backend.newHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberPromote(ctx context.Context, request *pb.MemberPromoteRequest) (*pb.MemberPromoteResponse, error) {
+	members, err := s.changeMembership(ctx, raft.ChangePromote, raft.Member{ID: raft.MemberID(request.ID)}, nil)
+	return &pb.MemberPromoteResponse{Header: s.backend.newHeader(0), Members: members}, err
+}
+
+func (s *clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	var err error
+	if request.Linearizable {
+		_, err = s.backend.confirmCall(ctx)
+	} else {
+		err = s.backend.authorizeDiagnosticCall(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.MemberListResponse{Header: s.backend.newHeader(0), Members: s.convertMembers(s.backend.replica.GetStatus().Membership)}, nil
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// rangeChunkBytes keeps a chunk, with one more value of the maximum size, below gRPC's default limit of 4 MiB.
+const rangeChunkBytes = 192 << 10
+
+// maxChunkedReads bounds the memory of clients that do not read: each call holds one chunk.
+const maxChunkedReads = 1024
+
+var (
+	errStreamSort    = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	errStreamFilters = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	errStreamRequest = status.Error(codes.Internal, "cardinality violation: RangeStream takes exactly one request")
+)
+
+// rangeStream serves one RangeStream call on its own goroutine, which builds a chunk only while the stream is writable.
+type rangeStream struct {
+	backend    *Backend
+	stream     rpc.ServerStream
+	ctx        context.Context
+	cancel     context.CancelFunc
+	writable   chan struct{}
+	hasRequest bool
+}
+
+func (b *Backend) handleRangeStream(_ *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
+	ctx, cancel := context.WithCancel(rpc.WithCallInfo(context.Background(), stream))
+	return &rangeStream{backend: b, stream: stream, ctx: ctx, cancel: cancel, writable: make(chan struct{}, 1)}
+}
+
+// HandleMessage implements rpc.Receiver.
+func (s *rangeStream) HandleMessage(batch *rpc.Batch, message []byte) {
+	if s.hasRequest {
+		s.stream.Finish(batch, errStreamRequest)
+		return
+	}
+	s.hasRequest = true
+	if !s.backend.reserveRead(message) {
+		s.stream.Finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	message = slices.Clone(message)
+	go func() {
+		defer s.backend.releaseRead(message)
+		var batch rpc.Batch
+		s.stream.Finish(&batch, s.serveRange(&batch, message))
+		batch.Flush()
+	}()
+}
+
+// HandleHalfClose implements rpc.Receiver.
+func (s *rangeStream) HandleHalfClose(batch *rpc.Batch) {
+	if !s.hasRequest {
+		s.stream.Finish(batch, errStreamRequest)
+	}
+}
+
+// HandleWritable implements rpc.Receiver.
+func (s *rangeStream) HandleWritable(*rpc.Batch) {
+	select {
+	case s.writable <- struct{}{}:
+	default:
+	}
+}
+
+// HandleClose implements rpc.Receiver.
+func (s *rangeStream) HandleClose(*rpc.Batch, error) {
+	s.cancel()
+}
+
+func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
+	var request wire.RangeRequest
+	switch err := request.Decode(message); {
+	case err != nil:
+		return err
+	case !request.IsKeyOrder():
+		return errStreamSort
+	case request.HasRevisionFilters():
+		return errStreamFilters
+	}
+	if err := s.backend.admitCall(s.stream); err != nil {
+		return err
+	}
+	identity, err := s.backend.identifyCaller(s.stream)
+	if err != nil || !request.IsSerializable {
+		caller, err := s.backend.confirmCall(s.ctx)
+		if err != nil {
+			return err
+		}
+		identity = caller.identity
+	}
+	defer s.backend.chunkedReadCount.Add(-1)
+	if s.backend.chunkedReadCount.Add(1) > maxChunkedReads {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
+	cursor := fsm.NewRangeCursor(request)
+	for s.waitUntilWritable() {
+		if isLast, err := s.sendChunk(batch, &options, cursor); isLast || err != nil {
+			return err
+		}
+		batch.Flush()
+	}
+	return s.ctx.Err()
+}
+
+// waitUntilWritable returns false if the call has ended.
+func (s *rangeStream) waitUntilWritable() bool {
+	for s.ctx.Err() == nil && !s.stream.IsWritable() {
+		select {
+		case <-s.writable:
+		case <-s.ctx.Done():
+		}
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *rangeStream) sendChunk(batch *rpc.Batch, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
+	err = s.backend.runChunkQuery(func(query *fsm.Query) error {
+		var chunk []byte
+		if chunk, isLast, err = query.ReadChunk(options, cursor, rangeChunkBytes); err == nil {
+			s.stream.Send(batch, chunk)
+		}
+		return err
+	})
+	return isLast, err
+}
+
+// runChunkQuery runs the work for one chunk in turn with the other large reads.
+func (b *Backend) runChunkQuery(run func(*fsm.Query) error) error {
+	tier := b.largeReads[0]
+	if !tier.acquireSlot() {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	defer tier.releaseSlot()
+	query := b.queries.Get().(*fsm.Query)
+	defer b.releaseQuery(query)
+	return run(query)
+}

@@ -1,0 +1,174 @@
+// Package gateway serves etcd's HTTP interface: the v3 API as JSON, the version and the health checks.
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdgateway "go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	electiongateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	lockgateway "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/transport/rpc"
+)
+
+// maxBodyBytes is well above the base64 form of the largest request.
+const maxBodyBytes = 8 << 20
+
+// apiPrefixes includes the prefixes of etcd 3.2 and 3.3, which some libraries still use by default.
+var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
+
+var marshaler = &runtime.JSONPb{
+	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+}
+
+// streamRequestTypes holds a request of each bidirectional method, by path.
+var streamRequestTypes = map[string]proto.Message{
+	"/v3/watch":           &etcdserverpb.WatchRequest{},
+	"/v3/lease/keepalive": &etcdserverpb.LeaseKeepAliveRequest{},
+}
+
+// Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
+// which must pass on the identity in a call's context, as rpc.NewLocalConn does.
+func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
+	api := &jsonAPI{conn: conn, mux: newAPIMux(conn)}
+	for _, prefix := range apiPrefixes {
+		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
+			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
+		})
+	}
+	mux.HandleFunc("GET /version", serveVersion)
+	mux.HandleFunc("GET /health", checkReady.serveHealth)
+	mux.HandleFunc("GET /readyz", checkReady.serveReadiness)
+	mux.HandleFunc("GET /livez", serveLiveness)
+}
+
+// GetCallInfo returns the credentials of an HTTP request: its Authorization header and its client certificate.
+func GetCallInfo(request *http.Request) rpc.CallInfo {
+	var credentials metadata.MD
+	if authorization := request.Header.Get("Authorization"); authorization != "" {
+		credentials = metadata.Pairs("authorization", authorization)
+	}
+	return rpc.NewCallInfo(credentials, request.TLS)
+}
+
+func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
+	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler))
+	ctx := context.Background()
+	if err := errors.Join(
+		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(conn)),
+		etcdgateway.RegisterWatchHandlerClient(ctx, mux, etcdserverpb.NewWatchClient(conn)),
+		etcdgateway.RegisterLeaseHandlerClient(ctx, mux, etcdserverpb.NewLeaseClient(conn)),
+		etcdgateway.RegisterClusterHandlerClient(ctx, mux, etcdserverpb.NewClusterClient(conn)),
+		etcdgateway.RegisterMaintenanceHandlerClient(ctx, mux, etcdserverpb.NewMaintenanceClient(conn)),
+		etcdgateway.RegisterAuthHandlerClient(ctx, mux, etcdserverpb.NewAuthClient(conn)),
+		lockgateway.RegisterLockHandlerClient(ctx, mux, v3lockpb.NewLockClient(conn)),
+		electiongateway.RegisterElectionHandlerClient(ctx, mux, v3electionpb.NewElectionClient(conn)),
+	); err != nil {
+		panic(fmt.Sprintf("register the generated gateway routes: %v", err))
+	}
+	return mux
+}
+
+// jsonAPI translates HTTP requests into calls of conn.
+type jsonAPI struct {
+	conn grpc.ClientConnInterface
+	mux  *runtime.ServeMux
+}
+
+// serveRequest serves request as if its URL had path.
+func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request, path string) {
+	ctx := rpc.WithCallInfo(request.Context(), GetCallInfo(request))
+	bodyReader := http.MaxBytesReader(writer, request.Body, maxBodyBytes)
+	streamRequest, isBidirectional := streamRequestTypes[path]
+	if isBidirectional && request.ContentLength < 0 {
+		// The client may keep sending. The generated handler can return while its
+		// goroutine still reads the body, so the connection cannot be reused.
+		writer.Header().Set("Connection", "close")
+		// Only HTTP/2 lacks the option, and it is always full duplex.
+		_ = http.NewResponseController(writer).EnableFullDuplex()
+	} else {
+		// net/http discards an unread body at the first response, and detects a
+		// client that has gone only after the body has been read.
+		body, err := io.ReadAll(bodyReader)
+		if err != nil {
+			statusCode := http.StatusBadRequest
+			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+				statusCode = http.StatusRequestEntityTooLarge
+			}
+			http.Error(writer, fmt.Sprintf("read the request body (at most %d bytes): %v", maxBodyBytes, err), statusCode)
+			return
+		}
+		if isBidirectional {
+			if err := checkStreamBody(body, streamRequest); err != nil {
+				WriteJSON(writer, http.StatusBadRequest, status.New(codes.InvalidArgument, err.Error()).Proto())
+				return
+			}
+		}
+		if a.serveDirectly(ctx, writer, request, path, body) {
+			return
+		}
+		bodyReader = io.NopCloser(bytes.NewReader(body))
+	}
+	request = request.Clone(ctx)
+	request.Body, request.URL.Path, request.URL.RawPath = bodyReader, path, ""
+	buffered := &messageWriter{ResponseWriter: writer}
+	a.mux.ServeHTTP(buffered, request)
+	// A write error means that the client has gone.
+	_ = buffered.writeMessage()
+}
+
+// checkStreamBody decodes every request in body. The generated handlers only stop reading at
+// an invalid one, which would leave the client of a watch waiting without an answer.
+func checkStreamBody(body []byte, requestType proto.Message) error {
+	decoder, request := marshaler.NewDecoder(bytes.NewReader(body)), requestType.ProtoReflect().New().Interface()
+	for {
+		if err := decoder.Decode(request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// messageWriter makes each flushed message one HTTP chunk. The generated handlers write a message
+// and its newline separately, and libraries such as etcd3gw parse every chunk as one JSON document.
+type messageWriter struct {
+	http.ResponseWriter
+	message []byte
+}
+
+func (w *messageWriter) Write(data []byte) (int, error) {
+	w.message = append(w.message, data...)
+	return len(data), nil
+}
+
+// FlushError is called by http.ResponseController.
+func (w *messageWriter) FlushError() error {
+	if err := w.writeMessage(); err != nil {
+		return err
+	}
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w *messageWriter) writeMessage() error {
+	_, err := w.ResponseWriter.Write(w.message)
+	w.message = nil
+	return err
+}

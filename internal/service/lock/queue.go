@@ -1,0 +1,152 @@
+package lock
+
+import (
+	"bytes"
+	"cmp"
+	"container/list"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/service/watch"
+)
+
+// queue is a copy of the keys under one name's prefix at one revision.
+// The key that was created first holds the lock.
+type queue struct {
+	// header carries the revision of the last change, or of the initial read.
+	header   *etcdserverpb.ResponseHeader
+	order    list.List // of *mvccpb.KeyValue, sorted by compareContenders
+	elements map[string]*list.Element
+}
+
+// compareContenders orders keys by creation. Keys of one transaction tie, so the key decides.
+func compareContenders(left, right *mvccpb.KeyValue) int {
+	return cmp.Or(cmp.Compare(left.CreateRevision, right.CreateRevision), bytes.Compare(left.Key, right.Key))
+}
+
+func newQueue(response *etcdserverpb.RangeResponse) *queue {
+	q := &queue{header: response.Header, elements: make(map[string]*list.Element, len(response.Kvs))}
+	slices.SortFunc(response.Kvs, compareContenders)
+	for _, keyValue := range response.Kvs {
+		q.elements[string(keyValue.Key)] = q.order.PushBack(keyValue)
+	}
+	return q
+}
+
+// getHolder returns nil if the queue is empty.
+func (q *queue) getHolder() *mvccpb.KeyValue {
+	if front := q.order.Front(); front != nil {
+		return front.Value.(*mvccpb.KeyValue)
+	}
+	return nil
+}
+
+// getCreateRevision returns 0 if key is absent.
+func (q *queue) getCreateRevision(key string) int64 {
+	if element := q.elements[key]; element != nil {
+		return element.Value.(*mvccpb.KeyValue).CreateRevision
+	}
+	return 0
+}
+
+func (q *queue) applyEvent(event *mvccpb.Event) {
+	key := string(event.Kv.Key)
+	element := q.elements[key]
+	switch {
+	case event.Type == mvccpb.Event_DELETE:
+		if element != nil {
+			q.order.Remove(element)
+			delete(q.elements, key)
+		}
+	case element != nil:
+		element.Value = event.Kv
+	default:
+		element = q.order.PushBack(event.Kv)
+		q.elements[key] = element
+		for element.Prev() != nil && compareContenders(element.Prev().Value.(*mvccpb.KeyValue), event.Kv) > 0 {
+			q.order.MoveBefore(element, element.Prev())
+		}
+	}
+}
+
+// applyRevision applies the events of one revision.
+func (q *queue) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) {
+	q.header = copyHeader(header, events[0].Kv.ModRevision)
+	for _, event := range events {
+		q.applyEvent(event)
+	}
+}
+
+// queueFollower keeps a queue up to date.
+type queueFollower interface {
+	resetQueue(current *queue) error
+	// applyRevision receives all events of one revision.
+	applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error
+}
+
+// followQueue passes the queue under prefix and then its changes to follower, until
+// ctx ends or an error occurs. It reads the queue anew after a cut-off.
+func (s *Service) followQueue(ctx context.Context, prefix []byte, follower queueFollower) error {
+	for {
+		response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: prefix, RangeEnd: getPrefixEnd(prefix)})
+		if err != nil {
+			return err
+		}
+		if err := follower.resetQueue(newQueue(response)); err != nil {
+			return err
+		}
+		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
+		if err := s.watchQueue(ctx, prefix, response.Header.Revision+1, follower); isUnavailable(err) {
+			time.Sleep(retryInterval)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// watchQueue returns nil when the watch is cut off.
+func (s *Service) watchQueue(ctx context.Context, prefix []byte, startRevision int64, follower queueFollower) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
+	if err != nil {
+		return err
+	}
+	// Recv reports the cause of a failed Send.
+	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: prefix, RangeEnd: getPrefixEnd(prefix), StartRevision: startRevision},
+	}})
+	for {
+		response, err := stream.Recv()
+		switch {
+		case err != nil:
+			return err
+		case response.CompactRevision > 0:
+			return nil
+		case response.Canceled:
+			// The range is valid, so only authorization can have canceled the watch.
+			return status.Error(codes.PermissionDenied, response.CancelReason)
+		}
+		for events := response.Events; len(events) > 0; {
+			eventCount := 1
+			for eventCount < len(events) && events[eventCount].Kv.ModRevision == events[0].Kv.ModRevision {
+				eventCount++
+			}
+			if err := follower.applyRevision(response.Header, events[:eventCount]); err != nil {
+				return err
+			}
+			events = events[eventCount:]
+		}
+	}
+}
+
+func copyHeader(header *etcdserverpb.ResponseHeader, revision int64) *etcdserverpb.ResponseHeader {
+	return &etcdserverpb.ResponseHeader{ClusterId: header.ClusterId, MemberId: header.MemberId, RaftTerm: header.RaftTerm, Revision: revision}
+}

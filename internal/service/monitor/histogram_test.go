@@ -1,0 +1,40 @@
+package monitor
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/transport/rpc"
+)
+
+func TestHistogramBoundsAreInclusive(t *testing.T) {
+	for duration, expectedIndex := range map[time.Duration]int{
+		0: 0, firstBucketBound: 0, firstBucketBound + 1: 1, time.Millisecond: 5, time.Millisecond + 1: 6, time.Hour: bucketCount - 1,
+	} {
+		var histogram Histogram
+		if histogram.Observe(duration); histogram.counts[expectedIndex].Load() != 1 {
+			t.Errorf("%v is not in bucket %d", duration, expectedIndex)
+		}
+	}
+}
+
+type discardedCall struct{ rpc.CallInfo }
+
+func (discardedCall) IsAbandoned() bool                { return false }
+func (discardedCall) ReplyInParts(rpc.PartialResponse) {}
+
+func (discardedCall) Reply(*rpc.Batch, []byte)           {}
+func (discardedCall) ReplyVectored(*rpc.Batch, [][]byte) {}
+func (discardedCall) Fail(*rpc.Batch, error)             {}
+
+// BenchmarkMeasuredCall reports the cost that monitoring adds to a request.
+func BenchmarkMeasuredCall(b *testing.B) {
+	handler := new(methodStatistics).wrapHandler(func(batch *rpc.Batch, call rpc.Call, _ []byte) { call.Reply(batch, nil) })
+	b.ReportAllocs()
+	b.RunParallel(func(iterations *testing.PB) {
+		var call rpc.Call = discardedCall{rpc.NewCallInfo(nil, nil)}
+		for iterations.Next() {
+			handler(nil, call, nil)
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package watch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quorate/internal/transport/rpc"
+)
+
+// discardingStream accepts everything and keeps nothing.
+type discardingStream struct{ *fakeStream }
+
+func (discardingStream) Send(*rpc.Batch, ...[]byte) {}
+
+const benchmarkLockCount = 8000
+
+func getLockKey(index int) string { return fmt.Sprintf("/fleet/locks/%05d", index) }
+
+// openFleetStreams opens streams that each watch a host, a pool, the global prefix and one lock.
+func (h *harness) openFleetStreams(streamCount int, getStartRevision func() int64) {
+	for index := range streamCount {
+		s := &fakeStream{harness: h}
+		s.receiver = h.hub.AcceptStream(nil, discardingStream{s})
+		for _, prefix := range []string{fmt.Sprintf("/fleet/hosts/%04d", index/20), fmt.Sprintf("/fleet/pools/%03d", index/20%100), "/fleet/global"} {
+			s.createWatch(&Request{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), StartRevision: getStartRevision()})
+		}
+		s.createWatch(&Request{Key: []byte(getLockKey(rand.IntN(benchmarkLockCount))), StartRevision: getStartRevision()})
+	}
+}
+
+func (h *harness) writeFleetEvents(eventCount int) {
+	for range eventCount {
+		key := getLockKey(rand.IntN(benchmarkLockCount))
+		if rand.IntN(10) == 0 {
+			key = fmt.Sprintf("/fleet/hosts/%04d/setting", rand.IntN(3000))
+		}
+		h.putKeys([]byte("worker-12345"), key)
+	}
+}
+
+// BenchmarkDispatch measures a round of 20 events without socket writes.
+func BenchmarkDispatch(b *testing.B) {
+	for _, streamCount := range []int{120, 12_000, 60_000} {
+		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
+			h := newHarness(b, Options{})
+			h.openFleetStreams(streamCount, func() int64 { return 0 })
+			h.runUntilIdle()
+			var elapsed time.Duration
+			for b.Loop() {
+				h.writeFleetEvents(20)
+				startTime := time.Now()
+				h.runRound(time.Millisecond)
+				elapsed += time.Since(startTime)
+			}
+			b.ReportMetric(float64(elapsed)/float64(20*b.N), "ns/event")
+			b.ReportMetric(float64(h.hub.GetStatistics().EventCount)/float64(20*b.N), "deliveries/event")
+		})
+	}
+}
+
+// BenchmarkResume measures 30,000 streams that resume at random revisions, without socket writes.
+func BenchmarkResume(b *testing.B) {
+	for _, eventCount := range []int{40_000, 1_000_000} {
+		b.Run(fmt.Sprint("events=", eventCount), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				h := newHarness(b, Options{})
+				h.writeFleetEvents(eventCount)
+				h.openFleetStreams(30_000, func() int64 { return 1 + rand.Int64N(int64(eventCount)) })
+				b.StartTimer()
+				h.runUntilIdle()
+				b.ReportMetric(float64(h.hub.GetStatistics().EventCount), "deliveries")
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package fsm
+
+import (
+	"quorate/internal/state/auth"
+	"quorate/internal/state/lease"
+	"quorate/internal/transport/wire"
+)
+
+func (e *executor) isPutPermitted(request *wire.PutRequest) bool {
+	if e.user.IsRoot() {
+		return true
+	}
+	// Attaching a key needs the right to revoke the lease.
+	return e.user.CanWrite(request.Key, nil) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, nil)) &&
+		(request.Lease == 0 || e.machine.canWriteLease(e.user, e.machine.leases.Find(request.Lease)))
+}
+
+func (e *executor) isDeletePermitted(request *wire.DeleteRequest) bool {
+	return e.user.CanWrite(request.Key, request.End) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, request.End))
+}
+
+// isTxnPermitted checks both branches, so that a refusal reveals nothing about the compares.
+func (e *executor) isTxnPermitted(request *wire.TxnRequest) bool {
+	for index := range request.Compares {
+		if compare := &request.Compares[index]; !e.user.CanRead(compare.Key, compare.End) {
+			return false
+		}
+	}
+	for _, branch := range request.GetBranches() {
+		for index := range branch {
+			if !e.isOperationPermitted(&branch[index]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
+	switch operation.Kind {
+	case wire.OperationRange:
+		return e.user.CanRead(operation.Range.Key, operation.Range.End)
+	case wire.OperationPut:
+		return e.isPutPermitted(&operation.Put)
+	case wire.OperationDelete:
+		return e.isDeletePermitted(&operation.Delete)
+	case wire.OperationTxn:
+		return e.isTxnPermitted(operation.Txn)
+	}
+	return false
+}
+
+// canWriteLease reports whether user may write every key of target, which may be nil.
+func (m *Machine) canWriteLease(user *auth.User, target *lease.Lease) bool {
+	if user.IsRoot() || target == nil || target.AuthorizedWriter == user {
+		return true
+	}
+	for _, key := range target.GetKeys() {
+		if !user.CanWrite([]byte(key), nil) && !m.isKeyDeleted(key) {
+			return false
+		}
+	}
+	target.AuthorizedWriter = user
+	return true
+}
+
+func canReadKeys(user *auth.User, keys []string) bool {
+	for _, key := range keys {
+		if !user.CanRead([]byte(key), nil) {
+			return false
+		}
+	}
+	return true
+}

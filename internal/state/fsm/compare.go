@@ -1,0 +1,93 @@
+package fsm
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
+)
+
+// evaluateCompare reports whether compare holds for every key of its range. An
+// empty range counts as one key with zero fields, for which value compares fail.
+func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool {
+	if len(compare.End) == 0 {
+		if keyValue, isFound := source.Get(compare.Key); isFound {
+			return matchesCompare(compare, &keyValue)
+		}
+	} else if isTrue, isDecided := e.evaluateFromHistory(compare); isDecided {
+		return isTrue
+	} else {
+		e.compare, e.compareKeyCount = compare, 0
+		if source.Scan(compare.Key, compare.End, e.compareVisitor); e.compareKeyCount > 0 {
+			return e.isCompareTrue
+		}
+	}
+	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &mvcc.KeyValue{})
+}
+
+func (e *executor) visitComparedKey(keyValue mvcc.KeyValue) bool {
+	e.compareKeyCount++
+	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
+	return e.isCompareTrue && !isExistenceCheck(e.compare) && e.chargeKey()
+}
+
+// isExistenceCheck reports whether compare holds for every key that exists.
+func isExistenceCheck(compare *wire.Compare) bool {
+	isFieldPositive := compare.Target == pb.Compare_VERSION || compare.Target == pb.Compare_CREATE || compare.Target == pb.Compare_MOD
+	return isFieldPositive && compare.Number <= 0 && (compare.Result == pb.Compare_GREATER || compare.Result == pb.Compare_NOT_EQUAL)
+}
+
+// evaluateFromHistory decides, for a write, that no key of a large range was created or modified since a revision.
+// Only a key with an event since then can fail. It gives up after as many events as the range has keys.
+func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided bool) {
+	isRevision := compare.Target == pb.Compare_CREATE || compare.Target == pb.Compare_MOD
+	if e.transaction == nil || !isRevision || compare.Result != pb.Compare_LESS {
+		return false, false
+	}
+	// The transaction has not written yet, so the history ends at its state.
+	remainingCount, revision := e.transaction.Count(compare.Key, compare.End), e.transaction.GetRevision()
+	if remainingCount <= maxInlineKeyCount || compare.Number <= revision-remainingCount {
+		return false, false
+	}
+	isTrue = true
+	err := e.machine.store.ReadHistory(compare.Number, revision, nil, func(event *mvcc.Event) bool {
+		if mvcc.IsKeyInRange(event.Key, compare.Key, compare.End) {
+			keyValue, isFound := e.transaction.Get(event.Key)
+			isTrue = !isFound || matchesCompare(compare, &keyValue)
+		}
+		remainingCount--
+		return isTrue && remainingCount > 0
+	})
+	return isTrue, err == nil && remainingCount > 0
+}
+
+// matchesCompare follows etcd for unknown enum values: such a target is equal, and such a result is true.
+func matchesCompare(compare *wire.Compare, keyValue *mvcc.KeyValue) bool {
+	var order int
+	switch compare.Target {
+	case pb.Compare_VERSION:
+		order = cmp.Compare(keyValue.Version, compare.Number)
+	case pb.Compare_CREATE:
+		order = cmp.Compare(keyValue.CreateRevision, compare.Number)
+	case pb.Compare_MOD:
+		order = cmp.Compare(keyValue.ModRevision, compare.Number)
+	case pb.Compare_VALUE:
+		order = bytes.Compare(keyValue.Value, compare.Value)
+	case pb.Compare_LEASE:
+		order = cmp.Compare(keyValue.Lease, compare.Number)
+	}
+	switch compare.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}

@@ -1,0 +1,141 @@
+package fsm
+
+import (
+	"bytes"
+	"fmt"
+
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
+)
+
+// A write reads at most this much for its response on the apply goroutine, about 0.5 ms.
+const (
+	maxInlineKeyCount = 2048
+	maxInlineBytes    = 2 << 20
+)
+
+// deferredScan is a range, or the previous values of a delete, at its position in a write.
+type deferredScan struct {
+	// operationNumber counts the executed operations of a transaction from 1, in preorder.
+	operationNumber int
+	kind            wire.OperationKind
+	request         wire.RangeRequest
+	view            *mvcc.View
+}
+
+// DeferredResponse is the response of an applied write, without its large scans.
+// Any goroutine may complete it with Query.ReadDeferredResponse. It retains history until Close.
+type DeferredResponse struct {
+	partialResponse []byte
+	isTxn           bool
+	scans           []deferredScan
+}
+
+// Close releases the response. It does nothing if d is nil.
+func (d *DeferredResponse) Close() {
+	if d != nil {
+		for index := range d.scans {
+			d.scans[index].view.Close()
+		}
+	}
+}
+
+// scanOrDefer appends the result of a scan in a write if it is small, and otherwise defers it.
+func (e *executor) scanOrDefer(kind wire.OperationKind, request *wire.RangeRequest) {
+	var view *mvcc.View
+	var source keySource = e.transaction
+	if request.Revision > 0 {
+		var err error
+		if view, err = e.machine.store.OpenView(request.Revision); err != nil {
+			panic(fmt.Sprintf("open revision %d, which planTxn accepted: %v", request.Revision, err))
+		}
+		source = view
+	}
+	offset := len(e.response)
+	e.budget = Budget{KeyCount: e.inlineKeyCount, ResponseBytes: maxInlineBytes}
+	e.appendScan(kind, source, request)
+	e.inlineKeyCount, e.budget = e.budget.KeyCount, UnlimitedBudget
+	if !e.isOverBudget {
+		if view != nil {
+			view.Close()
+		}
+		return
+	}
+	e.response, e.isResponding, e.isOverBudget = e.response[:offset], true, false
+	if view == nil {
+		view = e.transaction.OpenView()
+	}
+	scan := deferredScan{operationNumber: e.operationCount, kind: kind, request: *request, view: view}
+	scan.request.Key, scan.request.End = bytes.Clone(request.Key), bytes.Clone(request.End)
+	e.deferredScans = append(e.deferredScans, scan)
+}
+
+func (e *executor) appendScan(kind wire.OperationKind, source keySource, request *wire.RangeRequest) {
+	if kind == wire.OperationDelete {
+		source.Scan(request.Key, request.End, e.previousVisitor)
+	} else {
+		e.evaluateRange(source, request)
+	}
+}
+
+// takeDeferredResponse returns nil if command, which was just executed, deferred no scan.
+func (e *executor) takeDeferredResponse(command []byte) *DeferredResponse {
+	if len(e.deferredScans) == 0 {
+		return nil
+	}
+	deferred := &DeferredResponse{bytes.Clone(e.response), Kind(command[0]) == KindTxn, e.deferredScans}
+	e.deferredScans = nil
+	return deferred
+}
+
+// ReadDeferredResponse returns the complete response. Apply has checked the permissions.
+func (q *Query) ReadDeferredResponse(deferred *DeferredResponse, budget Budget) ([]byte, error) {
+	e := &q.executor
+	e.beginRequest(true, budget)
+	e.operationCount, e.deferredScans = 0, deferred.scans
+	if deferred.isTxn {
+		e.completeTxn(deferred.partialResponse)
+	} else {
+		e.completeOperation(deferred.partialResponse)
+	}
+	e.deferredScans = nil
+	return e.finishRead(nil)
+}
+
+// completeOperation appends the current operation's partial response and its scan, if one was deferred.
+func (e *executor) completeOperation(partialResponse []byte) {
+	e.response = append(e.response, partialResponse...)
+	if len(e.deferredScans) > 0 && e.deferredScans[0].operationNumber == e.operationCount {
+		scan := &e.deferredScans[0]
+		e.deferredScans = e.deferredScans[1:]
+		e.appendScan(scan.kind, scan.view, &scan.request)
+	}
+}
+
+// completeTxn appends a partial TxnResponse with its deferred scans.
+func (e *executor) completeTxn(partialResponse []byte) {
+	for reader := wire.NewReader(partialResponse); e.isResponding && reader.Next(); {
+		number := byte(reader.Tag >> 3)
+		if number == wire.TxnSucceededField {
+			e.response = wire.AppendBool(e.response, number, true)
+			continue
+		}
+		fieldOffset := e.beginMessage(number)
+		if number == wire.TxnResponsesField {
+			operation := wire.NewReader(reader.Bytes)
+			operation.Next()
+			kind := wire.OperationKind(operation.Tag >> 3)
+			responseOffset := e.beginMessage(byte(kind))
+			if kind == wire.OperationTxn {
+				e.completeTxn(operation.Bytes)
+			} else {
+				e.operationCount++
+				e.completeOperation(operation.Bytes)
+			}
+			e.endMessage(responseOffset)
+		} else {
+			e.response = append(e.response, reader.Bytes...)
+		}
+		e.endMessage(fieldOffset)
+	}
+}

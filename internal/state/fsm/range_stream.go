@@ -1,0 +1,102 @@
+package fsm
+
+import (
+	"math"
+	"slices"
+
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
+)
+
+// RangeCursor produces the chunks of a RangeStream. All chunks read one revision. It holds no view between
+// chunks, so a stalled client retains no history; if the revision is compacted meanwhile, the stream fails.
+type RangeCursor struct {
+	// request has the next chunk's first key, and after the first chunk the pinned revision.
+	request        wire.RangeRequest
+	headerRevision int64
+	sentCount      int64
+}
+
+// NewRangeCursor returns a cursor for a request in key order without revision filters. It retains request's keys.
+func NewRangeCursor(request wire.RangeRequest) *RangeCursor {
+	if request.Limit <= 0 {
+		request.Limit = math.MaxInt64
+	}
+	return &RangeCursor{request: request}
+}
+
+// ReadChunk returns the next encoded RangeStreamResponse, which ends at the first key beyond chunkBytes.
+// Only the last chunk has the header, more and count fields.
+func (q *Query) ReadChunk(options *QueryOptions, cursor *RangeCursor, chunkBytes int) (response []byte, isLast bool, err error) {
+	e, request := &q.executor, &cursor.request
+	view, headerRevision, err := e.openRange(options, request)
+	if err != nil {
+		return nil, false, err
+	}
+	defer view.Close()
+	if cursor.headerRevision == 0 {
+		cursor.headerRevision, request.Revision = headerRevision, view.GetRevision()
+	}
+	offset := e.beginMessage(wire.RangeStreamResponseField)
+	isLast = e.appendChunk(view, cursor, chunkBytes)
+	e.endMessage(offset)
+	response, err = e.finishRead(nil)
+	return response, isLast, err
+}
+
+// appendChunk appends the next fields of a RangeResponse.
+func (e *executor) appendChunk(view *mvcc.View, cursor *RangeCursor, chunkBytes int) (isLast bool) {
+	request, hasMore := &cursor.request, false
+	if !request.IsCountOnly {
+		view.Scan(request.Key, request.End, func(keyValue mvcc.KeyValue) bool {
+			if hasMore = cursor.sentCount == request.Limit || len(e.response) >= chunkBytes; hasMore {
+				request.Key = slices.Clone(keyValue.Key)
+				return false
+			}
+			cursor.sentCount++
+			e.appendRangeKey(request, &keyValue)
+			return true
+		})
+	}
+	if isLast = !hasMore || cursor.sentCount == request.Limit; isLast {
+		count := cursor.sentCount
+		if hasMore || request.IsCountOnly {
+			count += view.Count(request.Key, request.End)
+		}
+		e.appendHeader(cursor.headerRevision)
+		e.response = wire.AppendInt(wire.AppendBool(e.response, wire.RangeMoreField, hasMore), wire.RangeCountField, count)
+	}
+	return isLast
+}
+
+// RangeParts produces one RangeResponse in parts, any number of times. It retains history until Close.
+type RangeParts struct {
+	view          *mvcc.View
+	header        wire.Header
+	start, cursor RangeCursor
+}
+
+// OpenRangeParts authorizes a request like those of NewRangeCursor, and fixes its revision.
+func (q *Query) OpenRangeParts(options *QueryOptions, request wire.RangeRequest) (*RangeParts, error) {
+	view, headerRevision, err := q.executor.openRange(options, &request)
+	if err != nil {
+		return nil, err
+	}
+	cursor := NewRangeCursor(request)
+	cursor.headerRevision = headerRevision
+	return &RangeParts{view: view, header: options.Header, start: *cursor, cursor: *cursor}, nil
+}
+
+// ReadPart returns the next part, which ends at the first key beyond partBytes. The first part follows the last.
+func (q *Query) ReadPart(parts *RangeParts, partBytes int) (part []byte, isLast bool) {
+	e := &q.executor
+	e.beginRequest(true, UnlimitedBudget)
+	e.header = parts.header
+	if isLast = e.appendChunk(parts.view, &parts.cursor, partBytes); isLast {
+		parts.cursor = parts.start
+	}
+	return e.response, isLast
+}
+
+// Close releases the revision.
+func (p *RangeParts) Close() { p.view.Close() }

@@ -1,0 +1,305 @@
+package mvcc
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"sort"
+	"sync/atomic"
+
+	"quorate/internal/platform/cacheline"
+)
+
+const (
+	eventBytes = 24
+	// eventChunkLength makes an eventChunk fill the allocator's 24 KiB size class.
+	eventChunkLength = 1023
+	eventChunkBytes  = 24 << 10
+	// deletedKeyBytes is the index memory that a deleted key holds until its tombstone
+	// expires: its entry, and a hash slot and a leaf slot at their typical fill.
+	deletedKeyBytes = 48
+)
+
+// event is one change. Events are numbered by a sequence that starts at 1 and is ordered by revision.
+type event struct {
+	record recordRef
+	// previous is the recordRef of the replaced value, or 0. Cleaning may move that record,
+	// so after publication it is accessed atomically.
+	previous uint64
+	// previousDistance and skipDistance lead to earlier events of the same key; 0 is none.
+	// The key's event number n skips to n with its lowest set bit cleared, as in a Fenwick
+	// tree: amortized O(1) to append and O(log² n) to search.
+	previousDistance, skipDistance uint32
+}
+
+func (e *event) getPrevious() recordRef    { return recordRef(atomic.LoadUint64(&e.previous)) }
+func (e *event) setPrevious(ref recordRef) { atomic.StoreUint64(&e.previous, uint64(ref)) }
+
+type eventChunk struct {
+	events [eventChunkLength]event
+	// endBytes is history.totalBytes after the chunk's last event. Only the writer accesses it.
+	endBytes int64
+}
+
+// history is the event log. Readers access only chunks.
+type history struct {
+	chunks pagedTable[eventChunk]
+	_      cacheline.Padding
+	// The events in [firstSequence, nextSequence) are retained. firstSequence trails the
+	// compaction revision until readers have unpinned and Maintain has run.
+	firstSequence, nextSequence uint64
+	// totalBytes is the sum of getEventCost over all events so far, and compactedBytes
+	// the part of it below the compaction revision.
+	totalBytes, compactedBytes int64
+}
+
+func (s *state) getEvent(sequence uint64) *event {
+	return &s.history.chunks.getElement(sequence / eventChunkLength).events[sequence%eventChunkLength]
+}
+
+func (s *state) getEventRevision(sequence uint64) int64 {
+	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+		return deletion.revision
+	}
+	d := decoder{data: s.getRecord(s.getEvent(sequence).record), offset: sequenceBytes}
+	d.readBytes()
+	return int64(d.readUvarint())
+}
+
+func (s *state) addEventChunk(chunkIndex uint64) *eventChunk {
+	chunk := new(eventChunk)
+	s.history.chunks.setElement(chunkIndex, chunk)
+	s.allocatedBytes.Add(eventChunkBytes)
+	return chunk
+}
+
+// getEventCost returns the memory that is released when an event expires.
+func getEventCost(record recordRef, recordBytes, previousBytes int) int64 {
+	if record.isTombstone() {
+		return int64(eventBytes + previousBytes + recordBytes + deletedKeyBytes)
+	}
+	return int64(eventBytes + previousBytes)
+}
+
+// readEventCost returns the event's share of history.totalBytes.
+func (s *state) readEventCost(sequence uint64) int64 {
+	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+		return 0
+	}
+	var kv KeyValue
+	var recordBytes, previousBytes int
+	e := s.getEvent(sequence)
+	if e.record.isTombstone() {
+		recordBytes = len(s.readRecord(e.record, &kv))
+	}
+	if previous := e.getPrevious(); previous != 0 {
+		previousBytes = len(s.readRecord(previous, &kv))
+	}
+	return getEventCost(e.record, recordBytes, previousBytes)
+}
+
+// appendEvent writes kv as the next event and the new head of entry, and returns its record.
+func (s *state) appendEvent(entry *keyEntry, kv *KeyValue, previousBytes int) []byte {
+	h := &s.history
+	sequence := h.nextSequence
+	s.checkSequence(sequence)
+	if sequence%eventChunkLength == 0 || sequence == 1 {
+		s.addEventChunk(sequence / eventChunkLength)
+	}
+	record, cost := s.writeEvent(entry, kv, previousBytes, sequence)
+	h.totalBytes += cost
+	h.chunks.getElement(sequence / eventChunkLength).endBytes = h.totalBytes
+	h.nextSequence++
+	return record
+}
+
+func (s *state) checkSequence(sequence uint64) {
+	if firstSequence := s.history.firstSequence; sequence > maxSequence || sequence-firstSequence > math.MaxUint32 {
+		panic(fmt.Sprintf("mvcc: event sequence %d is out of range, first retained sequence is %d", sequence, firstSequence))
+	}
+}
+
+// writeEvent writes kv as the event at sequence, whose chunk exists, and as the new head of entry.
+func (s *state) writeEvent(entry *keyEntry, kv *KeyValue, previousBytes int, sequence uint64) (record []byte, cost int64) {
+	e := s.getEvent(sequence)
+	e.record, record = s.writeRecord(sequence, kv)
+	s.linkEvent(entry, e, sequence)
+	return record, getEventCost(e.record, len(record), previousBytes)
+}
+
+// linkEvent adds e, whose record is set, to the version chain of entry.
+func (s *state) linkEvent(entry *keyEntry, e *event, sequence uint64) {
+	if head := entry.getHead(); head.isValue() {
+		e.previous = uint64(head)
+	}
+	lastEvent := entry.lastEvent.Load()
+	depth := uint16(lastEvent) + 1
+	if target := lastEvent >> chainDepthBits; target >= s.history.firstSequence {
+		e.previousDistance = uint32(sequence - target)
+		for range bits.TrailingZeros16(depth) {
+			distance := uint64(s.getEvent(target).skipDistance)
+			if target -= distance; distance == 0 || target < s.history.firstSequence {
+				target = sequence
+				break
+			}
+		}
+		e.skipDistance = uint32(sequence - target)
+	}
+	entry.lastEvent.Store(sequence<<chainDepthBits | uint64(depth))
+	entry.head.Store(uint64(e.record))
+}
+
+// findFirstEvent follows a key's version chain from the event at sequence to its earliest
+// event at or after minSequence. It accesses no event below minSequence.
+func (s *state) findFirstEvent(sequence, minSequence uint64) *event {
+	for {
+		e := s.getEvent(sequence)
+		if distance := uint64(e.skipDistance); distance != 0 && sequence-distance >= minSequence {
+			sequence -= distance
+		} else if distance := uint64(e.previousDistance); distance != 0 && sequence-distance >= minSequence {
+			sequence -= distance
+		} else {
+			return e
+		}
+	}
+}
+
+// findSequenceAfter returns the first committed sequence from minSequence on whose revision
+// is above revision, or the end of the committed events. The exponential search starts at
+// the newest event, so its cost is logarithmic in the age of revision.
+func (s *state) findSequenceAfter(revision int64, minSequence uint64) uint64 {
+	low, high := minSequence, s.committedEndSequence.Load()
+	for step := uint64(1); step <= high-low; step *= 2 {
+		if s.getEventRevision(high-step) <= revision {
+			low = high - step + 1
+			break
+		}
+		high -= step
+	}
+	return low + uint64(sort.Search(int(high-low), func(i int) bool { return s.getEventRevision(low+uint64(i)) > revision }))
+}
+
+// getChunkEnd returns the sequence after the last event of a chunk, and totalBytes at that point.
+func (s *state) getChunkEnd(chunkIndex uint64) (endSequence uint64, endBytes int64) {
+	if endSequence = (chunkIndex + 1) * eventChunkLength; endSequence >= s.history.nextSequence {
+		return s.history.nextSequence, s.history.totalBytes
+	}
+	if chunk := s.history.chunks.getElement(chunkIndex); chunk != nil {
+		return endSequence, chunk.endBytes
+	}
+	return endSequence, s.pendingDeletion.Load().baseBytes
+}
+
+// compactHistory sets the compaction revision, which must not be above the current revision.
+func (s *state) compactHistory(revision int64) {
+	firstSequence := s.findSequenceAfter(revision-1, s.epoch.Load().firstSequence)
+	sequence, compactedBytes := s.getChunkEnd(firstSequence / eventChunkLength)
+	for ; sequence > firstSequence; sequence-- {
+		compactedBytes -= s.readEventCost(sequence - 1)
+	}
+	s.history.compactedBytes = compactedBytes
+	s.startEpoch(revision, firstSequence)
+	s.publishSizes()
+}
+
+// FindCompactionRevision returns the lowest revision at which compaction brings the history
+// within historyBudgetBytes, or the current revision if its own events exceed the budget.
+// It returns 0 if no compaction is needed or possible. Only the writer may call it.
+func (s *Store) FindCompactionRevision(historyBudgetBytes int64) int64 {
+	current := s.state.Load()
+	h, currentEpoch := &current.history, current.epoch.Load()
+	minCompactedBytes := h.totalBytes - max(historyBudgetBytes, 0)
+	if h.compactedBytes >= minCompactedBytes {
+		return 0
+	}
+	firstChunk := currentEpoch.firstSequence / eventChunkLength
+	chunkOffset := sort.Search(int(h.nextSequence/eventChunkLength-firstChunk), func(i int) bool {
+		_, endBytes := current.getChunkEnd(firstChunk + uint64(i))
+		return endBytes >= minCompactedBytes
+	})
+	sequence, compactedBytes := current.getChunkEnd(firstChunk + uint64(chunkOffset))
+	for compactedBytes >= minCompactedBytes {
+		sequence--
+		compactedBytes -= current.readEventCost(sequence)
+	}
+	// The event at sequence is the newest one that does not fit.
+	revision := min(current.getEventRevision(sequence)+1, current.revision.Load())
+	if revision <= currentEpoch.compactRevision {
+		return 0
+	}
+	return revision
+}
+
+// RangeFilter reports whether a reader needs the events of a range. It lets a large range delete be skipped in constant time.
+type RangeFilter func(key, end []byte) bool
+
+// ReadHistory visits the committed events from fromRevision to toRevision inclusive, in order,
+// until visit returns false. The *Event is valid only during the call. It returns ErrCompacted
+// if fromRevision is below the compaction revision; a later compaction does not interrupt it.
+// Events in a range that filter rejects may be omitted; a nil filter rejects none.
+func (s *Store) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
+	current := s.state.Load()
+	pinned, readerCount := current.pinEpoch()
+	defer readerCount.Add(-1)
+	return current.readHistory(pinned, fromRevision, toRevision, filter, visit)
+}
+
+// ReadHistory is like the store's, and also reads events committed after the view was opened,
+// but compares fromRevision with the compaction revision at the time of opening. Every revision
+// above the view's own therefore stays readable, until a Restore makes it return ErrCompacted.
+func (v *View) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
+	if v.store.state.Load() != v.state {
+		return ErrCompacted
+	}
+	_, readerCount := v.state.pinEpoch()
+	defer readerCount.Add(-1)
+	return v.state.readHistory(v.epoch, fromRevision, toRevision, filter, visit)
+}
+
+func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
+	if fromRevision < pinned.compactRevision {
+		return ErrCompacted
+	}
+	if toRevision = min(toRevision, s.revision.Load()); fromRevision > toRevision {
+		return nil
+	}
+	var decoded Event
+	sequence := s.findSequenceAfter(fromRevision-1, pinned.firstSequence)
+	endSequence := s.committedEndSequence.Load()
+	deletions := s.findRangeDeletions(sequence)
+	for ; len(deletions) > 0 && deletions[0].revision <= toRevision; deletions = deletions[1:] {
+		d := &deletions[0]
+		if !s.visitEvents(sequence, d.firstSequence, toRevision, &decoded, visit) {
+			return nil
+		}
+		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !s.visitDeletionEvents(d, &decoded, visit) {
+			return nil
+		}
+		sequence = d.endSequence
+	}
+	if len(deletions) > 0 {
+		// The events of a later deletion may be unwritten.
+		endSequence = min(endSequence, deletions[0].firstSequence)
+	}
+	s.visitEvents(sequence, endSequence, toRevision, &decoded, visit)
+	return nil
+}
+
+// visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.
+func (s *state) visitEvents(sequence, endSequence uint64, toRevision int64, decoded *Event, visit func(*Event) bool) bool {
+	for ; sequence < endSequence; sequence++ {
+		if sequence%cacheline.GroupLength == 0 {
+			s.prefetchEvents(sequence, endSequence)
+		}
+		e := s.getEvent(sequence)
+		if s.readRecord(e.record, &decoded.KeyValue); decoded.ModRevision > toRevision {
+			return false
+		}
+		decoded.IsDelete = e.record.isTombstone()
+		s.readValue(e.getPrevious(), &decoded.Previous)
+		if !visit(decoded) {
+			return false
+		}
+	}
+	return true
+}

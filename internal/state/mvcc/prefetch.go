@@ -1,0 +1,76 @@
+package mvcc
+
+import (
+	"quorate/internal/platform/cacheline"
+)
+
+// These functions start to load several locations in a short loop, so that their cache
+// misses overlap, unlike those of a loop that also processes each element.
+
+// prefetchRecords skips the refs that are 0.
+func (s *state) prefetchRecords(refs []recordRef) {
+	for _, ref := range refs {
+		if ref != 0 {
+			cacheline.PrefetchBytes(s.getRecord(ref)[sequenceBytes:], 1)
+		}
+	}
+}
+
+// prefetchHeaders loads the first two cache lines of each record that is not 0, which usually hold all but its value.
+func (s *state) prefetchHeaders(refs []recordRef) {
+	for _, ref := range refs {
+		if ref != 0 {
+			cacheline.PrefetchBytes(s.getRecord(ref), 2*cacheline.Bytes)
+		}
+	}
+}
+
+// prefetchValues loads the first cache lines of each value, after which the hardware takes over.
+func (s *state) prefetchValues(refs []recordRef) {
+	for _, ref := range refs {
+		if ref.isValue() {
+			cacheline.PrefetchBytes(s.getRecord(ref), 6*cacheline.Bytes)
+		}
+	}
+}
+
+// prefetchEvents loads both records of up to cacheline.GroupLength events from sequence up to endSequence.
+func (s *state) prefetchEvents(sequence, endSequence uint64) {
+	var buffer [2 * cacheline.GroupLength]recordRef
+	refs := buffer[:0]
+	for ; sequence < endSequence && len(refs) < len(buffer); sequence++ {
+		e := s.getEvent(sequence)
+		refs = append(refs, e.record, e.getPrevious())
+	}
+	s.prefetchRecords(refs)
+}
+
+// prefetchHashSlots loads the first slot of the probe for each hash.
+func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
+	for _, keyHash := range keyHashes {
+		if directory := s.hashShards[getShardIndex(keyHash)].Load(); directory != nil {
+			slots := directory.getSegment(uint32(keyHash)).slots
+			cacheline.PrefetchValue(&slots[int(uint32(keyHash))&(len(slots)-1)])
+		}
+	}
+}
+
+// PrefetchKeys starts to load the latest versions of the keys that have the given hashes.
+func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
+	current := s.state.Load()
+	_, readerCount := current.pinEpoch()
+	// slices.Chunk would make every caller's keyHashes escape to the heap.
+	for start := 0; start < len(keyHashes); start += cacheline.GroupLength {
+		current.prefetchHashes(keyHashes[start:min(start+cacheline.GroupLength, len(keyHashes))])
+	}
+	readerCount.Add(-1)
+}
+
+func (s *state) prefetchHashes(keyHashes []KeyHash) {
+	var heads [cacheline.GroupLength]recordRef
+	s.prefetchHashSlots(keyHashes)
+	for i, keyHash := range keyHashes {
+		s.findEntry(keyHash, func(head recordRef) bool { heads[i] = head; return true })
+	}
+	s.prefetchValues(heads[:len(keyHashes)])
+}

@@ -1,0 +1,273 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/storage/snapshot"
+)
+
+// Restore replaces the store's content by image, whose chunks it adopts without copying and
+// never modifies. Open views keep reading the old content. On an error, which wraps
+// ErrMalformedImage, the store is unchanged. Large images are indexed on all cores.
+// visitLeased, which may be nil, receives the current keys that have a lease, in no particular order.
+func (s *Store) Restore(image snapshot.Image, visitLeased func(KeyValue)) error {
+	restored, err := restoreState(s.getCommittedState().limits, image, visitLeased)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedImage, err)
+	}
+	s.state.Store(restored)
+	return nil
+}
+
+// restorer builds a state from an image, in phases that each run as parallel tasks. Cache and TLB misses
+// dominate their cost, so only the first phase reads whole records, and the others keep to slab order where they can.
+type restorer struct {
+	*state
+	workerCount int
+	// pools has each worker's unused key IDs.
+	pools []keyIDPool
+	// parsedSlabs has one element per chunk.
+	parsedSlabs []parsedSlab
+	// The first baseChunkCount chunks of the key table hold the keys that exist before the retained events.
+	baseChunkCount int
+	// eventShards and eventKeys are indexed by sequence - history.firstSequence. An element of eventKeys is first the
+	// tag of the event's key. Once the event is replayed, it is the key's ID if the event added the key, and otherwise 0.
+	eventShards []byte
+	eventKeys   []uint32
+	// leasedRecords lists the current values that have a lease.
+	leasedRecords []recordRef
+}
+
+func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(KeyValue)) (*state, error) {
+	metadata, err := decodeImageMetadata(image)
+	if err != nil {
+		return nil, err
+	}
+	eventCount := metadata.nextSequence - metadata.firstSequence
+	r := &restorer{
+		state:       newState(storeLimits, metadata.revision, metadata.firstSequence, metadata.nextSequence),
+		workerCount: min(runtime.GOMAXPROCS(0), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
+		parsedSlabs: make([]parsedSlab, len(image.Chunks)),
+		eventShards: make([]byte, eventCount),
+		eventKeys:   make([]uint32, eventCount),
+	}
+	r.pools = make([]keyIDPool, r.workerCount)
+	if err := r.adoptChunks(image.Chunks, metadata.deadRecords); err != nil {
+		return nil, err
+	}
+	r.baseChunkCount = int(r.keys.chunkCount)
+	r.releasePools()
+	if err := r.runFallibleTasks(hashShardCount, r.buildShard); err != nil {
+		return nil, err
+	}
+	r.releasePools()
+	if err := r.runFallibleTasks(len(r.parsedSlabs), r.checkRunStarts); err != nil {
+		return nil, err
+	}
+	r.parsedSlabs, r.eventShards = nil, nil
+	r.sumEventCosts()
+	r.buildTree()
+	r.compactHistory(metadata.compactRevision)
+	if hash := r.getHash(); hash != metadata.hash {
+		return nil, fmt.Errorf("content hash is %#x, expected %#x", hash, metadata.hash)
+	}
+	for i := 0; i < len(r.leasedRecords) && visitLeased != nil; i++ {
+		var kv KeyValue
+		r.readRecord(r.leasedRecords[i], &kv)
+		visitLeased(kv)
+	}
+	r.cleaner.isSearchDue = true
+	return r.state, nil
+}
+
+// releasePools moves the workers' unused key IDs to the key table.
+func (r *restorer) releasePools() {
+	r.keys.freeIDs = append(r.keys.freeIDs, slices.Concat(r.pools...)...)
+	clear(r.pools)
+}
+
+// runTasks calls run for each task below taskCount. With one worker it starts no goroutine.
+func (r *restorer) runTasks(taskCount int, run func(worker, task int)) {
+	var nextTask atomic.Int64
+	runWorker := func(worker int) {
+		for task := int(nextTask.Add(1)) - 1; task < taskCount; task = int(nextTask.Add(1)) - 1 {
+			run(worker, task)
+		}
+	}
+	var group sync.WaitGroup
+	for worker := 1; worker < min(r.workerCount, taskCount); worker++ {
+		group.Go(func() { runWorker(worker) })
+	}
+	runWorker(0)
+	group.Wait()
+}
+
+// runFallibleTasks is runTasks, and returns the error of the lowest task that failed.
+func (r *restorer) runFallibleTasks(taskCount int, run func(worker, task int) error) error {
+	taskErrors := make([]error, taskCount)
+	r.runTasks(taskCount, func(worker, task int) { taskErrors[task] = run(worker, task) })
+	for _, err := range taskErrors {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getEventChunkRange returns the chunks that appendEvent and expireEvents would have left allocated.
+func (s *state) getEventChunkRange() (firstChunk uint64, chunkCount int) {
+	if s.history.nextSequence == 1 {
+		return 0, 0
+	}
+	firstChunk = s.history.firstSequence / eventChunkLength
+	return firstChunk, int((s.history.nextSequence-1)/eventChunkLength + 1 - firstChunk)
+}
+
+// buildShard indexes the base keys of one hash shard and replays the shard's events.
+func (r *restorer) buildShard(worker, shard int) error {
+	if err := r.insertBaseKeys(shard); err != nil {
+		return err
+	}
+	var sequences, keyHashes [cacheline.GroupLength]uint64
+	for next := 0; next < len(r.eventShards); {
+		count := 0
+		for ; count < cacheline.GroupLength; count++ {
+			distance := bytes.IndexByte(r.eventShards[next:], byte(shard))
+			if distance < 0 {
+				next = len(r.eventShards)
+				break
+			}
+			index := next + distance
+			sequences[count], keyHashes[count] = r.history.firstSequence+uint64(index), makeKeyHash(shard, r.eventKeys[index])
+			cacheline.PrefetchValue(&r.getEvent(sequences[count]).record)
+			next = index + 1
+		}
+		r.prefetchKnownKeys(sequences[:count], keyHashes[:count])
+		for i, sequence := range sequences[:count] {
+			if err := r.replayEvent(sequence, keyHashes[i], &r.pools[worker]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// makeKeyHash returns the bits of a key's hash that the index uses.
+func makeKeyHash(shard int, tag uint32) KeyHash {
+	return uint64(shard)<<(64-hashShardBits) | uint64(tag)
+}
+
+// prefetchKnownKeys loads the records that replayEvent compares. An event that adds a key needs none.
+func (r *restorer) prefetchKnownKeys(sequences []uint64, keyHashes []KeyHash) {
+	var buffer [2 * cacheline.GroupLength]recordRef
+	refs := buffer[:0]
+	r.prefetchHashSlots(keyHashes)
+	for i, keyHash := range keyHashes {
+		r.findEntry(keyHash, func(head recordRef) bool {
+			refs = append(refs, head, r.getEvent(sequences[i]).record)
+			return true
+		})
+	}
+	r.prefetchRecords(refs)
+}
+
+func (r *restorer) insertBaseKeys(shard int) error {
+	keyCount := 0
+	for i := range r.parsedSlabs {
+		keyCount += r.parsedSlabs[i].keyCounts[shard]
+	}
+	if keyCount > 0 {
+		r.createShard(shard, keyCount)
+	}
+	var keyHashes [cacheline.GroupLength]uint64
+	for chunk := range r.parsedSlabs {
+		for batch := range slices.Chunk(r.parsedSlabs[chunk].baseKeys[shard], cacheline.GroupLength) {
+			for i, base := range batch {
+				keyHashes[i] = makeKeyHash(shard, base.tag)
+			}
+			r.prefetchHashSlots(keyHashes[:len(batch)])
+			for i, base := range batch {
+				isDuplicate := func(head recordRef) bool { return bytes.Equal(decodeKey(r.getRecord(head)), r.getKey(base.id)) }
+				if id, _ := r.findEntry(keyHashes[i], isDuplicate); id != 0 {
+					return fmt.Errorf("key %q has two values", r.getKey(id))
+				}
+				r.insertHashSlot(keyHashes[i], base.id)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *restorer) replayEvent(sequence, keyHash uint64, pool *keyIDPool) error {
+	e := r.getEvent(sequence)
+	if e.record == 0 {
+		return fmt.Errorf("event %d has no record", sequence)
+	}
+	id, entry := r.findRecordKey(e.record, keyHash)
+	isNewKey := id == 0
+	if isNewKey {
+		id, entry = r.allocateKey(pool)
+	}
+	if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
+		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
+	}
+	addedID := keyID(0)
+	if isNewKey {
+		r.insertHashSlot(keyHash, id)
+		addedID = id
+	}
+	r.eventKeys[sequence-r.history.firstSequence] = uint32(addedID)
+	return nil
+}
+
+// getChunkSequences returns the range of the retained events in the event chunk at chunkIndex.
+func (r *restorer) getChunkSequences(chunkIndex uint64) (start, end uint64) {
+	return max(chunkIndex*eventChunkLength, r.history.firstSequence), min((chunkIndex+1)*eventChunkLength, r.history.nextSequence)
+}
+
+// sumEventCosts computes the history's byte counts, and subtracts the replaced values from the totals.
+func (r *restorer) sumEventCosts() {
+	h := &r.history
+	firstChunk, chunkCount := r.getEventChunkRange()
+	workerTotals := make([]totals, r.workerCount)
+	r.runTasks(chunkCount, func(worker, task int) {
+		var kv KeyValue
+		var chunkTotals totals
+		var chunkBytes int64
+		start, end := r.getChunkSequences(firstChunk + uint64(task))
+		for sequence := start; sequence < end; sequence++ {
+			if (sequence-start)%cacheline.GroupLength == 0 {
+				r.prefetchReplacedValues(sequence, min(sequence+cacheline.GroupLength, end))
+			}
+			if previous := r.getEvent(sequence).getPrevious(); previous != 0 {
+				chunkTotals.addValue(r.readRecord(previous, &kv), &kv, -1)
+			}
+			chunkBytes += r.readEventCost(sequence)
+		}
+		h.chunks.getElement(firstChunk + uint64(task)).endBytes = chunkBytes
+		workerTotals[worker].addTotals(chunkTotals)
+	})
+	for _, replaced := range workerTotals {
+		r.totals.addTotals(replaced)
+	}
+	for i := range uint64(chunkCount) {
+		chunk := h.chunks.getElement(firstChunk + i)
+		h.totalBytes += chunk.endBytes
+		chunk.endBytes = h.totalBytes
+	}
+}
+
+func (r *restorer) prefetchReplacedValues(startSequence, endSequence uint64) {
+	var buffer [cacheline.GroupLength]recordRef
+	refs := buffer[:0]
+	for sequence := startSequence; sequence < endSequence; sequence++ {
+		refs = append(refs, r.getEvent(sequence).getPrevious())
+	}
+	r.prefetchValues(refs)
+}

@@ -1,0 +1,138 @@
+// Package backup saves a cluster's state to a file, and starts a new cluster from a file,
+// from a surviving data directory or from a running etcd.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/replica"
+	"quorate/internal/state/fsm"
+	"quorate/internal/storage/datadir"
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/vfs"
+)
+
+// ProgressFunc receives the amount of work done, and its total.
+type ProgressFunc func(done, total int64)
+
+// SaveFile downloads a backup and returns its size. The file appears at
+// path only when it is complete and durable, and has passed its checksum.
+func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (int64, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return 0, fmt.Errorf("%s is a directory, expected the path of a file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	size, err := downloadBackup(ctx, client, file, reportProgress)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(verifyTrailer(file, size), file.Sync()); err != nil {
+		return 0, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return 0, err
+	}
+	return size, vfs.OS.SyncDirectory(filepath.Dir(path))
+}
+
+func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output io.Writer, reportProgress ProgressFunc) (size int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.Snapshot(ctx, &pb.SnapshotRequest{})
+	if err != nil {
+		return 0, err
+	}
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return size, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		if _, err := output.Write(response.Blob); err != nil {
+			return 0, err
+		}
+		size += int64(len(response.Blob))
+		reportProgress(size, size+int64(response.RemainingBytes))
+	}
+}
+
+// verifyTrailer checks the SHA-256 that ends a backup, without holding the backup in memory.
+func verifyTrailer(file io.ReaderAt, size int64) error {
+	reader, digest := io.NewSectionReader(file, 0, size), sha256.New()
+	if _, err := io.CopyN(digest, reader, max(size-sha256.Size, 0)); err != nil {
+		return err
+	}
+	trailer, err := io.ReadAll(reader)
+	if err == nil && !bytes.Equal(trailer, digest.Sum(nil)) {
+		return fmt.Errorf("%w: SHA-256 is %x, expected %x", snapshot.ErrDamaged, digest.Sum(nil), trailer)
+	}
+	return err
+}
+
+type progressReader struct {
+	source         io.Reader
+	done, total    int64
+	reportProgress ProgressFunc
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	r.done += int64(byteCount)
+	r.reportProgress(r.done, r.total)
+	return byteCount, err
+}
+
+// LoadFile verifies a backup file, and returns its snapshot and the state that it holds.
+func LoadFile(path string, reportProgress ProgressFunc) (*snapshot.Snapshot, *fsm.Machine, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	reader := bufio.NewReader(&progressReader{source: file, total: info.Size(), reportProgress: reportProgress})
+	saved, err := snapshot.Read(reader)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s is not an intact Quorate backup: %w", path, err)
+	}
+	if _, err := reader.ReadByte(); err == nil {
+		return nil, nil, fmt.Errorf("%s: %w: bytes follow the checksum", path, snapshot.ErrDamaged)
+	}
+	machine := fsm.New()
+	return saved, machine, machine.Restore(saved.Image)
+}
+
+// LoadDataDirectory returns the state of a stopped replica, including log entries that may not have committed.
+func LoadDataDirectory(path string) (*fsm.Machine, error) {
+	directory, err := datadir.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	image, err := replica.ReadDataDirectory(vfs.OS, path)
+	if err != nil {
+		return nil, err
+	}
+	machine := fsm.New()
+	return machine, machine.Restore(image)
+}

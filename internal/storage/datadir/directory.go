@@ -1,0 +1,124 @@
+// Package datadir locks a replica's data directory and stores the replica's identity in it.
+package datadir
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/storage/vfs"
+	"quorate/internal/transport/peer"
+)
+
+const (
+	identityFileName = "identity.json"
+	identityVersion  = 1
+	// restoreMarkerName exists while a restore writes to the directory.
+	restoreMarkerName = "restore-incomplete"
+)
+
+// ErrIdentityDamaged means that the identity file fails its checksum.
+var ErrIdentityDamaged = errors.New("identity file is damaged")
+
+// identityFile is padded with zeros to a whole block.
+type identityFile struct {
+	Version int `json:"version"`
+	// Checksum is the CRC-32 of Identity.
+	Checksum uint32          `json:"checksum"`
+	Identity json.RawMessage `json:"identity"`
+}
+
+// Directory is a locked data directory. Close releases the lock.
+type Directory struct {
+	io.Closer
+	Path string
+}
+
+// Create is Open for a directory that may not exist yet.
+func Create(path string) (*Directory, error) {
+	if err := vfs.OS.MakeDirectory(path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	return Open(path)
+}
+
+// Open locks an existing data directory.
+func Open(path string) (*Directory, error) {
+	lock, err := vfs.OS.LockDirectory(path)
+	if err != nil {
+		return nil, fmt.Errorf("data directory: %w", err)
+	}
+	if _, err := os.Stat(filepath.Join(path, restoreMarkerName)); err == nil {
+		lock.Close()
+		return nil, fmt.Errorf("data directory %s holds an interrupted restore: delete its content and restore again", path)
+	}
+	return &Directory{Closer: lock, Path: path}, nil
+}
+
+// LoadIdentity returns the zero value if the directory has no identity.
+func (d *Directory) LoadIdentity() (peer.Identity, error) {
+	var identity peer.Identity
+	content, err := os.ReadFile(filepath.Join(d.Path, identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return identity, nil
+	}
+	if err != nil {
+		return identity, err
+	}
+	var file identityFile
+	if json.Unmarshal(bytes.TrimRight(content, "\x00"), &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Identity) {
+		return identity, ErrIdentityDamaged
+	}
+	if file.Version != identityVersion {
+		return identity, fmt.Errorf("%s has format version %d, expected %d", identityFileName, file.Version, identityVersion)
+	}
+	return identity, json.Unmarshal(file.Identity, &identity)
+}
+
+// SaveIdentity is atomic and durable.
+func (d *Directory) SaveIdentity(identity peer.Identity) error {
+	encoded, err := json.Marshal(identity)
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(identityFile{Version: identityVersion, Checksum: crc32.ChecksumIEEE(encoded), Identity: encoded})
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(vfs.OS, filepath.Join(d.Path, identityFileName), append(content, '\n'))
+}
+
+// Populate calls write to fill the directory, which must be empty. If write
+// fails or the process dies, Open refuses the directory from then on.
+func (d *Directory) Populate(write func() error) error {
+	if err := CheckEmpty(d.Path); err != nil {
+		return err
+	}
+	marker := filepath.Join(d.Path, restoreMarkerName)
+	if err := vfs.ReplaceFile(vfs.OS, marker, nil); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	return errors.Join(vfs.OS.Remove(marker), vfs.OS.SyncDirectory(d.Path))
+}
+
+// CheckEmpty fails if path holds anything but a mount point's lost+found. It need not exist.
+func CheckEmpty(path string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+		return fmt.Errorf("data directory %s is not empty", path)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"weak"
+
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/platform/memory"
+	"quorate/internal/storage/vfs"
+)
+
+const (
+	manifestName = "manifest"
+	blobSuffix   = ".chunk"
+
+	defaultBytesPerSecond = 8 << 20
+)
+
+// Options configures a store.
+type Options struct {
+	// BytesPerSecond is the lowest rate of a paced save. The default is 8 MiB/s.
+	BytesPerSecond int64
+	// ObserveLoad, if set, receives the size of a snapshot before Load reads it.
+	ObserveLoad func(totalBytes int64)
+}
+
+// chunkKey identifies an immutable chunk without keeping it alive. Unlike an
+// address, a weak pointer differs from that of a later allocation or recycled slab at the same address.
+type chunkKey struct {
+	firstByte weak.Pointer[byte]
+	length    int
+}
+
+// makeChunkKeys returns the zero key for an empty chunk.
+func makeChunkKeys(chunks [][]byte) []chunkKey {
+	keys := make([]chunkKey, len(chunks))
+	for index, chunk := range chunks {
+		if len(chunk) > 0 {
+			keys[index] = chunkKey{weak.Make(&chunk[0]), len(chunk)}
+		}
+	}
+	return keys
+}
+
+// Store keeps one snapshot in a directory: a file per blob, and a manifest whose atomic
+// replacement commits a snapshot. Its methods exclude each other.
+type Store struct {
+	fileSystem     vfs.FS
+	directory      string
+	bytesPerSecond int64
+	observeLoad    func(totalBytes int64)
+
+	mutex          sync.Mutex
+	lastFileNumber uint64
+	// savedIndex is that of the snapshot that was last loaded or saved.
+	savedIndex uint64
+	// savedChunks holds its chunks, and those that interrupted saves have synced since.
+	savedChunks map[chunkKey]blobInfo
+}
+
+// Open returns the store in directory, which it creates if necessary.
+func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) {
+	if err := fileSystem.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.ListDirectory(directory)
+	// The previous process may have died between renaming the manifest and syncing the directory.
+	if err := errors.Join(err, fileSystem.SyncDirectory(directory)); err != nil {
+		return nil, err
+	}
+	s := &Store{
+		fileSystem: fileSystem, directory: directory, observeLoad: options.ObserveLoad,
+		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
+	}
+	for _, name := range names {
+		s.lastFileNumber = max(s.lastFileNumber, parseFileNumber(name))
+	}
+	return s, nil
+}
+
+func (s *Store) getBlobPath(fileNumber uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", fileNumber, blobSuffix))
+}
+
+// parseFileNumber returns 0 unless name is that of a blob file.
+func parseFileNumber(name string) uint64 {
+	digits, hasSuffix := strings.CutSuffix(name, blobSuffix)
+	number, err := strconv.ParseUint(digits, 16, 64)
+	if !hasSuffix || err != nil {
+		return 0
+	}
+	return number
+}
+
+// Load returns the saved snapshot, or nil if there is none. After ErrDamaged, call Discard.
+func (s *Store) Load() (*Snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	manifestPath := filepath.Join(s.directory, manifestName)
+	content, err := vfs.ReadFile(s.fileSystem, manifestPath, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := decodeHeader(manifestMagic, content)
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", manifestPath, err)
+	}
+	if s.observeLoad != nil {
+		s.observeLoad(int64(manifest.countBlobBytes()))
+	}
+	blobs := make([][]byte, len(manifest.Blobs))
+	err = vfs.RunParallel(s.fileSystem, len(blobs), func(index int) (err error) {
+		blobs[index], err = s.readBlob(manifest.Blobs[index])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.recordSavedSnapshot(manifest, makeChunkKeys(blobs))
+	return manifest.buildSnapshot(blobs), nil
+}
+
+func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
+	if blob.Length == 0 {
+		return nil, nil
+	}
+	path := s.getBlobPath(blob.FileNumber)
+	var buffer []byte
+	if memory.IsSlabLength(blob.Length) {
+		buffer = memory.AllocateSlab(memory.SlabBytes)
+	}
+	content, err := vfs.ReadFile(s.fileSystem, path, buffer)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
+	case err != nil:
+		return nil, err
+	case len(content) < blob.Length || xxh3.Hash(content[:blob.Length]) != blob.Checksum:
+		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrDamaged, path)
+	}
+	return content[:blob.Length:blob.Length], nil
+}
+
+func (s *Store) recordSavedSnapshot(manifest *description, keys []chunkKey) {
+	s.savedIndex, s.savedChunks = manifest.Position.Index, make(map[chunkKey]blobInfo, len(keys))
+	for index := 1; index < len(keys); index++ {
+		if keys[index].length > 0 {
+			s.savedChunks[keys[index]] = manifest.Blobs[index]
+		}
+	}
+}
+
+// Discard renames the saved snapshot's files to NAME.damaged, which leaves the store empty.
+func (s *Store) Discard() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedIndex = 0
+	clear(s.savedChunks)
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err == nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return name != manifestName && parseFileNumber(name) == 0 })
+		err = vfs.QuarantineFiles(s.fileSystem, s.directory, names)
+	}
+	if err != nil {
+		return fmt.Errorf("discard snapshot: %w", err)
+	}
+	return nil
+}

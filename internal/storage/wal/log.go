@@ -1,0 +1,298 @@
+// Package wal is the write-ahead log: Raft entries and hard state in checksummed segment files.
+//
+// An append is one block-aligned write and one fdatasync. It never touches a block of an earlier
+// append, and it overwrites blocks that were written in the background, so the sync needs no file
+// system journal commit. Only a bulk load, which bandwidth limits, extends its files instead.
+// Recovery trims a torn last batch and reports any other loss as damage.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/raft"
+	"quorate/internal/storage/vfs"
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
+	maxRetainedBufferBytes = 16 << 20
+)
+
+var errNotPrepared = errors.New("WAL is not prepared")
+
+// Options configures a log.
+type Options struct {
+	// SegmentBytes is the size to which segment files grow. The default is 32 MiB.
+	SegmentBytes int64
+}
+
+// segmentInfo describes a segment that holds at least one batch.
+type segmentInfo struct {
+	number uint64
+	// firstIndex is that of the segment's first batch. Recovery from a snapshot
+	// at or above it needs no earlier segment.
+	firstIndex uint64
+}
+
+// Log is an open write-ahead log. Prepare, Append, Reset and Close must not run concurrently.
+// The other methods may be called from any goroutine.
+type Log struct {
+	pool          *segmentPool
+	diskID        [16]byte
+	sequence      atomic.Uint64
+	appendedBytes atomic.Int64
+
+	// prepare performs the writes that recovery found necessary. It is nil once it has run.
+	prepare func() error
+	// err fails every write. The first I/O error stays, because the file's content is then unknown.
+	err       error
+	current   *segmentFile
+	offset    int
+	lastIndex uint64
+	buffer    []byte
+
+	segmentsMutex sync.Mutex
+	segments      []segmentInfo
+}
+
+// Open reads the log in directory, which need not exist, and returns its content after
+// snapshotPosition. It modifies nothing: call Prepare before the first Append.
+func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition raft.Position) (*Log, Recovered, error) {
+	names, err := fileSystem.ListDirectory(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, Recovered{}, err
+	}
+	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
+	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared}
+	numbers := parseNumbers(names, segmentSuffix)
+	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	replayed := replaySegments(scans)
+	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
+	l.lastIndex = snapshotPosition.Index + uint64(len(recovered.Entries))
+	l.sequence.Store(replayed.getLastSequence())
+
+	if replayed.lastBatch == nil || recovered.IsDamaged {
+		l.diskID = fileSystem.GenerateID()
+		if recovered.IsDamaged {
+			l.sequence.Store(replayed.newestBatch.sequence)
+		}
+		firstBatch := newResetBatch(recovered.HardState, snapshotPosition)
+		firstBatch.entries = append(firstBatch.entries, recovered.Entries...)
+		l.prepare = func() error { return l.createFirstSegment(&firstBatch, numbers) }
+		return l, recovered, nil
+	}
+	l.diskID, l.segments, l.offset = replayed.lastBatch.diskID, replayed.segments, replayed.endOffset
+	for _, scan := range scans {
+		l.appendedBytes.Add(int64(scan.endOffset))
+	}
+	hardState := recovered.HardState
+	l.prepare = func() error {
+		if err := l.reopenLastSegment(numbers); err != nil {
+			return err
+		}
+		if !containsSnapshot {
+			return l.Reset(hardState, snapshotPosition)
+		}
+		// A copy of the disk can hold a next batch that this one lost in a failed sync.
+		// The empty batch uses up that sequence, so no witness can confuse the two.
+		return l.Append(hardState, nil)
+	}
+	return l, recovered, nil
+}
+
+// Prepare makes the recovered state durable and the log writable. It quarantines damaged files.
+func (l *Log) Prepare() error {
+	prepare := l.prepare
+	if prepare == nil {
+		return l.err
+	}
+	l.prepare, l.err = nil, nil
+	if err := prepare(); err != nil {
+		l.err = err
+		return err
+	}
+	l.pool.startMaintenance(l.current.sizeBytes)
+	return nil
+}
+
+// createFirstSegment atomically starts a log that makes the segments with oldNumbers obsolete.
+func (l *Log) createFirstSegment(firstBatch *batch, oldNumbers []uint64) error {
+	fileSystem, directory := l.pool.fileSystem, l.pool.directory
+	if err := fileSystem.MakeDirectory(directory); err != nil {
+		return err
+	}
+	number := l.pool.allocateNumber()
+	blocks := l.encodeNextBatch(firstBatch, number, firstBatch.getEncodedBytes())
+	if err := vfs.ReplaceFile(fileSystem, l.pool.getPath(number, segmentSuffix), blocks); err != nil {
+		return err
+	}
+	l.segments = []segmentInfo{{number: number, firstIndex: firstBatch.firstIndex}}
+	l.recordDurableBatch(firstBatch, len(blocks))
+	var err error
+	if l.current, err = l.pool.openSegment(number, segmentSuffix); err != nil || len(oldNumbers) == 0 {
+		return err
+	}
+	var oldNames []string
+	for _, oldNumber := range oldNumbers {
+		oldNames = append(oldNames, formatName(oldNumber, segmentSuffix))
+	}
+	return vfs.QuarantineFiles(fileSystem, directory, oldNames)
+}
+
+// reopenLastSegment continues a recovered log, and releases those of numbers that are not part of it.
+func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
+	if l.current, err = l.pool.openSegment(l.segments[len(l.segments)-1].number, segmentSuffix); err != nil {
+		return err
+	}
+	// The previous process may have died between its last write and the sync.
+	if err := l.current.Sync(); err != nil {
+		return err
+	}
+	if err := l.pool.fileSystem.SyncDirectory(l.pool.directory); err != nil {
+		return err
+	}
+	l.pool.releaseSegments(slices.DeleteFunc(numbers, func(number uint64) bool {
+		return slices.ContainsFunc(l.segments, func(segment segmentInfo) bool { return segment.number == number })
+	}))
+	return nil
+}
+
+// GetDiskID returns the random identity of this log.
+func (l *Log) GetDiskID() [16]byte { return l.diskID }
+
+// RenewDiskID gives the log a new identity, and must precede Prepare. A log that may have been rolled
+// back needs one: it will reuse sequences that a copy of the disk holds with other content.
+func (l *Log) RenewDiskID() {
+	id := l.pool.fileSystem.GenerateID()
+	copy(l.diskID[logIDBytes:], id[:])
+}
+
+// GetSequence returns the number of the last durable batch. Truncation never lowers it.
+func (l *Log) GetSequence() uint64 { return l.sequence.Load() }
+
+// GetAppendedBytes returns the disk space of the batches that were recovered or appended since Open.
+// A batch takes at least vfs.BlockBytes, so this can far exceed the size of the entries.
+func (l *Log) GetAppendedBytes() int64 { return l.appendedBytes.Load() }
+
+// Append durably saves hardState and entries. The entries must be contiguous, and replace any saved
+// entries from entries[0].Index on. After an error every write fails until the log is reopened.
+func (l *Log) Append(hardState raft.HardState, entries []raft.Entry) error {
+	b := batch{hardState: hardState, firstIndex: l.lastIndex + 1, entries: entries}
+	if len(entries) > 0 && l.err == nil {
+		b.firstIndex = entries[0].Index
+		lastIndex := entries[len(entries)-1].Index
+		if b.firstIndex > l.lastIndex+1 || lastIndex != b.firstIndex+uint64(len(entries)-1) {
+			panic(fmt.Sprintf("append to WAL: %d entries with indexes %d to %d do not continue last index %d",
+				len(entries), b.firstIndex, lastIndex, l.lastIndex))
+		}
+	}
+	return l.writeBatch(&b)
+}
+
+// Reset durably drops all entries and continues at position.Index+1.
+// The snapshot at position must be durable already.
+func (l *Log) Reset(hardState raft.HardState, position raft.Position) error {
+	b := newResetBatch(hardState, position)
+	if err := l.writeBatch(&b); err != nil {
+		return err
+	}
+	l.Release(position.Index)
+	return nil
+}
+
+func newResetBatch(hardState raft.HardState, position raft.Position) batch {
+	placeholder := raft.Entry{Index: position.Index, Term: position.Term, LogTime: position.LogTime}
+	return batch{hardState: hardState, firstIndex: position.Index, isReset: true, entries: []raft.Entry{placeholder}}
+}
+
+func (l *Log) writeBatch(b *batch) error {
+	if l.err != nil {
+		return l.err
+	}
+	batchBytes := b.getEncodedBytes()
+	limitBytes := l.current.sizeBytes
+	if l.pool.recordBatch(batchBytes) {
+		limitBytes = max(limitBytes, l.pool.maxSegmentBytes)
+	}
+	// Without a spare segment the batch extends the current file, which is slower but never waits.
+	if l.offset+batchBytes > limitBytes {
+		if spare := l.pool.exchangeSegment(l.current); spare != nil {
+			l.current, l.offset = spare, 0
+		}
+	}
+	_, err := l.current.WriteAt(l.encodeNextBatch(b, l.current.number, batchBytes), int64(l.offset))
+	if err == nil {
+		err = l.current.Sync()
+	}
+	if err != nil {
+		l.err = fmt.Errorf("write batch %d: %w", b.sequence, err)
+		return l.err
+	}
+	if l.offset == 0 {
+		l.segmentsMutex.Lock()
+		l.segments = append(l.segments, segmentInfo{number: l.current.number, firstIndex: b.firstIndex})
+		l.segmentsMutex.Unlock()
+	}
+	l.recordDurableBatch(b, batchBytes)
+	return nil
+}
+
+// encodeNextBatch returns blocks that stay valid until the next call.
+func (l *Log) encodeNextBatch(b *batch, segmentNumber uint64, batchBytes int) []byte {
+	b.diskID, b.segmentNumber, b.sequence = l.diskID, segmentNumber, l.sequence.Load()+1
+	blocks := l.buffer
+	if batchBytes > maxRetainedBufferBytes {
+		blocks = vfs.AllocateBlocks(batchBytes)
+	} else if batchBytes > len(blocks) {
+		l.buffer = vfs.AllocateBlocks(min(max(batchBytes, 2*len(blocks)), maxRetainedBufferBytes))
+		blocks = l.buffer
+	}
+	encodeBatch(blocks[:batchBytes], b)
+	return blocks[:batchBytes]
+}
+
+func (l *Log) recordDurableBatch(b *batch, batchBytes int) {
+	l.offset += batchBytes
+	l.lastIndex = b.firstIndex + uint64(len(b.entries)) - 1
+	l.sequence.Store(b.sequence)
+	l.appendedBytes.Add(int64(batchBytes))
+}
+
+// Release recycles, in the background, the segments that a durable snapshot at index makes obsolete.
+// It must not be called before Prepare.
+func (l *Log) Release(index uint64) {
+	l.segmentsMutex.Lock()
+	obsoleteCount := 0
+	for segmentIndex, segment := range l.segments {
+		if segment.firstIndex <= index {
+			obsoleteCount = segmentIndex
+		}
+	}
+	var numbers []uint64
+	for _, segment := range l.segments[:obsoleteCount] {
+		numbers = append(numbers, segment.number)
+	}
+	l.segments = l.segments[obsoleteCount:]
+	l.segmentsMutex.Unlock()
+	l.pool.releaseSegments(numbers)
+}
+
+// Close stops the background work and closes the files. It writes nothing.
+func (l *Log) Close() error {
+	err := l.pool.closePool()
+	if l.current != nil {
+		err = errors.Join(err, l.current.Close())
+	}
+	l.current, l.prepare, l.err = nil, nil, fmt.Errorf("write WAL: %w", fs.ErrClosed)
+	return err
+}

@@ -1,0 +1,83 @@
+// Package listener holds the access rules that the client ports of replicas and proxies share.
+package listener
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"quorate/internal/transport/certs"
+	"quorate/internal/transport/netaddr"
+)
+
+// Security is the protection of one listener.
+type Security struct {
+	TLS certs.Files
+	// IsInsecure permits a non-loopback address without authenticated TLS.
+	IsInsecure bool
+}
+
+// CheckExposure refuses an address that other machines could use without a certificate.
+func (s Security) CheckExposure(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("address is %q, expected HOST:PORT", address)
+	}
+	if s.IsInsecure || s.TLS.TrustedCA != "" || IsLoopback(host) {
+		return nil
+	}
+	return fmt.Errorf("%s is not a loopback address: it needs TLS with a trusted CA (see `quorate tls`), or --insecure", address)
+}
+
+// BuildTLSConfig returns a client port's configuration, which reloads its files, or nil for plaintext.
+func (s Security) BuildTLSConfig(logger *slog.Logger) (*tls.Config, error) {
+	if !s.TLS.IsEnabled() {
+		return nil, nil
+	}
+	store, err := certs.Open(s.TLS, logger)
+	if err != nil {
+		return nil, err
+	}
+	return store.BuildServerConfig(), nil
+}
+
+// IsLoopback reports whether host is localhost or a loopback IP address.
+func IsLoopback(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+// GuardHTTP keeps web pages of other origins away from next.
+//
+// A browser names the page in Origin, so a request with another origin is refused. With DNS rebinding,
+// a page has the same origin, but Host holds its author's domain. So over plaintext, Host must be an IP
+// address, localhost or one of allowedHosts (HOST or HOST:PORT). Over TLS, the certificate limits the names.
+func GuardHTTP(next http.Handler, allowedHosts []string) http.Handler {
+	isAllowed := func(host string) bool {
+		return net.ParseIP(host) != nil || IsLoopback(host) || slices.ContainsFunc(allowedHosts, func(allowed string) bool {
+			return strings.EqualFold(host, getHostName(netaddr.StripScheme(strings.TrimSpace(allowed))))
+		})
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if origin := request.Header.Get("Origin"); origin != "" {
+			if parsed, err := url.Parse(origin); err != nil || !strings.EqualFold(parsed.Host, request.Host) {
+				http.Error(writer, fmt.Sprintf("cross-origin request from %q refused", origin), http.StatusForbidden)
+				return
+			}
+		}
+		if host := getHostName(request.Host); request.TLS == nil && host != "" && !isAllowed(host) {
+			http.Error(writer, fmt.Sprintf("host %q refused: use an IP address, or add the name to --allowed-hosts", host), http.StatusMisdirectedRequest)
+			return
+		}
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func getHostName(hostPort string) string {
+	return (&url.URL{Host: hostPort}).Hostname()
+}

@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/internal/raft"
+	"quorate/internal/transport/netaddr"
+)
+
+// adoptIdentity takes the ID of the member at this replica's peer address.
+//
+// An old membership may name a removed member there, and an adopted identity is permanent. So a peer must have
+// confirmed the membership with a quorum, or need only this replica for a unanimous election. These are also the
+// two ways in which an empty replica becomes verified, so waiting for them costs no availability.
+func (t *Transport) adoptIdentity(o *observations) (Identity, error) {
+	members := o.listMembers()
+	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
+	if len(loaded) == 0 {
+		return Identity{}, fmt.Errorf("%s is still loading its data", members[0].Name)
+	}
+	source := slices.MaxFunc(loaded, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	for _, remote := range members {
+		if remote.ClusterID != source.ClusterID {
+			return Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",
+				source.Name, source.ClusterID, remote.Name, remote.ClusterID)
+		}
+	}
+	membership, isCurrent := source.Membership, true
+	if index := slices.IndexFunc(loaded, func(remote hello) bool { return remote.IsConfirmed }); index >= 0 {
+		source, membership = loaded[index], loaded[index].Membership
+	} else if candidate, hasCandidate := o.findUnanimousCandidate(t.options.PeerAddress); hasCandidate {
+		source, membership = candidate, candidate.Log.Membership
+	} else {
+		isCurrent = false
+	}
+	member, isMember := findMemberAt(membership, t.options.PeerAddress)
+	switch {
+	// A matching name is not enough: the member may still run at its old address, behind
+	// a partition, and two processes must never act as one member.
+	case !isMember:
+		return Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
+			source.ClusterID, t.options.PeerAddress)
+	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
+		return Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
+	case !isCurrent:
+		return Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
+			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
+	}
+	return Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership}, nil
+}
+
+// findUnanimousCandidate returns a peer that every voter would vote for, if one of them is the empty replica at ownAddress.
+// A voter was added by an earlier change than the one that promoted it, so its addition has committed.
+func (o *observations) findUnanimousCandidate(ownAddress string) (hello, bool) {
+	members := o.listMembers()
+	for _, candidate := range members {
+		membership := candidate.Log.Membership
+		own, isMember := findMemberAt(membership, ownAddress)
+		isRefusing := func(remote hello) bool {
+			return membership.IsVoter(remote.MemberID) && candidate.Log.IsBehind(remote.Log)
+		}
+		if isMember && !own.IsLearner && !candidate.IsLoading && !slices.ContainsFunc(members, isRefusing) &&
+			len(o.listSilentVoters(membership, ownAddress)) == 0 {
+			return candidate, true
+		}
+	}
+	return hello{}, false
+}
+
+// listSilentVoters names the other voters that have neither described their log nor answered as an empty replica.
+func (o *observations) listSilentVoters(membership raft.Membership, ownAddress string) (names []string) {
+	members := o.listMembers()
+	for _, member := range membership {
+		address := netaddr.StripScheme(member.PeerAddress)
+		response, hasResponse := o.responses[address]
+		isEmpty := address == ownAddress || (hasResponse && response.ClusterID == 0)
+		hasLog := slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID && !remote.IsLoading })
+		if !member.IsLearner && !isEmpty && !hasLog {
+			names = append(names, fmt.Sprintf("%s (%s)", member.Name, address))
+		}
+	}
+	return names
+}
+
+func findMemberAt(membership raft.Membership, peerAddress string) (raft.Member, bool) {
+	for _, member := range membership {
+		if netaddr.StripScheme(member.PeerAddress) == peerAddress {
+			return member, true
+		}
+	}
+	return raft.Member{}, false
+}

@@ -1,0 +1,210 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/transport/netaddr"
+)
+
+const (
+	// preamble ends with the protocol version.
+	preamble      = "QUORATE-PEER\x01"
+	maxHelloBytes = 1 << 20
+)
+
+type purpose string
+
+const (
+	purposeFrames    purpose = "frames"
+	purposeSnapshot  purpose = "snapshot"
+	purposeDiscovery purpose = "discovery"
+	// purposeConfirmation is a discovery whose response follows a read barrier.
+	purposeConfirmation purpose = "confirmation"
+)
+
+func (p purpose) isQuery() bool { return p == purposeDiscovery || p == purposeConfirmation }
+
+// hello describes its sender.
+type hello struct {
+	// Identity has a zero ClusterID while the sender has none. Its Membership is committed.
+	Identity
+	// AppliedIndex tells which of two peers has the newer Membership.
+	AppliedIndex uint64 `json:"appliedIndex"`
+	// Log is absent until the sender has read it. The receiver then assumes an empty log with Membership.
+	Log raft.LogSummary `json:"log,omitzero"`
+	// IsLoading means that the sender has restarted and not yet read its log, so Membership is the one with which it joined.
+	IsLoading bool `json:"isLoading,omitempty"`
+	// Seeds, ClientAddress and HasData are the sender's Options.
+	Seeds         raft.Membership `json:"seeds"`
+	ClientAddress string          `json:"clientAddress"`
+	HasData       bool            `json:"hasData,omitempty"`
+
+	// Purpose and Target are set by the side that dials.
+	Purpose purpose       `json:"purpose,omitempty"`
+	Target  raft.MemberID `json:"target,omitempty"`
+
+	// The remaining fields are set by the side that accepts. IsConfirmed means that a read barrier preceded Membership.
+	IsConfirmed       bool   `json:"isConfirmed,omitempty"`
+	Refusal           string `json:"refusal,omitempty"`
+	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
+}
+
+func writeHello(stream io.Writer, message hello) error {
+	payload, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = stream.Write(appendFrame([]byte(preamble), kindHello, payload))
+	return err
+}
+
+func readHello(stream io.Reader) (hello, error) {
+	var message hello
+	actual := make([]byte, len(preamble))
+	if _, err := io.ReadFull(stream, actual); err != nil {
+		return message, fmt.Errorf("read preamble: %w", err)
+	}
+	if string(actual) != preamble {
+		return message, fmt.Errorf("preamble is %q, expected %q: not a peer port, another protocol version, or TLS on one side only", actual, preamble)
+	}
+	payload, err := readFrameOfKind(stream, kindHello, maxHelloBytes)
+	if err != nil {
+		return message, fmt.Errorf("read hello: %w", err)
+	}
+	err = json.Unmarshal(payload, &message)
+	if message.Log.Membership == nil {
+		message.Log.Membership = message.Membership
+	}
+	return message, err
+}
+
+func (t *Transport) buildHello() hello {
+	t.mutex.Lock()
+	identity, handler := t.identity, t.handler
+	t.mutex.Unlock()
+	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
+	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
+	if handler != nil {
+		message.Membership, message.AppliedIndex = handler.GetMembership()
+		message.Log = handler.SummarizeLog()
+	}
+	return message
+}
+
+// passReadBarrier reports whether the handler's membership now holds every change that committed before the call.
+func (t *Transport) passReadBarrier() bool {
+	t.mutex.Lock()
+	handler := t.handler
+	t.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.Timeout)
+	defer cancel()
+	return handler != nil && handler.WaitForReadBarrier(ctx) == nil
+}
+
+// limitHandshake closes c unless the returned timer is stopped in time.
+func (t *Transport) limitHandshake(c *connection) *time.Timer {
+	timeout := 2 * t.options.Timeout
+	return time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("handshake exceeded %v", timeout)) })
+}
+
+// dialPeer connects to address and exchanges hellos. Unless purpose is a query,
+// the peer must be the member target of this replica's cluster.
+func (t *Transport) dialPeer(address string, purpose purpose, target raft.MemberID) (*connection, error) {
+	address = netaddr.StripScheme(address)
+	// A new attempt sends a SYN sooner than the kernel would repeat a lost one.
+	dialer := net.Dialer{Timeout: t.options.Timeout / 2}
+	conn, err := dialer.DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := newConnection(t.ctx, conn)
+	defer t.limitHandshake(c).Stop()
+	if t.options.BuildClientTLS != nil {
+		host, _, _ := net.SplitHostPort(address)
+		c.stream = tls.Client(c.socket, t.options.BuildClientTLS(host))
+	}
+	local := t.buildHello()
+	local.Purpose, local.Target = purpose, target
+	if err = writeHello(c.stream, local); err == nil {
+		c.remote, err = readHello(c.stream)
+	}
+	if err == nil && !purpose.isQuery() {
+		err = t.checkResponse(local, c.remote)
+	}
+	if err != nil {
+		c.cancel(err)
+		return nil, context.Cause(c.ctx)
+	}
+	return c, nil
+}
+
+func (t *Transport) checkResponse(local, remote hello) error {
+	switch {
+	case remote.ClusterID == local.ClusterID && remote.IsReceiverRemoved:
+		t.handler.ReportRemoved()
+		return errors.New("this member was removed")
+	case remote.Refusal != "":
+		return fmt.Errorf("refused by the peer: %s", remote.Refusal)
+	}
+	return nil
+}
+
+// acceptPeer exchanges hellos on an incoming connection.
+func (t *Transport) acceptPeer(c *connection) (err error) {
+	defer t.limitHandshake(c).Stop()
+	if t.options.ServerTLS != nil {
+		c.stream = tls.Server(c.socket, t.options.ServerTLS)
+	}
+	if c.remote, err = readHello(c.stream); err != nil {
+		return err
+	}
+	isConfirmed := c.remote.Purpose == purposeConfirmation && t.passReadBarrier()
+	local := t.buildHello()
+	local.IsConfirmed = isConfirmed
+	var refusal error
+	if !c.remote.Purpose.isQuery() {
+		refusal = t.checkRequest(c.remote)
+	}
+	if refusal != nil {
+		local.Refusal, local.IsReceiverRemoved = refusal.Error(), errors.Is(refusal, errMemberRemoved)
+	}
+	return errors.Join(refusal, writeHello(c.stream, local))
+}
+
+var (
+	errNotStarted    = errors.New("replica is starting")
+	errMemberRemoved = errors.New("member was removed from the cluster")
+)
+
+// checkRequest decides whether remote may send frames or a snapshot. A member that
+// the local membership lacks is accepted, because that membership may be stale.
+func (t *Transport) checkRequest(remote hello) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.identity.ClusterID == 0:
+		t.recordCaller(remote)
+		return errNotStarted
+	case remote.ClusterID != t.identity.ClusterID:
+		return fmt.Errorf("cluster ID of %q is %x, expected %x", remote.Name, remote.ClusterID, t.identity.ClusterID)
+	case t.removedIDs[remote.MemberID]:
+		return errMemberRemoved
+	case remote.Target != t.identity.MemberID:
+		return fmt.Errorf("%q dialed member %x, but reached member %x", remote.Name, remote.Target, t.identity.MemberID)
+	case remote.MemberID == 0 || remote.MemberID == t.identity.MemberID:
+		return fmt.Errorf("%q has the invalid member ID %x", remote.Name, remote.MemberID)
+	case remote.Purpose != purposeFrames && remote.Purpose != purposeSnapshot:
+		return fmt.Errorf("unknown connection purpose %q", remote.Purpose)
+	case t.handler == nil:
+		return errNotStarted
+	}
+	return nil
+}

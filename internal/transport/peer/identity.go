@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"unicode"
+
+	"quorate/internal/raft"
+	"quorate/internal/transport/netaddr"
+)
+
+// Identity names a replica and its cluster. It is part of the disk and peer formats.
+type Identity struct {
+	ClusterID uint64        `json:"clusterID"`
+	MemberID  raft.MemberID `json:"memberID"`
+	Name      string        `json:"name"`
+	// Membership is a committed membership. The replica uses it until its log holds one.
+	Membership raft.Membership `json:"membership"`
+}
+
+// ParseSeeds parses NAME=HOST:PORT entries into members without IDs, sorted by name.
+// An element of lists may hold several entries, separated by commas or spaces.
+func ParseSeeds(lists []string) (raft.Membership, error) {
+	var seeds raft.Membership
+	for _, entry := range netaddr.SplitList(strings.Join(lists, ",")) {
+		name, address, _ := strings.Cut(entry, "=")
+		address = netaddr.StripScheme(address)
+		if err := netaddr.ValidateAddress(address); ValidateName(name) != nil || err != nil {
+			return nil, fmt.Errorf("entry is %q, expected NAME=HOST:PORT", entry)
+		}
+		if slices.ContainsFunc(seeds, func(seed raft.Member) bool { return seed.Name == name || seed.PeerAddress == address }) {
+			return nil, fmt.Errorf("entry %q repeats a name or an address", entry)
+		}
+		seeds = append(seeds, raft.Member{Name: name, PeerAddress: address})
+	}
+	slices.SortFunc(seeds, func(a, b raft.Member) int { return strings.Compare(a.Name, b.Name) })
+	return seeds, nil
+}
+
+// ValidateName checks that a member's name can be part of a list of seeds.
+func ValidateName(name string) error {
+	if name == "" || strings.ContainsFunc(name, func(r rune) bool { return strings.ContainsRune(",= ", r) || !unicode.IsPrint(r) }) {
+		return fmt.Errorf("member name is %q, expected printable characters other than spaces, commas and equals signs", name)
+	}
+	return nil
+}
+
+// FormatSeeds is the inverse of ParseSeeds, with commas between the entries.
+func FormatSeeds(members raft.Membership) string {
+	entries := make([]string, len(members))
+	for index, member := range members {
+		entries[index] = member.Name + "=" + netaddr.StripScheme(member.PeerAddress)
+	}
+	return strings.Join(entries, ",")
+}
+
+// NewIdentity draws the IDs of a new cluster, and returns the identity of the seed called name.
+// They are random, so that a cluster that is recreated with the same flags accepts no disk of the former one.
+func NewIdentity(seeds raft.Membership, name string) Identity {
+	identity := Identity{ClusterID: max(rand.Uint64(), 1), Name: name, Membership: slices.Clone(seeds)}
+	for index := range identity.Membership {
+		member := &identity.Membership[index]
+		member.ID = NewMemberID()
+		if member.Name == name {
+			identity.MemberID = member.ID
+		}
+	}
+	return identity
+}
+
+// NewMemberID returns a random ID that is not zero.
+func NewMemberID() raft.MemberID { return raft.MemberID(max(rand.Uint64(), 1)) }

@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/raft"
+)
+
+const readBufferBytes = 256 << 10
+
+// receiver is the reading half of a connection that carries frames.
+type receiver struct {
+	from       raft.MemberID
+	connection *connection
+	reader     frameReader
+}
+
+// receiverSet lets one goroutine read all peers, so that a frame reaches the consensus core without a hand-off.
+type receiverSet struct {
+	epoll  eventloop.Epoll
+	events [2 * raft.MaxMembers]unix.EpollEvent
+	// mutex is held while frames are delivered.
+	mutex     sync.Mutex
+	byToken   map[int32]*receiver
+	lastToken int32
+}
+
+// Poll waits up to timeout for input, and delivers the complete frames. Calls must not overlap.
+func (t *Transport) Poll(timeout time.Duration) {
+	set := &t.receivers
+	events := set.epoll.Wait(set.events[:], timeout)
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, event := range events {
+		if r := set.byToken[event.Fd]; r != nil {
+			t.deliverFrames(r)
+		}
+	}
+}
+
+// Interrupt makes the current or next Poll return.
+func (t *Transport) Interrupt() { t.receivers.epoll.Interrupt() }
+
+// receiveUntilClosed offers c to Poll until it is closed.
+func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
+	set := &t.receivers
+	r := &receiver{from: from, connection: c, reader: frameReader{source: bufio.NewReaderSize(c.stream, readBufferBytes)}}
+	set.mutex.Lock()
+	set.lastToken++
+	token := set.lastToken
+	set.byToken[token] = r
+	// Closing the descriptor removes it from epoll.
+	if err := c.socket.addToEpoll(set.epoll, token); err != nil {
+		c.cancel(err)
+	}
+	// TLS may have buffered frames during the handshake.
+	t.deliverFrames(r)
+	set.mutex.Unlock()
+
+	<-c.ctx.Done()
+	set.mutex.Lock()
+	delete(set.byToken, token)
+	set.mutex.Unlock()
+}
+
+func (t *Transport) deliverFrames(r *receiver) {
+	c := r.connection
+	for c.socket.allowReads(); c.ctx.Err() == nil; {
+		switch kind, payload, err := r.reader.readFrame(maxFrameBytes); {
+		case errors.Is(err, eventloop.ErrWouldBlock):
+			return
+		case err != nil:
+			c.cancel(err)
+		case kind == kindData:
+			t.handler.ReceiveFrame(r.from, payload)
+		case kind == kindRemoved:
+			t.handler.ReportRemoved()
+		case kind != kindPing:
+			c.cancel(fmt.Errorf("unexpected frame kind %d", kind))
+		}
+	}
+}

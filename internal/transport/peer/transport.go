@@ -1,0 +1,258 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/raft"
+	"quorate/internal/storage/snapshot"
+)
+
+// ticksPerTimeout is the number of liveness checks per Options.Timeout.
+const ticksPerTimeout = 10
+
+// Handler is the replica as the transport sees it. Its methods are called concurrently.
+type Handler interface {
+	// ReceiveFrame may keep frame only if it has at least raft.MinSharedDataBytes.
+	ReceiveFrame(from raft.MemberID, frame []byte)
+	ReceiveSnapshot(from raft.MemberID, header []byte, s *snapshot.Snapshot)
+	// ReportPeerDown means that the connection closed and the peer's host refused a new one.
+	ReportPeerDown(id raft.MemberID)
+	// ReportPeerConnected means that Send uses another connection, so earlier frames may be lost.
+	ReportPeerConnected(id raft.MemberID)
+	// ReportRemoved means that a peer has confirmed this member's removal.
+	ReportRemoved()
+	// GetMembership returns the committed membership, and the applied index.
+	GetMembership() (raft.Membership, uint64)
+	SummarizeLog() raft.LogSummary
+	// WaitForReadBarrier returns once everything that committed before the call is applied.
+	WaitForReadBarrier(ctx context.Context) error
+}
+
+// Options configures a Transport.
+type Options struct {
+	// Identity is the zero value if the data directory has none.
+	Identity Identity
+	// HasData means that the data directory holds a log or a snapshot. No new cluster may take it over.
+	HasData bool
+	// Name, PeerAddress and ClientAddress describe this replica.
+	Name          string
+	PeerAddress   string
+	ClientAddress string
+	// Seeds holds the names and peer addresses that discovery starts from, this replica's included.
+	Seeds raft.Membership
+	// Timeout is the silence after which a connection is closed.
+	Timeout time.Duration
+	// ServerTLS and BuildClientTLS are nil for plaintext.
+	ServerTLS      *tls.Config
+	BuildClientTLS func(serverName string) *tls.Config
+	Logger         *slog.Logger
+}
+
+// Transport connects one replica to its peers. It implements replica.Transport.
+type Transport struct {
+	options  Options
+	listener net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// goroutines holds every goroutine that may call the handler.
+	goroutines sync.WaitGroup
+	refusalLog rate.Sometimes
+	receivers  receiverSet
+
+	// links is replaced under mutex and never modified, so that Send takes no shared lock.
+	links atomic.Pointer[map[raft.MemberID]*link]
+
+	mutex    sync.Mutex
+	identity Identity
+	// handler is set once, before any link exists.
+	handler    Handler
+	membership raft.Membership
+	removedIDs map[raft.MemberID]bool
+	// callers holds the hellos of members that dialed in during discovery.
+	callers          map[raft.MemberID]hello
+	incomingSnapshot *connection
+}
+
+// NewTransport takes ownership of listener. Until Start, it only answers discovery.
+func NewTransport(listener net.Listener, options Options) (*Transport, error) {
+	epoll, err := eventloop.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		receivers:  receiverSet{epoll: epoll, byToken: map[int32]*receiver{}},
+		options:    options,
+		listener:   listener,
+		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
+		identity:   options.Identity,
+		removedIDs: map[raft.MemberID]bool{},
+		callers:    map[raft.MemberID]hello{},
+	}
+	t.links.Store(&map[raft.MemberID]*link{})
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	// Poll and Interrupt may overlap Close.
+	runtime.AddCleanup(t, eventloop.Epoll.Close, epoll)
+	t.goroutines.Go(t.acceptConnections)
+	return t, nil
+}
+
+// Start connects to the members, whose frames Poll delivers to handler. The transport must have an identity.
+func (t *Transport) Start(handler Handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.handler = handler
+	if t.membership == nil {
+		t.membership = t.identity.Membership
+	}
+	t.updateLinks()
+	t.goroutines.Go(t.checkConnections)
+}
+
+// Close closes the listener first, so that a peer's redial is refused, and then every connection.
+func (t *Transport) Close() {
+	t.listener.Close()
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.goroutines.Wait()
+}
+
+// Send writes or copies frame, and never blocks. Without a connection it drops frame.
+func (t *Transport) Send(to raft.MemberID, frame []byte) {
+	if c := t.findActiveConnection(to); c != nil {
+		c.sendFrame(kindData, frame)
+	}
+}
+
+// findActiveConnection returns nil if there is no live connection to the member.
+func (t *Transport) findActiveConnection(id raft.MemberID) *connection {
+	if l := (*t.links.Load())[id]; l != nil {
+		return l.active.Load()
+	}
+	return nil
+}
+
+// IsConnected reports whether a live connection to the member exists.
+func (t *Transport) IsConnected(id raft.MemberID) bool {
+	return t.findActiveConnection(id) != nil
+}
+
+// SetMembership sets the members to dial. It never blocks.
+func (t *Transport) SetMembership(membership raft.Membership) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.membership = membership
+	t.updateLinks()
+}
+
+// updateLinks requires mutex.
+func (t *Transport) updateLinks() {
+	if t.handler == nil {
+		return
+	}
+	for _, member := range t.membership {
+		if member.ID != t.identity.MemberID {
+			t.ensureLink(member.ID)
+		}
+	}
+}
+
+// ensureLink requires mutex.
+func (t *Transport) ensureLink(id raft.MemberID) *link {
+	if l := (*t.links.Load())[id]; l != nil {
+		return l
+	}
+	l := newLink(t, id)
+	links := maps.Clone(*t.links.Load())
+	links[id] = l
+	t.links.Store(&links)
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(l.maintainConnection)
+	}
+	return l
+}
+
+// findMember looks id up in the membership that the replica set last.
+func (t *Transport) findMember(id raft.MemberID) (raft.Member, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.membership.FindMember(id)
+}
+
+// retireLink refuses the member from now on. Member IDs are never reused.
+func (t *Transport) retireLink(id raft.MemberID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removedIDs[id] = true
+	links := maps.Clone(*t.links.Load())
+	delete(links, id)
+	t.links.Store(&links)
+}
+
+func (t *Transport) acceptConnections() {
+	for {
+		conn, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			// Usually the file descriptor limit, which is temporary.
+			t.refusalLog.Do(func() { t.options.Logger.Warn("cannot accept a peer connection", "error", err) })
+			time.Sleep(maxRedialDelay)
+			continue
+		}
+		t.goroutines.Go(func() { t.serveIncoming(conn) })
+	}
+}
+
+func (t *Transport) serveIncoming(conn net.Conn) {
+	c := newConnection(t.ctx, conn)
+	defer c.cancel(nil)
+	if err := t.acceptPeer(c); err != nil {
+		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {
+			t.refusalLog.Do(func() {
+				t.options.Logger.Warn("refused a peer connection", "remoteAddress", conn.RemoteAddr().String(), "error", err)
+			})
+		}
+		return
+	}
+	switch c.remote.Purpose {
+	case purposeFrames:
+		t.mutex.Lock()
+		l := t.ensureLink(c.remote.MemberID)
+		t.mutex.Unlock()
+		l.serveConnection(c, directionIncoming)
+	case purposeSnapshot:
+		t.receiveSnapshot(c)
+	case purposeDiscovery, purposeConfirmation:
+	}
+}
+
+func (t *Transport) checkConnections() {
+	ticker := time.NewTicker(t.options.Timeout / ticksPerTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, l := range *t.links.Load() {
+			for _, c := range l.listConnections() {
+				c.checkLiveness()
+			}
+		}
+	}
+}

@@ -1,0 +1,249 @@
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/platform/clock"
+)
+
+// maxUnsentRequestBytes bounds the unary requests that wait for flow control on one connection.
+const maxUnsentRequestBytes = 256 << 20
+
+// ClientOptions configures Dial. A zero field selects its default.
+type ClientOptions struct {
+	// TLSConfig enables TLS. ServerName defaults to the host of the address.
+	TLSConfig *tls.Config
+	// LocalAddress is the source address of the connection.
+	LocalAddress net.Addr
+	// Poller runs the connection's callbacks. The default is a shared one.
+	Poller *Poller
+	// MaxMessageBytes limits a response message. The default is 2 GiB.
+	MaxMessageBytes int
+	// StreamWindowBytes is each stream's flow-control window. The default is 4 MiB.
+	StreamWindowBytes int
+	// KeepaliveInterval is the time without input after which a PING is sent.
+	// The default is never, because grpc-go servers disconnect clients that ping often.
+	KeepaliveInterval time.Duration
+	// KeepaliveTimeout is the further time after which the connection is closed. The default is 20 s.
+	KeepaliveTimeout time.Duration
+	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
+	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
+	HasReadPriority bool
+}
+
+// ClientConn is one connection to a gRPC server. It does not reconnect.
+// Its methods are safe for concurrent use, and never run a callback: the connection's poller does.
+type ClientConn struct {
+	connection clientConnection
+}
+
+// Dial connects to "host:port" or "unix:path". ctx bounds only the connect and the TLS handshake.
+func Dial(ctx context.Context, address string, options ClientOptions) (*ClientConn, error) {
+	network, target, authority := "tcp", address, address
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		network, target, authority = "unix", strings.TrimPrefix(path, "//"), "localhost"
+	}
+	dialer := net.Dialer{LocalAddr: options.LocalAddress}
+	socket, err := dialer.DialContext(ctx, network, target)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := newClientConn(ctx, socket, authority, options)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+func newClientConn(ctx context.Context, socket net.Conn, authority string, options ClientOptions) (_ *ClientConn, err error) {
+	handshaken, scheme := &handshakenSocket{socket: socket}, "http"
+	if options.TLSConfig != nil {
+		config := options.TLSConfig.Clone()
+		config.NextProtos, config.DynamicRecordSizingDisabled, scheme = []string{http2.NextProtoTLS}, true, "https"
+		host, _, _ := net.SplitHostPort(authority)
+		config.ServerName = cmp.Or(config.ServerName, host, authority)
+		if handshaken, err = performTLSHandshake(ctx, socket, config, tls.Client); err != nil {
+			return nil, err
+		}
+	}
+	limits := &connectionLimits{
+		maxMessageBytes: cmp.Or(options.MaxMessageBytes, math.MaxInt32),
+		// A smaller window could be exceeded by a server that has not yet seen the SETTINGS frame.
+		streamWindowBytes:         min(max(cmp.Or(options.StreamWindowBytes, 4<<20), defaultWindowBytes), maxWindowBytes),
+		maxControlFramesPerSecond: math.MaxInt,
+		keepaliveInterval:         cmp.Or(options.KeepaliveInterval, maxTimeout),
+		keepaliveTimeout:          cmp.Or(options.KeepaliveTimeout, 20*time.Second),
+		hasReadPriority:           options.HasReadPriority,
+	}
+	conn := &ClientConn{}
+	c := &conn.connection
+	if err := c.initializeConnection(handshaken, c, limits, options.Poller); err != nil {
+		return nil, err
+	}
+	c.done = make(chan struct{})
+	c.requestEncoder.initializeEncoder(scheme, authority)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.appendBytes([]byte(http2.ClientPreface))
+	c.appendPrefaceLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
+	c.writeOutputLocked()
+	c.notifyPollerLocked()
+	return conn, nil
+}
+
+// Call starts a unary call. It copies request.
+func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler ResponseHandler) {
+	s := c.connection.newStream()
+	s.responseHandler, s.isUnary = handler, true
+	staged := stageLargeMessage(request)
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.connection.openStreamLocked(batch, s, method) {
+		s.appendMessageLocked(staged, request)
+		c.connection.closeSendLocked(batch, s)
+	}
+}
+
+// OpenStream starts a streaming call. It also suits a unary call that may have to be canceled.
+// If the call cannot be started, receiver.HandleClose reports why.
+func (c *ClientConn) OpenStream(batch *Batch, method *Method, receiver Receiver) ClientStream {
+	s := c.connection.newStream()
+	s.receiver = receiver
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.connection.openStreamLocked(batch, s, method)
+	return s
+}
+
+// CallAndWait makes a unary call and returns a copy of its response. It cancels the
+// call when ctx ends. A callback must not use it.
+func (c *ClientConn) CallAndWait(ctx context.Context, method *Method, request []byte) ([]byte, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && method.timeoutValue == "" {
+		method = method.WithTimeout(time.Until(deadline)) //nolint:forbidigo // The deadline has a monotonic reading.
+	}
+	receiver := &waitingReceiver{done: make(chan struct{})}
+	var batch Batch
+	s := c.OpenStream(&batch, method, receiver)
+	s.Send(&batch, request)
+	s.CloseSend(&batch)
+	batch.Flush()
+	select {
+	case <-receiver.done:
+		return receiver.response, receiver.err
+	case <-ctx.Done():
+		s.Cancel(&batch)
+		batch.Flush()
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+type waitingReceiver struct {
+	done         chan struct{}
+	messageCount int
+	response     []byte
+	err          error
+}
+
+func (r *waitingReceiver) HandleMessage(_ *Batch, message []byte) {
+	r.response = bytes.Clone(message)
+	r.messageCount++
+}
+
+func (r *waitingReceiver) HandleHalfClose(*Batch) {}
+
+func (r *waitingReceiver) HandleWritable(*Batch) {}
+
+func (r *waitingReceiver) HandleClose(_ *Batch, err error) {
+	if err == nil && r.messageCount == 0 {
+		err = errMissingResponse
+	} else if err == nil && r.messageCount > 1 {
+		err = errExtraResponse
+	}
+	if r.err = err; err != nil {
+		r.response = nil
+	}
+	close(r.done)
+}
+
+// Close ends all calls with Unavailable. It does not wait for their callbacks.
+func (c *ClientConn) Close() {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	c.connection.requestCloseLocked(errClosedLocally)
+	c.connection.stopAcceptingCallsLocked()
+}
+
+// Done is closed when the connection accepts no more calls: it has closed, received GOAWAY
+// or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
+func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
+
+// GetSocketCounters returns the TCP payload bytes that were received or acknowledged so far, and the
+// received bytes that the poller has not read. A counter that the socket cannot report is 0.
+func (c *ClientConn) GetSocketCounters() (transferredBytes, unreadBytes int) {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.connection.isClosed {
+		return 0, 0
+	}
+	if info, err := unix.GetsockoptTCPInfo(c.connection.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		transferredBytes = int(info.Bytes_received + info.Bytes_acked)
+	}
+	unreadCount, _ := unix.IoctlGetUint32(c.connection.descriptor, unix.SIOCINQ)
+	return transferredBytes, int(unreadCount)
+}
+
+// CloseSend implements ClientStream.
+func (s *stream) CloseSend(batch *Batch) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if !s.isSendClosed {
+		s.connection.closeSendLocked(batch, s)
+	}
+}
+
+// Cancel implements ClientStream.
+func (s *stream) Cancel(batch *Batch) { s.abortStream(batch, errCanceled) }
+
+// openStreamLocked sends the request headers, or schedules the failure of s and returns false.
+func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Method) bool {
+	var err error
+	if c.isDraining || c.closeError != nil {
+		err = ErrNotProcessed
+	} else if c.streams.count >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.getLength() >= maxUnsentRequestBytes {
+		err = ErrTooManyCalls
+	}
+	if err != nil {
+		s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
+		c.scheduleCloseLocked(s, err)
+		return false
+	}
+	c.lastStreamID = (c.lastStreamID + 1) | 1
+	if c.lastStreamID == maxStreamID {
+		c.stopAcceptingCallsLocked()
+	}
+	s.id, s.hasSentHeaders = c.lastStreamID, true
+	if method.timeoutValue != "" {
+		s.deadline = clock.ReadMonotonic() + method.timeout
+	}
+	c.addStreamLocked(s)
+	if c.isHeaderTableReduced {
+		c.isHeaderTableReduced = false
+		c.requestEncoder.limitTableSize(c.peerHeaderTableBytes)
+	}
+	c.appendHeadersLocked(s.id, c.requestEncoder.encodeHeaders(method), 0)
+	c.scheduleFlushLocked(batch)
+	return true
+}

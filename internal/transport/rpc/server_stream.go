@@ -1,0 +1,116 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"net"
+	"time"
+
+	"quorate/internal/platform/clock"
+)
+
+// maxUndroppableResponseBytes is the size up to which a response is queued even past
+// MaxQueuedResponseBytes: an error would be no smaller, and the stream limit bounds their number.
+const maxUndroppableResponseBytes = 512
+
+// serverResponseLimitFactor times MaxQueuedResponseBytes limits all connections together.
+// Past that, a connection that has read its earlier responses still receives small ones.
+const serverResponseLimitFactor = 2
+
+// Reply implements Call.
+func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil, message) }
+
+// ReplyVectored implements Call.
+func (s *stream) ReplyVectored(batch *Batch, parts [][]byte) { s.completeCall(batch, nil, parts...) }
+
+// Fail implements Call.
+func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, err) }
+
+// IsAbandoned implements Call.
+func (s *stream) IsAbandoned() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.isRemoved
+}
+
+func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
+	c := s.connection
+	if c == nil || !s.isDispatched {
+		panic("rpc: a unary call was completed twice")
+	}
+	isServerFull := c.server.queuedResponseBytes.Load() >= serverResponseLimitFactor*int64(c.server.maxQueuedResponseBytes)
+	_, responseBytes := encodeMessagePrefix(parts)
+	if isServerFull && responseBytes > maxDirectOutputBytes {
+		parts, err = nil, errResponseDropped
+	}
+	staged := stageLargeMessage(parts...)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !s.markCompletedLocked() {
+		return
+	}
+	isConnectionFull := c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes || (isServerFull && c.pendingUnaryBytes > 0)
+	if isConnectionFull && responseBytes > maxUndroppableResponseBytes {
+		err = errResponseDropped
+	}
+	if err == nil && s.canWriteVectoredLocked(responseBytes) {
+		s.writeVectoredResponseLocked(batch, parts)
+		return
+	}
+	if err == nil {
+		s.appendMessageLocked(staged, parts...)
+	}
+	c.finishStreamLocked(batch, s, err)
+}
+
+// markCompletedLocked returns false, and recycles s, if the call has ended without its response.
+func (s *stream) markCompletedLocked() (isOpen bool) {
+	if s.isCompleted {
+		panic("rpc: a unary call was completed twice")
+	}
+	s.isCompleted = true
+	if !s.isRemoved {
+		return true
+	}
+	s.connection.abandonedCallCount--
+	s.recycleStream()
+	return false
+}
+
+// Finish implements ServerStream.
+func (s *stream) Finish(batch *Batch, err error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !s.isSendClosed {
+		c.finishStreamLocked(batch, s, err)
+	}
+}
+
+// GetMetadata implements CallInfo.
+func (s *stream) GetMetadata(key string) string {
+	for _, field := range s.metadata {
+		if field.name == key {
+			return field.value
+		}
+	}
+	return ""
+}
+
+// VisitMetadata implements CallInfo.
+func (s *stream) VisitMetadata(visit func(key, value string)) {
+	for _, field := range s.metadata {
+		visit(field.name, field.value)
+	}
+}
+
+// GetTLSState implements CallInfo.
+func (s *stream) GetTLSState() *tls.ConnectionState { return s.connection.tlsState }
+
+// GetConnectionID implements CallInfo.
+func (s *stream) GetConnectionID() uint64 { return s.connection.id }
+
+func (s *stream) getRemoteAddress() net.Addr { return s.connection.remoteAddress }
+
+func (s *stream) getRemainingTime() (time.Duration, bool) {
+	return s.deadline - clock.ReadMonotonic(), s.deadline != noDeadline
+}

@@ -1,0 +1,120 @@
+package rpc
+
+import (
+	"math"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/eventloop"
+)
+
+// minVectoredBytes is the size from which a response saves more by avoiding
+// the copy into output than by sharing a system call with other responses.
+const minVectoredBytes = 48 << 10
+
+// vectoredWrite lists the buffers of one system call. Several shorter calls would delay the loops
+// on the same core less, but make TCP BBR stall the connection (journal/single-operations.md).
+type vectoredWrite struct {
+	buffers [][]byte
+	prefix  [messageHeaderBytes]byte
+	// frameHeaders suffices for a message of maxDirectOutputBytes.
+	frameHeaders [maxDirectOutputBytes/defaultMaxFrameBytes + 1][frameHeaderBytes]byte
+}
+
+var vectoredWritePool = sync.Pool{New: func() any { return new(vectoredWrite) }}
+
+// canWriteVectoredLocked reports whether a response of bodyBytes may go to the socket at once and as a whole.
+// A connection with a backlog shares its socket round-robin.
+func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
+	c := s.connection
+	return bodyBytes >= minVectoredBytes && bodyBytes <= maxDirectOutputBytes &&
+		messageHeaderBytes+bodyBytes <= min(s.sendWindowBytes, c.sendWindowBytes) &&
+		!c.isWriting && !c.isWriteBlocked && c.unsentBytes == 0 && c.lingerDeadline == 0 &&
+		len(c.blockedStreamIDs) == 0 && c.output.getLength() < writableOutputBytes
+}
+
+// writeVectoredResponseLocked writes the queued output, the message and the trailers with one system call,
+// and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
+func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
+	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
+	s.sendHeadersLocked()
+	precedingOutput := c.output.takeBytes()
+	write.addBuffer(precedingOutput.getBytes())
+	messageBytes := write.addMessage(s.id, parts, c.peerMaxFrameBytes)
+	c.sendWindowBytes -= messageBytes
+	c.bytesSinceProbeAck += messageBytes
+	if batch.poller != nil {
+		batch.poller.vectoredFrameCount += messageBytes / defaultMaxFrameBytes
+	}
+	c.finishStreamLocked(batch, s, nil)
+	c.piggybackProbeAckLocked()
+	trailingOutput := c.output.takeBytes()
+	write.addBuffer(trailingOutput.getBytes())
+	c.isWriting, c.unsentBytes = true, messageBytes
+	c.mutex.Unlock()
+
+	err := write.writeBuffers(c)
+	vectoredWritePool.Put(write)
+	precedingOutput.clearBytes()
+	trailingOutput.clearBytes()
+
+	c.mutex.Lock()
+	c.unsentBytes = c.unsent.getLength()
+	c.isWriting, c.isWriteBlocked = false, c.unsentBytes > 0
+	if err != nil {
+		c.requestCloseLocked(err)
+	}
+	// Another goroutine may have left its output to this writer. The flush of batch sends it.
+	c.scheduleFlushLocked(batch)
+	c.finishWriteLocked()
+}
+
+func (w *vectoredWrite) addBuffer(buffer []byte) {
+	if len(buffer) > 0 {
+		w.buffers = append(w.buffers, buffer)
+	}
+}
+
+// addMessage adds the DATA frames of a message, and returns their total payload size.
+func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameBytes int) (messageBytes int) {
+	w.prefix, messageBytes = encodeMessagePrefix(parts)
+	messageBytes += messageHeaderBytes
+	part := w.prefix[:]
+	for frameIndex := 0; frameIndex*maxFrameBytes < messageBytes; frameIndex++ {
+		header, missingBytes := w.frameHeaders[frameIndex][:], min(maxFrameBytes, messageBytes-frameIndex*maxFrameBytes)
+		encodeFrameHeader(header, http2.FrameData, 0, streamID, missingBytes)
+		w.addBuffer(header)
+		for missingBytes > 0 {
+			if len(part) == 0 {
+				part, parts = parts[0], parts[1:]
+			}
+			byteCount := min(len(part), missingBytes)
+			w.addBuffer(part[:byteCount])
+			part, missingBytes = part[byteCount:], missingBytes-byteCount
+		}
+	}
+	return messageBytes
+}
+
+// writeBuffers appends to c.unsent whatever the socket does not accept, and then drops the buffers.
+func (w *vectoredWrite) writeBuffers(c *connection) error {
+	defer w.clearBuffers()
+	if c.tlsSession != nil {
+		c.unsent.appendBuffers(w.buffers)
+		_, err := c.writeUnsent(true, math.MaxInt)
+		return err
+	}
+	unsent, errno := eventloop.SendBuffers(c.descriptor, w.buffers)
+	c.unsent.appendBuffers(unsent)
+	if errno != 0 && errno != unix.EAGAIN {
+		return errno
+	}
+	return nil
+}
+
+func (w *vectoredWrite) clearBuffers() {
+	clear(w.buffers)
+	w.buffers = w.buffers[:0]
+}
