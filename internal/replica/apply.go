@@ -2,13 +2,15 @@ package replica
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/platform/cacheline"
-
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 // maxUnpublishedBytes bounds the applied entries whose responses and events wait for the end of a group.
@@ -25,7 +27,15 @@ type applyTask struct {
 	housekeepingTime time.Duration
 }
 
+// applyStage owns the state machine.
 type applyStage struct {
+	*pipeline
+	machine *fsm.Machine
+	log     *wal.Log
+	// subscriberMutex serializes the writers of subscribers.
+	subscriberMutex sync.Mutex
+	subscribers     atomic.Pointer[[]func()]
+
 	position         raft.Position
 	unpublishedBytes int
 	result           fsm.Result
@@ -41,146 +51,153 @@ type applyStage struct {
 	prefetchedCount int
 }
 
-func (r *Replica) enqueueApplyTask(task applyTask) {
-	r.applyTasks.pushTask(task)
-	r.signalStage(StageApply)
+func newApplyStage(p *pipeline, log *wal.Log) *applyStage {
+	a := &applyStage{pipeline: p, machine: fsm.New(), log: log}
+	a.machine.SetIdentity(p.config.ClusterID, uint64(p.config.MemberID))
+	a.subscribers.Store(new([]func()))
+	return a
 }
 
-func (r *Replica) stepApply() error {
-	tasks := r.applyTasks.takeAll()
+func (p *pipeline) enqueueApplyTask(task applyTask) {
+	p.applyTasks.pushTask(task)
+	p.signalStage(StageApply)
+}
+
+func (a *applyStage) stepApply() error {
+	tasks := a.applyTasks.takeAll()
 	defer clear(tasks)
 	for index := range tasks {
-		if err := r.runApplyTask(&tasks[index]); err != nil {
+		if err := a.runApplyTask(&tasks[index]); err != nil {
 			return err
 		}
 	}
 	if len(tasks) > 0 {
-		r.publishApplied()
-		r.startSnapshotIfDue()
+		a.publishApplied()
+		a.startSnapshotIfDue()
 	}
-	maintain := r.machine.Maintain
-	if r.isPaced.Load() {
+	maintain := a.machine.Maintain
+	if a.isPaced() {
 		// The next step follows within pacedInterval, or with the next housekeeping if the load ends.
-		maintain = r.machine.MaintainIncrementally
+		maintain = a.machine.MaintainIncrementally
 	}
 	if maintain() {
-		r.signalStage(StageApply)
+		a.signalStage(StageApply)
 	}
 	return nil
 }
 
-func (r *Replica) runApplyTask(task *applyTask) error {
+func (a *applyStage) runApplyTask(task *applyTask) error {
 	switch {
 	case task.snapshot != nil:
-		completeAll(r.proposals.abandonThrough(task.snapshot.Position.Term), &fsm.Result{Err: ErrOutcomeUnknown})
-		return r.restoreMachine(task.snapshot)
+		completeAll(a.proposals.abandonThrough(task.snapshot.Position.Term), &fsm.Result{Err: ErrOutcomeUnknown})
+		return a.restoreMachine(task.snapshot)
 	case task.useCapture != nil:
-		task.useCapture(r.captureState())
+		task.useCapture(a.captureState())
 	case task.entries == nil:
-		completeAll(r.proposals.takeTimedOut(task.housekeepingTime), &fsm.Result{Err: ErrTimeout})
-		r.proposeCompaction()
+		completeAll(a.proposals.takeTimedOut(task.housekeepingTime), &fsm.Result{Err: ErrTimeout})
+		a.proposeCompaction()
 	}
 	for index := range task.entries {
-		r.apply.laterEntries = task.entries[index+1:]
-		if err := r.applyEntry(&task.entries[index]); err != nil {
+		a.laterEntries = task.entries[index+1:]
+		if err := a.applyEntry(&task.entries[index]); err != nil {
 			return err
 		}
-		if r.apply.unpublishedBytes >= maxUnpublishedBytes {
-			r.publishApplied()
+		if a.unpublishedBytes >= maxUnpublishedBytes {
+			a.publishApplied()
 			// Cleaning must keep pace while apply has a backlog.
-			r.machine.Maintain()
+			a.machine.Maintain()
 		}
 	}
 	if task.entries != nil && cap(task.entries) <= maxSpareEntries {
 		clear(task.entries)
 		select {
-		case r.spareEntries <- task.entries[:0]:
+		case a.spareEntries <- task.entries[:0]:
 		default:
 		}
 	}
 	return nil
 }
 
-func (r *Replica) restoreMachine(s *snapshot.Snapshot) error {
-	if err := r.machine.Restore(s.Image); err != nil {
+func (a *applyStage) restoreMachine(s *snapshot.Snapshot) error {
+	if err := a.machine.Restore(s.Image); err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", s.Position.Index, err)
 	}
 	membership := s.Membership
-	r.appliedMembership.Store(&membership)
-	r.apply.position, r.apply.checkpoints = s.Position, nil
+	a.appliedMembership.Store(&membership)
+	a.position, a.checkpoints = s.Position, nil
 	return nil
 }
 
-func (r *Replica) applyEntry(entry *raft.Entry) error {
-	previous := r.apply.position
+func (a *applyStage) applyEntry(entry *raft.Entry) error {
+	previous := a.position
 	if entry.Index != previous.Index+1 {
 		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, previous.Index+1))
 	}
 	if entry.Term > previous.Term {
-		r.proposals.requeueLost(entry.Term)
-		r.signalStage(StageConsensus)
+		a.proposals.requeueLost(entry.Term)
+		a.signalStage(StageConsensus)
 	}
-	r.apply.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
-	r.apply.unpublishedBytes += len(entry.Data)
-	r.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
+	a.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
+	a.unpublishedBytes += len(entry.Data)
+	a.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 	if entry.LogTime/checkpointInterval != previous.LogTime/checkpointInterval {
-		r.recordCheckpoint()
+		a.recordCheckpoint()
 	}
 	switch entry.Type {
 	case raft.EntryCommands:
-		return r.applyCommands(entry)
+		return a.applyCommands(entry)
 	case raft.EntryTermStart, raft.EntryMembership:
-		return r.applyMembership(entry)
+		return a.applyMembership(entry)
 	case raft.EntryTick:
 	}
 	return nil
 }
 
 // takeOwnBatch returns the batch behind id if this incarnation proposed it.
-func (r *Replica) takeOwnBatch(id raft.ProposalID) *proposalBatch {
-	if id.Incarnation != r.incarnation {
+func (a *applyStage) takeOwnBatch(id raft.ProposalID) *proposalBatch {
+	if id.Incarnation != a.incarnation {
 		return nil
 	}
-	return r.proposals.takeApplied(id)
+	return a.proposals.takeApplied(id)
 }
 
-func (r *Replica) applyCommands(entry *raft.Entry) error {
+func (a *applyStage) applyCommands(entry *raft.Entry) error {
 	id, payload := raft.DecodeProposal(entry)
-	batch := r.takeOwnBatch(id)
+	batch := a.takeOwnBatch(id)
 	if batch != nil {
-		defer r.proposals.releaseBatch(batch)
+		defer a.proposals.releaseBatch(batch)
 	}
 	index := 0
-	defer func() { r.commandCount.Add(int64(index)) }()
+	defer func() { a.commandCount.Add(int64(index)) }()
 	for ; len(payload) > 0; index++ {
-		if r.apply.prefetchedCount == 0 {
-			r.prefetchCommands(payload)
+		if a.prefetchedCount == 0 {
+			a.prefetchCommands(payload)
 		}
-		r.apply.prefetchedCount--
+		a.prefetchedCount--
 		var next command
 		next, payload = cutCommand(payload)
 		switch {
 		case next.isHashReport:
-			if err := r.checkHashReport(next.data); err != nil {
+			if err := a.checkHashReport(next.data); err != nil {
 				if batch != nil {
 					completeAll(batch.waiters[index:], &fsm.Result{Err: ErrStopped})
 				}
 				return err
 			}
 		case batch == nil || batch.waiters[index] == nil:
-			r.machine.Apply(next.data, nil)
+			a.machine.Apply(next.data, nil)
 		default:
-			r.machine.Apply(next.data, &r.apply.result)
-			batch.waiters[index].CompleteProposal(&r.apply.result)
+			a.machine.Apply(next.data, &a.result)
+			batch.waiters[index].CompleteProposal(&a.result)
 		}
 	}
 	return nil
 }
 
 // prefetchCommands prefetches from payload, which is not empty, and from the later entries of the task.
-func (r *Replica) prefetchCommands(payload []byte) {
+func (a *applyStage) prefetchCommands(payload []byte) {
 	commands := make([][]byte, 0, cacheline.GroupLength)
-	for entries := r.apply.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
+	for entries := a.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
 		if len(payload) > 0 {
 			var next command
 			next, payload = cutCommand(payload)
@@ -192,30 +209,37 @@ func (r *Replica) prefetchCommands(payload []byte) {
 		}
 		entries = entries[1:]
 	}
-	if r.apply.prefetchedCount = len(commands); len(commands) > 1 {
-		r.machine.Prefetch(commands)
+	if a.prefetchedCount = len(commands); len(commands) > 1 {
+		a.machine.Prefetch(commands)
 	}
 }
 
 // publishApplied makes the applied entries visible to read barriers, subscribers and the consensus stage.
-func (r *Replica) publishApplied() {
-	r.apply.unpublishedBytes = 0
-	deadline, hasLeases := r.machine.GetExpiryDeadline()
+func (a *applyStage) publishApplied() {
+	a.unpublishedBytes = 0
+	deadline, hasLeases := a.machine.GetExpiryDeadline()
 	if !hasLeases {
 		deadline = noDeadline
 	}
-	r.expiryDeadline.Store(int64(deadline))
-	r.snapshotting.replayTime.Store(int64(r.machine.GetReplayTime()))
-	r.appliedIndex.Store(r.apply.position.Index)
-	r.apply.reads = r.completeAppliedReads(r.apply.reads)
-	r.notifySubscribers()
-	if hasLeases && deadline <= r.apply.position.LogTime && r.isLeader() {
-		r.signalStage(StageConsensus)
+	a.expiryDeadline.Store(int64(deadline))
+	a.periodicSave.replayTime.Store(int64(a.machine.GetReplayTime()))
+	a.appliedIndex.Store(a.position.Index)
+	a.reads = a.completeAppliedReads(a.reads)
+	a.notifySubscribers()
+	if hasLeases && deadline <= a.position.LogTime && a.isLeader() {
+		a.signalStage(StageConsensus)
 	}
 }
 
-func (r *Replica) notifySubscribers() {
-	for _, notify := range *r.subscribers.Load() {
+func (a *applyStage) addSubscriber(notify func()) {
+	a.subscriberMutex.Lock()
+	defer a.subscriberMutex.Unlock()
+	subscribers := append([]func(){notify}, *a.subscribers.Load()...)
+	a.subscribers.Store(&subscribers)
+}
+
+func (a *applyStage) notifySubscribers() {
+	for _, notify := range *a.subscribers.Load() {
 		notify()
 	}
 }
@@ -225,12 +249,12 @@ type compactionWaiter struct{ isPending bool }
 
 func (w *compactionWaiter) CompleteProposal(*fsm.Result) { w.isPending = false }
 
-func (r *Replica) proposeCompaction() {
-	waiter := &r.apply.compaction
-	if waiter.isPending || !r.isLeader() {
+func (a *applyStage) proposeCompaction() {
+	waiter := &a.compaction
+	if waiter.isPending || !a.isLeader() {
 		return
 	}
-	if data := r.machine.BuildCompactionCommand(r.config.HistoryBytes); data != nil {
-		waiter.isPending = r.Propose(data, PriorityHigh, waiter) == nil
+	if data := a.machine.BuildCompactionCommand(a.config.HistoryBytes); data != nil {
+		waiter.isPending = a.enqueueProposal(raft.EntryCommands, command{data: data}, PriorityHigh, waiter) == nil
 	}
 }

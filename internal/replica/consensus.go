@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/raft"
@@ -13,7 +14,12 @@ const noDeadline = -1
 // minBackgroundBytes is the size from which encoding and writing a message costs more than waking another thread.
 const minBackgroundBytes = 128 << 10
 
+// consensusStage owns the Raft node.
 type consensusStage struct {
+	*pipeline
+
+	// mutex guards all other fields.
+	mutex  sync.Mutex
 	node   *raft.Node
 	inputs inputs
 	reads  requestedReads
@@ -33,92 +39,105 @@ type consensusStage struct {
 	committedEntries []raft.Entry
 }
 
-func (r *Replica) advanceConsensus() {
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
-	r.advanceConsensusLocked()
+func (c *consensusStage) advanceConsensus() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advanceConsensusLocked()
 }
 
-func (r *Replica) advanceConsensusLocked() {
-	c := &r.consensus
+func (c *consensusStage) advanceConsensusLocked() {
 	// The clock is sampled after the inputs are closed: see package raft.
-	c.inputs = r.inbox.swapInputs(c.inputs)
-	r.proposals.sealOpenBatch()
-	now := r.config.Clock.ReadSample()
+	c.inputs = c.inbox.swapInputs(c.inputs)
+	c.proposals.sealOpenBatch()
+	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
 
 	for index := range c.inputs.frames {
-		r.handleFrame(&c.inputs.frames[index])
+		c.handleFrame(&c.inputs.frames[index])
 	}
 	if now.Boot >= c.nextHousekeepingTime {
-		r.runHousekeeping(now.Boot)
+		c.runHousekeeping(now.Boot)
 	}
-	deadline := now.Boot + r.config.getRequestTimeout()
-	r.proposals.proposeSealedBatches(c.node, deadline)
-	r.requestReadIndex(c.inputs.reads, deadline)
-	appliedIndex := r.appliedIndex.Load()
+	deadline := now.Boot + c.config.getRequestTimeout()
+	c.proposals.proposeSealedBatches(c.node, deadline)
+	c.requestReadIndex(c.inputs.reads, deadline)
+	appliedIndex := c.appliedIndex.Load()
 	c.node.ReportApplied(appliedIndex)
-	if expiryDeadline := r.expiryDeadline.Load(); expiryDeadline != noDeadline {
+	if expiryDeadline := c.expiryDeadline.Load(); expiryDeadline != noDeadline {
 		c.node.AdvanceLogTime(time.Duration(expiryDeadline), appliedIndex)
 	}
 	c.node.Flush()
 
-	r.publishMembership()
-	r.sendMessages()
-	r.dispatchTasks()
-	r.publishStatus()
-	r.collectConfirmedReads()
+	c.publishMembership()
+	c.sendMessages()
+	c.dispatchTasks()
+	c.publishStatus()
+	c.collectConfirmedReads()
 }
 
-func (r *Replica) handleFrame(frame *receivedFrame) {
-	c := &r.consensus
+// reportSaved is called by the storage stage. It takes the consensus step itself, which is quicker than waking that loop.
+// A paced leader learns of the write in its next cycle.
+func (c *consensusStage) reportSaved() {
+	c.inbox.appendFrame(receivedFrame{report: (*raft.Node).ReportSaved})
+	switch {
+	case c.getSchedule() == ScheduleSignaled:
+		c.signalStage(StageConsensus)
+	case c.isPaced() && c.isLeader():
+	case c.mutex.TryLock():
+		defer c.mutex.Unlock()
+		c.advanceConsensusLocked()
+	default:
+		// The holder is usually the consensus loop, preempted by this one. Waiting for it would cost several wake-ups.
+		c.signals[StageConsensus].Interrupt()
+	}
+}
+
+func (c *consensusStage) handleFrame(frame *receivedFrame) {
 	if frame.report != nil {
 		frame.report(c.node)
 		return
 	}
 	if err := c.message.Decode(frame.data); err != nil {
-		r.config.Logger.Error("dropping a frame from a peer", "member", formatID(frame.from), "error", err)
+		c.config.Logger.Error("dropping a frame from a peer", "member", formatID(frame.from), "error", err)
 		return
 	}
-	c.message.From, c.message.To = frame.from, r.config.MemberID
+	c.message.From, c.message.To = frame.from, c.config.MemberID
 	if frame.snapshot == nil {
 		c.node.HandleMessage(&c.message)
 	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {
-		r.config.Logger.Info("installing a snapshot", "index", frame.snapshot.Position.Index)
+		c.config.Logger.Info("installing a snapshot", "index", frame.snapshot.Position.Index)
 		c.receivedSnapshot = frame.snapshot
-		r.enqueueApplyTask(applyTask{snapshot: frame.snapshot})
+		c.enqueueApplyTask(applyTask{snapshot: frame.snapshot})
 	}
 }
 
-func (r *Replica) sendMessages() {
-	c := &r.consensus
+func (c *consensusStage) sendMessages() {
 	messages := c.node.TakeMessages()
 	for index := range messages {
 		message := &messages[index]
 		if dataBytes := message.CountDataBytes(); dataBytes >= minBackgroundBytes {
-			r.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().EncodeParts)
+			c.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().EncodeParts)
 			continue
 		}
 		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])
-		r.config.Transport.Send(message.To, c.frameBuffer)
+		c.config.Transport.Send(message.To, c.frameBuffer)
 	}
 }
 
-func (r *Replica) dispatchTasks() {
-	c := &r.consensus
+func (c *consensusStage) dispatchTasks() {
 	if write, hasWrite := c.node.TakeWrite(c.writeEntries); hasWrite {
 		task := storageTask{write: write}
 		if write.Snapshot.Index != 0 {
 			task.snapshot, c.receivedSnapshot = c.receivedSnapshot, nil
 		}
 		c.writeEntries = write.Entries
-		r.writes.pushTask(task)
-		r.signalStage(StageStorage)
+		c.writes.pushTask(task)
+		c.signalStage(StageStorage)
 	}
 	if c.committedEntries = c.node.TakeCommittedEntries(c.committedEntries); len(c.committedEntries) > 0 {
-		r.enqueueApplyTask(applyTask{entries: c.committedEntries})
+		c.enqueueApplyTask(applyTask{entries: c.committedEntries})
 		select {
-		case c.committedEntries = <-r.spareEntries:
+		case c.committedEntries = <-c.spareEntries:
 		default:
 			c.committedEntries = nil
 		}
@@ -128,24 +147,22 @@ func (r *Replica) dispatchTasks() {
 		if !isNeeded {
 			return
 		}
-		r.sendSnapshot(header)
+		c.sendSnapshot(header)
 	}
 }
 
 // runHousekeeping enforces request timeouts and renews the periodic read barrier.
-func (r *Replica) runHousekeeping(now time.Duration) {
-	c := &r.consensus
-	c.nextHousekeepingTime = now + min(r.config.ElectionTimeout, time.Second)/10
-	barrierTime := time.Duration(r.barrierTime.Load())
-	r.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*r.config.ElectionTimeout)
-	c.inputs.reads = append(c.inputs.reads, &barrierProbe{r, now})
-	r.expireReads(now)
-	r.enqueueApplyTask(applyTask{housekeepingTime: now})
-	r.signalStage(StageSnapshot)
+func (c *consensusStage) runHousekeeping(now time.Duration) {
+	c.nextHousekeepingTime = now + min(c.config.ElectionTimeout, time.Second)/10
+	barrierTime := time.Duration(c.barrierTime.Load())
+	c.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*c.config.ElectionTimeout)
+	c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})
+	c.expireReads(now)
+	c.enqueueApplyTask(applyTask{housekeepingTime: now})
+	c.signalStage(StageSnapshot)
 }
 
-func (r *Replica) publishMembership() {
-	c := &r.consensus
+func (c *consensusStage) publishMembership() {
 	committed, latest := c.node.GetMemberships()
 	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) {
 		return
@@ -157,5 +174,5 @@ func (r *Replica) publishMembership() {
 			union = append(union, member)
 		}
 	}
-	r.config.Transport.SetMembership(union)
+	c.config.Transport.SetMembership(union)
 }

@@ -21,42 +21,42 @@ type checkpoint struct {
 }
 
 // recordCheckpoint proposes a hash report: member ID (8) | index (8) | hash (8).
-func (r *Replica) recordCheckpoint() {
+func (a *applyStage) recordCheckpoint() {
 	// The hash would have to wait for the rest of a large range delete. The next checkpoint covers it.
-	if r.machine.GetStore().HasPendingDeletion() {
+	if a.machine.GetStore().HasPendingDeletion() {
 		return
 	}
-	own := checkpoint{index: r.apply.position.Index, hash: r.machine.GetHash()}
-	if r.apply.checkpoints = append(r.apply.checkpoints, own); len(r.apply.checkpoints) > maxCheckpoints {
-		r.apply.checkpoints = r.apply.checkpoints[1:]
+	own := checkpoint{index: a.position.Index, hash: a.machine.GetHash()}
+	if a.checkpoints = append(a.checkpoints, own); len(a.checkpoints) > maxCheckpoints {
+		a.checkpoints = a.checkpoints[1:]
 	}
 	// While it replays old entries, a replica only compares.
-	if !r.IsAvailable() {
+	if !a.isAvailable.Load() {
 		return
 	}
 	var report []byte
-	for _, number := range []uint64{uint64(r.config.MemberID), own.index, own.hash} {
+	for _, number := range []uint64{uint64(a.config.MemberID), own.index, own.hash} {
 		report = binary.LittleEndian.AppendUint64(report, number)
 	}
 	// A refused report is followed by the next checkpoint's.
-	_ = r.enqueueProposal(raft.EntryCommands, command{data: report, isHashReport: true}, PriorityHigh, nil)
+	_ = a.enqueueProposal(raft.EntryCommands, command{data: report, isHashReport: true}, PriorityHigh, nil)
 }
 
 // checkHashReport returns ErrDiverged once a majority of the voters agrees on another hash.
-func (r *Replica) checkHashReport(report []byte) error {
+func (a *applyStage) checkHashReport(report []byte) error {
 	reporter := raft.MemberID(binary.LittleEndian.Uint64(report))
 	index, hash := binary.LittleEndian.Uint64(report[8:]), binary.LittleEndian.Uint64(report[16:])
-	for position := range r.apply.checkpoints {
-		own := &r.apply.checkpoints[position]
+	for position := range a.checkpoints {
+		own := &a.checkpoints[position]
 		if own.index != index || own.hash == hash {
 			continue
 		}
-		r.config.Logger.Error("state hashes differ", "index", index, "ownHash", own.hash, "member", formatID(reporter), "memberHash", hash)
+		a.config.Logger.Error("state hashes differ", "index", index, "ownHash", own.hash, "member", formatID(reporter), "memberHash", hash)
 		if own.differentHashes == nil {
 			own.differentHashes = map[raft.MemberID]uint64{}
 		}
 		own.differentHashes[reporter] = hash
-		membership, agreementCount := *r.appliedMembership.Load(), 0
+		membership, agreementCount := *a.appliedMembership.Load(), 0
 		for id, otherHash := range own.differentHashes {
 			if otherHash == hash && membership.IsVoter(id) {
 				agreementCount++

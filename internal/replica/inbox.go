@@ -58,13 +58,13 @@ func (b *inbox) appendFrame(frame receivedFrame) {
 	b.inputs.frames = append(b.inputs.frames, frame)
 }
 
-func (r *Replica) enqueueFrame(frame receivedFrame) {
-	r.inbox.appendFrame(frame)
-	r.signalStage(StageConsensus)
+func (p *pipeline) enqueueFrame(frame receivedFrame) {
+	p.inbox.appendFrame(frame)
+	p.signalStage(StageConsensus)
 }
 
-func (r *Replica) enqueueReport(report func(*raft.Node)) {
-	r.enqueueFrame(receivedFrame{report: report})
+func (p *pipeline) enqueueReport(report func(*raft.Node)) {
+	p.enqueueFrame(receivedFrame{report: report})
 }
 
 // ReceiveFrame delivers a frame from a peer. The replica keeps frame if it has at least raft.MinSharedDataBytes.

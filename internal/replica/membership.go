@@ -39,12 +39,12 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 	}
 }
 
-func (r *Replica) applyMembership(entry *raft.Entry) error {
+func (a *applyStage) applyMembership(entry *raft.Entry) error {
 	outcome := raft.DecodeChangeOutcome(entry)
-	_, wasMember := r.appliedMembership.Load().FindMember(r.config.MemberID)
+	_, wasMember := a.appliedMembership.Load().FindMember(a.config.MemberID)
 	var result fsm.Result
 	if outcome.Membership != nil {
-		r.appliedMembership.Store(&outcome.Membership)
+		a.appliedMembership.Store(&outcome.Membership)
 	} else {
 		result.Err = outcome.Error
 	}
@@ -52,11 +52,11 @@ func (r *Replica) applyMembership(entry *raft.Entry) error {
 		return nil
 	}
 	id, _ := raft.DecodeProposal(entry)
-	if batch := r.takeOwnBatch(id); batch != nil {
+	if batch := a.takeOwnBatch(id); batch != nil {
 		completeAll(batch.waiters, &result)
-		r.proposals.releaseBatch(batch)
+		a.proposals.releaseBatch(batch)
 	}
-	if _, isMember := r.appliedMembership.Load().FindMember(r.config.MemberID); wasMember && !isMember {
+	if _, isMember := a.appliedMembership.Load().FindMember(a.config.MemberID); wasMember && !isMember {
 		return ErrRemoved
 	}
 	return nil
@@ -64,8 +64,8 @@ func (r *Replica) applyMembership(entry *raft.Entry) error {
 
 // StartTransfer starts to move leadership to target, or to the best voter if target is zero.
 func (r *Replica) StartTransfer(target raft.MemberID) error {
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
 	r.signalStage(StageConsensus)
 	return r.consensus.node.TransferLeadership(target)
 }

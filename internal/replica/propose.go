@@ -30,10 +30,10 @@ func (r *Replica) Propose(data []byte, priority Priority, waiter ProposalWaiter)
 	return r.enqueueProposal(raft.EntryCommands, command{data: data}, priority, waiter)
 }
 
-func (r *Replica) enqueueProposal(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) error {
-	isNewBatch, err := r.proposals.enqueueCommand(entryType, c, priority, waiter)
+func (p *pipeline) enqueueProposal(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) error {
+	isNewBatch, err := p.proposals.enqueueCommand(entryType, c, priority, waiter)
 	if isNewBatch {
-		r.signalStage(StageConsensus)
+		p.signalStage(StageConsensus)
 	}
 	return err
 }

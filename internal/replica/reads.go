@@ -72,40 +72,40 @@ func (r *Replica) WaitForReadBarrier(ctx context.Context) error {
 
 // barrierProbe is the periodic read behind IsAvailable.
 type barrierProbe struct {
-	replica     *Replica
+	pipeline    *pipeline
 	requestTime time.Duration
 }
 
 func (p *barrierProbe) CompleteRead(err error) {
 	if err == nil {
-		p.replica.barrierTime.Store(int64(p.requestTime))
-		p.replica.isAvailable.Store(true)
+		p.pipeline.barrierTime.Store(int64(p.requestTime))
+		p.pipeline.isAvailable.Store(true)
 	}
 }
 
 // requestReadIndex assigns arrivals to a request that is not yet sent. Unless its steps are
 // paced, a follower keeps one request in flight, so its batches grow with the round trip time.
-func (r *Replica) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
-	node, reads := r.consensus.node, &r.consensus.reads
+func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
+	node, reads := c.node, &c.reads
 	for _, waiter := range arrivals {
 		reads.pending = append(reads.pending, pendingRead{waiter, deadline, reads.lastSequence + 1})
 	}
 	if len(reads.pending) == 0 || reads.pending[len(reads.pending)-1].position <= reads.lastSequence {
 		return
 	}
-	if confirmedSequence, _ := node.GetConfirmedRead(); confirmedSequence == reads.lastSequence || r.isLeader() || r.isPaced.Load() {
+	if confirmedSequence, _ := node.GetConfirmedRead(); confirmedSequence == reads.lastSequence || c.isLeader() || c.isPaced() {
 		reads.lastSequence = node.RequestReadIndex()
 	}
 }
 
-func (r *Replica) collectConfirmedReads() {
-	reads := &r.consensus.reads
-	sequence, index := r.consensus.node.GetConfirmedRead()
+func (c *consensusStage) collectConfirmedReads() {
+	reads := &c.reads
+	sequence, index := c.node.GetConfirmedRead()
 	reads.completed = takeReadsWhile(&reads.pending, reads.completed, func(read *pendingRead) bool { return read.position <= sequence })
 	if len(reads.completed) == 0 {
 		return
 	}
-	confirmed := &r.confirmedReads
+	confirmed := &c.confirmedReads
 	confirmed.mutex.Lock()
 	// The index is valid for earlier reads too, and is lower if their leader's last entries were lost.
 	for last := len(confirmed.pending) - 1; last >= 0 && confirmed.pending[last].position > index; last-- {
@@ -116,39 +116,39 @@ func (r *Replica) collectConfirmedReads() {
 		confirmed.pending = append(confirmed.pending, read)
 	}
 	confirmed.mutex.Unlock()
-	reads.completed = r.completeAppliedReads(reads.completed)
+	reads.completed = c.completeAppliedReads(reads.completed)
 }
 
 // completeAppliedReads uses buffer as scratch space and returns it.
-func (r *Replica) completeAppliedReads(buffer []pendingRead) []pendingRead {
-	appliedIndex := r.appliedIndex.Load()
-	r.confirmedReads.mutex.Lock()
-	buffer = takeReadsWhile(&r.confirmedReads.pending, buffer, func(read *pendingRead) bool { return read.position <= appliedIndex })
-	r.confirmedReads.mutex.Unlock()
+func (p *pipeline) completeAppliedReads(buffer []pendingRead) []pendingRead {
+	appliedIndex := p.appliedIndex.Load()
+	p.confirmedReads.mutex.Lock()
+	buffer = takeReadsWhile(&p.confirmedReads.pending, buffer, func(read *pendingRead) bool { return read.position <= appliedIndex })
+	p.confirmedReads.mutex.Unlock()
 	completeReads(buffer, nil)
 	return buffer
 }
 
-func (r *Replica) expireReads(now time.Duration) {
-	r.failReadsWhile(ErrTimeout, func(read *pendingRead) bool { return read.deadline <= now })
+func (c *consensusStage) expireReads(now time.Duration) {
+	c.failReadsWhile(ErrTimeout, func(read *pendingRead) bool { return read.deadline <= now })
 }
 
-func (r *Replica) failReads(err error) {
-	r.inbox.mutex.Lock()
-	r.inbox.isClosed = true
-	r.inbox.mutex.Unlock()
-	for _, waiter := range r.inbox.swapInputs(inputs{}).reads {
+func (c *consensusStage) failReads(err error) {
+	c.inbox.mutex.Lock()
+	c.inbox.isClosed = true
+	c.inbox.mutex.Unlock()
+	for _, waiter := range c.inbox.swapInputs(inputs{}).reads {
 		waiter.CompleteRead(err)
 	}
-	r.failReadsWhile(err, func(*pendingRead) bool { return true })
+	c.failReadsWhile(err, func(*pendingRead) bool { return true })
 }
 
-func (r *Replica) failReadsWhile(err error, hasFailed func(*pendingRead) bool) {
-	r.confirmedReads.mutex.Lock()
-	failed := takeReadsWhile(&r.confirmedReads.pending, nil, hasFailed)
-	r.confirmedReads.mutex.Unlock()
+func (c *consensusStage) failReadsWhile(err error, hasFailed func(*pendingRead) bool) {
+	c.confirmedReads.mutex.Lock()
+	failed := takeReadsWhile(&c.confirmedReads.pending, nil, hasFailed)
+	c.confirmedReads.mutex.Unlock()
 	completeReads(failed, err)
-	completeReads(takeReadsWhile(&r.consensus.reads.pending, nil, hasFailed), err)
+	completeReads(takeReadsWhile(&c.reads.pending, nil, hasFailed), err)
 }
 
 // takeReadsWhile moves the longest prefix of queue that satisfies isTaken to the start of buffer.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -64,7 +62,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config, machine: fsm.New(), log: disk.log, snapshots: disk.snapshots}
+	r := newReplica(config, disk.log, disk.snapshots)
 	if err := r.restoreFromDisk(disk); err != nil {
 		return nil, errors.Join(err, disk.log.Close())
 	}
@@ -73,25 +71,16 @@ func Open(config Config) (*Replica, error) {
 
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
-	r.lifetime, r.stop = context.WithCancelCause(context.Background())
-	r.signals[StageConsensus].Interrupt = func() { r.poller.Interrupt() }
-	r.spareEntries = make(chan []raft.Entry, maxSpareBuffers)
-	r.subscribers.Store(new([]func()))
-	binary.LittleEndian.PutUint64(r.incarnation[:], config.Random.Uint64())
-	binary.LittleEndian.PutUint64(r.incarnation[8:], config.Random.Uint64())
-	r.machine.SetIdentity(config.ClusterID, uint64(config.MemberID))
-
 	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
-	r.appliedMembership.Store(&config.InitialMembership)
 	if disk.saved != nil {
 		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
-		if err := r.restoreMachine(disk.saved); err != nil {
+		if err := r.apply.restoreMachine(disk.saved); err != nil {
 			return err
 		}
 	}
-	r.publishApplied()
+	r.apply.publishApplied()
 	diskID, sequence, hasWitness := config.Witness.Load()
-	state.IsVerified = hasWitness && disk.damage == nil && diskID == r.log.GetDiskID() && sequence <= r.log.GetSequence()
+	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
 	r.consensus.node = raft.NewNode(raft.Config{
 		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
 		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,
@@ -106,29 +95,29 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}
 	if !state.IsVerified {
 		config.Logger.Info("no witness vouches for the disk; this replica counts toward no majority until it is verified",
-			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", r.log.GetSequence())
+			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", disk.log.GetSequence())
 		// A leftover witness would be overtaken during catch-up, and then vouch for an incomplete log.
 		if err := config.Witness.Remove(); err != nil {
 			return fmt.Errorf("remove witness: %w", err)
 		}
-		r.log.RenewDiskID()
+		disk.log.RenewDiskID()
 	}
 	if disk.isSnapshotDamaged {
-		if err := r.snapshots.Discard(); err != nil {
+		if err := disk.snapshots.Discard(); err != nil {
 			return fmt.Errorf("set damaged snapshot aside: %w", err)
 		}
 	}
-	if err := r.log.Prepare(); err != nil {
+	if err := disk.log.Prepare(); err != nil {
 		return fmt.Errorf("prepare WAL: %w", err)
 	}
 	// The WAL can be ahead of the witness, and recovered entries are acknowledged without another write.
 	if state.IsVerified {
-		if err := config.Witness.Store(r.log.GetDiskID(), r.log.GetSequence()); err != nil {
+		if err := config.Witness.Store(disk.log.GetDiskID(), disk.log.GetSequence()); err != nil {
 			return fmt.Errorf("update witness: %w", err)
 		}
 	}
 	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
-	r.apply.scheduleSnapshot(config, 0, r.incarnation)
+	r.apply.scheduleSnapshot(0)
 	r.signalStage(StageConsensus)
 	return nil
 }

@@ -8,13 +8,7 @@ package replica
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 
-	"quorate/internal/platform/cacheline"
-
-	"quorate/internal/platform/eventloop"
-	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/wal"
@@ -39,67 +33,33 @@ const (
 // Replica is one member of a cluster. Its methods are safe for concurrent use,
 // except that Step must not run concurrently for one stage.
 type Replica struct {
-	config      Config
-	incarnation raft.Incarnation
-	machine     *fsm.Machine
-	log         *wal.Log
-	snapshots   *snapshot.Store
-	// poller is set by Run.
-	poller Poller
+	*pipeline
+	consensus *consensusStage
+	storage   *storageStage
+	apply     *applyStage
+	steps     [StageCount]func() error
+}
 
-	_       cacheline.Padding
-	signals [StageCount]eventloop.Signal
-	// commandCount counts applied commands. isPaced is true while they are frequent enough to pace the consensus loop.
-	commandCount atomic.Int64
-	isPaced      atomic.Bool
-	// lifetime ends with the cause that stopped the replica.
-	lifetime context.Context //nolint:containedctx // The stages outlive every request.
-	stop     context.CancelCauseFunc
-
-	inbox          inbox
-	proposals      proposalQueue
-	confirmedReads confirmedReads
-	writes         taskQueue[storageTask]
-	applyTasks     taskQueue[applyTask]
-	snapshotTasks  taskQueue[snapshotTask]
-	// spareEntries returns the buffers of apply tasks to the consensus stage.
-	spareEntries chan []raft.Entry
-
-	// nodeMutex guards consensus.
-	nodeMutex    sync.Mutex
-	consensus    consensusStage
-	apply        applyStage
-	snapshotting snapshotStage
-
-	// Every request reads these, and they rarely change.
-	_                       cacheline.Padding
-	term, leaderID          atomic.Uint64
-	isVerified, isAvailable atomic.Bool
-	_                       cacheline.Padding
-
-	savedIndex   atomic.Uint64
-	appliedIndex atomic.Uint64
-	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
-	expiryDeadline atomic.Int64
-	// barrierTime is the request time of the latest successful periodic read barrier.
-	barrierTime       atomic.Int64
-	appliedMembership atomic.Pointer[raft.Membership]
-	subscribers       atomic.Pointer[[]func()]
+// newReplica connects the stages. The caller restores their state.
+func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica {
+	p := newPipeline(config)
+	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p}, apply: newApplyStage(p, log)}
+	r.storage = &storageStage{pipeline: p, log: log, snapshots: snapshots, reportSaved: r.consensus.reportSaved}
+	r.steps = [StageCount]func() error{
+		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },
+		StageStorage:   r.storage.stepStorage,
+		StageApply:     r.apply.stepApply,
+		StageSnapshot:  (&snapshotStage{pipeline: p, log: log, snapshots: snapshots}).stepSnapshot,
+	}
+	return r
 }
 
 // GetMachine returns the state machine. Only its read methods may be used.
-func (r *Replica) GetMachine() *fsm.Machine { return r.machine }
+func (r *Replica) GetMachine() *fsm.Machine { return r.apply.machine }
 
 // SubscribeApplied registers notify, which the apply stage calls after each
 // group of applied entries or completed proposals. It must not block.
-func (r *Replica) SubscribeApplied(notify func()) {
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
-	subscribers := append([]func(){notify}, *r.subscribers.Load()...)
-	r.subscribers.Store(&subscribers)
-}
-
-func (r *Replica) signalStage(stage Stage) { r.signals[stage].Notify() }
+func (r *Replica) SubscribeApplied(notify func()) { r.apply.addSubscriber(notify) }
 
 // TakeSignal reports whether stage has work, in which case the caller must call Step.
 func (r *Replica) TakeSignal(stage Stage) bool { return r.signals[stage].Take() }
@@ -107,7 +67,7 @@ func (r *Replica) TakeSignal(stage Stage) bool { return r.signals[stage].Take() 
 // Step does the pending work of stage. It returns an error once the replica has stopped.
 func (r *Replica) Step(stage Stage) error {
 	if r.lifetime.Err() == nil {
-		if err := stageSteps[stage](r); err != nil {
+		if err := r.steps[stage](); err != nil {
 			r.stop(err)
 		}
 	}
@@ -115,32 +75,4 @@ func (r *Replica) Step(stage Stage) error {
 		return nil
 	}
 	return context.Cause(r.lifetime)
-}
-
-var stageSteps = [StageCount]func(*Replica) error{
-	StageConsensus: func(r *Replica) error { r.advanceConsensus(); return nil },
-	StageStorage:   (*Replica).stepStorage,
-	StageApply:     (*Replica).stepApply,
-	StageSnapshot:  (*Replica).stepSnapshot,
-}
-
-// taskQueue passes tasks to one stage. Its producers bound it.
-type taskQueue[T storageTask | applyTask | snapshotTask] struct {
-	mutex sync.Mutex
-	tasks []T
-	taken []T
-}
-
-func (q *taskQueue[T]) pushTask(task T) {
-	q.mutex.Lock()
-	q.tasks = append(q.tasks, task)
-	q.mutex.Unlock()
-}
-
-// takeAll returns the queued tasks, which are valid until the next call. The caller clears them.
-func (q *taskQueue[T]) takeAll() []T {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.tasks, q.taken = q.taken[:0], q.tasks
-	return q.taken
 }

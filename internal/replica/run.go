@@ -35,7 +35,7 @@ type Poller interface {
 // Run serves until ctx ends and leadership has been handed over, when it returns
 // nil, or until a fatal error. It then fails all pending requests and closes the files.
 func (r *Replica) Run(ctx context.Context, poller Poller) error {
-	r.poller = poller
+	r.signals[StageConsensus].Interrupt = poller.Interrupt
 	var stages sync.WaitGroup
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
 		stages.Go(func() {
@@ -54,7 +54,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 		r.stop(ErrStopped)
 	})
 	defer stopWatching()
-	stages.Go(r.runConsensus)
+	stages.Go(func() { r.runConsensus(poller) })
 	<-r.lifetime.Done()
 	for stage := range StageCount {
 		r.signalStage(stage)
@@ -70,7 +70,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 
 // runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
 // interval and followers wake for its messages only, so that local inputs wake nobody.
-func (r *Replica) runConsensus() {
+func (r *Replica) runConsensus(poller Poller) {
 	var loop eventloop.Loop
 	loop.BindService()
 	signal := &r.signals[StageConsensus]
@@ -80,9 +80,11 @@ func (r *Replica) runConsensus() {
 		now := clock.ReadMonotonic()
 		loop.RenewTurn(now)
 		isPaced := pacer.RecordEvents(now, int(r.commandCount.Swap(0)))
-		if isPaced != r.isPaced.Load() {
-			r.isPaced.Store(isPaced)
+		schedule := ScheduleImmediate
+		if isPaced {
+			schedule = SchedulePaced
 		}
+		r.SetSchedule(schedule)
 		var timeout time.Duration
 		switch {
 		case isPaced && r.isLeader():
@@ -92,7 +94,7 @@ func (r *Replica) runConsensus() {
 		case signal.PrepareWait():
 			timeout = timerResolution
 		}
-		r.poller.Poll(timeout)
+		poller.Poll(timeout)
 		signal.Take()
 	}
 }
@@ -100,10 +102,10 @@ func (r *Replica) runConsensus() {
 // Close fails all pending requests and closes the files. No Step may be running. Run calls it.
 func (r *Replica) Close() error {
 	r.stop(ErrStopped)
-	r.failReads(ErrStopped)
+	r.consensus.failReads(ErrStopped)
 	completeAll(r.proposals.closeQueue(), &fsm.Result{Err: ErrStopped})
-	r.notifySubscribers()
-	return r.log.Close()
+	r.apply.notifySubscribers()
+	return r.storage.log.Close()
 }
 
 // waitUntil polls isDone for the rare operations that no stage reports on.

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 // capturedState is the applied state at one position. Taking it does not pause apply.
@@ -19,8 +20,8 @@ type capturedState struct {
 	capture    *fsm.Capture
 }
 
-func (r *Replica) captureState() *capturedState {
-	return &capturedState{r.apply.position, *r.appliedMembership.Load(), r.machine.Capture()}
+func (a *applyStage) captureState() *capturedState {
+	return &capturedState{a.position, *a.appliedMembership.Load(), a.machine.Capture()}
 }
 
 // buildSnapshot must be called exactly once, and not by the apply stage.
@@ -34,9 +35,17 @@ type snapshotTask struct {
 	header *raft.Message
 }
 
+// snapshotStage builds snapshots from captured states, and saves or sends them.
 type snapshotStage struct {
+	*pipeline
+	log       *wal.Log
+	snapshots *snapshot.Store
 	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
 	unsaved *snapshot.Draft
+}
+
+// periodicSave is the state of the periodic snapshot that other stages use.
+type periodicSave struct {
 	// isSaving is set by the apply stage and cleared once the snapshot is saved.
 	isSaving atomic.Bool
 	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
@@ -45,85 +54,85 @@ type snapshotStage struct {
 	replayTime atomic.Int64
 }
 
-func (s *snapshotStage) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
+func (s *periodicSave) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
 
 // scheduleSnapshot adds up to 25%, different for each replica, so that they do not write at the same time.
-func (a *applyStage) scheduleSnapshot(config *Config, appendedBytes int64, incarnation raft.Incarnation) {
-	a.snapshotLogBytes = appendedBytes + config.SnapshotLogBytes + config.SnapshotLogBytes*int64(incarnation[0])/1024
+func (a *applyStage) scheduleSnapshot(appendedBytes int64) {
+	a.snapshotLogBytes = appendedBytes + a.config.SnapshotLogBytes + a.config.SnapshotLogBytes*int64(a.incarnation[0])/1024
 }
 
-func (r *Replica) startSnapshotIfDue() {
-	appendedBytes := r.log.GetAppendedBytes()
-	dueBytes := r.apply.snapshotLogBytes
+func (a *applyStage) startSnapshotIfDue() {
+	appendedBytes := a.log.GetAppendedBytes()
+	dueBytes := a.snapshotLogBytes
 	// A capture would have to wait for the rest of a large range delete.
-	if r.machine.GetStore().HasPendingDeletion() {
-		dueBytes += r.config.SnapshotLogBytes / 2
+	if a.machine.GetStore().HasPendingDeletion() {
+		dueBytes += a.config.SnapshotLogBytes / 2
 	}
-	if appendedBytes >= dueBytes && r.apply.position.Index >= r.apply.minSnapshotIndex && r.snapshotting.isSaving.CompareAndSwap(false, true) {
-		r.apply.scheduleSnapshot(&r.config, appendedBytes, r.incarnation)
-		r.enqueueSnapshotTask(snapshotTask{state: r.captureState()})
+	if appendedBytes >= dueBytes && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
+		a.scheduleSnapshot(appendedBytes)
+		a.enqueueSnapshotTask(snapshotTask{state: a.captureState()})
 	}
 }
 
-func (r *Replica) enqueueSnapshotTask(task snapshotTask) {
-	r.snapshotTasks.pushTask(task)
-	r.signalStage(StageSnapshot)
+func (p *pipeline) enqueueSnapshotTask(task snapshotTask) {
+	p.snapshotTasks.pushTask(task)
+	p.signalStage(StageSnapshot)
 }
 
 // sendSnapshot sends the applied state from memory; the snapshot on disk is not involved.
-func (r *Replica) sendSnapshot(header raft.Message) {
-	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) {
-		r.enqueueSnapshotTask(snapshotTask{state: state, header: &header})
-		r.interruptSave()
+func (c *consensusStage) sendSnapshot(header raft.Message) {
+	c.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) {
+		c.enqueueSnapshotTask(snapshotTask{state: state, header: &header})
+		c.interruptSave()
 	}})
 }
 
-func (r *Replica) interruptSave() {
-	if cancel := r.snapshotting.cancelSave.Load(); cancel != nil {
+func (p *pipeline) interruptSave() {
+	if cancel := p.periodicSave.cancelSave.Load(); cancel != nil {
 		(*cancel)()
 	}
 }
 
-func (r *Replica) stepSnapshot() error {
-	ctx, cancel := context.WithCancel(r.lifetime)
+func (s *snapshotStage) stepSnapshot() error {
+	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
-	r.snapshotting.cancelSave.Store(&cancel)
-	tasks := r.snapshotTasks.takeAll()
+	s.periodicSave.cancelSave.Store(&cancel)
+	tasks := s.snapshotTasks.takeAll()
 	for _, task := range tasks {
 		if task.header != nil {
-			r.startSnapshotTransfer(task.header, task.state.buildSnapshot())
+			s.startSnapshotTransfer(task.header, task.state.buildSnapshot())
 		} else {
-			r.snapshotting.unsaved = snapshot.NewDraft(task.state.buildSnapshot())
+			s.unsaved = snapshot.NewDraft(task.state.buildSnapshot())
 		}
 	}
 	clear(tasks)
-	unsaved := r.snapshotting.unsaved
-	if unsaved == nil || unsaved.GetIndex() > r.savedIndex.Load() {
+	unsaved := s.unsaved
+	if unsaved == nil || unsaved.GetIndex() > s.savedIndex.Load() {
 		return nil
 	}
 	startTime := clock.ReadMonotonic()
-	if err := r.snapshots.SaveDraft(ctx, unsaved, r.snapshotting.getReplayTime); err != nil {
+	if err := s.snapshots.SaveDraft(ctx, unsaved, s.periodicSave.getReplayTime); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
 		return fmt.Errorf("save snapshot at index %d: %w", unsaved.GetIndex(), err)
 	}
-	r.log.Release(unsaved.GetIndex())
-	r.config.Logger.Info("snapshot saved", "index", unsaved.GetIndex(), "duration", clock.ReadMonotonic()-startTime)
-	r.snapshotting.unsaved = nil
-	r.snapshotting.isSaving.Store(false)
+	s.log.Release(unsaved.GetIndex())
+	s.config.Logger.Info("snapshot saved", "index", unsaved.GetIndex(), "duration", clock.ReadMonotonic()-startTime)
+	s.unsaved = nil
+	s.periodicSave.isSaving.Store(false)
 	return nil
 }
 
-func (r *Replica) startSnapshotTransfer(header *raft.Message, s *snapshot.Snapshot) {
-	index := s.Position.Index
-	logger := r.config.Logger.With("member", formatID(header.To), "index", index)
+func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
+	index := sent.Position.Index
+	logger := s.config.Logger.With("member", formatID(header.To), "index", index)
 	logger.Info("sending a snapshot")
-	r.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), s, func(err error) {
+	s.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), sent, func(err error) {
 		if err != nil {
 			logger.Warn("snapshot transfer failed", "error", err)
 		}
-		r.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header, index) })
+		s.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header, index) })
 	})
 }
 

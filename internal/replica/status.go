@@ -24,8 +24,8 @@ type Status struct {
 // GetStatus returns a summary of the replica.
 func (r *Replica) GetStatus() Status {
 	appliedIndex := r.appliedIndex.Load()
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
 	return Status{
 		Status: r.consensus.node.GetStatus(), ClusterID: r.config.ClusterID, MemberID: r.config.MemberID,
 		AppliedIndex: appliedIndex, IsAvailable: r.IsAvailable(), Membership: *r.appliedMembership.Load(),
@@ -35,16 +35,16 @@ func (r *Replica) GetStatus() Status {
 
 // GetCommittedMembership returns the committed membership. Unlike the applied one, it is current before the log is replayed.
 func (r *Replica) GetCommittedMembership() raft.Membership {
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
 	committed, _ := r.consensus.node.GetMemberships()
 	return committed
 }
 
 // SummarizeLog returns what decides whether this replica can win an election.
 func (r *Replica) SummarizeLog() raft.LogSummary {
-	r.nodeMutex.Lock()
-	defer r.nodeMutex.Unlock()
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
 	return r.consensus.node.SummarizeLog()
 }
 
@@ -60,19 +60,18 @@ func (r *Replica) IsVerified() bool { return r.isVerified.Load() }
 // IsAvailable reports whether a read barrier succeeded within the last three election timeouts.
 func (r *Replica) IsAvailable() bool { return r.isAvailable.Load() }
 
-func (r *Replica) isLeader() bool { return raft.MemberID(r.leaderID.Load()) == r.config.MemberID }
+func (p *pipeline) isLeader() bool { return raft.MemberID(p.leaderID.Load()) == p.config.MemberID }
 
-func (r *Replica) publishStatus() {
-	c := &r.consensus
+func (c *consensusStage) publishStatus() {
 	previous, status := c.status, c.node.GetStatus()
 	c.status = status
 	if status.SavedIndex != previous.SavedIndex {
-		r.savedIndex.Store(status.SavedIndex)
+		c.savedIndex.Store(status.SavedIndex)
 	}
-	logger := r.config.Logger
+	logger := c.config.Logger
 	if status.Term != previous.Term || status.LeaderID != previous.LeaderID {
-		r.term.Store(status.Term)
-		r.leaderID.Store(uint64(status.LeaderID))
+		c.term.Store(status.Term)
+		c.leaderID.Store(uint64(status.LeaderID))
 		if status.LeaderID != 0 {
 			c.leaderChangeCount++
 			leader, _ := c.latestMembership.FindMember(status.LeaderID)
@@ -82,7 +81,7 @@ func (r *Replica) publishStatus() {
 		}
 	}
 	if status.IsVerified && !previous.IsVerified {
-		r.isVerified.Store(true)
+		c.isVerified.Store(true)
 		logger.Info("disk is verified", "index", status.SavedIndex)
 	}
 	if status.WaitReason != previous.WaitReason && status.WaitReason != "" {

@@ -56,7 +56,7 @@ var mutations = []mutation{
 	},
 	{
 		"proposal is repeated within its term", "internal/replica/apply.go",
-		"r.proposals.requeueLost(entry.Term)", "r.proposals.requeueLost(entry.Term + 1)",
+		"a.proposals.requeueLost(entry.Term)", "a.proposals.requeueLost(entry.Term + 1)",
 		randomSeeds,
 	},
 
@@ -68,7 +68,7 @@ var mutations = []mutation{
 	},
 	{
 		"old disk is trusted", "internal/replica/recovery.go",
-		" && sequence <= r.log.GetSequence()", "",
+		" && sequence <= disk.log.GetSequence()", "",
 		selectSchedule("OldDiskFormsNoQuorumWithTwoLaggingNodes"),
 	},
 	{
@@ -88,7 +88,7 @@ var mutations = []mutation{
 	},
 	{
 		"rolled-back disk keeps its ID", "internal/replica/recovery.go",
-		"r.log.RenewDiskID()", "",
+		"disk.log.RenewDiskID()", "",
 		selectSchedule("SecondRollbackReturnsToHigherSequence"),
 	},
 	{
@@ -165,7 +165,7 @@ var mutations = []mutation{
 	},
 	{
 		"read does not wait for apply", "internal/replica/reads.go",
-		"appliedIndex := r.appliedIndex.Load()", "appliedIndex := r.appliedIndex.Load() + 1",
+		"appliedIndex := p.appliedIndex.Load()", "appliedIndex := p.appliedIndex.Load() + 1",
 		randomSeeds,
 	},
 	{

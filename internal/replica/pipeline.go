@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/platform/eventloop"
+	"quorate/internal/raft"
+)
+
+// pipeline is all that the stages share: the queues between them, and the values that one publishes for the others.
+type pipeline struct {
+	config      Config
+	incarnation raft.Incarnation
+	// lifetime ends with the cause that stopped the replica.
+	lifetime context.Context //nolint:containedctx // The stages outlive every request.
+	stop     context.CancelCauseFunc
+
+	_        cacheline.Padding
+	signals  [StageCount]eventloop.Signal
+	schedule atomic.Uint32
+	// commandCount counts applied commands, from which Run chooses the schedule.
+	commandCount atomic.Int64
+
+	inbox          inbox
+	proposals      proposalQueue
+	confirmedReads confirmedReads
+	writes         taskQueue[storageTask]
+	applyTasks     taskQueue[applyTask]
+	snapshotTasks  taskQueue[snapshotTask]
+	periodicSave   periodicSave
+	// spareEntries returns the buffers of apply tasks to the consensus stage.
+	spareEntries chan []raft.Entry
+
+	// Every request reads these, and they rarely change.
+	_                       cacheline.Padding
+	term, leaderID          atomic.Uint64
+	isVerified, isAvailable atomic.Bool
+	_                       cacheline.Padding
+
+	savedIndex   atomic.Uint64
+	appliedIndex atomic.Uint64
+	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
+	expiryDeadline atomic.Int64
+	// barrierTime is the request time of the latest successful periodic read barrier.
+	barrierTime       atomic.Int64
+	appliedMembership atomic.Pointer[raft.Membership]
+}
+
+func newPipeline(config Config) *pipeline {
+	p := &pipeline{config: config, spareEntries: make(chan []raft.Entry, maxSpareBuffers)}
+	p.lifetime, p.stop = context.WithCancelCause(context.Background())
+	binary.LittleEndian.PutUint64(p.incarnation[:], config.Random.Uint64())
+	binary.LittleEndian.PutUint64(p.incarnation[8:], config.Random.Uint64())
+	p.appliedMembership.Store(&p.config.InitialMembership)
+	return p
+}
+
+func (p *pipeline) signalStage(stage Stage) { p.signals[stage].Notify() }
+
+// taskQueue passes tasks to one stage. Its producers bound it.
+type taskQueue[T storageTask | applyTask | snapshotTask] struct {
+	mutex sync.Mutex
+	tasks []T
+	taken []T
+}
+
+func (q *taskQueue[T]) pushTask(task T) {
+	q.mutex.Lock()
+	q.tasks = append(q.tasks, task)
+	q.mutex.Unlock()
+}
+
+// takeAll returns the queued tasks, which are valid until the next call. The caller clears them.
+func (q *taskQueue[T]) takeAll() []T {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tasks, q.taken = q.taken[:0], q.tasks
+	return q.taken
+}
