@@ -19,15 +19,16 @@ type Kind byte
 
 // The values are part of the log format. Each comment names the encoding of the request.
 const (
-	KindPut         Kind = iota + 1 // etcdserverpb.PutRequest
-	KindDelete                      // etcdserverpb.DeleteRangeRequest
-	KindTxn                         // etcdserverpb.TxnRequest
-	KindCompact                     // etcdserverpb.CompactionRequest
-	KindLeaseGrant                  // etcdserverpb.LeaseGrantRequest, with a nonzero ID
-	KindLeaseRevoke                 // etcdserverpb.LeaseRevokeRequest
-	KindLeaseRenew                  // etcdserverpb.LeaseKeepAliveRequest
-	KindAutoCompact                 // etcdserverpb.CompactionRequest, from the leader, without a caller
-	KindAuthChange                  // auth.Change
+	KindPut          Kind = iota + 1 // etcdserverpb.PutRequest
+	KindDelete                       // etcdserverpb.DeleteRangeRequest
+	KindTxn                          // etcdserverpb.TxnRequest
+	KindCompact                      // etcdserverpb.CompactionRequest
+	KindLeaseGrant                   // etcdserverpb.LeaseGrantRequest, with a nonzero ID
+	KindLeaseRevoke                  // etcdserverpb.LeaseRevokeRequest
+	KindLeaseRenew                   // etcdserverpb.LeaseKeepAliveRequest
+	KindAutoCompact                  // etcdserverpb.CompactionRequest, from the leader, without a caller
+	KindAuthChange                   // auth.Change
+	KindRaiseVersion                 // the cluster version as a varint, without a caller
 )
 
 // AppendCommand appends the command that executes request on behalf of identity.

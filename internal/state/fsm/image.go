@@ -18,13 +18,24 @@ import (
 
 // An image has the store's chunks. Its metadata is
 //
-//	imageFormat (1 byte) | log time (8) | length (varint), leases | length (varint), auth state | the store's metadata
+//	cluster version (1 byte) | log time (8) | each section of that version: length (varint), content | the store's metadata
 //
 // The keys of a lease are not saved: Restore finds them in the store.
+const imageHeaderBytes = 9
+
+// The sections of an image, in order. A section that the image's version lacks is restored from no bytes.
 const (
-	imageFormat      = 1
-	imageHeaderBytes = 9
+	leaseSection = iota
+	authSection
+	sectionCount
 )
+
+func countSections(version Version) int {
+	if version == Version1 {
+		return authSection + 1
+	}
+	return sectionCount
+}
 
 // Capture is the machine's content at one applied index.
 type Capture struct {
@@ -32,6 +43,7 @@ type Capture struct {
 	leases    []lease.Record
 	authState *auth.State
 	logTime   time.Duration
+	version   Version
 }
 
 // Capture records the current content. It copies 24 bytes per lease and no key.
@@ -39,20 +51,24 @@ type Capture struct {
 func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime()}
+	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
 func (c *Capture) BuildImage() snapshot.Image {
 	image := c.store.BuildImage()
 	slices.SortFunc(c.leases, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
-	metadata := binary.LittleEndian.AppendUint64([]byte{imageFormat}, uint64(c.logTime))
-	metadata = binary.AppendUvarint(metadata, uint64(len(c.leases)*lease.RecordBytes))
-	metadata = slices.Grow(metadata, len(c.leases)*lease.RecordBytes)
+	var sections [sectionCount][]byte
+	sections[leaseSection] = make([]byte, 0, len(c.leases)*lease.RecordBytes)
 	for _, record := range c.leases {
-		metadata = lease.AppendRecord(metadata, record)
+		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], record)
 	}
-	image.Metadata = append(protowire.AppendBytes(metadata, c.authState.Encode()), image.Metadata...)
+	sections[authSection] = c.authState.Encode()
+	metadata := binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))
+	for _, section := range sections[:countSections(c.version)] {
+		metadata = protowire.AppendBytes(metadata, section)
+	}
+	image.Metadata = append(metadata, image.Metadata...)
 	return image
 }
 
@@ -60,12 +76,16 @@ func (c *Capture) BuildImage() snapshot.Image {
 // The next entry's log time must not be below the image's, which GetLogTime returns.
 func (m *Machine) Restore(image snapshot.Image) error {
 	metadata := image.Metadata
-	if len(metadata) < imageHeaderBytes || metadata[0] != imageFormat {
-		return fmt.Errorf("restore state machine: metadata of %d bytes does not start with format %d", len(metadata), imageFormat)
+	if len(metadata) < imageHeaderBytes {
+		return fmt.Errorf("restore state machine: metadata has %d bytes, expected at least %d", len(metadata), imageHeaderBytes)
 	}
-	var sections [2][]byte
+	version := Version(metadata[0])
+	if version < Version1 || version > NewestVersion {
+		return fmt.Errorf("restore state machine: cluster version is %d, but this release supports %d to %d", version, Version1, NewestVersion)
+	}
+	var sections [sectionCount][]byte
 	remaining := metadata[imageHeaderBytes:]
-	for index := range sections {
+	for index := range countSections(version) {
 		section, size := protowire.ConsumeBytes(remaining)
 		if size < 0 {
 			return fmt.Errorf("restore state machine: metadata section %d is truncated", index)
@@ -85,6 +105,7 @@ func (m *Machine) Restore(image snapshot.Image) error {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	m.leases = leases
+	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	return nil
 }

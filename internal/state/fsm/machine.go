@@ -45,6 +45,7 @@ type Machine struct {
 	store     *mvcc.Store
 	authState atomic.Pointer[auth.State]
 	logTime   atomic.Int64
+	version   atomic.Uint32
 
 	// leaseMutex is held while a command, an expiry or a pending range delete runs, and while a lease query copies its result.
 	leaseMutex   sync.Mutex
@@ -63,6 +64,7 @@ type Machine struct {
 func New() *Machine {
 	machine := &Machine{store: mvcc.New(), leases: lease.NewTable()}
 	machine.authState.Store(auth.NewState())
+	machine.RaiseVersion(Version1)
 	machine.executor.bindMachine(machine)
 	return machine
 }
@@ -134,7 +136,7 @@ func (m *Machine) executeCommand(command []byte) error {
 		return wire.ErrMalformed
 	}
 	kind := Kind(command[0])
-	if kind < KindPut || kind > KindAuthChange {
+	if kind < KindPut || kind > KindRaiseVersion {
 		// Clients do not choose the kind. Skipping the command would make this replica diverge.
 		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", kind))
 	}
@@ -144,6 +146,9 @@ func (m *Machine) executeCommand(command []byte) error {
 	}
 	if kind == KindAutoCompact {
 		return m.applyCompact(request)
+	}
+	if kind == KindRaiseVersion {
+		return m.applyRaiseVersion(request)
 	}
 	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: string(name), CredentialVersion: credentialVersion})
 	if err != nil {
@@ -239,10 +244,10 @@ func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool)
 	return maintain(m.store)
 }
 
-// GetHash returns a hash of the keys, leases and auth state, in constant time.
+// GetHash returns a hash of the keys, leases, auth state and cluster version, in constant time.
 // It is equal on all replicas at one applied index. It completes a pending range delete first.
 func (m *Machine) GetHash() uint64 {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42)
+	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^ uint64(m.GetVersion()-Version1)
 }

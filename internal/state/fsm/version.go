@@ -1,0 +1,51 @@
+package fsm
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/transport/wire"
+)
+
+// Version is a cluster version. It selects how entries apply, the state hash, the disk formats
+// and the peer messages that may be sent. Nothing that a released version selects may change:
+// test/upgrade replays each version's recorded log. See journal/cluster-version.md.
+type Version uint32
+
+const (
+	// Version1 applies to a log until an entry raises the version.
+	Version1 Version = 1
+	// Version2 is described in CHANGELOG.md.
+	Version2 Version = 2
+	// NewestVersion is the highest version that this release supports, and that of a new cluster.
+	NewestVersion = Version2
+)
+
+// GetVersion returns the cluster version at the applied index. Any goroutine may call it.
+// After a restart it is that of the snapshot until the log has been replayed.
+func (m *Machine) GetVersion() Version { return Version(m.version.Load()) }
+
+// RaiseVersion sets the cluster version, unless it is already as high. Every replica must call it at
+// the same position in the log. It panics if version is above NewestVersion, because later entries would diverge.
+func (m *Machine) RaiseVersion(version Version) {
+	if version > NewestVersion {
+		panic(fmt.Sprintf("cluster version is %d, but this release supports at most %d: run a newer release", version, NewestVersion))
+	}
+	m.version.Store(uint32(max(version, m.GetVersion())))
+}
+
+// BuildVersionCommand returns the command that raises the cluster version. Its proposer has
+// authorized the caller, and has every member's promise to support version.
+func BuildVersionCommand(version Version) []byte {
+	return AppendCommand(nil, KindRaiseVersion, auth.Identity{}, binary.AppendUvarint(nil, uint64(version)))
+}
+
+func (m *Machine) applyRaiseVersion(request []byte) error {
+	version, size := binary.Uvarint(request)
+	if size <= 0 {
+		return wire.ErrMalformed
+	}
+	m.RaiseVersion(Version(version))
+	return nil
+}
