@@ -14,6 +14,8 @@ type Member struct {
 	IsLearner     bool     `json:"isLearner"`
 	// IsPromotionPending marks a learner that the leader promotes as soon as it has caught up.
 	IsPromotionPending bool `json:"isPromotionPending,omitempty"`
+	// InitialVersion, on a founding member, is the cluster version from the log's first entry on. A Node only stores it.
+	InitialVersion uint32 `json:"initialVersion,omitempty"`
 }
 
 // Membership is an immutable list of members.

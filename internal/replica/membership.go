@@ -39,12 +39,20 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 	}
 }
 
+// applyInitialVersion starts a new cluster at its version, because a log's first entry holds the founding members.
+func applyInitialVersion(machine *fsm.Machine, membership raft.Membership) {
+	for _, member := range membership {
+		machine.RaiseVersion(fsm.Version(member.InitialVersion))
+	}
+}
+
 func (a *applyStage) applyMembership(entry *raft.Entry) error {
 	outcome := raft.DecodeChangeOutcome(entry)
 	_, wasMember := a.appliedMembership.Load().FindMember(a.config.MemberID)
 	var result fsm.Result
 	if outcome.Membership != nil {
 		a.appliedMembership.Store(&outcome.Membership)
+		applyInitialVersion(a.machine, outcome.Membership)
 	} else {
 		result.Err = outcome.Error
 	}

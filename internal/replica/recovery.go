@@ -160,6 +160,7 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ snapshot.Imag
 	for _, entry := range disk.recovered.Entries {
 		machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 		if entry.Type != raft.EntryCommands {
+			applyInitialVersion(machine, raft.DecodeChangeOutcome(&entry).Membership)
 			continue
 		}
 		for _, payload := raft.DecodeProposal(&entry); len(payload) > 0; {

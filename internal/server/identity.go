@@ -20,6 +20,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/transport/peer"
 	"quorate/internal/transport/rpc"
@@ -38,6 +39,7 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 		return len(entries) > 0
 	}
 	s.peerOptions.HasData = hasFiles(replica.WALDirectoryName) || hasFiles(replica.SnapshotDirectoryName)
+	s.peerOptions.SupportedVersion = uint32(fsm.NewestVersion)
 	identity, err := directory.LoadIdentity()
 	switch {
 	case errors.Is(err, datadir.ErrIdentityDamaged):

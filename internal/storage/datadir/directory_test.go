@@ -28,7 +28,7 @@ func TestLoadIdentityNeverReturnsAlteredIdentity(t *testing.T) {
 	if identity, err := directory.LoadIdentity(); err != nil || identity.ClusterID != 0 {
 		t.Fatalf("empty directory gave %+v, %v", identity, err)
 	}
-	expected := peer.NewIdentity(raft.Membership{{Name: "<n1>", PeerAddress: "host:1"}}, "<n1>")
+	expected := peer.NewIdentity(raft.Membership{{Name: "<n1>", PeerAddress: "host:1"}}, "<n1>", 1)
 	if err := directory.SaveIdentity(expected); err != nil {
 		t.Fatal(err)
 	}

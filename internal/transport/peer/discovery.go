@@ -125,12 +125,12 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 		return t.adoptIdentity(o)
 	}
 	seeds := slices.Clone(t.options.Seeds)
-	seedList := FormatSeeds(seeds)
+	seedList, version := FormatSeeds(seeds), t.options.SupportedVersion
 	for index, seed := range seeds {
 		remote, hasResponse := o.responses[seed.PeerAddress]
 		switch {
 		case seed.Name == t.options.Name:
-			remote.ClientAddress, remote.HasData = t.options.ClientAddress, t.options.HasData
+			remote = t.buildHello()
 		case !hasResponse:
 			return Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
 		case remote.Name != seed.Name:
@@ -143,6 +143,7 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 				"run `quorate snapshot restore` on its data directory, or delete that directory", seed.Name)
 		}
 		seeds[index].ClientAddress = remote.ClientAddress
+		version = min(version, remote.SupportedVersion)
 	}
 	switch {
 	case seeds[0].Name != t.options.Name:
@@ -150,5 +151,5 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 	case !mayBootstrap:
 		return Identity{}, errors.New("an existing cluster may still dial in")
 	}
-	return NewIdentity(seeds, t.options.Name), nil
+	return NewIdentity(seeds, t.options.Name, version), nil
 }

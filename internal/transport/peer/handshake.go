@@ -46,6 +46,8 @@ type hello struct {
 	Seeds         raft.Membership `json:"seeds"`
 	ClientAddress string          `json:"clientAddress"`
 	HasData       bool            `json:"hasData,omitempty"`
+	// SupportedVersion is the sender's newest cluster version. A release that supports only version 1 omits it.
+	SupportedVersion uint32 `json:"supportedVersion,omitempty"`
 
 	// Purpose and Target are set by the side that dials.
 	Purpose purpose       `json:"purpose,omitempty"`
@@ -67,7 +69,7 @@ func writeHello(stream io.Writer, message hello) error {
 }
 
 func readHello(stream io.Reader) (hello, error) {
-	var message hello
+	message := hello{SupportedVersion: 1}
 	actual := make([]byte, len(preamble))
 	if _, err := io.ReadFull(stream, actual); err != nil {
 		return message, fmt.Errorf("read preamble: %w", err)
@@ -92,6 +94,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Unlock()
 	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
+	message.SupportedVersion = t.options.SupportedVersion
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetMembership()
 		message.Log = handler.SummarizeLog()

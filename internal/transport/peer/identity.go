@@ -56,13 +56,13 @@ func FormatSeeds(members raft.Membership) string {
 	return strings.Join(entries, ",")
 }
 
-// NewIdentity draws the IDs of a new cluster, and returns the identity of the seed called name.
+// NewIdentity draws the IDs of a new cluster that starts at version, and returns the identity of the seed called name.
 // They are random, so that a cluster that is recreated with the same flags accepts no disk of the former one.
-func NewIdentity(seeds raft.Membership, name string) Identity {
+func NewIdentity(seeds raft.Membership, name string, version uint32) Identity {
 	identity := Identity{ClusterID: max(rand.Uint64(), 1), Name: name, Membership: slices.Clone(seeds)}
 	for index := range identity.Membership {
 		member := &identity.Membership[index]
-		member.ID = NewMemberID()
+		member.ID, member.InitialVersion = NewMemberID(), version
 		if member.Name == name {
 			identity.MemberID = member.ID
 		}

@@ -42,6 +42,8 @@ type Handler interface {
 
 // Options configures a Transport.
 type Options struct {
+	// SupportedVersion is the newest cluster version of this release.
+	SupportedVersion uint32
 	// Identity is the zero value if the data directory has none.
 	Identity Identity
 	// HasData means that the data directory holds a log or a snapshot. No new cluster may take it over.
