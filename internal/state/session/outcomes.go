@@ -1,0 +1,102 @@
+package session
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// MaxOutcomeBytes limits the outcome of one write.
+	MaxOutcomeBytes = 8 << 10
+	// A session's buffer grows while it, its user and the table are below their limits, and always up to
+	// guaranteedSessionBytes. A buffer that cannot grow drops its oldest outcomes.
+	guaranteedSessionBytes = 512
+	maxSessionBytes        = 2 << 20
+	maxUserBytes           = 32 << 20
+	maxTableBytes          = 64 << 20
+)
+
+// outcomeLog holds the outcomes of a session's last sequences.
+type outcomeLog struct {
+	// data holds length-prefixed outcomes.
+	data []byte
+	// offsets[firstIndex:] locates the retained ones, oldest first.
+	offsets    []uint32
+	firstIndex int
+}
+
+func decodeOutcomeLog(data []byte) (log outcomeLog, isValid bool) {
+	scanner := wire.Scanner{Remaining: data}
+	for ; len(scanner.Remaining) > 0; scanner.ReadBytes() {
+		log.offsets = append(log.offsets, uint32(len(data)-len(scanner.Remaining)))
+	}
+	log.data = append(log.data, data...)
+	return log, !scanner.IsMalformed
+}
+
+func (l *outcomeLog) getCount() uint64 { return uint64(len(l.offsets) - l.firstIndex) }
+
+func (l *outcomeLog) getRetainedData() []byte {
+	if l.getCount() == 0 {
+		return nil
+	}
+	return l.data[l.offsets[l.firstIndex]:]
+}
+
+// reserveBytes makes room at the end of data. If it returns false, no outcome is left. It leaves
+// data at most half full, so that moving outcomes costs a constant per byte.
+func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int) bool {
+	for l.getCount() > 0 && len(l.getRetainedData())+requiredBytes > maxBytes/2 {
+		l.firstIndex++
+	}
+	retained, data, offsets := l.getRetainedData(), l.data[:0], l.offsets[:0]
+	usedBytes := len(retained) + requiredBytes
+	if targetBytes := min(max(4*usedBytes, guaranteedSessionBytes), maxBytes); cap(data) < min(2*usedBytes, targetBytes) || cap(data) > 8*targetBytes {
+		data, offsets = make([]byte, 0, targetBytes), nil
+	}
+	for _, offset := range l.offsets[l.firstIndex:] {
+		offsets = append(offsets, offset-uint32(len(l.data)-len(retained)))
+	}
+	*l = outcomeLog{data: append(data, retained...), offsets: offsets}
+	return usedBytes <= cap(data)
+}
+
+// RecordOutcome stores the outcome of the next sequence of s, which number names, and advances that sequence.
+func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byte, logTime time.Duration) {
+	log := &s.outcomes
+	log.firstIndex = len(log.offsets) - int(min(log.getCount(), number.Sequence-number.FirstUnanswered))
+	requiredBytes, previousBytes := protowire.SizeBytes(len(outcome)), cap(log.data)
+	hasRoom := len(log.data)+requiredBytes <= previousBytes
+	if !hasRoom {
+		maxBytes := maxSessionBytes
+		if s.account.outcomeBytes >= maxUserBytes || t.outcomeBytes >= maxTableBytes {
+			maxBytes = max(previousBytes, guaranteedSessionBytes)
+		}
+		hasRoom = log.reserveBytes(requiredBytes, maxBytes)
+		t.chargeOutcomes(s, cap(log.data)-previousBytes)
+	}
+	if hasRoom {
+		log.offsets, log.data = append(log.offsets, uint32(len(log.data))), protowire.AppendBytes(log.data, outcome)
+	}
+	s.nextSequence++
+	s.lastUseTime = logTime
+	t.hash += s.secret
+}
+
+func (t *Table) chargeOutcomes(s *Session, byteCount int) {
+	s.account.outcomeBytes += byteCount
+	t.outcomeBytes += byteCount
+}
+
+// FindOutcome returns the outcome of an executed sequence, or nil if it was dropped. It is valid until RecordOutcome.
+func (s *Session) FindOutcome(sequence uint64) []byte {
+	log, distance := &s.outcomes, s.nextSequence-sequence
+	if distance > log.getCount() {
+		return nil
+	}
+	outcome, _ := protowire.ConsumeBytes(log.data[log.offsets[len(log.offsets)-int(distance)]:])
+	return outcome
+}

@@ -1,0 +1,184 @@
+// Package session holds the sessions through which proxies number their writes. Apply executes only
+// a session's next number, and keeps the outcomes that the proxy may request again.
+//
+// The sessions and their next numbers are replicated state. The outcomes are a cache: they
+// influence no later command, and a missing one is reported as unknown.
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+// These constants are part of the log format.
+const (
+	// MaxSessions and MaxSessionsPerUser limit the registrations.
+	MaxSessions        = 1 << 16
+	MaxSessionsPerUser = MaxSessions / 2
+	// IdleTimeout of log time without a write ends a session, at the next multiple of expiryInterval.
+	IdleTimeout    = 10 * time.Minute
+	expiryInterval = time.Minute
+)
+
+// Name identifies a proxy across its restarts.
+type Name [16]byte
+
+// account is the usage of one user's sessions.
+type account struct {
+	userName                   string
+	sessionCount, outcomeBytes int
+}
+
+// Session is the state of one proxy's writes.
+type Session struct {
+	id, secret   uint64
+	nextSequence uint64
+	lastUseTime  time.Duration
+	account      *account
+	outcomes     outcomeLog
+	name         Name
+}
+
+// Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.
+type Table struct {
+	// mutex guards the changes of sessionsByID against HasSession.
+	mutex          sync.RWMutex
+	sessionsByID   map[uint64]*Session
+	sessionsByName map[Name]*Session
+	accounts       map[string]*account
+	lastID         uint64
+	outcomeBytes   int
+	// hash is the sum of secret × (nextSequence + 1) + id over the sessions.
+	hash uint64
+}
+
+// NewTable returns a Table without sessions.
+func NewTable() *Table {
+	return &Table{sessionsByID: map[uint64]*Session{}, sessionsByName: map[Name]*Session{}, accounts: map[string]*account{}}
+}
+
+// Register ends the previous session of name and returns the ID of a new one, or 0 at a limit.
+// Repeating a registration returns the same session.
+func (t *Table) Register(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
+	if previous := t.sessionsByName[name]; previous != nil {
+		if previous.secret == secret {
+			return previous.id
+		}
+		t.removeSession(previous)
+	}
+	if owner := t.accounts[userName]; len(t.sessionsByID) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
+		return 0
+	}
+	t.lastID++
+	t.addSession(&Session{id: t.lastID, secret: secret, name: name, lastUseTime: logTime}, userName)
+	return t.lastID
+}
+
+func (t *Table) addSession(s *Session, userName string) {
+	if s.account = t.accounts[userName]; s.account == nil {
+		s.account = &account{userName: userName}
+		t.accounts[userName] = s.account
+	}
+	s.account.sessionCount++
+	t.chargeOutcomes(s, cap(s.outcomes.data))
+	t.hash += s.secret*(s.nextSequence+1) + s.id
+	t.sessionsByName[s.name] = s
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessionsByID[s.id] = s
+}
+
+func (t *Table) removeSession(s *Session) {
+	if s.account.sessionCount--; s.account.sessionCount == 0 {
+		delete(t.accounts, s.account.userName)
+	}
+	t.chargeOutcomes(s, -cap(s.outcomes.data))
+	t.hash -= s.secret*(s.nextSequence+1) + s.id
+	delete(t.sessionsByName, s.name)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.sessionsByID, s.id)
+}
+
+// FindSession returns the session that number names with the right secret, or nil.
+func (t *Table) FindSession(number wire.WriteNumber) *Session {
+	if s := t.sessionsByID[number.SessionID]; s != nil && s.secret == number.Secret {
+		return s
+	}
+	return nil
+}
+
+// HasSession reports whether FindSession succeeds. Any goroutine may call it.
+func (t *Table) HasSession(number wire.WriteNumber) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.FindSession(number) != nil
+}
+
+// GetNextSequence returns the only sequence that apply may execute.
+func (s *Session) GetNextSequence() uint64 { return s.nextSequence }
+
+// ExpireSessions must be called whenever log time advances.
+func (t *Table) ExpireSessions(previousTime, logTime time.Duration) {
+	if logTime/expiryInterval == previousTime/expiryInterval {
+		return
+	}
+	for _, s := range t.sessionsByName {
+		if logTime-s.lastUseTime >= IdleTimeout {
+			t.removeSession(s)
+		}
+	}
+}
+
+// RemoveAll ends every session.
+func (t *Table) RemoveAll() {
+	for _, s := range t.sessionsByName {
+		t.removeSession(s)
+	}
+}
+
+// GetHash returns a hash of the replicated state. It is 0 without sessions.
+func (t *Table) GetHash() uint64 { return t.hash }
+
+// Encode returns lastID, followed for each session in the order of IDs by
+//
+//	ID | secret (8 bytes) | next sequence | time of last use | length, name | length, user name | length, outcomes
+//
+// Numbers are varints.
+func (t *Table) Encode() []byte {
+	data := binary.AppendUvarint(nil, t.lastID)
+	for _, s := range slices.SortedFunc(maps.Values(t.sessionsByID), func(left, right *Session) int { return cmp.Compare(left.id, right.id) }) {
+		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, s.id), s.secret)
+		data = binary.AppendUvarint(binary.AppendUvarint(data, s.nextSequence), uint64(s.lastUseTime))
+		data = protowire.AppendString(protowire.AppendBytes(data, s.name[:]), s.account.userName)
+		data = protowire.AppendBytes(data, s.outcomes.getRetainedData())
+	}
+	return data
+}
+
+// Restore replaces the content by that of Encode. Empty data is a new table. After an error the table must not be used.
+func (t *Table) Restore(data []byte) error {
+	t.RemoveAll()
+	scanner := wire.Scanner{Remaining: data}
+	for t.lastID = scanner.ReadVarint(); len(scanner.Remaining) > 0; {
+		s := &Session{id: scanner.ReadVarint(), secret: scanner.ReadFixed64(), nextSequence: scanner.ReadVarint(), lastUseTime: time.Duration(scanner.ReadVarint())}
+		copy(s.name[:], scanner.ReadBytes())
+		userName := string(scanner.ReadBytes())
+		var isValid bool
+		s.outcomes, isValid = decodeOutcomeLog(scanner.ReadBytes())
+		if scanner.IsMalformed || !isValid || t.sessionsByID[s.id] != nil || t.sessionsByName[s.name] != nil {
+			return errors.New("session table is malformed")
+		}
+		t.addSession(s, userName)
+	}
+	return nil
+}

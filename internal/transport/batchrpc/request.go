@@ -1,0 +1,170 @@
+// Package batchrpc is the protocol between a proxy and its upstream, which is a replica or another proxy.
+//
+// One long-lived gRPC stream carries many requests per message, with no headers or trailers per request.
+// Requests are numbered implicitly, from 0 in stream order, and are answered in any order.
+package batchrpc
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+// The package name in each path versions the protocol.
+const (
+	// ExchangeMethod is the stream of requests and responses.
+	ExchangeMethod = "/quorate.v2.Proxy/Exchange"
+	// FetchMethod is a unary method. Its request is the body of a FormSeparate response to a write, and its response is the write's.
+	FetchMethod = "/quorate.v2.Proxy/Fetch"
+	// IssueTokenMethod is a unary method with an empty request. It returns a token for the connection's certificate.
+	IssueTokenMethod = "/quorate.v2.Proxy/IssueToken"
+)
+
+const (
+	// maxMessageRequests bounds the work that one message causes.
+	maxMessageRequests = 1024
+	// targetMessageBytes is the size at which a message takes no further item.
+	targetMessageBytes = 64 << 10
+	// maxCallerTableBytes bounds the callers that a stream has defined. callerOverheadBytes is charged for each.
+	maxCallerTableBytes = 2 << 20
+	callerOverheadBytes = 128
+)
+
+// Kind is the type of a request. Each comment names the encoding of the body.
+type Kind byte
+
+// The kinds from KindPut on are writes.
+const (
+	kindCaller   Kind = iota
+	KindRange         // etcdserverpb.RangeRequest
+	KindReadTxn       // etcdserverpb.TxnRequest without puts and deletes
+	KindRenew         // etcdserverpb.LeaseKeepAliveRequest
+	KindRegister      // the proxy's name (16 bytes) and the session's secret (8); the response is the session ID as a varint
+	KindPut           // etcdserverpb.PutRequest
+	KindDelete        // etcdserverpb.DeleteRangeRequest
+	KindTxn           // etcdserverpb.TxnRequest
+	KindCompact       // etcdserverpb.CompactionRequest
+	KindGrant         // etcdserverpb.LeaseGrantRequest
+	KindRevoke        // etcdserverpb.LeaseRevokeRequest
+	KindNoOp          // empty; it uses up the number of a canceled or refused write, with the outcome "too many requests"
+)
+
+// IsWrite reports whether executing a request twice differs from executing it once.
+func (k Kind) IsWrite() bool { return k >= KindPut }
+
+// Caller is the origin of a request. A stream carries it once, and then names it by a handle.
+type Caller struct {
+	Token string
+	// Host names the machine of the client, as the first proxy reports it.
+	Host string
+	// ClientID distinguishes the clients of the sender, so that overload refuses the heaviest one first.
+	ClientID       uint64
+	RequiresLeader bool
+}
+
+func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }
+
+// Request is one call. A message is a sequence of
+//
+//	Kind (varint) | handle (varint) | Number, only for a write | length (varint) | Body
+//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | RequiresLeader (varint)
+//
+// Handles are defined consecutively. Defining handle 0 discards all others.
+type Request struct {
+	Kind   Kind
+	Caller *Caller
+	Number wire.WriteNumber
+	Body   []byte
+}
+
+var (
+	errMalformed   = status.Error(codes.InvalidArgument, "quorate: batch message is malformed")
+	errMessageSize = status.Errorf(codes.ResourceExhausted, "quorate: batch message exceeds %d requests", maxMessageRequests)
+	errCallerTable = status.Errorf(codes.ResourceExhausted, "quorate: callers of a batch stream exceed %d bytes", maxCallerTableBytes)
+)
+
+type requestEncoder struct {
+	message      []byte
+	requestCount int
+	handles      map[Caller]uint64
+	tableBytes   int
+}
+
+func (e *requestEncoder) appendRequest(request *Request) {
+	handle, isDefined := e.handles[*request.Caller]
+	if !isDefined {
+		handle = e.defineCaller(request.Caller)
+	}
+	e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)), handle)
+	if request.Kind.IsWrite() {
+		e.message = wire.AppendWriteNumber(e.message, request.Number)
+	}
+	e.message = protowire.AppendBytes(e.message, request.Body)
+	e.requestCount++
+}
+
+func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
+	if e.tableBytes += caller.getTableBytes(); e.handles == nil || e.tableBytes > maxCallerTableBytes {
+		e.handles, e.tableBytes = map[Caller]uint64{}, caller.getTableBytes()
+	}
+	handle = uint64(len(e.handles))
+	e.handles[*caller] = handle
+	e.message = binary.AppendUvarint(append(e.message, byte(kindCaller)), handle)
+	e.message = protowire.AppendString(protowire.AppendString(e.message, caller.Token), caller.Host)
+	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), protowire.EncodeBool(caller.RequiresLeader))
+	return handle
+}
+
+type requestDecoder struct {
+	callers    []*Caller
+	tableBytes int
+}
+
+// decodeMessage appends the requests of message. Their bodies alias message; their callers are immutable.
+func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Request, error) {
+	scanner := wire.Scanner{Remaining: message}
+	for len(scanner.Remaining) > 0 {
+		kind, handle := scanner.ReadVarint(), scanner.ReadVarint()
+		if kind == uint64(kindCaller) {
+			if err := d.defineCaller(handle, &scanner); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if kind > uint64(KindNoOp) || handle >= uint64(len(d.callers)) {
+			return nil, errMalformed
+		}
+		if len(requests) == maxMessageRequests {
+			return nil, errMessageSize
+		}
+		request := Request{Kind: Kind(kind), Caller: d.callers[handle]}
+		if request.Kind.IsWrite() {
+			request.Number = scanner.ReadWriteNumber()
+		}
+		request.Body = scanner.ReadBytes()
+		requests = append(requests, request)
+	}
+	if scanner.IsMalformed {
+		return nil, errMalformed
+	}
+	return requests, nil
+}
+
+func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) error {
+	if handle == 0 {
+		d.callers, d.tableBytes = nil, 0
+	}
+	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes()), ClientID: scanner.ReadVarint(), RequiresLeader: scanner.ReadVarint() != 0}
+	if handle != uint64(len(d.callers)) {
+		return errMalformed
+	}
+	if d.tableBytes += caller.getTableBytes(); d.tableBytes > maxCallerTableBytes {
+		return errCallerTable
+	}
+	d.callers = append(d.callers, caller)
+	return nil
+}

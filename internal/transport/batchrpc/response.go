@@ -1,0 +1,105 @@
+package batchrpc
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+// Form is the type of a response.
+type Form byte
+
+const (
+	formHeader Form = iota
+	// FormMessage has an etcd response without its header as the body.
+	FormMessage
+	// FormKeyValue answers a Range that found its one key. The body is the mvccpb.KeyValue without the key.
+	FormKeyValue
+	// FormError has a gRPC code (1 byte) and its text as the body. For a numbered write it is apply's outcome.
+	FormError
+	// FormRetry means that this copy of the request has no known outcome.
+	FormRetry
+	// FormUnknownSession means that apply did not execute this copy, because its session has ended.
+	FormUnknownSession
+	// FormSeparate means that the response is too large for the stream. A read must be sent again as
+	// a call of its own. For a write, the body is the request of FetchMethod.
+	FormSeparate
+)
+
+// Response answers one Request. A message is a sequence of
+//
+//	Form (varint) | request ID (zigzag difference) | Header.Revision (zigzag difference) | length (varint) | Body
+//	formHeader | ClusterID | MemberID | Term (varints), which apply to the following responses
+//
+// Differences are to the stream's previous response. Only FormMessage and FormKeyValue have a header.
+type Response struct {
+	Form   Form
+	Header wire.Header
+	Body   []byte
+}
+
+// NewErrorResponse returns the FormError of err.
+func NewErrorResponse(err error) Response {
+	return Response{Form: FormError, Body: wire.AppendStatus(nil, err)}
+}
+
+// GetError returns the status error of a FormError.
+func (r *Response) GetError() error {
+	if r.Form != FormError {
+		return status.Errorf(codes.Internal, "quorate: batch response has the unexpected form %d", r.Form)
+	}
+	return wire.DecodeStatus(r.Body)
+}
+
+// AppendMessage appends the etcd response of a FormMessage or FormKeyValue. key is that of the request.
+func (r *Response) AppendMessage(buffer, key []byte) []byte {
+	if buffer = wire.AppendHeader(buffer, r.Header); r.Form == FormMessage {
+		return append(buffer, r.Body...)
+	}
+	const keyField = 1
+	buffer = protowire.AppendTag(buffer, wire.RangeKeyValuesField, protowire.BytesType)
+	buffer = binary.AppendUvarint(buffer, uint64(1+protowire.SizeBytes(len(key))+len(r.Body)))
+	buffer = protowire.AppendBytes(protowire.AppendTag(buffer, keyField, protowire.BytesType), key)
+	return wire.AppendInt(append(buffer, r.Body...), wire.RangeCountField, 1)
+}
+
+// responseState is what both ends of a stream remember of its previous response.
+type responseState struct {
+	requestID uint64
+	header    wire.Header
+}
+
+func (s *responseState) appendResponse(message []byte, requestID uint64, response *Response) []byte {
+	header := response.Header
+	if response.Form > FormKeyValue {
+		header = s.header
+	}
+	if header.ClusterID != s.header.ClusterID || header.MemberID != s.header.MemberID || header.Term != s.header.Term {
+		message = binary.AppendUvarint(append(message, byte(formHeader)), header.ClusterID)
+		message = binary.AppendUvarint(binary.AppendUvarint(message, header.MemberID), header.Term)
+	}
+	message = binary.AppendVarint(append(message, byte(response.Form)), int64(requestID-s.requestID))
+	message = binary.AppendVarint(message, header.Revision-s.header.Revision)
+	s.requestID, s.header = requestID, header
+	return protowire.AppendBytes(message, response.Body)
+}
+
+// readResponse reads the next response, whose request is then s.requestID.
+func (s *responseState) readResponse(scanner *wire.Scanner) (Response, error) {
+	form := scanner.ReadVarint()
+	if form == uint64(formHeader) {
+		s.header.ClusterID, s.header.MemberID, s.header.Term = scanner.ReadVarint(), scanner.ReadVarint(), scanner.ReadVarint()
+		form = scanner.ReadVarint()
+	}
+	s.requestID += uint64(protowire.DecodeZigZag(scanner.ReadVarint()))
+	s.header.Revision += protowire.DecodeZigZag(scanner.ReadVarint())
+	response := Response{Form: Form(form), Header: s.header, Body: scanner.ReadBytes()}
+	if scanner.IsMalformed || form == uint64(formHeader) || form > uint64(FormSeparate) {
+		return Response{}, errMalformed
+	}
+	return response, nil
+}

@@ -1,0 +1,115 @@
+package batchrpc
+
+import (
+	"sync"
+
+	"quorate/internal/transport/rpc"
+)
+
+// Handler serves the requests of one ServerStream.
+type Handler interface {
+	// HandleRequests must not block, and must not keep requests or their bodies. requests[index] has the
+	// ID firstID+index, and needs exactly one call of ServerStream.Respond.
+	HandleRequests(batch *rpc.Batch, firstID uint64, requests []Request)
+}
+
+// ServerStream is the upstream end of an ExchangeMethod call.
+type ServerStream struct {
+	// Transport is the call.
+	Transport rpc.ServerStream
+
+	// These fields belong to the goroutine that receives messages.
+	handler  Handler
+	decoder  requestDecoder
+	requests []Request
+	nextID   uint64
+
+	mutex                                    sync.Mutex
+	encoder                                  responseState
+	message                                  []byte
+	unansweredCount                          int
+	isFlushScheduled, isHalfClosed, isPaused bool
+}
+
+// NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
+func NewStreamHandler(newHandler func(*ServerStream) Handler) rpc.StreamHandler {
+	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+		s := &ServerStream{Transport: transport}
+		s.handler = newHandler(s)
+		return s
+	}
+}
+
+// Respond queues response, which it copies. Any goroutine may call it.
+func (s *ServerStream) Respond(batch *rpc.Batch, requestID uint64, response Response) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unansweredCount--
+	if s.message = s.encoder.appendResponse(s.message, requestID, &response); len(s.message) >= targetMessageBytes {
+		s.sendMessageLocked(batch)
+	}
+	if !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		batch.Defer(s)
+	}
+}
+
+// FlushBatch implements rpc.Flusher.
+func (s *ServerStream) FlushBatch(batch *rpc.Batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFlushScheduled = false
+	s.sendMessageLocked(batch)
+	if s.isHalfClosed && s.unansweredCount == 0 {
+		s.Transport.Finish(batch, nil)
+	} else if shouldPause := !s.Transport.IsWritable(); shouldPause != s.isPaused {
+		// A client that does not read its responses gets no credit for further requests.
+		s.isPaused = shouldPause
+		s.Transport.SetReceivePaused(batch, shouldPause)
+	}
+}
+
+func (s *ServerStream) sendMessageLocked(batch *rpc.Batch) {
+	s.message = sendMessage(batch, s.Transport, s.message)
+}
+
+// sendMessage sends message unless it is empty, and returns the buffer for the next one.
+func sendMessage(batch *rpc.Batch, sender rpc.Sender, message []byte) []byte {
+	if len(message) > 0 {
+		sender.Send(batch, message)
+	}
+	if cap(message) > 4*targetMessageBytes {
+		return nil
+	}
+	return message[:0]
+}
+
+// HandleMessage implements rpc.Receiver.
+func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
+	requests, err := s.decoder.decodeMessage(s.requests[:0], message)
+	if err != nil {
+		s.Transport.Finish(batch, err)
+		return
+	}
+	s.mutex.Lock()
+	s.unansweredCount += len(requests)
+	s.mutex.Unlock()
+	s.handler.HandleRequests(batch, s.nextID, requests)
+	s.nextID += uint64(len(requests))
+	clear(requests)
+	s.requests = requests
+}
+
+// HandleHalfClose implements rpc.Receiver.
+func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
+	s.mutex.Lock()
+	s.isHalfClosed = true
+	s.mutex.Unlock()
+	s.FlushBatch(batch)
+}
+
+// HandleWritable implements rpc.Receiver.
+func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }
+
+// HandleClose implements rpc.Receiver.
+func (*ServerStream) HandleClose(*rpc.Batch, error) {}

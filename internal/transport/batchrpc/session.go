@@ -1,0 +1,307 @@
+package batchrpc
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// The delay before unanswered writes are sent again doubles from minResendDelay to maxResendDelay.
+	minResendDelay = time.Millisecond
+	maxResendDelay = 64 * time.Millisecond
+	// registrationInterval separates the attempts to register with a cluster that grants no session.
+	registrationInterval = 5 * time.Second
+)
+
+// SessionEnvironment supplies the transport, the time and the randomness of a Session.
+type SessionEnvironment struct {
+	// Name identifies the proxy across its restarts. A registration ends the previous session of that name.
+	Name [16]byte
+	// Send is Channel.Send.
+	Send func(*rpc.Batch, Exchange)
+	// RunAfter calls task on another goroutine, and flushes its batch.
+	RunAfter func(delay time.Duration, task func(*rpc.Batch))
+	// GenerateSecret returns a number that no other client can guess.
+	GenerateSecret func() uint64
+}
+
+// Session numbers the writes of one proxy, so that each is executed at most once and in order, however often
+// it is sent. A write is answered only with apply's outcome, or with an error that says that the outcome is unknown.
+// Its methods are safe for concurrent use.
+type Session struct {
+	environment SessionEnvironment
+
+	// Writes have consecutive ordinals, across registrations. settledCount is the ordinal of the first
+	// element of writes, and canceledCount is one above the highest ordinal of a canceled write.
+	settledCount, canceledCount atomic.Uint64
+
+	mutex sync.Mutex
+	// id is 0 without a registration.
+	id, secret, nextSequence uint64
+	// writes starts with the oldest unsettled write. The first sentCount need no further copy.
+	writes    queue[*Write]
+	sentCount int
+	// generation counts the times that sentCount was reset. A FormRetry of an earlier generation is obsolete.
+	generation    uint64
+	resendDelay   time.Duration
+	deferredReads queue[deferredRead]
+	// isUnnumbered is set while the cluster grants no session. Each write is then sent once.
+	isUnnumbered, isRegistering, isResendScheduled bool
+}
+
+type deferredRead struct {
+	task          rpc.Flusher
+	requiredCount uint64
+}
+
+// WriteHandler receives the outcome of a write.
+type WriteHandler interface {
+	// HandleResponse is called exactly once, with FormMessage, FormError or FormSeparate.
+	HandleResponse(batch *rpc.Batch, response *Response)
+}
+
+// Write is a write of a Session. It is settled once no copy of it can take effect, or, if it is unnumbered, once it is answered.
+type Write struct {
+	session    *Session
+	request    Request
+	ordinal    uint64
+	isCanceled atomic.Bool
+
+	// The session's mutex guards the remaining fields. handler is nil once it has been called.
+	handler             WriteHandler
+	sessionID, sequence uint64
+	copyCount           int
+	isSettled           bool
+	firstCopy           writeCopy
+}
+
+// writeCopy is one transmission of a Write. It is immutable.
+type writeCopy struct {
+	write      *Write
+	number     wire.WriteNumber
+	generation uint64
+}
+
+// NewSession returns a Session that registers with its first write.
+func NewSession(environment SessionEnvironment) *Session {
+	return &Session{environment: environment, secret: environment.GenerateSecret()}
+}
+
+// StartWrite sends request, whose body and caller must not change afterwards. It never calls handler itself.
+func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler) *Write {
+	write := &Write{session: s, request: request, handler: handler}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	write.ordinal = s.settledCount.Load() + uint64(len(s.writes.getItems()))
+	s.writes.pushItem(write)
+	s.sendWritesLocked(batch)
+	return write
+}
+
+// Cancel makes all further copies no-ops, and makes DeferRead wait for the write. It takes no lock.
+func (w *Write) Cancel() {
+	w.isCanceled.Store(true)
+	for counter := &w.session.canceledCount; ; {
+		if count := counter.Load(); count > w.ordinal || counter.CompareAndSwap(count, w.ordinal+1) {
+			return
+		}
+	}
+}
+
+// DeferRead reports whether a canceled write can still take effect. If so, task runs once that write has settled.
+// A client that gave up on a write thus learns its outcome from the next read.
+func (s *Session) DeferRead(task rpc.Flusher) (isDeferred bool) {
+	requiredCount := s.canceledCount.Load()
+	if requiredCount == 0 || s.settledCount.Load() >= requiredCount {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isDeferred = s.settledCount.Load() < requiredCount; isDeferred {
+		s.deferredReads.pushItem(deferredRead{task, requiredCount})
+	}
+	return isDeferred
+}
+
+// FailCalls cancels all writes, answers them with err, and returns the tasks of DeferRead, which will not run.
+func (s *Session) FailCalls(batch *rpc.Batch, err error) (reads []rpc.Flusher) {
+	var handlers []WriteHandler
+	s.mutex.Lock()
+	for _, write := range s.writes.getItems() {
+		if write.handler != nil {
+			write.Cancel()
+			handlers, write.handler = append(handlers, write.handler), nil
+		}
+	}
+	s.deferredReads.removePrefix(func(read deferredRead) bool {
+		reads = append(reads, read.task)
+		return true
+	})
+	s.mutex.Unlock()
+	response := NewErrorResponse(err)
+	for _, handler := range handlers {
+		handler.HandleResponse(batch, &response)
+	}
+	return reads
+}
+
+func (s *Session) sendWritesLocked(batch *rpc.Batch) {
+	writes := s.writes.getItems()
+	for ; s.sentCount < len(writes) && !s.isRegistering && !s.isResendScheduled; s.sentCount++ {
+		write := writes[s.sentCount]
+		if wasSentUnnumbered := write.copyCount > 0 && write.sessionID == 0; write.isSettled || wasSentUnnumbered {
+			continue
+		}
+		if s.id == 0 && !s.isUnnumbered {
+			s.isRegistering = true
+			s.environment.Send(batch, &registration{write: write, secret: s.secret})
+			return
+		}
+		s.sendCopyLocked(batch, write)
+	}
+}
+
+func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
+	if write.copyCount++; write.copyCount == 1 && s.id != 0 {
+		write.sessionID, write.sequence = s.id, s.nextSequence
+		s.nextSequence++
+	}
+	transmission := &write.firstCopy
+	if transmission.write != nil {
+		transmission = new(writeCopy)
+	}
+	*transmission = writeCopy{write: write, generation: s.generation}
+	if s.id != 0 {
+		transmission.number = wire.WriteNumber{SessionID: s.id, Secret: s.secret, Sequence: write.sequence}
+		if oldest := s.writes.getItems()[0]; oldest.sessionID == s.id {
+			transmission.number.FirstUnanswered = oldest.sequence
+		}
+	}
+	s.environment.Send(batch, transmission)
+}
+
+func (c *writeCopy) GetRequest() Request {
+	request := c.write.request
+	if request.Number = c.number; c.write.isCanceled.Load() {
+		request.Kind, request.Body = KindNoOp, nil
+	}
+	return request
+}
+
+var outcomeUnknown = NewErrorResponse(rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+
+func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
+	write, s := c.write, c.write.session
+	handlers := make([]WriteHandler, 0, 1)
+	s.mutex.Lock()
+	switch {
+	case write.isSettled || c.number.SessionID != write.sessionID:
+	case response.Form == FormRetry && write.sessionID == 0:
+		handlers, response = write.settleLocked(handlers), &outcomeUnknown
+	case response.Form == FormRetry:
+		if c.generation == s.generation {
+			s.scheduleResendLocked()
+		}
+	case response.Form == FormUnknownSession:
+		handlers, response = s.endRegistrationLocked(write), &outcomeUnknown
+	default:
+		handlers, s.resendDelay = write.settleLocked(handlers), 0
+	}
+	s.finishUpdate(batch, handlers, response)
+}
+
+// endRegistrationLocked handles the end of the session, which apply reported for a copy of refused. If that was its only
+// copy, then apply never reached its number, so neither it nor any later write was executed, and they start over in
+// the next session. All other numbered writes may have been executed; it returns their handlers.
+func (s *Session) endRegistrationLocked(refused *Write) (handlers []WriteHandler) {
+	wasNeverExecuted := refused.copyCount == 1
+	for _, write := range s.writes.getItems() {
+		switch {
+		case write.isSettled || write.sessionID == 0:
+		case wasNeverExecuted && write.ordinal >= refused.ordinal:
+			write.sessionID, write.copyCount = 0, 0
+		default:
+			handlers = write.settleLocked(handlers)
+		}
+	}
+	s.id, s.secret, s.sentCount = 0, s.environment.GenerateSecret(), 0
+	return handlers
+}
+
+func (w *Write) settleLocked(handlers []WriteHandler) []WriteHandler {
+	if w.isSettled = true; w.handler != nil {
+		handlers, w.handler = append(handlers, w.handler), nil
+	}
+	return handlers
+}
+
+// finishUpdate removes the settled writes, sends what is due, releases the mutex, and passes response to handlers.
+func (s *Session) finishUpdate(batch *rpc.Batch, handlers []WriteHandler, response *Response) {
+	removedCount := s.writes.removePrefix(func(write *Write) bool { return write.isSettled })
+	settledCount := s.settledCount.Add(uint64(removedCount))
+	s.sentCount = max(s.sentCount-removedCount, 0)
+	s.deferredReads.removePrefix(func(read deferredRead) bool {
+		if read.requiredCount <= settledCount {
+			batch.Defer(read.task)
+		}
+		return read.requiredCount <= settledCount
+	})
+	s.sendWritesLocked(batch)
+	s.mutex.Unlock()
+	for _, handler := range handlers {
+		handler.HandleResponse(batch, response)
+	}
+}
+
+// scheduleResendLocked sends all unanswered writes again, because apply refuses every write that follows a missing one.
+func (s *Session) scheduleResendLocked() {
+	s.generation++
+	s.sentCount, s.isResendScheduled = 0, true
+	s.resendDelay = min(max(2*s.resendDelay, minResendDelay), maxResendDelay)
+	s.environment.RunAfter(s.resendDelay, func(batch *rpc.Batch) {
+		s.mutex.Lock()
+		s.isResendScheduled = false
+		s.finishUpdate(batch, nil, nil)
+	})
+}
+
+// registration borrows the credentials of the write that needs it, because a proxy may have none of its own.
+type registration struct {
+	write  *Write
+	secret uint64
+}
+
+func (r *registration) GetRequest() Request {
+	name := r.write.session.environment.Name
+	return Request{Kind: KindRegister, Caller: r.write.request.Caller, Body: binary.LittleEndian.AppendUint64(name[:], r.secret)}
+}
+
+func (r *registration) HandleResponse(batch *rpc.Batch, response *Response) {
+	s := r.write.session
+	var handlers []WriteHandler
+	s.mutex.Lock()
+	s.isRegistering = false
+	switch response.Form {
+	case FormError:
+		handlers = r.write.settleLocked(nil)
+	case FormMessage:
+		s.id, _ = binary.Uvarint(response.Body)
+		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
+			s.environment.RunAfter(registrationInterval, func(batch *rpc.Batch) {
+				s.mutex.Lock()
+				s.isUnnumbered = false
+				s.finishUpdate(batch, nil, nil)
+			})
+		}
+	default:
+		s.scheduleResendLocked()
+	}
+	s.finishUpdate(batch, handlers, response)
+}
