@@ -1,0 +1,2 @@
+// Package upgrade tests that this release applies, reads and interoperates with what earlier releases wrote.
+package upgrade
