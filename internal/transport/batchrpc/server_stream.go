@@ -17,6 +17,7 @@ type Handler interface {
 type ServerStream struct {
 	// Transport is the call.
 	Transport rpc.ServerStream
+	meter     *LoadMeter
 
 	// These fields belong to the goroutine that receives messages.
 	handler  Handler
@@ -32,9 +33,10 @@ type ServerStream struct {
 }
 
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
-func NewStreamHandler(newHandler func(*ServerStream) Handler) rpc.StreamHandler {
+func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
 	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
-		s := &ServerStream{Transport: transport}
+		s := &ServerStream{Transport: transport, meter: meter}
+		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s
 	}
@@ -94,6 +96,7 @@ func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	s.mutex.Lock()
 	s.unansweredCount += len(requests)
 	s.mutex.Unlock()
+	s.meter.recordRequests(requests)
 	s.handler.HandleRequests(batch, s.nextID, requests)
 	s.nextID += uint64(len(requests))
 	clear(requests)
@@ -112,4 +115,4 @@ func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
 func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }
 
 // HandleClose implements rpc.Receiver.
-func (*ServerStream) HandleClose(*rpc.Batch, error) {}
+func (s *ServerStream) HandleClose(*rpc.Batch, error) { s.meter.streamCount.Add(-1) }

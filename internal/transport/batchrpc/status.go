@@ -1,0 +1,118 @@
+package batchrpc
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/transport/wire"
+)
+
+// Status is the response of wire.ProbeMethod.
+type Status struct {
+	Header  wire.Header
+	LogTime time.Duration
+	// Tier is 1 for a replica, and one more than its upstream's for a proxy.
+	// It is 0 for a replica of a release without the batch protocol.
+	Tier int64
+	// Load is that of a LoadMeter.
+	Load int64
+	// AuthEpoch changes whenever all tokens become invalid. It is 0 while auth is disabled.
+	AuthEpoch int64
+	// LeaderAddress is empty while the cluster grants no sessions, because unnumbered writes must not change their path.
+	LeaderAddress string
+	// MemberAddresses holds the client address of each replica.
+	MemberAddresses []string
+}
+
+const (
+	statusLogTimeField = iota + 2
+	statusTierField
+	statusLoadField
+	statusAuthEpochField
+	statusLeaderField
+	statusMemberField
+)
+
+// Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
+const (
+	TokenField    = 1
+	TokenTTLField = 2
+)
+
+// Encode returns the protobuf encoding of s.
+func (s *Status) Encode() []byte {
+	message := wire.AppendInt(wire.AppendHeader(nil, s.Header), statusLogTimeField, int64(s.LogTime))
+	message = wire.AppendInt(wire.AppendInt(message, statusTierField, s.Tier), statusLoadField, s.Load)
+	message = wire.AppendBytes(wire.AppendInt(message, statusAuthEpochField, s.AuthEpoch), statusLeaderField, []byte(s.LeaderAddress))
+	for _, address := range s.MemberAddresses {
+		message = wire.AppendBytes(message, statusMemberField, []byte(address))
+	}
+	return message
+}
+
+// DecodeStatus is the inverse of Encode.
+func DecodeStatus(message []byte) (*Status, error) {
+	s := new(Status)
+	reader := wire.NewReader(message)
+	for reader.Next() {
+		switch reader.Tag {
+		case 1<<3 | wire.BytesType:
+			if err := s.Header.Decode(reader.Bytes); err != nil {
+				return nil, err
+			}
+		case statusLogTimeField<<3 | wire.VarintType:
+			s.LogTime = time.Duration(reader.Varint)
+		case statusTierField<<3 | wire.VarintType:
+			s.Tier = int64(reader.Varint)
+		case statusLoadField<<3 | wire.VarintType:
+			s.Load = int64(reader.Varint)
+		case statusAuthEpochField<<3 | wire.VarintType:
+			s.AuthEpoch = int64(reader.Varint)
+		case statusLeaderField<<3 | wire.BytesType:
+			s.LeaderAddress = string(reader.Bytes)
+		case statusMemberField<<3 | wire.BytesType:
+			s.MemberAddresses = append(s.MemberAddresses, string(reader.Bytes))
+		}
+	}
+	return s, reader.GetError()
+}
+
+// Load is measured in reads per second.
+const (
+	// StreamLoad is the load of an idle stream. It spreads proxies evenly before they carry requests.
+	StreamLoad = 100
+	// writeLoad is the cost of a write to the replica that proposes it, relative to a read. It keeps reads off a busy leader.
+	writeLoad = 6
+	// loadInterval is the shortest time over which a rate is measured.
+	loadInterval = 250 * time.Millisecond
+)
+
+// LoadMeter measures the load that all batch streams put on a process. The zero value is ready for use.
+type LoadMeter struct {
+	streamCount, cost atomic.Int64
+
+	mutex      sync.Mutex
+	sampleTime time.Duration
+	rate       int64
+}
+
+func (m *LoadMeter) recordRequests(requests []Request) {
+	cost := len(requests)
+	for index := range requests {
+		if requests[index].Kind.IsWrite() {
+			cost += writeLoad - 1
+		}
+	}
+	m.cost.Add(int64(cost))
+}
+
+// MeasureLoad returns the recent load. now is a monotonic time.
+func (m *LoadMeter) MeasureLoad(now time.Duration) int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if elapsed := now - m.sampleTime; elapsed >= loadInterval {
+		m.rate, m.sampleTime = int64(float64(m.cost.Swap(0))/elapsed.Seconds()), now
+	}
+	return m.rate + StreamLoad*m.streamCount.Load()
+}
