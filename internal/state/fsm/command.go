@@ -19,16 +19,19 @@ type Kind byte
 
 // The values are part of the log format. Each comment names the encoding of the request.
 const (
-	KindPut          Kind = iota + 1 // etcdserverpb.PutRequest
-	KindDelete                       // etcdserverpb.DeleteRangeRequest
-	KindTxn                          // etcdserverpb.TxnRequest
-	KindCompact                      // etcdserverpb.CompactionRequest
-	KindLeaseGrant                   // etcdserverpb.LeaseGrantRequest, with a nonzero ID
-	KindLeaseRevoke                  // etcdserverpb.LeaseRevokeRequest
-	KindLeaseRenew                   // etcdserverpb.LeaseKeepAliveRequest
-	KindAutoCompact                  // etcdserverpb.CompactionRequest, from the leader, without a caller
-	KindAuthChange                   // auth.Change
-	KindRaiseVersion                 // the cluster version as a varint, without a caller
+	KindPut             Kind = iota + 1 // etcdserverpb.PutRequest
+	KindDelete                          // etcdserverpb.DeleteRangeRequest
+	KindTxn                             // etcdserverpb.TxnRequest
+	KindCompact                         // etcdserverpb.CompactionRequest
+	KindLeaseGrant                      // etcdserverpb.LeaseGrantRequest, with a nonzero ID
+	KindLeaseRevoke                     // etcdserverpb.LeaseRevokeRequest
+	KindLeaseRenew                      // etcdserverpb.LeaseKeepAliveRequest
+	KindAutoCompact                     // etcdserverpb.CompactionRequest, from the leader, without a caller
+	KindAuthChange                      // auth.Change
+	KindRaiseVersion                    // the cluster version as a varint, without a caller
+	KindRegisterSession                 // a session.Name and a secret (8 bytes); the response is the session's ID as a varint, or 0 at a limit
+	KindRefusal                         // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
+	KindNumberedWrite                   // instead of the caller and the request: a wire.WriteNumber and a command of another kind
 )
 
 // AppendCommand appends the command that executes request on behalf of identity.

@@ -50,7 +50,11 @@ type keySource interface {
 type executor struct {
 	machine *Machine
 	header  wire.Header
-	user    *auth.User
+	// omitsHeader leaves out the outermost header, which the batch protocol sends once for many responses.
+	// revision is the one that it would have.
+	omitsHeader bool
+	revision    int64
+	user        *auth.User
 	// transaction is open during a write.
 	transaction *mvcc.Transaction
 
@@ -118,7 +122,7 @@ func (e *executor) buildHeader(revision int64) wire.Header {
 }
 
 func (e *executor) appendHeader(revision int64) {
-	if e.isResponding {
+	if e.revision = revision; e.isResponding && !e.omitsHeader {
 		e.response = wire.AppendHeader(e.response, e.buildHeader(revision))
 	}
 }

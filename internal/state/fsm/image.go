@@ -27,6 +27,7 @@ const imageHeaderBytes = 9
 const (
 	leaseSection = iota
 	authSection
+	sessionSection
 	sectionCount
 )
 
@@ -44,6 +45,7 @@ type Capture struct {
 	authState *auth.State
 	logTime   time.Duration
 	version   Version
+	sessions  []byte
 }
 
 // Capture records the current content. It copies 24 bytes per lease and no key.
@@ -51,7 +53,7 @@ type Capture struct {
 func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion()}
+	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -64,6 +66,7 @@ func (c *Capture) BuildImage() snapshot.Image {
 		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], record)
 	}
 	sections[authSection] = c.authState.Encode()
+	sections[sessionSection] = c.sessions
 	metadata := binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))
 	for _, section := range sections[:countSections(c.version)] {
 		metadata = protowire.AppendBytes(metadata, section)
@@ -94,7 +97,7 @@ func (m *Machine) Restore(image snapshot.Image) error {
 	}
 	leases, leaseErr := lease.DecodeTable(sections[0])
 	authState, authErr := auth.DecodeState(sections[1])
-	if err := errors.Join(leaseErr, authErr); err != nil {
+	if err := errors.Join(leaseErr, authErr, m.sessions.Restore(sections[sessionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.

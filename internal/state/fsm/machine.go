@@ -18,6 +18,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/state/session"
 	"quorate/internal/transport/wire"
 )
 
@@ -52,17 +53,20 @@ type Machine struct {
 	leases       *lease.Table
 	expiredCount atomic.Uint64
 
+	sessions *session.Table
+
 	// replayTime is the estimate that GetReplayTime returns.
 	replayTime time.Duration
 
 	// Scratch space of the command being applied.
 	executor executor
 	txn      wire.TxnRequest
+	outcome  []byte
 }
 
 // New returns an empty machine.
 func New() *Machine {
-	machine := &Machine{store: mvcc.New(), leases: lease.NewTable()}
+	machine := &Machine{store: mvcc.New(), leases: lease.NewTable(), sessions: session.NewTable()}
 	machine.authState.Store(auth.NewState())
 	machine.RaiseVersion(Version1)
 	machine.executor.bindMachine(machine)
@@ -104,10 +108,19 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.logTime.Store(int64(logTime))
 	m.store.AdvanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
+	m.sessions.ExpireSessions(previous, logTime)
 }
 
 // Apply executes a command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
+	if number, inner := cutWriteNumber(command); number.SessionID != 0 {
+		m.applyNumberedWrite(number, inner, result)
+	} else {
+		m.applyCommand(inner, result)
+	}
+}
+
+func (m *Machine) applyCommand(command []byte, result *Result) {
 	m.executor.beginRequest(result != nil, UnlimitedBudget)
 	m.executor.inlineKeyCount, m.executor.operationCount = maxInlineKeyCount, 0
 	m.leaseMutex.Lock()
@@ -136,7 +149,7 @@ func (m *Machine) executeCommand(command []byte) error {
 		return wire.ErrMalformed
 	}
 	kind := Kind(command[0])
-	if kind < KindPut || kind > KindRaiseVersion {
+	if kind < KindPut || kind >= KindNumberedWrite {
 		// Clients do not choose the kind. Skipping the command would make this replica diverge.
 		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", kind))
 	}
@@ -149,6 +162,9 @@ func (m *Machine) executeCommand(command []byte) error {
 	}
 	if kind == KindRaiseVersion {
 		return m.applyRaiseVersion(request)
+	}
+	if kind == KindRefusal {
+		return wire.DecodeStatus(request)
 	}
 	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: string(name), CredentialVersion: credentialVersion})
 	if err != nil {
@@ -168,6 +184,8 @@ func (m *Machine) executeCommand(command []byte) error {
 		return m.applyLeaseRevoke(request)
 	case KindLeaseRenew:
 		return m.applyLeaseRenew(request)
+	case KindRegisterSession:
+		return m.applyRegistration(string(name), request)
 	}
 	if !user.IsRoot() {
 		return rpctypes.ErrGRPCPermissionDenied
@@ -244,10 +262,11 @@ func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool)
 	return maintain(m.store)
 }
 
-// GetHash returns a hash of the keys, leases, auth state and cluster version, in constant time.
+// GetHash returns a hash of the keys, leases, auth state, sessions and cluster version, in constant time.
 // It is equal on all replicas at one applied index. It completes a pending range delete first.
 func (m *Machine) GetHash() uint64 {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^ uint64(m.GetVersion()-Version1)
+	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
+		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash()
 }

@@ -30,7 +30,7 @@ func (m *Machine) Prefetch(commands [][]byte) {
 // peekCommand returns zero values for what command lacks, also if it is malformed.
 func peekCommand(command []byte) (key []byte, leaseID int64) {
 	const keyField, putLeaseField, txnSuccessField, operationPutField, operationDeleteField = 1, 3, 2, 2, 3
-	if len(command) == 0 {
+	if _, command = cutWriteNumber(command); len(command) == 0 {
 		return nil, 0
 	}
 	_, _, request, _ := decodeCaller(command[1:])

@@ -25,6 +25,8 @@ type QueryOptions struct {
 	Budget   Budget
 	// ValueReference, if set, lets ReadRange omit the large value of a single key from its response.
 	ValueReference *ValueReference
+	// OmitsHeader leaves the outermost header out of the response. Query.GetRevision then returns its revision.
+	OmitsHeader bool
 }
 
 // minReferencedValueBytes is the size from which a copy costs more than a reference.
@@ -47,7 +49,7 @@ func (m *Machine) NewQuery() *Query {
 // beginRead must run after the read's revision was chosen.
 func (e *executor) beginRead(options *QueryOptions) (err error) {
 	e.beginRequest(true, options.Budget)
-	e.header = options.Header
+	e.header, e.omitsHeader = options.Header, options.OmitsHeader
 	e.user, err = e.machine.GetAuthState().ResolveUser(options.Identity)
 	return err
 }
@@ -125,6 +127,9 @@ func (q *Query) ReadTxn(options *QueryOptions, request *wire.TxnRequest) ([]byte
 	}
 	return e.finishRead(e.runTxn(view, request))
 }
+
+// GetRevision returns the header revision of the last response.
+func (q *Query) GetRevision() int64 { return q.executor.revision }
 
 // ReleaseResponse lets the memory of a large response be collected. The response becomes invalid.
 func (q *Query) ReleaseResponse() {

@@ -62,6 +62,7 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 		return identity, fmt.Errorf("--revision is %d, expected %d to %d", revision, savedRevision, maxRevision)
 	}
 	machine.GetStore().AdvanceRevision(revision)
+	machine.GetSessions().RemoveAll()
 	restored := &snapshot.Snapshot{
 		Position:   raft.Position{Index: 1, Term: 1, LogTime: machine.GetLogTime()},
 		Membership: identity.Membership,

@@ -1,0 +1,99 @@
+package fsm
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/state/session"
+	"quorate/internal/transport/wire"
+)
+
+// These errors describe one copy of a numbered write. Another copy may have been executed.
+var (
+	ErrUnknownSession = status.Error(codes.Unavailable, "quorate: the write's session has ended")
+	ErrSequenceGap    = status.Error(codes.Unavailable, "quorate: an earlier write of the session is missing")
+)
+
+var (
+	errOutcomeDropped  = status.Error(codes.Unavailable, "quorate: the outcome of the request is unknown: its session exceeded the limit of stored outcomes")
+	errResponseDropped = status.Errorf(codes.Unavailable, "quorate: the request was applied, but its response of over %d bytes was lost in a failover", session.MaxOutcomeBytes)
+)
+
+// AppendWriteNumber starts a KindNumberedWrite. The caller then appends the command that it executes.
+func AppendWriteNumber(buffer []byte, number wire.WriteNumber) []byte {
+	return wire.AppendWriteNumber(append(buffer, byte(KindNumberedWrite)), number)
+}
+
+// cutWriteNumber returns the number of a KindNumberedWrite and the command that it executes, which is empty
+// if it is malformed. It returns any other command unchanged, with a SessionID of 0.
+func cutWriteNumber(command []byte) (wire.WriteNumber, []byte) {
+	if len(command) == 0 || Kind(command[0]) != KindNumberedWrite {
+		return wire.WriteNumber{}, command
+	}
+	scanner := wire.Scanner{Remaining: command[1:]}
+	number := scanner.ReadWriteNumber()
+	return number, scanner.Remaining
+}
+
+// GetSessions returns the proxies' sessions. The table stays the same across Restore. Any goroutine may call it.
+func (m *Machine) GetSessions() *session.Table { return m.sessions }
+
+// applyNumberedWrite executes command if number is its session's next one. Every replica builds the
+// response, because the proxy may request it from any of them. The response has no header.
+func (m *Machine) applyNumberedWrite(number wire.WriteNumber, command []byte, result *Result) {
+	var outcome Result
+	switch owner := m.sessions.FindSession(number); {
+	case owner == nil:
+		outcome.Err = ErrUnknownSession
+	case number.Sequence > owner.GetNextSequence():
+		outcome.Err = ErrSequenceGap
+	case number.Sequence < owner.GetNextSequence():
+		outcome = decodeOutcome(owner.FindOutcome(number.Sequence))
+	default:
+		m.executor.omitsHeader = true
+		m.applyCommand(command, &outcome)
+		m.executor.omitsHeader = false
+		m.outcome = appendOutcome(m.outcome[:0], &outcome)
+		m.sessions.RecordOutcome(owner, number, m.outcome, m.GetLogTime())
+	}
+	if result == nil {
+		outcome.Deferred.Close()
+	} else {
+		*result = outcome
+	}
+}
+
+// appendOutcome appends the encoding of wire.AppendStatus, or: 0 | revision (varint) | response.
+func appendOutcome(buffer []byte, result *Result) []byte {
+	switch {
+	case result.Err != nil:
+		return wire.AppendStatus(buffer, result.Err)
+	case result.Deferred != nil || len(result.Response) > session.MaxOutcomeBytes:
+		return wire.AppendStatus(buffer, errResponseDropped)
+	}
+	return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
+}
+
+func decodeOutcome(outcome []byte) Result {
+	switch {
+	case len(outcome) == 0:
+		return Result{Err: errOutcomeDropped}
+	case outcome[0] != byte(codes.OK):
+		return Result{Err: wire.DecodeStatus(outcome)}
+	}
+	scanner := wire.Scanner{Remaining: outcome[1:]}
+	revision := int64(scanner.ReadVarint())
+	return Result{Revision: revision, Response: scanner.Remaining}
+}
+
+func (m *Machine) applyRegistration(userName string, request []byte) error {
+	const nameBytes = len(session.Name{})
+	if len(request) != nameBytes+8 {
+		return wire.ErrMalformed
+	}
+	id := m.sessions.Register(session.Name(request), binary.LittleEndian.Uint64(request[nameBytes:]), userName, m.GetLogTime())
+	m.executor.response = binary.AppendUvarint(m.executor.response, id)
+	return nil
+}
