@@ -6,24 +6,25 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"quorate/internal/launcher"
 )
 
 const (
-	devPortStride   = 10
-	devMaxReplicas  = 9
-	devPollInterval = 50 * time.Millisecond
-	devStopTimeout  = 15 * time.Second
+	devPortStride  = 10
+	devMaxReplicas = 9
+	devStopTimeout = 15 * time.Second
 )
 
 // devCluster is a set of `quorate serve` processes on 127.0.0.1.
@@ -58,12 +59,6 @@ func (d *devCluster) getAddress(index, portOffset int) string {
 	return fmt.Sprintf("127.0.0.1:%d", d.basePort+devPortStride*index+portOffset)
 }
 
-func getDevName(index int) string { return fmt.Sprintf("n%d", index+1) }
-
-func (d *devCluster) getLogPath(index int) string {
-	return filepath.Join(d.dataDirectory, getDevName(index)+".log")
-}
-
 func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 	if d.replicaCount < 1 || d.replicaCount > devMaxReplicas {
 		return fmt.Errorf("--replicas is %d, expected 1 to %d", d.replicaCount, devMaxReplicas)
@@ -84,22 +79,39 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 		return err
 	}
 
-	var processes sync.WaitGroup
-	defer processes.Wait()
+	members := make([]launcher.Member, d.replicaCount)
+	for index := range members {
+		name := launcher.FormatMemberName(index)
+		members[index] = launcher.Member{
+			Name: name, ClientAddress: d.getAddress(index, 0), PeerAddress: d.getAddress(index, 1), DataDirectory: filepath.Join(d.dataDirectory, name),
+		}
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	exits := make(chan error, d.replicaCount)
 	var endpoints []string
-	for index := range d.replicaCount {
-		process, err := d.startReplica(ctx, index)
+	var processes []*launcher.Process
+	for _, member := range members {
+		logPath := member.DataDirectory + ".log"
+		process, err := d.startReplica(ctx, member, launcher.FormatSeeds(members, ""), logPath)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "%s  pid %d  log %s\n", getDevName(index), process.Process.Pid, d.getLogPath(index))
-		endpoints = append(endpoints, d.getAddress(index, 0))
-		processes.Go(func() { exits <- d.describeExit(index, process.Wait()) })
+		fmt.Fprintf(output, "%s  pid %d  log %s\n", member.Name, process.Command.Process.Pid, logPath)
+		endpoints, processes = append(endpoints, member.ClientAddress), append(processes, process)
+		running.Go(func() { exits <- process.DescribeExit() })
 	}
-	return superviseReplicas(ctx, output, endpoints, exits)
+	err := launcher.WaitUntilReady(ctx, processes, func(index int) error { return launcher.CheckReady(ctx, endpoints[index], nil) })
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	}
+	fmt.Fprintf(output, "ready: %s\n", strings.Join(endpoints, ","))
+	return reportExits(ctx, output, exits)
 }
 
 // checkPorts keeps another server on the same ports from passing as a ready replica.
@@ -114,90 +126,29 @@ func (d *devCluster) checkPorts() error {
 	return nil
 }
 
-// superviseReplicas fails if a replica exits before the cluster is ready. Later
-// exits are only reported, so that the user can kill replicas and watch the rest.
-func superviseReplicas(ctx context.Context, output io.Writer, endpoints []string, exits <-chan error) error {
-	ready := make(chan struct{})
-	go func() {
-		for _, endpoint := range endpoints {
-			for ctx.Err() == nil && !isEndpointReady(ctx, endpoint) {
-				time.Sleep(devPollInterval)
-			}
-		}
-		close(ready)
-	}()
-	for runningCount := len(endpoints); runningCount > 0; {
-		var exit error
-		select {
-		case <-ctx.Done():
-		case <-ready:
-		case exit = <-exits:
-		}
-		switch {
-		case ctx.Err() != nil:
+// reportExits does not fail while a replica runs, so that the user can kill replicas and watch the rest.
+// exits has the capacity of one exit per replica. All replicas exit when ctx ends.
+func reportExits(ctx context.Context, output io.Writer, exits <-chan error) error {
+	for range cap(exits) {
+		exit := <-exits
+		if ctx.Err() != nil {
 			return nil
-		case exit == nil:
-			ready = nil
-			fmt.Fprintf(output, "ready: %s\n", strings.Join(endpoints, ","))
-		case ready != nil:
-			return exit
-		default:
-			runningCount--
-			fmt.Fprintln(output, exit)
 		}
+		fmt.Fprintln(output, exit)
 	}
 	return errors.New("every replica has exited")
 }
 
-func (d *devCluster) startReplica(ctx context.Context, index int) (*exec.Cmd, error) {
+func (d *devCluster) startReplica(ctx context.Context, member launcher.Member, seeds, logPath string) (*launcher.Process, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	logFile, err := os.OpenFile(d.getLogPath(index), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer logFile.Close()
-	seeds := make([]string, d.replicaCount)
-	for seedIndex := range seeds {
-		seeds[seedIndex] = getDevName(seedIndex) + "=" + d.getAddress(seedIndex, 1)
-	}
-	arguments := []string{
-		"serve", "--name", getDevName(index), "--data-dir", filepath.Join(d.dataDirectory, getDevName(index)),
-		"--listen-client", d.getAddress(index, 0), "--listen-peer", d.getAddress(index, 1), "--cluster", strings.Join(seeds, ","),
-	}
-	process := exec.CommandContext(ctx, executable, append(arguments, d.serveFlags...)...)
+	arguments := slices.Concat(member.BuildServeArguments(), []string{"--cluster", seeds}, d.serveFlags)
+	command := launcher.BindToParent(exec.CommandContext(ctx, executable, arguments...))
 	// Each replica sizes its request loops for its share of the cores.
-	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(runtime.GOMAXPROCS(0)/d.replicaCount, 1)))
-	process.Stdout, process.Stderr = logFile, logFile
-	// In a process group of its own, a replica does not also get the terminal's SIGINT, which would be its second signal.
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
-	process.WaitDelay = devStopTimeout
-	return process, process.Start()
-}
-
-func (d *devCluster) describeExit(index int, waitErr error) error {
-	log, _ := os.ReadFile(d.getLogPath(index))
-	text := strings.TrimSpace(string(log))
-	status := "exit status 0"
-	if waitErr != nil {
-		status = waitErr.Error()
-	}
-	return fmt.Errorf("%s ended (%s); last log line: %s", getDevName(index), status, text[strings.LastIndexByte(text, '\n')+1:])
-}
-
-func isEndpointReady(ctx context.Context, endpoint string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+endpoint+"/readyz", nil)
-	if err != nil {
-		return false
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return false
-	}
-	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(runtime.GOMAXPROCS(0)/d.replicaCount, 1)))
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = devStopTimeout
+	return launcher.StartProcess(member.Name, command, logPath)
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"quorate/internal/launcher"
 	"quorate/internal/transport/certs"
 )
 
@@ -107,12 +108,11 @@ func (c *Cluster) ListReplicasExcept(excluded ...*Replica) []*Replica {
 
 // BuildClientFlags returns the connection flags of quorate and etcdctl for endpoints.
 func (c *Cluster) BuildClientFlags(endpoints ...string) []string {
-	flags := []string{"--endpoints", strings.Join(endpoints, ",")}
+	var files certs.Files
 	if c.options.UseTLS {
-		files := certs.GetClientFiles(c.Certificates.Directory, "root")
-		flags = append(flags, "--cacert", files.TrustedCA, "--cert", files.Certificate, "--key", files.Key)
+		files = certs.GetClientFiles(c.Certificates.Directory, "root")
 	}
-	return flags
+	return launcher.BuildClientFlags(endpoints, files)
 }
 
 // RunQuorate runs a client command against all replicas.

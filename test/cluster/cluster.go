@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -15,11 +14,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"quorate/internal/launcher"
 	"quorate/internal/transport/certs"
 )
 
@@ -110,7 +109,7 @@ func New(t testing.TB, options Options) *Cluster {
 		c.requireFiles(c.Certificates.IssueClient("root"))
 	}
 	for index := range cmp.Or(options.ReplicaCount, 3) {
-		c.Replicas = append(c.Replicas, c.newReplica(fmt.Sprintf("n%d", index+1)))
+		c.Replicas = append(c.Replicas, c.newReplica(launcher.FormatMemberName(index)))
 	}
 	for _, replica := range c.Replicas {
 		replica.Arguments = append(replica.Arguments, "--cluster", c.FormatSeeds())
@@ -142,11 +141,11 @@ func (c *Cluster) AddReplica(name string) *Replica {
 
 // FormatSeeds returns the value of --cluster for the current Replicas.
 func (c *Cluster) FormatSeeds() string {
-	var entries []string
+	var members []launcher.Member
 	for _, replica := range c.Replicas {
-		entries = append(entries, replica.Name+"="+replica.PeerAddress)
+		members = append(members, launcher.Member{Name: replica.Name, PeerAddress: replica.PeerAddress})
 	}
-	return strings.Join(entries, ",")
+	return launcher.FormatSeeds(members, "")
 }
 
 func (c *Cluster) newEndpoint(name, host string, arguments ...string) Endpoint {
@@ -158,7 +157,7 @@ func (c *Cluster) newEndpoint(name, host string, arguments ...string) Endpoint {
 	}
 	if c.options.UseTLS {
 		files := c.requireFiles(c.Certificates.IssueServer(c.getCertificateName(name, host), []string{host}))
-		endpoint.Arguments = append(endpoint.Arguments, "--cert-file", files.Certificate, "--key-file", files.Key, "--trusted-ca-file", files.TrustedCA)
+		endpoint.Arguments = append(endpoint.Arguments, launcher.BuildListenerFlags("--", files)...)
 	} else if !net.ParseIP(host).IsLoopback() {
 		endpoint.Arguments = append(endpoint.Arguments, "--insecure")
 	}
@@ -173,19 +172,20 @@ func (c *Cluster) newReplica(name string) *Replica {
 		host = c.options.GetHost(index)
 	}
 	directory := c.t.TempDir()
+	member := launcher.Member{
+		Name: name, DataDirectory: filepath.Join(directory, "data"),
+		ClientAddress: net.JoinHostPort(host, strconv.Itoa(ClientPort)), PeerAddress: net.JoinHostPort(host, strconv.Itoa(PeerPort)),
+	}
+	if c.options.UseTLS {
+		member.PeerFiles = c.requireFiles(c.Certificates.IssuePeer(c.getCertificateName(name, host), []string{host}))
+	}
 	r := &Replica{
-		Endpoint:         c.newEndpoint(name, host, "serve", "--name", name),
-		PeerAddress:      net.JoinHostPort(host, strconv.Itoa(PeerPort)),
-		DataDirectory:    filepath.Join(directory, "data"),
+		Endpoint:         c.newEndpoint(name, host, member.BuildServeArguments()...),
+		PeerAddress:      member.PeerAddress,
+		DataDirectory:    member.DataDirectory,
 		WitnessDirectory: filepath.Join(directory, "witness"),
 	}
-	r.Arguments = append(r.Arguments, "--data-dir", r.DataDirectory, "--witness-dir", r.WitnessDirectory,
-		"--listen-client", r.ClientAddress, "--listen-peer", r.PeerAddress)
-	if c.options.UseTLS {
-		files := c.requireFiles(c.Certificates.IssuePeer(c.getCertificateName(name, host), []string{host}))
-		r.Arguments = append(r.Arguments, "--peer-cert-file", files.Certificate, "--peer-key-file", files.Key, "--peer-trusted-ca-file", files.TrustedCA)
-	}
-	r.Arguments = append(r.Arguments, c.options.Flags...)
+	r.Arguments = slices.Concat(r.Arguments, []string{"--witness-dir", r.WitnessDirectory}, c.options.Flags)
 	r.Environment = slices.Clone(c.options.Environment)
 	if c.options.GetCommandPrefix != nil {
 		r.CommandPrefix = c.options.GetCommandPrefix(index)
@@ -196,9 +196,15 @@ func (c *Cluster) newReplica(name string) *Replica {
 // StartProxy starts `quorate proxy` on loopback, connected to all replicas, and waits until it is ready.
 func (c *Cluster) StartProxy(flags ...string) *Endpoint {
 	c.t.Helper()
+	return c.StartProxyTo(c.GetEndpoints(), flags...)
+}
+
+// StartProxyTo is StartProxy with chosen upstream endpoints, which may be proxies.
+func (c *Cluster) StartProxyTo(endpoints []string, flags ...string) *Endpoint {
+	c.t.Helper()
 	c.proxyCount++
 	proxy := c.newEndpoint(fmt.Sprintf("proxy%d", c.proxyCount), fmt.Sprintf("%s.%d", c.subnet, 100+c.proxyCount), "proxy")
-	proxy.Arguments = slices.Concat(proxy.Arguments, []string{"--listen", proxy.ClientAddress}, c.BuildClientFlags(c.GetEndpoints()...), flags)
+	proxy.Arguments = slices.Concat(proxy.Arguments, []string{"--listen", proxy.ClientAddress}, c.BuildClientFlags(endpoints...), flags)
 	proxy.Start()
 	proxy.WaitUntilReady()
 	return &proxy
@@ -267,22 +273,7 @@ func (c *Cluster) NewHTTPClient() *http.Client {
 
 // CheckReady returns nil if GET /readyz answers 200.
 func (e *Endpoint) CheckReady() error {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.GetURL("/readyz"), nil)
-	if err != nil {
-		return err
-	}
-	response, err := e.cluster.NewHTTPClient().Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return errors.Join(err, fmt.Errorf("%s: %s", response.Status, body))
-	}
-	return err
+	return launcher.CheckReady(context.Background(), e.ClientAddress, e.cluster.BuildTLSConfig("root"))
 }
 
 // WaitUntilReady waits until CheckReady succeeds. It fails the test if the process exits.

@@ -14,12 +14,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"quorate/internal/cli"
+	"quorate/internal/launcher"
 )
 
 const (
@@ -46,8 +47,7 @@ func BuildCommand(ctx context.Context, prefix []string, arguments ...string) *ex
 	commandLine := slices.Concat(prefix, []string{executable}, arguments)
 	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 	command.Env = append(os.Environ(), runMainVariable+"=1", "GORACE=atexit_sleep_ms=0")
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return command
+	return launcher.BindToParent(command)
 }
 
 // RunQuorate runs `quorate arguments...` and returns its standard output. The error holds its standard error.
@@ -91,9 +91,8 @@ type Process struct {
 	t       testing.TB
 	logPath string
 
-	mutex   sync.Mutex
-	command *exec.Cmd
-	exited  chan struct{}
+	// latest is nil before the first Start.
+	latest atomic.Pointer[launcher.Process]
 }
 
 // NewProcess returns a stopped process. When the test ends, it is killed, and
@@ -103,14 +102,10 @@ func NewProcess(t testing.TB, name string, arguments ...string) *Process {
 	t.Cleanup(func() {
 		p.Kill()
 		log := p.ReadLog()
-		for _, marker := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
-			if offset := strings.Index("\n"+log, marker); offset >= 0 {
-				t.Errorf("%s failed:\n%s", name, log[offset:min(offset+8000, len(log))])
-				return
-			}
-		}
-		if lines := strings.Split(log, "\n"); t.Failed() {
-			t.Logf("end of the log of %s:\n%s", name, strings.Join(lines[max(len(lines)-printedLineCount, 0):], "\n"))
+		if crash := launcher.FindCrash(log); crash != "" {
+			t.Errorf("%s failed:\n%s", name, crash)
+		} else if lines := strings.Split(log, "\n"); t.Failed() && log != "" {
+			t.Logf("end of the log of %s (%v):\n%s", name, p.latest.Load().Command.ProcessState, strings.Join(lines[max(len(lines)-printedLineCount, 0):], "\n"))
 		}
 	})
 	return p
@@ -122,54 +117,28 @@ func (p *Process) Start() {
 	if p.IsRunning() {
 		p.t.Fatalf("%s is already running", p.Name)
 	}
-	logFile, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	command := BuildCommand(context.Background(), p.CommandPrefix, p.Arguments...)
+	command.Env = append(command.Env, p.Environment...)
+	process, err := launcher.StartProcess(p.Name, command, p.logPath)
 	if err != nil {
 		p.t.Fatal(err)
 	}
-	command := BuildCommand(context.Background(), p.CommandPrefix, p.Arguments...)
-	command.Env = append(command.Env, p.Environment...)
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		p.t.Fatalf("start %s: %v", p.Name, err)
-	}
-	exited := make(chan struct{})
-	p.mutex.Lock()
-	p.command, p.exited = command, exited
-	p.mutex.Unlock()
-	go func() {
-		fmt.Fprintf(logFile, "--- process ended: error %v\n", command.Wait())
-		logFile.Close()
-		close(exited)
-	}()
-}
-
-func (p *Process) getState() (*exec.Cmd, chan struct{}) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.command, p.exited
+	p.latest.Store(process)
 }
 
 // IsRunning reports whether the process has started and not exited. A paused process is running.
 func (p *Process) IsRunning() bool {
-	command, exited := p.getState()
-	select {
-	case <-exited:
-		return false
-	default:
-		return command != nil
-	}
+	process := p.latest.Load()
+	return process != nil && process.IsRunning()
 }
 
 // GetPID returns the ID of the most recently started process.
-func (p *Process) GetPID() int {
-	command, _ := p.getState()
-	return command.Process.Pid
-}
+func (p *Process) GetPID() int { return p.latest.Load().Command.Process.Pid }
 
 // SendSignal does nothing unless the process is running.
 func (p *Process) SendSignal(signal syscall.Signal) {
-	if command, _ := p.getState(); command != nil {
-		if err := command.Process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+	if process := p.latest.Load(); process != nil {
+		if err := process.Command.Process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 			p.t.Errorf("send %v to %s: %v", signal, p.Name, err)
 		}
 	}
@@ -178,17 +147,17 @@ func (p *Process) SendSignal(signal syscall.Signal) {
 // WaitForExit returns the exit code, which is -1 after a fatal signal.
 func (p *Process) WaitForExit() int {
 	p.t.Helper()
-	command, exited := p.getState()
-	if command == nil {
+	process := p.latest.Load()
+	if process == nil {
 		return 0
 	}
 	select {
-	case <-exited:
+	case <-process.Exited:
 	case <-time.After(Timeout):
 		p.SendSignal(syscall.SIGQUIT)
 		p.t.Fatalf("%s did not exit within %v", p.Name, Timeout)
 	}
-	return command.ProcessState.ExitCode()
+	return process.Command.ProcessState.ExitCode()
 }
 
 // Kill sends SIGKILL and waits for the exit.
@@ -230,8 +199,7 @@ func (p *Process) Resume() { p.SendSignal(syscall.SIGCONT) }
 
 // ReadLog returns the output of all runs so far.
 func (p *Process) ReadLog() string {
-	log, _ := os.ReadFile(p.logPath)
-	return string(bytes.TrimSpace(log))
+	return launcher.ReadLog(p.logPath)
 }
 
 // WaitForLog waits until the log contains text.
