@@ -9,11 +9,11 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// barrierRead is work that waits for a linearizable read barrier.
-type barrierRead interface {
-	// executeRead runs exactly once, on the call's executor, and must not block. err is nil if
+// barrierWaiter is work that waits for a linearizable read barrier.
+type barrierWaiter interface {
+	// runAfterBarrier runs exactly once, on the call's executor, and must not block. err is nil if
 	// the barrier succeeded, and otherwise the error for the client.
-	executeRead(batch *rpc.Batch, err error)
+	runAfterBarrier(batch *rpc.Batch, err error)
 }
 
 // maxReadsPerGroup bounds the work of one task.
@@ -23,7 +23,7 @@ const maxReadsPerGroup = 64
 // That call follows the arrival of all of them, as linearizability requires.
 type readGroup struct {
 	backend  *Backend
-	reads    []barrierRead
+	reads    []barrierWaiter
 	executor rpc.Executor
 	// isRequested tells the two flushes of a group apart.
 	isRequested bool
@@ -33,7 +33,7 @@ type readGroup struct {
 var readGroupPool = sync.Pool{New: func() any { return new(readGroup) }}
 
 // deferRead runs read after a barrier that starts when batch is flushed. The caller bounds its pending reads.
-func (b *Backend) deferRead(batch *rpc.Batch, read barrierRead) {
+func (b *Backend) deferRead(batch *rpc.Batch, read barrierWaiter) {
 	group, _ := batch.ReadGroup.(*readGroup)
 	if group == nil || group.backend != b || len(group.reads) == maxReadsPerGroup {
 		group = readGroupPool.Get().(*readGroup)
@@ -69,7 +69,7 @@ func (g *readGroup) executeReads(batch *rpc.Batch) {
 	err := convertError(g.err)
 	g.prefetchReads()
 	for _, read := range g.reads {
-		read.executeRead(batch, err)
+		read.runAfterBarrier(batch, err)
 	}
 	clear(g.reads)
 	*g = readGroup{reads: g.reads[:0]}

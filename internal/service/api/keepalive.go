@@ -68,8 +68,8 @@ func (b *Backend) handleKeepAlive(batch *rpc.Batch, stream rpc.ServerStream) rpc
 	return s
 }
 
-// executeRead identifies a caller that the local auth state did not accept at first.
-func (s *keepAliveStream) executeRead(batch *rpc.Batch, err error) {
+// runAfterBarrier identifies a caller that the local auth state did not accept at first.
+func (s *keepAliveStream) runAfterBarrier(batch *rpc.Batch, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil && !s.isFinished {

@@ -68,7 +68,7 @@ func (b *Backend) handleDeleteRange(batch *rpc.Batch, call rpc.Call, message []b
 }
 
 func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
-	summary, err := b.checkTxn(message)
+	message, summary, err := b.checkTxn(message)
 	switch {
 	case err != nil:
 		call.Fail(batch, err)
@@ -79,22 +79,28 @@ func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
 	}
 }
 
-func (b *Backend) checkTxn(message []byte) (wire.TxnSummary, error) {
+// checkTxn validates a transaction. It returns an encoding that has the same meaning at every cluster version.
+func (b *Backend) checkTxn(message []byte) (normalized []byte, summary wire.TxnSummary, err error) {
 	request := txnPool.Get().(*wire.TxnRequest)
 	defer txnPool.Put(request)
 	if err := request.Decode(message); err != nil {
-		return wire.TxnSummary{}, err
+		return nil, summary, err
 	}
-	summary := request.SummarizeOperations()
+	summary = request.SummarizeOperations()
+	if request.IsIrregular && b.machine.GetVersion() == fsm.Version1 {
+		if message, err = wire.NormalizeTxn(message); err != nil {
+			return nil, summary, err
+		}
+	}
 	if summary.PutCount == 0 {
-		return summary, nil
+		return message, summary, nil
 	}
 	if summary.PutCount+summary.DeleteCount > 1 {
 		if err := request.CheckDuplicateKeys(); err != nil {
-			return summary, err
+			return nil, summary, err
 		}
 	}
-	return summary, b.checkQuota(message)
+	return message, summary, b.checkQuota(message)
 }
 
 // checkQuota runs before proposing, so no alarm needs clearing: puts work again as soon as there is room.

@@ -111,14 +111,14 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 	read.keyHash = keyHash
 	if isSerializable {
 		if _, err := b.identifyCaller(call); err == nil {
-			read.executeRead(batch, nil)
+			read.runAfterBarrier(batch, nil)
 			return
 		}
 	}
 	b.deferRead(batch, read)
 }
 
-func (r *pendingRead) executeRead(batch *rpc.Batch, err error) {
+func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 	if err == nil {
 		r.options.Identity, err = r.backend.confirmCaller(r.call)
 	}

@@ -123,7 +123,7 @@ func (b *Backend) handleProbe(batch *rpc.Batch, call rpc.Call, _ []byte) {
 	}
 }
 
-func (p probeCall) executeRead(batch *rpc.Batch, err error) {
+func (p probeCall) runAfterBarrier(batch *rpc.Batch, err error) {
 	if err != nil {
 		p.call.Fail(batch, err)
 	} else {

@@ -133,7 +133,7 @@ type unidentifiedWrite struct {
 	request []byte
 }
 
-func (w *unidentifiedWrite) executeRead(batch *rpc.Batch, err error) {
+func (w *unidentifiedWrite) runAfterBarrier(batch *rpc.Batch, err error) {
 	w.backend.releaseRead(w.request)
 	var identity auth.Identity
 	if err == nil {

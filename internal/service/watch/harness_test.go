@@ -96,7 +96,7 @@ func (h *harness) compactStore(revision int64) {
 		h.t.Fatalf("compact at revision %d: %v", revision, err)
 	}
 	for hasMore := true; hasMore; {
-		hasMore = h.store.Maintain()
+		hasMore = h.store.ReclaimMemory()
 	}
 }
 

@@ -73,7 +73,7 @@ func BenchmarkApply(b *testing.B) {
 						if compaction := m.BuildCompactionCommand(64 << 20); compaction != nil {
 							m.Apply(compaction, nil)
 						}
-						m.Maintain()
+						m.ReclaimMemory()
 					}
 				}
 			})

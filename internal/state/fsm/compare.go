@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
 
@@ -25,10 +25,10 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 			return e.isCompareTrue
 		}
 	}
-	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &mvcc.KeyValue{})
+	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &kv.KeyValue{})
 }
 
-func (e *executor) visitComparedKey(keyValue mvcc.KeyValue) bool {
+func (e *executor) visitComparedKey(keyValue kv.KeyValue) bool {
 	e.compareKeyCount++
 	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
 	return e.isCompareTrue && !isExistenceCheck(e.compare) && e.chargeKey()
@@ -53,8 +53,8 @@ func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided
 		return false, false
 	}
 	isTrue = true
-	err := e.machine.store.ReadHistory(compare.Number, revision, nil, func(event *mvcc.Event) bool {
-		if mvcc.IsKeyInRange(event.Key, compare.Key, compare.End) {
+	err := e.machine.store.ReadHistory(compare.Number, revision, nil, func(event *kv.Event) bool {
+		if kv.IsKeyInRange(event.Key, compare.Key, compare.End) {
 			keyValue, isFound := e.transaction.Get(event.Key)
 			isTrue = !isFound || matchesCompare(compare, &keyValue)
 		}
@@ -65,7 +65,7 @@ func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided
 }
 
 // matchesCompare follows etcd for unknown enum values: such a target is equal, and such a result is true.
-func matchesCompare(compare *wire.Compare, keyValue *mvcc.KeyValue) bool {
+func matchesCompare(compare *wire.Compare, keyValue *kv.KeyValue) bool {
 	var order int
 	switch compare.Target {
 	case pb.Compare_VERSION:

@@ -10,10 +10,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/storage/snapshot"
 )
 
 // An image has the store's chunks. Its metadata is
@@ -57,7 +57,7 @@ func (m *Machine) Capture() *Capture {
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
-func (c *Capture) BuildImage() snapshot.Image {
+func (c *Capture) BuildImage() kv.Image {
 	image := c.store.BuildImage()
 	slices.SortFunc(c.leases, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
 	var sections [sectionCount][]byte
@@ -77,7 +77,7 @@ func (c *Capture) BuildImage() snapshot.Image {
 
 // Restore replaces the machine's content by image. After an error the machine must not be used.
 // The next entry's log time must not be below the image's, which GetLogTime returns.
-func (m *Machine) Restore(image snapshot.Image) error {
+func (m *Machine) Restore(image kv.Image) error {
 	metadata := image.Metadata
 	if len(metadata) < imageHeaderBytes {
 		return fmt.Errorf("restore state machine: metadata has %d bytes, expected at least %d", len(metadata), imageHeaderBytes)
@@ -102,7 +102,7 @@ func (m *Machine) Restore(image snapshot.Image) error {
 	}
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
-	if err := m.restoreStore(snapshot.Image{Metadata: remaining, Chunks: image.Chunks}, leases); err != nil {
+	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.leaseMutex.Lock()
@@ -114,7 +114,7 @@ func (m *Machine) Restore(image snapshot.Image) error {
 }
 
 // restoreStore also attaches the restored keys to leases.
-func (m *Machine) restoreStore(image snapshot.Image, leases *lease.Table) error {
+func (m *Machine) restoreStore(image kv.Image, leases *lease.Table) error {
 	var attachErr error
 	err := m.store.Restore(image, func(keyValue mvcc.KeyValue) {
 		if target := leases.Find(keyValue.Lease); target != nil {

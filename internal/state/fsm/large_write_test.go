@@ -51,7 +51,7 @@ func TestDeferredScansSeeTheirPositionInTransaction(t *testing.T) {
 	defer result.Deferred.Close()
 	m.applyRequest(buildPut(getLargeKey(7), 0))
 	m.applyRequest(&pb.CompactionRequest{Revision: m.GetStore().GetRevision()})
-	for m.Maintain() {
+	for m.ReclaimMemory() {
 	}
 	if _, err := m.NewQuery().ReadDeferredResponse(result.Deferred, Budget{KeyCount: 10, ResponseBytes: 1 << 20}); err == nil {
 		t.Fatal("a budget of 10 keys was sufficient")
@@ -142,7 +142,7 @@ func TestReplicasAgreeDuringPendingDeletion(t *testing.T) {
 		m.loadLargeRange(leaseCount)
 		m.applyRequest(buildLargeDelete())
 	}
-	for eager.Maintain() {
+	for eager.ReclaimMemory() {
 	}
 	for step := range 600 {
 		id := 1 + random.Int64N(leaseCount)
@@ -163,7 +163,7 @@ func TestReplicasAgreeDuringPendingDeletion(t *testing.T) {
 			t.Fatalf("step %d, %v: outcome is %s, expected %s", step, request, outcomes[1], outcomes[0])
 		}
 		if step%100 == 0 {
-			lazy.Maintain()
+			lazy.ReclaimMemory()
 		}
 	}
 	if !lazy.GetStore().HasPendingDeletion() {

@@ -226,9 +226,9 @@ func (m *Machine) applyAuthChange(request []byte) error {
 }
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease
-// expires. hasLeases tells the leader to keep log time advancing. It is also true
-// while auth is enabled, because tokens expire on log time.
-func (m *Machine) GetExpiryDeadline() (logTime time.Duration, hasLeases bool) {
+// expires. needsLogTime tells the leader to keep log time advancing. It is true
+// while leases exist, and while auth is enabled, because tokens expire on log time.
+func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
 	if deadline, hasLeases := m.leases.GetEarliestDeadline(); hasLeases {
 		return deadline, true
 	}
@@ -245,12 +245,14 @@ func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
 	return AppendCommand(nil, KindAutoCompact, auth.Identity{}, wire.AppendInt(nil, wire.CompactRevisionField, revision))
 }
 
-// Maintain does a bounded amount of memory reclamation and reports whether more is due.
-func (m *Machine) Maintain() (hasMore bool) { return m.runMaintenance((*mvcc.Store).Maintain) }
+// ReclaimMemory does a bounded amount of memory reclamation and reports whether more is due.
+func (m *Machine) ReclaimMemory() (hasMore bool) {
+	return m.runMaintenance((*mvcc.Store).ReclaimMemory)
+}
 
-// MaintainIncrementally is Maintain under load: see mvcc.Store.MaintainIncrementally.
-func (m *Machine) MaintainIncrementally() (hasMore bool) {
-	return m.runMaintenance((*mvcc.Store).MaintainIncrementally)
+// ReclaimMemoryIncrementally is ReclaimMemory under load: see mvcc.Store.ReclaimMemoryIncrementally.
+func (m *Machine) ReclaimMemoryIncrementally() (hasMore bool) {
+	return m.runMaintenance((*mvcc.Store).ReclaimMemoryIncrementally)
 }
 
 // runMaintenance holds leaseMutex during a pending deletion, which detaches keys from their leases.
@@ -270,3 +272,9 @@ func (m *Machine) GetHash() uint64 {
 	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
 		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash()
 }
+
+// Maintain is the earlier name of ReclaimMemory.
+func (m *Machine) Maintain() bool { return m.ReclaimMemory() }
+
+// MaintainIncrementally is the earlier name of ReclaimMemoryIncrementally.
+func (m *Machine) MaintainIncrementally() bool { return m.ReclaimMemoryIncrementally() }

@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
-	"quorate/internal/storage/snapshot"
 )
 
 func TestRefusedTxnChangesNothing(t *testing.T) {
@@ -241,7 +241,7 @@ func TestRestoreRejectsTruncatedMetadata(t *testing.T) {
 	m.applyRequest(buildPut("a", 1))
 	image := m.Capture().BuildImage()
 	for length := range len(image.Metadata) - len(m.GetStore().Capture().BuildImage().Metadata) + 1 {
-		if New().Restore(snapshot.Image{Metadata: image.Metadata[:length], Chunks: image.Chunks}) == nil {
+		if New().Restore(kv.Image{Metadata: image.Metadata[:length], Chunks: image.Chunks}) == nil {
 			t.Fatalf("Restore accepted %d of %d metadata bytes", length, len(image.Metadata))
 		}
 	}

@@ -9,7 +9,11 @@ import (
 )
 
 func (m *Machine) applyTxn(message []byte) error {
-	if err := m.txn.Decode(message); err != nil {
+	decode := m.txn.Decode
+	if m.GetVersion() == Version1 {
+		decode = m.txn.DecodeVersion1
+	}
+	if err := decode(message); err != nil {
 		return err
 	}
 	e := &m.executor

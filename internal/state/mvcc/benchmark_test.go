@@ -190,7 +190,7 @@ func BenchmarkRestore(b *testing.B) {
 	}
 }
 
-// BenchmarkSteadyState times a group of 10 mixed changes and a call of Maintain under the
+// BenchmarkSteadyState times a group of 10 mixed changes and a call of ReclaimMemory under the
 // history budget. -benchtime 7200000x is an hour of 20,000 changes per second.
 func BenchmarkSteadyState(b *testing.B) {
 	w := buildWorkload()
@@ -204,7 +204,7 @@ func BenchmarkSteadyState(b *testing.B) {
 		if w.store.GetSizes().HistoryBytes > benchmarkHistoryBytes {
 			enforceHistoryBudget(b, w.store, benchmarkHistoryBytes*15/16)
 		}
-		w.store.Maintain()
+		w.store.ReclaimMemory()
 		durations = append(durations, time.Since(start))
 		maxBytes = max(maxBytes, w.store.GetSizes().AllocatedBytes)
 	}

@@ -137,7 +137,7 @@ func TestReadersSeeCommittedRevisionsDuringWritesAndReclamation(t *testing.T) {
 		if revision%100 == 0 && revision > 500 {
 			checkError(t, "Compact", store.Compact(revision-500), nil)
 		}
-		store.Maintain()
+		store.ReclaimMemory()
 		if revision%15_000 == 0 {
 			checkError(t, "Restore", store.Restore(store.Capture().BuildImage(), nil), nil)
 		} else if revision%5000 == 0 {

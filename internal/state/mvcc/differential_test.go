@@ -139,9 +139,9 @@ func (m *storeMachine) compactToBudget(t *rapid.T) {
 func (m *storeMachine) maintainStore(t *rapid.T) {
 	expectedHash := m.store.GetHash()
 	for range rapid.IntRange(1, 300).Draw(t, "callCount") {
-		m.store.Maintain()
+		m.store.ReclaimMemory()
 	}
-	checkEqual(t, "hash after Maintain", m.store.GetHash(), expectedHash)
+	checkEqual(t, "hash after ReclaimMemory", m.store.GetHash(), expectedHash)
 }
 
 func (m *storeMachine) restoreCapture(t *rapid.T) {
@@ -171,8 +171,8 @@ func TestStoreMatchesModel(t *testing.T) {
 			"compact":               func(t *rapid.T) { m.compactHistory(m.drawRevision(t)) },
 			"compactToBudget":       m.compactToBudget,
 			"advanceTime":           func(*rapid.T) { m.store.AdvanceTime(time.Hour) },
-			"maintainIncrementally": func(*rapid.T) { m.store.MaintainIncrementally() },
-			"maintainOnce":          func(*rapid.T) { m.store.Maintain() },
+			"maintainIncrementally": func(*rapid.T) { m.store.ReclaimMemoryIncrementally() },
+			"maintainOnce":          func(*rapid.T) { m.store.ReclaimMemory() },
 			"maintain":              m.maintainStore,
 			"reclaim":               func(t *rapid.T) { m.closeViews(t); m.maintainStore(t) },
 			"readViews":             func(t *rapid.T) { m.addView(t); m.readViews(t) },
@@ -212,7 +212,7 @@ func TestLargeStoreMatchesModel(t *testing.T) {
 				}
 				view.Close()
 				for range random.IntN(10000) {
-					h.store.Maintain()
+					h.store.ReclaimMemory()
 				}
 				if root := h.store.state.Load().root.Load(); !root.isLeaf() && !root.branch.Load().children[0].node.isLeaf() {
 					wasThreeLevels = true
@@ -249,6 +249,6 @@ func writeRandomly(h *harness, random *rand.Rand, drawKey func() []byte, isGrowi
 			h.deleteRangeLazily(transaction, key, append(bytes.Clone(key[:bytes.LastIndexByte(key, '/')]), '0'))
 		}
 		h.commitTransaction(transaction)
-		h.store.Maintain()
+		h.store.ReclaimMemory()
 	}
 }

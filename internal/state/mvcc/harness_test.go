@@ -8,7 +8,7 @@ import (
 )
 
 // smallLimits makes a few records enough to seal and clean slabs, split hash segments,
-// interrupt Maintain and restore in parallel.
+// interrupt ReclaimMemory and restore in parallel.
 var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16, maxEagerDeleteCount: 2}
 
 var noUpperBound = []byte{0}
@@ -263,10 +263,10 @@ func checkSubtree(t reporter, s *state, n *node, bounds keyRange, visit func(key
 }
 
 func maintainFully(store *Store) (callCount int) {
-	for callCount = 1; store.Maintain(); {
+	for callCount = 1; store.ReclaimMemory(); {
 		callCount++
 	}
 	return callCount
 }
 
-var maintenanceMethods = map[string]func(*Store) bool{"Maintain": (*Store).Maintain, "MaintainIncrementally": (*Store).MaintainIncrementally}
+var maintenanceMethods = map[string]func(*Store) bool{"ReclaimMemory": (*Store).ReclaimMemory, "ReclaimMemoryIncrementally": (*Store).ReclaimMemoryIncrementally}

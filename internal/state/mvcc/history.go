@@ -46,7 +46,7 @@ type history struct {
 	chunks pagedTable[eventChunk]
 	_      cacheline.Padding
 	// The events in [firstSequence, nextSequence) are retained. firstSequence trails the
-	// compaction revision until readers have unpinned and Maintain has run.
+	// compaction revision until readers have unpinned and ReclaimMemory has run.
 	firstSequence, nextSequence uint64
 	// totalBytes is the sum of getEventCost over all events so far, and compactedBytes
 	// the part of it below the compaction revision.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"quorate/internal/storage/snapshot"
+	"quorate/internal/kv"
 )
 
 // An image's chunks are the written parts of the slabs, in no particular order. Its metadata
@@ -59,7 +59,7 @@ func (s *Store) Capture() *Capture {
 }
 
 // BuildImage encodes the capture without copying records. Any goroutine may call it at any time.
-func (c *Capture) BuildImage() snapshot.Image {
+func (c *Capture) BuildImage() kv.Image {
 	m := &c.metadata
 	var data []byte
 	for _, field := range []uint64{
@@ -71,10 +71,10 @@ func (c *Capture) BuildImage() snapshot.Image {
 	for _, bitmap := range m.deadRecords {
 		data = append(binary.AppendUvarint(data, uint64(len(bitmap))), bitmap...)
 	}
-	return snapshot.Image{Metadata: data, Chunks: c.chunks}
+	return kv.Image{Metadata: data, Chunks: c.chunks}
 }
 
-func decodeImageMetadata(image snapshot.Image) (imageMetadata, error) {
+func decodeImageMetadata(image kv.Image) (imageMetadata, error) {
 	d := decoder{data: image.Metadata}
 	if version := d.readUvarint(); version != imageVersion {
 		return imageMetadata{}, fmt.Errorf("format version is %d, expected %d", version, imageVersion)

@@ -22,7 +22,7 @@ const (
 const (
 	bytesPerWorkUnit = 4
 
-	// The budget of MaintainIncrementally is several times the work that its writes will cause,
+	// The budget of ReclaimMemoryIncrementally is several times the work that its writes will cause,
 	// and a fraction of the usual budget, so that it makes progress without writes.
 	incrementalBudgetPerEvent = 4000
 	incrementalBudgetDivisor  = 16
@@ -68,12 +68,12 @@ type cleaner struct {
 	lastNextSequence uint64
 }
 
-// Maintain reclaims memory for about 100 µs: it expires compacted events and moves live records
+// ReclaimMemory reclaims memory for about 100 µs: it expires compacted events and moves live records
 // out of partly dead slabs. It works as long again on a pending deletion.
 // It reports whether another call can make progress at once. Work that an open view
 // delays does not count, so the writer must also call it periodically.
 // If reclamation is behind, a call takes longer in proportion to the writes since the last one.
-func (s *Store) Maintain() (hasMore bool) {
+func (s *Store) ReclaimMemory() (hasMore bool) {
 	current := s.getCommittedState()
 	budget, eventCount := current.limits.maintenanceBudget, current.takeNewEventCount()
 	if current.isReclamationBehind() {
@@ -82,13 +82,13 @@ func (s *Store) Maintain() (hasMore bool) {
 	return s.runMaintenance(budget)
 }
 
-// MaintainIncrementally is Maintain for a writer that calls it thousands of times a second. Unless reclamation is behind,
+// ReclaimMemoryIncrementally is ReclaimMemory for a writer that calls it thousands of times a second. Unless reclamation is behind,
 // it works in proportion to the writes since the last call and returns false. That spreads a compaction's work
 // over seconds, instead of saturating the writer's core (journal/lock-latency.md).
-func (s *Store) MaintainIncrementally() (hasMore bool) {
+func (s *Store) ReclaimMemoryIncrementally() (hasMore bool) {
 	current := s.getCommittedState()
 	if current.isReclamationBehind() {
-		return s.Maintain()
+		return s.ReclaimMemory()
 	}
 	s.runMaintenance(current.limits.maintenanceBudget/incrementalBudgetDivisor + incrementalBudgetPerEvent*current.takeNewEventCount())
 	return false

@@ -21,7 +21,7 @@ func (m *model) cloneModel() *model {
 
 func (m *model) putKey(key, value []byte, lease int64) KeyValue {
 	previous, found := m.keys[string(key)]
-	kv := KeyValue{key, value, m.revision + 1, m.revision + 1, previous.Version + 1, lease}
+	kv := KeyValue{Key: key, Value: value, CreateRevision: m.revision + 1, ModRevision: m.revision + 1, Version: previous.Version + 1, Lease: lease}
 	if found {
 		kv.CreateRevision = previous.CreateRevision
 	}
@@ -34,7 +34,7 @@ func (m *model) deleteRange(key, end []byte) []KeyValue {
 	deleted := selectRange(m.keys, key, end)
 	for _, kv := range deleted {
 		delete(m.keys, string(kv.Key))
-		m.events = append(m.events, Event{KeyValue{Key: kv.Key, ModRevision: m.revision + 1}, true, kv})
+		m.events = append(m.events, Event{KeyValue: KeyValue{Key: kv.Key, ModRevision: m.revision + 1}, IsDelete: true, Previous: kv})
 	}
 	return deleted
 }

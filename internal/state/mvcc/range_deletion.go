@@ -10,7 +10,7 @@ import (
 )
 
 // A large range delete commits in logarithmic time. It counts its keys and reserves one event
-// sequence for each, in key order. Maintain then writes the tombstones, after which the store is
+// sequence for each, in key order. ReclaimMemory then writes the tombstones, after which the store is
 // exactly as if they had been written at once. Until then the deletion is pending, and readers
 // treat every value of its range that is older than its first sequence as absent.
 //

@@ -34,7 +34,7 @@ func TestPutsDuringPendingDeletionMatchModel(t *testing.T) {
 			h.deleteRange(transaction, getNumberedKey(start), getNumberedKey(start+2))
 			h.commitTransaction(transaction)
 			if step%20 == 0 {
-				h.store.Maintain()
+				h.store.ReclaimMemory()
 			}
 			if step%100 == 99 && isCompacted {
 				h.compactHistory(h.model.revision - 10)
@@ -132,7 +132,7 @@ func TestReadersSeeLazyDeletionAtomically(t *testing.T) {
 		writeKeys(cycleKeyCount - 1)
 		checkError(t, "Compact", store.Compact(store.GetRevision()-rand.Int64N(3)), nil)
 		for remaining := []int{0, 5, math.MaxInt}[cycle%3]; remaining > 0 && store.HasPendingDeletion(); remaining-- {
-			store.Maintain()
+			store.ReclaimMemory()
 		}
 		writeKeys(0)
 	}

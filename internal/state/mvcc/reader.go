@@ -64,12 +64,6 @@ func parseRange(key, end []byte) (r keyRange, isEmpty bool) {
 	return keyRange{key, end}, bytes.Compare(key, end) >= 0
 }
 
-// IsKeyInRange reports whether key lies in the range from start to a nonempty end, in etcd's convention.
-func IsKeyInRange(key, start, end []byte) bool {
-	bounds, _ := parseRange(start, end)
-	return bounds.containsKey(key)
-}
-
 // formatEnd returns the end of r in etcd's convention.
 func (r keyRange) formatEnd() []byte {
 	if len(r.end) == 0 {

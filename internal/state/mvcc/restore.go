@@ -8,15 +8,15 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/storage/snapshot"
 )
 
 // Restore replaces the store's content by image, whose chunks it adopts without copying and
 // never modifies. Open views keep reading the old content. On an error, which wraps
 // ErrMalformedImage, the store is unchanged. Large images are indexed on all cores.
 // visitLeased, which may be nil, receives the current keys that have a lease, in no particular order.
-func (s *Store) Restore(image snapshot.Image, visitLeased func(KeyValue)) error {
+func (s *Store) Restore(image kv.Image, visitLeased func(KeyValue)) error {
 	restored, err := restoreState(s.getCommittedState().limits, image, visitLeased)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedImage, err)
@@ -44,7 +44,7 @@ type restorer struct {
 	leasedRecords []recordRef
 }
 
-func restoreState(storeLimits limits, image snapshot.Image, visitLeased func(KeyValue)) (*state, error) {
+func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyValue)) (*state, error) {
 	metadata, err := decodeImageMetadata(image)
 	if err != nil {
 		return nil, err

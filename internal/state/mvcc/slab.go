@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/platform/memory"
+	"quorate/internal/platform/slabpool"
 )
 
 const minSlabBytes = 512
@@ -104,7 +104,7 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 			s.retireSlabIfDead(target)
 			s.cleaner.isSearchDue = true
 		}
-		target = s.addSlab(memory.AllocateSlab(min(max(slabBytes, size), s.limits.maxSlabBytes)))
+		target = s.addSlab(slabpool.AllocateSlab(min(max(slabBytes, size), s.limits.maxSlabBytes)))
 		s.slabs.open[stream] = target
 	}
 	offset := target.usedBytes

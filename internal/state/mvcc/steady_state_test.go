@@ -84,7 +84,7 @@ func TestMemoryIsFlatAfterTenMinutesOfFleet(t *testing.T) {
 func BenchmarkFleetHour(b *testing.B) {
 	m := newFleetModel(New(), 1)
 	for b.Loop() {
-		for index, peak := range m.runHour(b, (*Store).MaintainIncrementally) {
+		for index, peak := range m.runHour(b, (*Store).ReclaimMemoryIncrementally) {
 			b.ReportMetric(float64(peak>>20), fmt.Sprintf("MiB-until-minute-%d", 10*index+10))
 		}
 	}

@@ -1,6 +1,6 @@
 // Package mvcc stores keys, their revisions and the history of changes in memory.
 //
-// One goroutine, the writer, calls Begin, Compact, Maintain, AdvanceTime, AdvanceRevision, Import,
+// One goroutine, the writer, calls Begin, Compact, ReclaimMemory, AdvanceTime, AdvanceRevision, Import,
 // GetHash, FindCompactionRevision, Capture and Restore. Any goroutine may call the other
 // methods. Readers and the writer share no lock, and readers see only committed revisions.
 // Ranges use etcd's (key, end) convention: an empty end selects one key, and the end "\x00"
@@ -35,7 +35,7 @@ type limits struct {
 	maxSlabBytes int
 	// maxSegmentSize is the slot count of a full-sized hash segment, a power of two.
 	maxSegmentSize int
-	// maintenanceBudget is the work of one call of Maintain.
+	// maintenanceBudget is the work of one call of ReclaimMemory.
 	maintenanceBudget workUnits
 	// restoreTaskSize is the number of records per additional worker of Restore,
 	// and the number of keys that one task sorts.
@@ -144,7 +144,7 @@ func (s *state) publishSizes() {
 	s.historyBytes.Store(s.history.totalBytes - s.history.compactedBytes)
 }
 
-// Compact makes the revisions below revision unreadable; Maintain releases their memory later.
+// Compact makes the revisions below revision unreadable; ReclaimMemory releases their memory later.
 // It returns ErrCompacted unless revision is above the compaction revision, and
 // ErrFutureRevision if it is above the current revision.
 func (s *Store) Compact(revision int64) error {

@@ -12,7 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"quorate/internal/storage/snapshot"
+	"quorate/internal/kv"
 )
 
 func putKey(store *Store, key, value []byte) int64 {
@@ -76,7 +76,7 @@ func TestMemoryStaysBoundedUnderChurn(t *testing.T) {
 		if i%100 == 0 {
 			enforceHistoryBudget(t, store, budgetBytes)
 		}
-		store.Maintain()
+		store.ReclaimMemory()
 		if allocatedBytes := store.GetSizes().AllocatedBytes; allocatedBytes > maxBytes {
 			t.Fatalf("allocatedBytes is %d after %d iterations, expected at most %d", allocatedBytes, i, maxBytes)
 		}
@@ -106,13 +106,13 @@ func TestIncrementalMaintenanceSpreadsCompaction(t *testing.T) {
 	store, key := New(), []byte("key")
 	for range eventCount {
 		putKey(store, key, key)
-		store.MaintainIncrementally()
+		store.ReclaimMemoryIncrementally()
 	}
 	checkError(t, "Compact", store.Compact(store.GetRevision()), nil)
 	writeCount := 0
 	for h := &store.state.Load().history; h.firstSequence < eventCount && writeCount < eventCount; writeCount++ {
 		putKey(store, key, key)
-		checkEqual(t, "hasMore", store.MaintainIncrementally(), false)
+		checkEqual(t, "hasMore", store.ReclaimMemoryIncrementally(), false)
 	}
 	if writeCount < eventCount/100 || writeCount > eventCount/4 {
 		t.Fatalf("%d events expired during %d writes, expected 4 to 100 per write", eventCount, writeCount)
@@ -157,7 +157,7 @@ func TestImportKeepsRevisionsInAnyOrder(t *testing.T) {
 		h := newHarness(t, smallLimits)
 		h.store.Import(KeyValue{Key: []byte("key/7"), Value: []byte("replaced"), CreateRevision: 1, ModRevision: 1})
 		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(500) {
-			kv := KeyValue{fmt.Appendf(nil, "key/%d", i), []byte("value"), int64(i + 2), int64(2*i + 2), int64(i + 1), int64(-i)}
+			kv := KeyValue{Key: fmt.Appendf(nil, "key/%d", i), Value: []byte("value"), CreateRevision: int64(i + 2), ModRevision: int64(2*i + 2), Version: int64(i + 1), Lease: int64(-i)}
 			h.store.Import(kv)
 			h.model.keys[string(kv.Key)] = kv
 		}
@@ -185,7 +185,7 @@ func TestHashCoversEveryField(t *testing.T) {
 		"version":        func(kv *KeyValue) { kv.Version++ },
 		"lease":          func(kv *KeyValue) { kv.Lease++ },
 	} {
-		store, kv := New(), KeyValue{[]byte("key"), []byte("value"), 2, 5, 2, 7}
+		store, kv := New(), KeyValue{Key: []byte("key"), Value: []byte("value"), CreateRevision: 2, ModRevision: 5, Version: 2, Lease: 7}
 		change(&kv)
 		store.Import(kv)
 		for _, revision := range []int64{10, 11} {
@@ -224,8 +224,8 @@ func buildImageTestStore() *Store {
 	return store
 }
 
-func cloneImage(image snapshot.Image) snapshot.Image {
-	clone := snapshot.Image{Metadata: bytes.Clone(image.Metadata)}
+func cloneImage(image kv.Image) kv.Image {
+	clone := kv.Image{Metadata: bytes.Clone(image.Metadata)}
 	for _, chunk := range image.Chunks {
 		clone.Chunks = append(clone.Chunks, bytes.Clone(chunk))
 	}
@@ -235,16 +235,16 @@ func cloneImage(image snapshot.Image) snapshot.Image {
 func TestRestoreRejectsMalformedImage(t *testing.T) {
 	store := buildImageTestStore()
 	expectedHash := store.GetHash()
-	for name, damage := range map[string]func(*snapshot.Image){
-		"empty":              func(image *snapshot.Image) { *image = snapshot.Image{} },
-		"unknown version":    func(image *snapshot.Image) { image.Metadata[0]++ },
-		"truncated metadata": func(image *snapshot.Image) { image.Metadata = image.Metadata[:len(image.Metadata)-1] },
-		"trailing metadata":  func(image *snapshot.Image) { image.Metadata = append(image.Metadata, 0) },
-		"missing chunk":      func(image *snapshot.Image) { image.Chunks = image.Chunks[1:] },
-		"empty chunk":        func(image *snapshot.Image) { image.Chunks[0] = nil },
-		"truncated chunk":    func(image *snapshot.Image) { image.Chunks[0] = image.Chunks[0][:len(image.Chunks[0])-1] },
-		"duplicate chunk":    func(image *snapshot.Image) { image.Chunks[0] = image.Chunks[1] },
-		"changed keys": func(image *snapshot.Image) {
+	for name, damage := range map[string]func(*kv.Image){
+		"empty":              func(image *kv.Image) { *image = kv.Image{} },
+		"unknown version":    func(image *kv.Image) { image.Metadata[0]++ },
+		"truncated metadata": func(image *kv.Image) { image.Metadata = image.Metadata[:len(image.Metadata)-1] },
+		"trailing metadata":  func(image *kv.Image) { image.Metadata = append(image.Metadata, 0) },
+		"missing chunk":      func(image *kv.Image) { image.Chunks = image.Chunks[1:] },
+		"empty chunk":        func(image *kv.Image) { image.Chunks[0] = nil },
+		"truncated chunk":    func(image *kv.Image) { image.Chunks[0] = image.Chunks[0][:len(image.Chunks[0])-1] },
+		"duplicate chunk":    func(image *kv.Image) { image.Chunks[0] = image.Chunks[1] },
+		"changed keys": func(image *kv.Image) {
 			for i, chunk := range image.Chunks {
 				image.Chunks[i] = bytes.ReplaceAll(chunk, []byte("key"), []byte("kez"))
 			}
@@ -296,6 +296,6 @@ func TestPointOperationsDoNotAllocate(t *testing.T) {
 		putKey(store, key, key)
 		store.GetLatest(key)
 		deleteKeys(store, key, nil)
-		store.Maintain()
+		store.ReclaimMemory()
 	}), 0)
 }

@@ -1,6 +1,10 @@
 package mvcc
 
-import "errors"
+import (
+	"errors"
+
+	"quorate/internal/kv"
+)
 
 var (
 	// ErrCompacted means that the requested revision is below the compaction revision.
@@ -11,25 +15,12 @@ var (
 	ErrMalformedImage = errors.New("mvcc: malformed image")
 )
 
-// KeyValue is one version of a key. Key and Value alias immutable memory: they stay
-// valid indefinitely and must not be modified. Retaining them retains a whole slab.
-type KeyValue struct {
-	Key            []byte
-	Value          []byte
-	CreateRevision int64
-	ModRevision    int64
-	// Version is 1 at creation, and 0 if the key does not exist.
-	Version int64
-	Lease   int64
-}
-
-// Event is one change of one key. A delete sets only Key and ModRevision of KeyValue.
-type Event struct {
-	KeyValue
-	IsDelete bool
-	// Previous is the version that the event replaced. Its Version is 0 if there was none.
-	Previous KeyValue
-}
+type (
+	// KeyValue is kv.KeyValue.
+	KeyValue = kv.KeyValue
+	// Event is kv.Event.
+	Event = kv.Event
+)
 
 // Sizes describes the memory use of a store.
 type Sizes struct {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"quorate/internal/platform/memory"
+	"quorate/internal/platform/slabpool"
 	"quorate/internal/storage/vfs"
 )
 
@@ -138,8 +138,8 @@ func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
 	}
 	path := s.getBlobPath(blob.FileNumber)
 	var buffer []byte
-	if memory.IsSlabLength(blob.Length) {
-		buffer = memory.AllocateSlab(memory.SlabBytes)
+	if slabpool.IsSlabLength(blob.Length) {
+		buffer = slabpool.AllocateSlab(slabpool.SlabBytes)
 	}
 	content, err := vfs.ReadFile(s.fileSystem, path, buffer)
 	switch {

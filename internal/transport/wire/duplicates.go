@@ -64,7 +64,7 @@ func collectWrites(branch []Operation) []branchWrite {
 	return writes
 }
 
-// hasConflict sweeps over writes in key order, with deletes before the puts of the same key.
+// hasConflict iterates over writes in key order, with deletes before the puts of the same key.
 func hasConflict(writes []branchWrite) bool {
 	slices.SortFunc(writes, func(left, right branchWrite) int {
 		return cmp.Or(bytes.Compare(left.key, right.key), len(right.end)-len(left.end))

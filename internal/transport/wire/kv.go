@@ -31,14 +31,14 @@ type RangeRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *RangeRequest) Decode(message []byte) error {
-	if err := r.decodeFields(message); err != nil {
+	*r = RangeRequest{}
+	if err := r.mergeFields(message); err != nil {
 		return err
 	}
 	return r.validateFields()
 }
 
-func (r *RangeRequest) decodeFields(message []byte) error {
-	*r = RangeRequest{}
+func (r *RangeRequest) mergeFields(message []byte) error {
 	reader := NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {
@@ -103,14 +103,14 @@ type PutRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *PutRequest) Decode(message []byte) error {
-	if err := r.decodeFields(message); err != nil {
+	*r = PutRequest{}
+	if err := r.mergeFields(message); err != nil {
 		return err
 	}
 	return r.validateFields()
 }
 
-func (r *PutRequest) decodeFields(message []byte) error {
-	*r = PutRequest{}
+func (r *PutRequest) mergeFields(message []byte) error {
 	reader := NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {
@@ -151,14 +151,14 @@ type DeleteRequest struct {
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
 func (r *DeleteRequest) Decode(message []byte) error {
-	if err := r.decodeFields(message); err != nil {
+	*r = DeleteRequest{}
+	if err := r.mergeFields(message); err != nil {
 		return err
 	}
 	return r.validateFields()
 }
 
-func (r *DeleteRequest) decodeFields(message []byte) error {
-	*r = DeleteRequest{}
+func (r *DeleteRequest) mergeFields(message []byte) error {
 	reader := NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {

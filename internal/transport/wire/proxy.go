@@ -17,8 +17,9 @@ func DecodeResponseHeader(message []byte) (Header, error) {
 	reader := NewReader(message)
 	for reader.Next() {
 		if reader.Tag == 1<<3|BytesType {
-			err := header.Decode(reader.Bytes)
-			return header, err
+			if err := header.mergeFields(reader.Bytes); err != nil {
+				return header, err
+			}
 		}
 	}
 	return header, reader.GetError()

@@ -1,5 +1,8 @@
 // Package wire encodes and decodes etcd's hot protobuf messages without
 // reflection or allocation. Decoded byte slices alias the input.
+//
+// The decoders follow protobuf's rules for a field that occurs more than once: the last scalar wins,
+// lists are concatenated, messages are merged, and a oneof keeps only its last member.
 package wire
 
 import (

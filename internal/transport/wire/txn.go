@@ -3,6 +3,7 @@ package wire
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -71,21 +72,37 @@ type Operation struct {
 	Txn    *TxnRequest
 }
 
-func (o *Operation) decodeFields(message []byte, depth int, elementCount *int) error {
+// txnDecoder is the state of one decoding across its nesting levels.
+type txnDecoder struct {
+	elementCount int
+	// isVersion1 selects the behavior of DecodeVersion1.
+	isVersion1 bool
+	// isIrregular is set where DecodeVersion1 and Decode may differ.
+	isIrregular bool
+}
+
+func (d *txnDecoder) decodeOperation(o *Operation, message []byte, depth int) error {
 	o.Kind, o.Txn = 0, nil
 	reader := NewReader(message)
 	for reader.Next() {
+		if reader.Tag&7 != BytesType || reader.Tag>>3 > uint64(OperationTxn) {
+			continue
+		}
+		if kind := OperationKind(reader.Tag >> 3); kind != o.Kind || d.isVersion1 {
+			o.selectKind(kind)
+		} else {
+			d.isIrregular = true
+		}
 		var err error
-		switch reader.Tag {
-		case 1<<3 | BytesType:
-			o.Kind, err = OperationRange, o.Range.decodeFields(reader.Bytes)
-		case 2<<3 | BytesType:
-			o.Kind, err = OperationPut, o.Put.decodeFields(reader.Bytes)
-		case 3<<3 | BytesType:
-			o.Kind, err = OperationDelete, o.Delete.decodeFields(reader.Bytes)
-		case 4<<3 | BytesType:
-			o.Kind, o.Txn = OperationTxn, new(TxnRequest)
-			err = o.Txn.decodeFields(reader.Bytes, depth+1, elementCount)
+		switch o.Kind {
+		case OperationRange:
+			err = o.Range.mergeFields(reader.Bytes)
+		case OperationPut:
+			err = o.Put.mergeFields(reader.Bytes)
+		case OperationDelete:
+			err = o.Delete.mergeFields(reader.Bytes)
+		case OperationTxn:
+			err = d.mergeTxn(o.Txn, reader.Bytes, depth+1)
 		}
 		if err != nil {
 			return err
@@ -94,27 +111,66 @@ func (o *Operation) decodeFields(message []byte, depth int, elementCount *int) e
 	return reader.GetError()
 }
 
+// selectKind makes o an empty operation of kind.
+func (o *Operation) selectKind(kind OperationKind) {
+	switch o.Kind = kind; kind {
+	case OperationRange:
+		o.Range = RangeRequest{}
+	case OperationPut:
+		o.Put = PutRequest{}
+	case OperationDelete:
+		o.Delete = DeleteRequest{}
+	case OperationTxn:
+		if o.Txn == nil {
+			o.Txn = new(TxnRequest)
+		}
+		*o.Txn = TxnRequest{}
+	}
+}
+
 // TxnRequest is etcdserverpb.TxnRequest. Decoding into a reused value allocates only for nested transactions.
 type TxnRequest struct {
 	Compares         []Compare
 	Success, Failure []Operation
+	// IsIrregular means that Decode merged an operation or skipped an unknown field,
+	// so that DecodeVersion1 may give another result. NormalizeTxn removes the difference.
+	IsIrregular bool
 }
 
 // Decode replaces t with the content of message. It returns etcd's error for a request
 // that is invalid in every state, except for what CheckDuplicateKeys finds.
 func (t *TxnRequest) Decode(message []byte) error {
-	elementCount := 0
-	if err := t.decodeFields(message, 0, &elementCount); err != nil {
+	return t.decodeWith(txnDecoder{}, message)
+}
+
+// DecodeVersion1 is Decode for the log entries of cluster version 1. It keeps only the last occurrence
+// of an operation's message, and counts unknown fields as elements.
+func (t *TxnRequest) DecodeVersion1(message []byte) error {
+	return t.decodeWith(txnDecoder{isVersion1: true}, message)
+}
+
+// NormalizeTxn returns the canonical encoding of a TxnRequest that Decode accepts.
+func NormalizeTxn(message []byte) ([]byte, error) {
+	var request pb.TxnRequest
+	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(message, &request) != nil {
+		return nil, ErrMalformed
+	}
+	return proto.Marshal(&request)
+}
+
+func (t *TxnRequest) decodeWith(decoder txnDecoder, message []byte) error {
+	t.Compares, t.Success, t.Failure = t.Compares[:0], t.Success[:0], t.Failure[:0]
+	if err := decoder.mergeTxn(t, message, 0); err != nil {
 		return err
 	}
+	t.IsIrregular = decoder.isIrregular
 	return t.validateFields(MaxTxnOperations)
 }
 
-func (t *TxnRequest) decodeFields(message []byte, depth int, elementCount *int) error {
+func (d *txnDecoder) mergeTxn(t *TxnRequest, message []byte, depth int) error {
 	if depth > MaxTxnOperations {
 		return rpctypes.ErrGRPCTooManyOps
 	}
-	t.Compares, t.Success, t.Failure = t.Compares[:0], t.Success[:0], t.Failure[:0]
 	reader := NewReader(message)
 	for reader.Next() {
 		var err error
@@ -122,14 +178,18 @@ func (t *TxnRequest) decodeFields(message []byte, depth int, elementCount *int) 
 		case 1<<3 | BytesType:
 			err = appendElement(&t.Compares).decodeFields(reader.Bytes)
 		case 2<<3 | BytesType:
-			err = appendElement(&t.Success).decodeFields(reader.Bytes, depth, elementCount)
+			err = d.decodeOperation(appendElement(&t.Success), reader.Bytes, depth)
 		case 3<<3 | BytesType:
-			err = appendElement(&t.Failure).decodeFields(reader.Bytes, depth, elementCount)
+			err = d.decodeOperation(appendElement(&t.Failure), reader.Bytes, depth)
+		default:
+			if d.isIrregular = true; !d.isVersion1 {
+				continue
+			}
 		}
 		if err != nil {
 			return err
 		}
-		if *elementCount++; *elementCount > maxTxnElements || t.getLongestListLength() > MaxTxnOperations {
+		if d.elementCount++; d.elementCount > maxTxnElements || t.getLongestListLength() > MaxTxnOperations {
 			return rpctypes.ErrGRPCTooManyOps
 		}
 	}

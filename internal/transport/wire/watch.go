@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 )
 
 // A Watch stream with FeedMetadataKey is a feed: the header revision of each response with
@@ -55,7 +55,7 @@ func (r *WatchResponse) Decode(message []byte) error {
 	for remaining := message; reader.Next(); remaining = reader.remaining {
 		switch reader.Tag {
 		case 1<<3 | BytesType:
-			if err := r.Header.Decode(reader.Bytes); err != nil {
+			if err := r.Header.mergeFields(reader.Bytes); err != nil {
 				return err
 			}
 		case 2<<3 | VarintType:
@@ -83,6 +83,10 @@ func (r *WatchResponse) Decode(message []byte) error {
 // Decode replaces h with the content of a ResponseHeader message.
 func (h *Header) Decode(message []byte) error {
 	*h = Header{}
+	return h.mergeFields(message)
+}
+
+func (h *Header) mergeFields(message []byte) error {
 	reader := NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {
@@ -100,7 +104,7 @@ func (h *Header) Decode(message []byte) error {
 }
 
 // GetMaxEventSize returns an upper bound of the bytes that AppendEvent appends.
-func GetMaxEventSize(event *mvcc.Event, hasPrevious bool) int {
+func GetMaxEventSize(event *kv.Event, hasPrevious bool) int {
 	const maxOverheadBytes = 160
 	size := maxOverheadBytes + len(event.Key) + len(event.Value)
 	if hasPrevious {
@@ -110,7 +114,7 @@ func GetMaxEventSize(event *mvcc.Event, hasPrevious bool) int {
 }
 
 // AppendEvent appends event as an element of WatchResponse.events, with prev_kv if hasPrevious and there is one.
-func AppendEvent(buffer []byte, event *mvcc.Event, hasPrevious bool) []byte {
+func AppendEvent(buffer []byte, event *kv.Event, hasPrevious bool) []byte {
 	buffer, offset := BeginMessage(buffer, eventsField)
 	buffer = AppendKeyValue(AppendBool(buffer, 1, event.IsDelete), 2, &event.KeyValue)
 	if hasPrevious && event.Previous.Version != 0 {
@@ -122,7 +126,7 @@ func AppendEvent(buffer []byte, event *mvcc.Event, hasPrevious bool) []byte {
 // EventReader iterates over WatchResponse.Events.
 type EventReader struct {
 	// Event is the current event. Its byte slices alias the input.
-	Event  mvcc.Event
+	Event  kv.Event
 	fields Reader
 }
 
@@ -147,8 +151,8 @@ func (r *EventReader) GetError() error {
 	return r.fields.GetError()
 }
 
-func decodeEvent(message []byte, event *mvcc.Event) error {
-	*event = mvcc.Event{}
+func decodeEvent(message []byte, event *kv.Event) error {
+	*event = kv.Event{}
 	reader := NewReader(message)
 	for reader.Next() {
 		var err error
@@ -156,9 +160,9 @@ func decodeEvent(message []byte, event *mvcc.Event) error {
 		case 1<<3 | VarintType:
 			event.IsDelete = reader.Varint != 0
 		case 2<<3 | BytesType:
-			err = DecodeKeyValue(reader.Bytes, &event.KeyValue)
+			err = mergeKeyValue(reader.Bytes, &event.KeyValue)
 		case 3<<3 | BytesType:
-			err = DecodeKeyValue(reader.Bytes, &event.Previous)
+			err = mergeKeyValue(reader.Bytes, &event.Previous)
 		}
 		if err != nil {
 			return err
@@ -168,8 +172,12 @@ func decodeEvent(message []byte, event *mvcc.Event) error {
 }
 
 // DecodeKeyValue replaces keyValue with the content of an mvccpb.KeyValue message.
-func DecodeKeyValue(message []byte, keyValue *mvcc.KeyValue) error {
-	*keyValue = mvcc.KeyValue{}
+func DecodeKeyValue(message []byte, keyValue *kv.KeyValue) error {
+	*keyValue = kv.KeyValue{}
+	return mergeKeyValue(message, keyValue)
+}
+
+func mergeKeyValue(message []byte, keyValue *kv.KeyValue) error {
 	reader := NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {

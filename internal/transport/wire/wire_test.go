@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 )
 
 func marshalMessage(t testing.TB, message proto.Message) []byte {
@@ -36,17 +36,12 @@ func FuzzRangeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected pb.RangeRequest
 		var actual RangeRequest
-		expectedErr, actualErr := proto.Unmarshal(data, &expected), actual.decodeFields(data)
+		expectedErr, actualErr := proto.Unmarshal(data, &expected), actual.mergeFields(data)
 		if (expectedErr == nil) != (actualErr == nil) {
 			t.Fatalf("error is %v, expected %v", actualErr, expectedErr)
 		}
 		expected.ProtoReflect().SetUnknown(nil)
-		converted := &pb.RangeRequest{
-			Key: actual.Key, RangeEnd: actual.End, Limit: actual.Limit, Revision: actual.Revision, SortOrder: actual.SortOrder,
-			SortTarget: actual.SortTarget, Serializable: actual.IsSerializable, KeysOnly: actual.IsKeysOnly, CountOnly: actual.IsCountOnly,
-			MinModRevision: actual.MinModRevision, MaxModRevision: actual.MaxModRevision,
-			MinCreateRevision: actual.MinCreateRevision, MaxCreateRevision: actual.MaxCreateRevision,
-		}
+		converted := convertRange(&actual)
 		if actualErr == nil && !proto.Equal(converted, &expected) {
 			t.Fatalf("request is %v, expected %v", converted, &expected)
 		}
@@ -55,7 +50,7 @@ func FuzzRangeRequest(f *testing.F) {
 
 func TestNestedMessagesMatchGeneratedCode(t *testing.T) {
 	for _, valueBytes := range []int{0, 1, 80, 127, 128, 1 << 14, 1 << 21} {
-		keyValue := mvcc.KeyValue{Key: []byte("k"), Value: bytes.Repeat([]byte("v"), valueBytes), CreateRevision: 1, ModRevision: 1 << 51, Version: 3, Lease: -4}
+		keyValue := kv.KeyValue{Key: []byte("k"), Value: bytes.Repeat([]byte("v"), valueBytes), CreateRevision: 1, ModRevision: 1 << 51, Version: 3, Lease: -4}
 		actual, offset := BeginMessage(nil, RangeStreamResponseField)
 		actual = AppendHeader(actual, Header{ClusterID: 1 << 63, MemberID: 2, Revision: 3, Term: 4})
 		actual = EndMessage(AppendBool(AppendKeyValue(actual, RangeKeyValuesField, &keyValue), RangeMoreField, true), offset)

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 )
 
 // The Append functions take field numbers below 16, whose tags have one byte.
@@ -75,7 +75,7 @@ func AppendHeader(buffer []byte, header Header) []byte {
 }
 
 // GetKeyValueSize returns the length of the mvccpb.KeyValue encoding of keyValue.
-func GetKeyValueSize(keyValue *mvcc.KeyValue) int {
+func GetKeyValueSize(keyValue *kv.KeyValue) int {
 	return getBytesSize(keyValue.Key) + getIntSize(keyValue.CreateRevision) + getIntSize(keyValue.ModRevision) +
 		getIntSize(keyValue.Version) + getBytesSize(keyValue.Value) + getIntSize(keyValue.Lease)
 }
@@ -95,19 +95,19 @@ func getBytesSize(value []byte) int {
 }
 
 // AppendKeyValue appends keyValue as an mvccpb.KeyValue field.
-func AppendKeyValue(buffer []byte, number byte, keyValue *mvcc.KeyValue) []byte {
+func AppendKeyValue(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
 	buffer = append(appendKeyValueHead(buffer, number, keyValue), keyValue.Value...)
 	return AppendInt(buffer, 6, keyValue.Lease)
 }
 
 // AppendKeyValueWithoutValue is AppendKeyValue without the bytes of the value, which belong at valueOffset.
-func AppendKeyValueWithoutValue(buffer []byte, number byte, keyValue *mvcc.KeyValue) (extended []byte, valueOffset int) {
+func AppendKeyValueWithoutValue(buffer []byte, number byte, keyValue *kv.KeyValue) (extended []byte, valueOffset int) {
 	buffer = appendKeyValueHead(buffer, number, keyValue)
 	return AppendInt(buffer, 6, keyValue.Lease), len(buffer)
 }
 
 // appendKeyValueHead appends everything that precedes the bytes of the value.
-func appendKeyValueHead(buffer []byte, number byte, keyValue *mvcc.KeyValue) []byte {
+func appendKeyValueHead(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
 	buffer = appendLength(buffer, number, GetKeyValueSize(keyValue))
 	buffer = AppendBytes(buffer, 1, keyValue.Key)
 	buffer = AppendInt(buffer, 2, keyValue.CreateRevision)

@@ -1,4 +1,5 @@
-package memory
+// Package slabpool recycles the large, pointer-free allocations of the store.
+package slabpool
 
 import "runtime"
 

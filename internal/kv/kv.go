@@ -1,0 +1,45 @@
+// Package kv holds the key-value, event and image types that all layers share. It imports no other package of this module.
+package kv
+
+import "bytes"
+
+// KeyValue is one version of a key. If it comes from the store, Key and Value alias immutable memory:
+// they stay valid indefinitely and must not be modified, and retaining them retains a whole slab.
+type KeyValue struct {
+	Key            []byte
+	Value          []byte
+	CreateRevision int64
+	ModRevision    int64
+	// Version is 1 at creation, and 0 if the key does not exist.
+	Version int64
+	Lease   int64
+}
+
+// Event is one change of one key. A delete sets only Key and ModRevision of KeyValue.
+type Event struct {
+	KeyValue
+	IsDelete bool
+	// Previous is the version that the event replaced. Its Version is 0 if there was none.
+	Previous KeyValue
+}
+
+// Image is the state machine's content at one applied index. Nothing in it is ever modified.
+type Image struct {
+	// Metadata is written in full by every snapshot.
+	Metadata []byte
+	// Chunks hold the bulk of the data. A chunk with the same first byte address
+	// and length as one of the previously saved or loaded image is not written again.
+	Chunks [][]byte
+}
+
+// IsKeyInRange reports whether key lies in a range in etcd's convention:
+// an empty end selects start alone, and the end "\x00" has no upper bound.
+func IsKeyInRange(key, start, end []byte) bool {
+	if len(end) == 0 {
+		return bytes.Equal(key, start)
+	}
+	return bytes.Compare(key, start) >= 0 && (IsUnbounded(end) || bytes.Compare(key, end) < 0)
+}
+
+// IsUnbounded reports whether end, the end of a range in etcd's convention, is no upper bound.
+func IsUnbounded(end []byte) bool { return len(end) == 1 && end[0] == 0 }
