@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -182,18 +181,21 @@ func newSnapshotRestoreCommand() *cobra.Command {
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import",
-		Short: "Start a new cluster from the keys and leases of a running etcd",
-		Long: "Start a new cluster from the keys and leases that the etcd at --endpoints holds at one revision.\n" +
-			"Stop the writers first: later changes, users and roles are not copied.\n\n" +
+		Short: "Start a new cluster from the keys, leases, users and roles of a running etcd",
+		Long: "Start a new cluster from the keys, leases, users and roles of the etcd at --endpoints. With auth, it needs\n" +
+			"the root role. Stop the writers first: the import fails if the source changes while it runs.\n\n" +
 			"Run this on ONE member. Then start all members, the others with empty data directories.",
 		Args: cobra.NoArgs,
 	}
 	options, connection := addRestoreFlags(command), addConnectionFlags(command)
+	isPointInTime := command.Flags().Bool("point-in-time", false, "accept a copy that lacks the changes that the source makes during the import")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.restoreState(command, connection.isJSON, func() (machine *fsm.Machine, err error) {
-			formatCount := func(count int64) string { return strconv.FormatInt(count, 10) }
 			err = connection.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
-				importer := backup.Importer{Client: client, RequestTimeout: connection.timeout, ReportProgress: newProgressPrinter(command, "copying keys", formatCount)}
+				importer := backup.Importer{
+					Client: client, RequestTimeout: connection.timeout, ScratchDirectory: options.target.DataDirectory,
+					IsPointInTime: *isPointInTime, ReportProgress: newProgressPrinter(command, "copying", formatBytes),
+				}
 				machine, err = importer.ImportState(command.Context())
 				return err
 			})

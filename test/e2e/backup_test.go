@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,8 +12,10 @@ import (
 	"syscall"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -22,12 +25,17 @@ import (
 func startFromState(t *testing.T, arguments ...string) *cluster.Cluster {
 	t.Helper()
 	c := cluster.New(t, cluster.Options{})
-	target := c.Replicas[1]
+	restoreAndStart(t, c, arguments...)
+	requireEqualHashes(t, c.Replicas)
+	return c
+}
+
+func restoreAndStart(t *testing.T, c *cluster.Cluster, arguments ...string) {
+	t.Helper()
+	target := c.Replicas[len(c.Replicas)/2]
 	requireOutput(t, "continues at revision", cluster.RunQuorate,
 		append(arguments, "--name", target.Name, "--data-dir", target.DataDirectory, "--cluster", c.FormatSeeds())...)
 	c.StartAll()
-	requireEqualHashes(t, c.Replicas)
-	return c
 }
 
 func killAll(c *cluster.Cluster) {
@@ -152,7 +160,9 @@ func TestImportFromEtcd(t *testing.T) {
 	for index := range 150 {
 		putValue(t, source, fmt.Sprintf("key/%d\x00\xff", index%100), fmt.Sprint(index))
 	}
-	sourceRevision := putValue(t, source, "\x00", "", clientv3.WithLease(usedLease.ID))
+	putValue(t, source, "\x00", "", clientv3.WithLease(usedLease.ID))
+	testutil.RequireResult(source.Compact(ctx, 120, clientv3.WithCompactPhysical()))(t)
+	sourceRevision := testutil.RequireResult(source.Delete(ctx, "key/1", clientv3.WithPrefix()))(t).Header.Revision
 
 	client := startFromState(t, "import", "--endpoints", etcd.ClientAddress).NewClient()
 	expected, sourceErr := source.Get(ctx, "", clientv3.WithPrefix())
@@ -167,4 +177,81 @@ func TestImportFromEtcd(t *testing.T) {
 			t.Errorf("lease is %+v, %v; expected TTL %d and %d keys", response, err, lease.TTL, expectedKeyCount)
 		}
 	}
+}
+
+func TestImportCarriesAuth(t *testing.T) {
+	t.Parallel()
+	ctx, etcd := newTestContext(t), startEtcd(t)
+	putValue(t, etcd.NewClient(), "secret", "value")
+	enableAuth(t, &cluster.Cluster{Replicas: []*cluster.Replica{etcd}})
+	arguments := []string{"import", "--endpoints", etcd.ClientAddress, "--user"}
+	requireFailure(t, "permission denied", cluster.RunQuorate, append(arguments, "alice:"+alicePassword, "--data-dir", t.TempDir())...)
+
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	restoreAndStart(t, c, append(arguments, "root:"+rootPassword)...)
+	_, err := c.NewClient().Get(ctx, "secret")
+	requireError(t, err, "user name is empty")
+	_, err = c.NewClient().Authenticate(ctx, "alice", rootPassword)
+	requireError(t, err, "authentication failed")
+	alice, root := newUserClient(t, c.BuildClientConfig(), "alice", alicePassword), newUserClient(t, c.BuildClientConfig(), "root", rootPassword)
+	putValue(t, alice, "jobs/1", "")
+	_, err = alice.Get(ctx, "secret")
+	requireError(t, err, "permission denied")
+	requireValue(t, root, "secret", "value")
+
+	token := fetchToken(t, c, "alice", alicePassword)
+	testutil.RequireResult(root.UserChangePassword(ctx, "alice", "changed"))(t)
+	requireTokenRefused(t, c, token)
+}
+
+func requireTokenRefused(t *testing.T, c *cluster.Cluster, token string) {
+	t.Helper()
+	ctx := metadata.AppendToOutgoingContext(newTestContext(t), "token", token)
+	_, err := pb.NewKVClient(c.NewClient().ActiveConnection()).Put(ctx, &pb.PutRequest{Key: []byte("jobs/1")})
+	requireError(t, err, "invalid auth token")
+}
+
+func TestImportFailsIfSourceChanges(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	source := etcd.NewClient()
+	ctx, stopWriters := context.WithCancel(t.Context())
+	defer stopWriters()
+	putValue(t, source, "constant", "value")
+	for range 8 {
+		go func() {
+			for ctx.Err() == nil {
+				_, _ = source.Put(ctx, "changing", "")
+			}
+		}()
+	}
+	cluster.WaitForKeyCount(t, source, "changing", 1)
+	dataDirectory := t.TempDir()
+	requireFailure(t, "keys changed during the import", cluster.RunQuorate, "import", "--endpoints", etcd.ClientAddress, "--data-dir", dataDirectory)
+	if entries, err := os.ReadDir(dataDirectory); err != nil || len(entries) > 0 {
+		t.Fatalf("the failed import left %v, %v; expected an empty directory", entries, err)
+	}
+	requireValue(t, startFromState(t, "import", "--endpoints", etcd.ClientAddress, "--point-in-time").NewClient(), "constant", "value")
+}
+
+func TestRestoreInvalidatesAuthTokens(t *testing.T) {
+	t.Parallel()
+	ctx, source := newTestContext(t), cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableAuth(t, source)
+	path := filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path, "--user", "root:"+rootPassword)
+	addRoles := func(c *cluster.Cluster, password string, roles ...string) {
+		root := newUserClient(t, c.BuildClientConfig(), "root", password)
+		for _, role := range roles {
+			testutil.RequireResult(root.RoleAdd(ctx, role))(t)
+		}
+	}
+	addRoles(source, rootPassword, "a", "b", "c")
+	token := fetchToken(t, source, "root", rootPassword)
+
+	restored := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	restoreAndStart(t, restored, "snapshot", "restore", path)
+	testutil.RequireResult(newUserClient(t, restored.BuildClientConfig(), "root", rootPassword).UserChangePassword(ctx, "root", "changed"))(t)
+	addRoles(restored, "changed", "a", "b")
+	requireTokenRefused(t, restored, token)
 }

@@ -93,7 +93,7 @@ type State struct {
 
 // NewState returns the state of a new cluster, with auth disabled.
 func NewState() *State {
-	return buildState(Settings{Revision: 1}, nil, nil)
+	return BuildState(Settings{Revision: 1}, nil, nil)
 }
 
 // DecodeState decodes the result of Encode.
@@ -106,10 +106,11 @@ func DecodeState(data []byte) (*State, error) {
 		slices.Contains(slices.Collect(maps.Values(decoded.Roles)), nil) {
 		return nil, fmt.Errorf("decode auth state of version %d: a user or role is null", decoded.Version)
 	}
-	return buildState(decoded.Settings, decoded.Users, decoded.Roles), nil
+	return BuildState(decoded.Settings, decoded.Users, decoded.Roles), nil
 }
 
-func buildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
+// BuildState returns the state with the given content.
+func BuildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
 	state := &State{Settings: settings, Users: map[string]*User{}, Roles: map[string]*Role{}, hash: computeHash(&settings)}
 	for name, role := range roles {
 		replaceEntry(state, state.Roles, name, role)

@@ -41,7 +41,7 @@ func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, rep
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(verifyTrailer(file, size), file.Sync()); err != nil {
+	if err := file.Sync(); err != nil {
 		return 0, err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
@@ -50,7 +50,8 @@ func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, rep
 	return size, vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
-func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output io.Writer, reportProgress ProgressFunc) (size int64, err error) {
+// downloadBackup also verifies the SHA-256 trailer, which etcd's snapshots have too.
+func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output *os.File, reportProgress ProgressFunc) (size int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := client.Snapshot(ctx, &pb.SnapshotRequest{})
@@ -60,7 +61,7 @@ func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output io.
 	for {
 		response, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return size, nil
+			return size, verifyTrailer(output, size)
 		}
 		if err != nil {
 			return 0, err

@@ -2,121 +2,97 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"os"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
-	"quorate/internal/state/mvcc"
-)
-
-const (
-	// Pages are large because etcd counts all remaining keys for each of them.
-	targetPageBytes = 32 << 20
-	minPageKeys     = 16
-	// keyOverheadBytes approximates a key's size in a response besides its key and value.
-	keyOverheadBytes      = 64
-	leaseQueryConcurrency = 32
+	"quorate/internal/storage/vfs"
 )
 
 // Importer copies the state of a running etcd.
 type Importer struct {
 	Client         *clientv3.Client
 	RequestTimeout time.Duration
-	// ReportProgress receives key counts.
+	// ScratchDirectory holds etcd's snapshot during the import, in a file without a name.
+	ScratchDirectory string
+	// IsPointInTime accepts a copy that lacks the changes that the source made during the import.
+	IsPointInTime bool
+	// ReportProgress receives byte counts.
 	ReportProgress ProgressFunc
 }
 
-// ImportState returns the keys at the source's current revision, with their own
-// revisions and versions, and the leases. It copies no history, users or roles.
+// sourceRevisions identifies the keys, users and roles of the source at one time.
+type sourceRevisions struct {
+	keyRevision   int64
+	authRevision  uint64
+	isAuthEnabled bool
+}
+
+// ImportState returns the source's keys with their own revisions and versions, its leases,
+// and its users, roles, password hashes and auth switch. It copies no history.
 func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
-	machine := fsm.New()
-	leaseIDs := map[int64]bool{}
-	revision, err := i.copyKeys(ctx, machine.GetStore(), leaseIDs)
+	before, err := i.fetchRevisions(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("copy keys: %w", err)
+		return nil, err
 	}
-	machine.GetStore().AdvanceRevision(revision)
-	if err := i.copyLeases(ctx, machine, leaseIDs); err != nil {
-		return nil, fmt.Errorf("copy leases: %w", err)
+	machine, err := i.loadSnapshot(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("copy etcd's snapshot, which needs the root role: %w", err)
+	}
+	authState := machine.GetAuthState()
+	copied := sourceRevisions{machine.GetStore().GetRevision(), authState.Revision, authState.IsEnabled}
+	// etcd takes a snapshot without a read barrier.
+	if copied.keyRevision < before.keyRevision || copied.authRevision < before.authRevision || (before.isAuthEnabled && !copied.isAuthEnabled) {
+		return nil, fmt.Errorf("the etcd member's snapshot has revision %d and auth revision %d, expected at least %d and %d: "+
+			"import from the leader", copied.keyRevision, copied.authRevision, before.keyRevision, before.authRevision)
+	}
+	if i.IsPointInTime {
+		return machine, nil
+	}
+	const remedy = "stop its writers and import again, or pass --point-in-time to omit the later changes"
+	switch after, err := i.fetchRevisions(ctx); {
+	case err != nil:
+		return nil, err
+	case after.keyRevision != before.keyRevision:
+		return nil, fmt.Errorf("the source's keys changed during the import, from revision %d to %d: %s", before.keyRevision, after.keyRevision, remedy)
+	case after != before:
+		return nil, fmt.Errorf("the source's users, roles or auth switch changed during the import: %s", remedy)
 	}
 	return machine, nil
 }
 
-// copyKeys adds the leases of the keys to leaseIDs.
-func (i Importer) copyKeys(ctx context.Context, store *mvcc.Store, leaseIDs map[int64]bool) (revision int64, err error) {
-	var copiedCount int64
-	for nextKey, pageKeys := "\x00", int64(minPageKeys); ; {
-		requestCtx, cancel := context.WithTimeout(ctx, i.RequestTimeout)
-		page, err := i.Client.Get(requestCtx, nextKey, clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(pageKeys))
-		cancel()
-		if err != nil {
-			return 0, err
-		}
-		if revision == 0 {
-			revision = page.Header.Revision
-		}
-		var pageBytes int64
-		for _, kv := range page.Kvs {
-			store.Import(mvcc.KeyValue{
-				Key: kv.Key, Value: kv.Value, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Lease: kv.Lease,
-			})
-			if kv.Lease != 0 {
-				leaseIDs[kv.Lease] = true
-			}
-			pageBytes += int64(len(kv.Key) + len(kv.Value) + keyOverheadBytes)
-		}
-		i.ReportProgress(copiedCount+int64(len(page.Kvs)), copiedCount+page.Count)
-		copiedCount += int64(len(page.Kvs))
-		if !page.More || len(page.Kvs) == 0 {
-			return revision, nil
-		}
-		nextKey = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
-		pageKeys = max(minPageKeys, min(2*pageKeys, pageKeys*targetPageBytes/pageBytes))
+func (i Importer) fetchRevisions(ctx context.Context) (sourceRevisions, error) {
+	ctx, cancel := context.WithTimeout(ctx, i.RequestTimeout)
+	defer cancel()
+	keys, err := i.Client.Get(ctx, "\x00", clientv3.WithCountOnly())
+	if err != nil {
+		return sourceRevisions{}, fmt.Errorf("read the source's revision: %w", err)
 	}
+	authStatus, err := i.Client.AuthStatus(ctx)
+	if err != nil {
+		return sourceRevisions{}, fmt.Errorf("read the source's auth status, which needs etcd 3.5 or later: %w", err)
+	}
+	return sourceRevisions{keys.Header.Revision, authStatus.AuthRevision, authStatus.Enabled}, nil
 }
 
-// copyLeases grants each lease its full TTL, so that none ends early. A lease that
-// ended after the keys' revision gets one second, after which its keys are deleted.
-func (i Importer) copyLeases(ctx context.Context, machine *fsm.Machine, leaseIDs map[int64]bool) error {
-	listCtx, cancel := context.WithTimeout(ctx, i.RequestTimeout)
-	defer cancel()
-	listed, err := i.Client.Leases(listCtx)
+func (i Importer) loadSnapshot(ctx context.Context) (*fsm.Machine, error) {
+	if err := vfs.OS.MakeDirectory(i.ScratchDirectory); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(i.ScratchDirectory, "etcd-snapshot-")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, lease := range listed.Leases {
-		leaseIDs[int64(lease.ID)] = true
+	defer file.Close()
+	removeErr := os.Remove(file.Name())
+	_, err = downloadBackup(ctx, pb.NewMaintenanceClient(i.Client.ActiveConnection()), file, i.ReportProgress)
+	if err := errors.Join(removeErr, err); err != nil {
+		return nil, err
 	}
-	grants := make([][]byte, len(leaseIDs))
-	queries, ctx := errgroup.WithContext(ctx)
-	queries.SetLimit(leaseQueryConcurrency)
-	for index, id := range slices.Collect(maps.Keys(leaseIDs)) {
-		queries.Go(func() error {
-			requestCtx, cancel := context.WithTimeout(ctx, i.RequestTimeout)
-			defer cancel()
-			response, err := i.Client.TimeToLive(requestCtx, clientv3.LeaseID(id))
-			if err == nil {
-				grants[index], err = proto.Marshal(&pb.LeaseGrantRequest{ID: id, TTL: max(response.GrantedTTL, 1)})
-			}
-			return err
-		})
-	}
-	if err := queries.Wait(); err != nil {
-		return err
-	}
-	for _, grant := range grants {
-		var result fsm.Result
-		if machine.Apply(fsm.AppendCommand(nil, fsm.KindLeaseGrant, auth.Identity{}, grant), &result); result.Err != nil {
-			return result.Err
-		}
-	}
-	return nil
+	return readEtcdSnapshot(file)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -54,15 +55,14 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
 func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (peer.Identity, error) {
-	identity := peer.NewIdentity(target.Seeds, target.Name, uint32(machine.GetVersion()))
+	identity := peer.NewIdentity(target.Seeds, target.Name, uint32(fsm.NewestVersion))
 	if err := target.Validate(); err != nil {
 		return identity, err
 	}
 	if savedRevision := machine.GetStore().GetRevision(); revision < savedRevision || revision > maxRevision {
 		return identity, fmt.Errorf("--revision is %d, expected %d to %d", revision, savedRevision, maxRevision)
 	}
-	machine.GetStore().AdvanceRevision(revision)
-	machine.GetSessions().RemoveAll()
+	machine.PrepareNewCluster(revision, []byte(rand.Text()))
 	restored := &snapshot.Snapshot{
 		Position:   raft.Position{Index: 1, Term: 1, LogTime: machine.GetLogTime()},
 		Membership: identity.Membership,

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
+)
+
+// revisionKeyBytes is the length of a key of etcd's "key" bucket: revision (8, big-endian) | '_' | index
+// within the revision (8). A deletion's key has one more byte. See etcd's server/storage/schema.
+const revisionKeyBytes = 17
+
+// readEtcdSnapshot closes file, which holds a bbolt database.
+func readEtcdSnapshot(file *os.File) (*fsm.Machine, error) {
+	openFile := func(string, int, os.FileMode) (*os.File, error) { return file, nil }
+	database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{ReadOnly: true, OpenFile: openFile})
+	if err != nil {
+		return nil, fmt.Errorf("%w; if the source is Quorate, use `quorate snapshot save` and `restore`", err)
+	}
+	defer database.Close()
+	machine := fsm.New()
+	return machine, database.View(func(transaction *bbolt.Tx) error {
+		// Auth is last, because the leases are granted without credentials.
+		return errors.Join(importKeys(transaction, machine.GetStore()), importLeases(transaction, machine), importAuth(transaction, machine))
+	})
+}
+
+// visitMessages calls visit with each value of a bucket, in descending order of the keys.
+func visitMessages[Message proto.Message](transaction *bbolt.Tx, bucketName string, message Message, visit func(key []byte, message Message) error) error {
+	bucket := transaction.Bucket([]byte(bucketName))
+	if bucket == nil {
+		return fmt.Errorf("bucket %q is missing", bucketName)
+	}
+	cursor := bucket.Cursor()
+	for key, value := cursor.Last(); key != nil; key, value = cursor.Prev() {
+		err := proto.Unmarshal(value, message)
+		if err == nil {
+			err = visit(key, message)
+		}
+		if err != nil {
+			return fmt.Errorf("key %x of bucket %q: %w", key, bucketName, err)
+		}
+	}
+	return nil
+}
+
+// readValue returns nil if the bucket or the key is missing.
+func readValue(transaction *bbolt.Tx, bucketName, key string) []byte {
+	if bucket := transaction.Bucket([]byte(bucketName)); bucket != nil {
+		return bucket.Get([]byte(key))
+	}
+	return nil
+}
+
+// decodeRevision returns the first revision if encoded is absent.
+func decodeRevision(encoded []byte) int64 {
+	if len(encoded) < 8 {
+		return 1
+	}
+	return int64(binary.BigEndian.Uint64(encoded))
+}
+
+func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
+	// A compaction can remove the deletion that has the newest revision.
+	revision := decodeRevision(readValue(transaction, "meta", "scheduledCompactRev"))
+	isVisited := map[string]bool{}
+	err := visitMessages(transaction, "key", &mvccpb.KeyValue{}, func(revisionKey []byte, stored *mvccpb.KeyValue) error {
+		revision = max(revision, decodeRevision(revisionKey))
+		if !isVisited[string(stored.Key)] && len(revisionKey) == revisionKeyBytes {
+			store.Import(mvcc.KeyValue{
+				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
+				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
+			})
+		}
+		isVisited[string(stored.Key)] = true
+		return nil
+	})
+	store.AdvanceRevision(revision)
+	return err
+}
+
+// importLeases grants each lease its full TTL, so that none ends early.
+func importLeases(transaction *bbolt.Tx, machine *fsm.Machine) error {
+	return visitMessages(transaction, "lease", &leasepb.Lease{}, func(_ []byte, stored *leasepb.Lease) error {
+		grant, err := proto.Marshal(&pb.LeaseGrantRequest{ID: stored.ID, TTL: stored.TTL})
+		var result fsm.Result
+		machine.Apply(fsm.AppendCommand(nil, fsm.KindLeaseGrant, auth.Identity{}, grant), &result)
+		return errors.Join(err, result.Err)
+	})
+}
+
+func importAuth(transaction *bbolt.Tx, machine *fsm.Machine) error {
+	users, roles := map[string]*auth.User{}, map[string]*auth.Role{}
+	userErr := visitMessages(transaction, "authUsers", &authpb.User{}, func(name []byte, stored *authpb.User) error {
+		users[string(name)] = &auth.User{
+			Name: string(name), PasswordHash: stored.Password, HasNoPassword: stored.GetOptions().GetNoPassword(),
+			Roles: slices.Sorted(slices.Values(stored.Roles)), PasswordVersion: 1,
+		}
+		return nil
+	})
+	roleErr := visitMessages(transaction, "authRoles", &authpb.Role{}, func(name []byte, stored *authpb.Role) error {
+		role := &auth.Role{Name: string(name)}
+		for _, permission := range stored.KeyPermission {
+			role.Permissions = append(role.Permissions, auth.Permission{Type: permission.PermType, Key: permission.Key, End: permission.RangeEnd})
+		}
+		roles[role.Name] = role
+		return nil
+	})
+	// A token needs a version above 0, which marks a certificate.
+	machine.ReplaceAuthState(auth.BuildState(auth.Settings{
+		IsEnabled: bytes.Equal(readValue(transaction, "auth", "authEnabled"), []byte{1}),
+		Revision:  uint64(decodeRevision(readValue(transaction, "auth", "authRevision"))),
+		Version:   1,
+	}, users, roles))
+	return errors.Join(userErr, roleErr)
+}
