@@ -122,7 +122,7 @@ func (o *connectionOptions) setKeyCompletion(command *cobra.Command) {
 	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, partialKey string) ([]cobra.Completion, cobra.ShellCompDirective) {
 		var keys []cobra.Completion
 		// A completion has no means to report an error or to prompt for a password.
-		if len(arguments) == 0 && applyEnvironment(command.Flags()) == nil && (o.user == "" || o.password != "") {
+		if len(arguments) == 0 && applyEnvironment(command) == nil && (o.user == "" || o.password != "") {
 			_ = o.runWithClient(command.Context(), func(client *clientv3.Client) error {
 				_, err := o.scanRange(command.Context(), client, rangeQuery{key: partialKey, isPrefix: true, limit: maxCompletionCount},
 					func(keyValue *mvccpb.KeyValue) { keys = append(keys, quoteUnprintable(keyValue.Key)) })

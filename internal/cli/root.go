@@ -8,14 +8,10 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
-
-const environmentPrefix = "QUORATE_"
 
 // statusPrefix matches what grpc-go puts before the message of a status.
 var statusPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
@@ -53,7 +49,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			return applyEnvironment(command.Flags())
+			return applyEnvironment(command)
 		},
 	}
 	root.SetVersionTemplate("{{.Version}}\n")
@@ -85,25 +81,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		}
 		root.AddCommand(command)
 	}
-}
-
-// applyEnvironment sets each flag that the command line omits from its QUORATE_* variable, unless that is empty.
-func applyEnvironment(flags *pflag.FlagSet) error {
-	var errs []error
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		// An environment file with CRLF line ends leaves a carriage return in each value.
-		value := strings.TrimSuffix(os.Getenv(variable), "\r")
-		// A space can be part of a password or a path, but not of a number or a choice.
-		if flag.Value.Type() != "string" {
-			value = strings.TrimSpace(value)
-		}
-		if value == "" || flag.Changed {
-			return
-		}
-		if err := flags.Set(flag.Name, value); err != nil {
-			errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
-		}
-	})
-	return errors.Join(errs...)
 }

@@ -130,6 +130,17 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
 }
 
+func TestPutDoesNotInheritLockTTL(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	command := cluster.BuildCommand(t.Context(), nil, "lock", "job", "--", testutil.RequireResult(os.Executable())(t), "put", "result", "done")
+	command.Env = append(command.Env, "QUORATE_ENDPOINTS="+c.GetEndpoints()[0], "QUORATE_TTL=1m")
+	testutil.RequireResult(command.CombinedOutput())(t)
+	if keyValues := testutil.RequireResult(c.NewClient().Get(t.Context(), "result"))(t).Kvs; len(keyValues) != 1 || keyValues[0].Lease != 0 {
+		t.Fatalf("result is %v, expected one key without a lease", keyValues)
+	}
+}
+
 func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentPrefix = "QUORATE_"
+
+// commandScopedFlags lists, as COMMAND-FLAG, the flags whose name has another meaning in another command.
+// Child processes inherit the environment, so the variable of such a flag includes the command's name.
+var commandScopedFlags = []string{"put-ttl", "del-prefix", "proxy-history-size", "proxy-pprof", "restore-revision", "import-revision"}
+
+func getVariableName(command *cobra.Command, flag *pflag.Flag) string {
+	name := command.Name() + "-" + flag.Name
+	if !slices.Contains(commandScopedFlags, name) {
+		name = flag.Name
+	}
+	return environmentPrefix + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+}
+
+// applyEnvironment sets each flag that the command line omits from its QUORATE_* variable, unless that is empty.
+func applyEnvironment(command *cobra.Command) error {
+	var errs []error
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		variable := getVariableName(command, flag)
+		// An environment file with CRLF line ends leaves a carriage return in each value.
+		value := strings.TrimSuffix(os.Getenv(variable), "\r")
+		// A space can be part of a password or a path, but not of a number or a choice.
+		if flag.Value.Type() != "string" {
+			value = strings.TrimSpace(value)
+		}
+		if value == "" || flag.Changed {
+			return
+		}
+		if err := command.Flags().Set(flag.Name, value); err != nil {
+			errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
+		}
+	})
+	return errors.Join(errs...)
+}
