@@ -73,7 +73,9 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 		}
 		defer os.RemoveAll(directory)
 		d.dataDirectory = directory
-		d.serveFlags = append([]string{"--witness-dir", filepath.Join(directory, "witness")}, d.serveFlags...)
+		witnessDirectory := filepath.Join("/dev/shm", filepath.Base(directory))
+		defer os.RemoveAll(witnessDirectory)
+		d.serveFlags = append([]string{"--witness-dir", witnessDirectory}, d.serveFlags...)
 	}
 	if err := os.MkdirAll(d.dataDirectory, 0o700); err != nil {
 		return err

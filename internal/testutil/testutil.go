@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"os"
 	"testing"
 	"time"
 )
@@ -37,4 +38,12 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timeout after %v waiting until %s", Timeout, description)
 		}
 	}
+}
+
+// MakeMemoryDirectory is t.TempDir on tmpfs, which a witness directory requires.
+func MakeMemoryDirectory(t testing.TB) string {
+	t.Helper()
+	path := RequireResult(os.MkdirTemp("/dev/shm", "quorate-test-"))(t)
+	t.Cleanup(func() { RequireNoError(t, os.RemoveAll(path)) })
+	return path
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"quorate/internal/launcher"
+	"quorate/internal/testutil"
 	"quorate/internal/transport/certs"
 )
 
@@ -183,7 +184,7 @@ func (c *Cluster) newReplica(name string) *Replica {
 		Endpoint:         c.newEndpoint(name, host, member.BuildServeArguments()...),
 		PeerAddress:      member.PeerAddress,
 		DataDirectory:    member.DataDirectory,
-		WitnessDirectory: filepath.Join(directory, "witness"),
+		WitnessDirectory: testutil.MakeMemoryDirectory(c.t),
 	}
 	r.Arguments = slices.Concat(r.Arguments, []string{"--witness-dir", r.WitnessDirectory}, c.options.Flags)
 	r.Environment = slices.Clone(c.options.Environment)
