@@ -2,9 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
@@ -19,12 +19,11 @@ const maxUnpublishedBytes = 128 << 10
 // maxSpareBuffers and maxSpareEntries bound the entry buffers that are kept for reuse.
 const maxSpareBuffers, maxSpareEntries = 4, 1024
 
-// applyTask has one field set.
+// applyTask has one field set, or none for the periodic task.
 type applyTask struct {
-	entries          []raft.Entry
-	snapshot         *snapshot.Snapshot
-	useCapture       func(*capturedState)
-	housekeepingTime time.Duration
+	entries    []raft.Entry
+	snapshot   *snapshot.Snapshot
+	useCapture func(*capturedState)
 }
 
 // applyStage owns the state machine.
@@ -38,7 +37,7 @@ type applyStage struct {
 
 	position         raft.Position
 	unpublishedBytes int
-	result           fsm.Result
+	unpublishedCount int64
 	reads            []pendingRead
 	checkpoints      []checkpoint
 	// snapshotLogBytes is the appended size of the WAL at which the next snapshot is due.
@@ -46,6 +45,9 @@ type applyStage struct {
 	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
 	minSnapshotIndex uint64
 	compaction       compactionWaiter
+	// ownGroups holds the committed groups of this replica. Those before nextGroupIndex are completed.
+	ownGroups      []*ProposalGroup
+	nextGroupIndex int
 	// laterEntries follow the entry that is being applied. The next prefetchedCount commands have been prefetched.
 	laterEntries    []raft.Entry
 	prefetchedCount int
@@ -59,13 +61,14 @@ func newApplyStage(p *pipeline, log *wal.Log) *applyStage {
 }
 
 func (p *pipeline) enqueueApplyTask(task applyTask) {
-	p.applyTasks.pushTask(task)
+	p.applyTasks.pushTasks(task)
 	p.signalStage(StageApply)
 }
 
 func (a *applyStage) stepApply() error {
 	tasks := a.applyTasks.takeAll()
 	defer clear(tasks)
+	a.collectOwnGroups()
 	for index := range tasks {
 		if err := a.runApplyTask(&tasks[index]); err != nil {
 			return err
@@ -89,12 +92,10 @@ func (a *applyStage) stepApply() error {
 func (a *applyStage) runApplyTask(task *applyTask) error {
 	switch {
 	case task.snapshot != nil:
-		completeAll(a.proposals.abandonThrough(task.snapshot.Position.Term), &fsm.Result{Err: ErrOutcomeUnknown})
 		return a.restoreMachine(task.snapshot)
 	case task.useCapture != nil:
 		task.useCapture(a.captureState())
 	case task.entries == nil:
-		completeAll(a.proposals.takeTimedOut(task.housekeepingTime), &fsm.Result{Err: ErrTimeout})
 		a.proposeCompaction()
 	}
 	for index := range task.entries {
@@ -133,10 +134,6 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 	if entry.Index != previous.Index+1 {
 		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, previous.Index+1))
 	}
-	if entry.Term > previous.Term {
-		a.proposals.requeueLost(entry.Term)
-		a.signalStage(StageConsensus)
-	}
 	a.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
 	a.unpublishedBytes += len(entry.Data)
 	a.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
@@ -153,45 +150,66 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 	return nil
 }
 
-// takeOwnBatch returns the batch behind id if this incarnation proposed it.
-func (a *applyStage) takeOwnBatch(id raft.ProposalID) *proposalBatch {
-	if id.Incarnation != a.incarnation {
-		return nil
-	}
-	return a.proposals.takeApplied(id)
+// collectOwnGroups must follow applyTasks.takeAll, so that it finds the groups of all taken entries.
+func (a *applyStage) collectOwnGroups() {
+	arrivals := a.committedGroups.takeAll()
+	a.ownGroups, a.nextGroupIndex = append(slices.Delete(a.ownGroups, 0, a.nextGroupIndex), arrivals...), 0
+	clear(arrivals)
 }
 
-func (a *applyStage) applyCommands(entry *raft.Entry) error {
-	id, payload := raft.DecodeProposal(entry)
-	batch := a.takeOwnBatch(id)
-	if batch != nil {
-		defer a.proposals.releaseBatch(batch)
+// takeOwnGroup returns the next group of this replica in the entry that is being applied, or nil.
+func (a *applyStage) takeOwnGroup() *ProposalGroup {
+	if a.nextGroupIndex == len(a.ownGroups) || a.ownGroups[a.nextGroupIndex].entryIndex != a.position.Index {
+		return nil
 	}
-	index := 0
-	defer func() { a.commandCount.Add(int64(index)) }()
-	for ; len(payload) > 0; index++ {
-		if a.prefetchedCount == 0 {
-			a.prefetchCommands(payload)
-		}
-		a.prefetchedCount--
-		var next command
-		next, payload = cutCommand(payload)
-		switch {
-		case next.isHashReport:
-			if err := a.checkHashReport(next.data); err != nil {
-				if batch != nil {
-					completeAll(batch.waiters[index:], &fsm.Result{Err: ErrStopped})
-				}
-				return err
-			}
-		case batch == nil || batch.waiters[index] == nil:
-			a.machine.Apply(next.data, nil)
-		default:
-			a.machine.Apply(next.data, &a.result)
-			batch.waiters[index].CompleteProposal(&a.result)
+	a.nextGroupIndex++
+	return a.ownGroups[a.nextGroupIndex-1]
+}
+
+func (a *applyStage) failOwnGroups() {
+	a.collectOwnGroups()
+	a.admission.failGroups(ErrStopped, a.ownGroups...)
+	a.ownGroups = nil
+}
+
+func (a *applyStage) applyCommands(entry *raft.Entry) (err error) {
+	_, payload := raft.DecodeProposal(entry)
+	for len(payload) > 0 && err == nil {
+		if group := a.takeOwnGroup(); group != nil {
+			payload, err = a.applyGroup(payload, group)
+		} else {
+			payload, err = a.applyFirstCommand(payload, nil)
 		}
 	}
-	return nil
+	return err
+}
+
+// applyGroup applies the commands of group, which start payload, and completes the group.
+func (a *applyStage) applyGroup(payload []byte, group *ProposalGroup) (remainder []byte, err error) {
+	for index := range group.commands {
+		if c := &group.commands[index]; !c.isDropped() {
+			// Only a hash report can fail, and it is alone in its group.
+			payload, err = a.applyFirstCommand(payload, &c.result)
+			c.result.Response = group.retainResponse(c.result.Response)
+		}
+	}
+	a.admission.completeGroup(group)
+	return payload, err
+}
+
+// applyFirstCommand builds no response if result is nil.
+func (a *applyStage) applyFirstCommand(payload []byte, result *fsm.Result) (remainder []byte, _ error) {
+	if a.prefetchedCount == 0 {
+		a.prefetchCommands(payload)
+	}
+	a.prefetchedCount--
+	a.unpublishedCount++
+	next, remainder := cutCommand(payload)
+	if next.isHashReport {
+		return remainder, a.checkHashReport(next.data)
+	}
+	a.machine.Apply(next.data, result)
+	return remainder, nil
 }
 
 // prefetchCommands prefetches from payload, which is not empty, and from the later entries of the task.
@@ -216,7 +234,8 @@ func (a *applyStage) prefetchCommands(payload []byte) {
 
 // publishApplied makes the applied entries visible to read barriers, subscribers and the consensus stage.
 func (a *applyStage) publishApplied() {
-	a.unpublishedBytes = 0
+	a.commandCount.Add(a.unpublishedCount)
+	a.unpublishedBytes, a.unpublishedCount = 0, 0
 	deadline, hasLeases := a.machine.GetExpiryDeadline()
 	if !hasLeases {
 		deadline = noDeadline
@@ -245,16 +264,19 @@ func (a *applyStage) notifySubscribers() {
 }
 
 // compactionWaiter keeps one automatic compaction in flight.
-type compactionWaiter struct{ isPending bool }
+type compactionWaiter struct{ isPending atomic.Bool }
 
-func (w *compactionWaiter) CompleteProposal(*fsm.Result) { w.isPending = false }
+func (w *compactionWaiter) CompleteProposal(*fsm.Result) { w.isPending.Store(false) }
 
 func (a *applyStage) proposeCompaction() {
 	waiter := &a.compaction
-	if waiter.isPending || !a.isLeader() {
+	if waiter.isPending.Load() || !a.isLeader() {
 		return
 	}
 	if data := a.machine.BuildCompactionCommand(a.config.HistoryBytes); data != nil {
-		waiter.isPending = a.enqueueProposal(raft.EntryCommands, command{data: data}, PriorityHigh, waiter) == nil
+		waiter.isPending.Store(true)
+		if a.submitSingle(newSingleCommand(appendCommand(nil, false, data), PriorityHigh, waiter)) != nil {
+			waiter.isPending.Store(false)
+		}
 	}
 }

@@ -12,12 +12,20 @@ type command struct {
 	isHashReport bool
 }
 
-func appendCommand(payload []byte, c command) []byte {
-	header := uint64(len(c.data)) << 1
-	if c.isHashReport {
+// appendCommand appends the command whose data is the concatenation of parts.
+func appendCommand(payload []byte, isHashReport bool, parts ...[]byte) []byte {
+	var header uint64
+	for _, part := range parts {
+		header += uint64(len(part)) << 1
+	}
+	if isHashReport {
 		header |= 1
 	}
-	return append(binary.AppendUvarint(payload, header), c.data...)
+	payload = binary.AppendUvarint(payload, header)
+	for _, part := range parts {
+		payload = append(payload, part...)
+	}
+	return payload
 }
 
 // cutCommand returns the first command of payload and the remainder.

@@ -19,10 +19,11 @@ type consensusStage struct {
 	*pipeline
 
 	// mutex guards all other fields.
-	mutex  sync.Mutex
-	node   *raft.Node
-	inputs inputs
-	reads  requestedReads
+	mutex    sync.Mutex
+	node     *raft.Node
+	inputs   inputs
+	proposer *proposer
+	reads    requestedReads
 	// receivedSnapshot is the latest accepted snapshot, until a write names it.
 	receivedSnapshot *snapshot.Snapshot
 
@@ -35,8 +36,9 @@ type consensusStage struct {
 	message      raft.Message
 	frameBuffer  []byte
 	writeEntries []raft.Entry
-	// committedEntries is an empty buffer between steps.
+	// committedEntries and ownGroups are empty buffers between steps.
 	committedEntries []raft.Entry
+	ownGroups        []*ProposalGroup
 }
 
 func (c *consensusStage) advanceConsensus() {
@@ -48,7 +50,7 @@ func (c *consensusStage) advanceConsensus() {
 func (c *consensusStage) advanceConsensusLocked() {
 	// The clock is sampled after the inputs are closed: see package raft.
 	c.inputs = c.inbox.swapInputs(c.inputs)
-	c.proposals.sealOpenBatch()
+	c.proposer.takeArrivals()
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
 
@@ -59,7 +61,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.runHousekeeping(now.Boot)
 	}
 	deadline := now.Boot + c.config.getRequestTimeout()
-	c.proposals.proposeSealedBatches(c.node, deadline)
+	c.proposer.proposeWaiting(c.node, deadline)
 	c.requestReadIndex(c.inputs.reads, deadline)
 	appliedIndex := c.appliedIndex.Load()
 	c.node.ReportApplied(appliedIndex)
@@ -107,6 +109,7 @@ func (c *consensusStage) handleFrame(frame *receivedFrame) {
 	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {
 		c.config.Logger.Info("installing a snapshot", "index", frame.snapshot.Position.Index)
 		c.receivedSnapshot = frame.snapshot
+		c.proposer.abandonThrough(frame.snapshot.Position.Term)
 		c.enqueueApplyTask(applyTask{snapshot: frame.snapshot})
 	}
 }
@@ -131,10 +134,11 @@ func (c *consensusStage) dispatchTasks() {
 			task.snapshot, c.receivedSnapshot = c.receivedSnapshot, nil
 		}
 		c.writeEntries = write.Entries
-		c.writes.pushTask(task)
+		c.writes.pushTasks(task)
 		c.signalStage(StageStorage)
 	}
 	if c.committedEntries = c.node.TakeCommittedEntries(c.committedEntries); len(c.committedEntries) > 0 {
+		c.dispatchOwnGroups(c.committedEntries)
 		c.enqueueApplyTask(applyTask{entries: c.committedEntries})
 		select {
 		case c.committedEntries = <-c.spareEntries:
@@ -151,6 +155,23 @@ func (c *consensusStage) dispatchTasks() {
 	}
 }
 
+// dispatchOwnGroups passes the groups that the committed entries hold to the apply stage.
+func (c *consensusStage) dispatchOwnGroups(entries []raft.Entry) {
+	for index := range entries {
+		c.proposer.requeueLost(entries[index].Term)
+		c.ownGroups = c.proposer.takeCommitted(&entries[index], c.ownGroups)
+	}
+	if len(c.ownGroups) > 0 {
+		c.committedGroups.pushTasks(c.ownGroups...)
+		clear(c.ownGroups)
+		c.ownGroups = c.ownGroups[:0]
+	}
+	// A commit can end the wait of a group.
+	if len(c.proposer.waiting) > 0 {
+		c.signalStage(StageConsensus)
+	}
+}
+
 // runHousekeeping enforces request timeouts and renews the periodic read barrier.
 func (c *consensusStage) runHousekeeping(now time.Duration) {
 	c.nextHousekeepingTime = now + min(c.config.ElectionTimeout, time.Second)/10
@@ -158,7 +179,8 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 	c.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*c.config.ElectionTimeout)
 	c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})
 	c.expireReads(now)
-	c.enqueueApplyTask(applyTask{housekeepingTime: now})
+	c.proposer.failTimedOut(now)
+	c.enqueueApplyTask(applyTask{})
 	c.signalStage(StageSnapshot)
 }
 

@@ -39,7 +39,7 @@ func (a *applyStage) recordCheckpoint() {
 		report = binary.LittleEndian.AppendUint64(report, number)
 	}
 	// A refused report is followed by the next checkpoint's.
-	_ = a.enqueueProposal(raft.EntryCommands, command{data: report, isHashReport: true}, PriorityHigh, nil)
+	_ = a.submitSingle(newSingleCommand(appendCommand(nil, true, report), PriorityHigh, nil))
 }
 
 // checkHashReport returns ErrDiverged once a majority of the voters agrees on another hash.

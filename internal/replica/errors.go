@@ -5,6 +5,8 @@ import "errors"
 var (
 	// ErrOverloaded means that the request was refused before it was proposed. A retry is safe.
 	ErrOverloaded = errors.New("request refused: too many requests are pending")
+	// ErrCanceled means that the client canceled the write before it entered the log. It has no effect.
+	ErrCanceled = errors.New("write canceled before it was proposed")
 	// ErrTimeout means that the request did not complete in time. A write may still commit.
 	ErrTimeout = errors.New("request timed out")
 	// ErrOutcomeUnknown means that a snapshot replaced the entries that could hold the write.

@@ -14,7 +14,13 @@ const maxQuorumChecks = 50
 
 // ProposeChange submits a membership change like Propose. A refusal is a result with a raft.ChangeError.
 func (r *Replica) ProposeChange(change raft.MembershipChange, waiter ProposalWaiter) error {
-	return r.enqueueProposal(raft.EntryMembership, command{data: raft.EncodeChange(change)}, PriorityNormal, waiter)
+	return r.submitSingle(newChangeCommand(change, waiter))
+}
+
+func newChangeCommand(change raft.MembershipChange, waiter ProposalWaiter) *singleCommand {
+	single := newSingleCommand(raft.EncodeChange(change), PriorityNormal, waiter)
+	single.group.entryType = raft.EntryMembership
+	return single
 }
 
 // ChangeMembership commits change, after any that is in progress, and returns the applied membership.
@@ -27,7 +33,7 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 	change.MinMatchIndex = r.appliedIndex.Load() + 1
 	retryInterval := r.config.ElectionTimeout / maxQuorumChecks
 	for quorumCheckCount := 1; ; {
-		_, err := r.waitForProposal(ctx, raft.EntryMembership, raft.EncodeChange(change))
+		_, err := r.waitForProposal(ctx, newChangeCommand(change, nil))
 		switch {
 		case errors.Is(err, raft.ErrChangeInProgress):
 		case errors.Is(err, raft.ErrQuorumAtRisk) && quorumCheckCount < maxQuorumChecks:
@@ -59,10 +65,9 @@ func (a *applyStage) applyMembership(entry *raft.Entry) error {
 	if entry.Type == raft.EntryTermStart {
 		return nil
 	}
-	id, _ := raft.DecodeProposal(entry)
-	if batch := a.takeOwnBatch(id); batch != nil {
-		completeAll(batch.waiters, &result)
-		a.proposals.releaseBatch(batch)
+	if group := a.takeOwnGroup(); group != nil {
+		*group.GetResult(0) = result
+		a.admission.completeGroup(group)
 	}
 	if _, isMember := a.appliedMembership.Load().FindMember(a.config.MemberID); wasMember && !isMember {
 		return ErrRemoved

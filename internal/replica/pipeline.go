@@ -26,12 +26,14 @@ type pipeline struct {
 	commandCount atomic.Int64
 
 	inbox          inbox
-	proposals      proposalQueue
+	admission      admissionQueue
 	confirmedReads confirmedReads
 	writes         taskQueue[storageTask]
 	applyTasks     taskQueue[applyTask]
-	snapshotTasks  taskQueue[snapshotTask]
-	periodicSave   periodicSave
+	// committedGroups receives this replica's groups before applyTasks receives their entries.
+	committedGroups taskQueue[*ProposalGroup]
+	snapshotTasks   taskQueue[snapshotTask]
+	periodicSave    periodicSave
 	// spareEntries returns the buffers of apply tasks to the consensus stage.
 	spareEntries chan []raft.Entry
 
@@ -62,15 +64,15 @@ func newPipeline(config Config) *pipeline {
 func (p *pipeline) signalStage(stage Stage) { p.signals[stage].Notify() }
 
 // taskQueue passes tasks to one stage. Its producers bound it.
-type taskQueue[T storageTask | applyTask | snapshotTask] struct {
+type taskQueue[T storageTask | applyTask | snapshotTask | *ProposalGroup] struct {
 	mutex sync.Mutex
 	tasks []T
 	taken []T
 }
 
-func (q *taskQueue[T]) pushTask(task T) {
+func (q *taskQueue[T]) pushTasks(tasks ...T) {
 	q.mutex.Lock()
-	q.tasks = append(q.tasks, task)
+	q.tasks = append(q.tasks, tasks...)
 	q.mutex.Unlock()
 }
 

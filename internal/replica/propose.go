@@ -1,71 +1,97 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 
-	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 )
 
-// Priority decides which proposals are refused first under overload.
-type Priority uint8
+// ProposeGroup submits the commands of group. It first passes those that are refused or already canceled to
+// waiter.RefuseCommand. If it returns true, the replica owns group until it calls waiter.CompleteGroup.
+//
+// The commands of one client and PriorityNormal that take effect do so in the order of submission.
+func (r *Replica) ProposeGroup(group *ProposalGroup, waiter GroupWaiter) (isPending bool) {
+	return r.submitGroup(group, waiter)
+}
 
-const (
-	// PriorityNormal is for ordinary writes.
-	PriorityNormal Priority = iota
-	// PriorityHigh is for lease renewals and maintenance, which have capacity of their own.
-	PriorityHigh
-)
+func (p *pipeline) submitGroup(group *ProposalGroup, waiter GroupWaiter) (isPending bool) {
+	group.waiter = waiter
+	if isPending = p.admission.admitGroup(group); isPending {
+		p.signalStage(StageConsensus)
+	}
+	return isPending
+}
 
-// ProposalWaiter waits for the outcome of a command.
+// ProposalWaiter waits for the outcome of a single command.
 type ProposalWaiter interface {
-	// CompleteProposal is called once, by the apply stage, and must not block or keep result.
+	// CompleteProposal is called once, by a stage, and must not block.
 	CompleteProposal(result *fsm.Result)
 }
 
-// Propose copies data and submits it as a command. On error nothing was proposed
-// and waiter is not called. A nil waiter discards the outcome.
+// Propose copies data and submits it as one command that no client is charged for.
+// On error nothing was proposed and waiter is not called. A nil waiter discards the outcome.
 func (r *Replica) Propose(data []byte, priority Priority, waiter ProposalWaiter) error {
-	return r.enqueueProposal(raft.EntryCommands, command{data: data}, priority, waiter)
+	return r.submitSingle(newSingleCommand(appendCommand(nil, false, data), priority, waiter))
 }
 
-func (p *pipeline) enqueueProposal(entryType raft.EntryType, c command, priority Priority, waiter ProposalWaiter) error {
-	isNewBatch, err := p.proposals.enqueueCommand(entryType, c, priority, waiter)
-	if isNewBatch {
-		p.signalStage(StageConsensus)
+// singleCommand is a group of one command.
+type singleCommand struct {
+	group   ProposalGroup
+	waiter  ProposalWaiter
+	refusal error
+	// canceled is nil if the command cannot be canceled.
+	canceled <-chan struct{}
+}
+
+func newSingleCommand(payload []byte, priority Priority, waiter ProposalWaiter) *singleCommand {
+	single := &singleCommand{waiter: waiter}
+	single.group.recordCommand(internalClient, priority, payload)
+	return single
+}
+
+func (p *pipeline) submitSingle(single *singleCommand) error {
+	p.submitGroup(&single.group, single)
+	return single.refusal
+}
+
+func (s *singleCommand) IsCanceled(int) bool {
+	select {
+	case <-s.canceled:
+		return true
+	default:
+		return false
 	}
-	return err
 }
 
-type resultChannel chan fsm.Result
+func (s *singleCommand) RefuseCommand(_ int, err error) { s.refusal = err }
 
-func (c resultChannel) CompleteProposal(result *fsm.Result) {
-	c <- fsm.Result{Response: bytes.Clone(result.Response), Err: result.Err, Revision: result.Revision}
+func (s *singleCommand) CompleteGroup() {
+	if result := s.group.GetResult(0); s.waiter != nil {
+		s.waiter.CompleteProposal(result)
+	} else {
+		result.Deferred.Close()
+	}
 }
+
+type resultChannel chan *fsm.Result
+
+func (c resultChannel) CompleteProposal(result *fsm.Result) { c <- result }
 
 // ProposeAndWait is the blocking form of Propose. The error includes the result's.
 func (r *Replica) ProposeAndWait(ctx context.Context, data []byte) (fsm.Result, error) {
-	return r.waitForProposal(ctx, raft.EntryCommands, data)
+	return r.waitForProposal(ctx, newSingleCommand(appendCommand(nil, false, data), PriorityNormal, nil))
 }
 
-func (r *Replica) waitForProposal(ctx context.Context, entryType raft.EntryType, data []byte) (fsm.Result, error) {
+func (r *Replica) waitForProposal(ctx context.Context, single *singleCommand) (fsm.Result, error) {
 	done := make(resultChannel, 1)
-	if err := r.enqueueProposal(entryType, command{data: data}, PriorityNormal, done); err != nil {
+	single.waiter, single.canceled = done, ctx.Done()
+	if err := r.submitSingle(single); err != nil {
 		return fsm.Result{}, err
 	}
 	select {
 	case result := <-done:
-		return result, result.Err
+		return *result, result.Err
 	case <-ctx.Done():
 		return fsm.Result{}, ctx.Err()
-	}
-}
-
-func completeAll(waiters []ProposalWaiter, result *fsm.Result) {
-	for _, waiter := range waiters {
-		if waiter != nil {
-			waiter.CompleteProposal(result)
-		}
 	}
 }

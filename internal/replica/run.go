@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
-	"quorate/internal/state/fsm"
 )
 
 // LoopCount is the number of goroutines of Run that keep a processor: see package eventloop.
@@ -103,7 +102,8 @@ func (r *Replica) runConsensus(poller Poller) {
 func (r *Replica) Close() error {
 	r.stop(ErrStopped)
 	r.consensus.failReads(ErrStopped)
-	completeAll(r.proposals.closeQueue(), &fsm.Result{Err: ErrStopped})
+	r.consensus.proposer.failAll()
+	r.apply.failOwnGroups()
 	r.apply.notifySubscribers()
 	return r.storage.log.Close()
 }

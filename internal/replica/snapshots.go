@@ -75,7 +75,7 @@ func (a *applyStage) startSnapshotIfDue() {
 }
 
 func (p *pipeline) enqueueSnapshotTask(task snapshotTask) {
-	p.snapshotTasks.pushTask(task)
+	p.snapshotTasks.pushTasks(task)
 	p.signalStage(StageSnapshot)
 }
 

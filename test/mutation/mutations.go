@@ -55,8 +55,8 @@ var mutations = []mutation{
 		suite{packagePath: "./internal/storage/wal"},
 	},
 	{
-		"proposal is repeated within its term", "internal/replica/apply.go",
-		"a.proposals.requeueLost(entry.Term)", "a.proposals.requeueLost(entry.Term + 1)",
+		"proposal is repeated within its term", "internal/replica/consensus.go",
+		"c.proposer.requeueLost(entries[index].Term)", "c.proposer.requeueLost(entries[index].Term + 1)",
 		randomSeeds,
 	},
 

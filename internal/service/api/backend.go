@@ -129,6 +129,8 @@ func convertError(err error) error {
 		return nil
 	case errors.Is(err, replica.ErrOverloaded):
 		return rpctypes.ErrGRPCRequestTooManyRequests
+	case errors.Is(err, replica.ErrCanceled):
+		return rpctypes.ErrGRPCCanceled
 	case errors.Is(err, replica.ErrTimeout):
 		return rpctypes.ErrGRPCTimeout
 	case errors.Is(err, replica.ErrOutcomeUnknown):

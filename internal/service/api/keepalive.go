@@ -23,9 +23,8 @@ const (
 
 // keepAliveStream proposes each renewal and answers in request order.
 type keepAliveStream struct {
-	backend  *Backend
-	stream   rpc.ServerStream
-	executor rpc.Executor
+	backend *Backend
+	stream  rpc.ServerStream
 
 	mutex sync.Mutex
 	// identity is determined once, so an open stream outlives its token's expiry. Apply still checks for revocation.
@@ -46,9 +45,7 @@ type renewal struct {
 	next         *renewal
 	proposalTime time.Duration
 	isComplete   bool
-	executor     rpc.Executor
 	response     []byte
-	err          error
 }
 
 var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
@@ -57,7 +54,7 @@ var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
 
 func (b *Backend) handleKeepAlive(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
-	s := &keepAliveStream{backend: b, stream: stream, executor: batch.GetExecutor()}
+	s := &keepAliveStream{backend: b, stream: stream}
 	if err := b.admitCall(stream); err != nil {
 		s.finishStream(batch, err)
 	} else if s.identity, err = b.identifyCaller(stream); err != nil {
@@ -141,12 +138,9 @@ func (s *keepAliveStream) canPropose() bool {
 
 func (s *keepAliveStream) proposeRenewal(batch *rpc.Batch, id int64) {
 	proposed := renewalPool.Get().(*renewal)
-	proposed.owner, proposed.executor, proposed.proposalTime = s, s.executor, clock.ReadMonotonic()
+	proposed.owner, proposed.proposalTime = s, clock.ReadMonotonic()
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, id)
-	if err := s.backend.proposeCommand(fsm.KindLeaseRenew, s.identity, request, proposed); err != nil {
-		s.finishStream(batch, err)
-		return
-	}
+	s.backend.deferRequest(batch, getClientKey(s.stream), proposed, fsm.KindLeaseRenew, s.identity, request)
 	if s.first == nil {
 		s.first = proposed
 	} else {
@@ -179,22 +173,19 @@ func (s *keepAliveStream) finishStream(batch *rpc.Batch, err error) {
 	s.stream.Finish(batch, err)
 }
 
-// CompleteProposal implements replica.ProposalWaiter.
-func (r *renewal) CompleteProposal(result *fsm.Result) {
-	r.response, r.err = append(r.response, result.Response...), result.Err
-	r.executor.Post(r)
-}
+// isCanceled is false, because a renewal that outlives its stream ends no lease and takes no lock.
+func (r *renewal) isCanceled() bool { return false }
 
-// FlushBatch sends the responses that are next in request order.
-func (r *renewal) FlushBatch(batch *rpc.Batch) {
+// completeCommand sends the responses that are next in request order.
+func (r *renewal) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	s := r.owner
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if r.err != nil {
-		s.finishStream(batch, convertError(r.err))
+	if result.Err != nil {
+		s.finishStream(batch, convertError(result.Err))
 		return
 	}
-	r.isComplete = true
+	r.isComplete, r.response = true, append(r.response, result.Response...)
 	for s.first != nil && s.first.isComplete {
 		answered := s.first
 		s.stream.Send(batch, answered.response)

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
@@ -23,17 +22,11 @@ var errWriteResponseDropped = status.Error(codes.ResourceExhausted, "quorate: th
 
 // pendingWrite is a unary call that waits for its proposal.
 type pendingWrite struct {
-	backend  *Backend
-	call     rpc.Call
-	executor rpc.Executor
-	response []byte
-	err      error
+	backend *Backend
+	call    rpc.Call
 }
 
-var (
-	pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
-	commandPool      = sync.Pool{New: func() any { return new([]byte) }}
-)
+var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
 
 // startWrite proposes a validated request and answers call with the result.
 func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, request []byte) {
@@ -58,34 +51,19 @@ func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, req
 
 func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, identity auth.Identity, request []byte) {
 	write := pendingWritePool.Get().(*pendingWrite)
-	write.backend, write.call, write.executor = b, call, batch.GetExecutor()
-	if err := b.proposeCommand(kind, identity, request, write); err != nil {
-		write.releaseWrite()
-		call.Fail(batch, err)
-	}
+	write.backend, write.call = b, call
+	b.deferRequest(batch, getClientKey(call), write, kind, identity, request)
 }
 
-// proposeCommand gives renewals priority, so that overload costs no live client its lease.
-func (b *Backend) proposeCommand(kind fsm.Kind, identity auth.Identity, request []byte, waiter replica.ProposalWaiter) error {
-	priority := replica.PriorityNormal
-	if kind == fsm.KindLeaseRenew {
-		priority = replica.PriorityHigh
-	}
-	command := commandPool.Get().(*[]byte)
-	*command = fsm.AppendCommand((*command)[:0], kind, identity, request)
-	err := b.replica.Propose(*command, priority, waiter)
-	commandPool.Put(command)
-	return convertError(err)
-}
+func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }
 
-// CompleteProposal implements replica.ProposalWaiter.
-func (w *pendingWrite) CompleteProposal(result *fsm.Result) {
+func (w *pendingWrite) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	if result.Deferred != nil {
 		go w.sendDeferredResponse(result.Deferred)
 		return
 	}
-	w.response, w.err = append(w.response, result.Response...), result.Err
-	w.executor.Post(w)
+	completeCall(batch, w.call, result.Response, convertError(result.Err))
+	w.releaseWrite()
 }
 
 // sendDeferredResponse builds a large response like a large read, while apply goes on.
@@ -103,17 +81,9 @@ func (w *pendingWrite) sendDeferredResponse(deferred *fsm.DeferredResponse) {
 	}, errWriteResponseDropped)
 }
 
-// FlushBatch sends the result.
-func (w *pendingWrite) FlushBatch(batch *rpc.Batch) {
-	completeCall(batch, w.call, w.response, convertError(w.err))
-	w.releaseWrite()
-}
-
 func (w *pendingWrite) releaseWrite() {
-	if cap(w.response) <= maxPooledBufferBytes {
-		*w = pendingWrite{response: w.response[:0]}
-		pendingWritePool.Put(w)
-	}
+	*w = pendingWrite{}
+	pendingWritePool.Put(w)
 }
 
 func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {

@@ -15,6 +15,8 @@ type Flusher interface {
 type Batch struct {
 	// ReadGroup is deferred work that handlers extend with the reads of this batch. Its FlushBatch resets it.
 	ReadGroup Flusher
+	// WriteGroup is like ReadGroup, for writes.
+	WriteGroup Flusher
 	// IsDelayed marks a batch that is flushed late, in the expectation that other writes carry its messages.
 	// Its flush skips the connections that were written meanwhile, whatever they have queued since.
 	IsDelayed bool

@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/platform/cacheline"
+)
+
+// Priority selects the capacity that a command uses while it is pending.
+type Priority uint8
+
+const (
+	// PriorityNormal is for ordinary writes.
+	PriorityNormal Priority = iota
+	// PriorityHigh is for lease renewals and maintenance, which no number of ordinary writes can displace.
+	PriorityHigh
+	priorityCount
+)
+
+// ClientKey identifies the origin of a command, such as a connection or a host behind a proxy.
+// Under overload, the clients with the most pending work are refused first.
+type ClientKey uint64
+
+// internalClient is the origin of the replica's own commands and of administration.
+const internalClient ClientKey = 0
+
+const (
+	// The cost of a command is its size in bytes, and at least minCommandCost.
+	minCommandCost = 1 << 10
+	// reserveDivisor sets the further share of a capacity that a client may use for each halving of its own cost.
+	reserveDivisor = 8
+	// Commands are charged to their clients only while over 1/chargingDivisor of a capacity is in use.
+	chargingDivisor = 8
+)
+
+type priorityCosts [priorityCount]int64
+
+// capacities hold the pending cost that one client can reach alone. They absorb the writes of a failover.
+var capacities = priorityCosts{PriorityNormal: 32 << 20, PriorityHigh: 64 << 20}
+
+func (c *groupCommand) getCost() int64 { return max(int64(c.encodedBytes), minCommandCost) }
+
+// computeAdmissionLimit returns the total pending cost up to which a client may reach clientCost. It is at most three
+// times the capacity. Only lighter clients can use up the reserve of a client, and it takes thousands to do so for the lightest.
+func computeAdmissionLimit(capacity, clientCost int64) int64 {
+	halvingCount := bits.Len64(uint64(capacity/clientCost) / 2)
+	return capacity + capacity/reserveDivisor*int64(halvingCount)
+}
+
+// admissionQueue bounds the commands that are not yet applied, and passes them to the consensus stage.
+type admissionQueue struct {
+	_ cacheline.Padding
+	// pendingCosts rise only under mutex.
+	pendingCosts [priorityCount]atomic.Int64
+
+	mutex       sync.Mutex
+	arrivals    []*ProposalGroup
+	clientCosts [priorityCount]map[ClientKey]int64
+	isClosed    bool
+	_           cacheline.Padding
+}
+
+// admitGroup queues the commands of g that are neither canceled nor refused, and reports whether there are any.
+func (q *admissionQueue) admitGroup(g *ProposalGroup) (isPending bool) {
+	for hasFailed := g.markCanceledCommands(); ; hasFailed = true {
+		if hasFailed {
+			g.dropFailedCommands(func(index int, c *groupCommand) { g.waiter.RefuseCommand(index, c.result.Err) })
+		}
+		if len(g.payload) == 0 {
+			return false
+		}
+		if q.tryEnqueue(g) {
+			return true
+		}
+	}
+}
+
+// tryEnqueue queues all commands of g, or else none, and gives an error to at least one.
+func (q *admissionQueue) tryEnqueue(g *ProposalGroup) (isQueued bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		g.setError(ErrStopped)
+		return false
+	}
+	switch {
+	case g.isChargedToClients:
+		// The previous attempt charged the remaining commands.
+	case q.isLightlyLoaded(g.costs):
+		q.addCosts(g.costs, 1)
+	case !q.chargeClients(g):
+		return false
+	}
+	q.arrivals = append(q.arrivals, g)
+	return true
+}
+
+func (q *admissionQueue) isLightlyLoaded(added priorityCosts) bool {
+	for priority, cost := range added {
+		if cost != 0 && q.pendingCosts[priority].Load()+cost > capacities[priority]/chargingDivisor {
+			return false
+		}
+	}
+	return true
+}
+
+// chargeClients charges each command that is within its client's limit, and gives the others ErrOverloaded.
+func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
+	g.isChargedToClients, areAllAdmitted = true, true
+	for index := range g.commands {
+		c := &g.commands[index]
+		if c.isDropped() {
+			continue
+		}
+		if q.clientCosts[c.priority] == nil {
+			q.clientCosts[c.priority] = map[ClientKey]int64{}
+		}
+		clientCosts, pendingCost := q.clientCosts[c.priority], &q.pendingCosts[c.priority]
+		clientCost := clientCosts[c.client] + c.getCost()
+		if pendingCost.Load() >= computeAdmissionLimit(capacities[c.priority], clientCost) {
+			c.result.Err, areAllAdmitted = ErrOverloaded, false
+			continue
+		}
+		clientCosts[c.client] = clientCost
+		pendingCost.Add(c.getCost())
+	}
+	return areAllAdmitted
+}
+
+func (q *admissionQueue) addCosts(costs priorityCosts, sign int64) {
+	for priority, cost := range costs {
+		if cost != 0 {
+			q.pendingCosts[priority].Add(sign * cost)
+		}
+	}
+}
+
+func (q *admissionQueue) refundClientLocked(c *groupCommand) {
+	clientCosts := q.clientCosts[c.priority]
+	if remainingCost := clientCosts[c.client] - c.getCost(); remainingCost == 0 {
+		delete(clientCosts, c.client)
+	} else {
+		clientCosts[c.client] = remainingCost
+	}
+}
+
+// dropCanceledCommands removes them from a queued group that is in no proposal.
+func (q *admissionQueue) dropCanceledCommands(g *ProposalGroup) {
+	if !g.markCanceledCommands() {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	g.dropFailedCommands(func(_ int, c *groupCommand) {
+		q.pendingCosts[c.priority].Add(-c.getCost())
+		if g.isChargedToClients {
+			q.refundClientLocked(c)
+		}
+	})
+}
+
+// completeGroup releases the capacity of a queued group, and returns the group to its waiter.
+func (q *admissionQueue) completeGroup(g *ProposalGroup) {
+	q.addCosts(g.costs, -1)
+	if g.isChargedToClients {
+		q.mutex.Lock()
+		for index := range g.commands {
+			if c := &g.commands[index]; !c.isDropped() {
+				q.refundClientLocked(c)
+			}
+		}
+		q.mutex.Unlock()
+	}
+	g.waiter.CompleteGroup()
+}
+
+func (q *admissionQueue) failGroups(err error, groups ...*ProposalGroup) {
+	for _, g := range groups {
+		g.setError(err)
+		q.completeGroup(g)
+	}
+}
+
+// takeArrivals appends the queued groups to groups.
+func (q *admissionQueue) takeArrivals(groups []*ProposalGroup) []*ProposalGroup {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	groups = append(groups, q.arrivals...)
+	clear(q.arrivals)
+	q.arrivals = q.arrivals[:0]
+	return groups
+}
+
+// closeQueue refuses all further commands.
+func (q *admissionQueue) closeQueue() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+}

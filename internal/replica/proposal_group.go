@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
+)
+
+const (
+	// maxGroupCommands and maxGroupBytes bound the work of one completion.
+	maxGroupCommands = 256
+	maxGroupBytes    = 64 << 10
+	// minLargeBytes is the size from which a command has a group of its own, and a response an allocation of its own.
+	minLargeBytes = 16 << 10
+)
+
+// GroupWaiter owns a ProposalGroup. Its methods must not block.
+type GroupWaiter interface {
+	// IsCanceled reports whether the client of the command at index has canceled it. The replica
+	// asks whenever it is about to propose the command, on any goroutine.
+	IsCanceled(index int) bool
+	// RefuseCommand reports that the command at index will not be proposed. Only ProposeGroup calls it.
+	RefuseCommand(index int, err error)
+	// CompleteGroup is called once, by a stage, when every command that was not refused has its result.
+	CompleteGroup()
+}
+
+// ProposalGroup holds the commands that one goroutine proposes together. They are applied in order,
+// in one log entry. The zero value is an empty group.
+type ProposalGroup struct {
+	// payload holds the encoded commands that are not dropped.
+	payload  []byte
+	commands []groupCommand
+	// responses backs the small responses of commands.
+	responses []byte
+	waiter    GroupWaiter
+	// entryType is raft.EntryMembership if payload is one membership change.
+	entryType raft.EntryType
+
+	costs priorityCosts
+	// isChargedToClients means that costs also count against each command's client.
+	isChargedToClients bool
+	// deadline is zero until the consensus stage has seen the group.
+	deadline time.Duration
+	// entryIndex is that of the committed entry that holds the commands.
+	entryIndex uint64
+}
+
+type groupCommand struct {
+	client   ClientKey
+	priority Priority
+	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
+	encodedBytes int32
+	result       fsm.Result
+}
+
+func (c *groupCommand) isDropped() bool { return c.encodedBytes == 0 }
+
+// HasRoomFor reports whether a command of byteCount bytes should join the group, rather than start the next one.
+func (g *ProposalGroup) HasRoomFor(byteCount int) bool {
+	return len(g.commands) == 0 ||
+		(byteCount < minLargeBytes && !g.isLarge() && len(g.commands) < maxGroupCommands && len(g.payload) < maxGroupBytes)
+}
+
+func (g *ProposalGroup) isLarge() bool { return g.commands[0].encodedBytes >= minLargeBytes }
+
+// AddCommand copies the concatenation of parts into the group, as the command with the next index.
+func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
+	g.recordCommand(client, priority, appendCommand(g.payload, false, parts...))
+}
+
+// recordCommand adopts payload, which extends the group's by one command.
+func (g *ProposalGroup) recordCommand(client ClientKey, priority Priority, payload []byte) {
+	added := groupCommand{client: client, priority: priority, encodedBytes: int32(len(payload) - len(g.payload))}
+	g.payload, g.commands = payload, append(g.commands, added)
+	g.costs[priority] += added.getCost()
+}
+
+// GetResult returns the outcome of the command at index, after CompleteGroup. It is valid until Reset.
+func (g *ProposalGroup) GetResult(index int) *fsm.Result { return &g.commands[index].result }
+
+// Reset empties a group that is not pending, and keeps its buffers unless they are large.
+func (g *ProposalGroup) Reset() {
+	if cap(g.payload) > 2*maxGroupBytes {
+		g.payload = nil
+	}
+	clear(g.commands)
+	*g = ProposalGroup{payload: g.payload[:0], commands: g.commands[:0], responses: g.responses[:0]}
+}
+
+// retainResponse copies response, which belongs to the state machine.
+func (g *ProposalGroup) retainResponse(response []byte) []byte {
+	if len(response) >= minLargeBytes {
+		return bytes.Clone(response)
+	}
+	start := len(g.responses)
+	g.responses = append(g.responses, response...)
+	return g.responses[start:]
+}
+
+// dropFailedCommands removes the commands that have an error from the payload and from costs. The
+// new payload has no spare capacity, so that refused commands hold no memory while the others wait.
+func (g *ProposalGroup) dropFailedCommands(reportDrop func(index int, c *groupCommand)) {
+	kept, remaining := g.payload[:0], g.payload
+	for index := range g.commands {
+		c := &g.commands[index]
+		encoded := remaining[:c.encodedBytes]
+		remaining = remaining[c.encodedBytes:]
+		if c.result.Err == nil {
+			kept = append(kept, encoded...)
+		} else if !c.isDropped() {
+			reportDrop(index, c)
+			g.costs[c.priority] -= c.getCost()
+			c.encodedBytes = 0
+		}
+	}
+	g.payload = append([]byte(nil), kept...)
+}
+
+// markCanceledCommands gives ErrCanceled to the commands that their clients have canceled.
+func (g *ProposalGroup) markCanceledCommands() (hasCanceled bool) {
+	for index := range g.commands {
+		if c := &g.commands[index]; !c.isDropped() && g.waiter.IsCanceled(index) {
+			c.result.Err, hasCanceled = ErrCanceled, true
+		}
+	}
+	return hasCanceled
+}
+
+// setError gives err to every command that has no error yet.
+func (g *ProposalGroup) setError(err error) {
+	for index := range g.commands {
+		if result := &g.commands[index].result; result.Err == nil {
+			result.Err = err
+		}
+	}
+}

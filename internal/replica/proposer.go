@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/raft"
+)
+
+const (
+	// maxProposalBytes bounds a proposal of several groups.
+	maxProposalBytes = 256 << 10
+	// maxLargeInflightBytes bounds the large commands that are proposed and not committed. Further ones wait here, where
+	// other clients' commands overtake them, instead of in the disks' and the network's queues.
+	maxLargeInflightBytes = 6 << 20
+)
+
+// proposal describes the groups that will become one log entry.
+type proposal struct {
+	id         raft.ProposalID
+	groupCount int
+	largeBytes int
+	deadline   time.Duration
+	// abandonedCosts are those of groups that timed out. The node still holds their commands.
+	abandonedCosts priorityCosts
+}
+
+// proposer tracks this replica's commands until they are committed or known to be lost. It belongs to the consensus stage.
+type proposer struct {
+	admission *admissionQueue
+	// waiting holds the groups that are in no proposal, in the order of arrival.
+	waiting []*ProposalGroup
+	// proposals and proposed, which holds their groups, are in the order of the log.
+	proposals          []proposal
+	proposed           []*ProposalGroup
+	largeInflightBytes int
+
+	// Scratch space of proposeWaiting.
+	ready          []*ProposalGroup
+	delayedClients map[ClientKey]struct{}
+	payload        []byte
+}
+
+func newProposer(admission *admissionQueue) *proposer {
+	return &proposer{admission: admission, delayedClients: map[ClientKey]struct{}{}}
+}
+
+// takeArrivals fixes the commands of the current consensus step, before it samples the clock.
+func (p *proposer) takeArrivals() { p.waiting = p.admission.takeArrivals(p.waiting) }
+
+// proposeWaiting must follow takeArrivals and the clock sample. deadline applies to the new arrivals.
+func (p *proposer) proposeWaiting(node *raft.Node, deadline time.Duration) {
+	// Proposals of an earlier term may be lost, and must then be proposed again before any later command.
+	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || p.proposals[0].id.Term == node.GetStatus().Term) {
+		p.selectReadyGroups(deadline)
+		for groups := p.ready; len(groups) > 0; {
+			groups = groups[p.proposePrefix(node, groups):]
+		}
+		clear(p.ready)
+	}
+	for index := len(p.waiting) - 1; index >= 0 && p.waiting[index].deadline == 0; index-- {
+		p.waiting[index].deadline = deadline
+	}
+}
+
+// selectReadyGroups moves groups from waiting to ready. It keeps the order of each client's commands.
+func (p *proposer) selectReadyGroups(deadline time.Duration) {
+	p.ready = p.ready[:0]
+	clear(p.delayedClients)
+	p.waiting = slices.DeleteFunc(p.waiting, func(g *ProposalGroup) bool {
+		if p.mustDelay(g) {
+			for index := range g.commands {
+				p.delayedClients[g.commands[index].client] = struct{}{}
+			}
+			return false
+		}
+		if g.deadline == 0 {
+			g.deadline = deadline
+		} else if p.admission.dropCanceledCommands(g); len(g.payload) == 0 {
+			p.admission.completeGroup(g)
+			return true
+		}
+		p.largeInflightBytes += g.countLargeBytes()
+		p.ready = append(p.ready, g)
+		return true
+	})
+}
+
+func (g *ProposalGroup) countLargeBytes() int {
+	if g.isLarge() {
+		return len(g.payload)
+	}
+	return 0
+}
+
+func (p *proposer) mustDelay(g *ProposalGroup) bool {
+	if g.isLarge() && p.largeInflightBytes >= maxLargeInflightBytes {
+		return true
+	}
+	return len(p.delayedClients) > 0 && slices.ContainsFunc(g.commands, func(c groupCommand) bool {
+		_, isDelayed := p.delayedClients[c.client]
+		return isDelayed && c.priority == PriorityNormal
+	})
+}
+
+// proposePrefix makes one proposal of the first groupCount groups.
+func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (groupCount int) {
+	first := groups[0]
+	next := proposal{groupCount: 1, largeBytes: first.countLargeBytes(), deadline: first.deadline}
+	payload := first.payload
+	for _, g := range groups[1:] {
+		if first.entryType != raft.EntryCommands || g.entryType != raft.EntryCommands ||
+			g.deadline != first.deadline || len(payload)+len(g.payload) > maxProposalBytes {
+			break
+		}
+		if next.groupCount == 1 {
+			p.payload = append(p.payload[:0], first.payload...)
+		}
+		p.payload = append(p.payload, g.payload...)
+		payload = p.payload
+		next.groupCount++
+		next.largeBytes += g.countLargeBytes()
+	}
+	next.id = node.Propose(first.entryType, payload)
+	p.proposals, p.proposed = append(p.proposals, next), append(p.proposed, groups[:next.groupCount]...)
+	return next.groupCount
+}
+
+// removeProposals removes the first count proposals, and appends their groups to groups.
+func (p *proposer) removeProposals(count int, groups []*ProposalGroup) []*ProposalGroup {
+	groupCount := 0
+	for _, removed := range p.proposals[:count] {
+		groupCount += removed.groupCount
+		p.largeInflightBytes -= removed.largeBytes
+		p.admission.addCosts(removed.abandonedCosts, -1)
+	}
+	groups = append(groups, p.proposed[:groupCount]...)
+	p.proposals, p.proposed = slices.Delete(p.proposals, 0, count), slices.Delete(p.proposed, 0, groupCount)
+	return groups
+}
+
+func (p *proposer) removeProposalsBelow(term uint64) []*ProposalGroup {
+	count := 0
+	for count < len(p.proposals) && p.proposals[count].id.Term < term {
+		count++
+	}
+	return p.removeProposals(count, nil)
+}
+
+// takeCommitted appends the groups that the committed entry holds to groups.
+func (p *proposer) takeCommitted(entry *raft.Entry, groups []*ProposalGroup) []*ProposalGroup {
+	if len(p.proposals) == 0 || (entry.Type != raft.EntryCommands && entry.Type != raft.EntryMembership) {
+		return groups
+	}
+	if id, _ := raft.DecodeProposal(entry); id != p.proposals[0].id {
+		return groups
+	}
+	start := len(groups)
+	groups = p.removeProposals(1, groups)
+	for _, g := range groups[start:] {
+		g.entryIndex = entry.Index
+	}
+	return groups
+}
+
+// requeueLost is called when an entry of term is committed, and all before it have
+// been passed to takeCommitted: the remaining proposals of lower terms can no longer commit.
+func (p *proposer) requeueLost(term uint64) {
+	p.waiting = slices.Insert(p.waiting, 0, p.removeProposalsBelow(term)...)
+}
+
+// abandonThrough fails the proposals that a snapshot of term may contain.
+func (p *proposer) abandonThrough(term uint64) {
+	p.admission.failGroups(ErrOutcomeUnknown, p.removeProposalsBelow(term+1)...)
+}
+
+// failTimedOut fails the groups whose deadline has passed.
+func (p *proposer) failTimedOut(now time.Duration) {
+	remaining := p.proposed
+	p.proposed = p.proposed[:0]
+	for index := range p.proposals {
+		pending := &p.proposals[index]
+		groups := remaining[:pending.groupCount]
+		remaining = remaining[pending.groupCount:]
+		if pending.deadline > now {
+			p.proposed = append(p.proposed, groups...)
+			continue
+		}
+		pending.groupCount = 0
+		for _, g := range groups {
+			for priority, cost := range g.costs {
+				pending.abandonedCosts[priority] += cost
+			}
+			g.costs = priorityCosts{}
+		}
+		p.admission.failGroups(ErrTimeout, groups...)
+	}
+	p.waiting = slices.DeleteFunc(p.waiting, func(g *ProposalGroup) bool {
+		hasTimedOut := g.deadline != 0 && g.deadline <= now
+		if hasTimedOut {
+			p.admission.failGroups(ErrTimeout, g)
+		}
+		return hasTimedOut
+	})
+}
+
+// failAll refuses further commands, and fails those that are not committed.
+func (p *proposer) failAll() {
+	p.admission.closeQueue()
+	p.takeArrivals()
+	p.admission.failGroups(ErrStopped, p.removeProposals(len(p.proposals), p.waiting)...)
+	p.waiting = nil
+}

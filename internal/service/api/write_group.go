@@ -1,0 +1,102 @@
+package api
+
+import (
+	"sync"
+
+	"quorate/internal/replica"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+)
+
+// commandWaiter is work that waits for the outcome of a command.
+type commandWaiter interface {
+	// isCanceled reports whether the command should no longer be proposed. Any goroutine may call it until completeCommand runs.
+	isCanceled() bool
+	// completeCommand runs exactly once, on the executor of the batch that deferred the command. It must
+	// not block or keep result, and must close result.Deferred. convertError translates result.Err.
+	completeCommand(batch *rpc.Batch, result *fsm.Result)
+}
+
+// writeGroup holds commands that arrived in one rpc.Batch. They are proposed
+// with one lock acquisition, and their results return in one task.
+type writeGroup struct {
+	backend  *Backend
+	commands replica.ProposalGroup
+	// waiters has nil in place of a refused command.
+	waiters  []commandWaiter
+	executor rpc.Executor
+	// proposingBatch is nil until the first of the group's two flushes.
+	proposingBatch *rpc.Batch
+	refusal        fsm.Result
+}
+
+var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
+
+// deferRequest is deferCommand for one request. Renewals have priority, so that overload costs no live client its lease.
+func (b *Backend) deferRequest(batch *rpc.Batch, client replica.ClientKey, waiter commandWaiter, kind fsm.Kind, identity auth.Identity, request []byte) {
+	priority := replica.PriorityNormal
+	if kind == fsm.KindLeaseRenew {
+		priority = replica.PriorityHigh
+	}
+	b.deferCommand(batch, client, priority, waiter, fsm.AppendCommand(make([]byte, 0, 64), kind, identity, nil), request)
+}
+
+// deferCommand copies the concatenation of parts, and proposes it when batch is flushed. The input that the
+// poller has read is parsed by then, so a command is not proposed if that input also holds its cancellation.
+// Commands are proposed in the order of the calls. waiter is not called before the flush.
+func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, parts ...[]byte) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	group, _ := batch.WriteGroup.(*writeGroup)
+	if group == nil || group.backend != b || !group.commands.HasRoomFor(byteCount) {
+		group = writeGroupPool.Get().(*writeGroup)
+		group.backend, group.executor = b, batch.GetExecutor()
+		batch.WriteGroup = group
+		batch.Defer(group)
+	}
+	group.commands.AddCommand(client, priority, parts...)
+	group.waiters = append(group.waiters, waiter)
+}
+
+// getClientKey identifies a direct client by its connection.
+func getClientKey(info rpc.CallInfo) replica.ClientKey {
+	return replica.ClientKey(info.GetConnectionID())
+}
+
+// FlushBatch closes the group and proposes it. Once it is applied, it delivers the results.
+func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
+	if g.proposingBatch == nil {
+		g.proposingBatch = batch
+		if batch.WriteGroup == g {
+			batch.WriteGroup = nil
+		}
+		if g.backend.replica.ProposeGroup(&g.commands, g) {
+			return
+		}
+	}
+	for index, waiter := range g.waiters {
+		if waiter != nil {
+			waiter.completeCommand(batch, g.commands.GetResult(index))
+		}
+	}
+	clear(g.waiters)
+	g.commands.Reset()
+	g.waiters, g.executor, g.proposingBatch = g.waiters[:0], rpc.Executor{}, nil
+	writeGroupPool.Put(g)
+}
+
+// IsCanceled implements replica.GroupWaiter.
+func (g *writeGroup) IsCanceled(index int) bool { return g.waiters[index].isCanceled() }
+
+// RefuseCommand implements replica.GroupWaiter.
+func (g *writeGroup) RefuseCommand(index int, err error) {
+	g.refusal.Err = err
+	g.waiters[index].completeCommand(g.proposingBatch, &g.refusal)
+	g.waiters[index] = nil
+}
+
+// CompleteGroup implements replica.GroupWaiter.
+func (g *writeGroup) CompleteGroup() { g.executor.Post(g) }
