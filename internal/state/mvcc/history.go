@@ -41,9 +41,10 @@ type eventChunk struct {
 	endBytes int64
 }
 
-// history is the event log. Readers access only chunks.
+// history is the event log. Readers access only chunks and blocks.
 type history struct {
 	chunks pagedTable[eventChunk]
+	blocks blockIndex
 	_      cacheline.Padding
 	// The events in [firstSequence, nextSequence) are retained. firstSequence trails the
 	// compaction revision until readers have unpinned and ReclaimMemory has run.
@@ -152,6 +153,10 @@ func (s *state) linkEvent(entry *keyEntry, e *event, sequence uint64) {
 // findFirstEvent follows a key's version chain from the event at sequence to its earliest
 // event at or after minSequence. It accesses no event below minSequence.
 func (s *state) findFirstEvent(sequence, minSequence uint64) *event {
+	return s.getEvent(s.findFirstSequence(sequence, minSequence))
+}
+
+func (s *state) findFirstSequence(sequence, minSequence uint64) uint64 {
 	for {
 		e := s.getEvent(sequence)
 		if distance := uint64(e.skipDistance); distance != 0 && sequence-distance >= minSequence {
@@ -159,7 +164,7 @@ func (s *state) findFirstEvent(sequence, minSequence uint64) *event {
 		} else if distance := uint64(e.previousDistance); distance != 0 && sequence-distance >= minSequence {
 			sequence -= distance
 		} else {
-			return e
+			return sequence
 		}
 	}
 }
@@ -291,15 +296,16 @@ func (s *state) visitEvents(sequence, endSequence uint64, toRevision int64, deco
 		if sequence%cacheline.GroupLength == 0 {
 			s.prefetchEvents(sequence, endSequence)
 		}
-		e := s.getEvent(sequence)
-		if s.readRecord(e.record, &decoded.KeyValue); decoded.ModRevision > toRevision {
-			return false
-		}
-		decoded.IsDelete = e.record.isTombstone()
-		s.readValue(e.getPrevious(), &decoded.Previous)
-		if !visit(decoded) {
+		if s.readEvent(sequence, decoded); decoded.ModRevision > toRevision || !visit(decoded) {
 			return false
 		}
 	}
 	return true
+}
+
+func (s *state) readEvent(sequence uint64, decoded *Event) {
+	e := s.getEvent(sequence)
+	s.readRecord(e.record, &decoded.KeyValue)
+	decoded.IsDelete = e.record.isTombstone()
+	s.readValue(e.getPrevious(), &decoded.Previous)
 }
