@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,17 +59,32 @@ func BuildClientFlags(endpoints []string, files certs.Files) []string {
 	return flags
 }
 
+// SplitNetwork returns the arguments of net.Dial and net.Listen for HOST:PORT or unix:PATH.
+func SplitNetwork(address string) (network, target string) {
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		return "unix", path
+	}
+	return "tcp", address
+}
+
 // FetchPage returns the body of a successful GET of path from a client port. tlsConfig is nil for plaintext.
 func FetchPage(ctx context.Context, address, path string, tlsConfig *tls.Config) ([]byte, error) {
 	scheme := "http://"
 	if tlsConfig != nil {
 		scheme = "https://"
 	}
+	network, target := SplitNetwork(address)
+	if network == "unix" {
+		address = "localhost"
+	}
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, network, target)
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+address+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}).Do(request)
+	response, err := (&http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: tlsConfig, DisableKeepAlives: true}}).Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,9 @@ type broadcastShard struct {
 	streams []*stream
 }
 
+// GetHostCount implements driver.Workload.
+func (c *Config) GetHostCount() int { return c.HostCount }
+
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	method, isKnownFeed := watchMethods[c.Feed]
@@ -63,28 +66,32 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 		return fmt.Errorf("prefix %q has %d keys, expected %d", keys.Prefix, len(initial.KeyValues), keyCount)
 	}
 
+	linksPerHost, streamsPerLink := 1, c.StreamsPerHost
+	if run.Options.HasHostProxies() {
+		linksPerHost, streamsPerLink = c.StreamsPerHost, 1
+	}
 	shards := make([]*broadcastShard, len(run.Shards))
 	run.VisitShards(func(shard *driver.Shard) {
 		s := &broadcastShard{Shard: shard, keys: keys, log: newEventLog(initial)}
 		first, end := run.GetShare(shard, c.HostCount)
-		for host := first; host < end; host++ {
-			s.links = append(s.links, shard.NewLink(host))
+		for index := first * linksPerHost; index < end*linksPerHost; index++ {
+			s.links = append(s.links, shard.NewLink(index/linksPerHost))
 		}
 		shards[shard.Index] = s
 	})
-	getStreamCount := func(shard *driver.Shard) int { return len(shards[shard.Index].links) * c.StreamsPerHost }
+	getStreamCount := func(shard *driver.Shard) int { return len(shards[shard.Index].links) * streamsPerLink }
 	err = run.RunSetup(ctx, "watch streams", getStreamCount, func(shard *driver.Shard, index int, finish func()) {
 		s := shards[shard.Index]
 		w := &stream{shard: s, finishSetup: finish}
 		s.streams = append(s.streams, w)
-		w.call = s.links[index/c.StreamsPerHost].OpenStream(method, w)
+		w.call = s.links[index/streamsPerLink].OpenStream(method, w)
 	})
 	if err != nil {
 		return err
 	}
 	err = run.MeasureLoad(ctx, func(shard *driver.Shard) {
 		links := shards[shard.Index].links
-		shard.StartArrivals(c.ChangesPerSecond*float64(len(links))/float64(c.HostCount), func(scheduledTime time.Duration, random *rand.Rand) {
+		shard.StartArrivals(c.ChangesPerSecond*float64(len(links))/float64(c.HostCount*linksPerHost), func(scheduledTime time.Duration, random *rand.Rand) {
 			links[random.IntN(len(links))].SendPut(keys, random.IntN(keyCount), scheduledTime, nil)
 		})
 	})

@@ -16,10 +16,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bench/local"
 	"quorate/internal/bench/report"
+	"quorate/internal/bench/topology"
+	"quorate/internal/launcher"
 )
 
 const (
@@ -31,8 +34,9 @@ const (
 type comparison struct {
 	cluster                   local.ClusterConfig
 	systemTexts               []string
-	serverCores, clientCores  string
-	proxyCores, proxyFlags    string
+	topology                  topology.Config
+	topologyFlags             *pflag.FlagSet
+	proxyFlags                string
 	repeatCount, processCount int
 	outputDirectory           string
 	isQuiet                   bool
@@ -49,6 +53,10 @@ func newCompareCommand(name, description string, defaultSystems ...string) *cobr
 		Example: "  quorate-bench " + name + " --repeats 3 -- fleet --scale 0.1 + put --clients 1000",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			c.output, c.progress = command.OutOrStdout(), command.ErrOrStderr()
+			if !command.Flags().Changed("tls") {
+				c.cluster.UseTLS = c.topology.Kind != "" || c.topology.UsesAuth
+			}
+			applyTopologyDefaults(&c.topology, command.Flags(), c.cluster.UseTLS)
 			return c.runComparison(command.Context(), arguments)
 		},
 	}
@@ -59,12 +67,12 @@ func newCompareCommand(name, description string, defaultSystems ...string) *cobr
 		"'NAME=PATH [FLAG...]' of quorate, etcd or echo-server; repeatable; {name} in a flag is the replica's name")
 	flags.IntVar(&c.cluster.ReplicaCount, "replicas", 5, "replicas in each cluster")
 	flags.IntVar(&c.repeatCount, "repeats", 1, "alternating runs of each system, each with a new seed")
-	flags.StringVar(&c.serverCores, "server-cores", "", "cores that the replicas divide, such as 0-14 (default the first 3 per replica)")
-	flags.StringVar(&c.clientCores, "client-cores", "", "cores of the generator (default the rest)")
+	flags.Var(&c.cluster.ServerCores, "server-cores", "cores that the replicas divide, such as 0-14 (default the first 3 per replica)")
+	flags.Var(&c.generatorCores, "client-cores", "cores of the generator (default the rest)")
 	flags.IntVar(&c.processCount, "processes", 1, "generator processes, which divide the client cores")
-	flags.BoolVar(&c.cluster.UseTLS, "tls", false, "use TLS between clients and replicas")
-	flags.IntVar(&c.cluster.ProxyCount, "proxies", 0, "connect through this many quorate proxy processes")
-	flags.StringVar(&c.proxyCores, "proxy-cores", "", "cores of the proxies (default the client cores)")
+	flags.BoolVar(&c.cluster.UseTLS, "tls", false, "use mutual TLS on every port (default true with --topology)")
+	c.topologyFlags = newTopologyFlags(&c.topology)
+	flags.AddFlagSet(c.topologyFlags)
 	flags.StringVar(&c.proxyFlags, "proxy-flags", "", "extra flags of the proxies")
 	flags.StringVar(&c.cluster.DataParent, "data-dir", "", "parent `directory` of the replicas' temporary data (default $TMPDIR)")
 	flags.StringVar(&c.outputDirectory, "output-dir", "", "keep JSON results and logs in this `directory`")
@@ -93,13 +101,11 @@ func splitWorkloads(arguments []string) (workloads [][]string, err error) {
 }
 
 func (c *comparison) assignCores() error {
-	allowed, allowedErr := local.GetAllowedCores()
-	servers, serverErr := local.ParseCores(c.serverCores)
-	clients, clientErr := local.ParseCores(c.clientCores)
-	proxies, proxyErr := local.ParseCores(c.proxyCores)
-	if err := errors.Join(allowedErr, serverErr, clientErr, proxyErr); err != nil {
+	allowed, err := local.GetAllowedCores()
+	if err != nil {
 		return err
 	}
+	servers, clients, proxies := c.cluster.ServerCores, c.generatorCores, c.topology.ProxyCores
 	free := allowed.ExcludeCores(clients).ExcludeCores(proxies)
 	if count := defaultCoresPerReplica * c.cluster.ReplicaCount; len(servers) == 0 && len(free) >= count && len(free)+len(clients) > count {
 		servers = free[:count]
@@ -107,19 +113,22 @@ func (c *comparison) assignCores() error {
 	if len(clients) == 0 {
 		clients = free.ExcludeCores(servers)
 	}
-	if len(proxies) == 0 {
-		proxies = clients
-	}
 	if len(servers) == 0 {
 		fmt.Fprintf(c.progress, "only %d cores are free: the replicas share them with the generator\n", len(free))
 	}
-	c.cluster.ServerCores, c.generatorCores, c.cluster.ProxyCores = servers, clients, proxies
+	c.cluster.ServerCores, c.generatorCores = servers, clients
 	return nil
 }
 
 func (c *comparison) runComparison(ctx context.Context, arguments []string) error {
-	if min(c.cluster.ReplicaCount, c.repeatCount, c.processCount) < 1 || c.cluster.ProxyCount < 0 {
-		return errors.New("--replicas, --repeats and --processes must be positive, and --proxies must not be negative")
+	if min(c.cluster.ReplicaCount, c.repeatCount, c.processCount) < 1 {
+		return errors.New("--replicas, --repeats and --processes must be positive")
+	}
+	if c.topology.StoresProfiles && c.outputDirectory == "" {
+		return errors.New("--profile needs --output-dir")
+	}
+	if err := c.topology.Validate(c.processCount); err != nil {
+		return err
 	}
 	workloads, err := splitWorkloads(arguments)
 	if err != nil {
@@ -134,7 +143,7 @@ func (c *comparison) runComparison(ctx context.Context, arguments []string) erro
 	if err := c.assignCores(); err != nil {
 		return err
 	}
-	c.cluster.ProxyFlags = strings.Fields(c.proxyFlags)
+	c.cluster.UserName = c.topology.UserName
 	if c.outputDirectory == "" {
 		if c.outputDirectory, err = os.MkdirTemp("", "quorate-bench-output-"); err != nil {
 			return err
@@ -170,7 +179,7 @@ func (c *comparison) runSystem(ctx context.Context, system local.System, repeat 
 		label := strings.Join(workload, " ")
 		fmt.Fprintf(c.output, "== %s, run %d: %s\n", system.Name, repeat, label)
 		pathPrefix := fmt.Sprintf("%sworkload%d", config.LogPrefix, index+1)
-		result, err := c.runGenerators(ctx, cluster, workload, repeat, pathPrefix)
+		result, err := c.runGenerators(ctx, cluster, c.buildGeneratorArguments(cluster, system, workload, repeat, pathPrefix), pathPrefix)
 		if err == nil {
 			c.table.AddResult(label, system.Name, result)
 			err = printResult(c.output, result, pathPrefix+".json")
@@ -178,7 +187,7 @@ func (c *comparison) runSystem(ctx context.Context, system local.System, repeat 
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s, run %d, %s: %w", system.Name, repeat, label, err))
 		}
-		if err := cluster.CheckRunning(); err != nil || ctx.Err() != nil {
+		if err := launcher.CheckRunning(cluster.Processes); err != nil || ctx.Err() != nil {
 			return errors.Join(append(errs, err)...)
 		}
 	}
@@ -186,16 +195,25 @@ func (c *comparison) runSystem(ctx context.Context, system local.System, repeat 
 }
 
 // buildGeneratorArguments returns the command line of all generator processes. The workload's own flags come last and win.
-func (c *comparison) buildGeneratorArguments(cluster *local.Cluster, workload []string, repeat int) []string {
+func (c *comparison) buildGeneratorArguments(cluster *local.Cluster, system local.System, workload []string, repeat int, pathPrefix string) []string {
 	arguments := []string{
-		workload[0], "--endpoints", strings.Join(cluster.GetEndpoints(), ","),
+		workload[0], "--endpoints", strings.Join(cluster.Endpoints, ","),
 		"--seed", strconv.Itoa(repeat), "--process-count", strconv.Itoa(c.processCount),
+		"--program", system.Path + " " + c.proxyFlags, "--output-prefix", pathPrefix + "-",
 	}
-	if len(c.cluster.ServerCores) > 0 && c.cluster.ProxyCount == 0 {
+	c.topologyFlags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String())
+		}
+	})
+	if system.Kind == local.Etcd {
+		arguments = append(arguments, "--login", string(topology.PasswordLogin))
+	}
+	if len(c.cluster.ServerCores) > 0 && (c.topology.Kind == topology.Direct || len(c.topology.ProxyCores) > 0) {
 		arguments = append(arguments, "--pin-shards")
 	}
-	if cluster.CertificatePath != "" {
-		arguments = append(arguments, "--cacert", cluster.CertificatePath)
+	if cluster.CADirectory != "" {
+		arguments = append(arguments, "--ca-dir", cluster.CADirectory)
 	}
 	if c.processCount > 1 && workload[0] == "echo" {
 		const echoSetupSeconds = 4
@@ -206,13 +224,12 @@ func (c *comparison) buildGeneratorArguments(cluster *local.Cluster, workload []
 	return append(arguments, workload[1:]...)
 }
 
-func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, workload []string, repeat int, pathPrefix string) (*report.Result, error) {
+func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, sharedArguments []string, pathPrefix string) (*report.Result, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	sharedArguments := c.buildGeneratorArguments(cluster, workload, repeat)
-	replicaPIDs, proxyPIDs := cluster.GetPIDs()
+	replicaPIDs := local.ListPIDs(cluster.Processes)
 	if !c.isQuiet {
 		fmt.Fprintf(c.progress, "replicas %v on cores %v; generator on cores %v\n", replicaPIDs, c.cluster.ServerCores, c.generatorCores)
 	}
@@ -223,17 +240,19 @@ func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, 
 		defer os.Remove(paths[index])
 		arguments := slices.Concat(sharedArguments, []string{"--process-index", strconv.Itoa(index), "--json", paths[index]})
 		if index == 0 {
-			arguments = slices.Concat(arguments, formatPIDFlags("--server-pids", replicaPIDs), formatPIDFlags("--proxy-pids", proxyPIDs))
+			for _, pid := range replicaPIDs {
+				arguments = append(arguments, fmt.Sprint("--server-pids=", pid))
+			}
 		}
 		if index > 0 || c.isQuiet {
 			arguments = append(arguments, "--quiet")
 		}
-		command := exec.CommandContext(groupCtx, executable, arguments...)
+		command := launcher.BindToParent(exec.CommandContext(groupCtx, executable, arguments...))
 		command.Stderr = c.progress
 		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 		command.WaitDelay = time.Minute
 		group.Go(func() error {
-			if err := local.StartOnCores(command, c.generatorCores.GetPart(index, c.processCount)); err != nil {
+			if err := c.generatorCores.GetPart(index, c.processCount).RunWithAffinity(command.Start); err != nil {
 				return err
 			}
 			// A process that was interrupted or found a violation has still stored its result.
@@ -248,11 +267,4 @@ func (c *comparison) runGenerators(ctx context.Context, cluster *local.Cluster, 
 		return nil, err
 	}
 	return report.MergeFiles(paths)
-}
-
-func formatPIDFlags(name string, pids []int) (arguments []string) {
-	for _, pid := range pids {
-		arguments = append(arguments, name+"="+strconv.Itoa(pid))
-	}
-	return arguments
 }

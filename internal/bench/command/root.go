@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/signal"
-	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bench/echo"
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/single"
 )
@@ -59,7 +56,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newCompareCommand("compare", "Run workloads against local clusters of Quorate and etcd in turn", "quorate=bin/quorate", "etcd=bin/etcd"),
 		newCompareCommand("run-local", "Run workloads against a local cluster of Quorate", "quorate=bin/quorate"),
-		newMergeCommand(), newEchoServerCommand(),
+		newMergeCommand(), newReplicaCommand(), newEchoServerCommand(), newRelayCommand(),
 	)
 	return root
 }
@@ -91,34 +88,5 @@ func newMergeCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&jsonPath, "json", "", "store the merged result in this `file`")
-	return command
-}
-
-func newEchoServerCommand() *cobra.Command {
-	var address string
-	var useGoroutines bool
-	command := &cobra.Command{
-		Use: "echo-server", Short: "Serve the echo workload", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			listener, err := net.Listen("tcp", address)
-			if err != nil {
-				return err
-			}
-			context.AfterFunc(command.Context(), func() { _ = listener.Close() })
-			if useGoroutines {
-				err = echo.ServeGoroutines(listener)
-			} else {
-				loopCount := runtime.GOMAXPROCS(0)
-				runtime.GOMAXPROCS(loopCount + spareProcessorCount)
-				err = echo.ServeEpoll(listener.(*net.TCPListener), loopCount)
-			}
-			if errors.Is(err, net.ErrClosed) {
-				return nil
-			}
-			return err
-		},
-	}
-	command.Flags().StringVar(&address, "listen", "127.0.0.1:2379", "address to listen on")
-	command.Flags().BoolVar(&useGoroutines, "goroutines", false, "use a goroutine per connection instead of an epoll loop per core")
 	return command
 }

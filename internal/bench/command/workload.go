@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/bench/report"
+	"quorate/internal/bench/topology"
 	"quorate/internal/platform/eventloop"
 
 	"github.com/spf13/cobra"
@@ -38,6 +40,9 @@ const (
 type runFlags struct {
 	driver.Options
 	tls                      transport.TLSInfo
+	topology                 topology.Config
+	proxyProgram             string
+	echoEndpoints            []string
 	startUnixSeconds         float64
 	jsonPath, cpuProfilePath string
 	isQuiet, pinsShards      bool
@@ -59,6 +64,13 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.tls.KeyFile, "key", "", "key `file` of --cert")
 	flags.StringVar(&f.User, "user", "", "authenticate as NAME or NAME:PASSWORD")
 	flags.StringVar(&f.Password, "password", "", "password of --user (default $"+passwordVariable+")")
+
+	flags.AddFlagSet(newTopologyFlags(&f.topology))
+	flags.StringVar(&f.proxyProgram, "program", "bin/quorate", "'PATH [FLAG...]' of the system's proxy")
+	flags.StringVar(&f.topology.CADirectory, "ca-dir", "", "use mutual TLS, with a certificate per host from the CA in this output `directory` of quorate tls")
+	flags.StringSliceVar(&f.topology.Machines, "machines", nil, "address of each process's machine; its hosts then use the next machine's rack proxies")
+	flags.StringSliceVar(&f.echoEndpoints, "echo-endpoints", nil, "first time an idle echo to these servers, and add three times its p99 to the objective")
+	flags.StringVar(&f.topology.OutputPrefix, "output-prefix", "", "keep the proxies' logs and the profiles in files whose paths start with this `prefix`")
 
 	flags.IntVar(&f.ProcessCount, "process-count", 1, "number of processes that share the workload")
 	flags.IntVar(&f.ProcessIndex, "process-index", 0, "index of this process, from 0; process 0 loads the data")
@@ -106,6 +118,26 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	return options, nil
 }
 
+// runInTopology measures the idle echo and deploys the topology, if their flags are set, and runs workload.
+func (f *runFlags) runInTopology(command *cobra.Command, options driver.Options, workload driver.Workload) (result *report.Result, err error) {
+	ctx, config := command.Context(), f.topology
+	if len(f.echoEndpoints) > 0 {
+		if options.IdleEcho, err = measureIdleEcho(ctx, f.echoEndpoints, uint64(f.ProcessIndex)); err != nil {
+			return nil, err
+		}
+	}
+	if config.Kind != "" || config.RackProxyCount > 0 || config.CADirectory != "" || config.UsesAuth || config.StoresProfiles {
+		applyTopologyDefaults(&config, command.Flags(), config.CADirectory != "")
+		config.RackProxy, config.HostProxy = cmp.Or(config.RackProxy, f.proxyProgram), cmp.Or(config.HostProxy, f.proxyProgram)
+		deployment, err := topology.Deploy(ctx, config, workload.GetHostCount(), &options)
+		if err != nil {
+			return nil, err
+		}
+		defer deployment.Close()
+	}
+	return driver.RunWorkload(ctx, command.Name(), options, workload)
+}
+
 // newWorkloadCommand returns the command that runs workload. addFlags adds its own flags, which are listed first.
 func newWorkloadCommand(name, description string, workload driver.Workload, defaults driver.Options, addFlags func(*pflag.FlagSet)) *cobra.Command {
 	flags := &runFlags{Options: defaults}
@@ -128,7 +160,7 @@ func newWorkloadCommand(name, description string, workload driver.Workload, defa
 				defer pprof.StopCPUProfile()
 			}
 			memory.RequestHugePages(hugePageBytes)
-			result, err := driver.RunWorkload(command.Context(), name, options, workload)
+			result, err := flags.runInTopology(command, options, workload)
 			if err != nil {
 				return err
 			}

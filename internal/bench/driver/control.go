@@ -43,9 +43,12 @@ type Control struct {
 func (c *Control) Connect(ctx context.Context) (context.Context, *grpc.ClientConn, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	addresses := c.run.endpoints.getResponsiveAddresses()
+	addresses := c.run.Options.ControlEndpoints
+	if len(addresses) == 0 {
+		addresses = c.run.endpoints.getResponsiveAddresses()
+	}
 	if c.client == nil {
-		client, err := newStockClient(&c.run.Options, addresses)
+		client, err := NewStockClient(addresses, c.run.Options.TLSConfig)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -64,15 +67,19 @@ func (c *Control) closeConnection() {
 	}
 }
 
-// retryCall repeats call for up to SetupTimeout while it fails with a transient error.
 func (c *Control) retryCall(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
 	ctx, connection, err := c.Connect(ctx)
 	if err != nil {
 		return err
 	}
+	return RetryTransientErrors(ctx, func(ctx context.Context) error { return call(ctx, connection) })
+}
+
+// RetryTransientErrors repeats call for up to SetupTimeout while it fails with a transient error.
+func RetryTransientErrors(ctx context.Context, call func(context.Context) error) error {
 	for deadline := clock.ReadMonotonic() + SetupTimeout; ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := call(attemptCtx, connection)
+		err := call(attemptCtx)
 		cancel()
 		code := status.Code(err)
 		isTransient := code == codes.Unavailable || code == codes.DeadlineExceeded || IsRefusal(err)

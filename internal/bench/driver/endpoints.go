@@ -47,8 +47,8 @@ func newEndpointSet(addresses []string) *endpointSet {
 	return set
 }
 
-func (s *endpointSet) getInitial(clientIndex int) *endpoint {
-	initial := s.endpoints[clientIndex%len(s.endpoints)]
+func (s *endpointSet) getInitial(hostIndex int) *endpoint {
+	initial := s.endpoints[hostIndex%len(s.endpoints)]
 	if initial.getIsFrozen() {
 		return s.selectOtherEndpoint(initial)
 	}
@@ -105,7 +105,7 @@ func (e *endpoint) setFrozen(isFrozen bool) {
 func (r *Run) startProbes() {
 	set := r.endpoints
 	set.startProbes.Do(func() {
-		if r.Options.FailoverTimeout <= 0 || len(set.endpoints) < 2 || len(set.endpoints) > maxProbedEndpoints {
+		if r.Options.FailoverTimeout <= 0 || r.Options.HasHostProxies() || len(set.endpoints) < 2 || len(set.endpoints) > maxProbedEndpoints {
 			return
 		}
 		for _, target := range set.endpoints {
@@ -116,7 +116,8 @@ func (r *Run) startProbes() {
 }
 
 func (r *Run) probeEndpoint(target *endpoint) {
-	client, err := newStockClient(&r.Options, []string{target.address})
+	dialer := r.getDialer(r.Options.FirstHost)
+	client, err := NewStockClient([]string{target.address}, dialer.tlsConfig)
 	if err != nil {
 		r.Findings.ReportError(err)
 		return
@@ -128,7 +129,7 @@ func (r *Run) probeEndpoint(target *endpoint) {
 	defer probes.Wait()
 	for SleepUnlessDone(r.ctx, probeInterval) {
 		probes.Go(func() {
-			ctx, cancel := context.WithTimeout(r.dialer.attachToken(r.ctx), attemptTimeout)
+			ctx, cancel := context.WithTimeout(dialer.attachToken(r.ctx), attemptTimeout)
 			defer cancel()
 			if _, err := kv.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(KeyPrefix + "probe")}); err == nil {
 				target.hasAnswered.Store(true)

@@ -35,11 +35,11 @@ type jsonTransport struct {
 
 func newJSONTransport(dialer *dialer, address string) *jsonTransport {
 	scheme := "http://"
-	if dialer.options.TLSConfig != nil {
+	if dialer.tlsConfig != nil {
 		scheme = "https://"
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	pool := &http.Transport{TLSClientConfig: dialer.options.TLSConfig, MaxIdleConnsPerHost: math.MaxInt, DisableCompression: true}
+	pool := &http.Transport{TLSClientConfig: dialer.tlsConfig, MaxIdleConnsPerHost: math.MaxInt, DisableCompression: true}
 	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
 }
 

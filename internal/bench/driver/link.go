@@ -35,17 +35,18 @@ type Link struct {
 	streamWindowBytes int
 }
 
-// NewLink starts to connect to the endpoint clientIndex modulo the endpoint count.
-func (s *Shard) NewLink(clientIndex int) *Link {
-	return s.NewLinkWithWindow(clientIndex, 0)
+// NewLink starts to connect as the host hostIndex: to its proxy, or to
+// the endpoint hostIndex modulo the endpoint count.
+func (s *Shard) NewLink(hostIndex int) *Link {
+	return s.NewLinkWithWindow(hostIndex, 0)
 }
 
 // NewLinkWithWindow is NewLink with the lean client's flow-control window per stream. Zero selects the default.
-func (s *Shard) NewLinkWithWindow(clientIndex, streamWindowBytes int) *Link {
+func (s *Shard) NewLinkWithWindow(hostIndex, streamWindowBytes int) *Link {
 	s.Run.startProbes()
 	ctx, stop := context.WithCancel(s.Run.ctx)
 	link := &Link{Shard: s, replaceRequests: make(chan struct{}, 1), stop: stop, streamWindowBytes: streamWindowBytes}
-	s.Run.goroutines.Go(func() { link.maintainConnection(ctx, s.Run.endpoints.getInitial(clientIndex)) })
+	s.Run.goroutines.Go(func() { link.maintainConnection(ctx, hostIndex) })
 	return link
 }
 
@@ -67,11 +68,13 @@ func (l *Link) Close() {
 	l.stop()
 }
 
-func (l *Link) maintainConnection(ctx context.Context, target *endpoint) {
+func (l *Link) maintainConnection(ctx context.Context, hostIndex int) {
 	run := l.Shard.Run
-	for retryDelay := minRetryDelay; ctx.Err() == nil; target = run.endpoints.selectOtherEndpoint(target) {
+	dialer := run.getDialer(hostIndex)
+	target := dialer.endpoints.getInitial(hostIndex)
+	for retryDelay := minRetryDelay; ctx.Err() == nil; target = dialer.endpoints.selectOtherEndpoint(target) {
 		dialTime := clock.ReadMonotonic()
-		connection, err := run.dialer.dialTransport(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
+		connection, err := dialer.dialTransport(ctx, target.address, l.Shard.poller, l.streamWindowBytes)
 		if err == nil {
 			l.useConnection(ctx, connection, target)
 		} else if ctx.Err() == nil {

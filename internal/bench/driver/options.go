@@ -3,17 +3,29 @@
 package driver
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
+
+	"quorate/internal/bench/report"
 )
 
 // Options are the settings that all workloads share.
 type Options struct {
 	Endpoints []string
+	// ControlEndpoints, if set, serve setup and the final checks instead of Endpoints.
+	ControlEndpoints []string
+	// Hosts is empty, or describes this process's hosts, the first of which has the index FirstHost.
+	Hosts     []Host
+	FirstHost int
+	// Topology and IdleEcho are copied to the result.
+	Topology string
+	IdleEcho *report.Distribution
+
 	// TLSConfig is nil for plaintext.
 	TLSConfig      *tls.Config
 	User, Password string
@@ -24,6 +36,8 @@ type Options struct {
 	StartTime time.Time
 	// StartBarrier, if set, names keys through which all processes wait for each other before the warm-up.
 	StartBarrier string
+	// HasEndBarrier makes the processes also wait for each other at the end, because they use each other's proxies.
+	HasEndBarrier bool
 	// DrainTimeout bounds the wait for outstanding requests, and again for undelivered events, after the load ends.
 	DrainTimeout time.Duration
 	// FailoverTimeout is how long an endpoint may stay silent while another answers. Zero disables the probes.
@@ -35,13 +49,38 @@ type Options struct {
 	ShardCount                 int
 	ProcessIndex, ProcessCount int
 
-	// ServerPIDs and ProxyPIDs are local processes whose CPU time and memory are measured.
-	ServerPIDs, ProxyPIDs []int
+	// These are local processes whose CPU time and memory are measured.
+	ServerPIDs, ProxyPIDs, HostProxyPIDs []int
+	Observers                            []Observer
 	// Progress receives setup messages and one line per second.
 	Progress io.Writer
 }
 
-func (o *Options) validateOptions() error {
+// Host is how one simulated machine connects.
+type Host struct {
+	// Endpoint, if set, is the host's own proxy. Each worker then has a connection, which never moves.
+	Endpoint string
+	// TLSConfig is nil for plaintext.
+	TLSConfig *tls.Config
+	// Token, if set, replaces that of Options.User.
+	Token string
+}
+
+// Observer runs during the measurement, at whose end ctx ends. Of result it may set only Servers. Its error is reported, but not counted.
+type Observer func(ctx context.Context, result *report.Result) error
+
+// HasHostProxies reports whether each host has its own endpoint.
+func (o *Options) HasHostProxies() bool {
+	return len(o.Hosts) > 0 && o.Hosts[0].Endpoint != ""
+}
+
+// GetProcessShare returns the part [first, end) of count items that belongs to a process.
+func GetProcessShare(count, processIndex, processCount int) (first, end int) {
+	return count * processIndex / processCount, count * (processIndex + 1) / processCount
+}
+
+// Validate checks the options.
+func (o *Options) Validate() error {
 	switch {
 	case len(o.Endpoints) == 0:
 		return errors.New("no endpoints")

@@ -18,6 +18,8 @@ import (
 // Workload sets up its clients, calls Run.MeasureLoad once and makes its final checks.
 type Workload interface {
 	Execute(ctx context.Context, run *Run) error
+	// GetHostCount returns the number of host indexes that all processes pass to NewLink.
+	GetHostCount() int
 }
 
 // Run is one execution of a workload in one process.
@@ -40,8 +42,10 @@ type Run struct {
 	ctx        context.Context
 	goroutines sync.WaitGroup
 	endpoints  *endpointSet
-	dialer     *dialer
-	total      *report.Recorder
+	// hostDialers is parallel to Options.Hosts. dialer serves everything else.
+	hostDialers []*dialer
+	dialer      *dialer
+	total       *report.Recorder
 	// spare is swapped with each shard's recorder in turn.
 	spare *report.Recorder
 }
@@ -53,7 +57,7 @@ const (
 
 // RunWorkload runs workload and returns its result. If ctx ends during the measurement, the result covers the time until then.
 func RunWorkload(ctx context.Context, name string, options Options, workload Workload) (*report.Result, error) {
-	if err := options.validateOptions(); err != nil {
+	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -65,9 +69,12 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 	defer stopPacers()
 	defer run.goroutines.Wait()
 	defer cancel()
-	run.Result.Workload = name
+	run.Result.Workload, run.Result.Topology = name, options.Topology
+	if err := run.total.AddDistribution(report.IdleEcho, options.IdleEcho); err != nil {
+		return nil, err
+	}
 	run.endpoints = newEndpointSet(options.Endpoints)
-	run.dialer = newDialer(&run.Options)
+	run.createDialers()
 	run.Control = &Control{run: run}
 	defer run.Control.closeConnection()
 	for index := range options.ShardCount {
@@ -86,6 +93,11 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 		return nil, err
 	}
 	run.addLateMeasurements()
+	if options.HasEndBarrier {
+		if err := run.waitAtBarrier(ctx, options.StartBarrier+"-end"); err != nil {
+			run.Findings.ReportError(err)
+		}
+	}
 	return &run.Result, run.Result.SetMeasurements(run.total, &run.Findings)
 }
 
@@ -108,8 +120,8 @@ func (r *Run) Logf(format string, arguments ...any) {
 
 // GetShare returns the part [first, end) of count items that belongs to shard, among all shards of all processes.
 func (r *Run) GetShare(shard *Shard, count int) (first, end int) {
-	processFirst := count * r.Options.ProcessIndex / r.Options.ProcessCount
-	processSize := count*(r.Options.ProcessIndex+1)/r.Options.ProcessCount - processFirst
+	processFirst, processEnd := GetProcessShare(count, r.Options.ProcessIndex, r.Options.ProcessCount)
+	processSize := processEnd - processFirst
 	return processFirst + processSize*shard.Index/len(r.Shards), processFirst + processSize*(shard.Index+1)/len(r.Shards)
 }
 
@@ -180,22 +192,35 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 	r.writeGaps.longestGap.value.Store(0)
 	startStealSeconds := procfs.ReadStealSeconds()
 	generator := procfs.StartMeter([]int{os.Getpid()})
-	servers, proxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs)
+	servers, proxies, hostProxies := procfs.StartMeter(r.Options.ServerPIDs), procfs.StartMeter(r.Options.ProxyPIDs), procfs.StartMeter(r.Options.HostProxyPIDs)
+	var observers sync.WaitGroup
+	observerCtx, stopObservers := context.WithCancel(ctx)
+	for _, observe := range r.Options.Observers {
+		observers.Go(func() {
+			if err := observe(observerCtx, &r.Result); err != nil {
+				r.Findings.ReportError(err)
+			}
+		})
+	}
 	r.runIntervals(ctx, 0, r.Options.Duration, func(recorder *report.Recorder, interval report.Interval) {
 		generator.SampleUsage()
 		servers.SampleUsage()
 		proxies.SampleUsage()
+		hostProxies.SampleUsage()
 		r.total.Add(recorder)
 		r.Result.Timeline = append(r.Result.Timeline, interval)
 		r.Result.DurationSeconds = interval.EndSeconds
 	})
 	r.VisitShards(func(shard *Shard) { shard.IsLoading = false })
+	stopObservers()
 	r.Result.StealSeconds = procfs.ReadStealSeconds() - startStealSeconds
-	r.Result.Generators, r.Result.Servers, r.Result.Proxies = convertUsages(generator), convertUsages(servers), convertUsages(proxies)
+	r.Result.Generators, r.Result.Proxies, r.Result.HostProxies = convertUsages(generator), convertUsages(proxies), convertUsages(hostProxies)
 	if r.writeGaps.lastWriteTime.Load() != 0 {
 		r.writeGaps.recordWrite(clock.ReadMonotonic())
 	}
 	r.Result.WriteGapMilliseconds = time.Duration(r.writeGaps.longestGap.Load()).Seconds() * 1000
+	observers.Wait()
+	r.Result.Servers = append(r.Result.Servers, convertUsages(servers)...)
 
 	unansweredCount := r.WaitUntilZero(r.ctx, r.Options.DrainTimeout, func(shard *Shard) int { return shard.outstandingCount })
 	if unansweredCount > 0 {
@@ -245,8 +270,9 @@ func (r *Run) addLateMeasurements() {
 }
 
 func convertUsages(meter *procfs.Meter) (usages []report.ProcessUsage) {
+	hostName, _ := os.Hostname()
 	for _, usage := range meter.GetUsages() {
-		usages = append(usages, report.ProcessUsage{CPUSeconds: usage.CPUTime.Seconds(), ResidentBytes: usage.ResidentBytes})
+		usages = append(usages, report.ProcessUsage{ID: hostName + "/" + usage.ID, CPUSeconds: usage.CPUTime.Seconds(), ResidentBytes: usage.ResidentBytes})
 	}
 	return usages
 }

@@ -3,6 +3,7 @@ package driver
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -16,9 +17,10 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-func newStockClient(options *Options, endpoints []string) (*clientv3.Client, error) {
+// NewStockClient returns etcd's Go client. tlsConfig is nil for plaintext.
+func NewStockClient(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
-		Endpoints: endpoints, TLS: options.TLSConfig, Logger: zap.NewNop(),
+		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))},
 	})
 }
@@ -31,7 +33,7 @@ type stockTransport struct {
 }
 
 func newStockTransport(dialer *dialer, address string) (transport, error) {
-	client, err := newStockClient(dialer.options, []string{address})
+	client, err := NewStockClient([]string{address}, dialer.tlsConfig)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -85,11 +86,14 @@ const (
 	tokenRefreshInterval = time.Minute
 )
 
-// dialer creates transports, and holds the authentication token that they share.
+// dialer creates the transports of one host, or of all if they share an identity.
 type dialer struct {
-	options     *Options
+	options   *Options
+	tlsConfig *tls.Config
+	endpoints *endpointSet
+	// All dialers share dialPermits, and those without a token of their own share credentials.
 	dialPermits chan struct{}
-	credentials atomic.Pointer[credentials]
+	credentials *atomic.Pointer[credentials]
 }
 
 type credentials struct {
@@ -98,10 +102,32 @@ type credentials struct {
 	methods [methodCount]*rpc.Method
 }
 
-func newDialer(options *Options) *dialer {
-	d := &dialer{options: options, dialPermits: make(chan struct{}, maxConcurrentDials)}
-	d.setToken("")
-	return d
+func (r *Run) createDialers() {
+	r.dialer = &dialer{
+		options: &r.Options, tlsConfig: r.Options.TLSConfig, endpoints: r.endpoints,
+		dialPermits: make(chan struct{}, maxConcurrentDials), credentials: new(atomic.Pointer[credentials]),
+	}
+	r.dialer.setToken("")
+	for _, host := range r.Options.Hosts {
+		hostDialer := *r.dialer
+		hostDialer.tlsConfig = host.TLSConfig
+		if host.Endpoint != "" {
+			hostDialer.endpoints = newEndpointSet([]string{host.Endpoint})
+		}
+		if host.Token != "" {
+			hostDialer.credentials = new(atomic.Pointer[credentials])
+			hostDialer.setToken(host.Token)
+		}
+		r.hostDialers = append(r.hostDialers, &hostDialer)
+	}
+}
+
+// getDialer returns the dialer of hostIndex, or of the nearest host of this process.
+func (r *Run) getDialer(hostIndex int) *dialer {
+	if len(r.hostDialers) == 0 {
+		return r.dialer
+	}
+	return r.hostDialers[min(max(hostIndex-r.Options.FirstHost, 0), len(r.hostDialers)-1)]
 }
 
 func (d *dialer) setToken(token string) {
@@ -156,7 +182,7 @@ func (d *dialer) dialTransport(ctx context.Context, address string, poller polle
 		connection, err := poller.(*echo.Poller).Dial(ctx, address)
 		return echoTransport{connection}, err
 	}
-	options := rpc.ClientOptions{TLSConfig: d.options.TLSConfig, Poller: poller.(*rpc.Poller), StreamWindowBytes: streamWindowBytes}
+	options := rpc.ClientOptions{TLSConfig: d.tlsConfig, Poller: poller.(*rpc.Poller), StreamWindowBytes: streamWindowBytes}
 	connection, err := rpc.Dial(ctx, address, options)
 	if err != nil {
 		return nil, err

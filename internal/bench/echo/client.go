@@ -102,7 +102,7 @@ func (p *Poller) Dial(ctx context.Context, address string) (*Connection, error) 
 		return nil, err
 	}
 	c := &Connection{Done: make(chan struct{})}
-	return c, addConnection(p.descriptor, socket.(*net.TCPConn), func(socket int) {
+	return c, addConnection(p.descriptor, socket, func(socket int) {
 		c.socket = socket
 		p.connections.Store(int32(socket), c)
 	})

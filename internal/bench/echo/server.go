@@ -41,7 +41,7 @@ func ServeGoroutines(listener net.Listener) error {
 }
 
 // ServeEpoll echoes with loopCount epoll loops and one read and one write per request, until listener is closed.
-func ServeEpoll(listener *net.TCPListener, loopCount int) error {
+func ServeEpoll(listener net.Listener, loopCount int) error {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -53,10 +53,16 @@ func ServeEpoll(listener *net.TCPListener, loopCount int) error {
 			return fmt.Errorf("create epoll instance: %w", err)
 		}
 		pollers[index] = poller
-		loops.Go(func() { runLoop(ctx, poller) })
+		loops.Go(func() {
+			runLoop(ctx, poller, func(socket int, buffer []byte) {
+				if !copyBytes(socket, socket, buffer) {
+					_ = unix.Close(socket)
+				}
+			})
+		})
 	}
 	for count := 0; ; count++ {
-		connection, err := listener.AcceptTCP()
+		connection, err := listener.Accept()
 		if err != nil {
 			return err
 		}
@@ -66,7 +72,7 @@ func ServeEpoll(listener *net.TCPListener, loopCount int) error {
 	}
 }
 
-func runLoop(ctx context.Context, poller int) {
+func runLoop(ctx context.Context, poller int, handleReadable func(socket int, buffer []byte)) {
 	const pollTimeoutMilliseconds = 100
 	defer unix.Close(poller)
 	events := make([]unix.EpollEvent, 256)
@@ -74,10 +80,7 @@ func runLoop(ctx context.Context, poller int) {
 	for ctx.Err() == nil {
 		eventCount, _ := unix.EpollWait(poller, events, pollTimeoutMilliseconds)
 		for _, event := range events[:max(eventCount, 0)] {
-			socket := int(event.Fd)
-			if data, isOpen := receiveBytes(socket, buffer); !isOpen || !sendBytes(socket, data) {
-				_ = unix.Close(socket)
-			}
+			handleReadable(int(event.Fd), buffer)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package echo
 import (
 	"errors"
 	"net"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -10,9 +11,9 @@ import (
 
 // addConnection moves the socket of connection from Go's poller to the epoll instance poller.
 // register runs before the first event can arrive.
-func addConnection(poller int, connection *net.TCPConn, register func(socket int)) error {
+func addConnection(poller int, connection net.Conn, register func(socket int)) error {
 	defer connection.Close()
-	raw, err := connection.SyscallConn()
+	raw, err := connection.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -53,4 +54,10 @@ func sendBytes(socket int, data []byte) bool {
 		data = data[length:]
 	}
 	return true
+}
+
+// copyBytes sends what source has available to destination, and returns false if either has ended.
+func copyBytes(source, destination int, buffer []byte) bool {
+	data, isOpen := receiveBytes(source, buffer)
+	return isOpen && sendBytes(destination, data)
 }

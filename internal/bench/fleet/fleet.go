@@ -48,6 +48,9 @@ type operation struct {
 	send          func(shard *fleetShard, scheduledTime time.Duration, random *rand.Rand)
 }
 
+// GetHostCount implements driver.Workload.
+func (c *Config) GetHostCount() int { return c.scaleCount(baseHostCount) }
+
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	if err := c.validateConfig(); err != nil {
@@ -92,9 +95,10 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 func newFleet(config Config, run *driver.Run) *fleet {
 	f := &fleet{
 		Config: config, run: run,
-		hostCount: config.scaleCount(baseHostCount), hotLockCount: config.scaleCount(baseHotLockCount),
+		hostCount: config.GetHostCount(), hotLockCount: config.scaleCount(baseHotLockCount),
 		leaseTTL: config.getLeaseTTL(), renewalInterval: config.getRenewalInterval(),
 	}
+	f.ConnectionPerWorker = f.ConnectionPerWorker || run.Options.HasHostProxies()
 	poolCount := (f.hostCount + hostsPerPool - 1) / hostsPerPool
 	f.configs = [configClassCount]*driver.KeySet{
 		globalClass: driver.NewKeySet(fleetPrefix+"global/", keysPerPrefix, getConfigSize),

@@ -6,11 +6,14 @@ import (
 	"os"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
 // Usage is one reading of a process.
 type Usage struct {
+	// ID, which a Meter sets, is the process ID and the start time.
+	ID string
 	// CPUTime is the user and system time of all threads since the process started.
 	CPUTime       time.Duration
 	ResidentBytes int64
@@ -40,6 +43,7 @@ func ReadUsage(pid int) (Usage, error) {
 // A process that exits keeps its last reading.
 type Meter struct {
 	pids         []int
+	ids          []string
 	first, last  []time.Duration
 	peakResident []int64
 }
@@ -47,6 +51,13 @@ type Meter struct {
 // StartMeter takes the first reading of pids.
 func StartMeter(pids []int) *Meter {
 	meter := &Meter{pids: pids, last: make([]time.Duration, len(pids)), peakResident: make([]int64, len(pids))}
+	for _, pid := range pids {
+		var statistics procfs.ProcStat
+		if process, err := procfs.NewProc(pid); err == nil {
+			statistics, _ = process.Stat()
+		}
+		meter.ids = append(meter.ids, fmt.Sprintf("%d/%d", pid, statistics.Starttime))
+	}
 	meter.SampleUsage()
 	meter.first = append(meter.first, meter.last...)
 	return meter
@@ -66,7 +77,7 @@ func (m *Meter) SampleUsage() {
 func (m *Meter) GetUsages() []Usage {
 	usages := make([]Usage, len(m.pids))
 	for index := range usages {
-		usages[index] = Usage{CPUTime: m.last[index] - m.first[index], ResidentBytes: m.peakResident[index]}
+		usages[index] = Usage{ID: m.ids[index], CPUTime: m.last[index] - m.first[index], ResidentBytes: m.peakResident[index]}
 	}
 	return usages
 }

@@ -10,6 +10,12 @@ var p99Limits = []struct {
 
 const p999Limit = 100
 
+// getAllowance returns the milliseconds that are added to each limit.
+func (r *Result) getAllowance() float64 {
+	const idleEchoCount = 3
+	return r.AllowanceMilliseconds + idleEchoCount*r.GetLatency(IdleEcho).P99
+}
+
 // findObjectiveMisses describes each way in which the run missed the objective.
 func (r *Result) findObjectiveMisses() []string {
 	misses := []string{}
@@ -21,11 +27,11 @@ func (r *Result) findObjectiveMisses() []string {
 		if distribution.Count == 0 {
 			misses = append(misses, fmt.Sprintf("no %s samples", objective.kind))
 		}
-		if limit := objective.limit + r.AllowanceMilliseconds; distribution.P99 > limit {
-			misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %g ms", objective.kind, distribution.P99, limit))
+		if limit := objective.limit + r.getAllowance(); distribution.P99 > limit {
+			misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %.4g ms", objective.kind, distribution.P99, limit))
 		}
-		if limit := p999Limit + r.AllowanceMilliseconds; distribution.P999 > limit {
-			misses = append(misses, fmt.Sprintf("%s p99.9 %.2f ms > %g ms", objective.kind, distribution.P999, limit))
+		if limit := p999Limit + r.getAllowance(); distribution.P999 > limit {
+			misses = append(misses, fmt.Sprintf("%s p99.9 %.2f ms > %.4g ms", objective.kind, distribution.P999, limit))
 		}
 	}
 	for _, counter := range []Counter{Errors, Refusals, Dropped, WatchCutoffs, LeasesLost} {

@@ -21,11 +21,13 @@ const (
 	ExpiryDelay
 	Scenario
 	SendLag
+	// IdleEcho is the round trip of a bare TCP echo between the machines before the run.
+	IdleEcho
 	latencyCount
 )
 
 var latencyNames = [latencyCount]string{
-	"read", "write", "lock", "renewal", "watch", "watch_resume", "expiry_delay", "scenario", "send_lag",
+	"read", "write", "lock", "renewal", "watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
 }
 
 func (l Latency) String() string { return latencyNames[l] }

@@ -14,6 +14,7 @@ import (
 // Result is the outcome of a run, and the format of the JSON output.
 type Result struct {
 	Workload string `json:"workload"`
+	Topology string `json:"topology,omitempty"`
 	// Arguments is the command line of the first process.
 	Arguments       []string `json:"arguments,omitempty"`
 	DurationSeconds float64  `json:"duration_seconds"`
@@ -29,14 +30,16 @@ type Result struct {
 
 	Generators []ProcessUsage `json:"generators"`
 	Servers    []ProcessUsage `json:"servers,omitempty"`
-	Proxies    []ProcessUsage `json:"proxies,omitempty"`
+	// Proxies are the rack proxies.
+	Proxies     []ProcessUsage `json:"proxies,omitempty"`
+	HostProxies []ProcessUsage `json:"host_proxies,omitempty"`
 
 	// StealSeconds is the core time that the hypervisor withheld from the generator's machine; after a merge, the largest.
 	StealSeconds float64 `json:"steal_seconds"`
 
 	// HasObjective is set for workloads that the latency objective applies to.
 	HasObjective bool `json:"has_objective"`
-	// AllowanceMilliseconds is added to each latency limit of the objective.
+	// AllowanceMilliseconds is added to each latency limit of the objective, as is three times the p99 of IdleEcho.
 	AllowanceMilliseconds float64 `json:"allowance_ms"`
 
 	// The next fields derive from those above.
@@ -60,8 +63,12 @@ type Distribution struct {
 
 // ProcessUsage is what one process consumed during the measurement.
 type ProcessUsage struct {
+	// ID is equal in the results of two generators that measured the same process.
+	ID            string  `json:"id"`
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	ResidentBytes int64   `json:"resident_bytes"`
+	// SentBytes is the network output of the machine of a remote replica.
+	SentBytes float64 `json:"sent_bytes,omitempty"`
 }
 
 // Interval is one progress line.
@@ -152,7 +159,7 @@ func MergeResults(results []*Result) (*Result, error) {
 	}
 	first := results[0]
 	merged := &Result{
-		Workload: first.Workload, Arguments: first.Arguments,
+		Workload: first.Workload, Topology: first.Topology, Arguments: first.Arguments,
 		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds,
 	}
 	recorder := NewRecorder()
@@ -172,10 +179,9 @@ func MergeResults(results []*Result) (*Result, error) {
 		merged.WriteGapMilliseconds = max(merged.WriteGapMilliseconds, result.WriteGapMilliseconds)
 		merged.StealSeconds = max(merged.StealSeconds, result.StealSeconds)
 		merged.Generators = append(merged.Generators, result.Generators...)
-		// Processes that measure servers measure the same ones.
-		if len(merged.Servers) == 0 {
-			merged.Servers, merged.Proxies = result.Servers, result.Proxies
-		}
+		merged.Servers = mergeUsages(merged.Servers, result.Servers)
+		merged.Proxies = mergeUsages(merged.Proxies, result.Proxies)
+		merged.HostProxies = mergeUsages(merged.HostProxies, result.HostProxies)
 		merged.addTimeline(result.Timeline)
 	}
 	return merged, merged.SetMeasurements(recorder, findings)
@@ -186,15 +192,33 @@ func (r *Recorder) addResult(result *Result) error {
 		r.Counters[index] += result.Counters[name]
 	}
 	for index, name := range latencyNames {
-		if distribution := result.Latencies[name]; distribution != nil {
-			histogram, err := hdrhistogram.Decode([]byte(distribution.Histogram))
-			if err != nil {
-				return fmt.Errorf("decode %s histogram: %w", name, err)
-			}
-			r.histograms[index].Merge(histogram)
+		if err := r.AddDistribution(Latency(index), result.Latencies[name]); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// AddDistribution adds the samples of distribution, which may be nil, to the histogram kind.
+func (r *Recorder) AddDistribution(kind Latency, distribution *Distribution) error {
+	if distribution == nil {
+		return nil
+	}
+	histogram, err := hdrhistogram.Decode([]byte(distribution.Histogram))
+	if err != nil {
+		return fmt.Errorf("decode %s histogram: %w", kind, err)
+	}
+	r.histograms[kind].Merge(histogram)
+	return nil
+}
+
+// mergeUsages appends the processes of added that known lacks.
+func mergeUsages(known, added []ProcessUsage) []ProcessUsage {
+	isKnown := map[string]bool{}
+	for _, usage := range known {
+		isKnown[usage.ID] = true
+	}
+	return append(known, slices.DeleteFunc(slices.Clone(added), func(usage ProcessUsage) bool { return isKnown[usage.ID] })...)
 }
 
 func (r *Result) addTimeline(timeline []Interval) {

@@ -35,7 +35,11 @@ func (i *Interval) FormatProgress(lengthSeconds float64, outstandingCount int, v
 // FormatSummary returns the result as text.
 func (r *Result) FormatSummary() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s: %.1f s, %.0f requests/s", r.Workload, r.DurationSeconds, r.RequestsPerSecond)
+	text.WriteString(r.Workload)
+	if r.Topology != "" {
+		fmt.Fprintf(&text, " (%s)", r.Topology)
+	}
+	fmt.Fprintf(&text, ": %.1f s, %.0f requests/s", r.DurationSeconds, r.RequestsPerSecond)
 	for _, name := range counterNames[Deliveries:Refusals] {
 		if count := r.Counters[name]; count > 0 {
 			fmt.Fprintf(&text, ", %.0f %s/s", float64(count)/r.DurationSeconds, name)
@@ -54,7 +58,13 @@ func (r *Result) FormatSummary() string {
 	fmt.Fprintf(&text, " longest write gap %.0f ms\n", r.WriteGapMilliseconds)
 	r.formatUsage(&text, "generator", r.Generators)
 	r.formatUsage(&text, "servers", r.Servers)
-	r.formatUsage(&text, "proxies", r.Proxies)
+	for _, usage := range r.Servers {
+		if usage.SentBytes > 0 {
+			fmt.Fprintf(&text, "    %s: %.2f cores, sent %.1f MB/s\n", usage.ID, usage.CPUSeconds/r.DurationSeconds, usage.SentBytes/r.DurationSeconds/1e6)
+		}
+	}
+	r.formatUsage(&text, "rack proxies", r.Proxies)
+	r.formatUsage(&text, "host proxies", r.HostProxies)
 	if r.StealSeconds > 0 {
 		fmt.Fprintf(&text, "  steal: %.2f cores were withheld by the hypervisor\n", r.StealSeconds/r.DurationSeconds)
 	}

@@ -82,6 +82,9 @@ type client struct {
 	index int
 }
 
+// GetHostCount implements driver.Workload.
+func (c *Config) GetHostCount() int { return c.ConnectionCount }
+
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	description, err := c.findOperation(run.Options.Client)

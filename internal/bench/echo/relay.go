@@ -1,0 +1,58 @@
+package echo
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// ServeRelay copies bytes between each accepted connection and a connection of its own to a random one of endpoints, until
+// listener is closed. One epoll loop makes one read and one write per message, which is the floor of a proxy that does not batch.
+func ServeRelay(listener net.Listener, endpoints []string) error {
+	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	var loop sync.WaitGroup
+	defer loop.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	// mutex keeps the loop from seeing one socket of a pair without the other.
+	var mutex sync.Mutex
+	peers := map[int]int{}
+	loop.Go(func() {
+		runLoop(ctx, poller, func(socket int, buffer []byte) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			peer, isKnown := peers[socket]
+			if isKnown && !copyBytes(socket, peer, buffer) {
+				delete(peers, socket)
+				delete(peers, peer)
+				_, _ = unix.Close(socket), unix.Close(peer)
+			}
+		})
+	})
+	for {
+		downstream, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		upstream, err := net.Dial("tcp", endpoints[rand.IntN(len(endpoints))])
+		if err != nil {
+			_ = downstream.Close()
+			continue
+		}
+		var first, second int
+		mutex.Lock()
+		err = errors.Join(addConnection(poller, downstream, func(socket int) { first = socket }), addConnection(poller, upstream, func(socket int) { second = socket }))
+		peers[first], peers[second] = second, first
+		mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
