@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const (
 	PriorityNormal Priority = iota
 	// PriorityHigh is for lease renewals and maintenance, which no number of ordinary writes can displace.
 	PriorityHigh
+	// prioritySubstitute is for the results of GroupWaiter.BuildSubstitute.
+	prioritySubstitute
 	priorityCount
 )
 
@@ -38,7 +41,7 @@ const (
 type priorityCosts [priorityCount]int64
 
 // capacities hold the pending cost that one client can reach alone. They absorb the writes of a failover.
-var capacities = priorityCosts{PriorityNormal: 32 << 20, PriorityHigh: 64 << 20}
+var capacities = priorityCosts{PriorityNormal: 32 << 20, PriorityHigh: 64 << 20, prioritySubstitute: 128 << 20}
 
 func (c *groupCommand) getCost() int64 { return max(int64(c.encodedBytes), minCommandCost) }
 
@@ -66,7 +69,7 @@ type admissionQueue struct {
 func (q *admissionQueue) admitGroup(g *ProposalGroup) (isPending bool) {
 	for hasFailed := g.markCanceledCommands(); ; hasFailed = true {
 		if hasFailed {
-			g.dropFailedCommands(func(index int, c *groupCommand) { g.waiter.RefuseCommand(index, c.result.Err) })
+			g.dropFailedCommands(g.refuseCommand)
 		}
 		if len(g.payload) == 0 {
 			return false
@@ -77,6 +80,16 @@ func (q *admissionQueue) admitGroup(g *ProposalGroup) (isPending bool) {
 	}
 }
 
+func (g *ProposalGroup) refuseCommand(index int, c *groupCommand) (substitute []byte) {
+	if errors.Is(c.result.Err, ErrOverloaded) && c.priority != prioritySubstitute {
+		substitute = g.waiter.BuildSubstitute(index)
+	}
+	if substitute == nil {
+		g.waiter.RefuseCommand(index, c.result.Err)
+	}
+	return substitute
+}
+
 // tryEnqueue queues all commands of g, or else none, and gives an error to at least one.
 func (q *admissionQueue) tryEnqueue(g *ProposalGroup) (isQueued bool) {
 	q.mutex.Lock()
@@ -85,12 +98,9 @@ func (q *admissionQueue) tryEnqueue(g *ProposalGroup) (isQueued bool) {
 		g.setError(ErrStopped)
 		return false
 	}
-	switch {
-	case g.isChargedToClients:
-		// The previous attempt charged the remaining commands.
-	case q.isLightlyLoaded(g.costs):
+	if !g.isChargedToClients && q.isLightlyLoaded(g.costs) {
 		q.addCosts(g.costs, 1)
-	case !q.chargeClients(g):
+	} else if !q.chargeClients(g) {
 		return false
 	}
 	q.arrivals = append(q.arrivals, g)
@@ -111,7 +121,7 @@ func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
 	g.isChargedToClients, areAllAdmitted = true, true
 	for index := range g.commands {
 		c := &g.commands[index]
-		if c.isDropped() {
+		if c.isDropped() || c.isCharged {
 			continue
 		}
 		if q.clientCosts[c.priority] == nil {
@@ -123,7 +133,7 @@ func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
 			c.result.Err, areAllAdmitted = ErrOverloaded, false
 			continue
 		}
-		clientCosts[c.client] = clientCost
+		clientCosts[c.client], c.isCharged = clientCost, true
 		pendingCost.Add(c.getCost())
 	}
 	return areAllAdmitted
@@ -153,11 +163,12 @@ func (q *admissionQueue) dropCanceledCommands(g *ProposalGroup) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	g.dropFailedCommands(func(_ int, c *groupCommand) {
+	g.dropFailedCommands(func(_ int, c *groupCommand) []byte {
 		q.pendingCosts[c.priority].Add(-c.getCost())
 		if g.isChargedToClients {
 			q.refundClientLocked(c)
 		}
+		return nil
 	})
 }
 

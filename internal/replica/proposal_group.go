@@ -21,6 +21,9 @@ type GroupWaiter interface {
 	// IsCanceled reports whether the client of the command at index has canceled it. The replica
 	// asks whenever it is about to propose the command, on any goroutine.
 	IsCanceled(index int) bool
+	// BuildSubstitute returns a small command that takes the position of the one at index, which is refused for
+	// overload, or nil. Substitutes have a capacity of their own, and are refused past it. Only ProposeGroup calls it.
+	BuildSubstitute(index int) []byte
 	// RefuseCommand reports that the command at index will not be proposed. Only ProposeGroup calls it.
 	RefuseCommand(index int, err error)
 	// CompleteGroup is called once, by a stage, when every command that was not refused has its result.
@@ -40,7 +43,7 @@ type ProposalGroup struct {
 	entryType raft.EntryType
 
 	costs priorityCosts
-	// isChargedToClients means that costs also count against each command's client.
+	// isChargedToClients means that admission has charged commands individually.
 	isChargedToClients bool
 	// deadline is zero until the consensus stage has seen the group.
 	deadline time.Duration
@@ -51,6 +54,8 @@ type ProposalGroup struct {
 type groupCommand struct {
 	client   ClientKey
 	priority Priority
+	// isCharged means that the cost counts against client.
+	isCharged bool
 	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
 	encodedBytes int32
 	result       fsm.Result
@@ -68,14 +73,15 @@ func (g *ProposalGroup) isLarge() bool { return g.commands[0].encodedBytes >= mi
 
 // AddCommand copies the concatenation of parts into the group, as the command with the next index.
 func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
-	g.recordCommand(client, priority, appendCommand(g.payload, false, parts...))
+	g.commands = append(g.commands, g.extendPayload(client, priority, appendCommand(g.payload, false, parts...)))
 }
 
-// recordCommand adopts payload, which extends the group's by one command.
-func (g *ProposalGroup) recordCommand(client ClientKey, priority Priority, payload []byte) {
+// extendPayload adopts payload, which extends the group's by one command, and describes that command.
+func (g *ProposalGroup) extendPayload(client ClientKey, priority Priority, payload []byte) groupCommand {
 	added := groupCommand{client: client, priority: priority, encodedBytes: int32(len(payload) - len(g.payload))}
-	g.payload, g.commands = payload, append(g.commands, added)
+	g.payload = payload
 	g.costs[priority] += added.getCost()
+	return added
 }
 
 // GetResult returns the outcome of the command at index, after CompleteGroup. It is valid until Reset.
@@ -100,23 +106,26 @@ func (g *ProposalGroup) retainResponse(response []byte) []byte {
 	return g.responses[start:]
 }
 
-// dropFailedCommands removes the commands that have an error from the payload and from costs. The
-// new payload has no spare capacity, so that refused commands hold no memory while the others wait.
-func (g *ProposalGroup) dropFailedCommands(reportDrop func(index int, c *groupCommand)) {
-	kept, remaining := g.payload[:0], g.payload
+// dropFailedCommands removes the commands that have an error from the payload and from costs, or replaces them with the
+// result of handleDrop. It allocates a new payload, so that refused commands hold no memory while the others wait.
+func (g *ProposalGroup) dropFailedCommands(handleDrop func(index int, c *groupCommand) (substitute []byte)) {
+	remaining := g.payload
+	g.payload = nil
 	for index := range g.commands {
 		c := &g.commands[index]
 		encoded := remaining[:c.encodedBytes]
 		remaining = remaining[c.encodedBytes:]
-		if c.result.Err == nil {
-			kept = append(kept, encoded...)
-		} else if !c.isDropped() {
-			reportDrop(index, c)
-			g.costs[c.priority] -= c.getCost()
-			c.encodedBytes = 0
+		if c.result.Err == nil || c.isDropped() {
+			g.payload = append(g.payload, encoded...)
+			continue
+		}
+		substitute := handleDrop(index, c)
+		g.costs[c.priority] -= c.getCost()
+		c.encodedBytes = 0
+		if substitute != nil {
+			*c = g.extendPayload(c.client, prioritySubstitute, appendCommand(g.payload, false, substitute))
 		}
 	}
-	g.payload = append([]byte(nil), kept...)
 }
 
 // markCanceledCommands gives ErrCanceled to the commands that their clients have canceled.

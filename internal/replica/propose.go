@@ -45,7 +45,7 @@ type singleCommand struct {
 
 func newSingleCommand(payload []byte, priority Priority, waiter ProposalWaiter) *singleCommand {
 	single := &singleCommand{waiter: waiter}
-	single.group.recordCommand(internalClient, priority, payload)
+	single.group.commands = []groupCommand{single.group.extendPayload(internalClient, priority, payload)}
 	return single
 }
 
@@ -62,6 +62,8 @@ func (s *singleCommand) IsCanceled(int) bool {
 		return false
 	}
 }
+
+func (s *singleCommand) BuildSubstitute(int) []byte { return nil }
 
 func (s *singleCommand) RefuseCommand(_ int, err error) { s.refusal = err }
 

@@ -99,7 +99,7 @@ func (p *proposer) mustDelay(g *ProposalGroup) bool {
 	}
 	return len(p.delayedClients) > 0 && slices.ContainsFunc(g.commands, func(c groupCommand) bool {
 		_, isDelayed := p.delayedClients[c.client]
-		return isDelayed && c.priority == PriorityNormal
+		return isDelayed && c.priority != PriorityHigh
 	})
 }
 

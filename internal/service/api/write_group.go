@@ -18,6 +18,13 @@ type commandWaiter interface {
 	completeCommand(batch *rpc.Batch, result *fsm.Result)
 }
 
+// substitutingWaiter is a commandWaiter whose command must leave no gap in a sequence.
+type substitutingWaiter interface {
+	// buildSubstitute returns the small command to propose instead of one that is refused for overload.
+	// completeCommand then receives the substitute's result.
+	buildSubstitute() []byte
+}
+
 // writeGroup holds commands that arrived in one rpc.Batch. They are proposed
 // with one lock acquisition, and their results return in one task.
 type writeGroup struct {
@@ -90,6 +97,14 @@ func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
 
 // IsCanceled implements replica.GroupWaiter.
 func (g *writeGroup) IsCanceled(index int) bool { return g.waiters[index].isCanceled() }
+
+// BuildSubstitute implements replica.GroupWaiter.
+func (g *writeGroup) BuildSubstitute(index int) []byte {
+	if waiter, hasSubstitute := g.waiters[index].(substitutingWaiter); hasSubstitute {
+		return waiter.buildSubstitute()
+	}
+	return nil
+}
 
 // RefuseCommand implements replica.GroupWaiter.
 func (g *writeGroup) RefuseCommand(index int, err error) {
