@@ -169,8 +169,8 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 		{name: "late expiry", fault: replaceTTL(60, 1), expected: report.LateExpiry, duration: 5 * time.Second,
 			workload: newFleetWith(func(c *fleet.Config) { c.Scenario, c.ScenarioDelay, c.ExpiryTolerance = "mass-expiry", 0, 0 })},
 
-		{name: "broadcast gap in all streams", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, 5), expected: report.WatchIncomplete, isFinalCheck: true},
-		{name: "broadcast gap in some streams", workload: newSmallBroadcast(""), expected: report.WatchGap, fault: func() *tamperer {
+		{name: "broadcast gap in all streams", workload: newSmallBroadcast(), fault: dropEvents("/all/", 5, 5), expected: report.WatchIncomplete, isFinalCheck: true},
+		{name: "broadcast gap in some streams", workload: newSmallBroadcast(), expected: report.WatchGap, fault: func() *tamperer {
 			isDone := false
 			return tamperEvents("/all/", func(_, number int, event *mvccpb.Event) []*mvccpb.Event {
 				if number == 5 && !isDone {
@@ -180,9 +180,9 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 				return []*mvccpb.Event{event}
 			})
 		}()},
-		{name: "broadcast duplicate", workload: newSmallBroadcast(""), fault: duplicateEvents("/all/"), expected: report.WatchOrder},
-		{name: "broadcast corruption", workload: newSmallBroadcast(""), fault: corruptEvents("/all/"), expected: report.WrongValue},
-		{name: "broadcast silence", workload: newSmallBroadcast(""), fault: dropEvents("/all/", 5, never), expected: report.WatchIncomplete, isFinalCheck: true},
+		{name: "broadcast duplicate", workload: newSmallBroadcast(), fault: duplicateEvents("/all/"), expected: report.WatchOrder},
+		{name: "broadcast corruption", workload: newSmallBroadcast(), fault: corruptEvents("/all/"), expected: report.WrongValue},
+		{name: "broadcast silence", workload: newSmallBroadcast(), fault: dropEvents("/all/", 5, never), expected: report.WatchIncomplete, isFinalCheck: true},
 
 		{name: "get corruption", workload: newSmallSingle("get"), fault: corruptRanges(), expected: report.WrongValue},
 		{name: "unconditional swap", workload: newSmallSingle("txn"), fault: ignoreConditions(isPut), expected: report.Fencing},

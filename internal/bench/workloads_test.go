@@ -32,8 +32,8 @@ func newSmallFleet() *fleet.Config {
 	return &config
 }
 
-func newSmallBroadcast(feed string) *broadcast.Config {
-	return &broadcast.Config{HostCount: 2, StreamsPerHost: 3, ChangesPerSecond: 200, ValueBytes: 16, Feed: feed}
+func newSmallBroadcast() *broadcast.Config {
+	return &broadcast.Config{HostCount: 2, StreamsPerHost: 3, ChangesPerSecond: 200, ValueBytes: 16}
 }
 
 func newSmallSingle(operation string) *single.Config {
@@ -98,16 +98,14 @@ func TestEchoServersReturnEveryRequest(t *testing.T) {
 	}
 }
 
-func TestBroadcastPassesDirectlyAsFeedAndThroughProxy(t *testing.T) {
+func TestBroadcastPassesDirectlyAndThroughProxy(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	for _, feed := range []string{"", "plain", "zstd"} {
-		workload := newSmallBroadcast(feed)
-		// Values of this size make the server compress, and the checker trim its log.
-		workload.ValueBytes, workload.ChangesPerSecond = 4096, 400
-		requireCleanResult(t, runWorkload(t, newOptions(c.GetEndpoints()...), workload), report.Deliveries)
-	}
-	requireCleanResult(t, runWorkload(t, newOptions(c.StartProxy().ClientAddress), newSmallBroadcast("")), report.Deliveries)
+	workload := newSmallBroadcast()
+	// Values of this size make the checker trim its log.
+	workload.ValueBytes, workload.ChangesPerSecond = 4096, 400
+	requireCleanResult(t, runWorkload(t, newOptions(c.GetEndpoints()...), workload), report.Deliveries)
+	requireCleanResult(t, runWorkload(t, newOptions(c.StartProxy().ClientAddress), newSmallBroadcast()), report.Deliveries)
 }
 
 func TestFleetScenariosPass(t *testing.T) {

@@ -24,11 +24,7 @@ type Config struct {
 	// ChangesPerSecond puts go through the hosts' connections.
 	ChangesPerSecond float64
 	ValueBytes       int
-	// Feed is empty for ordinary watches, or "plain" or "zstd" to watch as a proxy does.
-	Feed string
 }
-
-var watchMethods = map[string]driver.Method{"": driver.Watch, "plain": driver.WatchFeed, "zstd": driver.WatchCompressedFeed}
 
 // broadcastShard holds the streams of a range of hosts.
 type broadcastShard struct {
@@ -44,10 +40,7 @@ func (c *Config) GetHostCount() int { return c.HostCount }
 
 // Execute implements driver.Workload.
 func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
-	method, isKnownFeed := watchMethods[c.Feed]
 	switch {
-	case !isKnownFeed:
-		return fmt.Errorf("feed is %q, expected plain or zstd", c.Feed)
 	case run.Options.Client == driver.JSONClient:
 		return errors.New("broadcast needs streams, which the JSON client lacks")
 	case c.HostCount < 1 || c.StreamsPerHost < 1 || !(c.ChangesPerSecond > 0) || c.ValueBytes < codec.MinValueBytes:
@@ -84,7 +77,7 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 		s := shards[shard.Index]
 		w := &stream{shard: s, finishSetup: finish}
 		s.streams = append(s.streams, w)
-		w.call = s.links[index/streamsPerLink].OpenStream(method, w)
+		w.call = s.links[index/streamsPerLink].OpenStream(driver.Watch, w)
 	})
 	if err != nil {
 		return err
@@ -171,9 +164,9 @@ func (w *stream) HandleMessage(message []byte) {
 	case response.IsCreated && w.finishSetup != nil:
 		w.finishSetup()
 		w.finishSetup = nil
-	case len(response.Events) > 0 || len(response.CompressedEvents) > 0:
+	case len(response.Events) > 0:
 		s.AddCount(report.WatchBytes, int64(len(message)))
-		if end, isValid := s.checkEvents(w.position, &response); isValid {
+		if end, isValid := s.checkEvents(w.position, response.Events); isValid {
 			w.recordDeliveries(end)
 		} else {
 			w.endStream()

@@ -7,11 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/report"
-	"quorate/internal/transport/wire"
 )
 
 const (
@@ -19,7 +16,6 @@ const (
 	maxLogBytes = 64 << 20
 	// trimIntervalBytes is how much is appended between two removals of what all streams have passed.
 	trimIntervalBytes = 1 << 20
-	frameCacheSize    = 1024
 )
 
 var errCheckerWindow = errors.New("a stream lags by more than the checker retains")
@@ -35,9 +31,6 @@ type eventLog struct {
 	encoded        []byte
 	nextTrimOffset int
 	keyStates      []keyState
-	// frames caches checked compressed frames by hash, because many streams receive the same one.
-	frames       [frameCacheSize]checkedFrame
-	decompressed []byte
 }
 
 type logEntry struct {
@@ -48,11 +41,6 @@ type logEntry struct {
 
 type keyState struct {
 	version, modRevision int64
-}
-
-type checkedFrame struct {
-	hash       uint64
-	start, end int
 }
 
 func newEventLog(initial *codec.Response) eventLog {
@@ -68,26 +56,7 @@ func (l *eventLog) getEntry(position int) *logEntry {
 }
 
 // checkEvents checks the events that a stream delivers after position start, and returns its new position.
-func (s *broadcastShard) checkEvents(start int, response *codec.WatchResponse) (end int, isValid bool) {
-	if len(response.CompressedEvents) == 0 {
-		return s.compareEvents(start, response.Events)
-	}
-	log, hash := &s.log, xxh3.Hash(response.CompressedEvents)
-	frame := &log.frames[hash%frameCacheSize]
-	if frame.hash == hash && frame.start == start {
-		return frame.end, true
-	}
-	var err error
-	if log.decompressed, err = wire.AppendDecompressedEvents(log.decompressed[:0], response.CompressedEvents); !s.CheckDecoding(err) {
-		return 0, false
-	}
-	if end, isValid = s.compareEvents(start, log.decompressed); isValid {
-		*frame = checkedFrame{hash: hash, start: start, end: end}
-	}
-	return end, isValid
-}
-
-func (s *broadcastShard) compareEvents(start int, events []byte) (end int, isValid bool) {
+func (s *broadcastShard) checkEvents(start int, events []byte) (end int, isValid bool) {
 	log := &s.log
 	startOffset := log.getEntry(start).endOffset
 	expected := log.encoded[startOffset-log.entries[0].endOffset:]

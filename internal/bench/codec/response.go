@@ -119,14 +119,9 @@ type WatchResponse struct {
 	CancelReason                       []byte
 	// Events holds the encoded events, for Event.Decode.
 	Events []byte
-	// CompressedEvents replaces Events on Quorate's compressed feed. It is a zstd frame.
-	CompressedEvents []byte
 }
 
-const (
-	watchEventsField      = 11
-	compressedEventsField = 1000
-)
+const watchEventsField = 11
 
 // Decode overwrites r with message. It does not read past the first event: encoders
 // write fields in ascending order, and the events have the highest number.
@@ -147,8 +142,6 @@ func (r *WatchResponse) Decode(message []byte) error {
 			r.CompactRevision = field.integer
 		case 6:
 			r.CancelReason = field.bytes
-		case compressedEventsField:
-			r.CompressedEvents = field.bytes
 		case watchEventsField:
 			r.Events = rest
 			return nil

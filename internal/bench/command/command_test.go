@@ -55,15 +55,19 @@ func TestCompareAlternatesSystemsAndMeasuresServers(t *testing.T) {
 
 func TestInvalidArgumentsAreRejectedBeforeConnecting(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"fleet --scale 0":                        "scale 0",
-		"fleet --scenario unknown":               "scenario is",
-		"fleet --process-index 1":                "process index",
-		"broadcast --feed gzip":                  "feed is",
-		"put --value-size 3":                     "value size",
-		"keepalive --client json":                "does not support",
-		"compare -- unknown":                     "does not start with a workload",
-		"compare -- put + get --unknown":         "unknown flag",
-		"compare --system a=/nonexistent -- put": "system a",
+		"fleet --scale 0":                          "scale 0",
+		"fleet --scenario unknown":                 "scenario is",
+		"fleet --process-index 1":                  "process index",
+		"broadcast --hosts 0":                      "must be positive",
+		"fleet --skew 1":                           "skew is 1",
+		"fleet --topology star":                    "--topology is",
+		"fleet --topology direct --auth":           "need --ca-dir",
+		"compare --proxies 1 --processes 2 -- put": "--proxies is 1",
+		"put --value-size 3":                       "value size",
+		"keepalive --client json":                  "does not support",
+		"compare -- unknown":                       "does not start with a workload",
+		"compare -- put + get --unknown":           "unknown flag",
+		"compare --system a=/nonexistent -- put":   "system a",
 	} {
 		arguments := strings.Fields(commandLine)
 		if arguments[0] != "compare" {

@@ -55,7 +55,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the measurement")
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "load before the measurement; only its violations count")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the request schedule")
-	flags.StringVar((*string)(&f.Client), "client", string(f.Client), "client stack: lean, stock (etcd's Go client) or json (the HTTP gateway)")
+	flags.StringVar((*string)(&f.Client), "client", string(f.Client), "client stack: lean, batch (a rack proxy's protocol), stock (etcd's Go client) or json (the HTTP gateway)")
 	flags.StringVar(&f.jsonPath, "json", "", "store the result in this `file`")
 	flags.BoolVarP(&f.isQuiet, "quiet", "q", false, "print no progress")
 
@@ -95,7 +95,7 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	}
 	options.Endpoints = endpoints
 	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
-	if options.Client == driver.LeanClient || options.Client == driver.EchoClient {
+	if options.Client != driver.StockClient && options.Client != driver.JSONClient {
 		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
 		// Unbound, two polling shards often share a core for milliseconds, which counts as latency (journal/load-generator.md).
 		if f.pinsShards {
@@ -186,6 +186,13 @@ func newFleetCommand() *cobra.Command {
 		flags.Float64Var(&config.Rate, "rate", config.Rate, "multiplier of the request rates only")
 		flags.Float64Var(&config.DataScale, "data-scale", 0, "multiplier of the 2 GB of records (default --scale)")
 		flags.BoolVar(&config.ConnectionPerWorker, "connection-per-worker", false, "give each worker its own connection, not each host")
+		flags.Float64Var(&config.ReadFactor, "read-factor", config.ReadFactor, "further multiplier of the reads")
+		flags.Float64Var(&config.RewriteFactor, "rewrite-factor", config.RewriteFactor, "further multiplier of the record rewrites")
+		flags.Float64Var(&config.ListFraction, "list-fraction", config.ListFraction, "fraction of the reads that list records")
+		flags.IntVar(&config.ListKeyCount, "list-keys", config.ListKeyCount, "records in a list")
+		flags.Float64Var(&config.Skew, "skew", config.Skew, "Zipf exponent of reads and rewrites; 0 is uniform")
+		flags.IntVar(&config.RecordBytes, "record-size", 0, "`bytes` in each record (default 64 to 1024)")
+		flags.IntVar(&config.KeyPaddingBytes, "key-padding", 0, "`bytes` added to every key")
 		flags.DurationVar(&config.TTL, "ttl", config.TTL, "TTL of the leases, which are renewed at 0.3 of it")
 		flags.DurationVar(&config.ExpiryTolerance, "expiry-tolerance", config.ExpiryTolerance, "how late a lease may expire, not counting write outages")
 		flags.DurationVar(&config.LatencyAllowance, "latency-allowance", 0, "added to the objective's limits: three times the echo p99 between machines")
@@ -202,7 +209,6 @@ func newBroadcastCommand() *cobra.Command {
 		flags.IntVar(&config.StreamsPerHost, "streams-per-host", 20, "watch streams on each connection")
 		flags.Float64Var(&config.ChangesPerSecond, "changes-per-second", 20_000, "rate of puts")
 		flags.IntVar(&config.ValueBytes, "value-size", 16, "`bytes` in each value")
-		flags.StringVar(&config.Feed, "feed", "", "watch as a proxy does: plain or zstd")
 	})
 }
 

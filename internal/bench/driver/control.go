@@ -92,7 +92,7 @@ func RetryTransientErrors(ctx context.Context, call func(context.Context) error)
 // CallMethod sends the encoded request and returns the encoded response.
 func (c *Control) CallMethod(ctx context.Context, method Method, request []byte) (response []byte, err error) {
 	err = c.retryCall(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
-		return connection.Invoke(ctx, methodDescriptions[method].path, &request, &response, grpc.ForceCodec(rawCodec{}))
+		return connection.Invoke(ctx, methodPaths[method], &request, &response, grpc.ForceCodec(rawCodec{}))
 	})
 	return response, err
 }

@@ -64,7 +64,7 @@ func (t *jsonTransport) postRequest(method Method, encodedRequest []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if token := t.dialer.credentials.Load().token; token != "" {
+	if token := t.dialer.credentials.Load().caller.Token; token != "" {
 		httpRequest.Header.Set("Authorization", token)
 	}
 	httpResponse, err := t.pool.RoundTrip(httpRequest)

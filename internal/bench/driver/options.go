@@ -90,8 +90,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("shard count is %d, expected at least 1", o.ShardCount)
 	case o.ProcessIndex < 0 || o.ProcessIndex >= o.ProcessCount:
 		return fmt.Errorf("process index is %d, expected at least 0 and below the process count %d", o.ProcessIndex, o.ProcessCount)
-	case !slices.Contains([]ClientKind{LeanClient, StockClient, JSONClient, EchoClient}, o.Client):
-		return fmt.Errorf("client is %q, expected %s, %s or %s", o.Client, LeanClient, StockClient, JSONClient)
+	case !slices.Contains([]ClientKind{LeanClient, BatchClient, StockClient, JSONClient, EchoClient}, o.Client):
+		return fmt.Errorf("client is %q, expected %s, %s, %s or %s", o.Client, LeanClient, BatchClient, StockClient, JSONClient)
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/transport/rpc"
 )
@@ -52,20 +51,12 @@ func (rawCodec) Unmarshal(data []byte, message any) error {
 
 var rawCallOptions = []grpc.CallOption{grpc.ForceCodec(rawCodec{}), grpc.WaitForReady(true)}
 
-func (t *stockTransport) newContext(method Method) context.Context {
-	ctx := t.dialer.attachToken(t.client.Ctx())
-	if pairs := methodDescriptions[method].metadata; pairs != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, pairs...)
-	}
-	return ctx
-}
-
 func (t *stockTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
 	// grpc-go may still read the request after a failed call has returned.
 	request = bytes.Clone(request)
 	go func() {
 		var response []byte
-		err := t.client.ActiveConnection().Invoke(t.newContext(method), methodDescriptions[method].path, &request, &response, rawCallOptions...)
+		err := t.client.ActiveConnection().Invoke(t.dialer.attachToken(t.client.Ctx()), methodPaths[method], &request, &response, rawCallOptions...)
 		deliverResponse(handler, response, err)
 	}()
 }
@@ -77,13 +68,13 @@ func deliverResponse(handler rpc.ResponseHandler, response []byte, err error) {
 }
 
 func (t *stockTransport) openStream(_ *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
-	ctx, cancel := context.WithCancel(t.newContext(method))
+	ctx, cancel := context.WithCancel(t.dialer.attachToken(t.client.Ctx()))
 	stream := &stockStream{cancel: cancel, sendSignal: make(chan struct{}, 1)}
 	go func() {
 		defer cancel()
 		var batch rpc.Batch
 		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-		call, err := t.client.ActiveConnection().NewStream(ctx, description, methodDescriptions[method].path, rawCallOptions...)
+		call, err := t.client.ActiveConnection().NewStream(ctx, description, methodPaths[method], rawCallOptions...)
 		if err == nil {
 			go stream.sendMessages(ctx, call)
 		}

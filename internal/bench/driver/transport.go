@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bench/echo"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
 // ClientKind selects the client stack.
@@ -23,6 +24,8 @@ type ClientKind string
 const (
 	// LeanClient is Quorate's own gRPC client.
 	LeanClient ClientKind = "lean"
+	// BatchClient is LeanClient with the batch protocol of a rack proxy. The hosts of a shard share its connections.
+	BatchClient ClientKind = "batch"
 	// StockClient is etcd's Go client, with a goroutine per call.
 	StockClient ClientKind = "stock"
 	// JSONClient posts to the JSON gateway over HTTP/1.1. It has no streams.
@@ -39,13 +42,12 @@ const (
 	Range Method = iota
 	Put
 	Txn
+	// ReadTxn is a Txn without puts and deletes.
+	ReadTxn
 	LeaseGrant
 	LeaseRevoke
 	LeaseKeepAlive
 	Watch
-	// WatchFeed and WatchCompressedFeed are Watch as a host proxy calls it.
-	WatchFeed
-	WatchCompressedFeed
 	Lock
 	Unlock
 	// Echo is not an RPC: the server returns the bytes that it receives.
@@ -53,22 +55,18 @@ const (
 	methodCount
 )
 
-var methodDescriptions = [methodCount]struct {
-	path     string
-	metadata []string
-}{
-	Range:               {path: etcdserverpb.KV_Range_FullMethodName},
-	Put:                 {path: etcdserverpb.KV_Put_FullMethodName},
-	Txn:                 {path: etcdserverpb.KV_Txn_FullMethodName},
-	LeaseGrant:          {path: etcdserverpb.Lease_LeaseGrant_FullMethodName},
-	LeaseRevoke:         {path: etcdserverpb.Lease_LeaseRevoke_FullMethodName},
-	LeaseKeepAlive:      {path: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName},
-	Watch:               {path: etcdserverpb.Watch_Watch_FullMethodName},
-	WatchFeed:           {etcdserverpb.Watch_Watch_FullMethodName, []string{wire.FeedMetadataKey, wire.FeedPlain}},
-	WatchCompressedFeed: {etcdserverpb.Watch_Watch_FullMethodName, []string{wire.FeedMetadataKey, wire.FeedCompressed}},
-	Lock:                {path: "/v3lockpb.Lock/Lock"},
-	Echo:                {path: "/echo"},
-	Unlock:              {path: "/v3lockpb.Lock/Unlock"},
+var methodPaths = [methodCount]string{
+	Range:          etcdserverpb.KV_Range_FullMethodName,
+	Put:            etcdserverpb.KV_Put_FullMethodName,
+	Txn:            etcdserverpb.KV_Txn_FullMethodName,
+	ReadTxn:        etcdserverpb.KV_Txn_FullMethodName,
+	LeaseGrant:     etcdserverpb.Lease_LeaseGrant_FullMethodName,
+	LeaseRevoke:    etcdserverpb.Lease_LeaseRevoke_FullMethodName,
+	LeaseKeepAlive: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName,
+	Watch:          etcdserverpb.Watch_Watch_FullMethodName,
+	Lock:           "/v3lockpb.Lock/Lock",
+	Echo:           "/echo",
+	Unlock:         "/v3lockpb.Lock/Unlock",
 }
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
@@ -91,21 +89,22 @@ type dialer struct {
 	options   *Options
 	tlsConfig *tls.Config
 	endpoints *endpointSet
-	// All dialers share dialPermits, and those without a token of their own share credentials.
+	// All dialers share dialPermits and batchPool, and those without a token of their own share credentials.
 	dialPermits chan struct{}
+	batchPool   *batchPool
 	credentials *atomic.Pointer[credentials]
 }
 
 type credentials struct {
-	// token is empty without authentication.
-	token   string
+	// caller.Token is empty without authentication.
+	caller  batchrpc.Caller
 	methods [methodCount]*rpc.Method
 }
 
 func (r *Run) createDialers() {
 	r.dialer = &dialer{
 		options: &r.Options, tlsConfig: r.Options.TLSConfig, endpoints: r.endpoints,
-		dialPermits: make(chan struct{}, maxConcurrentDials), credentials: new(atomic.Pointer[credentials]),
+		dialPermits: make(chan struct{}, maxConcurrentDials), batchPool: new(batchPool), credentials: new(atomic.Pointer[credentials]),
 	}
 	r.dialer.setToken("")
 	for _, host := range r.Options.Hosts {
@@ -131,19 +130,19 @@ func (r *Run) getDialer(hostIndex int) *dialer {
 }
 
 func (d *dialer) setToken(token string) {
-	updated := &credentials{token: token}
-	for method, description := range methodDescriptions {
-		pairs := description.metadata
-		if token != "" {
-			pairs = append([]string{rpctypes.TokenFieldNameGRPC, token}, pairs...)
-		}
-		updated.methods[method] = rpc.NewMethod(description.path, pairs...)
+	updated := &credentials{caller: batchrpc.Caller{Token: token, ClientID: uint64(rand.Uint32())}}
+	var pairs []string
+	if token != "" {
+		pairs = []string{rpctypes.TokenFieldNameGRPC, token}
+	}
+	for method, path := range methodPaths {
+		updated.methods[method] = rpc.NewMethod(path, pairs...)
 	}
 	d.credentials.Store(updated)
 }
 
 func (d *dialer) attachToken(ctx context.Context) context.Context {
-	if token := d.credentials.Load().token; token != "" {
+	if token := d.credentials.Load().caller.Token; token != "" {
 		return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
 	}
 	return ctx
@@ -183,6 +182,9 @@ func (d *dialer) dialTransport(ctx context.Context, address string, poller polle
 		return echoTransport{connection}, err
 	}
 	options := rpc.ClientOptions{TLSConfig: d.tlsConfig, Poller: poller.(*rpc.Poller), StreamWindowBytes: streamWindowBytes}
+	if d.options.Client == BatchClient {
+		return d.batchPool.dialTransport(ctx, d, address, options)
+	}
 	connection, err := rpc.Dial(ctx, address, options)
 	if err != nil {
 		return nil, err

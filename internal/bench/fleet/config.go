@@ -4,9 +4,12 @@ package fleet
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"quorate/internal/bench/codec"
+	"quorate/internal/bench/driver"
+	"quorate/internal/bench/sample"
 )
 
 // The population at scale 1.
@@ -38,8 +41,6 @@ const (
 
 	lockReadFraction   = 0.5
 	configReadFraction = 0.3
-	listReadFraction   = 0.001
-	listKeyCount       = 20
 	// One in staleReleaseInterval releases is sent a second time, which the fencing condition must reject.
 	staleReleaseInterval = 100
 
@@ -65,6 +66,16 @@ type Config struct {
 	// LatencyAllowance is added to the limits of the latency objective.
 	LatencyAllowance time.Duration
 
+	// ReadFactor and RewriteFactor multiply the reads and the record rewrites.
+	ReadFactor, RewriteFactor float64
+	// ListFraction of the reads return ListKeyCount records.
+	ListFraction float64
+	ListKeyCount int
+	// Skew is the Zipf exponent of reads and rewrites.
+	Skew float64
+	// RecordBytes, if positive, replaces getRecordSize. KeyPaddingBytes lengthens every key.
+	RecordBytes, KeyPaddingBytes int
+
 	// Scenario is empty or one of GetScenarioNames. It begins ScenarioDelay into the measurement.
 	Scenario      string
 	ScenarioDelay time.Duration
@@ -76,17 +87,27 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		Scale: 1, Rate: 1, TTL: 10 * time.Second, ExpiryTolerance: 5 * time.Second,
+		ReadFactor: 1, RewriteFactor: 1, ListFraction: 0.001, ListKeyCount: 20, Skew: sample.ZipfExponent,
 		ScenarioDelay: 5 * time.Second, StallDuration: 40 * time.Second,
 	}
 }
 
 func (c *Config) validateConfig() error {
 	const maxScale = float64(codec.MaxKeyCount) / baseRecordCount
+	const maxSkew = 10
 	switch {
 	case !(c.Scale > 0 && c.Scale <= maxScale) || !(c.DataScale <= maxScale):
 		return fmt.Errorf("scale %g and data scale %g must be in (0, %g]", c.Scale, c.DataScale, maxScale)
 	case !(c.Rate > 0):
 		return fmt.Errorf("rate is %g, expected a positive value", c.Rate)
+	case !(c.ReadFactor >= 0 && c.RewriteFactor >= 0) || c.KeyPaddingBytes < 0:
+		return fmt.Errorf("read factor %g, rewrite factor %g and key padding %d must not be negative", c.ReadFactor, c.RewriteFactor, c.KeyPaddingBytes)
+	case !(c.ListFraction >= 0 && c.ListFraction <= 1) || c.ListKeyCount < 1:
+		return fmt.Errorf("list fraction %g must be in [0, 1], and list key count %d must be positive", c.ListFraction, c.ListKeyCount)
+	case !(c.Skew >= 0 && c.Skew <= maxSkew) || c.Skew == 1:
+		return fmt.Errorf("skew is %g, expected a value in [0, %d] other than 1", c.Skew, maxSkew)
+	case c.RecordBytes != 0 && c.RecordBytes < codec.MinValueBytes:
+		return fmt.Errorf("record size is %d, expected at least %d", c.RecordBytes, codec.MinValueBytes)
 	case c.TTL < time.Second:
 		return fmt.Errorf("TTL is %v, expected at least 1s", c.TTL)
 	case c.Scenario != "" && scenarios[c.Scenario].execute == nil:
@@ -101,9 +122,21 @@ func (c *Config) scaleCount(baseCount int) int {
 
 func (c *Config) getRecordCount() int {
 	if c.DataScale > 0 {
-		return max(listKeyCount, int(baseRecordCount*c.DataScale))
+		return max(c.ListKeyCount, int(baseRecordCount*c.DataScale))
 	}
-	return max(listKeyCount, c.scaleCount(baseRecordCount))
+	return max(c.ListKeyCount, c.scaleCount(baseRecordCount))
+}
+
+// getPrefix returns the prefix of a class of keys. Each padding has its own dataset.
+func (c *Config) getPrefix(className string) string {
+	return fleetPrefix + className + strings.Repeat("_", c.KeyPaddingBytes) + "/"
+}
+
+func (c *Config) newRecordSet() *driver.KeySet {
+	if c.RecordBytes == 0 {
+		return driver.NewKeySet(c.getPrefix("rec"), c.getRecordCount(), getRecordSize)
+	}
+	return driver.NewKeySet(c.getPrefix(fmt.Sprint("rec", c.RecordBytes)), c.getRecordCount(), func(int) int { return c.RecordBytes })
 }
 
 func (c *Config) getLeaseTTL() time.Duration {

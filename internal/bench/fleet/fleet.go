@@ -14,7 +14,7 @@ import (
 
 const fleetPrefix = driver.KeyPrefix + "fleet/"
 
-// The configuration classes. Each is also the ID of a worker's watch on it, minus one.
+// The configuration classes. Each is also the ID of a worker's watch on it.
 const (
 	globalClass = iota
 	poolClass
@@ -101,23 +101,23 @@ func newFleet(config Config, run *driver.Run) *fleet {
 	f.ConnectionPerWorker = f.ConnectionPerWorker || run.Options.HasHostProxies()
 	poolCount := (f.hostCount + hostsPerPool - 1) / hostsPerPool
 	f.configs = [configClassCount]*driver.KeySet{
-		globalClass: driver.NewKeySet(fleetPrefix+"global/", keysPerPrefix, getConfigSize),
-		poolClass:   driver.NewKeySet(fleetPrefix+"pool/", poolCount*keysPerPrefix, getConfigSize),
-		hostClass:   driver.NewKeySet(fleetPrefix+"host/", f.hostCount*keysPerPrefix, getConfigSize),
+		globalClass: driver.NewKeySet(config.getPrefix("global"), keysPerPrefix, getConfigSize),
+		poolClass:   driver.NewKeySet(config.getPrefix("pool"), poolCount*keysPerPrefix, getConfigSize),
+		hostClass:   driver.NewKeySet(config.getPrefix("host"), f.hostCount*keysPerPrefix, getConfigSize),
 	}
-	f.records = driver.NewKeySet(fleetPrefix+"rec/", config.getRecordCount(), getRecordSize)
-	f.lockKeys = driver.NewKeySet(fleetPrefix+"lock/", max(config.scaleCount(baseLockCount), f.hotLockCount+1), nil)
+	f.records = config.newRecordSet()
+	f.lockKeys = driver.NewKeySet(config.getPrefix("lock"), max(config.scaleCount(baseLockCount), f.hotLockCount+1), nil)
 	f.locks = newLockStates(f.lockKeys.Count, f.hotLockCount)
-	f.lockZipf = sample.NewZipf(f.lockKeys.Count)
-	f.configZipf = sample.NewZipf((1 + poolCount + f.hostCount) * keysPerPrefix)
-	f.recordZipf = sample.NewZipf(f.records.Count)
+	f.lockZipf = sample.NewZipfWithExponent(f.lockKeys.Count, config.Skew)
+	f.configZipf = sample.NewZipfWithExponent((1+poolCount+f.hostCount)*keysPerPrefix, config.Skew)
+	f.recordZipf = sample.NewZipfWithExponent(f.records.Count, config.Skew)
 
 	load := config.Scale * config.Rate
 	f.operations = []operation{
-		{baseReadRate * load, (*fleetShard).sendRead},
+		{baseReadRate * load * config.ReadFactor, (*fleetShard).sendRead},
 		{(baseColdLockRate + baseHotLockRate) * load, (*fleetShard).sendLockAttempt},
 		{baseHostPutRate * load, newConfigPutSender(f.configs[hostClass])},
-		{baseRecordPutRate * load, (*fleetShard).sendRecordPut},
+		{baseRecordPutRate * load * config.RewriteFactor, (*fleetShard).sendRecordPut},
 		{basePoolPutRate * load, newConfigPutSender(f.configs[poolClass])},
 		{baseChurnRate * config.Scale, (*fleetShard).replaceWorker},
 		// The fan-out of a global put grows with the scale, so its rate does not.

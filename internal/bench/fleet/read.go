@@ -37,6 +37,9 @@ func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
 	f, read := s.fleet, s.reads.Get()
 	read.shard, read.scheduledTime, read.count = s, scheduledTime, 1
 	switch choice := random.Float64(); {
+	case random.Float64() < f.ListFraction:
+		read.keys, read.count = f.records, f.ListKeyCount
+		read.index = min(f.recordZipf.DrawScatteredIndex(random), f.records.Count-f.ListKeyCount)
 	case choice < lockReadFraction:
 		read.keys, read.index = f.lockKeys, f.lockZipf.DrawRank(random)
 	case choice < lockReadFraction+configReadFraction:
@@ -50,9 +53,6 @@ func (s *fleetShard) sendRead(scheduledTime time.Duration, random *rand.Rand) {
 		}
 	default:
 		read.keys, read.index = f.records, f.recordZipf.DrawScatteredIndex(random)
-		if choice >= 1-listReadFraction {
-			read.index, read.count = min(read.index, f.records.Count-listKeyCount), listKeyCount
-		}
 	}
 	read.known = f.getKnowledge(read.keys, read.index)
 	read.call.Request = codec.AppendRange(read.call.Request[:0], s.GetRange(read.keys, read.index, read.count))

@@ -25,7 +25,7 @@ type registry struct {
 func newRegistry(shard *fleetShard) *registry {
 	r := &registry{
 		shard: shard, link: shard.NewLink(shard.firstHost), leases: map[int]*lease{},
-		prefix: fmt.Sprintf("%sworker/%016x/", fleetPrefix, rand.Uint64()),
+		prefix: fmt.Sprintf("%s%016x/", shard.fleet.getPrefix("worker"), rand.Uint64()),
 	}
 	r.stream = r.link.OpenStream(driver.Watch, r)
 	return r

@@ -8,7 +8,8 @@ import (
 	"quorate/internal/bench/report"
 )
 
-// A worker's watches are its configuration classes followed by its lock. A watch's ID is its index plus one.
+// A worker's watches are its configuration classes followed by its lock. A watch's ID is its index.
+// The server assigns the IDs in order, as for etcd's Go client: etcd's proxy ignores a requested ID.
 const (
 	lockWatch  = configClassCount
 	watchCount = lockWatch + 1
@@ -84,7 +85,7 @@ func (w *watcher) readState() {
 	}
 	lockIndex := w.cursors[lockWatch].firstIndex
 	startTime, known := s.Now, s.fleet.getKnowledge(s.fleet.lockKeys, lockIndex)
-	w.link.SendUntilSuccess(driver.Txn, request, func() bool { return w.isStopped }, func(message []byte, _ time.Duration) {
+	w.link.SendUntilSuccess(driver.ReadTxn, request, func() bool { return w.isStopped }, func(message []byte, _ time.Duration) {
 		if !s.CheckDecoding(s.Response.DecodeTxn(message)) {
 			return
 		}
@@ -117,7 +118,7 @@ func (w *watcher) HandleOpen(stream *driver.Stream) {
 	for watchIndex := range w.cursors {
 		cursor := &w.cursors[watchIndex]
 		w.resumeTargets[watchIndex] = w.getKnownRevision(watchIndex)
-		s.Buffer = codec.AppendWatchCreate(s.Buffer[:0], w.getRange(watchIndex), cursor.revision+1, int64(watchIndex+1))
+		s.Buffer = codec.AppendWatchCreate(s.Buffer[:0], w.getRange(watchIndex), cursor.revision+1, 0)
 		stream.Send(s.Buffer)
 	}
 }
@@ -166,11 +167,11 @@ func (w *watcher) hasResumed() bool {
 
 func (w *watcher) checkEvents(watchID int64, events []byte) {
 	s := w.shard
-	if watchID < 1 || watchID > watchCount {
+	if watchID < 0 || watchID >= watchCount {
 		s.ReportViolation(report.MalformedResponse, "events arrived for watch ID %d, which was never created", watchID)
 		return
 	}
-	watchIndex := int(watchID - 1)
+	watchIndex := int(watchID)
 	cursor := &w.cursors[watchIndex]
 	keys, count := s.fleet.getWatchedKeys(watchIndex)
 	var event codec.Event

@@ -6,34 +6,38 @@ import (
 	"math/rand/v2"
 )
 
-// ZipfExponent is the skew of every hot-key distribution.
+// ZipfExponent is the default skew.
 const ZipfExponent = 0.99
 
-// Zipf draws ranks with probability proportional to (rank+1)^-ZipfExponent, by Hörmann
+// Zipf draws ranks with probability proportional to (rank+1)^-exponent, by Hörmann
 // and Derflinger's rejection-inversion. math/rand's Zipf needs an exponent above 1.
 type Zipf struct {
 	count                  int
+	exponent               float64
 	lowerArea, upperArea   float64
 	immediateAcceptanceGap float64
 }
 
-// NewZipf returns the distribution over the ranks [0, count).
+// NewZipf returns the distribution over the ranks [0, count) with ZipfExponent.
 func NewZipf(count int) Zipf {
-	return Zipf{
-		count:                  count,
-		lowerArea:              integrateDensity(1.5) - 1,
-		upperArea:              integrateDensity(float64(count) + 0.5),
-		immediateAcceptanceGap: 2 - invertIntegral(integrateDensity(2.5)-computeDensity(2)),
-	}
+	return NewZipfWithExponent(count, ZipfExponent)
+}
+
+// NewZipfWithExponent is NewZipf with any exponent >= 0 other than 1.
+func NewZipfWithExponent(count int, exponent float64) Zipf {
+	z := Zipf{count: count, exponent: exponent}
+	z.lowerArea, z.upperArea = z.integrateDensity(1.5)-1, z.integrateDensity(float64(count)+0.5)
+	z.immediateAcceptanceGap = 2 - z.invertIntegral(z.integrateDensity(2.5)-z.computeDensity(2))
+	return z
 }
 
 // DrawRank returns a rank; 0 is the most frequent.
 func (z *Zipf) DrawRank(random *rand.Rand) int {
 	for {
 		area := z.lowerArea + random.Float64()*(z.upperArea-z.lowerArea)
-		x := invertIntegral(area)
+		x := z.invertIntegral(area)
 		nearest := float64(min(max(int(x+0.5), 1), z.count))
-		if nearest-x <= z.immediateAcceptanceGap || area >= integrateDensity(nearest+0.5)-computeDensity(nearest) {
+		if nearest-x <= z.immediateAcceptanceGap || area >= z.integrateDensity(nearest+0.5)-z.computeDensity(nearest) {
 			return int(nearest) - 1
 		}
 	}
@@ -46,14 +50,14 @@ func (z *Zipf) DrawScatteredIndex(random *rand.Rand) int {
 	return z.DrawRank(random) * multiplier % z.count
 }
 
-func computeDensity(x float64) float64 {
-	return math.Exp(-ZipfExponent * math.Log(x))
+func (z *Zipf) computeDensity(x float64) float64 {
+	return math.Exp(-z.exponent * math.Log(x))
 }
 
-func integrateDensity(x float64) float64 {
-	return math.Expm1((1-ZipfExponent)*math.Log(x)) / (1 - ZipfExponent)
+func (z *Zipf) integrateDensity(x float64) float64 {
+	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - ZipfExponent)
 }
 
-func invertIntegral(area float64) float64 {
-	return math.Exp(math.Log(1+(1-ZipfExponent)*area) / (1 - ZipfExponent))
+func (z *Zipf) invertIntegral(area float64) float64 {
+	return math.Exp(math.Log(1+(1-z.exponent)*area) / (1 - ZipfExponent))
 }

@@ -21,10 +21,13 @@ import (
 	"golang.org/x/crypto/bcrypt"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/local"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/certs"
 )
 
@@ -43,7 +46,7 @@ func (d *Deployment) formatUserName(hostOffset int) string {
 	return fmt.Sprint("bench-host-", d.options.FirstHost+hostOffset)
 }
 
-// usesPasswords is false for a direct connection, whose certificate every system accepts.
+// usesPasswords is false without a proxy, because every system accepts the certificate of a direct connection.
 func (d *Deployment) usesPasswords() bool {
 	return d.config.Login == PasswordLogin && d.config.Kind != Direct
 }
@@ -161,19 +164,26 @@ func createUser(ctx context.Context, auth pb.AuthClient, name, password string, 
 
 // fetchToken sets the token of a host whose certificate does not reach the replicas.
 func (d *Deployment) fetchToken(ctx context.Context, auth pb.AuthClient, hostOffset int, password string) error {
-	host, replicas := &d.options.Hosts[hostOffset], d.options.ControlEndpoints
-	if password == "" {
-		if d.config.Kind != Aggregated {
-			return nil
-		}
-		client, err := driver.NewStockClient([]string{replicas[hostOffset%len(replicas)]}, host.TLSConfig)
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		auth = pb.NewAuthClient(client.ActiveConnection())
+	host := &d.options.Hosts[hostOffset]
+	if password != "" {
+		response, err := callWithRetries(ctx, auth.Authenticate, &pb.AuthenticateRequest{Name: d.formatUserName(hostOffset), Password: password})
+		host.Token = response.GetToken()
+		return err
 	}
-	response, err := callWithRetries(ctx, auth.Authenticate, &pb.AuthenticateRequest{Name: d.formatUserName(hostOffset), Password: password})
-	host.Token = response.GetToken()
-	return err
+	if d.config.Kind != Aggregated && d.options.Client != driver.BatchClient {
+		return nil
+	}
+	replicas := d.options.ControlEndpoints
+	client, err := driver.NewStockClient([]string{replicas[hostOffset%len(replicas)]}, host.TLSConfig)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return driver.RetryTransientErrors(ctx, func(ctx context.Context) error {
+		// The field of a BytesValue is batchrpc.TokenField.
+		var token wrapperspb.BytesValue
+		err := client.ActiveConnection().Invoke(ctx, batchrpc.IssueTokenMethod, &emptypb.Empty{}, &token)
+		host.Token = string(token.Value)
+		return err
+	})
 }
