@@ -10,11 +10,13 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
-	"quorate/internal/storage/wal"
 )
 
 // maxUnpublishedBytes bounds the applied entries whose responses and events wait for the end of a group.
 const maxUnpublishedBytes = 128 << 10
+
+// maxHistoryExcessBytes is the excess over Config.HistoryBytes from which a compaction does not wait for the periodic task.
+const maxHistoryExcessBytes = 8 << 20
 
 // maxSpareBuffers and maxSpareEntries bound the entry buffers that are kept for reuse.
 const maxSpareBuffers, maxSpareEntries = 4, 1024
@@ -30,18 +32,18 @@ type applyTask struct {
 type applyStage struct {
 	*pipeline
 	machine *fsm.Machine
-	log     *wal.Log
 	// subscriberMutex serializes the writers of subscribers.
 	subscriberMutex sync.Mutex
 	subscribers     atomic.Pointer[[]func()]
 
-	position         raft.Position
-	unpublishedBytes int
+	position raft.Position
+	// unpublishedBytes is measured like logVolume.appliedBytes.
+	unpublishedBytes int64
 	unpublishedCount int64
 	reads            []pendingRead
 	checkpoints      []checkpoint
-	// snapshotLogBytes is the appended size of the WAL at which the next snapshot is due.
-	snapshotLogBytes int64
+	// snapshotVolume is the log's volume at the latest periodic capture.
+	snapshotVolume logVolume
 	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
 	minSnapshotIndex uint64
 	compaction       compactionWaiter
@@ -53,8 +55,8 @@ type applyStage struct {
 	prefetchedCount int
 }
 
-func newApplyStage(p *pipeline, log *wal.Log) *applyStage {
-	a := &applyStage{pipeline: p, machine: fsm.New(), log: log}
+func newApplyStage(p *pipeline) *applyStage {
+	a := &applyStage{pipeline: p, machine: fsm.New()}
 	a.machine.SetIdentity(p.config.ClusterID, uint64(p.config.MemberID))
 	a.subscribers.Store(new([]func()))
 	return a
@@ -78,12 +80,12 @@ func (a *applyStage) stepApply() error {
 		a.publishApplied()
 		a.startSnapshotIfDue()
 	}
-	maintain := a.machine.Maintain
+	reclaimMemory := a.machine.ReclaimMemory
 	if a.isPaced() {
 		// The next step follows within pacedInterval, or with the next housekeeping if the load ends.
-		maintain = a.machine.MaintainIncrementally
+		reclaimMemory = a.machine.ReclaimMemoryIncrementally
 	}
-	if maintain() {
+	if reclaimMemory() {
 		a.signalStage(StageApply)
 	}
 	return nil
@@ -106,7 +108,7 @@ func (a *applyStage) runApplyTask(task *applyTask) error {
 		if a.unpublishedBytes >= maxUnpublishedBytes {
 			a.publishApplied()
 			// Cleaning must keep pace while apply has a backlog.
-			a.machine.Maintain()
+			a.machine.ReclaimMemory()
 		}
 	}
 	if task.entries != nil && cap(task.entries) <= maxSpareEntries {
@@ -135,7 +137,6 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, previous.Index+1))
 	}
 	a.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
-	a.unpublishedBytes += len(entry.Data)
 	a.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 	if entry.LogTime/checkpointInterval != previous.LogTime/checkpointInterval {
 		a.recordCheckpoint()
@@ -174,6 +175,8 @@ func (a *applyStage) failOwnGroups() {
 
 func (a *applyStage) applyCommands(entry *raft.Entry) (err error) {
 	_, payload := raft.DecodeProposal(entry)
+	store := a.machine.GetStore()
+	payloadBytes, previousWrittenBytes := int64(len(payload)), store.GetWrittenBytes()
 	for len(payload) > 0 && err == nil {
 		if group := a.takeOwnGroup(); group != nil {
 			payload, err = a.applyGroup(payload, group)
@@ -181,6 +184,7 @@ func (a *applyStage) applyCommands(entry *raft.Entry) (err error) {
 			payload, err = a.applyFirstCommand(payload, nil)
 		}
 	}
+	a.unpublishedBytes += max(payloadBytes, store.GetWrittenBytes()-previousWrittenBytes)
 	return err
 }
 
@@ -234,10 +238,11 @@ func (a *applyStage) prefetchCommands(payload []byte) {
 
 // publishApplied makes the applied entries visible to read barriers, subscribers and the consensus stage.
 func (a *applyStage) publishApplied() {
+	a.periodicSave.appliedBytes.Add(a.unpublishedBytes)
 	a.commandCount.Add(a.unpublishedCount)
 	a.unpublishedBytes, a.unpublishedCount = 0, 0
-	deadline, hasLeases := a.machine.GetExpiryDeadline()
-	if !hasLeases {
+	deadline, needsLogTime := a.machine.GetExpiryDeadline()
+	if !needsLogTime {
 		deadline = noDeadline
 	}
 	a.expiryDeadline.Store(int64(deadline))
@@ -245,7 +250,10 @@ func (a *applyStage) publishApplied() {
 	a.appliedIndex.Store(a.position.Index)
 	a.reads = a.completeAppliedReads(a.reads)
 	a.notifySubscribers()
-	if hasLeases && deadline <= a.position.LogTime && a.isLeader() {
+	if a.machine.GetStore().GetSizes().HistoryBytes > a.config.HistoryBytes+maxHistoryExcessBytes {
+		a.proposeCompaction()
+	}
+	if needsLogTime && deadline <= a.position.LogTime && a.isLeader() {
 		a.signalStage(StageConsensus)
 	}
 }

@@ -109,6 +109,7 @@ func (c *consensusStage) handleFrame(frame *receivedFrame) {
 	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {
 		c.config.Logger.Info("installing a snapshot", "index", frame.snapshot.Position.Index)
 		c.receivedSnapshot = frame.snapshot
+		c.periodicSave.supersedeSave(frame.snapshot.Position.Index)
 		c.proposer.abandonThrough(frame.snapshot.Position.Term)
 		c.enqueueApplyTask(applyTask{snapshot: frame.snapshot})
 	}

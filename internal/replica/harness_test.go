@@ -18,10 +18,11 @@ import (
 	"quorate/internal/testutil"
 )
 
-// noPeers is the transport of a cluster of one member, which sends nothing.
+// noPeers is the transport of a cluster of one member.
 type noPeers struct{ Transport }
 
 func (noPeers) SetMembership(raft.Membership) {}
+func (noPeers) Send(raft.MemberID, []byte)    {}
 
 type manualClock struct{ now time.Duration }
 

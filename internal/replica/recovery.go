@@ -117,7 +117,6 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		}
 	}
 	r.apply.minSnapshotIndex = max(state.HardState.Commit, 1)
-	r.apply.scheduleSnapshot(0)
 	r.signalStage(StageConsensus)
 	return nil
 }

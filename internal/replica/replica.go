@@ -43,7 +43,8 @@ type Replica struct {
 // newReplica connects the stages. The caller restores their state.
 func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica {
 	p := newPipeline(config)
-	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, proposer: newProposer(&p.admission)}, apply: newApplyStage(p, log)}
+	p.periodicSave.getWALBytes = log.GetAppendedBytes
+	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
 	r.storage = &storageStage{pipeline: p, log: log, snapshots: snapshots, reportSaved: r.consensus.reportSaved}
 	r.steps = [StageCount]func() error{
 		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },

@@ -45,6 +45,9 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 			for r.Step(stage) == nil {
 				loop.RenewTurn(clock.ReadMonotonic())
 				r.signals[stage].Wait()
+				if stage == StageStorage {
+					_ = r.waitUntil(r.lifetime, r.periodicSave.mayLogGrow) // Step reports the end of the lifetime.
+				}
 			}
 		})
 	}

@@ -3,8 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
@@ -42,34 +40,20 @@ type snapshotStage struct {
 	snapshots *snapshot.Store
 	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
 	unsaved *snapshot.Draft
-}
-
-// periodicSave is the state of the periodic snapshot that other stages use.
-type periodicSave struct {
-	// isSaving is set by the apply stage and cleared once the snapshot is saved.
-	isSaving atomic.Bool
-	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
-	cancelSave atomic.Pointer[context.CancelFunc]
-	// replayTime is the apply stage's latest result of fsm.Machine.GetReplayTime.
-	replayTime atomic.Int64
-}
-
-func (s *periodicSave) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
-
-// scheduleSnapshot adds up to 25%, different for each replica, so that they do not write at the same time.
-func (a *applyStage) scheduleSnapshot(appendedBytes int64) {
-	a.snapshotLogBytes = appendedBytes + a.config.SnapshotLogBytes + a.config.SnapshotLogBytes*int64(a.incarnation[0])/1024
+	// startVolume is the log's volume at the capture of unsaved.
+	startVolume logVolume
 }
 
 func (a *applyStage) startSnapshotIfDue() {
-	appendedBytes := a.log.GetAppendedBytes()
-	dueBytes := a.snapshotLogBytes
+	// Each replica adds up to 25%, so that they do not write at the same time.
+	dueBytes := a.config.SnapshotLogBytes + a.config.SnapshotLogBytes*int64(a.incarnation[0])/1024
 	// A capture would have to wait for the rest of a large range delete.
 	if a.machine.GetStore().HasPendingDeletion() {
 		dueBytes += a.config.SnapshotLogBytes / 2
 	}
-	if appendedBytes >= dueBytes && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
-		a.scheduleSnapshot(appendedBytes)
+	volume := a.periodicSave.getLogVolume()
+	if volume.countBytesSince(a.snapshotVolume) >= dueBytes && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
+		a.snapshotVolume = volume
 		a.enqueueSnapshotTask(snapshotTask{state: a.captureState()})
 	}
 }
@@ -83,14 +67,8 @@ func (p *pipeline) enqueueSnapshotTask(task snapshotTask) {
 func (c *consensusStage) sendSnapshot(header raft.Message) {
 	c.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) {
 		c.enqueueSnapshotTask(snapshotTask{state: state, header: &header})
-		c.interruptSave()
+		c.periodicSave.interruptSave()
 	}})
-}
-
-func (p *pipeline) interruptSave() {
-	if cancel := p.periodicSave.cancelSave.Load(); cancel != nil {
-		(*cancel)()
-	}
 }
 
 func (s *snapshotStage) stepSnapshot() error {
@@ -102,14 +80,19 @@ func (s *snapshotStage) stepSnapshot() error {
 		if task.header != nil {
 			s.startSnapshotTransfer(task.header, task.state.buildSnapshot())
 		} else {
-			s.unsaved = snapshot.NewDraft(task.state.buildSnapshot())
+			s.unsaved, s.startVolume = snapshot.NewDraft(task.state.buildSnapshot()), s.periodicSave.getLogVolume()
 		}
 	}
 	clear(tasks)
+	if s.unsaved != nil && s.unsaved.GetIndex() < s.periodicSave.receivedIndex.Load() {
+		s.endSave()
+	}
 	unsaved := s.unsaved
 	if unsaved == nil || unsaved.GetIndex() > s.savedIndex.Load() {
 		return nil
 	}
+	unsaved.ExchangeProgress = s.periodicSave.limitGrowth(s.startVolume, s.config.SnapshotLogBytes)
+	defer s.periodicSave.growthLimit.Store(nil)
 	startTime := clock.ReadMonotonic()
 	if err := s.snapshots.SaveDraft(ctx, unsaved, s.periodicSave.getReplayTime); err != nil {
 		if ctx.Err() != nil {
@@ -119,9 +102,13 @@ func (s *snapshotStage) stepSnapshot() error {
 	}
 	s.log.Release(unsaved.GetIndex())
 	s.config.Logger.Info("snapshot saved", "index", unsaved.GetIndex(), "duration", clock.ReadMonotonic()-startTime)
+	s.endSave()
+	return nil
+}
+
+func (s *snapshotStage) endSave() {
 	s.unsaved = nil
 	s.periodicSave.isSaving.Store(false)
-	return nil
 }
 
 func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {

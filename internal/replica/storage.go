@@ -39,7 +39,6 @@ func (s *storageStage) stepStorage() error {
 func (s *storageStage) saveWrite(task *storageTask) error {
 	write := &task.write
 	if task.snapshot != nil {
-		s.interruptSave()
 		// Pacing would protect no WAL write, since they all wait for this one, and the quorum may be waiting too.
 		if err := s.snapshots.Save(s.lifetime, task.snapshot); err != nil {
 			return fmt.Errorf("save received snapshot: %w", err)

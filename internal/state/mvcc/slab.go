@@ -60,7 +60,11 @@ type slabSet struct {
 	open    [streamCount]*slab
 	// usedBytes and deadBytes are sums over the slabs that are not retired.
 	usedBytes, deadBytes int64
+	writtenBytes         int64
 }
+
+// GetWrittenBytes returns the total size of the records of all events since New or Restore. Only the writer may call it.
+func (s *Store) GetWrittenBytes() int64 { return s.state.Load().slabs.writtenBytes }
 
 // getRecord returns a slice that starts with the record at ref.
 func (s *state) getRecord(ref recordRef) []byte {
@@ -119,6 +123,7 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 // writeRecord stores kv, as a tombstone if its Version is 0.
 func (s *state) writeRecord(sequence uint64, kv *KeyValue) (recordRef, []byte) {
 	ref, record := s.allocateRecord(streamNew, getRecordSize(kv), sequence)
+	s.slabs.writtenBytes += int64(len(record))
 	encodeRecord(record, sequence, kv)
 	if kv.Version == 0 {
 		ref |= tombstoneFlag

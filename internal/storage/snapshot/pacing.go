@@ -40,7 +40,8 @@ type saveSchedule struct {
 	// background is nil if the save is not paced, and while runFileTasks runs several tasks at once.
 	background *vfs.Pacer
 	// getReplayTime is nil if the save is not paced.
-	getReplayTime func() time.Duration
+	getReplayTime    func() time.Duration
+	exchangeProgress func(completedShare float64) (dueShare float64)
 	// totalBytes and completedBytes include the cost of removals.
 	totalBytes     int64
 	completedBytes atomic.Int64
@@ -75,7 +76,12 @@ func (s *saveSchedule) getLagBytes() int64 {
 		}
 		s.sampleTime, s.sampledReplayTime = now, replayTime
 	}
-	return s.dueBytes - s.completedBytes.Load()
+	dueBytes, completedBytes := s.dueBytes, s.completedBytes.Load()
+	if s.exchangeProgress != nil {
+		totalBytes := float64(max(s.totalBytes, completedBytes, 1))
+		dueBytes = max(dueBytes, int64(s.exchangeProgress(float64(completedBytes)/totalBytes)*totalBytes))
+	}
+	return dueBytes - completedBytes
 }
 
 // selectWriteBytes returns the size limit of the next write.

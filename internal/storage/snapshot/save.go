@@ -16,6 +16,10 @@ import (
 // Draft is a snapshot that is being saved. It drops each chunk once that is on disk, because
 // a save takes seconds and would otherwise keep alive all that the store frees meanwhile.
 type Draft struct {
+	// ExchangeProgress, if set, receives the completed share of a paced call of SaveDraft, and
+	// returns the share that is due. A save that is behind is not paced.
+	ExchangeProgress func(completedShare float64) (dueShare float64)
+
 	manifest *description
 	keys     []chunkKey
 	// blobs has nil in place of those that are saved.
@@ -69,6 +73,7 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 
 	obsoleteCount := max(len(s.savedChunks)+len(newIndexes)-len(blobs), 0)
 	schedule := s.newSchedule(int64(newBytes+obsoleteCount*removalCostBytes), getReplayTime)
+	schedule.exchangeProgress = draft.ExchangeProgress
 	var buffers [parallelFileCount][]byte
 	err := schedule.runFileTasks(len(newIndexes), func(worker, task int) error {
 		if buffers[worker] == nil {

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minSaveUnitBytes replaces a smaller Config.SnapshotLogBytes in the limits below,
+	// because the fixed cost of a save would otherwise limit the write rate.
+	minSaveUnitBytes = 32 << 20
+	// A save is scheduled to end before the log has grown by saveGrowthPercent of Config.SnapshotLogBytes. Once it is
+	// maxSaveLagPercent behind that schedule, WAL writes wait for it. So the log grows by at most twice the setting during
+	// a save, and the WAL, which holds the log since the start of the previous save, stays within four times the setting.
+	saveGrowthPercent = 150
+	maxSaveLagPercent = 50
+)
+
+// logVolume holds running totals of two measures of the log. Either can be far above the other.
+type logVolume struct {
+	// walBytes is disk space. appliedBytes sums, over the entries, the larger of their commands and what those wrote to the store.
+	walBytes, appliedBytes int64
+}
+
+func (v logVolume) countBytesSince(start logVolume) int64 {
+	return max(v.walBytes-start.walBytes, v.appliedBytes-start.appliedBytes)
+}
+
+// periodicSave is the state of the periodic snapshot that several stages use.
+type periodicSave struct {
+	getWALBytes  func() int64
+	appliedBytes atomic.Int64
+	// replayTime is the apply stage's latest result of fsm.Machine.GetReplayTime.
+	replayTime atomic.Int64
+
+	// isSaving is set by the apply stage and cleared once the snapshot is saved or superseded.
+	isSaving atomic.Bool
+	// cancelSave ends a periodic save, which is slow, in favor of a transfer or a received snapshot.
+	cancelSave atomic.Pointer[context.CancelFunc]
+	// receivedIndex is that of the latest received snapshot. A save below it never starts or resumes.
+	receivedIndex atomic.Uint64
+	// growthLimit is nil unless a save is writing.
+	growthLimit atomic.Pointer[growthLimit]
+}
+
+// growthLimit is the growth of the WAL that the progress of a save permits.
+type growthLimit struct {
+	startWALBytes int64
+	maxBytes      atomic.Int64
+}
+
+func (s *periodicSave) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
+
+func (s *periodicSave) getLogVolume() logVolume {
+	return logVolume{s.getWALBytes(), s.appliedBytes.Load()}
+}
+
+func (s *periodicSave) interruptSave() {
+	if cancel := s.cancelSave.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// supersedeSave frees the snapshot store for the received snapshot at index. The snapshot stage stores
+// cancelSave before it loads receivedIndex, so it either sees the index or is interrupted.
+func (s *periodicSave) supersedeSave(index uint64) {
+	s.receivedIndex.Store(index)
+	s.interruptSave()
+}
+
+// limitGrowth couples the log to one attempt at the save that began at start, until growthLimit is cleared.
+// It returns the attempt's snapshot.Draft.ExchangeProgress.
+func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) func(completedShare float64) (dueShare float64) {
+	unitBytes := max(snapshotLogBytes, minSaveUnitBytes)
+	endBytes := unitBytes * saveGrowthPercent / 100
+	firstBytes := min(s.getLogVolume().countBytesSince(start), endBytes-1)
+	limit := &growthLimit{startWALBytes: start.walBytes}
+	exchangeProgress := func(completedShare float64) float64 {
+		limit.maxBytes.Store(firstBytes + int64(completedShare*float64(endBytes-firstBytes)) + unitBytes*maxSaveLagPercent/100)
+		return min(float64(s.getLogVolume().countBytesSince(start)-firstBytes)/float64(endBytes-firstBytes), 1)
+	}
+	exchangeProgress(0)
+	s.growthLimit.Store(limit)
+	return exchangeProgress
+}
+
+// mayLogGrow is false while the storage stage's driver must wait for a save. It ignores
+// appliedBytes, which a leader goes on increasing while its own WAL waits.
+func (s *periodicSave) mayLogGrow() bool {
+	limit := s.growthLimit.Load()
+	return limit == nil || s.getWALBytes()-limit.startWALBytes <= limit.maxBytes.Load()
+}

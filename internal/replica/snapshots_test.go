@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/raft"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/testutil"
+)
+
+// A save that resumed would keep the snapshot store, and so all WAL writes, for its whole paced duration.
+func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
+	config := newTestConfig()
+	config.SnapshotLogBytes = 4 << 20
+	r := startReplica(t, config)
+	var received *capturedState
+	laterFileCount := 0
+	config.FS.(*vfs.Memory).SetFaultHook(func(operation vfs.Operation, path string) error {
+		switch {
+		case operation != vfs.OperationCreate || !strings.Contains(path, SnapshotDirectoryName):
+		case received != nil:
+			laterFileCount++
+		default:
+			received = r.apply.captureState()
+			received.position = raft.Position{Index: 1000, Term: 9}
+			r.ReceiveSnapshot(2, (&raft.Message{Type: raft.MessageSnapshot, Term: 9}).AppendEncoded(nil), received.buildSnapshot())
+			return r.Step(StageConsensus)
+		}
+		return nil
+	})
+	for received == nil {
+		r.proposePuts(1, PriorityNormal, 1, 1<<20)
+		for stage := range StageCount {
+			testutil.RequireNoError(t, r.Step(stage))
+		}
+	}
+	testutil.RequireNoError(t, r.Step(StageSnapshot))
+	if laterFileCount != 0 || r.periodicSave.isSaving.Load() {
+		t.Fatalf("the periodic save created %d files after a snapshot was received, expected it to end", laterFileCount)
+	}
+}
+
+func TestWALGrowthFollowsSaveProgress(t *testing.T) {
+	const snapshotLogBytes = 100 << 20
+	var walBytes int64
+	save := periodicSave{getWALBytes: func() int64 { return walBytes }}
+	exchangeProgress := save.limitGrowth(logVolume{}, snapshotLogBytes)
+	for _, step := range []struct {
+		walBytes                 int64
+		completedShare, dueShare float64
+		mayGrow                  bool
+	}{{0, 0, 0, true}, {75 << 20, 0, 0.5, false}, {75 << 20, 0.25, 0.5, true}, {200 << 20, 1, 1, true}, {201 << 20, 1, 1, false}} {
+		walBytes = step.walBytes
+		if dueShare := exchangeProgress(step.completedShare); dueShare != step.dueShare || save.mayLogGrow() != step.mayGrow {
+			t.Errorf("dueShare is %v and mayLogGrow is %v, expected %+v", dueShare, save.mayLogGrow(), step)
+		}
+	}
+	if save.limitGrowth(logVolume{}, snapshotLogBytes); save.mayLogGrow() {
+		t.Error("a resumed save permits more growth than the first attempt")
+	}
+}
+
+// copyLargeValue applies copyCount small commands that each write 1 MiB.
+func (r steppedReplica) copyLargeValue(copyCount int) {
+	r.proposePuts(1, PriorityNormal, 1, 1<<20)
+	for range copyCount {
+		g := r.proposeGroup(newTestGroup().addCommands(1, PriorityNormal, 1, encodePut(r.t, &pb.PutRequest{Key: []byte("key"), IgnoreValue: true})))
+		r.advanceClock(r.config.ElectionTimeout / 50)
+		r.stepUntilIdle()
+		testutil.RequireNoError(r.t, g.GetResult(0).Err)
+	}
+}
+
+func TestReplayNeedsNoMoreMemoryThanServing(t *testing.T) {
+	config := newTestConfig()
+	config.HistoryBytes, config.SnapshotLogBytes = 8<<20, 1<<30
+	var peakBytes [2]int64
+	for run := range peakBytes {
+		r := steppedReplica{testutil.RequireResult(Open(config))(t), t}
+		r.SubscribeApplied(func() { peakBytes[run] = max(peakBytes[run], r.GetMachine().GetStore().GetSizes().AllocatedBytes) })
+		if r.stepUntilAvailable(); run == 0 {
+			r.copyLargeValue(200)
+		}
+		testutil.RequireNoError(t, r.Close())
+	}
+	if servingBytes, replayBytes := peakBytes[0], peakBytes[1]; servingBytes > 32<<20 || replayBytes > servingBytes+2<<20 {
+		t.Fatalf("the store's peak is %d bytes in serving and %d in replay, with HistoryBytes %d", servingBytes, replayBytes, config.HistoryBytes)
+	}
+}
+
+func TestWrittenBytesTriggerSnapshot(t *testing.T) {
+	config := newTestConfig()
+	config.SnapshotLogBytes = 16 << 20
+	r := startReplica(t, config)
+	r.copyLargeValue(30)
+	if testutil.RequireResult(r.storage.snapshots.Load())(t) == nil {
+		t.Fatalf("no snapshot exists after 30 MiB of writes with SnapshotLogBytes %d", config.SnapshotLogBytes)
+	}
+}
