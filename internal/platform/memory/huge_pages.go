@@ -29,12 +29,14 @@ func RequestHugePages(heapBytes int64) Reservation {
 		return nil
 	}
 	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil {
+	var addressLimit unix.Rlimit
+	// Under an address space limit, the reservation would take the space that thread stacks and other mappings need.
+	if unix.Sysinfo(&system) != nil || unix.Getrlimit(unix.RLIMIT_AS, &addressLimit) != nil || addressLimit.Cur != unix.RLIM_INFINITY {
 		return nil
 	}
 	length := int(min(heapBytes, int64(system.Totalram)*int64(system.Unit)/2))
-	// The runtime treats a refused mapping as fatal, so an address space limit is probed first.
-	probe, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	// The runtime treats a refused mapping as fatal, so the data and commit limits are probed first, with room for other mappings.
+	probe, err := unix.Mmap(-1, 0, length+length/2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil || unix.Munmap(probe) != nil {
 		return nil
 	}

@@ -29,11 +29,12 @@ func (o osFileSystem) MakeDirectory(path string) error {
 		return err
 	}
 	// The parent is synced even if path existed: its creator may have died before the sync.
-	// An unreadable parent cannot be synced, and belongs to an operator who created path.
-	if err := o.SyncDirectory(parent); !errors.Is(err, fs.ErrPermission) {
-		return err
+	// A parent that is unreadable or on a read-only file system cannot be synced, and an operator created path in it.
+	err := o.SyncDirectory(parent)
+	if errors.Is(err, fs.ErrPermission) || (err != nil && errors.Is(unix.Access(parent, unix.W_OK), unix.EROFS)) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func (osFileSystem) ListDirectory(path string) ([]string, error) {
@@ -86,19 +87,25 @@ func (osFileSystem) GenerateID() (id [16]byte) {
 
 func (osFileSystem) IsSimulated() bool { return false }
 
-// openUncached uses O_DIRECT where the file system has it. Otherwise it drops the file's clean
-// pages, because after a failed fsync they can hold data that the disk does not.
+// openUncached uses O_DIRECT where the file system has it for blocks of BlockBytes. Otherwise it drops
+// the file's clean pages, because after a failed fsync they can hold data that the disk does not.
 func openUncached(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, flags|os.O_RDWR|unix.O_DIRECT, 0o600)
-	if errors.Is(err, unix.EINVAL) {
-		if file, err = os.OpenFile(path, flags|os.O_RDWR, 0o600); err == nil {
-			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Advice may be unsupported too.
-		}
-	}
+	file, err := os.OpenFile(path, flags|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file, descriptor: int(file.Fd())}, nil
+	descriptor := int(file.Fd())
+	var status unix.Statx_t
+	// The alignments stay 0 if the kernel does not report them.
+	_ = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	isAligned := max(status.Dio_offset_align, status.Dio_mem_align) <= BlockBytes
+	if isAligned {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
+	if !isAligned || err != nil {
+		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // Advice may be unsupported too.
+	}
+	return &osFile{File: file, descriptor: descriptor}, nil
 }
 
 type osFile struct {
