@@ -5,7 +5,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The tests of internal/bench offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)|/internal/bench$$')
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-race lint vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race lint vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -48,6 +48,12 @@ test-fault:
 # Checks that the suites catch deliberate bugs.
 test-mutation:
 	go run ./test/mutation
+
+# Every fuzz target, with one worker each. For a long run: make test-fuzz FUZZ_TIME=10m
+FUZZ_TIME ?= 2s
+test-fuzz:
+	grep -r -o --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | sed -E 's|/[^/]*:func | |' | \
+		xargs -n 2 -P "$$(nproc)" sh -c 'go test "$$0" -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZ_TIME) -parallel 1'
 
 # The race detector cannot serve the request rates of the skipped tests. `make test` runs them.
 test-race: bin/etcd bin/etcdctl

@@ -1,0 +1,47 @@
+package peer
+
+import (
+	"bytes"
+	"testing"
+	"testing/iotest"
+
+	"quorate/internal/raft"
+)
+
+// FuzzReadFrame requires that the accepted frames encode to the bytes that were consumed.
+func FuzzReadFrame(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, kindPing), kindData, []byte("payload")))
+	f.Add(appendFrame(nil, kindData, make([]byte, raft.MinSharedDataBytes)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := frameReader{source: iotest.HalfReader(bytes.NewReader(input))}
+		for encoded := []byte{}; ; {
+			kind, payload, err := reader.readFrame(maxHelloBytes)
+			if err != nil {
+				return
+			}
+			if encoded = appendFrame(encoded, kind, payload); !bytes.HasPrefix(input, encoded) {
+				t.Fatalf("accepted frames encode to %x, expected a prefix of %x", encoded, input)
+			}
+		}
+	})
+}
+
+// FuzzHello requires that, whatever a peer answers, discovery chooses only the member at the replica's own address.
+func FuzzHello(f *testing.F) {
+	f.Add([]byte(`{"clusterID":1,"memberID":2,"isConfirmed":true,"membership":[{"id":1,"peerAddress":"a:1"},{"id":2,"peerAddress":"b:1"}]}`))
+	f.Add([]byte(`{"name":"n2","seeds":[{"name":"n1","peerAddress":"a:1"},{"name":"n2","peerAddress":"b:1"}]}`))
+	seeds := raft.Membership{{Name: "n1", PeerAddress: "a:1"}, {Name: "n2", PeerAddress: "b:1"}}
+	transport := &Transport{options: Options{Name: "n1", PeerAddress: "a:1", Seeds: seeds}}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		remote, err := readHello(bytes.NewReader(appendFrame([]byte(preamble), kindHello, payload)))
+		if err != nil {
+			return
+		}
+		identity, err := transport.chooseIdentity(&observations{responses: map[string]hello{"b:1": remote}}, true)
+		committed, _ := findMemberAt(identity.Membership, "a:1")
+		latest, _ := findMemberAt(remote.Log.Membership, "a:1")
+		if err == nil && identity.MemberID != committed.ID && identity.MemberID != latest.ID {
+			t.Fatalf("member ID is %x, expected %x or %x", identity.MemberID, committed.ID, latest.ID)
+		}
+	})
+}
