@@ -42,7 +42,7 @@ func newServeCommand() *cobra.Command {
 			case errors.Is(err, replica.ErrDiverged):
 				return reportFailure(command, exitNoRestart, "%v", err)
 			case errors.Is(err, replica.ErrRemoved):
-				return reportFailure(command, exitNoRestart, "%v; to rejoin, delete %s and run `quorate member add`", err, config.DataDirectory)
+				return reportFailure(command, exitNoRestart, "%v; to rejoin a healthy cluster, rename %s and run `quorate member add`", err, config.DataDirectory)
 			}
 			return err
 		},

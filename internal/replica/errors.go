@@ -16,5 +16,6 @@ var (
 	// ErrRemoved is returned by Run when the cluster has removed this member.
 	ErrRemoved = errors.New("this member was removed from the cluster")
 	// ErrDiverged is returned by Run when the state differs from that of a majority.
-	ErrDiverged = errors.New("state differs from the other replicas; delete the data directory and restart to rebuild it")
+	ErrDiverged = errors.New("state differs from the hashes that a majority logged; keep the data directory. If `quorate status` shows a healthy " +
+		"majority, rename it and restart to copy their state; otherwise run the release that wrote it")
 )

@@ -57,7 +57,7 @@ func Open(path string) (*Directory, error) {
 	}
 	if _, err := os.Stat(filepath.Join(path, restoreMarkerName)); err == nil {
 		lock.Close()
-		return nil, fmt.Errorf("data directory %s holds an interrupted restore: delete its content and restore again", path)
+		return nil, fmt.Errorf("data directory %s holds an interrupted restore: restore again into an empty directory", path)
 	}
 	return &Directory{Closer: lock, Path: path}, nil
 }

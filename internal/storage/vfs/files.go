@@ -3,8 +3,10 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -84,23 +86,20 @@ func ReplaceFile(fileSystem FS, path string, content []byte) error {
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// QuarantineFiles durably renames the named files of directory to NAME.damaged, for inspection.
-// It first removes the files of the previous quarantine, which bounds the disk use.
+// QuarantineFiles durably renames the named files of directory to NAME.N.damaged, where N counts the
+// quarantines. Nothing removes them, because they may hold the last copy of a write.
 func QuarantineFiles(fileSystem FS, directory string, names []string) error {
 	existingNames, err := fileSystem.ListDirectory(directory)
 	if err != nil {
 		return err
 	}
-	for _, name := range existingNames {
-		if strings.HasSuffix(name, damagedSuffix) {
-			if err := fileSystem.Remove(filepath.Join(directory, name)); err != nil {
-				return err
-			}
-		}
+	suffix := ".1" + damagedSuffix
+	for number := 2; slices.ContainsFunc(existingNames, func(name string) bool { return strings.HasSuffix(name, suffix) }); number++ {
+		suffix = fmt.Sprintf(".%d%s", number, damagedSuffix)
 	}
 	for _, name := range names {
 		path := filepath.Join(directory, name)
-		if err := fileSystem.Rename(path, path+damagedSuffix); err != nil {
+		if err := fileSystem.Rename(path, path+suffix); err != nil {
 			return err
 		}
 	}

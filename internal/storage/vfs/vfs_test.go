@@ -49,10 +49,10 @@ func TestImplementationsFollowContract(t *testing.T) {
 				}
 			}
 			testutil.RequireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file"}))
-			testutil.RequireNoError(t, vfs.ReplaceFile(fileSystem, path+"2", nil))
-			testutil.RequireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file2"}))
-			if names, _ := fileSystem.ListDirectory(directory); !slices.Equal(names, []string{"file2.damaged"}) {
-				t.Fatalf("names are %v, expected only the last quarantine", names)
+			testutil.RequireNoError(t, vfs.ReplaceFile(fileSystem, path, nil))
+			testutil.RequireNoError(t, vfs.QuarantineFiles(fileSystem, directory, []string{"file"}))
+			if names, _ := fileSystem.ListDirectory(directory); !slices.Equal(names, []string{"file.1.damaged", "file.2.damaged"}) {
+				t.Fatalf("names are %v, expected both quarantines", names)
 			}
 			if _, err := fileSystem.OpenFile(path); !errors.Is(err, fs.ErrNotExist) {
 				t.Fatalf("OpenFile of a missing file returned %v", err)

@@ -140,7 +140,7 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 		}
 		if remote.HasData {
 			return Identity{}, fmt.Errorf("%s has data but has lost its identity, and no peer knows it: "+
-				"run `quorate snapshot restore` on its data directory, or delete that directory", seed.Name)
+				"run `quorate snapshot restore` on its data directory", seed.Name)
 		}
 		seeds[index].ClientAddress = remote.ClientAddress
 		version = min(version, remote.SupportedVersion)
