@@ -51,6 +51,11 @@ func (r *Replica) SummarizeLog() raft.LogSummary {
 // GetTerm returns the current Raft term.
 func (r *Replica) GetTerm() uint64 { return r.term.Load() }
 
+// GetMembersAndLeader returns the applied membership, and the leader's ID or 0. It takes no lock.
+func (r *Replica) GetMembersAndLeader() (raft.Membership, raft.MemberID) {
+	return *r.appliedMembership.Load(), raft.MemberID(r.leaderID.Load())
+}
+
 // HasLeader reports whether the replica knows a leader.
 func (r *Replica) HasLeader() bool { return r.leaderID.Load() != 0 }
 

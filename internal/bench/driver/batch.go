@@ -156,7 +156,7 @@ func (t *batchTransport) sendCall(batch *rpc.Batch, method Method, request []byt
 	call.request = batchrpc.Request{Kind: kind, Caller: &t.dialer.credentials.Load().caller, Body: request}
 	if kind.IsWrite() {
 		call.request.Body = bytes.Clone(request)
-		t.shared.session.StartWrite(batch, call.request, call)
+		t.shared.session.StartWrite(batch, call.request, call, func(*batchrpc.Write) {})
 	} else {
 		t.shared.channel.Send(batch, call)
 	}

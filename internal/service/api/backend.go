@@ -30,7 +30,7 @@ const (
 )
 
 // MaxRequestBytes is etcd's limit on a request that goes through the log.
-const MaxRequestBytes = 3 << 19
+const MaxRequestBytes = wire.MaxRequestBytes
 
 // Options configures a Backend. A zero field selects its default.
 type Options struct {
@@ -56,6 +56,8 @@ type Backend struct {
 
 	queries    sync.Pool
 	largeReads []*readTier
+	// observeBatched is the argument of ObserveBatchedRequests.
+	observeBatched BatchObserver
 
 	_ cacheline.Padding
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.

@@ -11,14 +11,15 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// RegisterKV adds etcd's KV service to router.
+// RegisterKV adds etcd's KV service, and the methods that proxies call, to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.KV_Range_FullMethodName, refuseUnderOverload(backend.handleRange))
-	router.HandleUnary(pb.KV_Put_FullMethodName, refuseUnderOverload(backend.handlePut))
-	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, refuseUnderOverload(backend.handleDeleteRange))
+	router.HandleUnary(pb.KV_Put_FullMethodName, refuseUnderOverload(backend.buildWriteHandler(fsm.KindPut)))
+	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, refuseUnderOverload(backend.buildWriteHandler(fsm.KindDelete)))
 	router.HandleUnary(pb.KV_Txn_FullMethodName, refuseUnderOverload(backend.handleTxn))
-	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildIntegerWriteHandler(fsm.KindCompact, wire.CompactRevisionField))
+	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildWriteHandler(fsm.KindCompact))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
+	registerProxyService(router, backend)
 }
 
 // refuseUnderOverload marks the calls that make room for lease renewals, watches and administration.
@@ -43,28 +44,6 @@ func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {
 		keyHash = mvcc.HashKey(request.Key)
 	}
 	b.startRead(batch, call, message, keyHash, false, request.IsSerializable)
-}
-
-func (b *Backend) handlePut(batch *rpc.Batch, call rpc.Call, message []byte) {
-	var request wire.PutRequest
-	err := request.Decode(message)
-	if err == nil {
-		err = b.checkQuota(message)
-	}
-	if err != nil {
-		call.Fail(batch, err)
-		return
-	}
-	b.startWrite(batch, call, fsm.KindPut, message)
-}
-
-func (b *Backend) handleDeleteRange(batch *rpc.Batch, call rpc.Call, message []byte) {
-	var request wire.DeleteRequest
-	if err := request.Decode(message); err != nil {
-		call.Fail(batch, err)
-		return
-	}
-	b.startWrite(batch, call, fsm.KindDelete, message)
 }
 
 func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
@@ -112,13 +91,32 @@ func (b *Backend) checkQuota(message []byte) error {
 	return nil
 }
 
-// buildIntegerWriteHandler returns the handler of a write whose request matters only in one integer field.
-func (b *Backend) buildIntegerWriteHandler(kind fsm.Kind, number byte) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
-		if _, err := wire.DecodeInt(message, number); err != nil {
-			call.Fail(batch, err)
-			return
+// checkWrite validates the request of a command of the given kind, and returns the encoding to propose.
+func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (request []byte, err error) {
+	switch kind {
+	case fsm.KindPut:
+		if err = new(wire.PutRequest).Decode(message); err == nil {
+			err = b.checkQuota(message)
 		}
-		b.startWrite(batch, call, kind, message)
+	case fsm.KindDelete:
+		err = new(wire.DeleteRequest).Decode(message)
+	case fsm.KindTxn:
+		message, _, err = b.checkTxn(message)
+	case fsm.KindLeaseGrant:
+		return b.checkGrant(message)
+	default:
+		// The other requests consist of one integer.
+		_, err = wire.DecodeInt(message, 1)
+	}
+	return message, err
+}
+
+func (b *Backend) buildWriteHandler(kind fsm.Kind) rpc.UnaryHandler {
+	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
+		if request, err := b.checkWrite(kind, message); err != nil {
+			call.Fail(batch, err)
+		} else {
+			b.startWrite(batch, call, kind, request)
+		}
 	}
 }

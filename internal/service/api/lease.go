@@ -20,28 +20,27 @@ import (
 // RegisterLease adds etcd's Lease service to router.
 func RegisterLease(router *rpc.Router, backend *Backend) {
 	pb.RegisterLeaseServer(router, &leaseService{backend: backend})
-	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.handleLeaseGrant)
-	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildIntegerWriteHandler(fsm.KindLeaseRevoke, wire.LeaseIDField))
+	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseGrant))
+	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseRevoke))
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, backend.handleKeepAlive)
 }
 
-// handleLeaseGrant decides the ID and the minimum TTL before proposing, because
+// checkGrant decides the ID and the minimum TTL before proposing, because
 // neither randomness nor a replica's own configuration may influence apply.
-func (b *Backend) handleLeaseGrant(batch *rpc.Batch, call rpc.Call, message []byte) {
+func (b *Backend) checkGrant(message []byte) ([]byte, error) {
 	id, ttlSeconds, err := wire.DecodeGrant(message)
 	if err == nil {
 		err = b.checkQuota(message)
 	}
 	if err != nil {
-		call.Fail(batch, err)
-		return
+		return nil, err
 	}
 	if id == 0 {
 		id = 1 + rand.Int64N(math.MaxInt64)
 	}
 	minTTLSeconds := int64(math.Ceil(1.5 * b.options.ElectionTimeout.Seconds()))
 	request := wire.AppendInt(make([]byte, 0, 32), wire.GrantTTLField, max(ttlSeconds, minTTLSeconds))
-	b.startWrite(batch, call, fsm.KindLeaseGrant, wire.AppendInt(request, wire.GrantIDField, id))
+	return wire.AppendInt(request, wire.GrantIDField, id), nil
 }
 
 // leaseService holds the methods that have no raw handler.

@@ -23,7 +23,7 @@ const (
 	watchFlushDelay          = 18 * time.Millisecond
 )
 
-// RegisterWatch serves the Watch service and the proxies' probe. It sets the pacing
+// RegisterWatch serves the Watch service. It sets the pacing
 // fields of options. The caller runs the returned Hub.
 func RegisterWatch(router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
 	options.IntervalPerWatcher, options.MaxInterval, options.FlushDelay = watchIntervalPerWatcher, watchMaxInterval, watchFlushDelay
@@ -33,7 +33,6 @@ func RegisterWatch(router *rpc.Router, b *Backend, options watch.Options) *watch
 	service.source = watch.NewStoreSource(hub, b.store)
 	b.replica.SubscribeApplied(service.source.NotifyApplied)
 	router.HandleStream(pb.Watch_Watch_FullMethodName, hub.AcceptStream)
-	router.HandleUnary(wire.ProbeMethod, b.handleProbe)
 	return hub
 }
 
@@ -106,28 +105,5 @@ func (s *watchSession) CheckAvailability() error {
 		return rpctypes.ErrGRPCNoLeader
 	default:
 		return rpctypes.ErrGRPCUnhealthy
-	}
-}
-
-// probeCall is a call of wire.ProbeMethod.
-type probeCall struct {
-	backend *Backend
-	call    rpc.Call
-}
-
-func (b *Backend) handleProbe(batch *rpc.Batch, call rpc.Call, _ []byte) {
-	if err := b.admitCall(call); err != nil {
-		call.Fail(batch, err)
-	} else {
-		b.deferRead(batch, probeCall{backend: b, call: call})
-	}
-}
-
-func (p probeCall) runAfterBarrier(batch *rpc.Batch, err error) {
-	if err != nil {
-		p.call.Fail(batch, err)
-	} else {
-		response := wire.AppendHeader(nil, p.backend.getHeader(0))
-		p.call.Reply(batch, wire.AppendInt(response, wire.ProbeLogTimeField, int64(p.backend.machine.GetLogTime())))
 	}
 }

@@ -38,6 +38,7 @@ type monitor struct {
 // Register starts to measure the methods that router already has, and adds /metrics and /ui to mux.
 func Register(router *rpc.Router, mux *http.ServeMux, sources Sources) {
 	m := &monitor{Sources: sources, methods: measureMethods(router)}
+	sources.Backend.ObserveBatchedRequests(buildBatchObserver(m.methods))
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(sources.WatchHub.BuildCollectors()...)

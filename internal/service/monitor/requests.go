@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/api"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
 
@@ -45,6 +48,34 @@ func measureMethods(router *rpc.Router) []*methodStatistics {
 	return methods
 }
 
+// buildBatchObserver counts the requests of proxies' batches as calls of their methods.
+func buildBatchObserver(methods []*methodStatistics) api.BatchObserver {
+	var methodsByKind [batchrpc.KindNoOp + 1]*methodStatistics
+	for kind := range methodsByKind {
+		name := path.Base(batchrpc.Kind(kind).GetMethod())
+		if index := slices.IndexFunc(methods, func(m *methodStatistics) bool { return m.name == name }); index >= 0 {
+			methodsByKind[kind] = methods[index]
+		}
+	}
+	return func(batch *rpc.Batch, kind batchrpc.Kind, latency time.Duration, err error) {
+		switch m := methodsByKind[kind]; {
+		case m == nil:
+		case err == nil:
+			m.recordSuccess(batch, latency)
+		default:
+			m.recordFailure(err)
+		}
+	}
+}
+
+func (m *methodStatistics) recordSuccess(batch *rpc.Batch, latency time.Duration) {
+	m.latencyShards[batch.GetShardIndex()%shardCount].Observe(latency)
+}
+
+func (m *methodStatistics) recordFailure(err error) {
+	m.failureCounts[min(status.Code(err), codeCount-1)].Add(1)
+}
+
 func (m *methodStatistics) wrapHandler(handler rpc.UnaryHandler) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
 		measured := measuredCallPool.Get().(*measuredCall)
@@ -71,7 +102,7 @@ func (c *measuredCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
 }
 
 func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
-	c.statistics.latencyShards[batch.GetShardIndex()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
+	c.statistics.recordSuccess(batch, clock.ReadMonotonic()-c.startTime)
 	return c.releaseCall()
 }
 
@@ -81,7 +112,7 @@ func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
 }
 
 func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
-	c.statistics.failureCounts[min(status.Code(err), codeCount-1)].Add(1)
+	c.statistics.recordFailure(err)
 	c.releaseCall().Fail(batch, err)
 }
 

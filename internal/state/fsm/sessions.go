@@ -65,6 +65,11 @@ func (m *Machine) applyNumberedWrite(number wire.WriteNumber, command []byte, re
 	}
 }
 
+// AppendHeader adds the header that the response of a numbered write lacks.
+func (d *DeferredResponse) AppendHeader(header wire.Header) {
+	d.partialResponse = wire.AppendHeader(d.partialResponse, header)
+}
+
 // appendOutcome appends the encoding of wire.AppendStatus, or: 0 | revision (varint) | response.
 func appendOutcome(buffer []byte, result *Result) []byte {
 	switch {

@@ -6,7 +6,9 @@ package batchrpc
 
 import (
 	"encoding/binary"
+	"math"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -53,25 +55,27 @@ const (
 	KindNoOp          // empty; it uses up the number of a canceled or refused write, with the outcome "too many requests"
 )
 
-// IsWrite reports whether executing a request twice differs from executing it once.
-func (k Kind) IsWrite() bool { return k >= KindPut }
-
-// Caller is the origin of a request. A stream carries it once, and then names it by a handle.
-type Caller struct {
-	Token string
-	// Host names the machine of the client, as the first proxy reports it.
-	Host string
-	// ClientID distinguishes the clients of the sender, so that overload refuses the heaviest one first.
-	ClientID       uint64
-	RequiresLeader bool
+var methodsByKind = map[Kind]string{
+	KindRange:   pb.KV_Range_FullMethodName,
+	KindReadTxn: pb.KV_Txn_FullMethodName,
+	KindPut:     pb.KV_Put_FullMethodName,
+	KindDelete:  pb.KV_DeleteRange_FullMethodName,
+	KindTxn:     pb.KV_Txn_FullMethodName,
+	KindCompact: pb.KV_Compact_FullMethodName,
+	KindGrant:   pb.Lease_LeaseGrant_FullMethodName,
+	KindRevoke:  pb.Lease_LeaseRevoke_FullMethodName,
 }
 
-func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }
+// GetMethod returns the path of etcd's unary method that k stands for, or "".
+func (k Kind) GetMethod() string { return methodsByKind[k] }
+
+// IsWrite reports whether executing a request twice differs from executing it once.
+func (k Kind) IsWrite() bool { return k >= KindPut }
 
 // Request is one call. A message is a sequence of
 //
 //	Kind (varint) | handle (varint) | Number, only for a write | length (varint) | Body
-//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | RequiresLeader (varint)
+//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | Flags (varint)
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
 type Request struct {
@@ -115,13 +119,14 @@ func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 	e.handles[*caller] = handle
 	e.message = binary.AppendUvarint(append(e.message, byte(kindCaller)), handle)
 	e.message = protowire.AppendString(protowire.AppendString(e.message, caller.Token), caller.Host)
-	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), protowire.EncodeBool(caller.RequiresLeader))
+	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), uint64(caller.Flags))
 	return handle
 }
 
 type requestDecoder struct {
-	callers    []*Caller
-	tableBytes int
+	connectionID uint64
+	callers      []*Caller
+	tableBytes   int
 }
 
 // decodeMessage appends the requests of message. Their bodies alias message; their callers are immutable.
@@ -158,7 +163,8 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 	if handle == 0 {
 		d.callers, d.tableBytes = nil, 0
 	}
-	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes()), ClientID: scanner.ReadVarint(), RequiresLeader: scanner.ReadVarint() != 0}
+	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes())}
+	caller.ClientID, caller.Flags = d.connectionID<<32|scanner.ReadVarint()&math.MaxUint32, CallerFlags(scanner.ReadVarint())
 	if handle != uint64(len(d.callers)) {
 		return errMalformed
 	}

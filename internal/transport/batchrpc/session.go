@@ -56,8 +56,14 @@ type Session struct {
 	isUnnumbered, isRegistering, isResendScheduled bool
 }
 
+// DeferredRead is a read that waits for a write. It gets FlushBatch when it may be sent, or FormRetry from FailCalls.
+type DeferredRead interface {
+	rpc.Flusher
+	Exchange
+}
+
 type deferredRead struct {
-	task          rpc.Flusher
+	task          DeferredRead
 	requiredCount uint64
 }
 
@@ -95,14 +101,15 @@ func NewSession(environment SessionEnvironment) *Session {
 }
 
 // StartWrite sends request, whose body and caller must not change afterwards. It never calls handler itself.
-func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler) *Write {
+// notifyCanceled arranges for Cancel to be called; it runs before handler can.
+func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler, notifyCanceled func(*Write)) {
 	write := &Write{session: s, request: request, handler: handler}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	write.ordinal = s.settledCount.Load() + uint64(len(s.writes.getItems()))
 	s.writes.pushItem(write)
+	notifyCanceled(write)
 	s.sendWritesLocked(batch)
-	return write
 }
 
 // Cancel makes all further copies no-ops, and makes DeferRead wait for the write. It takes no lock.
@@ -117,7 +124,7 @@ func (w *Write) Cancel() {
 
 // DeferRead reports whether a canceled write can still take effect. If so, task runs once that write has settled.
 // A client that gave up on a write thus learns its outcome from the next read.
-func (s *Session) DeferRead(task rpc.Flusher) (isDeferred bool) {
+func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {
 	requiredCount := s.canceledCount.Load()
 	if requiredCount == 0 || s.settledCount.Load() >= requiredCount {
 		return false
@@ -130,8 +137,9 @@ func (s *Session) DeferRead(task rpc.Flusher) (isDeferred bool) {
 	return isDeferred
 }
 
-// FailCalls cancels all writes, answers them with err, and returns the tasks of DeferRead, which will not run.
-func (s *Session) FailCalls(batch *rpc.Batch, err error) (reads []rpc.Flusher) {
+// FailCalls cancels all writes, answers them with err, and fails the deferred reads.
+func (s *Session) FailCalls(batch *rpc.Batch, err error) {
+	var reads []Exchange
 	var handlers []WriteHandler
 	s.mutex.Lock()
 	for _, write := range s.writes.getItems() {
@@ -149,7 +157,7 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) (reads []rpc.Flusher) {
 	for _, handler := range handlers {
 		handler.HandleResponse(batch, &response)
 	}
-	return reads
+	failExchanges(batch, reads)
 }
 
 func (s *Session) sendWritesLocked(batch *rpc.Batch) {

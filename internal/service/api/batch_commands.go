@@ -1,0 +1,212 @@
+package api
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/replica"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+var commandKinds = [...]fsm.Kind{
+	batchrpc.KindRenew:    fsm.KindLeaseRenew,
+	batchrpc.KindRegister: fsm.KindRegisterSession,
+	batchrpc.KindPut:      fsm.KindPut,
+	batchrpc.KindDelete:   fsm.KindDelete,
+	batchrpc.KindTxn:      fsm.KindTxn,
+	batchrpc.KindCompact:  fsm.KindCompact,
+	batchrpc.KindGrant:    fsm.KindLeaseGrant,
+	batchrpc.KindRevoke:   fsm.KindLeaseRevoke,
+	batchrpc.KindNoOp:     fsm.KindRefusal,
+}
+
+// heldCommands wait for a barrier, because the local auth state did not accept a caller, or did not know a session.
+// Numbered writes that arrive meanwhile wait too, so that they are proposed in order.
+type heldCommands struct {
+	mutex    sync.Mutex
+	commands []*batchedCommand
+	// coveredCount of them arrived before the one pending barrier.
+	coveredCount int
+}
+
+// batchedCommand is a request of a batchStream that goes through the log.
+type batchedCommand struct {
+	batchedRequest
+	owner     *batchStream
+	startTime time.Duration
+}
+
+var batchedCommandPool = sync.Pool{New: func() any { return new(batchedCommand) }}
+
+func (s *batchStream) startCommand(batch *rpc.Batch, request *batchedRequest, startTime time.Duration) {
+	c := batchedCommandPool.Get().(*batchedCommand)
+	*c = batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
+	s.held.mutex.Lock()
+	defer s.held.mutex.Unlock()
+	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(batch, false) {
+		return
+	}
+	if !s.backend.reserveRead(c.Body) {
+		c.failCopy(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	c.Body = bytes.Clone(c.Body)
+	if s.held.commands = append(s.held.commands, c); len(s.held.commands) == 1 {
+		s.requestBarrierLocked(batch)
+	}
+}
+
+func (s *batchStream) requestBarrierLocked(batch *rpc.Batch) {
+	s.held.coveredCount = len(s.held.commands)
+	s.backend.deferRead(batch, s)
+}
+
+func (s *batchStream) runAfterBarrier(batch *rpc.Batch, err error) {
+	held := &s.held
+	held.mutex.Lock()
+	defer held.mutex.Unlock()
+	for index, c := range held.commands {
+		body := c.Body
+		if err != nil {
+			c.failCopy(batch, err)
+		} else if !c.tryPropose(batch, index < held.coveredCount) {
+			held.commands = held.commands[index:]
+			s.requestBarrierLocked(batch)
+			return
+		}
+		s.backend.releaseRead(body)
+	}
+	held.commands = nil
+}
+
+func (c *batchedCommand) isNumbered() bool { return c.Number.SessionID != 0 }
+
+// tryPropose returns false if the command needs a barrier first. It proposes the refusal of a numbered
+// write under that number, because an earlier copy may have been executed: only apply knows the outcome.
+func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
+	b := c.owner.backend
+	if !b.replica.IsVerified() {
+		c.failCopy(batch, ErrUnverified)
+		return true
+	}
+	identity, request, err := c.checkRequest(hasBarrier)
+	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
+	// Without a session or a valid caller, nothing reaches the log.
+	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
+	switch client := replica.ClientKey(c.Caller.ClientID); {
+	case err == errAuthStateBehind || (isUnknown && !hasBarrier): //nolint:errorlint // It is never wrapped.
+		return false
+	case isUnknown && c.isNumbered():
+		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
+	case isUnknown:
+		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormMessage})
+	case c.isNumbered() && err != nil:
+		b.deferCommand(batch, client, replica.PriorityNormal, c, c.buildRefusal(err))
+	case c.isNumbered():
+		prefix := fsm.AppendCommand(fsm.AppendWriteNumber(make([]byte, 0, 96), c.Number), commandKinds[c.Kind], identity, nil)
+		b.deferCommand(batch, client, replica.PriorityNormal, c, prefix, request)
+	case err != nil:
+		c.failCopy(batch, err)
+	default:
+		b.deferRequest(batch, client, c, commandKinds[c.Kind], identity, request)
+	}
+	return true
+}
+
+func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, request []byte, err error) {
+	b := c.owner.backend
+	switch request = c.Body; {
+	case c.Kind == batchrpc.KindNoOp:
+		err = rpctypes.ErrGRPCRequestTooManyRequests
+	case len(request) > MaxRequestBytes:
+		err = rpctypes.ErrGRPCRequestTooLarge
+	case c.Kind != batchrpc.KindRegister:
+		request, err = b.checkWrite(commandKinds[c.Kind], request)
+	}
+	if err == nil && c.Kind.IsWrite() {
+		err = b.admitCall(c.Caller)
+	}
+	if err != nil {
+		return identity, nil, err
+	}
+	if c.Kind == batchrpc.KindRenew && c.Caller.Flags&batchrpc.HasRenewed != 0 {
+		// As on a direct stream, expiry is ignored. Apply still checks for revocation.
+		if claims, isValid := b.tokens.VerifyToken(b.machine.GetAuthState(), c.Caller.Token); isValid {
+			return claims.Identity, request, nil
+		}
+	}
+	if hasBarrier {
+		identity, err = b.confirmCaller(c.Caller)
+	} else {
+		identity, err = b.identifyCaller(c.Caller)
+	}
+	return identity, request, err
+}
+
+func (c *batchedCommand) buildRefusal(err error) []byte {
+	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, auth.Identity{}, nil), err)
+}
+
+func (c *batchedCommand) buildSubstitute() []byte {
+	if !c.isNumbered() {
+		return nil
+	}
+	return c.buildRefusal(rpctypes.ErrGRPCRequestTooManyRequests)
+}
+
+// isCanceled is false, because only the proxy learns of a cancellation.
+func (*batchedCommand) isCanceled() bool { return false }
+
+// failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.
+func (c *batchedCommand) failCopy(batch *rpc.Batch, err error) {
+	if c.isNumbered() {
+		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormRetry})
+	} else {
+		c.owner.failRequest(batch, &c.batchedRequest, err)
+	}
+}
+
+func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
+	b := c.owner.backend
+	switch err := result.Err; err { //nolint:errorlint // These errors are never wrapped.
+	case nil:
+		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
+		c.finishCommand(batch, c.buildResponse(result))
+	case fsm.ErrUnknownSession:
+		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
+	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
+		c.failCopy(batch, convertError(err))
+	default:
+		b.observeBatched(batch, c.Kind, 0, err)
+		c.finishCommand(batch, batchrpc.NewErrorResponse(err))
+	}
+}
+
+func (c *batchedCommand) buildResponse(result *fsm.Result) batchrpc.Response {
+	header := c.owner.backend.getHeader(result.Revision)
+	if result.Deferred != nil || len(result.Response) > inlineBudget.ResponseBytes {
+		return c.owner.parkResponse(header, result)
+	}
+	body := result.Response
+	if c.Kind == batchrpc.KindRenew {
+		// The header is the first field. In other responses a second header is rare, and merges with the first.
+		scanner := wire.Scanner{Remaining: body[1:]}
+		scanner.ReadBytes()
+		body = scanner.Remaining
+	}
+	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: body}
+}
+
+func (c *batchedCommand) finishCommand(batch *rpc.Batch, response batchrpc.Response) {
+	c.owner.stream.Respond(batch, c.id, response)
+	*c = batchedCommand{}
+	batchedCommandPool.Put(c)
+}

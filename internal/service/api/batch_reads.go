@@ -1,0 +1,163 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// The responses to one message may have maxListResponseBytes in all, and none while earlier ones are unsent. Beyond that,
+// a response of over maxSmallResponseBytes travels separately. That bounds memory, and the delay of other responses.
+const (
+	maxListResponseBytes  = 1 << 20
+	maxSmallResponseBytes = 2 << 10
+)
+
+// readList holds the reads of one batch message, which share a barrier.
+type readList struct {
+	owner     *batchStream
+	startTime time.Duration
+	reads     []batchedRequest
+	// keyHashes has the hash of each read's key, for prefetching.
+	keyHashes []mvcc.KeyHash
+	// bodies backs the bodies of reads.
+	bodies                 []byte
+	remainingResponseBytes int
+}
+
+var readListPool = sync.Pool{New: func() any { return new(readList) }}
+
+func (s *batchStream) newReadList(startTime time.Duration) *readList {
+	l := readListPool.Get().(*readList)
+	l.owner, l.startTime = s, startTime
+	l.resetResponseLimit()
+	return l
+}
+
+func (l *readList) resetResponseLimit() {
+	if l.remainingResponseBytes = 0; l.owner.stream.Transport.IsWritable() {
+		l.remainingResponseBytes = maxListResponseBytes
+	}
+}
+
+// addRead answers an invalid or serializable read at once, and copies any other.
+func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
+	b := l.owner.backend
+	var request wire.RangeRequest
+	err := b.admitCall(read.Caller)
+	switch {
+	case err != nil:
+	case batch.ShouldRefuseCall():
+		err = rpctypes.ErrGRPCRequestTooManyRequests
+	case read.Kind == batchrpc.KindRange:
+		err = request.Decode(read.Body)
+	default:
+		var summary wire.TxnSummary
+		if _, summary, err = b.checkTxn(read.Body); summary.PutCount+summary.DeleteCount > 0 {
+			err = wire.ErrMalformed
+		}
+		request.IsSerializable = summary.IsSerializable
+	}
+	if err != nil {
+		l.owner.failRequest(batch, read, err)
+		return
+	}
+	if request.IsSerializable {
+		if _, err := b.identifyCaller(read.Caller); err == nil {
+			l.answerReads(batch, []batchedRequest{*read})
+			return
+		}
+	}
+	offset := len(l.bodies)
+	l.bodies = append(l.bodies, read.Body...)
+	read.Body = l.bodies[offset:]
+	l.reads, l.keyHashes = append(l.reads, *read), append(l.keyHashes, mvcc.HashKey(request.Key))
+}
+
+func (l *readList) getMemoryBytes() int64 {
+	return int64(len(l.bodies) + len(l.reads)*readOverheadBytes/4)
+}
+
+// requestBarrier answers the copied reads after a barrier, and then releases the list.
+func (l *readList) requestBarrier(batch *rpc.Batch) {
+	if b := l.owner.backend; b.pendingReadBytes.Add(l.getMemoryBytes()) > maxPendingReadBytes || len(l.reads) == 0 {
+		l.runAfterBarrier(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else {
+		b.deferRead(batch, l)
+	}
+}
+
+func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
+	b := l.owner.backend
+	if err != nil {
+		for index := range l.reads {
+			l.owner.failRequest(batch, &l.reads[index], err)
+		}
+	} else {
+		l.resetResponseLimit()
+		keyHashes := l.keyHashes
+		for reads := range slices.Chunk(l.reads, maxReadsPerGroup) {
+			b.store.PrefetchKeys(keyHashes[:len(reads)])
+			keyHashes = keyHashes[len(reads):]
+			l.answerReads(batch, reads)
+		}
+	}
+	b.pendingReadBytes.Add(-l.getMemoryBytes())
+	clear(l.reads)
+	*l = readList{reads: l.reads[:0], keyHashes: l.keyHashes[:0], bodies: l.bodies[:0]}
+	readListPool.Put(l)
+}
+
+func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
+	s, b := l.owner, l.owner.backend
+	query := b.queries.Get().(*fsm.Query)
+	defer b.releaseQuery(query)
+	latency := clock.ReadMonotonic() - l.startTime
+	for index := range reads {
+		read := &reads[index]
+		var response batchrpc.Response
+		identity, err := b.confirmCaller(read.Caller)
+		if err == nil {
+			response, err = l.evaluateRead(query, identity, read)
+		}
+		switch err { //nolint:errorlint // errors.Is compares status messages by reflection
+		case nil:
+			l.remainingResponseBytes -= len(response.Body)
+			b.observeBatched(batch, read.Kind, latency, nil)
+			s.stream.Respond(batch, read.id, response)
+		case fsm.ErrOverBudget:
+			s.stream.Respond(batch, read.id, batchrpc.Response{Form: batchrpc.FormSeparate})
+		default:
+			s.failRequest(batch, read, err)
+		}
+	}
+}
+
+func (l *readList) evaluateRead(query *fsm.Query, identity auth.Identity, read *batchedRequest) (batchrpc.Response, error) {
+	options := fsm.QueryOptions{Identity: identity, Budget: inlineBudget, OmitsHeader: true}
+	options.Budget.ResponseBytes = min(options.Budget.ResponseBytes, max(l.remainingResponseBytes, maxSmallResponseBytes))
+	header := l.owner.backend.getQueryHeader()
+	if read.Kind == batchrpc.KindRange {
+		var request wire.RangeRequest
+		_ = request.Decode(read.Body) // addRead has validated it.
+		message, err := query.ReadRange(&options, &request)
+		header.Revision = query.GetRevision()
+		return batchrpc.NewRangeResponse(header, message, len(request.End) == 0), err
+	}
+	txn := txnPool.Get().(*wire.TxnRequest)
+	defer txnPool.Put(txn)
+	_ = txn.Decode(read.Body) // addRead has validated it.
+	message, err := query.ReadTxn(&options, txn)
+	header.Revision = query.GetRevision()
+	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: message}, err
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// proxyService serves the methods that proxies call.
+type proxyService struct {
+	backend         *Backend
+	load            batchrpc.LoadMeter
+	parkedResponses parkedResponses
+}
+
+func registerProxyService(router *rpc.Router, backend *Backend) {
+	s := &proxyService{backend: backend, parkedResponses: parkedResponses{responses: map[string]parkedResponse{}}}
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&s.load, func(stream *batchrpc.ServerStream) batchrpc.Handler {
+		return &batchStream{proxyService: s, stream: stream}
+	}))
+	router.HandleUnary(batchrpc.FetchMethod, s.handleFetch)
+	router.HandleUnary(batchrpc.IssueTokenMethod, backend.buildBarrierHandler(s.issueToken))
+	router.HandleUnary(wire.ProbeMethod, backend.buildBarrierHandler(s.encodeStatus))
+}
+
+// BatchObserver is told of each answered request of a batch, on its poller.
+type BatchObserver func(batch *rpc.Batch, kind batchrpc.Kind, latency time.Duration, err error)
+
+// ObserveBatchedRequests must precede the first call.
+func (b *Backend) ObserveBatchedRequests(observer BatchObserver) { b.observeBatched = observer }
+
+// barrierFunc adapts a function to barrierWaiter.
+type barrierFunc func(batch *rpc.Batch, err error)
+
+func (f barrierFunc) runAfterBarrier(batch *rpc.Batch, err error) { f(batch, err) }
+
+// buildBarrierHandler returns the handler of a method with an empty request, which respond answers after a barrier.
+func (b *Backend) buildBarrierHandler(respond func(rpc.CallInfo) ([]byte, error)) rpc.UnaryHandler {
+	return func(batch *rpc.Batch, call rpc.Call, _ []byte) {
+		if err := b.admitCall(call); err != nil {
+			call.Fail(batch, err)
+			return
+		}
+		b.deferRead(batch, barrierFunc(func(batch *rpc.Batch, err error) {
+			var response []byte
+			if err == nil {
+				response, err = respond(call)
+			}
+			completeCall(batch, call, response, err)
+		}))
+	}
+}
+
+func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
+	b := s.backend
+	response := batchrpc.Status{Header: b.getHeader(0), LogTime: b.machine.GetLogTime(), Tier: 1, Load: s.load.MeasureLoad(clock.ReadMonotonic())}
+	if state := b.machine.GetAuthState(); state.IsEnabled {
+		response.AuthEpoch = int64(state.EnableVersion)
+	}
+	membership, leaderID := b.replica.GetMembersAndLeader()
+	for _, member := range membership {
+		if address := netaddr.StripScheme(member.ClientAddress); address != "" {
+			response.MemberAddresses = append(response.MemberAddresses, address)
+			if member.ID == leaderID && b.machine.GetVersion() >= fsm.Version2 {
+				response.LeaderAddress = address
+			}
+		}
+	}
+	return response.Encode(), nil
+}
+
+// issueToken returns a token for the user of the caller's certificate, or only a TTL while auth is disabled.
+func (s *proxyService) issueToken(info rpc.CallInfo) ([]byte, error) {
+	b := s.backend
+	if getToken(info) != "" {
+		// A token must not outlive its expiry by being exchanged for another.
+		return nil, rpctypes.ErrGRPCInvalidAuthMgmt
+	}
+	state := b.machine.GetAuthState()
+	response := wire.AppendInt(nil, batchrpc.TokenTTLField, int64(b.options.TokenTTL))
+	identity, err := b.confirmCaller(info)
+	if err != nil || identity.Name == "" {
+		return response, err
+	}
+	return wire.AppendBytes(response, batchrpc.TokenField, []byte(state.SignToken(identity.Name, b.machine.GetLogTime()+b.options.TokenTTL))), nil
+}
+
+// batchStream serves the batches of one proxy.
+type batchStream struct {
+	*proxyService
+	stream *batchrpc.ServerStream
+	held   heldCommands
+}
+
+// batchedRequest is a request of a batchStream.
+type batchedRequest struct {
+	batchrpc.Request
+	id uint64
+}
+
+// HandleRequests implements batchrpc.Handler.
+func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+	startTime := clock.ReadMonotonic()
+	reads := s.newReadList(startTime)
+	for index := range requests {
+		request := batchedRequest{requests[index], firstID + uint64(index)}
+		if request.Kind == batchrpc.KindRange || request.Kind == batchrpc.KindReadTxn {
+			reads.addRead(batch, &request)
+		} else {
+			s.startCommand(batch, &request, startTime)
+		}
+	}
+	reads.requestBarrier(batch)
+}
+
+// failRequest answers with err, or with FormRetry if another attempt or another replica may succeed.
+func (s *batchStream) failRequest(batch *rpc.Batch, request *batchedRequest, err error) {
+	s.backend.observeBatched(batch, request.Kind, 0, err)
+	for _, transient := range []error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped} {
+		if err == transient { //nolint:errorlint // errors.Is compares status messages by reflection
+			s.stream.Respond(batch, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
+			return
+		}
+	}
+	s.stream.Respond(batch, request.id, batchrpc.NewErrorResponse(err))
+}

@@ -1,0 +1,59 @@
+package batchrpc
+
+import (
+	"crypto/tls"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// Caller is the origin of a request. A stream carries it once, and then names it by a handle. It is an rpc.CallInfo.
+type Caller struct {
+	Token string
+	// Host names the machine of the client, as the first proxy reports it.
+	Host string
+	// ClientID distinguishes the clients of the sender, so that overload refuses the heaviest one first.
+	// The receiver makes it unique among its connections.
+	ClientID uint64
+	Flags    CallerFlags
+}
+
+// CallerFlags is a set of bits.
+type CallerFlags uint64
+
+const (
+	// RequiresLeader stands for etcd's metadata of that meaning.
+	RequiresLeader CallerFlags = 1 << iota
+	// HasRenewed marks a keepalive stream whose token a replica has accepted. Its renewals outlive the token's expiry.
+	HasRenewed
+)
+
+func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }
+
+// GetMetadata implements rpc.CallInfo.
+func (c *Caller) GetMetadata(key string) string {
+	switch {
+	case key == rpctypes.TokenFieldNameGRPC:
+		return c.Token
+	case key == rpctypes.MetadataRequireLeaderKey && c.Flags&RequiresLeader != 0:
+		return rpctypes.MetadataHasLeader
+	}
+	return ""
+}
+
+// VisitMetadata implements rpc.CallInfo.
+func (c *Caller) VisitMetadata(visit func(key, value string)) {
+	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.MetadataRequireLeaderKey} {
+		if value := c.GetMetadata(key); value != "" {
+			visit(key, value)
+		}
+	}
+}
+
+// GetTLSState implements rpc.CallInfo. It is nil, because a proxy's certificate is not its clients'.
+func (*Caller) GetTLSState() *tls.ConnectionState { return nil }
+
+// GetConnectionID implements rpc.CallInfo.
+func (c *Caller) GetConnectionID() uint64 { return c.ClientID }
+
+// GetRemoteHost implements rpc.CallInfo.
+func (c *Caller) GetRemoteHost() string { return c.Host }
