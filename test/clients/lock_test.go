@@ -315,6 +315,5 @@ func TestLockUsesCallerPermissions(t *testing.T) {
 	if err := (<-revoked).err; status.Code(err) != codes.PermissionDenied {
 		t.Errorf("error after the role was revoked is %v, expected PermissionDenied", err)
 	}
-	testutil.RequireResult(root.Revoke(t.Context(), clientv3.LeaseID(leaseID)))(t)
 	requireGrant(t, last)
 }

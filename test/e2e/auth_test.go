@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -171,6 +172,8 @@ func TestTokenExpiresAndClientRefreshesIt(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, fetchToken(t, c, "alice", alicePassword))
 	kv := pb.NewKVClient(c.NewClient().ActiveConnection())
 	cluster.WaitUntil(t, "the token expires", func() error {
+		// Use extends a token, so it must be idle for its TTL.
+		time.Sleep(2500 * time.Millisecond)
 		if _, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte("jobs/1")}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 			return fmt.Errorf("result is %w", err)
 		}
@@ -208,14 +211,16 @@ func TestExpiredTokenJoinsNoStreamOfProxy(t *testing.T) {
 		return err
 	}
 	requireEtcdError(t, "streams with a valid token", errors.Join(openWatch(), openKeepAlive()), nil)
-	for _, openStream := range []func() error{openWatch, openKeepAlive} {
-		cluster.WaitUntil(t, "a new stream is refused", func() error {
+	cluster.WaitUntil(t, "new streams are refused", func() error {
+		// Use extends a token, so it must be idle for its TTL.
+		time.Sleep(6 * time.Second)
+		for _, openStream := range []func() error{openWatch, openKeepAlive} {
 			if err := openStream(); err == nil || !strings.Contains(err.Error(), "invalid auth token") {
 				return fmt.Errorf("result is %w", err)
 			}
-			return nil
-		})
-	}
+		}
+		return nil
+	})
 }
 
 func TestCertificateNamesTheUser(t *testing.T) {

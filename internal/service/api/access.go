@@ -44,7 +44,7 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 	}
 	if token := getToken(info); token != "" {
 		claims, isValid := b.tokens.VerifyToken(state, token)
-		if !isValid || claims.Expiry <= b.machine.GetLogTime() {
+		if !isValid || b.useToken(claims) <= 0 {
 			return identity, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		identity = claims.Identity

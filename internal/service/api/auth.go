@@ -18,10 +18,12 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // RegisterAuth adds etcd's Auth service to router.
 func RegisterAuth(router *rpc.Router, backend *Backend) {
+	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
 	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(runtime.GOMAXPROCS(0))})
 }
 

@@ -1,141 +1,184 @@
 package lock
 
 import (
-	"bytes"
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/service/lock/layout"
 )
 
 const (
-	// withdrawTimeout bounds the removal of a failed call's key. After it, the key stays until its lease ends.
-	withdrawTimeout = 30 * time.Second
-	retryInterval   = 100 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+	// reclaimDelay paces the writes of waiting calls that share a key.
+	reclaimDelay = 200 * time.Millisecond
+	// maxConfirmationAge bounds the time from the start of the read that found a waiter's key to the
+	// grant. To the caller, it is indistinguishable from that much network delay of the response.
+	maxConfirmationAge = 25 * time.Millisecond
 )
 
-// contender is one call's key in a queue.
+// errKeyRewritten means that another call with the same lease has become the key's owner.
+var errKeyRewritten = errors.New("the lock key was written by another call")
+
+// contender is one call's key in a queue. Calls with the same lease share the key, and the last one to
+// write it is its owner. Only the owner may report success or delete the key, so no call deletes a lock that another was granted.
 type contender struct {
-	prefix, key []byte
+	name       layout.Name
+	key, value []byte
+	leaseID    int64
 	// createRevision is the position in the queue and the fencing token.
 	createRevision int64
-	// header is that of this call's write to key.
+	// header is that of this call's last write to key, or nil before the first.
 	header *etcdserverpb.ResponseHeader
-	// isHolder is true if key was known to be first at that write.
-	isHolder bool
+	// mayBeGranted is true if key may have held the lock before that write, so that another call may have reported success.
+	mayBeGranted bool
 }
 
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
 func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
-	if len(name) == 0 {
-		return nil, errMissingName
-	}
-	if leaseID == 0 {
-		return nil, errMissingLease
-	}
-	// The write ignores cancellation, because only its response says what to withdraw.
-	// The replica's request timeout bounds it.
-	c, err := s.enqueueKey(context.WithoutCancel(ctx), getPrefix(name), leaseID, value)
-	if err != nil {
-		return nil, err
-	}
-	if !c.isHolder {
-		if err = s.waitUntilDecided(ctx, c); err == nil {
-			err = s.confirmKey(ctx, c)
-		}
-	}
 	switch {
-	case ctx.Err() != nil:
-		s.withdrawKey(ctx, c)
-		return nil, status.FromContextError(ctx.Err()).Err()
-	case err != nil:
-		go s.withdrawKey(ctx, c)
-		return nil, err
+	case len(name) == 0:
+		return nil, errMissingName
+	case leaseID == 0:
+		return nil, errMissingLease
+	case !s.admitCall():
+		return nil, rpctypes.ErrGRPCStopped
 	}
-	return c, nil
+	defer s.calls.Done()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.shutdownCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	defer s.keepTokenAlive(ctx, cancel).Stop()
+
+	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID}
+	err := s.contendForLock(ctx, c)
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		s.withdrawKey(ctx, c)
+	}
+	return c, err
 }
 
-// enqueueKey writes the key in one transaction. A key that exists keeps its position, and is
-// written again so that a delayed withdrawal by an earlier call no longer matches it.
-func (s *Service) enqueueKey(ctx context.Context, prefix []byte, leaseID int64, value []byte) (*contender, error) {
-	c := &contender{prefix: prefix, key: formatKey(prefix, leaseID)}
-	put := newPutOperation(c.key, value, leaseID)
+func (s *Service) contendForLock(ctx context.Context, c *contender) error {
+	isHolder, err := s.createKey(ctx, c)
+	if errors.Is(err, errKeyRewritten) {
+		isHolder, err = s.adoptKey(ctx, c)
+		if errors.Is(err, errKeyDeleted) {
+			// The earlier call withdrew the key between the two writes.
+			return s.contendForLock(ctx, c)
+		}
+	}
+	for err == nil && !isHolder {
+		if err = s.waitUntilHolder(ctx, c); !errors.Is(err, errKeyRewritten) {
+			break
+		}
+		sleepUnlessDone(ctx, reclaimDelay)
+		isHolder, err = s.adoptKey(ctx, c)
+	}
+	return err
+}
+
+// writeKey ignores a cancellation once it has begun, because only the response says what to withdraw.
+func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	response, err := s.kv.Txn(context.WithoutCancel(ctx), request)
+	if err == nil && response.Succeeded {
+		c.header = response.Header
+	}
+	return response, err
+}
+
+// createKey returns errKeyRewritten, and writes nothing, if the key exists. A delayed call whose
+// client has retried elsewhere thus notices its cancellation before it can become the owner.
+func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, err error) {
+	countRequest := c.name.NewRangeRequest()
+	countRequest.CountOnly = true
 	request := &etcdserverpb.TxnRequest{
 		Compare: compareCreateRevision(c.key, 0),
-		Success: []*etcdserverpb.RequestOp{put},
-		// Permissions are checked for both branches, so the second range also proves that
-		// the caller may read the queue that a shared tracker follows.
-		Failure: []*etcdserverpb.RequestOp{put, newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key}), newRangeOperation(newHolderRequest(prefix))},
+		Success: []*etcdserverpb.RequestOp{newPutOperation(c.key, c.value, c.leaseID)},
+		// Permissions are checked for both branches, so the count proves that the caller may read the queue that a shared tracker follows.
+		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key}), newRangeOperation(countRequest)},
 	}
 	// Counting the keys saves an uncontended call its watch. With a tracker, the lock is contended.
-	if !s.hasTracker(prefix) {
-		request.Success = append(request.Success, newRangeOperation(&etcdserverpb.RangeRequest{Key: prefix, RangeEnd: getPrefixEnd(prefix), CountOnly: true}))
+	if !s.hasTracker(c.name) {
+		request.Success = append(request.Success, newRangeOperation(countRequest))
 	}
-	response, err := s.kv.Txn(ctx, request)
+	response, err := s.writeKey(ctx, c, request)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	c.header = response.Header
-	if response.Succeeded {
-		c.createRevision = response.Header.Revision
-		c.isHolder = len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1
-	} else {
-		c.createRevision = response.Responses[1].GetResponseRange().Kvs[0].CreateRevision
-		c.isHolder = bytes.Equal(response.Responses[2].GetResponseRange().Kvs[0].Key, c.key)
+	if !response.Succeeded {
+		c.createRevision = response.Responses[0].GetResponseRange().Kvs[0].CreateRevision
+		return false, errKeyRewritten
 	}
-	return c, nil
+	c.createRevision = response.Header.Revision
+	return len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1, nil
 }
 
-// confirmKey checks with a linearizable read that the key still exists. The tracker may lag,
-// so without it a waiter whose lease has ended could be told that it holds the lock.
-func (s *Service) confirmKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key})
-	if err != nil {
+// adoptKey makes this call the owner of an existing key, which keeps its position.
+func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, err error) {
+	response, err := s.writeKey(ctx, c, &etcdserverpb.TxnRequest{
+		Compare: compareCreateRevision(c.key, c.createRevision),
+		Success: []*etcdserverpb.RequestOp{newPutOperation(c.key, c.value, c.leaseID)},
+	})
+	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || err == nil && !response.Succeeded {
+		return false, errKeyDeleted
+	} else if err != nil {
+		return false, err
+	}
+	// A predecessor that exists after the write also existed at the write.
+	predecessor, _, err := c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
+	if c.mayBeGranted = predecessor == nil; err != nil || predecessor != nil {
+		return false, err
+	}
+	return true, s.confirmKey(ctx, c)
+}
+
+// waitUntilHolder returns errKeyDeleted or errKeyRewritten if the key changes first.
+//
+// The tracker may lag, so a linearizable read must confirm that the key still exists. When a hand-over makes the key
+// the next in the queue, that read overlaps the new holder's release, and a quick hand-over takes only one commit.
+func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
+	var confirmationDeadline time.Duration
+	err := s.waitUntilDecided(ctx, c, func() error {
+		confirmationDeadline = readBootTime() + maxConfirmationAge
+		return s.confirmKey(ctx, c)
+	})
+	if err != nil || readBootTime() < confirmationDeadline {
 		return err
 	}
-	if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != c.createRevision {
-		return errKeyDeleted
-	}
-	return nil
+	return s.confirmKey(ctx, c)
 }
 
-// withdrawKey deletes the key of a failed call, unless a later call has written it again.
-func (s *Service) withdrawKey(ctx context.Context, c *contender) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
-	defer cancel()
-	request := &etcdserverpb.TxnRequest{
-		Compare: []*etcdserverpb.Compare{{
-			Key:         c.key,
-			Target:      etcdserverpb.Compare_MOD,
-			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: c.header.Revision},
-		}},
-		Success: []*etcdserverpb.RequestOp{newDeleteOperation(c.key)},
+// confirmKey checks that the key exists and that the caller may still read it.
+func (s *Service) confirmKey(ctx context.Context, c *contender) error {
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key})
+	if err == nil && (len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != c.createRevision) {
+		return errKeyDeleted
 	}
-	if c.createRevision != c.header.Revision {
-		// The call that created the key may have reported success, so the key stays if it is the holder.
-		request.Success = []*etcdserverpb.RequestOp{newDeleteUnlessHolderOperation(c)}
-	}
-	for {
-		if _, err := s.kv.Txn(ctx, request); !isUnavailable(err) && status.Code(err) != codes.ResourceExhausted {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(retryInterval):
-		}
-	}
+	return err
 }
+
+func readBootTime() time.Duration { return clock.System{}.ReadSample().Boot }
 
 func isUnavailable(err error) bool { return status.Code(err) == codes.Unavailable }
 
-func getPrefix(name []byte) []byte { return append(bytes.Clone(name), '/') }
-
-// getPrefixEnd returns the end of the range of keys under prefix, which ends with '/'.
-func getPrefixEnd(prefix []byte) []byte { return append(bytes.Clone(prefix[:len(prefix)-1]), '/'+1) }
-
-// formatKey returns the key that etcd's client library uses for the same prefix and lease.
-func formatKey(prefix []byte, leaseID int64) []byte { return fmt.Appendf(nil, "%s%x", prefix, leaseID) }
+// sleepUnlessDone returns false if ctx ends before duration has passed.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

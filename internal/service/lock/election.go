@@ -1,11 +1,14 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+
+	"quorate/internal/service/lock/layout"
 )
 
 // Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.
@@ -67,14 +70,14 @@ func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderReques
 	if len(request.Name) == 0 {
 		return nil, errMissingName
 	}
-	response, err := s.kv.Range(ctx, newHolderRequest(getPrefix(request.Name)))
+	leader, header, err := layout.Name(request.Name).FindHolder(ctx, s.kv)
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Kvs) == 0 {
+	if leader == nil {
 		return nil, errNoLeader
 	}
-	return &v3electionpb.LeaderResponse{Header: response.Header, Kv: response.Kvs[0]}, nil
+	return &v3electionpb.LeaderResponse{Header: header, Kv: leader}, nil
 }
 
 // Observe sends the current leader, and then each new leader and proclaimed value in order.
@@ -82,7 +85,11 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 	if len(request.Name) == 0 {
 		return errMissingName
 	}
-	return s.followQueue(stream.Context(), getPrefix(request.Name), &leaderObserver{stream: stream})
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	defer s.keepTokenAlive(ctx, cancel).Stop()
+	err := s.followQueue(ctx, layout.Name(request.Name), &leaderObserver{stream: stream})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // leaderObserver sends a queue's holder to an Observe stream whenever it changes.
@@ -104,7 +111,7 @@ func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, even
 
 func (o *leaderObserver) sendChangedLeader() error {
 	leader := o.queue.getHolder()
-	if leader == nil || o.lastSent != nil && compareContenders(leader, o.lastSent) == 0 && leader.ModRevision == o.lastSent.ModRevision {
+	if leader == nil || o.lastSent != nil && layout.CompareContenders(leader, o.lastSent) == 0 && leader.ModRevision == o.lastSent.ModRevision {
 		return nil
 	}
 	o.lastSent = leader

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"quorate/internal/service/lock/layout"
 )
 
 // State describes one held lock.
@@ -18,26 +20,26 @@ type State struct {
 	Waiters []*mvccpb.KeyValue
 }
 
-// GroupKeys returns the locks that keyValues form, sorted by name. Keys without a lease are ignored.
+// GroupKeys returns the locks that keyValues form, sorted by name. Guards and keys without a lease are ignored.
 func GroupKeys(keyValues []*mvccpb.KeyValue) []State {
 	var states []State
 	queues := map[string][]*mvccpb.KeyValue{}
 	for _, keyValue := range keyValues {
-		if keyValue.Lease == 0 {
+		if keyValue.Lease == 0 || layout.IsGuard(keyValue) {
 			continue
 		}
-		if name, isQueued := bytes.CutSuffix(keyValue.Key, formatKey(getPrefix(nil), keyValue.Lease)); isQueued {
+		if name := keyValue.Key[:max(bytes.LastIndexByte(keyValue.Key, '/'), 0)]; layout.Name(name).IsContender(keyValue) {
 			queues[string(name)] = append(queues[string(name)], keyValue)
 		} else {
 			states = append(states, State{Name: keyValue.Key, Holder: keyValue})
 		}
 	}
 	for name, contenders := range queues {
-		slices.SortFunc(contenders, compareContenders)
+		slices.SortFunc(contenders, layout.CompareContenders)
 		states = append(states, State{Name: []byte(name), IsQueued: true, Holder: contenders[0], Waiters: contenders[1:]})
 	}
 	slices.SortFunc(states, func(left, right State) int {
-		return cmp.Or(bytes.Compare(left.Name, right.Name), compareContenders(left.Holder, right.Holder))
+		return cmp.Or(bytes.Compare(left.Name, right.Name), layout.CompareContenders(left.Holder, right.Holder))
 	})
 	return states
 }

@@ -1,8 +1,6 @@
 package lock
 
 import (
-	"bytes"
-	"cmp"
 	"container/list"
 	"context"
 	"slices"
@@ -14,26 +12,24 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/service/lock/layout"
 	"quorate/internal/service/watch"
 )
 
-// queue is a copy of the keys under one name's prefix at one revision.
+// queue is a copy of one name's contenders at one revision.
 // The key that was created first holds the lock.
 type queue struct {
+	name layout.Name
 	// header carries the revision of the last change, or of the initial read.
 	header   *etcdserverpb.ResponseHeader
-	order    list.List // of *mvccpb.KeyValue, sorted by compareContenders
+	order    list.List // of *mvccpb.KeyValue, sorted by layout.CompareContenders
 	elements map[string]*list.Element
 }
 
-// compareContenders orders keys by creation. Keys of one transaction tie, so the key decides.
-func compareContenders(left, right *mvccpb.KeyValue) int {
-	return cmp.Or(cmp.Compare(left.CreateRevision, right.CreateRevision), bytes.Compare(left.Key, right.Key))
-}
-
-func newQueue(response *etcdserverpb.RangeResponse) *queue {
-	q := &queue{header: response.Header, elements: make(map[string]*list.Element, len(response.Kvs))}
-	slices.SortFunc(response.Kvs, compareContenders)
+func newQueue(name layout.Name, response *etcdserverpb.RangeResponse) *queue {
+	q := &queue{name: name, header: response.Header, elements: map[string]*list.Element{}}
+	response.Kvs = slices.DeleteFunc(response.Kvs, func(keyValue *mvccpb.KeyValue) bool { return !name.IsContender(keyValue) })
+	slices.SortFunc(response.Kvs, layout.CompareContenders)
 	for _, keyValue := range response.Kvs {
 		q.elements[string(keyValue.Key)] = q.order.PushBack(keyValue)
 	}
@@ -48,19 +44,27 @@ func (q *queue) getHolder() *mvccpb.KeyValue {
 	return nil
 }
 
-// getCreateRevision returns 0 if key is absent.
-func (q *queue) getCreateRevision(key string) int64 {
-	if element := q.elements[key]; element != nil {
-		return element.Value.(*mvccpb.KeyValue).CreateRevision
+// getSuccessor returns the contender after the holder, or nil.
+func (q *queue) getSuccessor() *mvccpb.KeyValue {
+	if q.order.Len() < 2 {
+		return nil
 	}
-	return 0
+	return q.order.Front().Next().Value.(*mvccpb.KeyValue)
+}
+
+// getContender returns nil if key is absent.
+func (q *queue) getContender(key string) *mvccpb.KeyValue {
+	if element := q.elements[key]; element != nil {
+		return element.Value.(*mvccpb.KeyValue)
+	}
+	return nil
 }
 
 func (q *queue) applyEvent(event *mvccpb.Event) {
 	key := string(event.Kv.Key)
 	element := q.elements[key]
 	switch {
-	case event.Type == mvccpb.Event_DELETE:
+	case event.Type == mvccpb.Event_DELETE || !q.name.IsContender(event.Kv):
 		if element != nil {
 			q.order.Remove(element)
 			delete(q.elements, key)
@@ -70,7 +74,7 @@ func (q *queue) applyEvent(event *mvccpb.Event) {
 	default:
 		element = q.order.PushBack(event.Kv)
 		q.elements[key] = element
-		for element.Prev() != nil && compareContenders(element.Prev().Value.(*mvccpb.KeyValue), event.Kv) > 0 {
+		for element.Prev() != nil && layout.CompareContenders(element.Prev().Value.(*mvccpb.KeyValue), event.Kv) > 0 {
 			q.order.MoveBefore(element, element.Prev())
 		}
 	}
@@ -91,19 +95,19 @@ type queueFollower interface {
 	applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error
 }
 
-// followQueue passes the queue under prefix and then its changes to follower, until
+// followQueue passes the queue of name and then its changes to follower, until
 // ctx ends or an error occurs. It reads the queue anew after a cut-off.
-func (s *Service) followQueue(ctx context.Context, prefix []byte, follower queueFollower) error {
+func (s *Service) followQueue(ctx context.Context, name layout.Name, follower queueFollower) error {
 	for {
-		response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: prefix, RangeEnd: getPrefixEnd(prefix)})
+		response, err := s.kv.Range(ctx, name.NewRangeRequest())
 		if err != nil {
 			return err
 		}
-		if err := follower.resetQueue(newQueue(response)); err != nil {
+		if err := follower.resetQueue(newQueue(name, response)); err != nil {
 			return err
 		}
 		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
-		if err := s.watchQueue(ctx, prefix, response.Header.Revision+1, follower); isUnavailable(err) {
+		if err := s.watchQueue(ctx, name, response.Header.Revision+1, follower); isUnavailable(err) {
 			time.Sleep(retryInterval)
 		} else if err != nil {
 			return err
@@ -112,16 +116,17 @@ func (s *Service) followQueue(ctx context.Context, prefix []byte, follower queue
 }
 
 // watchQueue returns nil when the watch is cut off.
-func (s *Service) watchQueue(ctx context.Context, prefix []byte, startRevision int64, follower queueFollower) error {
+func (s *Service) watchQueue(ctx context.Context, name layout.Name, startRevision int64, follower queueFollower) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
 	if err != nil {
 		return err
 	}
+	keys := name.NewRangeRequest()
 	// Recv reports the cause of a failed Send.
 	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
-		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: prefix, RangeEnd: getPrefixEnd(prefix), StartRevision: startRevision},
+		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: startRevision},
 	}})
 	for {
 		response, err := stream.Recv()

@@ -1,8 +1,6 @@
 // Package lock implements etcd's Lock and Election services.
 //
-// A contender for NAME is the key NAME/<lease ID in hexadecimal>, bound to that lease.
-// The key with the lowest create revision holds the lock, and that revision is its
-// fencing token. etcd's client library uses the same layout, so the two exclude each other.
+// Package layout defines their keys. The create revision of the holder's key is its fencing token.
 //
 // The services have no state of their own. They call the KV and Watch services
 // with the caller's identity, so the caller's permissions apply.
@@ -11,6 +9,7 @@ package lock
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -18,7 +17,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/service/lock/layout"
 )
+
+// shutdownTimeout covers an election. Only a process without a quorum waits that long.
+const shutdownTimeout = 3 * time.Second
 
 var (
 	errMissingName  = status.Error(codes.InvalidArgument, `"name" field must be provided`)
@@ -36,20 +40,62 @@ type Service struct {
 	v3lockpb.UnsafeLockServer
 	v3electionpb.UnsafeElectionServer
 
-	kv    etcdserverpb.KVClient
-	watch etcdserverpb.WatchClient
+	conn              grpc.ClientConnInterface
+	kv                etcdserverpb.KVClient
+	watch             etcdserverpb.WatchClient
+	issueCleanupToken func() string
+
+	// shutdownCtx ends when Shutdown is called, and stoppedCtx when it returns.
+	shutdownCtx, stoppedCtx       context.Context
+	beginShutdown, finishShutdown context.CancelFunc
+	// calls counts the Lock and Campaign calls and their withdrawals.
+	calls sync.WaitGroup
 
 	mutex sync.Mutex
-	// trackers has an entry for each prefix with a waiter on this replica.
-	trackers map[string]*tracker
+	// trackers has an entry for each name with a waiter in this process.
+	trackers map[layout.Name]*tracker
 }
 
-// Register adds the Lock and Election services to registrar. conn must reach the KV and Watch
-// services and pass on the identity in a call's context, as rpc.NewLocalConn does.
-func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface) {
-	service := &Service{kv: etcdserverpb.NewKVClient(conn), watch: etcdserverpb.NewWatchClient(conn), trackers: map[string]*tracker{}}
-	v3lockpb.RegisterLockServer(registrar, service)
-	v3electionpb.RegisterElectionServer(registrar, service)
+// Register adds the Lock and Election services to registrar. conn must reach the KV and Watch services and
+// wire.RenewTokenMethod, and pass on the identity in a call's context, as rpc.NewLocalConn does.
+//
+// issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
+// If it is nil, such a key stays until its lease ends, which that caller can no longer renew.
+func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, issueCleanupToken func() string) *Service {
+	s := &Service{
+		conn: conn, kv: etcdserverpb.NewKVClient(conn), watch: etcdserverpb.NewWatchClient(conn),
+		issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
+	}
+	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
+	s.stoppedCtx, s.finishShutdown = context.WithCancel(context.Background())
+	v3lockpb.RegisterLockServer(registrar, s)
+	v3electionpb.RegisterElectionServer(registrar, s)
+	return s
+}
+
+// Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when
+// their keys are deleted or shutdownTimeout has passed. conn must work until then.
+func (s *Service) Shutdown() {
+	s.mutex.Lock()
+	s.beginShutdown()
+	s.mutex.Unlock()
+	defer s.finishShutdown()
+	go func() {
+		s.calls.Wait()
+		s.finishShutdown()
+	}()
+	sleepUnlessDone(s.stoppedCtx, shutdownTimeout)
+}
+
+// admitCall adds a call to s.calls, or returns false after Shutdown.
+func (s *Service) admitCall() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shutdownCtx.Err() != nil {
+		return false
+	}
+	s.calls.Add(1)
+	return true
 }
 
 // Lock blocks until the lease holds the lock. The header's revision is the fencing token.

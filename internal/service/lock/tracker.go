@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"quorate/internal/service/lock/layout"
 )
 
 // tracker follows one name's queue for all of this replica's waiters on that name,
@@ -28,30 +30,26 @@ type tracker struct {
 
 // waiter is one blocked call. Calls that use the same lease share a key.
 type waiter struct {
-	key            string
-	createRevision int64
-	// decided is closed once the key is the holder or is deleted.
-	decided chan struct{}
+	key string
+	// modRevision is that of the call's last write to key.
+	createRevision, modRevision int64
+	// decision receives nil once the key is the holder, or else errKeyDeleted or errKeyRewritten.
+	decision chan error
+	// successorSignal is notified when a deletion makes the key the next after the holder.
+	successorSignal chan struct{}
 }
 
-// waitUntilDecided blocks until the contender's key is first in its queue, or is deleted.
-// Either state is final for a key of that create revision, so a lagging tracker is late but never wrong.
-func (s *Service) waitUntilDecided(ctx context.Context, c *contender) error {
+func newWaiter(key string, createRevision, modRevision int64) *waiter {
+	return &waiter{key: key, createRevision: createRevision, modRevision: modRevision, decision: make(chan error, 1), successorSignal: make(chan struct{}, 1)}
+}
+
+// waitUntilDecided returns the waiter's decision, and calls handleSuccessor at its successorSignal.
+// Each decision is final for one write of a key, so a lagging tracker is late but never wrong.
+func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSuccessor func() error) error {
 	for {
-		t, isCreator := s.retainTracker(ctx, c.prefix)
-		w := &waiter{key: string(c.key), createRevision: c.createRevision, decided: make(chan struct{})}
-		t.addWaiter(w)
-		var err error
-		isTrackerStopped := false
-		select {
-		case <-w.decided:
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-t.done:
-			err, isTrackerStopped = t.err, true
-		}
-		t.removeWaiter(w)
-		s.releaseTracker(c.prefix, t)
+		t, isCreator := s.retainTracker(ctx, c.name)
+		isTrackerStopped, err := t.waitForDecision(ctx, newWaiter(string(c.key), c.createRevision, c.header.Revision), handleSuccessor)
+		s.releaseTracker(c.name, t)
 		// A tracker uses its creator's credentials, so its error may not apply to another caller.
 		if !isTrackerStopped || isCreator || isUnavailable(err) {
 			return err
@@ -59,46 +57,64 @@ func (s *Service) waitUntilDecided(ctx context.Context, c *contender) error {
 	}
 }
 
-func (s *Service) hasTracker(prefix []byte) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.trackers[string(prefix)] != nil
+func (t *tracker) waitForDecision(ctx context.Context, w *waiter, handleSuccessor func() error) (isTrackerStopped bool, err error) {
+	t.addWaiter(w)
+	defer t.removeWaiter(w)
+	for err == nil {
+		select {
+		case err = <-w.decision:
+			return false, err
+		case <-w.successorSignal:
+			err = handleSuccessor()
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-t.done:
+			return true, t.err
+		}
+	}
+	return false, err
 }
 
-// retainTracker returns the tracker of prefix, and starts it with the credentials in ctx if there is none.
-func (s *Service) retainTracker(ctx context.Context, prefix []byte) (t *tracker, isCreator bool) {
+func (s *Service) hasTracker(name layout.Name) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if t = s.trackers[string(prefix)]; t != nil {
+	return s.trackers[name] != nil
+}
+
+// retainTracker returns the tracker of name, and starts it with the credentials in ctx if there is none.
+func (s *Service) retainTracker(ctx context.Context, name layout.Name) (t *tracker, isCreator bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t = s.trackers[name]; t != nil {
 		t.referenceCount++
 		return t, false
 	}
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	t = &tracker{cancel: cancel, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*waiter{}}
-	s.trackers[string(prefix)] = t
+	s.trackers[name] = t
 	go func() {
-		t.err = s.followQueue(ctx, prefix, t)
+		t.err = s.followQueue(ctx, name, t)
 		s.mutex.Lock()
-		s.unregisterTracker(prefix, t)
+		s.unregisterTracker(name, t)
 		s.mutex.Unlock()
 		close(t.done)
 	}()
 	return t, true
 }
 
-func (s *Service) releaseTracker(prefix []byte, t *tracker) {
+func (s *Service) releaseTracker(name layout.Name, t *tracker) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t.referenceCount--; t.referenceCount == 0 {
-		s.unregisterTracker(prefix, t)
+		s.unregisterTracker(name, t)
 		t.cancel()
 	}
 }
 
 // unregisterTracker requires s.mutex.
-func (s *Service) unregisterTracker(prefix []byte, t *tracker) {
-	if s.trackers[string(prefix)] == t {
-		delete(s.trackers, string(prefix))
+func (s *Service) unregisterTracker(name layout.Name, t *tracker) {
+	if s.trackers[name] == t {
+		delete(s.trackers, name)
 	}
 }
 
@@ -136,14 +152,23 @@ func (t *tracker) resetQueue(current *queue) error {
 func (t *tracker) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	previousSuccessor := t.queue.getSuccessor()
 	t.queue.applyRevision(header, events)
+	hasDeletion := false
 	for _, event := range events {
-		if event.Type == mvccpb.Event_DELETE {
-			t.wakeDecidedWaiters(string(event.Kv.Key))
-		}
+		t.wakeDecidedWaiters(string(event.Kv.Key))
+		hasDeletion = hasDeletion || event.Type == mvccpb.Event_DELETE
 	}
 	if holder := t.queue.getHolder(); holder != nil {
 		t.wakeDecidedWaiters(string(holder.Key))
+	}
+	if successor := t.queue.getSuccessor(); hasDeletion && successor != nil && successor != previousSuccessor {
+		for _, w := range t.waiters[string(successor.Key)] {
+			select {
+			case w.successorSignal <- struct{}{}:
+			default:
+			}
+		}
 	}
 	return nil
 }
@@ -151,14 +176,19 @@ func (t *tracker) applyRevision(header *etcdserverpb.ResponseHeader, events []*m
 // wakeDecidedWaiters requires t.mutex.
 func (t *tracker) wakeDecidedWaiters(key string) {
 	t.deleteWaiters(key, func(w *waiter) bool {
-		if t.queue == nil || t.queue.header.Revision < w.createRevision {
+		if t.queue == nil || t.queue.header.Revision < w.modRevision {
 			return false
 		}
-		isDeleted := t.queue.getCreateRevision(key) != w.createRevision
-		if !isDeleted && string(t.queue.getHolder().Key) != key {
+		switch current := t.queue.getContender(key); {
+		case current.GetCreateRevision() != w.createRevision:
+			w.decision <- errKeyDeleted
+		case current.ModRevision != w.modRevision:
+			w.decision <- errKeyRewritten
+		case current == t.queue.getHolder():
+			w.decision <- nil
+		default:
 			return false
 		}
-		close(w.decided)
 		return true
 	})
 }

@@ -19,7 +19,7 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 		subject := &tracker{waiters: map[string][]*waiter{}}
 		var waiters []*waiter
 		trackedRevision := -1
-		drawKey := func() string { return rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "key") }
+		drawKey := func() string { return rapid.SampledFrom([]string{"n/1", "n/2", "n/3", "n/4"}).Draw(t, "key") }
 		requireNoError := func(err error) {
 			if err != nil {
 				t.Fatal(err)
@@ -28,13 +28,13 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"enqueue": func(*rapid.T) {
 				state, revision, key := maps.Clone(states[len(states)-1]), int64(len(states)), drawKey()
-				keyValue := &mvccpb.KeyValue{Key: []byte(key), CreateRevision: revision, ModRevision: revision}
+				keyValue := &mvccpb.KeyValue{Key: []byte(key), CreateRevision: revision, ModRevision: revision, Lease: int64(key[2] - '0')}
 				if previous := state[key]; previous != nil {
 					keyValue.CreateRevision = previous.CreateRevision
 				}
 				state[key] = keyValue
 				states, events = append(states, state), append(events, &mvccpb.Event{Kv: keyValue})
-				waiters = append(waiters, &waiter{key: key, createRevision: keyValue.CreateRevision, decided: make(chan struct{})})
+				waiters = append(waiters, newWaiter(key, keyValue.CreateRevision, revision))
 				subject.addWaiter(waiters[len(waiters)-1])
 			},
 			"delete": func(*rapid.T) {
@@ -51,14 +51,14 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 			},
 			"reset": func(*rapid.T) {
 				trackedRevision = len(states) - 1
-				requireNoError(subject.resetQueue(newQueue(&etcdserverpb.RangeResponse{
+				requireNoError(subject.resetQueue(newQueue("n", &etcdserverpb.RangeResponse{
 					Header: &etcdserverpb.ResponseHeader{Revision: int64(trackedRevision)},
 					Kvs:    slices.Collect(maps.Values(states[trackedRevision])),
 				})))
 			},
 			"": func(t *rapid.T) {
 				for _, w := range waiters {
-					isExpected := int64(trackedRevision) >= w.createRevision && isDecidedIn(states[trackedRevision], w)
+					isExpected := int64(trackedRevision) >= w.modRevision && isDecidedIn(states[trackedRevision], w)
 					if isWoken := !slices.Contains(subject.waiters[w.key], w); isWoken != isExpected {
 						t.Fatalf("at revision %d, isWoken of %+v is %t, expected %t", trackedRevision, w, isWoken, isExpected)
 					}
@@ -69,7 +69,7 @@ func TestTrackerWakesExactlyTheDecidedWaiters(t *testing.T) {
 }
 
 func isDecidedIn(state map[string]*mvccpb.KeyValue, w *waiter) bool {
-	if state[w.key].GetCreateRevision() != w.createRevision {
+	if state[w.key].GetModRevision() != w.modRevision {
 		return true
 	}
 	for _, other := range state {

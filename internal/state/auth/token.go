@@ -72,6 +72,8 @@ func IsTokenExpired(token string, logTime time.Duration) bool {
 type TokenVerifier struct {
 	claimsByToken sync.Map
 	cachedCount   atomic.Int64
+	// pendingExtensions is the set of the Claims that StartExtension is extending.
+	pendingExtensions sync.Map
 }
 
 // VerifyToken returns the claims of token and whether its signature is valid and its version is not above

@@ -31,6 +31,7 @@ const (
 	KindRaiseVersion                    // the cluster version as a varint, without a caller
 	KindRegisterSession                 // a session.Name and a secret (8 bytes); the response is the session's ID as a varint, or 0 at a limit
 	KindRefusal                         // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
+	KindExtendToken                     // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
 	KindNumberedWrite                   // instead of the caller and the request: a wire.WriteNumber and a command of another kind
 )
 

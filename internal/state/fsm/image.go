@@ -28,6 +28,7 @@ const (
 	leaseSection = iota
 	authSection
 	sessionSection
+	tokenExtensionSection
 	sectionCount
 )
 
@@ -46,6 +47,8 @@ type Capture struct {
 	logTime   time.Duration
 	version   Version
 	sessions  []byte
+
+	tokenExtensions []byte
 }
 
 // Capture records the current content. It copies 24 bytes per lease and no key.
@@ -53,7 +56,8 @@ type Capture struct {
 func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode()}
+	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
+		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime())}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -67,6 +71,7 @@ func (c *Capture) BuildImage() kv.Image {
 	}
 	sections[authSection] = c.authState.Encode()
 	sections[sessionSection] = c.sessions
+	sections[tokenExtensionSection] = c.tokenExtensions
 	metadata := binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))
 	for _, section := range sections[:countSections(c.version)] {
 		metadata = protowire.AppendBytes(metadata, section)
@@ -97,7 +102,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	}
 	leases, leaseErr := lease.DecodeTable(sections[0])
 	authState, authErr := auth.DecodeState(sections[1])
-	if err := errors.Join(leaseErr, authErr, m.sessions.Restore(sections[sessionSection])); err != nil {
+	if err := errors.Join(leaseErr, authErr, m.sessions.Restore(sections[sessionSection]), m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.

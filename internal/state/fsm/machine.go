@@ -53,7 +53,8 @@ type Machine struct {
 	leases       *lease.Table
 	expiredCount atomic.Uint64
 
-	sessions *session.Table
+	sessions        *session.Table
+	tokenExtensions auth.Extensions
 
 	// replayTime is the estimate that GetReplayTime returns.
 	replayTime time.Duration
@@ -184,6 +185,8 @@ func (m *Machine) executeCommand(command []byte) error {
 		return m.applyLeaseRevoke(request)
 	case KindLeaseRenew:
 		return m.applyLeaseRenew(request)
+	case KindExtendToken:
+		return m.applyTokenExtension(auth.Identity{Name: string(name), CredentialVersion: credentialVersion}, request)
 	case KindRegisterSession:
 		return m.applyRegistration(string(name), request)
 	}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+)
+
+// useToken returns the remaining lifetime of a verified token, which is not positive if it has expired.
+// A use in the second half of the lifetime starts a new one, through the log, so that every replica honors it.
+func (b *Backend) useToken(claims auth.Claims) time.Duration {
+	logTime, threshold := b.machine.GetLogTime(), b.options.TokenTTL/2
+	if claims.Expiry-logTime > threshold {
+		return claims.Expiry - logTime
+	}
+	remaining := b.machine.GetTokenExpiry(claims) - logTime
+	if remaining <= 0 || remaining > threshold || b.machine.GetVersion() < fsm.Version2 {
+		return remaining
+	}
+	if _, err := b.machine.GetAuthState().ResolveUser(claims.Identity); err == nil && b.tokens.StartExtension(claims) {
+		go b.extendToken(claims)
+	}
+	return remaining
+}
+
+func (b *Backend) extendToken(claims auth.Claims) {
+	defer b.tokens.FinishExtension(claims)
+	// After a failure, the token's next use tries again.
+	_, _ = b.replica.ProposeAndWait(context.Background(), fsm.BuildTokenExtensionCommand(claims, b.options.TokenTTL))
+}
+
+// renewToken implements wire.RenewTokenMethod.
+func (b *Backend) renewToken(ctx context.Context, _ *emptypb.Empty) (*durationpb.Duration, error) {
+	if err := b.authorizeUser(ctx); err != nil {
+		return nil, err
+	}
+	state := b.machine.GetAuthState()
+	if claims, isValid := b.tokens.VerifyToken(state, getToken(rpc.GetCallInfo(ctx))); isValid && state.IsEnabled {
+		return durationpb.New(b.useToken(claims)), nil
+	}
+	return &durationpb.Duration{}, nil
+}
+
+// IssueRootToken returns a token for the replica's own in-process calls. It must not leave the process.
+func (b *Backend) IssueRootToken() string {
+	return b.machine.GetAuthState().SignToken(auth.RootName, b.machine.GetLogTime()+b.options.TokenTTL)
+}

@@ -1,0 +1,80 @@
+// Package layout defines the keys of a lock, for the Lock service and for package client.
+//
+// A contender for NAME is the key NAME/<lease ID>, bound to that lease. The contender with the
+// lowest create revision holds the lock. Other keys under NAME/, such as data and nested locks, do not count.
+package layout
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// pageGrowthFactor is the first limit of a search for a contender, and its growth after a page without one.
+const pageGrowthFactor = 8
+
+// Name is the name of a lock or an election.
+type Name string
+
+// FormatKey returns the contender key that etcd's client library uses for leaseID.
+func (n Name) FormatKey(leaseID int64) []byte { return fmt.Appendf(nil, "%s/%x", n, leaseID) }
+
+// NewRangeRequest returns a read of the keys under NAME/.
+func (n Name) NewRangeRequest() *etcdserverpb.RangeRequest {
+	return &etcdserverpb.RangeRequest{Key: []byte(n + "/"), RangeEnd: append([]byte(n), '/'+1)}
+}
+
+// IsContender reports whether keyValue is in the lock's queue. The elections of npm's etcd3 write the lease ID in decimal.
+func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
+	suffix, hasPrefix := bytes.CutPrefix(keyValue.Key, []byte(n+"/"))
+	return hasPrefix && keyValue.Lease != 0 &&
+		(string(suffix) == strconv.FormatInt(keyValue.Lease, 16) || string(suffix) == strconv.FormatInt(keyValue.Lease, 10))
+}
+
+// IsGuard reports whether keyValue is the key NAME with which the holder of a queue excludes try-locks.
+// A guard has the holder's lease, and its value is the holder's key.
+func IsGuard(keyValue *mvccpb.KeyValue) bool {
+	return bytes.Equal(keyValue.Value, Name(keyValue.Key).FormatKey(keyValue.Lease))
+}
+
+// CompareContenders orders keys by creation. Keys of one transaction tie, so the key decides.
+func CompareContenders(left, right *mvccpb.KeyValue) int {
+	return cmp.Or(cmp.Compare(left.CreateRevision, right.CreateRevision), bytes.Compare(left.Key, right.Key))
+}
+
+// FindHolder returns the oldest contender, or nil, and the header of the read.
+func (n Name) FindHolder(ctx context.Context, kv etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	return n.findContender(ctx, kv, etcdserverpb.RangeRequest_ASCEND, 0)
+}
+
+// FindPredecessor returns the newest contender that is older than createRevision, or nil, and the header of the read.
+func (n Name) FindPredecessor(ctx context.Context, kv etcdserverpb.KVClient, createRevision int64) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	return n.findContender(ctx, kv, etcdserverpb.RangeRequest_DESCEND, createRevision-1)
+}
+
+func (n Name) findContender(
+	ctx context.Context, kv etcdserverpb.KVClient, order etcdserverpb.RangeRequest_SortOrder, maxCreateRevision int64,
+) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	for limit := int64(pageGrowthFactor); ; limit *= pageGrowthFactor {
+		request := n.NewRangeRequest()
+		request.SortTarget, request.SortOrder = etcdserverpb.RangeRequest_CREATE, order
+		request.MaxCreateRevision, request.Limit = maxCreateRevision, limit
+		response, err := kv.Range(ctx, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, keyValue := range response.Kvs {
+			if n.IsContender(keyValue) {
+				return keyValue, response.Header, nil
+			}
+		}
+		if !response.More {
+			return nil, response.Header, nil
+		}
+	}
+}
