@@ -75,6 +75,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.ProcessCount, "process-count", 1, "number of processes that share the workload")
 	flags.IntVar(&f.ProcessIndex, "process-index", 0, "index of this process, from 0; process 0 loads the data")
 	flags.StringVar(&f.StartBarrier, "start-barrier", "", "start when all processes with this unused `name` are ready")
+	flags.BoolVar(&f.MergesResults, "merge", false, "exchange the results through the cluster, and report those of all processes")
 	flags.Float64Var(&f.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix time, in `seconds`")
 
 	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core, at most 12)")

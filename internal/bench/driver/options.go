@@ -36,8 +36,8 @@ type Options struct {
 	StartTime time.Time
 	// StartBarrier, if set, names keys through which all processes wait for each other before the warm-up.
 	StartBarrier string
-	// HasEndBarrier makes the processes also wait for each other at the end, because they use each other's proxies.
-	HasEndBarrier bool
+	// MergesResults makes the processes also wait for each other at the end, and each return the merged result.
+	MergesResults bool
 	// DrainTimeout bounds the wait for outstanding requests, and again for undelivered events, after the load ends.
 	DrainTimeout time.Duration
 	// FailoverTimeout is how long an endpoint may stay silent while another answers. Zero disables the probes.
@@ -86,6 +86,8 @@ func (o *Options) Validate() error {
 		return errors.New("no endpoints")
 	case o.Duration <= 0 || o.Warmup < 0:
 		return fmt.Errorf("duration %v must be positive and warm-up %v must not be negative", o.Duration, o.Warmup)
+	case o.MergesResults && o.StartBarrier == "":
+		return errors.New("--merge needs --start-barrier")
 	case o.ShardCount < 1:
 		return fmt.Errorf("shard count is %d, expected at least 1", o.ShardCount)
 	case o.ProcessIndex < 0 || o.ProcessIndex >= o.ProcessCount:

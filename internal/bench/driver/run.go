@@ -93,12 +93,14 @@ func RunWorkload(ctx context.Context, name string, options Options, workload Wor
 		return nil, err
 	}
 	run.addLateMeasurements()
-	if options.HasEndBarrier {
-		if err := run.waitAtBarrier(ctx, options.StartBarrier+"-end"); err != nil {
-			run.Findings.ReportError(err)
-		}
+	if err := run.Result.SetMeasurements(run.total, &run.Findings); err != nil || !options.MergesResults {
+		return &run.Result, err
 	}
-	return &run.Result, run.Result.SetMeasurements(run.total, &run.Findings)
+	merged, err := run.exchangeResults(lifetime)
+	if err != nil {
+		return nil, fmt.Errorf("merge the results: %w; that of this process is\n%s", err, run.Result.FormatSummary())
+	}
+	return merged, nil
 }
 
 // The random streams of a shard.

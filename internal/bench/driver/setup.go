@@ -2,20 +2,15 @@ package driver
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bench/codec"
-	"quorate/internal/platform/clock"
 )
 
 // maxSetupConcurrency bounds the unfinished setup tasks of one shard.
 const maxSetupConcurrency = 128
-
-// barrierTimeout ends the other processes of a run in which one has failed.
-const barrierTimeout = 3 * time.Minute
 
 // RunSetup runs getCount(shard) tasks on each shard, a bounded number at a time, and waits for
 // them. start begins one, which calls finish once, in the same or a later callback. subject names the tasks.
@@ -70,39 +65,6 @@ func (r *Run) RevokeLeases(ctx context.Context, leaseIDs []int64) {
 		})
 	}
 	_ = group.Wait()
-}
-
-// waitAtBarrier returns when all processes have called it with name.
-func (r *Run) waitAtBarrier(ctx context.Context, name string) error {
-	prefix := KeyPrefix + "barrier/" + name + "/"
-	if _, err := r.Control.CallMethod(ctx, Put, codec.AppendPut(nil, codec.AppendKey(nil, prefix, r.Options.ProcessIndex), nil, 0)); err != nil {
-		return fmt.Errorf("enter barrier %q: %w", name, err)
-	}
-	for deadline := clock.ReadMonotonic() + barrierTimeout; ; SleepUnlessDone(ctx, 4*pollInterval) {
-		response, err := r.Control.ReadRange(ctx, codec.NewPrefixRange(prefix))
-		if err != nil || len(response.KeyValues) >= r.Options.ProcessCount {
-			return err
-		}
-		if clock.ReadMonotonic() > deadline {
-			return fmt.Errorf("%d of %d processes reached barrier %q within %v", len(response.KeyValues), r.Options.ProcessCount, name, barrierTimeout)
-		}
-	}
-}
-
-// waitForStart waits for the start barrier and the start time, where they are set.
-func (r *Run) waitForStart(ctx context.Context) error {
-	if name := r.Options.StartBarrier; name != "" {
-		if err := r.waitAtBarrier(ctx, name); err != nil {
-			return err
-		}
-	}
-	if startTime := r.Options.StartTime; !startTime.IsZero() {
-		if lateness := time.Since(startTime); lateness > 0 {
-			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
-		}
-		SleepUnlessDone(ctx, time.Until(startTime))
-	}
-	return nil
 }
 
 // CountFailure adds a non-nil err to the result, which is still worth reporting.

@@ -55,9 +55,9 @@ func (z *Zipf) computeDensity(x float64) float64 {
 }
 
 func (z *Zipf) integrateDensity(x float64) float64 {
-	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - ZipfExponent)
+	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - z.exponent)
 }
 
 func (z *Zipf) invertIntegral(area float64) float64 {
-	return math.Exp(math.Log(1+(1-z.exponent)*area) / (1 - ZipfExponent))
+	return math.Exp(math.Log(1+(1-z.exponent)*area) / (1 - z.exponent))
 }

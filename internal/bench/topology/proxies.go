@@ -26,7 +26,6 @@ func (d *Deployment) startRackProxies(ctx context.Context) error {
 	var addresses []string
 	if len(d.config.Machines) > 0 {
 		addresses, options.Endpoints = d.listRackAddresses(options.ProcessIndex), d.listRackAddresses((options.ProcessIndex+1)%options.ProcessCount)
-		options.HasEndBarrier = true
 	} else {
 		if addresses, err = local.FindFreeAddresses(end - first); err != nil {
 			return err

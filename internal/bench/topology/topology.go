@@ -116,8 +116,8 @@ func Deploy(ctx context.Context, config Config, hostCount int, options *driver.O
 		return nil, fmt.Errorf("the workload has %d hosts, expected at least one for each of the %d processes", hostCount, options.ProcessCount)
 	case config.CADirectory == "" && (config.UsesAuth || config.Kind != Direct && options.TLSConfig != nil):
 		return nil, errors.New("--auth, and proxies with TLS, need --ca-dir to issue certificates")
-	case len(config.Machines) > 0 && options.StartBarrier == "":
-		return nil, errors.New("--machines needs --start-barrier")
+	case len(config.Machines) > 0 && !options.MergesResults:
+		return nil, errors.New("--machines needs --merge, which keeps each process and its rack proxies until all have ended")
 	case config.StoresProfiles && config.OutputPrefix == "":
 		return nil, errors.New("--profile needs --output-prefix")
 	}
