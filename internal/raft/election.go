@@ -25,18 +25,23 @@ type electionState struct {
 	// failedCampaignCount lengthens the retry delay, so that slow disks cannot prevent an election.
 	failedCampaignCount int
 	nonce               uint64
-	ballots             map[MemberID]ballot
+	// preVoteTime is the start of the current PreVote, whose requests are repeated for an election timeout.
+	preVoteTime time.Duration
+	// roundTripTime is that of the latest PreVote response.
+	roundTripTime time.Duration
+	ballots       map[MemberID]ballot
 	// waitReason explains why the last PreVote failed.
 	waitReason string
 }
 
+// startElectionTimer starts the restart hold. Even a unanimous election can lack the holder of a lease: a leader
+// that is removing itself. The hold also gives the current members time to connect and send their floor.
 func (n *Node) startElectionTimer() {
-	if n.log.getMembership().CountVoters() == 1 && n.log.getMembership().IsVoter(n.config.ID) {
+	// A leader resigns when its removal commits, and a cluster of one member cannot grow.
+	if committed := n.log.getMembershipAt(n.commitIndex); len(committed) == 1 && committed.IsVoter(n.config.ID) {
 		return
 	}
-	if n.isVerified {
-		n.election.restartHoldUntil = n.now.Boot + maxPromise
-	}
+	n.election.restartHoldUntil = n.now.Boot + maxPromise
 	n.scheduleElection(n.getHeartbeatInterval())
 }
 
@@ -49,14 +54,16 @@ func (n *Node) drawDelay(maxDelay time.Duration) time.Duration {
 	return time.Duration(n.config.Random.Int64N(int64(maxDelay) + 1))
 }
 
-func (n *Node) isBoundByPromise() bool {
-	return n.now.Boot < max(n.election.promisedUntil, n.election.restartHoldUntil)
+// isBoundByPromise exempts a new cluster from the restart hold: a candidate without a log wins only if no voter has one.
+func (n *Node) isBoundByPromise(candidateLastIndex uint64) bool {
+	return n.now.Boot < n.election.promisedUntil || (n.now.Boot < n.election.restartHoldUntil && candidateLastIndex > 0)
 }
 
 // mayCampaign includes a voter whose removal is uncommitted: its log may be the only one that can win.
 func (n *Node) mayCampaign() bool {
 	id := n.config.ID
-	return !n.isDiskStalled() && (n.log.getMembership().IsVoter(id) || n.log.getMembershipAt(n.commitIndex).IsVoter(id))
+	return !n.isDiskStalled() && !n.IsBelowFloor() &&
+		(n.log.getMembership().IsVoter(id) || n.log.getMembershipAt(n.commitIndex).IsVoter(id))
 }
 
 // ReportPeerDown reports evidence that the process of id has ended. If id is the leader, an election starts early.
@@ -89,20 +96,24 @@ func (n *Node) handleTimeoutNow() {
 }
 
 func (n *Node) startPreVote() {
-	if n.role == rolePreCandidate {
+	// A repetition keeps the nonce and the ballots, so that a round trip may take longer than the retry interval.
+	isRepetition := n.role == rolePreCandidate && n.now.Boot-n.election.preVoteTime < n.config.ElectionTimeout
+	if n.role == rolePreCandidate || n.IsBelowFloor() {
 		n.election.waitReason = n.explainFailedPreVote()
 	}
 	n.becomeFollower()
 	interval := n.getHeartbeatInterval()
 	n.election.deadline = n.now.Boot + interval/2 + n.drawDelay(interval/2)
-	if n.isBoundByPromise() || !n.mayCampaign() {
+	if n.isBoundByPromise(n.log.lastIndex) || !n.mayCampaign() {
 		return
 	}
 	n.role = rolePreCandidate
-	n.election.nonce = n.config.Random.Uint64()
-	n.election.ballots = map[MemberID]ballot{n.config.ID: {
-		incarnation: n.config.Incarnation, isGranted: true, isVerified: n.isVerified, isEmpty: n.log.lastIndex == 0,
-	}}
+	if !isRepetition {
+		n.election.nonce, n.election.preVoteTime = n.config.Random.Uint64(), n.now.Boot
+		n.election.ballots = map[MemberID]ballot{n.config.ID: {
+			incarnation: n.config.Incarnation, isGranted: true, isVerified: n.isVerified, isEmpty: n.log.lastIndex == 0,
+		}}
+	}
 	for _, member := range n.log.getMembership() {
 		if !member.IsLearner && member.ID != n.config.ID {
 			request := n.buildVoteRequest(MessagePreVote, member.ID)
@@ -115,13 +126,17 @@ func (n *Node) startPreVote() {
 
 func (n *Node) buildVoteRequest(messageType MessageType, to MemberID) Message {
 	last := n.log.getLastEntry()
-	return Message{Type: messageType, To: to, Index: last.Index, LogTerm: last.Term, Nonce: n.election.nonce}
+	return Message{Type: messageType, To: to, Index: last.Index, LogTerm: last.Term, Nonce: n.election.nonce, SendTime: n.now.Boot}
 }
 
 func (n *Node) handlePreVoteResponse(m *Message) {
 	if m.IsRejected && m.Term > n.term {
 		n.adoptTerm(m.Term)
 	} else if n.role == rolePreCandidate && m.Nonce == n.election.nonce {
+		// The first release echoes no SendTime.
+		if m.SendTime != 0 {
+			n.election.roundTripTime = min(n.now.Boot-m.SendTime, n.config.ElectionTimeout)
+		}
 		n.recordBallot(m)
 		n.concludePreVote()
 	}
@@ -139,7 +154,14 @@ func (n *Node) startCampaign(isTransfer bool) {
 	n.role, n.vote = roleCandidate, n.config.ID
 	n.election.nonce = n.config.Random.Uint64()
 	n.election.ballots = map[MemberID]ballot{}
-	n.scheduleElection(n.getHeartbeatInterval() << min(n.election.failedCampaignCount, 5))
+	// The PreVote has measured the round trip. A transfer has none, and no rival.
+	minTimeout := 2 * n.election.roundTripTime
+	if isTransfer {
+		minTimeout = n.config.ElectionTimeout
+	}
+	n.scheduleElection(max(minTimeout, n.getHeartbeatInterval()<<min(n.election.failedCampaignCount, 5)))
+	// Rivals that retry within a round trip of each other split the votes again.
+	n.election.deadline += n.drawDelay(4 * n.election.roundTripTime)
 	n.election.failedCampaignCount++
 	for _, member := range n.log.getMembership() {
 		if !member.IsLearner && member.ID != n.config.ID {
@@ -154,10 +176,11 @@ func (n *Node) startCampaign(isTransfer bool) {
 func (n *Node) handleVoteRequest(m *Message) {
 	// The leader that started a transfer gave up its lease, which releases the promises.
 	isLeaderProtected := !m.IsTransfer &&
-		(n.role == roleLeader || n.now.Boot < n.election.leaderAliveUntil || n.isBoundByPromise())
+		(n.role == roleLeader || n.now.Boot < n.election.leaderAliveUntil || n.isBoundByPromise(m.Index))
 	last := n.log.getLastEntry()
 	isLogCurrent := m.LogTerm > last.Term || (m.LogTerm == last.Term && m.Index >= last.Index)
-	response := Message{To: m.From, Nonce: m.Nonce, IsEmpty: last.Index == 0}
+	isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)
+	response := Message{To: m.From, Nonce: m.Nonce, SendTime: m.SendTime, IsEmpty: last.Index == 0}
 
 	if m.Type == MessagePreVote {
 		response.Type = MessagePreVoteResponse
@@ -218,6 +241,10 @@ func (n *Node) hasMajorityLostData() bool {
 
 func (n *Node) explainFailedPreVote() string {
 	membership, ballots := n.log.getMembership(), n.election.ballots
+	if n.IsBelowFloor() {
+		return fmt.Sprintf("this member's log lacks committed entries up to index %d; waiting for a member that has them. "+
+			"If none has, restore a new cluster from a backup or a data directory", max(n.floor.Index, n.floor.CommitIndex))
+	}
 	if n.hasMajorityLostData() {
 		return "a majority of the members have empty disks while this one has data, so acknowledged writes may be lost; " +
 			"restore a new cluster from this member's data directory"
@@ -239,6 +266,9 @@ func (n *Node) explainFailedPreVote() string {
 		return fmt.Sprintf("only %d of %d voters are known to have current disks, so an election needs every voter; "+
 			"waiting for %s. If a replica's disk is known to be current, stop that replica and run `quorate recover trust-disk`",
 			verifiedCount, membership.CountVoters(), silentList)
+	case !n.hasQuorumWhere(func(id MemberID) bool { return ballots[id].isVerified }):
+		promoted, _ := membership.FindMember(n.log.findProvisionalVoter(n.commitIndex))
+		return fmt.Sprintf("the promotion of %s was interrupted, so its vote does not count yet; waiting for %s", promoted.Name, silentList)
 	}
 	return ""
 }

@@ -26,8 +26,8 @@ type followerState struct {
 
 // responseSummary holds the values whose change is worth a response.
 type responseSummary struct {
-	matchIndex, round, readSequence uint64
-	isVerified, isBacklogged        bool
+	matchIndex, round, readSequence          uint64
+	isVerified, isBacklogged, isApplyStalled bool
 }
 
 // followLeader records contact with the leader of the current term, and reports whether it still leads.
@@ -60,6 +60,9 @@ func (n *Node) handleAppend(m *Message) {
 		return
 	}
 	f := &n.follower
+	if !n.isVerified && f.round == 0 {
+		n.raiseFloor(Floor{CommitIndex: m.Commit})
+	}
 	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
 	if m.Target == n.config.Incarnation {
 		n.confirmRead(m.ReadSequence, m.ReadIndex)
@@ -93,11 +96,13 @@ func (n *Node) acceptEntry(entry Entry) {
 		n.storage.forgetAfter(entry.Index - 1)
 	}
 	n.log.appendEntry(entry)
+	n.lastEntryTime = n.now.Raw
 }
 
 // HandleSnapshot processes a received snapshot with its header. If it returns true, the
 // driver must restore the state machine from the snapshot, and a later Write names it.
 func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
+	n.raiseFloor(header.Floor)
 	if !n.acceptTerm(header) || !n.followLeader(header) {
 		return false
 	}
@@ -110,6 +115,7 @@ func (n *Node) HandleSnapshot(header *Message, position Position, membership Mem
 	n.storage.issuedIndex, n.storage.pendingSnapshot = position.Index, position
 	n.storage.markDirty()
 	n.log.resetLog(position, membership)
+	n.lastEntryTime = n.now.Raw
 	n.commitIndex, n.deliveredIndex = position.Index, position.Index
 	return true
 }
@@ -122,7 +128,8 @@ func (n *Node) flushFollower() {
 	}
 	summary := responseSummary{
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
-		isBacklogged: n.log.countBytes(n.appliedIndex, n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
+		isBacklogged:   n.log.countBytes(n.appliedIndex, n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
+		isApplyStalled: n.isStalledBefore(n.commitIndex),
 	}
 	proposals := n.takeProposalsToForward()
 	if summary == f.lastResponse && !f.rejection.IsRejected && len(proposals) == 0 {
@@ -132,7 +139,7 @@ func (n *Node) flushFollower() {
 	f.rejection, f.lastResponse = Message{}, summary
 	response.Type, response.To, response.Proposals = MessageAppendResponse, n.leaderID, proposals
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
-	response.Commit = n.commitIndex
+	response.Commit, response.IsApplyStalled = n.commitIndex, summary.isApplyStalled
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
 	response.ReadSequence = summary.readSequence
 	n.queueMessage(response)

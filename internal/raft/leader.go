@@ -20,8 +20,6 @@ type leaderState struct {
 
 	// acceptedSequences holds the last accepted proposal of each incarnation.
 	acceptedSequences map[Incarnation]uint64
-	// stampSampleTime is the raw clock reading behind the latest log time.
-	stampSampleTime time.Duration
 
 	transferTarget   MemberID
 	transferDeadline time.Duration
@@ -44,7 +42,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	n.role, n.leaderID = roleLeader, n.config.ID
 	n.election.failedCampaignCount, n.election.waitReason = 0, ""
 	n.leader = leaderState{
-		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, stampSampleTime: n.now.Raw,
+		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot,
 		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{},
 	}
 	n.addMissingPeers()
@@ -78,6 +76,7 @@ func (n *Node) flushLeader() {
 		return
 	}
 	n.advanceCommitIndex()
+	n.raiseFloorFromLog()
 	n.advanceTransfer()
 	n.acceptOwnProposals()
 	n.serveReads()
@@ -158,14 +157,10 @@ func getQuorumValue[T uint64 | time.Duration](n *Node, ownValue T, getValue func
 	return values[(len(values)-1)/2]
 }
 
-// getQuorumContactTime returns the send time of the latest message that a majority answered.
-// Send times, unlike arrival times, stay old when responses wait in a socket during a pause.
-func (n *Node) getQuorumContactTime() time.Duration {
-	return getQuorumValue(n, n.now.Boot, func(peer *progress) time.Duration { return peer.contactTime })
-}
-
 func (n *Node) advanceCommitIndex() {
 	index := getQuorumValue(n, n.storage.savedIndex, func(peer *progress) uint64 { return peer.matchIndex })
+	// A leader whose disk is slower than the majority would otherwise fall behind without bound, in ever larger writes, and resign.
+	index = min(index, n.log.findIndexWithinBytes(n.storage.savedIndex, 2*n.config.MaxInflightBytes))
 	if index >= n.leader.termStartIndex {
 		n.commitIndex = max(n.commitIndex, index)
 	}
@@ -181,6 +176,7 @@ func (n *Node) isHealthy(id MemberID) bool {
 		peer.matchIndex >= n.log.baseIndex && n.log.countBytes(peer.matchIndex, n.commitIndex) <= n.config.MaxInflightBytes
 }
 
+// isResponsive does not depend on the round trip time, because heartbeats do not wait for responses.
 func (n *Node) isResponsive(peer *progress) bool {
-	return peer.contactTime != 0 && n.now.Boot-peer.contactTime < n.config.ElectionTimeout/2
+	return peer.responseTime != 0 && n.now.Boot-peer.responseTime < n.config.ElectionTimeout/2
 }

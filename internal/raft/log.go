@@ -26,6 +26,8 @@ type logSlot struct {
 type membershipRecord struct {
 	index      uint64
 	membership Membership
+	// change is the entry since which membership has been the same, or the snapshot that holds that entry.
+	change Floor
 }
 
 // memoryLog holds the entries after base, and the memberships that they define.
@@ -46,7 +48,7 @@ func (l *memoryLog) resetLog(base Position, membership Membership) {
 	*l = memoryLog{
 		baseIndex: base.Index, lastIndex: base.Index,
 		blocks:      []*[logBlockLength]logSlot{{}},
-		memberships: []membershipRecord{{base.Index, membership}},
+		memberships: []membershipRecord{{base.Index, membership, Floor{Index: base.Index, Term: base.Term}}},
 	}
 	l.getSlot(base.Index).entry = Entry{Index: base.Index, Term: base.Term, LogTime: base.LogTime}
 }
@@ -88,7 +90,11 @@ func (l *memoryLog) appendEntry(entry Entry) {
 	*l.getSlot(l.lastIndex) = logSlot{entry, endOffset}
 	if entry.Type == EntryTermStart || entry.Type == EntryMembership {
 		if membership := DecodeChangeOutcome(&entry).Membership; membership != nil {
-			l.memberships = append(l.memberships, membershipRecord{entry.Index, membership})
+			change := l.memberships[len(l.memberships)-1].change
+			if entry.Type == EntryMembership && !slices.Equal(membership, l.getMembership()) {
+				change = Floor{Index: entry.Index, Term: entry.Term}
+			}
+			l.memberships = append(l.memberships, membershipRecord{entry.Index, membership, change})
 		}
 	}
 }
@@ -183,6 +189,17 @@ func (l *memoryLog) getMembershipAt(index uint64) Membership {
 	return l.memberships[position].membership
 }
 
+// findCommittedChange returns the newest change that is known to be committed. Changes
+// commit one at a time, so that is the last one or its predecessor, whatever commitIndex is.
+func (l *memoryLog) findCommittedChange(commitIndex uint64) Floor {
+	position := len(l.memberships) - 1
+	last := l.memberships[position].change
+	for last.Index > commitIndex && l.memberships[position].change == last {
+		position--
+	}
+	return l.memberships[position].change
+}
+
 // findProvisionalVoter returns the member whose promotion is after commitIndex and made the voter count odd, or zero.
 //
 // Such a voter counts toward no majority yet. Otherwise a majority could include only half of the former voters.
@@ -190,7 +207,7 @@ func (l *memoryLog) getMembershipAt(index uint64) Membership {
 func (l *memoryLog) findProvisionalVoter(commitIndex uint64) MemberID {
 	for position := len(l.memberships) - 1; position > 0 && l.memberships[position].index > commitIndex; position-- {
 		previous, current := l.memberships[position-1].membership, l.memberships[position].membership
-		if slices.Equal(previous, current) {
+		if l.memberships[position].change == l.memberships[position-1].change {
 			continue
 		}
 		for _, member := range current {

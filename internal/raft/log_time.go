@@ -11,18 +11,34 @@ const (
 	maxLogTimeStep = 250 * time.Millisecond
 )
 
-// stampLogTime returns the log time of a new entry. Each step is at most the real time since
-// the previous sample, so log time between two entries never exceeds the real time between them.
+// stampLogTime returns the log time of a new entry. Each step is at most the real time since the previous
+// entry was stamped, in this term or another, so log time between two entries never exceeds the real time between them.
 func (n *Node) stampLogTime() time.Duration {
-	step := min(n.now.Raw-n.leader.stampSampleTime, maxLogTimeStep)
-	n.leader.stampSampleTime = n.now.Raw
-	// Time in which no renewal can commit is not charged. Followers with stalled disks still answer heartbeats.
-	uncommittedTime := n.log.getLastEntry().LogTime - n.log.getSlot(n.commitIndex).entry.LogTime
-	if max(n.now.Boot-n.getQuorumContactTime(), uncommittedTime) > n.config.ElectionTimeout/2 {
+	step := min(n.now.Raw-n.lastEntryTime, maxLogTimeStep)
+	n.lastEntryTime = n.now.Raw
+	if step > 0 && n.areRenewalsStalled() {
 		step = 0
 	}
 	// The 0.1% margin covers the frequency error of the raw clock.
 	return n.log.getLastEntry().LogTime + step*999/1000
+}
+
+// areRenewalsStalled reports whether this leader or a majority cannot answer renewals, for want of a
+// quorum, a disk or the apply stage. Log time then stops, and each entry that is applied lets it advance again.
+func (n *Node) areRenewalsStalled() bool {
+	membership, workingCount := n.log.getMembership(), n.log.getMembership().CountVoters()
+	for _, peer := range n.leader.peers {
+		if peer.isApplyStalled && n.isResponsive(peer) && membership.IsVoter(peer.id) {
+			workingCount--
+		}
+	}
+	return workingCount < membership.GetQuorumSize() || n.isStalledBefore(n.log.lastIndex)
+}
+
+// isStalledBefore reports whether the unapplied entries up to index span over half an election timeout of log time.
+func (n *Node) isStalledBefore(index uint64) bool {
+	appliedTime := n.log.getSlot(max(n.appliedIndex, n.log.baseIndex)).entry.LogTime
+	return n.log.getSlot(index).entry.LogTime-appliedTime > max(n.config.ElectionTimeout/2, maxLogTimeStep)
 }
 
 // AdvanceLogTime appends a tick entry if this node leads and the state machine needs one to
@@ -31,7 +47,7 @@ func (n *Node) AdvanceLogTime(deadline time.Duration, appliedIndex uint64) {
 	if n.role != roleLeader || n.leader.transferTarget != 0 {
 		return
 	}
-	elapsed := n.now.Raw - n.leader.stampSampleTime
+	elapsed := n.now.Raw - n.lastEntryTime
 	remaining := deadline - n.log.getLastEntry().LogTime
 	isDue := remaining <= 0 || elapsed*999/1000 >= max(remaining, minTickInterval)
 	if (isDue && appliedIndex == n.log.lastIndex) || elapsed >= TickInterval {

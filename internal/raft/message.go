@@ -27,6 +27,8 @@ const (
 	MessageTimeoutNow
 	// MessageResign announces that the leader of Term has stepped down.
 	MessageResign
+	// MessageFloor tells a newly connected peer the Floor. Its Term is zero, so the first release ignores it.
+	MessageFloor
 )
 
 // Message is the unit of communication between nodes. The counters in appends and
@@ -41,6 +43,8 @@ type Message struct {
 	// Target is the recipient's incarnation as the sender knows it. AdmissionIndex,
 	// AcceptedSequence and a confirmed read are valid for that incarnation alone.
 	Target Incarnation
+	// Floor is the sender's, in every type but MessageAppendResponse.
+	Floor Floor
 
 	// Index and LogTerm are the position before Entries in an append, the last position
 	// in a vote request, and the highest position that may match in a rejection.
@@ -54,8 +58,10 @@ type Message struct {
 	Epoch uint64
 	// IsBacklogged asks the leader to withhold entries until the follower has applied more.
 	IsBacklogged bool
+	// IsApplyStalled reports that the follower cannot answer renewals. The first release ignores it.
+	IsApplyStalled bool
 
-	// Round and SendTime are set by the leader and echoed by followers.
+	// Round and SendTime are set by the leader and echoed by followers. Voters echo a candidate's SendTime.
 	Round    uint64
 	SendTime time.Duration
 	// Promise is how long after the echoed message the follower refuses to vote.

@@ -11,7 +11,9 @@ import (
 //
 //	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals
 //
-// Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise.
+// Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
+// MessageAppendResponse has MatchIndex and Promise. The other types carry Floor.Index and Floor.Term
+// in their positions, where the first release ignores them.
 // An entry list is a count, then index, term, log time, type, length and data for each.
 // The transport supplies From and To.
 const (
@@ -22,13 +24,17 @@ const (
 
 var errMalformedMessage = errors.New("message is truncated or malformed")
 
-func (m *Message) listFlags() [6]*bool {
-	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty}
+func (m *Message) listFlags() [7]*bool {
+	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty, &m.IsApplyStalled}
 }
 
 func (m *Message) listNumbers() [12]*uint64 {
+	matchOrFloorIndex := &m.Floor.Index
+	if m.Type == MessageAppendResponse {
+		matchOrFloorIndex = &m.MatchIndex
+	}
 	return [...]*uint64{
-		&m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.MatchIndex, &m.Epoch, &m.Round,
+		&m.Term, &m.Index, &m.LogTerm, &m.Commit, matchOrFloorIndex, &m.Epoch, &m.Round,
 		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.AdmissionIndex, &m.Nonce,
 	}
 }
@@ -64,7 +70,11 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 		buffer = binary.AppendUvarint(buffer, *number)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(m.SendTime))
-	buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
+	if m.Type == MessageAppendResponse {
+		buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
+	} else {
+		buffer = binary.AppendUvarint(buffer, m.Floor.Term)
+	}
 	return appendEntries(appendEntries(buffer, m.Entries, appendData), m.Proposals, appendData)
 }
 
@@ -101,7 +111,11 @@ func (m *Message) Decode(encoded []byte) error {
 		*number = decoder.readNumber()
 	}
 	m.SendTime = time.Duration(decoder.readNumber())
-	m.Promise = time.Duration(decoder.readNumber())
+	if m.Type == MessageAppendResponse {
+		m.Promise = time.Duration(decoder.readNumber())
+	} else {
+		m.Floor.Term = decoder.readNumber()
+	}
 	m.Entries = decoder.readEntries(m.Entries)
 	m.Proposals = decoder.readEntries(m.Proposals)
 	if decoder.hasFailed || len(decoder.remaining) > 0 {

@@ -42,6 +42,7 @@ type RecoveredState struct {
 	Base       Position
 	Membership Membership
 	Entries    []Entry
+	Floor      Floor
 	// IsVerified means that the witness vouches for the disk.
 	IsVerified bool
 }
@@ -66,10 +67,13 @@ type Node struct {
 	leaderID   MemberID
 	isVerified bool
 
-	log memoryLog
+	log   memoryLog
+	floor Floor
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
+	// lastEntryTime is a raw clock reading that is not earlier than the stamping of the log's last entry, by whichever leader.
+	lastEntryTime time.Duration
 
 	storage   storageState
 	election  electionState
@@ -90,14 +94,17 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	for _, entry := range state.Entries {
 		n.log.appendEntry(entry)
 	}
-	// A snapshot can be saved before the WAL has recorded its term.
-	if lastTerm := n.log.getLastEntry().Term; lastTerm > n.term {
+	n.floor, n.lastEntryTime = state.Floor, now.Raw
+	// A snapshot or a floor can be saved before the WAL has recorded its term.
+	if lastTerm := max(n.log.getLastEntry().Term, n.floor.Term); lastTerm > n.term {
 		n.term, n.vote = lastTerm, 0
 		n.storage.markDirty()
 	}
 	n.deliveredIndex, n.appliedIndex = state.Base.Index, state.Base.Index
 	n.commitIndex = max(state.Base.Index, min(state.HardState.Commit, n.log.lastIndex))
 	n.storage.issuedIndex, n.storage.savedIndex = n.log.lastIndex, n.log.lastIndex
+	n.commitThroughFloor()
+	n.raiseFloorFromLog()
 	n.startElectionTimer()
 	return n
 }
@@ -107,7 +114,10 @@ func (n *Node) SetTime(now Time) { n.now = now }
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
+	n.raiseFloor(m.Floor)
 	switch m.Type {
+	case MessageFloor:
+		return
 	case MessagePreVote, MessageVote:
 		n.handleVoteRequest(m)
 		return
@@ -175,6 +185,7 @@ func (n *Node) markVerified() {
 
 // Flush acts on expired timers and turns the accumulated inputs into messages.
 func (n *Node) Flush() {
+	n.raiseFloorFromLog()
 	if n.role != roleLeader && n.now.Boot >= n.election.deadline {
 		n.startPreVote()
 	}
@@ -187,7 +198,10 @@ func (n *Node) Flush() {
 
 func (n *Node) addSender(m Message) Message {
 	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
-	if m.Term == 0 {
+	if m.Type != MessageAppendResponse {
+		m.Floor = Floor{Index: n.floor.Index, Term: n.floor.Term}
+	}
+	if m.Term == 0 && m.Type != MessageFloor {
 		m.Term = n.term
 	}
 	return m
@@ -211,6 +225,7 @@ func (n *Node) TakeCommittedEntries(entries []Entry) []Entry {
 }
 
 // ReportApplied records the applied index and discards entries that are no longer needed.
+// The driver must call it in every step: log time stops while the applied index does.
 func (n *Node) ReportApplied(index uint64) {
 	n.appliedIndex = max(n.appliedIndex, index)
 	discardableIndex := min(n.appliedIndex, n.storage.issuedIndex)

@@ -196,7 +196,7 @@ func TestRestoredLeaderKeepsItsTermWhileVotersNeedSnapshot(t *testing.T) {
 		}
 		c.nodes[index] = &testNode{Node: NewNode(node.config, state, Time{Boot: c.now, Raw: c.now})}
 	}
-	c.advanceTime(testElectionTimeout)
+	c.advanceTime(maxPromise + testElectionTimeout)
 	term := c.getLeader().term
 	c.advanceTime(10 * testElectionTimeout)
 	if leader := c.nodes[0]; leader.role != roleLeader || leader.term != term {

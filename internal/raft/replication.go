@@ -27,13 +27,15 @@ type progress struct {
 	// Entries up to sentIndex are assumed to arrive; a rejection rewinds it.
 	matchIndex, sentIndex uint64
 	// rewindIndex is where the flow-control window starts while matchIndex is lower.
-	rewindIndex  uint64
-	epoch        uint64
-	isBacklogged bool
+	rewindIndex                  uint64
+	epoch                        uint64
+	isBacklogged, isApplyStalled bool
 
 	sentCommitIndex, sentRound, sentReadSequence uint64
 	round                                        uint64
-	contactTime, leaseEndTime                    time.Duration
+	// contactTime is the send time of the latest answered message. Unlike responseTime, the
+	// arrival time of the latest response, it stays old when responses wait in a socket during a pause.
+	contactTime, responseTime, leaseEndTime time.Duration
 	// isDown is true from ReportPeerDown until the next response.
 	isDown bool
 	reads  readQueue
@@ -83,8 +85,8 @@ func (n *Node) handleAppendResponse(m *Message) {
 		n.appendOwnEntry(EntryTick, nil)
 		peer.admissionIndex = n.log.lastIndex
 	}
-	peer.contactTime, peer.isDown = max(peer.contactTime, m.SendTime), false
-	peer.isBacklogged = m.IsBacklogged
+	peer.contactTime, peer.responseTime, peer.isDown = max(peer.contactTime, m.SendTime), n.now.Boot, false
+	peer.isBacklogged, peer.isApplyStalled = m.IsBacklogged, m.IsApplyStalled
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {
 		peer.rewindSentIndex(n.log.findPossibleMatch(m.Index, m.LogTerm))
@@ -106,7 +108,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 func (n *Node) replicateLog(peer *progress) {
 	hasEntries := peer.sentIndex >= n.log.baseIndex
 	transfer := &peer.snapshot
-	if n.now.Boot-peer.contactTime > recoveryTimeoutFactor*n.config.ElectionTimeout {
+	if n.now.Boot-peer.responseTime > recoveryTimeoutFactor*n.config.ElectionTimeout {
 		transfer.index = 0
 	}
 	transfer.isNeeded = !hasEntries && !transfer.isSending && n.isResponsive(peer) && n.now.Boot >= transfer.retryTime
@@ -168,6 +170,8 @@ func (n *Node) ReportSnapshotSent(header *Message, index uint64) {
 
 // ReportPeerConnected reports a new connection to id; earlier messages may be lost.
 func (n *Node) ReportPeerConnected(id MemberID) {
+	// The peer may have restarted in a membership that lacks this node, and would not ask it for a vote.
+	n.queueMessage(Message{Type: MessageFloor, To: id})
 	if peer := n.leader.findPeer(id); peer != nil {
 		peer.sentRound = 0
 	} else if id == n.leaderID {

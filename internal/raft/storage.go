@@ -4,6 +4,8 @@ import "time"
 
 // Write is the state that the driver must save durably before it calls ReportSaved.
 type Write struct {
+	// Floor, unless it is zero, must be durable before the other fields.
+	Floor     Floor
 	HardState HardState
 	// Snapshot, if its Index is not zero, is an accepted snapshot that replaces the log before Entries.
 	Snapshot Position
@@ -21,6 +23,7 @@ type storageState struct {
 	// writeIndex is the value of savedIndex once the outstanding write completes.
 	writeIndex      uint64
 	isDirty         bool
+	isFloorDirty    bool
 	pendingSnapshot Position
 	isWriting       bool
 	writeStartTime  time.Duration
@@ -57,6 +60,9 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 		Snapshot:   s.pendingSnapshot,
 		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, n.log.lastIndex),
 		IsVerified: n.isVerified,
+	}
+	if s.isFloorDirty {
+		write.Floor, s.isFloorDirty = n.floor, false
 	}
 	s.issuedIndex, s.writeIndex = n.log.lastIndex, n.log.lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}

@@ -37,10 +37,12 @@ type Config struct {
 	MemberID  raft.MemberID
 	// InitialMembership applies until the log or a snapshot defines one.
 	InitialMembership raft.Membership
-	FS                vfs.FS
-	DataDirectory     string
-	Witness           wal.Witness
-	Transport         Transport
+	// InitialFloor is the floor that the peers had when this replica joined or was found empty.
+	InitialFloor  raft.Floor
+	FS            vfs.FS
+	DataDirectory string
+	Witness       wal.Witness
+	Transport     Transport
 
 	Clock  clock.Clock
 	Random *rand.Rand

@@ -39,6 +39,9 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 		case errors.Is(err, raft.ErrQuorumAtRisk) && quorumCheckCount < maxQuorumChecks:
 			quorumCheckCount++
 			time.Sleep(retryInterval)
+		case err == nil && change.Kind == raft.ChangePromote:
+			// A majority saves this empty update together with the fact that the promotion committed, so the new voter counts after any crash.
+			change.Kind, change.Member = raft.ChangeUpdate, raft.Member{ID: change.Member.ID}
 		default:
 			return *r.appliedMembership.Load(), err
 		}

@@ -72,6 +72,11 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
+	floor, err := loadFloor(config)
+	if err != nil {
+		return err
+	}
+	state.Floor = floor.MergeWith(config.InitialFloor)
 	if disk.saved != nil {
 		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
 		if err := r.apply.restoreMachine(disk.saved); err != nil {
@@ -88,7 +93,9 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}, state, raft.Time(config.Clock.ReadSample()))
 
 	if disk.damage != nil {
-		if _, membership := r.consensus.node.GetMemberships(); membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) {
+		// Below the floor the membership may be obsolete, unless it has one member and so could not grow.
+		_, membership := r.consensus.node.GetMemberships()
+		if membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) && (len(membership) == 1 || !r.consensus.node.IsBelowFloor()) {
 			return fmt.Errorf("data directory %s has no peer to repair it from; restore a backup: %w", config.DataDirectory, disk.damage)
 		}
 		config.Logger.Warn("setting damaged files aside; the other replicas will repair this one", "damage", disk.damage)

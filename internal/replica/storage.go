@@ -38,6 +38,11 @@ func (s *storageStage) stepStorage() error {
 
 func (s *storageStage) saveWrite(task *storageTask) error {
 	write := &task.write
+	if write.Floor != (raft.Floor{}) {
+		if err := saveFloor(&s.config, write.Floor); err != nil {
+			return fmt.Errorf("save floor: %w", err)
+		}
+	}
 	if task.snapshot != nil {
 		// Pacing would protect no WAL write, since they all wait for this one, and the quorum may be waiting too.
 		if err := s.snapshots.Save(s.lifetime, task.snapshot); err != nil {

@@ -117,6 +117,7 @@ func (s *server) openReplica(identity peer.Identity) error {
 		ClusterID:         identity.ClusterID,
 		MemberID:          identity.MemberID,
 		InitialMembership: identity.Membership,
+		InitialFloor:      identity.Floor,
 		FS:                vfs.OS,
 		DataDirectory:     s.config.DataDirectory,
 		Witness:           witness,

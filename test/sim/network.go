@@ -34,8 +34,9 @@ type envelope struct {
 
 // network delivers messages out of order, also to later incarnations of their recipient.
 type network struct {
-	cluster  *cluster
-	maxDelay time.Duration
+	cluster *cluster
+	// A message takes minDelay plus up to maxDelay.
+	minDelay, maxDelay time.Duration
 	// A long delay is up to four election timeouts.
 	lossRate, duplicationRate, longDelayRate float64
 	// isOrdered keeps the order of a link's messages, except for those with a long delay.
@@ -112,12 +113,12 @@ func (w *network) sendEnvelope(e *envelope) bool {
 
 func (w *network) scheduleDelivery(e *envelope) {
 	c := w.cluster
-	delay := c.drawDuration(w.maxDelay)
+	delay := w.minDelay + c.drawDuration(w.maxDelay)
 	switch deliveryTime := &w.deliveryTimes[e.from.id-1][e.to.id-1]; {
 	case c.drawChance(w.longDelayRate):
 		delay = c.drawDuration(4 * c.config.electionTimeout)
 	case e.stream != nil:
-		delay *= 20
+		delay += c.drawDuration(20 * w.maxDelay)
 	case w.isOrdered:
 		*deliveryTime = max(*deliveryTime, c.now+delay)
 		delay = *deliveryTime - c.now

@@ -49,13 +49,21 @@ func (t *Transport) adoptIdentity(o *observations) (Identity, error) {
 		return Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
 			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
 	}
-	return Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership}, nil
+	return Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: o.findFloor()}, nil
+}
+
+// findFloor returns a lower bound of what the peers know to be committed.
+func (o *observations) findFloor() (floor raft.Floor) {
+	for _, remote := range o.listMembers() {
+		floor = floor.MergeWith(remote.Floor).MergeWith(remote.Log.Floor).MergeWith(raft.Floor{CommitIndex: remote.AppliedIndex})
+	}
+	return floor
 }
 
 // findUnanimousCandidate returns a peer that every voter would vote for, if one of them is the empty replica at ownAddress.
 // A voter was added by an earlier change than the one that promoted it, so its addition has committed.
 func (o *observations) findUnanimousCandidate(ownAddress string) (hello, bool) {
-	members := o.listMembers()
+	members, floor := o.listMembers(), o.findFloor()
 	for _, candidate := range members {
 		membership := candidate.Log.Membership
 		own, isMember := findMemberAt(membership, ownAddress)
@@ -63,7 +71,7 @@ func (o *observations) findUnanimousCandidate(ownAddress string) (hello, bool) {
 			return membership.IsVoter(remote.MemberID) && candidate.Log.IsBehind(remote.Log)
 		}
 		if isMember && !own.IsLearner && !candidate.IsLoading && !slices.ContainsFunc(members, isRefusing) &&
-			len(o.listSilentVoters(membership, ownAddress)) == 0 {
+			!floor.IsAbove(candidate.Log.LastIndex, candidate.Log.LastTerm) && len(o.listSilentVoters(membership, ownAddress)) == 0 {
 			return candidate, true
 		}
 	}

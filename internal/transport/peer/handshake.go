@@ -114,7 +114,8 @@ func (t *Transport) passReadBarrier() bool {
 
 // limitHandshake closes c unless the returned timer is stopped in time.
 func (t *Transport) limitHandshake(c *connection) *time.Timer {
-	timeout := 2 * t.options.Timeout
+	// TLS, the hellos and a read barrier take a round trip each.
+	timeout := 3 * t.options.Timeout
 	return time.AfterFunc(timeout, func() { c.cancel(fmt.Errorf("handshake exceeded %v", timeout)) })
 }
 
@@ -122,9 +123,7 @@ func (t *Transport) limitHandshake(c *connection) *time.Timer {
 // the peer must be the member target of this replica's cluster.
 func (t *Transport) dialPeer(address string, purpose purpose, target raft.MemberID) (*connection, error) {
 	address = netaddr.StripScheme(address)
-	// A new attempt sends a SYN sooner than the kernel would repeat a lost one.
-	dialer := net.Dialer{Timeout: t.options.Timeout / 2}
-	conn, err := dialer.DialContext(t.ctx, "tcp", address)
+	conn, err := t.dialTCP(address)
 	if err != nil {
 		return nil, err
 	}
@@ -152,12 +151,22 @@ func (t *Transport) dialPeer(address string, purpose purpose, target raft.Member
 func (t *Transport) checkResponse(local, remote hello) error {
 	switch {
 	case remote.ClusterID == local.ClusterID && remote.IsReceiverRemoved:
-		t.handler.ReportRemoved()
-		return errors.New("this member was removed")
+		return t.checkRemovalNotice(remote)
 	case remote.Refusal != "":
 		return fmt.Errorf("refused by the peer: %s", remote.Refusal)
 	}
 	return nil
+}
+
+// checkRemovalNotice reports the removal only if remote has applied more than this replica, and everything up to
+// its floor. A peer that has revived an earlier membership would otherwise stop the current members.
+func (t *Transport) checkRemovalNotice(remote hello) error {
+	local := t.buildHello()
+	if remote.AppliedIndex <= local.AppliedIndex || local.Log.Floor.IsAbove(remote.AppliedIndex, remote.Log.LastTerm) {
+		return fmt.Errorf("%q does not know this member, but its membership at index %d is not newer than this replica's", remote.Name, remote.AppliedIndex)
+	}
+	t.handler.ReportRemoved()
+	return errors.New("this member was removed")
 }
 
 // acceptPeer exchanges hellos on an incoming connection.

@@ -18,6 +18,8 @@ type Identity struct {
 	Name      string        `json:"name"`
 	// Membership is a committed membership. The replica uses it until its log holds one.
 	Membership raft.Membership `json:"membership"`
+	// Floor is the highest that a peer reported during discovery. The first release ignores it.
+	Floor raft.Floor `json:"floor,omitzero"`
 }
 
 // ParseSeeds parses NAME=HOST:PORT entries into members without IDs, sorted by name.

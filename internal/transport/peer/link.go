@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -140,8 +141,11 @@ func (l *link) disconnectRemovedMember() {
 	case <-time.After(l.transport.options.Timeout):
 	}
 	l.transport.retireLink(l.id)
+	evidence, err := json.Marshal(l.transport.buildHello())
 	for _, c := range l.listConnections() {
-		c.sendFrame(kindRemoved, nil)
+		if err == nil {
+			c.sendFrame(kindRemoved, evidence)
+		}
 		c.cancel(errMemberRemoved)
 	}
 }

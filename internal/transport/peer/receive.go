@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -81,7 +82,12 @@ func (t *Transport) deliverFrames(r *receiver) {
 		case kind == kindData:
 			t.handler.ReceiveFrame(r.from, payload)
 		case kind == kindRemoved:
-			t.handler.ReportRemoved()
+			// The first release sends no evidence, but refuses the next connection with it.
+			var evidence hello
+			if err = json.Unmarshal(payload, &evidence); err == nil {
+				err = t.checkRemovalNotice(evidence)
+			}
+			c.cancel(err)
 		case kind != kindPing:
 			c.cancel(fmt.Errorf("unexpected frame kind %d", kind))
 		}

@@ -283,7 +283,7 @@ func TestStaleMemberAnswersNewMemberAndNeverReportsRemoval(t *testing.T) {
 func TestRemovedMemberIsToldAndRefused(t *testing.T) {
 	first, second := startPair(t, false, nil)
 	remaining := raft.Membership{first.member}
-	first.updateState(func(state *nodeState) { state.hasQuorum, state.membership = true, remaining })
+	first.updateState(func(state *nodeState) { state.hasQuorum, state.membership, state.appliedIndex = true, remaining, 1 })
 	first.SetMembership(remaining)
 	testutil.WaitUntil(t, "the removal is reported", func() bool { return second.getState().isRemoved })
 
