@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 var randomSeeds = selectSeeds(2000)
 
@@ -12,7 +15,9 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = []mutation{
+var mutations = slices.Concat(replicaMutations, sessionMutations)
+
+var replicaMutations = []mutation{
 	// Durability
 	{
 		"WAL acknowledges before fsync", "internal/storage/wal/log.go",

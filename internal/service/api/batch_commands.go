@@ -137,12 +137,6 @@ func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, 
 	if err != nil {
 		return identity, nil, err
 	}
-	if c.Kind == batchrpc.KindRenew && c.Caller.Flags&batchrpc.HasRenewed != 0 {
-		// As on a direct stream, expiry is ignored. Apply still checks for revocation.
-		if claims, isValid := b.tokens.VerifyToken(b.machine.GetAuthState(), c.Caller.Token); isValid {
-			return claims.Identity, request, nil
-		}
-	}
 	if hasBarrier {
 		identity, err = b.confirmCaller(c.Caller)
 	} else {

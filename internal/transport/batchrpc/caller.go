@@ -13,19 +13,9 @@ type Caller struct {
 	Host string
 	// ClientID distinguishes the clients of the sender, so that overload refuses the heaviest one first.
 	// The receiver makes it unique among its connections.
-	ClientID uint64
-	Flags    CallerFlags
+	ClientID       uint64
+	RequiresLeader bool
 }
-
-// CallerFlags is a set of bits.
-type CallerFlags uint64
-
-const (
-	// RequiresLeader stands for etcd's metadata of that meaning.
-	RequiresLeader CallerFlags = 1 << iota
-	// HasRenewed marks a keepalive stream whose token a replica has accepted. Its renewals outlive the token's expiry.
-	HasRenewed
-)
 
 func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }
 
@@ -34,7 +24,7 @@ func (c *Caller) GetMetadata(key string) string {
 	switch {
 	case key == rpctypes.TokenFieldNameGRPC:
 		return c.Token
-	case key == rpctypes.MetadataRequireLeaderKey && c.Flags&RequiresLeader != 0:
+	case key == rpctypes.MetadataRequireLeaderKey && c.RequiresLeader:
 		return rpctypes.MetadataHasLeader
 	}
 	return ""

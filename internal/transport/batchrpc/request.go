@@ -75,7 +75,7 @@ func (k Kind) IsWrite() bool { return k >= KindPut }
 // Request is one call. A message is a sequence of
 //
 //	Kind (varint) | handle (varint) | Number, only for a write | length (varint) | Body
-//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | Flags (varint)
+//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | RequiresLeader (varint)
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
 type Request struct {
@@ -119,7 +119,7 @@ func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 	e.handles[*caller] = handle
 	e.message = binary.AppendUvarint(append(e.message, byte(kindCaller)), handle)
 	e.message = protowire.AppendString(protowire.AppendString(e.message, caller.Token), caller.Host)
-	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), uint64(caller.Flags))
+	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), protowire.EncodeBool(caller.RequiresLeader))
 	return handle
 }
 
@@ -164,7 +164,7 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 		d.callers, d.tableBytes = nil, 0
 	}
 	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes())}
-	caller.ClientID, caller.Flags = d.connectionID<<32|scanner.ReadVarint()&math.MaxUint32, CallerFlags(scanner.ReadVarint())
+	caller.ClientID, caller.RequiresLeader = d.connectionID<<32|scanner.ReadVarint()&math.MaxUint32, scanner.ReadVarint() != 0
 	if handle != uint64(len(d.callers)) {
 		return errMalformed
 	}

@@ -211,7 +211,7 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID:
-	case response.Form == FormRetry && write.sessionID == 0:
+	case response.Form == FormRetry && write.sessionID == 0, response.Form == FormUnknownSession && write.copyCount > 1:
 		handlers, response = write.settleLocked(handlers), &outcomeUnknown
 	case response.Form == FormRetry:
 		if c.generation == s.generation {
@@ -225,15 +225,14 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	s.finishUpdate(batch, handlers, response)
 }
 
-// endRegistrationLocked handles the end of the session, which apply reported for a copy of refused. If that was its only
-// copy, then apply never reached its number, so neither it nor any later write was executed, and they start over in
-// the next session. All other numbered writes may have been executed; it returns their handlers.
+// endRegistrationLocked handles the end of the session, which apply reported for the only copy of refused. Apply then
+// never reached its number, so neither it nor any later write was executed, and they start over in the next
+// session. Earlier writes may have been executed; it returns their handlers.
 func (s *Session) endRegistrationLocked(refused *Write) (handlers []WriteHandler) {
-	wasNeverExecuted := refused.copyCount == 1
 	for _, write := range s.writes.getItems() {
 		switch {
 		case write.isSettled || write.sessionID == 0:
-		case wasNeverExecuted && write.ordinal >= refused.ordinal:
+		case write.ordinal >= refused.ordinal:
 			write.sessionID, write.copyCount = 0, 0
 		default:
 			handlers = write.settleLocked(handlers)

@@ -1,0 +1,113 @@
+package batchrpc
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/wire"
+)
+
+func encodeRequests(encoder *requestEncoder, requests ...Request) []byte {
+	encoder.message = nil
+	for index := range requests {
+		encoder.appendRequest(&requests[index])
+	}
+	return encoder.message
+}
+
+// Whatever decodes must survive another encoding unchanged.
+func FuzzRequests(f *testing.F) {
+	caller := &Caller{Token: "token", Host: "host", ClientID: 7, RequiresLeader: true}
+	f.Add(encodeRequests(new(requestEncoder),
+		Request{Kind: KindRange, Caller: caller, Body: []byte("range")},
+		Request{Kind: KindPut, Caller: &Caller{}, Body: []byte("put")},
+		Request{Kind: KindTxn, Caller: caller, Number: wire.WriteNumber{SessionID: 3, Secret: 1 << 63, Sequence: 300, FirstUnanswered: 20}}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		expected, err := new(requestDecoder).decodeMessage(nil, message)
+		if err != nil {
+			return
+		}
+		actual := testutil.RequireResult(new(requestDecoder).decodeMessage(nil, encodeRequests(new(requestEncoder), expected...)))(t)
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+			t.Fatal(difference)
+		}
+	})
+}
+
+func FuzzResponses(f *testing.F) {
+	var seed responseState
+	message := seed.appendResponse(nil, 9, &Response{Form: FormKeyValue, Header: wire.Header{ClusterID: 1, MemberID: 2, Revision: 300, Term: 4}, Body: []byte("value")})
+	f.Add(seed.appendResponse(message, 2, &Response{Form: FormRetry}))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var decoder, encoder, secondDecoder responseState
+		for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
+			expected, err := decoder.readResponse(&scanner)
+			if err != nil {
+				return
+			}
+			encoded := encoder.appendResponse(nil, decoder.requestID, &expected)
+			actual := testutil.RequireResult(secondDecoder.readResponse(&wire.Scanner{Remaining: encoded}))(t)
+			if actual.Form != expected.Form || !bytes.Equal(actual.Body, expected.Body) || secondDecoder.requestID != decoder.requestID ||
+				(expected.Form <= FormKeyValue && actual.Header != expected.Header) {
+				t.Fatalf("response %d is %+v, expected response %d, %+v", secondDecoder.requestID, actual, decoder.requestID, expected)
+			}
+		}
+	})
+}
+
+func TestCallerTableStartsOverAtItsLimit(t *testing.T) {
+	var encoder requestEncoder
+	var decoder requestDecoder
+	token := strings.Repeat("t", 30<<10)
+	for clientID := range uint64(500) {
+		callers := []*Caller{{Token: token, ClientID: clientID}, {Token: "frequent"}}
+		message := encodeRequests(&encoder, Request{Kind: KindRange, Caller: callers[0]}, Request{Kind: KindRange, Caller: callers[1]})
+		for index, request := range testutil.RequireResult(decoder.decodeMessage(nil, message))(t) {
+			if *request.Caller != *callers[index] {
+				t.Fatalf("request %d of client %d has another caller", index, clientID)
+			}
+		}
+	}
+}
+
+func TestDecoderEnforcesItsLimits(t *testing.T) {
+	var encoder requestEncoder
+	for range maxMessageRequests + 1 {
+		encoder.appendRequest(&Request{Kind: KindRange, Caller: &Caller{}})
+	}
+	if _, err := new(requestDecoder).decodeMessage(nil, encoder.message); !errors.Is(err, errMessageSize) {
+		t.Errorf("error is %v, expected %v", err, errMessageSize)
+	}
+	message := encodeRequests(new(requestEncoder), Request{Kind: KindRange, Caller: &Caller{Token: strings.Repeat("t", maxCallerTableBytes)}})
+	if _, err := new(requestDecoder).decodeMessage(nil, message); !errors.Is(err, errCallerTable) {
+		t.Errorf("error is %v, expected %v", err, errCallerTable)
+	}
+}
+
+func TestRangeResponseIsRebuiltWithHeaderAndKey(t *testing.T) {
+	longKey := bytes.Repeat([]byte("k"), 300)
+	for _, expected := range []*pb.RangeResponse{
+		{},
+		{Count: 1},
+		{Count: 1, Kvs: []*mvccpb.KeyValue{{Key: longKey, CreateRevision: 2, ModRevision: 3, Version: 2, Value: []byte("value"), Lease: 9}}},
+	} {
+		response := NewRangeResponse(wire.Header{ClusterID: 1, MemberID: 2, Revision: 3, Term: 4}, testutil.RequireResult(proto.Marshal(expected))(t), true)
+		if bytes.Contains(response.Body, longKey) {
+			t.Error("the body repeats the key")
+		}
+		actual := new(pb.RangeResponse)
+		testutil.RequireNoError(t, proto.Unmarshal(response.AppendMessage(nil, longKey), actual))
+		if expected.Header = (&pb.ResponseHeader{ClusterId: 1, MemberId: 2, Revision: 3, RaftTerm: 4}); !proto.Equal(actual, expected) {
+			t.Errorf("response is %v, expected %v", actual, expected)
+		}
+	}
+}
