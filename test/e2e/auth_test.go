@@ -246,6 +246,12 @@ func TestCertificateNamesTheUser(t *testing.T) {
 		_, err := newUserClient(t, config, test.tokenUser, alicePassword).Put(t.Context(), test.key, "1")
 		requireEtcdError(t, fmt.Sprintf("%+v", test), err, test.expected)
 	}
+	// A gateway marks the calls that it relays, and its certificate must not authenticate them.
+	for _, accept := range []string{"*/*", ""} {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "grpcgateway-accept", accept)
+		_, err := c.Replicas[0].NewClient().Put(ctx, "other", "2")
+		requireEtcdError(t, "put through a gateway", err, rpctypes.ErrUserEmpty)
+	}
 }
 
 func TestRevocationEndsOpenStreams(t *testing.T) {

@@ -35,7 +35,7 @@ func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
 }
 
 // confirmCaller returns the caller's identity or etcd's error. A refusal is final only after a barrier.
-// A token takes precedence over the common name of a client certificate, which a proxy does not lend to its clients.
+// A token takes precedence over the common name of a client certificate, which no proxy or gateway lends to its clients.
 func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 	state := b.machine.GetAuthState()
 	var identity auth.Identity
@@ -48,7 +48,7 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 			return identity, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		identity = claims.Identity
-	} else if tlsState := info.GetTLSState(); tlsState != nil && len(tlsState.VerifiedChains) > 0 && info.GetMetadata(wire.ProxiedMetadataKey) == "" {
+	} else if tlsState := info.GetTLSState(); tlsState != nil && len(tlsState.VerifiedChains) > 0 && !wire.IsRelayedCall(info) {
 		identity.Name = tlsState.VerifiedChains[0][0].Subject.CommonName
 	}
 	_, err := state.ResolveUser(identity)

@@ -30,6 +30,9 @@ func (c *Caller) GetMetadata(key string) string {
 	return ""
 }
 
+// HasMetadata implements rpc.CallInfo.
+func (c *Caller) HasMetadata(key string) bool { return c.GetMetadata(key) != "" }
+
 // VisitMetadata implements rpc.CallInfo.
 func (c *Caller) VisitMetadata(visit func(key, value string)) {
 	for _, key := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.MetadataRequireLeaderKey} {

@@ -161,7 +161,7 @@ func (c *bridgedCall) ReplyVectored(batch *Batch, parts [][]byte) {
 	c.Finish(batch, nil)
 }
 
-func (c *bridgedCall) Fail(batch *Batch, err error) { c.Finish(batch, err) }
+func (c *bridgedCall) Fail(batch *Batch, err error) { c.Finish(batch, convertCallFailure(err)) }
 
 func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
 

@@ -226,7 +226,7 @@ func (c *connection) handleDataFrame(batch *Batch, f frame) error {
 		c.unacknowledgedBytes = 0
 	}
 	s, err := c.findStreamLocked(f.streamID)
-	isAccepted := s != nil && c.acceptDataLocked(batch, s, len(f.payload), endsStream)
+	isAccepted := s != nil && c.acceptDataLocked(batch, s, len(f.payload), len(data), endsStream)
 	c.mutex.Unlock()
 	if err != nil {
 		return err

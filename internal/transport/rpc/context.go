@@ -47,6 +47,8 @@ func (d *callDescription) GetMetadata(key string) string {
 	return ""
 }
 
+func (d *callDescription) HasMetadata(key string) bool { return len(d.metadata[key]) > 0 }
+
 func (d *callDescription) VisitMetadata(visit func(key, value string)) {
 	for key, values := range d.metadata {
 		if classifyHeader(key) != headerMetadata {

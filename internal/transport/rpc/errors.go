@@ -27,6 +27,7 @@ var (
 	errHeaderListSize   = status.Errorf(codes.ResourceExhausted, "rpc: header list exceeds %d bytes", maxHeaderListBytes)
 	errFlowControl      = status.Error(codes.Internal, "rpc: peer violated stream flow control")
 	errMalformedStream  = status.Error(codes.Internal, "rpc: peer sent a frame that is invalid in the stream's state")
+	errContentLength    = status.Error(codes.Internal, "rpc: malformed request: content-length differs from the size of the DATA frames")
 	errTruncatedMessage = status.Error(codes.Internal, "unexpected EOF")
 	errMissingTrailers  = status.Error(codes.Internal, "server closed the stream without sending trailers")
 	errMissingRequest   = status.Error(codes.Internal, "cardinality violation: received no request message from non-client-streaming RPC")
@@ -47,4 +48,13 @@ func convertToStatus(err error) *status.Status {
 		return converted
 	}
 	return status.FromContextError(err)
+}
+
+// convertCallFailure replaces the codes after which etcd's Go client repeats a call that may have taken effect.
+// A client whose own context has ended never sees the result.
+func convertCallFailure(err error) error {
+	if code := convertToStatus(err).Code(); code == codes.Canceled || code == codes.DeadlineExceeded {
+		return errCallTimedOut
+	}
+	return err
 }

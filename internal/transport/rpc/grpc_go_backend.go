@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // Registers the gzip compressor.
@@ -65,7 +66,10 @@ func (b *grpcGoBackend) serveStream(_ any, stream grpc.ServerStream) error {
 	}
 	ctx := stream.Context()
 	callPeer, _ := peer.FromContext(ctx)
-	address := callPeer.Addr.(describedAddress)
+	address, isDescribed := callPeer.Addr.(describedAddress)
+	if !isDescribed {
+		address = ctx.Value(describedAddressKey{}).(describedAddress)
+	}
 	description := &callDescription{tlsState: address.tlsState, connectionID: address.connectionID, remoteAddress: address.Addr}
 	description.metadata, _ = metadata.FromIncomingContext(ctx)
 	return serveBridgedCall(ctx, b.shutdownCtx, target, description, grpcGoTransport{stream})
@@ -88,3 +92,28 @@ func (t grpcGoTransport) receiveRequest() (request []byte, err error) {
 }
 
 func (t grpcGoTransport) sendResponse(message []byte) error { return t.stream.SendMsg(&message) }
+
+type describedAddressKey struct{}
+
+// describeHTTPConnection is an http.Server's ConnContext for newMixedHandler.
+func describeHTTPConnection(ctx context.Context, conn net.Conn) context.Context {
+	address := describedAddress{Addr: conn.RemoteAddr(), connectionID: lastConnectionID.Add(1)}
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		address.tlsState = new(tlsConn.ConnectionState())
+	}
+	return context.WithValue(ctx, describedAddressKey{}, address)
+}
+
+// newMixedHandler serves the clients that offer both h2 and http/1.1, such as curl and load balancers.
+// One such connection may carry gRPC calls and plain requests. Streaming calls end with shutdownCtx.
+func newMixedHandler(shutdownCtx context.Context, router *Router, options ServerOptions) http.Handler {
+	backend := &grpcGoBackend{router: router, shutdownCtx: shutdownCtx}
+	server := grpc.NewServer(grpc.UnknownServiceHandler(backend.serveStream), grpc.ForceServerCodec(rawCodec{}), grpc.MaxRecvMsgSize(options.MaxMessageBytes))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor == 2 && isGRPCContentType(request.Header.Get("Content-Type")) {
+			server.ServeHTTP(writer, request)
+		} else {
+			options.HTTPHandler.ServeHTTP(writer, request)
+		}
+	})
+}

@@ -16,8 +16,9 @@ type handshakenSocket struct {
 	tlsSession *tlsSession
 	tlsState   *tls.ConnectionState
 	// prefix holds the bytes that protocol selection read from a plaintext socket.
-	prefix  []byte
-	isHTTP2 bool
+	prefix []byte
+	// isGRPCOnly is true for a client that speaks only HTTP/2, as gRPC libraries do.
+	isGRPCOnly bool
 }
 
 // performTLSHandshake runs the handshake of newConn, which is tls.Server or tls.Client.
@@ -28,7 +29,7 @@ func performTLSHandshake(ctx context.Context, socket net.Conn, config *tls.Confi
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	state := session.tlsConn.ConnectionState()
-	return &handshakenSocket{socket: socket, tlsSession: session, tlsState: &state, isHTTP2: state.NegotiatedProtocol == http2.NextProtoTLS}, nil
+	return &handshakenSocket{socket: socket, tlsSession: session, tlsState: &state, isGRPCOnly: state.NegotiatedProtocol == http2.NextProtoTLS && !session.offersHTTP1}, nil
 }
 
 // detectProtocol reads from a plaintext socket until the bytes equal or contradict the HTTP/2 preface.
@@ -43,7 +44,7 @@ func detectProtocol(ctx context.Context, socket net.Conn) (*handshakenSocket, er
 		}
 		prefix = prefix[:len(prefix)+byteCount]
 	}
-	return &handshakenSocket{socket: socket, prefix: prefix, isHTTP2: string(prefix) == http2.ClientPreface}, nil
+	return &handshakenSocket{socket: socket, prefix: prefix, isGRPCOnly: string(prefix) == http2.ClientPreface}, nil
 }
 
 // getBlockingConn returns the plaintext byte stream from its start.

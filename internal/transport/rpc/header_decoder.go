@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2/hpack"
 )
 
@@ -32,7 +31,7 @@ type headerField struct {
 
 func newHeaderField(name, value string) *headerField {
 	field := &headerField{name: name, value: value, kind: classifyHeader(name)}
-	field.isMalformed = !httpguts.ValidHeaderFieldValue(value) || !httpguts.ValidHeaderFieldName(strings.TrimPrefix(name, ":")) || name != strings.ToLower(name)
+	field.isMalformed = !isValidField(name, value)
 	if strings.HasSuffix(name, "-bin") {
 		decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
 		field.value, field.isMalformed = string(decoded), field.isMalformed || err != nil

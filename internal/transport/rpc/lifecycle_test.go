@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,40 @@ func TestHTTPSharesThePort(t *testing.T) {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		testutil.RequireNoError(t, err)
-		requireBytes(t, body, fmt.Append(nil, "HTTP/1.1 ", server.clientTLS != nil))
+		requireBytes(t, body, []byte(map[bool]string{false: "HTTP/1.1 false", true: "HTTP/2.0 true"}[server.clientTLS != nil]))
+	})
+}
+
+func TestClientThatOffersBothProtocolsReachesGRPCAndHTTP(t *testing.T) {
+	serverTLS, clientTLS := getTestTLSConfigs()
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.Proto) })
+	server := startTestServer(t, ServerOptions{TLSConfig: serverTLS, HTTPHandler: handler})
+	message := encodeMessage([]byte("request"))
+	postMessage := func(transport *http.Transport, contentType string) []byte {
+		t.Cleanup(transport.CloseIdleConnections)
+		response, err := (&http.Client{Transport: transport}).Post("https://"+server.address+"/test/Echo", contentType, bytes.NewReader(message))
+		testutil.RequireNoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		testutil.RequireNoError(t, err)
+		return body
+	}
+	transport := &http.Transport{TLSClientConfig: clientTLS.Clone(), ForceAttemptHTTP2: true}
+	requireBytes(t, postMessage(transport, grpcContentType), message)
+	requireBytes(t, postMessage(transport, "application/json"), []byte("HTTP/2.0"))
+	http1Config := clientTLS.Clone()
+	http1Config.NextProtos = []string{http1Protocol}
+	requireBytes(t, postMessage(&http.Transport{TLSClientConfig: http1Config}, "application/json"), []byte("HTTP/1.1"))
+}
+
+// etcd's Go client repeats a write after Canceled or DeadlineExceeded while its own context is live.
+func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
+	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, errCanceled, errDeadlineExceeded} {
+			results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
+			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).Fail(batch, cause) })
+			requireCode(t, receiveValue(t, results).err, codes.Unavailable)
+		}
 	})
 }
 

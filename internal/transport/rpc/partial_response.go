@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 // PartialResponse is a unary response that is never in memory as a whole.
@@ -42,7 +40,7 @@ func (s *stream) ReplyInParts(response PartialResponse) {
 	defer c.mutex.Unlock()
 	if err != nil && !s.isRemoved {
 		// Trailers cannot follow an incomplete message.
-		c.resetStreamLocked(&batch, s, http2.ErrCodeCancel, err)
+		c.resetStreamLocked(&batch, s, serverAbortCode, err)
 	}
 	if s.markCompletedLocked() {
 		c.finishStreamLocked(&batch, s, nil)

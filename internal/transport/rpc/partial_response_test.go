@@ -49,7 +49,7 @@ func TestReplyInPartsStopsForClientThatDoesNotRead(t *testing.T) {
 	if writtenBytes := replyWithPayload(receiveValue(t, server.heldCalls), makePayload(3_000_000), 50*time.Millisecond); writtenBytes > testPartBytes {
 		t.Fatalf("%d bytes were built without a window, expected at most %d", writtenBytes, testPartBytes)
 	}
-	peer.requireReset(http2.ErrCodeCancel)
+	peer.requireReset(http2.ErrCodeInternal)
 
 	peer.writeFrames(encodeCall(3, "/test/Hold", nil))
 	call := receiveValue(t, server.heldCalls)

@@ -109,6 +109,35 @@ func TestInvalidRequestFailsOnlyItsCall(t *testing.T) {
 	}
 }
 
+func TestMalformedRequestIsNotExecuted(t *testing.T) {
+	server := startTestServer(t, ServerOptions{})
+	const method, scheme, path, contentType = ":method|POST|", ":scheme|http|", ":path|/test/Generate|", "content-type|application/grpc|"
+	const valid = method + scheme + path + contentType
+	sendCall := func(peer *rawPeer, streamID uint32, fields string) {
+		block := encodeStatelessHeaders(strings.Split(strings.TrimSuffix(fields, "|"), "|")...)
+		peer.writeFrames(encodeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, block), encodeLastDataFrame(streamID, encodeMessage(encodeSize(1))))
+	}
+	for _, fields := range []string{
+		path + valid, method + valid, scheme + valid, ":authority|a|:authority|a|" + valid, valid + "host|a|host|b",
+		":unknown|a|" + valid, ":status|200|" + valid, ":protocol|websocket|" + valid, method + scheme + contentType + path,
+		scheme + path + contentType, method + path + contentType, method + scheme + contentType, method + ":scheme||" + path + contentType,
+		valid + "connection|close", valid + "proxy-connection|close", valid + "keep-alive|1", valid + "transfer-encoding|chunked",
+		valid + "upgrade|h2c", valid + "te|gzip", valid + "key| a", valid + "key|a\t", valid + "key|a\nb", valid + "a:b|c",
+		valid + "content-length|8", valid + "content-length|10", valid + "content-length|+9", valid + "content-length|1|content-length|9",
+	} {
+		t.Run(fields, func(t *testing.T) {
+			peer := server.dialRaw(t)
+			server.replyCount.Store(0)
+			sendCall(peer, 1, fields)
+			peer.requireReset(http2.ErrCodeProtocol)
+			sendCall(peer, 3, valid+"te|trailers|content-length|9")
+			if peer.requireStatus(codes.OK); server.replyCount.Load() != 1 {
+				t.Fatalf("%d calls were executed, expected only the valid one", server.replyCount.Load())
+			}
+		})
+	}
+}
+
 func TestRequestMayBeSplitAndPadded(t *testing.T) {
 	peer := startTestServer(t, ServerOptions{}).dialRaw(t, http2.Setting{ID: http2.SettingHeaderTableSize, Val: 0})
 	block, message := encodeRequestHeaders("/test/Echo"), encodeMessage([]byte("request"))

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 )
 
 const (
+	http1Protocol      = "http/1.1"
 	maxHeaderListBytes = 32 << 10
 	// maxConcurrentHandshakes bounds the goroutines of connections that have not yet chosen a protocol.
 	maxConcurrentHandshakes = 16384
@@ -79,20 +81,21 @@ func (o ServerOptions) applyDefaults() ServerOptions {
 	return o
 }
 
-// configureServerTLS prefers HTTP/1.1. gRPC clients offer only h2, so clients that
-// offer both, such as curl and Prometheus, reach the HTTP handler.
+// configureServerTLS prefers HTTP/2, which is the only protocol that carries both gRPC and plain requests.
 func configureServerTLS(original *tls.Config) *tls.Config {
 	config := original.Clone()
-	config.NextProtos = []string{"http/1.1", http2.NextProtoTLS}
+	config.NextProtos = []string{http2.NextProtoTLS, http1Protocol}
 	config.DynamicRecordSizingDisabled = true
-	if original.GetConfigForClient != nil {
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			selected, err := original.GetConfigForClient(hello)
-			if selected != nil {
-				selected = configureServerTLS(selected)
-			}
-			return selected, err
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello.Conn.(*tlsSession).offersHTTP1 = slices.Contains(hello.SupportedProtos, http1Protocol)
+		if original.GetConfigForClient == nil {
+			return nil, nil
 		}
+		selected, err := original.GetConfigForClient(hello)
+		if selected != nil {
+			selected = configureServerTLS(selected)
+		}
+		return selected, err
 	}
 	return config
 }
@@ -128,7 +131,8 @@ func NewServer(router *Router, options ServerOptions) *Server {
 		descriptorLimit: readDescriptorLimit(),
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 		httpServer: &http.Server{
-			Handler:           options.HTTPHandler,
+			ConnContext:       describeHTTPConnection,
+			HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 			ReadHeaderTimeout: options.HandshakeTimeout,
 			IdleTimeout:       httpIdleTimeout,
 			MaxHeaderBytes:    maxHeaderListBytes,
@@ -136,6 +140,7 @@ func NewServer(router *Router, options ServerOptions) *Server {
 		},
 	}
 	server.acceptCtx, server.stopAccepting = context.WithCancel(context.Background())
+	server.httpServer.Handler = newMixedHandler(server.acceptCtx, router, options)
 	if options.UseGRPCGo {
 		server.backend = newGRPCGoBackend(router, options)
 	} else {
@@ -199,7 +204,7 @@ func (s *Server) dispatchSocket(socket net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if accepted.isHTTP2 {
+	if accepted.isGRPCOnly {
 		return s.backend.serveConnection(accepted)
 	}
 	return s.httpListener.deliverConnection(accepted.getBlockingConn())

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"reflect"
+	"strconv"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -77,14 +78,15 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 	if headers.sizeBytes > maxHeaderListBytes {
 		return route{}, "", errHeaderListSize
 	}
+	if err := headers.validateRequest(); err != nil {
+		s.resetCode = http2.ErrCodeProtocol
+		return route{}, "400", status.Errorf(codes.Internal, "rpc: malformed request: %v", err)
+	}
 	var method, path, contentType string
 	var hasZeroTimeout bool
 	for index := range headers.entries {
 		entry := &headers.entries[index]
 		field := entry.field
-		if field.isMalformed || entry.timeout < 0 {
-			return route{}, "400", status.Errorf(codes.Internal, "rpc: malformed header %q", field.name)
-		}
 		switch field.kind {
 		case headerMetadata:
 			s.metadata = append(s.metadata, field)
@@ -94,6 +96,9 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 			path = field.value
 		case headerContentType:
 			contentType = field.value
+		case headerContentLength:
+			s.missingContentBytes, _ = strconv.Atoi(field.value) // validateRequest has checked it.
+			s.hasContentLength = true
 		case headerTimeout:
 			// poller.now may precede the request by the length of a pause. The deadline would then pass before
 			// the client's, and etcd's Go client repeats even a write after such a DeadlineExceeded.
@@ -103,6 +108,8 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (
 		}
 	}
 	switch {
+	case s.isReceiveClosed && s.missingContentBytes > 0:
+		return route{}, "400", errContentLength
 	case !isGRPCContentType(contentType):
 		return route{}, "415", status.Errorf(codes.InvalidArgument, "invalid gRPC request content-type %q", contentType)
 	case method != "POST":
@@ -194,7 +201,7 @@ func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
 	}
 	c.appendHeadersLocked(s.id, block, http2.FlagHeadersEndStream)
 	if !s.isReceiveClosed {
-		c.sendResetLocked(batch, s.id, http2.ErrCodeNo)
+		c.sendResetLocked(batch, s.id, s.resetCode)
 	}
 	c.removeStreamLocked(batch, s, s.closeError)
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 	"time"
 
 	"quorate/internal/platform/clock"
@@ -23,7 +24,7 @@ func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil
 func (s *stream) ReplyVectored(batch *Batch, parts [][]byte) { s.completeCall(batch, nil, parts...) }
 
 // Fail implements Call.
-func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, err) }
+func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, convertCallFailure(err)) }
 
 // IsAbandoned implements Call.
 func (s *stream) IsAbandoned() bool {
@@ -94,6 +95,11 @@ func (s *stream) GetMetadata(key string) string {
 		}
 	}
 	return ""
+}
+
+// HasMetadata implements CallInfo.
+func (s *stream) HasMetadata(key string) bool {
+	return slices.ContainsFunc(s.metadata, func(field *headerField) bool { return field.name == key })
 }
 
 // VisitMetadata implements CallInfo.

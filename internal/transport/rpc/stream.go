@@ -13,6 +13,8 @@ import "crypto/tls"
 type CallInfo interface {
 	// GetMetadata returns the first value of the lower-case metadata key, or "".
 	GetMetadata(key string) string
+	// HasMetadata reports whether key is present, even with an empty value.
+	HasMetadata(key string) bool
 	// VisitMetadata calls visit for each application metadata pair.
 	VisitMetadata(visit func(key, value string))
 	// GetTLSState returns nil for a plaintext connection.

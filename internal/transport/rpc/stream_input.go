@@ -15,14 +15,18 @@ import (
 const maxInputPreallocationBytes = 8 << 20
 
 // acceptDataLocked applies flow control to a DATA frame, and reports whether its content must be delivered.
-func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes int, endsStream bool) bool {
+func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes, contentBytes int, endsStream bool) bool {
 	s.receiveWindowBytes -= frameBytes
+	s.missingContentBytes -= contentBytes
 	switch {
 	case s.isReceiveClosed:
 		c.resetStreamLocked(batch, s, http2.ErrCodeStreamClosed, errMalformedStream)
 		return false
 	case !s.hasReceivedHeaders:
 		c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errMalformedStream)
+		return false
+	case s.hasContentLength && (s.missingContentBytes < 0 || (endsStream && s.missingContentBytes > 0)):
+		c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errContentLength)
 		return false
 	case s.receiveWindowBytes < 0:
 		c.resetStreamLocked(batch, s, http2.ErrCodeFlowControl, errFlowControl)

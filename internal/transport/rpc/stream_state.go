@@ -28,6 +28,9 @@ type stream struct {
 	inputBytes         int
 	encoding           string
 	hasReceivedHeaders bool
+	// missingContentBytes is the part of content-length that has not arrived, if hasContentLength.
+	missingContentBytes int
+	hasContentLength    bool
 	// endsOnShutdown is true for a server's streaming call.
 	endsOnShutdown bool
 
@@ -40,6 +43,8 @@ type stream struct {
 	// trailerBlock is the encoded status of a server's stream; nil means OK.
 	trailerBlock []byte
 	closeError   error
+	// resetCode is sent after the trailers if the request is incomplete.
+	resetCode http2.ErrCode
 	// isSendClosed means that no message follows the pending bytes.
 	isSendClosed     bool
 	isReceiveClosed  bool
@@ -126,12 +131,18 @@ func (c *connection) resetStreamLocked(batch *Batch, s *stream, code http2.ErrCo
 	c.removeStreamLocked(batch, s, err)
 }
 
+// serverAbortCode ends an incomplete response. gRPC reports CANCEL as Canceled, after which
+// etcd's Go client repeats even a write that was executed.
+const serverAbortCode = http2.ErrCodeInternal
+
 // abortStreamLocked ends s at once with the status error err, which a server also sends if it can.
 func (c *connection) abortStreamLocked(batch *Batch, s *stream, err error) {
 	switch {
 	case s.isRemoved:
 	case c.server != nil && s.pending.getLength() == 0:
 		c.finishStreamLocked(batch, s, err)
+	case c.server != nil:
+		c.resetStreamLocked(batch, s, serverAbortCode, err)
 	default:
 		c.resetStreamLocked(batch, s, http2.ErrCodeCancel, err)
 	}

@@ -14,6 +14,8 @@ type tlsSession struct {
 	net.Conn
 	tlsConn    *tls.Conn
 	isDetached bool
+	// offersHTTP1 is set on a server if the client's ALPN list has http/1.1.
+	offersHTTP1 bool
 	// input is the unread ciphertext. Only the poller uses it.
 	input []byte
 	// outputMutex is needed because tls.Conn.Read also writes: alerts and key updates.
