@@ -24,9 +24,9 @@ const (
 	// load. A save that is more than maxSmallWriteLagBytes behind uses large ones.
 	maxSmallWriteLagBytes = 4 << 20
 	largeWriteBytes       = 1 << 20
-	// On a saturated disk, one file at a time gets a fraction of the WAL's bandwidth, and the log would grow
-	// until the disk is full. A save that is more than maxSerialLagBytes behind works on several.
-	maxSerialLagBytes = 256 << 20
+	// On a saturated disk, one file at a time gets a fraction of the WAL's bandwidth, and WAL writes would have to
+	// wait for it. A save that is more than maxSerialLagBytes behind works on several.
+	maxSerialLagBytes = 8 << 20
 	parallelFileCount = 8
 	// removalCostBytes is the write that costs the disk as much as the removal of one file.
 	removalCostBytes = 128 << 10

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	defaultSegmentBytes = 32 << 20
+	defaultSegmentBytes     = 32 << 20
+	maxExtendedSegmentBytes = 48 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 16 << 20
 )
@@ -220,12 +221,16 @@ func (l *Log) writeBatch(b *batch) error {
 		return l.err
 	}
 	batchBytes := b.getEncodedBytes()
-	limitBytes := l.current.sizeBytes
+	limitBytes := min(l.current.sizeBytes, l.pool.maxSegmentBytes)
 	if l.pool.recordBatch(batchBytes) {
-		limitBytes = max(limitBytes, l.pool.maxSegmentBytes)
+		limitBytes = l.pool.maxSegmentBytes
 	}
-	// Without a spare segment the batch extends the current file, which is slower but never waits.
+	// Without a spare segment the batch extends the current file, which is slower than an overwrite
+	// but faster than a wait. Past maxExtendedSegmentBytes it waits, because only whole segments are released.
 	if l.offset+batchBytes > limitBytes {
+		if l.offset >= maxExtendedSegmentBytes {
+			l.pool.waitForMaintenance()
+		}
 		if spare := l.pool.exchangeSegment(l.current); spare != nil {
 			l.current, l.offset = spare, 0
 		}

@@ -75,6 +75,8 @@ type segmentPool struct {
 	wakeup     chan struct{}
 	cancel     context.CancelFunc
 	maintainer sync.WaitGroup
+	// maintenanceMutex is held during maintainFiles.
+	maintenanceMutex sync.Mutex
 
 	// mutex is never held during I/O.
 	mutex           sync.Mutex
@@ -180,7 +182,16 @@ func (p *segmentPool) releaseSegments(numbers []uint64) {
 	p.releasedNumbers = append(p.releasedNumbers, numbers...)
 }
 
+// waitForMaintenance ends a zero fill, and waits for the running attempt to prepare a spare segment.
+func (p *segmentPool) waitForMaintenance() {
+	p.isBulkLoad.Store(true)
+	p.maintenanceMutex.Lock()
+	defer p.maintenanceMutex.Unlock()
+}
+
 func (p *segmentPool) maintainFiles(ctx context.Context) error {
+	p.maintenanceMutex.Lock()
+	defer p.maintenanceMutex.Unlock()
 	p.mutex.Lock()
 	finished, releasedNumbers, needsSpare := p.finished, p.releasedNumbers, p.spare == nil
 	p.finished, p.releasedNumbers = nil, nil
