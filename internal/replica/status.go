@@ -2,6 +2,7 @@ package replica
 
 import (
 	"strconv"
+	"time"
 
 	"quorate/internal/raft"
 )
@@ -58,6 +59,11 @@ func (r *Replica) GetMembersAndLeader() (raft.Membership, raft.MemberID) {
 
 // HasLeader reports whether the replica knows a leader.
 func (r *Replica) HasLeader() bool { return r.leaderID.Load() != 0 }
+
+// GetBarrierAge returns the time since the start of the latest periodic read barrier that succeeded.
+func (r *Replica) GetBarrierAge() time.Duration {
+	return r.config.Clock.ReadSample().Boot - time.Duration(r.barrierTime.Load())
+}
 
 // IsVerified reports whether the replica's disk is known to be current.
 func (r *Replica) IsVerified() bool { return r.isVerified.Load() }

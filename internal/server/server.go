@@ -19,6 +19,7 @@ import (
 	"quorate/internal/platform/version"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
+	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
@@ -34,6 +35,7 @@ const drainTimeout = time.Second
 
 // server holds the parts of a running replica process.
 type server struct {
+	locks       *lock.Service
 	config      Config
 	peerOptions peer.Options
 	clientTLS   *tls.Config
@@ -189,6 +191,7 @@ func (s *server) serveClients(ctx context.Context) error {
 
 	<-ctx.Done()
 	s.config.Logger.Info("shutting down")
+	s.locks.Shutdown()
 	s.replica.HandOverLeadership()
 	drainCtx, cancelDrain := context.WithTimeout(replicaCtx, drainTimeout)
 	defer cancelDrain()

@@ -36,7 +36,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	api.RegisterAuth(router, backend)
 	api.RegisterMaintenance(router, backend)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
-	lock.Register(router, localConn, backend.IssueRootToken)
+	s.locks = lock.Register(router, localConn, backend.IssueRootToken)
 	gateway.RegisterHealth(router, checkReady)
 
 	gateway.Register(mux, localConn, checkReady)

@@ -24,6 +24,7 @@ const (
 // keepAliveStream proposes each renewal and answers in request order.
 type keepAliveStream struct {
 	backend *Backend
+	monitor *keepAliveMonitor
 	stream  rpc.ServerStream
 
 	mutex sync.Mutex
@@ -53,8 +54,10 @@ var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 // GetRenewalCount returns the number of lease renewals that this replica has proposed.
 func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
 
-func (b *Backend) handleKeepAlive(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
-	s := &keepAliveStream{backend: b, stream: stream}
+func (m *keepAliveMonitor) acceptStream(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
+	b := m.backend
+	s := &keepAliveStream{backend: b, monitor: m, stream: stream}
+	defer m.addStream(s)
 	if err := b.admitCall(stream); err != nil {
 		s.finishStream(batch, err)
 	} else if s.identity, err = b.identifyCaller(stream); err != nil {
@@ -91,22 +94,13 @@ func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		s.finishStream(batch, err)
 	case len(s.queuedIDs) == maxQueuedRenewals:
 		s.finishStream(batch, rpctypes.ErrGRPCRequestTooManyRequests)
-	case s.isStalled():
-		s.finishStream(batch, rpctypes.ErrGRPCUnhealthy)
+	case s.finishIfStalled(batch, true):
 	case len(s.queuedIDs) == 0 && s.canPropose():
 		s.proposeRenewal(batch, id)
 	default:
 		s.queuedIDs = append(s.queuedIDs, id)
 		s.advanceStream(batch)
 	}
-}
-
-// isStalled reports whether the replica is cut off or its disk has stalled. The stream then ends before
-// its proposals time out, so that the client can still renew its lease on another replica.
-func (s *keepAliveStream) isStalled() bool {
-	r := s.backend.replica
-	return !r.IsAvailable() &&
-		(!r.HasLeader() || (s.first != nil && clock.ReadMonotonic()-s.first.proposalTime > s.backend.options.ElectionTimeout))
 }
 
 // HandleHalfClose implements rpc.Receiver.
@@ -126,6 +120,7 @@ func (s *keepAliveStream) HandleWritable(batch *rpc.Batch) {
 
 // HandleClose implements rpc.Receiver.
 func (s *keepAliveStream) HandleClose(*rpc.Batch, error) {
+	s.monitor.removeStream(s)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFinished, s.queuedIDs = true, nil

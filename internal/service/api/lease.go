@@ -22,7 +22,7 @@ func RegisterLease(router *rpc.Router, backend *Backend) {
 	pb.RegisterLeaseServer(router, &leaseService{backend: backend})
 	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseGrant))
 	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseRevoke))
-	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, backend.handleKeepAlive)
+	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, newKeepAliveMonitor(backend).acceptStream)
 }
 
 // checkGrant decides the ID and the minimum TTL before proposing, because

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
+)
+
+// keepAliveMonitor ends the keepalive streams of a replica that cannot commit,
+// before their proposals time out, so that clients can still renew their leases elsewhere.
+type keepAliveMonitor struct {
+	backend *Backend
+
+	mutex   sync.Mutex
+	streams map[*keepAliveStream]struct{}
+	// isScheduled is true while a call of checkStreams is pending.
+	isScheduled bool
+}
+
+func newKeepAliveMonitor(backend *Backend) *keepAliveMonitor {
+	return &keepAliveMonitor{backend: backend, streams: map[*keepAliveStream]struct{}{}}
+}
+
+func (m *keepAliveMonitor) addStream(s *keepAliveStream) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.streams[s] = struct{}{}
+	if !m.isScheduled {
+		m.scheduleCheck()
+	}
+}
+
+func (m *keepAliveMonitor) removeStream(s *keepAliveStream) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.streams, s)
+}
+
+// scheduleCheck requires m.mutex.
+func (m *keepAliveMonitor) scheduleCheck() {
+	if m.isScheduled = len(m.streams) > 0; m.isScheduled {
+		time.AfterFunc(m.backend.options.ElectionTimeout/10, m.checkStreams)
+	}
+}
+
+func (m *keepAliveMonitor) checkStreams() {
+	var streams []*keepAliveStream
+	m.mutex.Lock()
+	if m.backend.isCutOff() || !m.backend.replica.IsAvailable() {
+		streams = slices.Collect(maps.Keys(m.streams))
+	}
+	m.scheduleCheck()
+	m.mutex.Unlock()
+	var batch rpc.Batch
+	for _, s := range streams {
+		s.mutex.Lock()
+		if !s.isFinished {
+			s.finishIfStalled(&batch, s.first != nil)
+		}
+		s.mutex.Unlock()
+		batch.Flush()
+	}
+}
+
+// isCutOff reports whether the replica has had no quorum for longer than an election takes, and knows no leader.
+func (b *Backend) isCutOff() bool {
+	return !b.replica.HasLeader() && b.replica.GetBarrierAge() > b.options.ElectionTimeout*3/2
+}
+
+// finishIfStalled requires s.mutex. As on etcd, an idle stream ends only if it requires a leader.
+func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasRequest bool) (isFinished bool) {
+	b := s.backend
+	switch isAvailable := b.replica.IsAvailable(); {
+	case !isAvailable && !b.replica.HasLeader() && requiresLeader(s.stream):
+		s.finishStream(batch, rpctypes.ErrGRPCNoLeader)
+	case hasRequest && b.isCutOff(),
+		!isAvailable && s.first != nil && clock.ReadMonotonic()-s.first.proposalTime > b.options.ElectionTimeout:
+		s.finishStream(batch, rpctypes.ErrGRPCUnhealthy)
+	}
+	return s.isFinished
+}

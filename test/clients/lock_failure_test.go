@@ -1,0 +1,187 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func waitForKeyVersion(t *testing.T, client *clientv3.Client, key string, minVersion int64) {
+	t.Helper()
+	cluster.WaitUntil(t, "the key is written again", func() error {
+		if keyValues := testutil.RequireResult(client.Get(t.Context(), key))(t).Kvs; len(keyValues) == 0 || keyValues[0].Version < minVersion {
+			return fmt.Errorf("key is %v, expected version %d", keyValues, minVersion)
+		}
+		return nil
+	})
+}
+
+// logInWithToken returns a context with a token that no client library replaces.
+func logInWithToken(t *testing.T, anonymous *clientv3.Client, user string) context.Context {
+	t.Helper()
+	token := testutil.RequireResult(anonymous.Authenticate(t.Context(), user, user))(t).Token
+	return metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token)
+}
+
+func requireKeyCount(t *testing.T, ctx context.Context, kv clientv3.KV, prefix string, expectedCount int) {
+	t.Helper()
+	if keyValues := testutil.RequireResult(kv.Get(ctx, prefix, clientv3.WithPrefix()))(t).Kvs; len(keyValues) != expectedCount {
+		t.Fatalf("keys under %q are %v, expected %d", prefix, keyValues, expectedCount)
+	}
+}
+
+func TestCallsThatTimedOutOnPausedReplicaHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	follower := c.ListReplicasExcept(leader)[0]
+	client, pausedClient := leader.NewClient(), follower.NewClient()
+	for trial := range 10 {
+		name, leaseID := fmt.Sprint("job", trial), grantLease(t, pausedClient)
+		holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+		follower.Pause()
+		for _, send := range []func(context.Context) error{
+			func(ctx context.Context) error {
+				_, err := callLock(ctx, pausedClient, name, leaseID)
+				return err
+			},
+			func(ctx context.Context) error {
+				_, err := tryLock(ctx, pausedClient, "try-lock", leaseID)
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			if err := send(ctx); err == nil {
+				t.Fatal("a call on the paused replica succeeded")
+			}
+			cancel()
+		}
+		retry := startWaiter(t, t.Context(), client, name, leaseID)
+		follower.Resume()
+		// These writes follow those of the delayed calls in the log.
+		for range 5 {
+			grantLease(t, pausedClient)
+		}
+		requireKeyCount(t, t.Context(), client, "try-lock", 0)
+		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+		if !isLockHeld(t, client, requireGrant(t, retry)) {
+			t.Fatal("the delayed call deleted the key of its retry")
+		}
+	}
+}
+
+// tryLock takes the lock in the form of npm's etcd3 and the Python libraries.
+func tryLock(ctx context.Context, kv clientv3.KV, name string, leaseID int64) (*clientv3.TxnResponse, error) {
+	put := clientv3.OpPut(name, "", clientv3.WithLease(clientv3.LeaseID(leaseID)))
+	return kv.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(name), "=", 0)).Then(put).Commit()
+}
+
+func TestCanceledCallKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client := c.NewClient()
+	for canceledIndex := range 2 {
+		name, leaseID := fmt.Sprint("job", canceledIndex), grantLease(t, client)
+		key := fmt.Sprintf("%s/%x", name, leaseID)
+		holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+		var cancels [2]context.CancelFunc
+		var results [2]<-chan lockResult
+		for index := range 2 {
+			var ctx context.Context
+			ctx, cancels[index] = context.WithCancel(t.Context())
+			results[index] = startWaiter(t, ctx, c.Replicas[index].NewClient(), name, leaseID)
+		}
+		waitForKeyVersion(t, client, key, 2)
+		cancels[canceledIndex]()
+		// The deletion of a shared key is due after 800 ms.
+		time.Sleep(1200 * time.Millisecond)
+		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+		if token := requireGrant(t, results[1-canceledIndex]).Header.Revision; token != holder.Header.Revision+1 {
+			t.Fatalf("token is %d, expected the key's first position %d", token, holder.Header.Revision+1)
+		}
+	}
+}
+
+func TestShutdownDeletesKeysOfWaitingCalls(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client := c.NewClient()
+	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
+	leader := c.WaitForLeader()
+	for _, stopped := range []*cluster.Endpoint{&c.ListReplicasExcept(leader)[0].Endpoint, &leader.Endpoint} {
+		var waiters []<-chan lockResult
+		for range 10 {
+			waiters = append(waiters, startWaiter(t, t.Context(), stopped.NewClient(), "job", grantLease(t, client)))
+		}
+		stopped.SendSignal(syscall.SIGTERM)
+		for _, waiter := range waiters {
+			if err := (<-waiter).err; status.Code(err) != codes.Unavailable {
+				t.Fatalf("error of a waiting call is %v, expected Unavailable", err)
+			}
+		}
+		stopped.WaitForExit()
+		cluster.WaitForKeyCount(t, client, "job/", 1)
+		c.StartAll()
+	}
+}
+
+func TestEnablingAuthDeletesKeyOfAnonymousWaiter(t *testing.T) {
+	t.Parallel()
+	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
+	testutil.RequireResult(callLock(t.Context(), client, "jobs/a", grantLease(t, client)))(t)
+	waiter := startWaiter(t, t.Context(), client, "jobs/a", grantLease(t, client))
+	enableAuth(t, client)
+	if err := (<-waiter).err; rpctypes.ErrorDesc(err) != rpctypes.ErrUserEmpty.Error() {
+		t.Fatalf("error of the anonymous waiter is %v, expected an empty user name", err)
+	}
+	requireKeyCount(t, logInWithToken(t, client, "root"), client, "jobs/a/", 1)
+}
+
+func TestTokenInUseDoesNotExpire(t *testing.T) {
+	t.Parallel()
+	const tokenTTL = 4 * time.Second
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--auth-token-ttl", tokenTTL.String()}})
+	direct, proxied := c.Replicas[0].NewClient(), c.StartProxy().NewClient()
+	leaseIDs := []int64{grantLease(t, direct), grantLease(t, direct)}
+	holder := testutil.RequireResult(callLock(t.Context(), direct, "jobs/a", grantLease(t, direct)))(t)
+	enableAuth(t, direct)
+	clients, results := []*clientv3.Client{direct, proxied}, make(chan error, 2)
+	for index, client := range clients {
+		ctx := logInWithToken(t, client, "worker")
+		go func() {
+			lock, err := callLock(ctx, client, "jobs/a", leaseIDs[index])
+			if err == nil {
+				_, err = callUnlock(ctx, client, lock.Key)
+			}
+			results <- err
+		}()
+	}
+	idleCtx := logInWithToken(t, direct, "root")
+	renewalContexts := []context.Context{logInWithToken(t, direct, "worker"), logInWithToken(t, proxied, "worker")}
+	for deadline := time.Now().Add(2 * tokenTTL); time.Now().Before(deadline); time.Sleep(tokenTTL / 20) {
+		for index, client := range clients {
+			testutil.RequireResult(client.KeepAliveOnce(renewalContexts[index], clientv3.LeaseID(leaseIDs[index])))(t)
+		}
+	}
+	// This replica has not seen the token before.
+	testutil.RequireResult(callUnlock(renewalContexts[0], c.Replicas[1].NewClient(), holder.Key))(t)
+	for range clients {
+		if err := <-results; err != nil {
+			t.Errorf("a call that waited for longer than the token's TTL failed: %v", err)
+		}
+	}
+	if _, err := callUnlock(idleCtx, direct, holder.Key); rpctypes.ErrorDesc(err) != rpctypes.ErrInvalidAuthToken.Error() {
+		t.Errorf("error with an unused token is %v, expected an invalid token", err)
+	}
+}
