@@ -67,7 +67,7 @@ func TestSingleOperationsPassWithEveryClient(t *testing.T) {
 	options := newOptions(cluster.Start(t, cluster.Options{}).GetEndpoints()...)
 	options.Duration = 500 * time.Millisecond
 	for _, operation := range single.Operations {
-		for _, options.Client = range []driver.ClientKind{driver.LeanClient, driver.StockClient, driver.JSONClient} {
+		for _, options.Client = range []driver.ClientKind{driver.LeanClient, driver.BatchClient, driver.StockClient, driver.JSONClient} {
 			if operation.Name != "echo" && (options.Client != driver.JSONClient || operation.SupportsJSON) {
 				t.Run(operation.Name+"/"+string(options.Client), func(t *testing.T) {
 					requireCleanResult(t, runWorkload(t, options, newSmallSingle(operation.Name)))

@@ -15,7 +15,7 @@ type poller interface {
 
 func newPoller(client ClientKind) (poller, error) {
 	switch client {
-	case LeanClient:
+	case LeanClient, BatchClient:
 		return rpc.NewPoller()
 	case EchoClient:
 		return echo.NewPoller()
