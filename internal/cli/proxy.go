@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"runtime"
@@ -24,10 +24,11 @@ func newProxyCommand() *cobra.Command {
 	historyBytes := byteSize(proxy.DefaultHistoryBytes)
 	command := &cobra.Command{
 		Use:   "proxy",
-		Short: "Serve the workers of one host over one connection",
-		Long: "Serve the workers of one host over one connection.\n\n" +
-			"The proxy has the same API as a replica. It shares watches, batches renewals,\n" +
-			"and moves to another replica within a second when its own fails. It has no data.",
+		Short: "Serve the workers of a host, or the hosts of a rack",
+		Long: "Serve the workers of a host, or the hosts of a rack.\n\n" +
+			"The proxy has the same API as a replica. It shares watches, batches requests,\n" +
+			"and moves to another replica within a second when its own fails, without\n" +
+			"failing or repeating a write. It has no data.",
 		Example: "  quorate proxy --listen 127.0.0.1:2379 --endpoints 10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -40,16 +41,18 @@ func newProxyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+			if config.LendsIdentity && connection.certFile == "" {
+				return errors.New("--lend-identity needs --cert and --key, whose common name is the user")
+			}
 			if config.Endpoints = endpoints; tlsConfig != nil {
 				config.BuildTLSConfig = func(endpoint string) *tls.Config {
 					return connection.reloadTLSConfig(endpoint, tlsConfig, config.Logger)
 				}
 			}
-			// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.
-			if os.Getenv("GOMAXPROCS") == "" {
-				runtime.GOMAXPROCS(1)
+			if config.CoreCount < 1 {
+				return fmt.Errorf("--cores is %d, expected at least 1", config.CoreCount)
 			}
+			runtime.GOMAXPROCS(config.CoreCount)
 			return proxy.Serve(command.Context(), config)
 		},
 	}
@@ -57,10 +60,17 @@ func newProxyCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:"+netaddr.DefaultClientPort, "address for gRPC and HTTP clients: HOST:PORT or unix:PATH")
 	connection.addTransportFlags(flags, "")
+	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")
+	// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.
+	defaultCoreCount := 1
+	if os.Getenv("GOMAXPROCS") != "" {
+		defaultCoreCount = runtime.GOMAXPROCS(0)
+	}
+	flags.IntVar(&config.CoreCount, "cores", defaultCoreCount, "number of cores to use; raise it for a rack proxy")
 	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
 	addChoiceFlag(flags, &compression, "compression", "compression of the events that replicas send", "zstd", "none")
 	flags.Var(&historyBytes, "history-size", "recent events kept for watches that lag or resume")
-	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between attempts to return to the preferred replica")
+	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between comparisons of the upstream's load with that of another")
 	addWatchFlags(flags, &config.StallTimeout, &config.ProgressInterval)
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to every client")
 	logging.addFlags(flags)

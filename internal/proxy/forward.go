@@ -2,168 +2,208 @@ package proxy
 
 import (
 	"bytes"
-	"errors"
-	"strings"
+	"context"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
 const (
-	// maxAttempts bounds how often a call is sent.
-	maxAttempts = 3
-	// maxCachedMethods bounds the encoded headers that are kept.
-	maxCachedMethods = 1024
-	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
-	maxMetadataBytes = 32 << 10
-	// maxForwardedCalls and maxForwardedBytes bound the unanswered unary calls and their requests. They stay far below
-	// the limits of the upstream connection, which probes, renewals and watches need too.
-	maxForwardedCalls = 16384
-	maxForwardedBytes = 32 << 20
+	// maxBatchedReadBytes is the size above which a read's request travels in a call of its own.
+	maxBatchedReadBytes = 16 << 10
+	// retryDelay separates the copies of a request that an upstream cannot serve at present.
+	retryDelay = 20 * time.Millisecond
 )
 
-var errMetadataSize = status.Errorf(codes.ResourceExhausted, "quorate proxy: metadata exceeds %d bytes", maxMetadataBytes)
+var (
+	txnPool     = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
+	readPool    = sync.Pool{New: func() any { return new(forwardedRead) }}
+	messagePool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
-// isReadByMethod lists the unary methods that take the fast path. A read is sent again if its
-// connection fails. A write is sent again only if the replica never received it. Other methods use relay.
-var isReadByMethod = map[string]bool{
-	pb.KV_Range_FullMethodName:              true,
-	pb.Lease_LeaseTimeToLive_FullMethodName: true,
-	pb.Lease_LeaseLeases_FullMethodName:     true,
-	pb.KV_Put_FullMethodName:                false,
-	pb.KV_DeleteRange_FullMethodName:        false,
-	pb.KV_Txn_FullMethodName:                false,
-	pb.KV_Compact_FullMethodName:            false,
-	pb.Lease_LeaseGrant_FullMethodName:      false,
-	pb.Lease_LeaseRevoke_FullMethodName:     false,
-}
-
-// methodCache holds encoded request headers, by path and metadata.
-type methodCache struct {
-	mutex   sync.Mutex
-	methods map[string]*rpc.Method
-	key     []byte
-}
-
-// getMethod returns the upstream method for a call to path, with the call's metadata.
-func (c *methodCache) getMethod(path string, info rpc.CallInfo) (*rpc.Method, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// The protobuf encoding makes the key unambiguous for binary values.
-	c.key = wire.AppendBytes(c.key[:0], 1, []byte(path))
-	info.VisitMetadata(func(key, value string) {
-		c.key = wire.AppendBytes(wire.AppendBytes(c.key, 2, []byte(key)), 3, []byte(value))
+// runAfter calls task on another goroutine.
+func runAfter(delay time.Duration, task func(*rpc.Batch)) {
+	time.AfterFunc(delay, func() {
+		var batch rpc.Batch
+		task(&batch)
+		batch.Flush()
 	})
-	if len(c.key) > maxMetadataBytes {
-		return nil, errMetadataSize
-	}
-	method := c.methods[string(c.key)]
-	if method == nil {
-		pairs := []string{wire.ProxiedMetadataKey, "true"}
-		info.VisitMetadata(func(key, value string) { pairs = append(pairs, key, value) })
-		if c.methods == nil || len(c.methods) >= maxCachedMethods {
-			c.methods = map[string]*rpc.Method{}
-		}
-		method = rpc.NewMethod(path, pairs...)
-		c.methods[string(c.key)] = method
-	}
-	return method, nil
 }
 
-// callBudget counts the forwarded calls that have not been answered.
-type callBudget struct {
-	callCount, requestBytes atomic.Int64
-}
-
-// reserveCall reports whether a call is admitted. If so, releaseCall must follow.
-func (b *callBudget) reserveCall(requestBytes int) bool {
-	callCount, totalBytes := b.callCount.Add(1), b.requestBytes.Add(int64(requestBytes))
-	if callCount > maxForwardedCalls || totalBytes > maxForwardedBytes {
-		b.releaseCall(requestBytes)
-		return false
-	}
-	return true
-}
-
-func (b *callBudget) releaseCall(requestBytes int) {
-	b.callCount.Add(-1)
-	b.requestBytes.Add(-int64(requestBytes))
-}
-
-// forwardedCall is a unary call on its way through the proxy.
-type forwardedCall struct {
-	proxy        *Proxy
-	call         rpc.Call
-	method       *rpc.Method
-	request      []byte
-	isRead       bool
-	link         *link
-	attemptCount int
-}
-
-func (p *Proxy) newUnaryHandler(path string, isRead bool) rpc.UnaryHandler {
+func (p *Proxy) newBatchedHandler(kind batchrpc.Kind) rpc.UnaryHandler {
 	// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
-	isKVCall := strings.HasPrefix(path, "/"+pb.KV_ServiceDesc.ServiceName+"/")
+	isKVCall := kind != batchrpc.KindGrant && kind != batchrpc.KindRevoke
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		method, err := p.methods.getMethod(path, call)
-		if err == nil {
-			err = p.checkAvailability(requiresLeader(call))
+		if isKVCall && batch.ShouldRefuseCall() {
+			call.Fail(batch, p.recordRefusal())
+		} else {
+			p.forwardCall(batch, forwardedCall{proxy: p, call: call, kind: kind, request: request})
 		}
-		if err == nil && ((isKVCall && batch.ShouldRefuseCall()) || !p.calls.reserveCall(len(request))) {
-			p.refusalCount.Add(1)
-			err = rpctypes.ErrGRPCRequestTooManyRequests
-		}
-		if err != nil {
-			call.Fail(batch, err)
-			return
-		}
-		f := &forwardedCall{proxy: p, call: call, method: method, request: bytes.Clone(request), isRead: isRead}
-		p.upstream.waitForLink(batch, f.sendRequest)
 	}
 }
 
-func (f *forwardedCall) sendRequest(batch *rpc.Batch, l *link) {
-	if l == nil {
-		f.failCall(batch, errNoReplica)
-		return
-	}
-	f.link = l
-	f.attemptCount++
-	l.conn.Call(batch, f.method, f.request, f)
+// forwardedCall is a client's unary call on its way through the proxy.
+type forwardedCall struct {
+	proxy   *Proxy
+	call    rpc.Call
+	caller  batchrpc.Caller
+	request []byte
+	kind    batchrpc.Kind
+	// isRepeated marks the second attempt of a call whose lent token was refused.
+	isRepeated bool
 }
 
-func (f *forwardedCall) HandleResponse(batch *rpc.Batch, response []byte, err error) {
-	l := f.link
-	defer l.releaseReference()
-	if err == nil {
-		f.proxy.calls.releaseCall(len(f.request))
-		f.call.Reply(batch, response)
+// forwardCall copies f.request and completes f.call.
+func (p *Proxy) forwardCall(batch *rpc.Batch, f forwardedCall) {
+	var err error
+	if f.caller, err = p.admitCaller(f.call); err == nil && !p.calls.reserveCall(f.caller.ClientID, len(f.request)) {
+		err = p.recordRefusal()
+	}
+	if err != nil {
+		f.call.Fail(batch, err)
 		return
 	}
-	wasNotProcessed, isUnavailable := errors.Is(err, rpc.ErrNotProcessed), status.Code(err) == codes.Unavailable
+	isRead, isSerializable := f.kind == batchrpc.KindRange, false
+	if f.kind == batchrpc.KindTxn {
+		isRead, isSerializable, err = classifyTxn(f.request)
+	}
 	switch {
-	case f.attemptCount < maxAttempts && (wasNotProcessed || (f.isRead && isUnavailable && (l.isDone() || !isReplicaError(err)))):
-		f.proxy.upstream.waitForLink(batch, f.sendRequest)
-	case isUnavailable && l.isDone() && !wasNotProcessed && !isReplicaError(err):
-		f.failCall(batch, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
-	default:
+	case err != nil:
 		f.failCall(batch, err)
+	case isRead:
+		f.startRead(batch, isSerializable)
+	case len(f.request) > wire.MaxRequestBytes:
+		f.failCall(batch, rpctypes.ErrGRPCRequestTooLarge)
+	default:
+		write := &forwardedWrite{f}
+		write.request = bytes.Clone(f.request)
+		p.session.StartWrite(batch, batchrpc.Request{Kind: f.kind, Caller: &write.caller, Body: write.request}, write, func(started *batchrpc.Write) {
+			notifyAbandoned(f.call, started)
+		})
 	}
 }
+
+func classifyTxn(message []byte) (isRead, isSerializable bool, err error) {
+	request := txnPool.Get().(*wire.TxnRequest)
+	defer txnPool.Put(request)
+	if err := request.Decode(message); err != nil {
+		return false, false, err
+	}
+	summary := request.SummarizeOperations()
+	return summary.PutCount+summary.DeleteCount == 0, summary.IsSerializable, nil
+}
+
+func (f *forwardedCall) releaseCall() { f.proxy.calls.releaseCall(f.caller.ClientID, len(f.request)) }
 
 func (f *forwardedCall) failCall(batch *rpc.Batch, err error) {
-	f.proxy.calls.releaseCall(len(f.request))
-	f.call.Fail(batch, err)
+	f.releaseCall()
+	if f.isRepeated || !f.proxy.identity.isRefused(f.call, err) {
+		f.call.Fail(batch, err)
+		return
+	}
+	repeated := *f
+	repeated.request, repeated.isRepeated = bytes.Clone(f.request), true
+	f.proxy.identity.replaceToken(batch, f.caller.Token, func(batch *rpc.Batch) { repeated.proxy.forwardCall(batch, repeated) })
 }
 
-// isReplicaError distinguishes a replica's answer from a failure of the transport.
-func isReplicaError(err error) bool {
-	return strings.HasPrefix(status.Convert(err).Message(), "etcdserver: ")
+// finishCall passes response to the client. key is that of a Range.
+func (f *forwardedCall) finishCall(batch *rpc.Batch, response *batchrpc.Response, key []byte) {
+	if response.Form > batchrpc.FormKeyValue {
+		f.failCall(batch, response.GetError())
+		return
+	}
+	f.releaseCall()
+	message := messagePool.Get().(*[]byte)
+	*message = response.AppendMessage((*message)[:0], key)
+	f.call.Reply(batch, *message)
+	messagePool.Put(message)
+}
+
+type forwardedWrite struct{ forwardedCall }
+
+func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	if response.Form != batchrpc.FormSeparate {
+		w.finishCall(batch, response, nil)
+		return
+	}
+	ticket := bytes.Clone(response.Body)
+	go func() {
+		defer w.releaseCall()
+		w.proxy.forwardSeparately(w.call, batchrpc.FetchMethod, ticket)
+	}()
+}
+
+type forwardedRead struct {
+	forwardedCall
+	route *readRoute
+	// key aliases request.
+	key            []byte
+	isSerializable bool
+}
+
+func (f *forwardedCall) startRead(batch *rpc.Batch, isSerializable bool) {
+	r := readPool.Get().(*forwardedRead)
+	buffer := r.request
+	*r = forwardedRead{forwardedCall: *f, route: f.proxy.selectReadRoute(batch), isSerializable: isSerializable}
+	r.request = append(buffer, f.request...) //nolint:gocritic // The pooled buffer is reused.
+	if f.kind == batchrpc.KindRange {
+		var request wire.RangeRequest
+		if err := request.Decode(r.request); err != nil {
+			f.failCall(batch, err)
+			return
+		}
+		r.key, r.isSerializable = request.Key, request.IsSerializable
+	}
+	if r.isSerializable || !f.proxy.session.DeferRead(r) {
+		r.FlushBatch(batch)
+	}
+}
+
+// FlushBatch sends the read.
+func (r *forwardedRead) FlushBatch(batch *rpc.Batch) {
+	if len(r.request) > maxBatchedReadBytes || r.call.GetMetadata(separateMetadataKey) != "" {
+		go r.readSeparately()
+	} else {
+		r.route.channel.Send(batch, r)
+	}
+}
+
+func (r *forwardedRead) readSeparately() {
+	defer r.releaseCall()
+	r.proxy.forwardSeparately(r.call, r.kind.GetMethod(), r.request)
+}
+
+func (r *forwardedRead) GetRequest() batchrpc.Request {
+	request := batchrpc.Request{Kind: r.kind, Caller: &r.caller, Body: r.request}
+	if r.kind == batchrpc.KindTxn {
+		request.Kind = batchrpc.KindReadTxn
+	}
+	return request
+}
+
+func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	switch response.Form {
+	case batchrpc.FormSeparate:
+		go r.readSeparately()
+	case batchrpc.FormRetry:
+		if err := r.proxy.checkAvailability(requiresLeader(r.call)); err != nil {
+			r.failCall(batch, err)
+		} else if r.call.IsAbandoned() {
+			r.failCall(batch, context.Canceled)
+		} else {
+			runAfter(retryDelay, r.FlushBatch)
+		}
+	default:
+		if !r.isSerializable && response.Form != batchrpc.FormError {
+			r.route.recordProgress()
+		}
+		r.finishCall(batch, response, r.key)
+		*r = forwardedRead{forwardedCall: forwardedCall{request: r.request[:0]}}
+		readPool.Put(r)
+	}
 }

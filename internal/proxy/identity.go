@@ -1,43 +1,133 @@
 package proxy
 
 import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/state/auth"
-
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// identity holds a call's credentials. The proxy cannot verify them, so it shares an
-// upstream stream only between calls whose credentials are equal byte for byte.
-type identity struct {
-	token, authorization string
-	// isExpired keeps a call from joining a stream that opened while the token was valid, so the replica checks it anew.
-	isExpired bool
+// minTokenInterval limits the token requests of a host whose certificate names no user.
+const minTokenInterval = 250 * time.Millisecond
+
+var issueTokenMethod = rpc.NewMethod(batchrpc.IssueTokenMethod)
+
+// lentIdentity keeps a token for the proxy's certificate, for the clients that send none. TLS ends
+// at a rack proxy, so the token comes from a replica. A nil lentIdentity lends nothing.
+type lentIdentity struct {
+	proxy *Proxy
+	// token is "" while auth is disabled. It is nil until the first request has ended.
+	token           atomic.Pointer[string]
+	refreshRequests signal
+
+	mutex   sync.Mutex
+	waiters []func(*rpc.Batch)
 }
 
-func (u *upstream) getIdentity(info rpc.CallInfo) identity {
-	caller := identity{token: info.GetMetadata(rpctypes.TokenFieldNameGRPC), authorization: info.GetMetadata(rpctypes.TokenFieldNameSwagger)}
-	token := auth.SelectToken(caller.token, caller.authorization)
-	caller.isExpired = auth.IsTokenExpired(token, time.Duration(u.logTime.Load()))
-	return caller
-}
-
-// newMethod returns a method whose calls carry the credentials and metadataPairs.
-func (i identity) newMethod(path string, metadataPairs ...string) *rpc.Method {
-	metadataPairs = append(metadataPairs, wire.ProxiedMetadataKey, "true")
-	if i.token != "" {
-		metadataPairs = append(metadataPairs, rpctypes.TokenFieldNameGRPC, i.token)
+func (i *lentIdentity) getToken() string {
+	if i != nil {
+		if token := i.token.Load(); token != nil {
+			return *token
+		}
 	}
-	if i.authorization != "" {
-		metadataPairs = append(metadataPairs, rpctypes.TokenFieldNameSwagger, i.authorization)
-	}
-	return rpc.NewMethod(path, metadataPairs...)
+	return ""
 }
 
-func requiresLeader(info rpc.CallInfo) bool {
-	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+// waitForFirstToken delays the first clients, whose watches would otherwise be refused.
+func (i *lentIdentity) waitForFirstToken(ctx context.Context) {
+	for i != nil && i.token.Load() == nil && i.proxy.isAvailable() {
+		if !sleepFor(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// isRefused reports whether err refuses a lent token in a way that a new one can cure. The call was then not executed.
+func (i *lentIdentity) isRefused(info rpc.CallInfo, err error) bool {
+	return i != nil && getOwnToken(info) == "" &&
+		(errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty))
+}
+
+// replaceToken calls retry once refusedToken has been replaced, or an attempt to do so has failed.
+func (i *lentIdentity) replaceToken(batch *rpc.Batch, refusedToken string, retry func(*rpc.Batch)) {
+	if i.getToken() != refusedToken {
+		retry(batch)
+		return
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.waiters = append(i.waiters, retry)
+	i.refreshRequests.notify()
+}
+
+// maintainToken requests a token on demand, and when about a third of the previous one's lifetime has passed.
+func (i *lentIdentity) maintainToken(ctx context.Context) {
+	timer := time.NewTimer(math.MaxInt64)
+	for failureDelay := time.Second; ; {
+		select {
+		case <-i.refreshRequests:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		if token, ttl, err := i.requestToken(ctx); err != nil {
+			i.proxy.options.Logger.Warn("cannot exchange the certificate for a token", "error", err)
+			timer.Reset(addJitter(failureDelay))
+			failureDelay = min(2*failureDelay, time.Minute)
+			i.token.CompareAndSwap(nil, new(string))
+		} else {
+			i.token.Store(&token)
+			timer.Reset(addJitter(ttl / 3))
+			failureDelay = time.Second
+		}
+		i.resumeWaiters()
+		sleepFor(ctx, minTokenInterval)
+	}
+}
+
+func (i *lentIdentity) resumeWaiters() {
+	i.mutex.Lock()
+	waiters := i.waiters
+	i.waiters = nil
+	i.mutex.Unlock()
+	var batch rpc.Batch
+	defer batch.Flush()
+	for _, retry := range waiters {
+		retry(&batch)
+	}
+}
+
+func (i *lentIdentity) requestToken(ctx context.Context) (token string, ttl time.Duration, err error) {
+	p := i.proxy
+	endpoints := p.listEndpoints(nil)
+	if status := p.status.Load(); status.Tier != replicaTier {
+		endpoints = resolveEndpoints(ctx, status.MemberAddresses, true)
+		shuffleEndpoints(endpoints)
+	}
+	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
+	defer cancel()
+	replica := p.findLink(ctx, endpoints, 0)
+	if replica == nil {
+		return "", 0, errors.New("no replica is reachable at its advertised client address")
+	}
+	defer replica.releaseReference()
+	response, err := replica.conn.CallAndWait(ctx, issueTokenMethod, nil)
+	reader := wire.NewReader(response)
+	for reader.Next() {
+		switch reader.Tag {
+		case batchrpc.TokenField<<3 | wire.BytesType:
+			token = string(reader.Bytes)
+		case batchrpc.TokenTTLField<<3 | wire.VarintType:
+			ttl = max(time.Duration(reader.Varint), 0)
+		}
+	}
+	return token, ttl, errors.Join(err, reader.GetError())
 }

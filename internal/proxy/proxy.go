@@ -1,23 +1,27 @@
-// Package proxy is the per-host tier between workers and replicas. It serves the
-// same API over one upstream connection, fans each upstream watch out to all local
-// watchers of its range, batches renewals, and fails over between replicas.
-// It keeps no durable state and never answers a read itself.
+// Package proxy is the tier between workers and replicas, on each host or in each rack. It serves the whole API.
+// It sends requests upstream in batches, numbers writes so that a failover repeats none, fans each upstream watch
+// out to all watchers of its range, and leaves a failed upstream. It keeps no durable state and never answers a read itself.
 package proxy
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
-	"quorate/internal/platform/clock"
+	"quorate/internal/platform/budget"
+	"quorate/internal/service/lock"
 	"quorate/internal/service/watch"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -28,26 +32,26 @@ const (
 	DefaultRebalanceInterval = 10 * time.Second
 )
 
-const (
-	// taskInterval is the period of upstream progress requests, and of retries of failed upstream streams.
-	taskInterval = time.Second
-	// intervalPerWatcher limits one range to 1,000 local sends a second, about 1% of a core.
-	intervalPerWatcher = time.Millisecond
-	maxSendInterval    = 50 * time.Millisecond
-)
-
-// Options configures a Proxy. A zero field, except Endpoints, selects its default.
+// Options configures a Proxy. A zero field, except Endpoints and Name, selects its default.
 type Options struct {
-	// Endpoints lists the replicas in order of preference. Proxies spread evenly if each has its own random order.
+	// Endpoints lists replicas, of which one suffices to discover the others, or other proxies.
 	Endpoints []string
+	// Name is the same after a restart, differs between proxies, and cannot be guessed on other machines.
+	Name string
 	// BuildTLSConfig returns the configuration for one connection. The default is plaintext.
 	BuildTLSConfig func(endpoint string) *tls.Config
+	// LendsIdentity makes clients without a token act as the user of the proxy's certificate.
+	LendsIdentity bool
+	// CoreCount is the number of pollers, each of which has its own upstream connection for reads.
+	CoreCount int
 	// DisablesCompression saves the proxy the decompression of events. It is off because the replicas then send
 	// several times the bytes. Turn it on for incompressible values. See journal/proxy-fan-out.md.
 	DisablesCompression bool
 	// HistoryBytes of recent events are kept for watchers that lag or resume. Older ones are fetched again.
 	HistoryBytes int
-	// RebalanceInterval is the mean time between attempts to return to a more preferred replica.
+	// OutputBudget bounds the responses that clients have not read.
+	OutputBudget *budget.Budget
+	// RebalanceInterval is the mean time between comparisons of the upstream's load with that of another.
 	RebalanceInterval time.Duration
 	// StallTimeout and ProgressInterval are those of watch.Options.
 	StallTimeout, ProgressInterval time.Duration
@@ -56,90 +60,108 @@ type Options struct {
 
 // Proxy forwards the calls of a Router to a cluster.
 type Proxy struct {
-	options         Options
-	upstream        upstream
-	methods         methodCache
-	calls           callBudget
-	hub             *watch.Hub
-	watches         *watchService
-	renewals        *renewalService
-	connectionCount atomic.Uint64
-	refusalCount    atomic.Uint64
+	options Options
+	upstreamState
+	readRoutes []*readRoute
+	writeRoute writeRoute
+	session    *batchrpc.Session
+	identity   *lentIdentity
+	methods    methodCache
+	keepAlives keepAliveStreams
+	locks      *lock.Service
+	hub        *watch.Hub
+	watches    *watchService
+	upstream   watchUpstream
+
+	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
+	calls, renewalCalls, noOpCalls callBudget
+	separateCalls                  clientSlots
+	load                           batchrpc.LoadMeter
+	connectionCount, refusalCount  atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router. Calls make progress while Run is running.
 func New(router *rpc.Router, options Options) *Proxy {
+	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
 	p := &Proxy{options: options}
-	p.upstream.header.Store(&wire.Header{})
-	p.upstream.lastProbeTime.Store(int64(clock.ReadMonotonic()))
-	p.renewals = &renewalService{proxy: p, renewers: map[identity]*renewer{}}
-	p.watches = &watchService{
-		proxy:         p,
-		subscriptions: map[identity]*subscription{},
-		history:       historyBudget{maxBytes: options.HistoryBytes},
-		backfills:     backfillPool{proxy: p, waitingSources: map[*rangeSource]struct{}{}},
+	p.initializeState()
+	for index := range options.CoreCount {
+		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index})
 	}
-	p.hub = watch.NewHub(p.watches, watch.Options{
-		StallTimeout:       options.StallTimeout,
-		ProgressInterval:   options.ProgressInterval,
-		IntervalPerWatcher: intervalPerWatcher,
-		MaxInterval:        maxSendInterval,
-		SharesProcessor:    true,
-		CheckInterval:      taskInterval,
-		Logger:             options.Logger,
+	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, newSignal()
+	nameHash := sha256.Sum256([]byte(options.Name))
+	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
+		Name: [16]byte(nameHash[:]), Send: p.writeRoute.channel.Send, RunAfter: runAfter, GenerateSecret: generateSecret,
 	})
-	for path, isRead := range isReadByMethod {
-		router.HandleUnary(path, p.newUnaryHandler(path, isRead))
+	if options.LendsIdentity {
+		p.identity = &lentIdentity{proxy: p, refreshRequests: newSignal()}
 	}
-	router.HandleStream(pb.Watch_Watch_FullMethodName, p.hub.AcceptStream)
-	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.renewals.acceptStream)
-	router.HandleUnknown(p.newRelayHandler)
+	for _, calls := range []*callBudget{&p.calls, &p.renewalCalls, &p.noOpCalls} {
+		calls.capacity = capacityPerCore * int64(options.CoreCount)
+	}
+	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
+	p.registerHandlers(router)
 	return p
 }
 
-// Run keeps the upstream connection and serves watches until ctx ends.
+func (p *Proxy) registerHandlers(router *rpc.Router) {
+	for _, service := range []*grpc.ServiceDesc{&pb.Lease_ServiceDesc, &pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc} {
+		for _, method := range service.Methods {
+			path := "/" + service.ServiceName + "/" + method.MethodName
+			router.HandleUnary(path, p.newSeparateHandler(path))
+		}
+	}
+	for _, kind := range []batchrpc.Kind{
+		batchrpc.KindRange, batchrpc.KindPut, batchrpc.KindDelete, batchrpc.KindTxn, batchrpc.KindCompact, batchrpc.KindGrant, batchrpc.KindRevoke,
+	} {
+		router.HandleUnary(kind.GetMethod(), p.newBatchedHandler(kind))
+	}
+	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.acceptKeepAlive)
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.acceptDownstreamProxy))
+	for _, path := range []string{batchrpc.FetchMethod, wire.RenewTokenMethod, wire.ListLeasedKeysMethod, wire.BreakLockMethod} {
+		router.HandleUnary(path, p.newSeparateHandler(path))
+	}
+	// Lock and Campaign run in the first proxy, so that their writes are numbered.
+	p.locks = lock.Register(router, rpc.NewLocalConn(router), nil)
+	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
+	p.registerWatches(router)
+	router.HandleUnknown(p.newRelayHandler)
+}
+
+// Run keeps the upstream connections until ctx ends.
 func (p *Proxy) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
-	waitGroup.Go(func() { p.hub.Run(ctx) })
-	waitGroup.Go(func() { (&linkKeeper{Proxy: p}).maintainLink(ctx) })
-	ticker := time.NewTicker(taskInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			p.hub.Post(p.watches.runPeriodicTasks)
-			p.renewals.retryRenewals()
-		case <-ctx.Done():
-			return
-		}
+	p.refreshEndpoints(ctx)
+	for _, route := range p.readRoutes {
+		waitGroup.Go(func() { (&connectionManager{Proxy: p, route: route}).maintainLink(ctx) })
 	}
+	waitGroup.Go(func() { p.writeRoute.followLeader(ctx) })
+	waitGroup.Go(func() { p.runWatches(ctx) })
+	if p.identity != nil {
+		waitGroup.Go(func() { p.identity.maintainToken(ctx) })
+	}
+	p.monitorAvailability(ctx)
 }
 
-// CheckReady returns nil if a read barrier succeeds on the current replica.
-func (p *Proxy) CheckReady(ctx context.Context) error {
-	l := p.upstream.acquireLink()
-	if l == nil {
-		return errNoReplica
-	}
-	defer l.releaseReference()
-	return p.upstream.probeReplica(ctx, l)
+// getPrimaryRoute returns the route whose link also carries watches and relayed calls.
+func (p *Proxy) getPrimaryRoute() *readRoute { return p.readRoutes[0] }
+
+func (p *Proxy) selectReadRoute(batch *rpc.Batch) *readRoute {
+	return p.readRoutes[batch.GetShardIndex()%len(p.readRoutes)]
 }
 
-func (p *Proxy) checkAvailability(requiresLeader bool) error {
-	if p.upstream.isAvailable() {
-		return nil
-	}
-	return getUnavailableError(requiresLeader)
+func (p *Proxy) followPrimaryLink() {
+	p.writeRoute.selectLink()
+	p.moveWatches()
 }
 
-// getUnavailableError uses "no leader" only on request, because etcd's Go client does not resume watches after it.
-func getUnavailableError(requiresLeader bool) error {
-	if requiresLeader {
-		return rpctypes.ErrGRPCNoLeader
-	}
-	return errNoReplica
+func generateSecret() uint64 {
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // It never returns an error.
+	return binary.LittleEndian.Uint64(secret[:])
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"sync"
 
 	"quorate/internal/transport/rpc"
@@ -13,7 +14,6 @@ type relay struct {
 	downstream rpc.ServerStream
 
 	mutex sync.Mutex
-	link  *link
 	// upstream is nil until there is a link. Until then, requests holds the client's messages.
 	upstream               rpc.ClientStream
 	requests               [][]byte
@@ -23,25 +23,22 @@ type relay struct {
 func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
 		r := &relay{downstream: downstream}
-		method, err := p.methods.getMethod(path, downstream)
+		method, err := p.methods.getMethod(path, downstream, p.getToken(downstream))
 		if err != nil {
 			downstream.Finish(batch, err)
 			return r
 		}
-		refusal := errNoReplica
-		if requiresLeader(downstream) {
-			if err := p.checkAvailability(true); err != nil {
-				refusal = err
+		go func() {
+			var batch rpc.Batch
+			defer batch.Flush()
+			l, err := p.waitForLink(context.Background(), downstream, path)
+			if err != nil {
+				downstream.Finish(&batch, err)
+				return
 			}
-		}
-		// Status and similar calls are useful without a quorum, so any open link is used.
-		p.upstream.waitForLink(batch, func(batch *rpc.Batch, l *link) {
-			if l == nil {
-				downstream.Finish(batch, refusal)
-			} else {
-				r.openUpstream(batch, l, method)
-			}
-		})
+			defer l.releaseReference()
+			r.openUpstream(&batch, l, method)
+		}()
 		return r
 	}
 }
@@ -50,10 +47,9 @@ func (r *relay) openUpstream(batch *rpc.Batch, l *link, method *rpc.Method) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		l.releaseReference()
 		return
 	}
-	r.link, r.upstream = l, l.conn.OpenStream(batch, method, relayResponses{r})
+	r.upstream = l.openStream(batch, method, relayResponses{r})
 	for _, request := range r.requests {
 		r.upstream.Send(batch, request)
 	}
@@ -123,9 +119,5 @@ func (s relayResponses) HandleWritable(batch *rpc.Batch) {
 }
 
 func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
-	s.relay.mutex.Lock()
-	l := s.relay.link
-	s.relay.mutex.Unlock()
 	s.relay.downstream.Finish(batch, err)
-	l.releaseReference()
 }

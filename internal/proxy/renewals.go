@@ -1,243 +1,198 @@
 package proxy
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// maxPendingRenewals of one client stream withhold its flow-control credit.
-const maxPendingRenewals = 4096
+const (
+	// maxSentRenewals of one stream are unanswered at a time. Further ones wait, and withhold its flow-control credit.
+	maxSentRenewals = 256
+	// maxQueuedRenewals ends a stream whose queue grows although its credit is withheld.
+	maxQueuedRenewals = 1 << 17
+)
 
-// renewalService merges the keepalive streams of each identity into one upstream stream.
-// A renewal is answered only with the replica's response to a request sent after it arrived.
-type renewalService struct {
-	proxy *Proxy
-	// mutex guards the renewers and their streams too.
-	mutex    sync.Mutex
-	renewers map[identity]*renewer
+// keepAliveStreams holds the open LeaseKeepAlive calls.
+type keepAliveStreams struct {
+	mutex   sync.Mutex
+	streams map[*keepAliveStream]struct{}
 }
 
-type renewal struct {
-	client  *keepAliveStream
-	leaseID int64
-}
-
-// renewer has one batch of renewals in flight; those that arrive meanwhile form the next.
-type renewer struct {
-	service  *renewalService
-	identity identity
-	clients  map[*keepAliveStream]struct{}
-	// upstream is nil while there is no stream.
-	upstream *renewalStream
-	// renewals is in order of arrival. The first sentCount were sent on upstream, which answers in order.
-	renewals  []renewal
-	sentCount int
-}
-
-// keepAliveStream is a client's LeaseKeepAlive call.
+// keepAliveStream is a client's LeaseKeepAlive call. It answers in request order, and
+// only with the upstream's response to a renewal that was sent after the request arrived.
 type keepAliveStream struct {
-	renewer                          *renewer
-	transport                        rpc.ServerStream
-	requiresLeader                   bool
-	pendingCount                     int
+	proxy     *Proxy
+	transport rpc.ServerStream
+
+	mutex  sync.Mutex
+	caller batchrpc.Caller
+	// sent holds the renewals that the client has no response to, and queuedIDs the requests that follow them.
+	sent                             []*renewal
+	queuedIDs                        []int64
 	isPaused, isHalfClosed, isClosed bool
 }
 
-// renewalStream is a renewer's LeaseKeepAlive call. Its callbacks are ignored once the renewer has another.
-type renewalStream struct {
-	renewer   *renewer
-	link      *link
-	transport rpc.ClientStream
+type renewal struct {
+	stream  *keepAliveStream
+	route   *readRoute
+	caller  batchrpc.Caller
+	request []byte
+	// response is nil until the upstream has answered. The stream's mutex guards it.
+	response []byte
+	// isRepeated marks the second attempt of a renewal whose lent token was refused.
+	isRepeated     bool
+	requestBuffer  [11]byte
+	responseBuffer [64]byte
 }
 
-func (s *renewalService) acceptStream(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+func (p *Proxy) acceptKeepAlive(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+	caller, err := p.admitCaller(transport)
+	if err != nil {
+		return rpc.NewRefusingHandler(err)(batch, transport)
+	}
+	s := &keepAliveStream{proxy: p, transport: transport, caller: caller}
+	p.keepAlives.mutex.Lock()
+	defer p.keepAlives.mutex.Unlock()
+	p.keepAlives.streams[s] = struct{}{}
+	return s
+}
+
+// failAll ends every stream because no upstream is available.
+func (k *keepAliveStreams) failAll(batch *rpc.Batch, getError func(requiresLeader bool) error) {
+	k.mutex.Lock()
+	streams := slices.Collect(maps.Keys(k.streams))
+	k.mutex.Unlock()
+	for _, s := range streams {
+		s.HandleClose(batch, getError(requiresLeader(s.transport)))
+	}
+}
+
+func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
+	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	caller := s.proxy.upstream.getIdentity(transport)
-	r := s.renewers[caller]
-	if r == nil {
-		r = &renewer{service: s, identity: caller, clients: map[*keepAliveStream]struct{}{}}
-		s.renewers[caller] = r
+	switch {
+	case s.isClosed:
+	case err != nil:
+		s.finishLocked(batch, err)
+	case len(s.queuedIDs) == maxQueuedRenewals:
+		s.finishLocked(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	default:
+		s.queuedIDs = append(s.queuedIDs, leaseID)
+		s.advanceLocked(batch)
 	}
-	client := &keepAliveStream{renewer: r, transport: transport, requiresLeader: requiresLeader(transport)}
-	r.clients[client] = struct{}{}
-	if err := s.proxy.checkAvailability(client.requiresLeader); err != nil {
-		client.finishStream(batch, err)
-	}
-	return client
 }
 
-func (s *renewalService) visitRenewers(visit func(*rpc.Batch, *renewer)) {
-	var batch rpc.Batch
-	defer batch.Flush()
+func (s *keepAliveStream) HandleHalfClose(batch *rpc.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, r := range s.renewers {
-		visit(&batch, r)
+	s.isHalfClosed = true
+	s.advanceLocked(batch)
+}
+
+func (s *keepAliveStream) HandleWritable(batch *rpc.Batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceLocked(batch)
+}
+
+func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishLocked(batch, err)
+}
+
+// advanceLocked passes on the responses that are next in order, sends queued requests, and adjusts flow control.
+func (s *keepAliveStream) advanceLocked(batch *rpc.Batch) {
+	answeredCount := 0
+	for ; answeredCount < len(s.sent) && s.sent[answeredCount].response != nil; answeredCount++ {
+		s.transport.Send(batch, s.sent[answeredCount].response)
 	}
-}
-
-// moveRenewers sends all unanswered renewals on the current link. Repeating a renewal is harmless.
-func (s *renewalService) moveRenewers() {
-	s.visitRenewers(func(batch *rpc.Batch, r *renewer) {
-		r.closeUpstream(batch)
-		r.sendRenewals(batch)
-	})
-}
-
-// retryRenewals reopens failed streams, or ends the clients' streams if no replica is available.
-func (s *renewalService) retryRenewals() {
-	s.visitRenewers(func(batch *rpc.Batch, r *renewer) {
-		if !s.proxy.upstream.isAvailable() {
-			for client := range r.clients {
-				client.finishStream(batch, getUnavailableError(client.requiresLeader))
+	s.sent = slices.Delete(s.sent, 0, answeredCount)
+	for len(s.queuedIDs) > 0 && len(s.sent) < maxSentRenewals && s.transport.IsWritable() {
+		if !s.proxy.renewalCalls.reserveCall(s.caller.ClientID, 0) {
+			// A stream with renewals in flight is only slowed down.
+			if len(s.sent) == 0 {
+				s.finishLocked(batch, s.proxy.recordRefusal())
 			}
+			break
 		}
-		r.sendRenewals(batch)
-	})
+		r := &renewal{stream: s, route: s.proxy.selectReadRoute(batch), caller: s.caller}
+		r.request = wire.AppendInt(r.requestBuffer[:0], wire.LeaseIDField, s.queuedIDs[0])
+		s.sent, s.queuedIDs = append(s.sent, r), s.queuedIDs[1:]
+		r.sendLocked(batch)
+	}
+	if hasQueue := len(s.queuedIDs) > 0; hasQueue != s.isPaused {
+		s.isPaused = hasQueue
+		s.transport.SetReceivePaused(batch, hasQueue)
+	}
+	if s.isHalfClosed && len(s.sent)+len(s.queuedIDs) == 0 {
+		s.finishLocked(batch, nil)
+	}
 }
 
-func (r *renewer) sendRenewals(batch *rpc.Batch) {
-	if r.sentCount > 0 {
+func (s *keepAliveStream) finishLocked(batch *rpc.Batch, err error) {
+	if s.isClosed {
 		return
 	}
-	// A client that has gone must not extend its lease any further.
-	r.renewals = slices.DeleteFunc(r.renewals, func(pending renewal) bool { return pending.client.isClosed })
-	if len(r.renewals) == 0 {
-		return
+	s.isClosed, s.queuedIDs = true, nil
+	s.transport.Finish(batch, err)
+	s.proxy.keepAlives.mutex.Lock()
+	defer s.proxy.keepAlives.mutex.Unlock()
+	delete(s.proxy.keepAlives.streams, s)
+}
+
+func (r *renewal) sendLocked(batch *rpc.Batch) {
+	r.caller.Token = r.stream.proxy.getToken(r.stream.transport)
+	r.route.channel.Send(batch, r)
+}
+
+// sendAgain drops the renewal of a client that has gone, which must not extend its lease any further.
+func (r *renewal) sendAgain(batch *rpc.Batch) {
+	s := r.stream
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
+	} else {
+		r.sendLocked(batch)
 	}
-	if r.upstream == nil {
-		l := r.service.proxy.upstream.acquireLink()
-		if l == nil {
+}
+
+func (r *renewal) GetRequest() batchrpc.Request {
+	return batchrpc.Request{Kind: batchrpc.KindRenew, Caller: &r.caller, Body: r.request}
+}
+
+func (r *renewal) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	s := r.stream
+	var err error
+	switch response.Form {
+	case batchrpc.FormMessage:
+		r.route.recordProgress()
+	case batchrpc.FormRetry:
+		runAfter(retryDelay, r.sendAgain)
+		return
+	default:
+		if err = response.GetError(); !r.isRepeated && s.proxy.identity.isRefused(s.transport, err) {
+			r.isRepeated = true
+			s.proxy.identity.replaceToken(batch, r.caller.Token, r.sendAgain)
 			return
 		}
-		r.upstream = &renewalStream{renewer: r, link: l}
-		r.upstream.transport = l.conn.OpenStream(batch, r.identity.newMethod(pb.Lease_LeaseKeepAlive_FullMethodName), r.upstream)
 	}
-	var request []byte
-	for _, pending := range r.renewals {
-		request = wire.AppendInt(request[:0], wire.LeaseIDField, pending.leaseID)
-		r.upstream.transport.Send(batch, request)
-	}
-	r.sentCount = len(r.renewals)
-}
-
-func (r *renewer) closeUpstream(batch *rpc.Batch) {
-	if r.upstream != nil {
-		r.upstream.transport.Cancel(batch)
-	}
-	r.upstream, r.sentCount = nil, 0
-}
-
-func (u *renewalStream) HandleMessage(batch *rpc.Batch, message []byte) {
-	r := u.renewer
-	r.service.mutex.Lock()
-	defer r.service.mutex.Unlock()
-	if r.upstream != u {
-		return
-	}
-	const responseIDField = 2
-	if leaseID, err := wire.DecodeInt(message, responseIDField); err != nil || r.sentCount == 0 || leaseID != r.renewals[0].leaseID {
-		r.service.proxy.options.Logger.Error("replica answered a renewal out of order", "lease", leaseID, "error", err)
-		r.closeUpstream(batch)
-		return
-	}
-	client := r.renewals[0].client
-	r.renewals[0] = renewal{}
-	r.renewals, r.sentCount = r.renewals[1:], r.sentCount-1
-	client.pendingCount--
-	client.transport.Send(batch, message)
-	client.updateFlow(batch)
-	r.sendRenewals(batch)
-}
-
-func (*renewalStream) HandleHalfClose(*rpc.Batch) {}
-func (*renewalStream) HandleWritable(*rpc.Batch)  {}
-
-func (u *renewalStream) HandleClose(batch *rpc.Batch, err error) {
-	defer u.link.releaseReference()
-	r := u.renewer
-	r.service.mutex.Lock()
-	defer r.service.mutex.Unlock()
-	if r.upstream != u {
-		return
-	}
-	wasRefused := r.sentCount > 0 && err != nil && !isTransient(err)
-	r.upstream, r.sentCount = nil, 0
-	if wasRefused {
-		// The error belongs to the first unanswered renewal. Other clients are not affected.
-		r.renewals[0].client.finishStream(batch, err)
-		r.sendRenewals(batch)
-	}
-}
-
-// isTransient reports whether the same request may succeed on a new stream.
-func isTransient(err error) bool {
-	code := status.Code(err)
-	return code == codes.Unavailable || code == codes.Canceled || code == codes.ResourceExhausted
-}
-
-func (c *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
-	r := c.renewer
-	r.service.mutex.Lock()
-	defer r.service.mutex.Unlock()
-	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
+	s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err != nil {
-		c.finishStream(batch, err)
-	}
-	if c.isClosed {
+		s.finishLocked(batch, err)
 		return
 	}
-	c.pendingCount++
-	r.renewals = append(r.renewals, renewal{client: c, leaseID: leaseID})
-	r.sendRenewals(batch)
-	c.updateFlow(batch)
-}
-
-func (c *keepAliveStream) HandleHalfClose(batch *rpc.Batch) {
-	c.renewer.service.mutex.Lock()
-	defer c.renewer.service.mutex.Unlock()
-	c.isHalfClosed = true
-	c.updateFlow(batch)
-}
-
-func (c *keepAliveStream) HandleWritable(batch *rpc.Batch) {
-	c.renewer.service.mutex.Lock()
-	defer c.renewer.service.mutex.Unlock()
-	c.updateFlow(batch)
-}
-
-func (c *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
-	c.renewer.service.mutex.Lock()
-	defer c.renewer.service.mutex.Unlock()
-	c.finishStream(batch, err)
-}
-
-func (c *keepAliveStream) updateFlow(batch *rpc.Batch) {
-	if c.isHalfClosed && c.pendingCount == 0 {
-		c.finishStream(batch, nil)
-	} else if shouldPause := c.pendingCount >= maxPendingRenewals || !c.transport.IsWritable(); shouldPause != c.isPaused {
-		c.isPaused = shouldPause
-		c.transport.SetReceivePaused(batch, shouldPause)
-	}
-}
-
-func (c *keepAliveStream) finishStream(batch *rpc.Batch, err error) {
-	if c.isClosed {
-		return
-	}
-	c.isClosed = true
-	c.transport.Finish(batch, err)
-	r := c.renewer
-	if delete(r.clients, c); len(r.clients) == 0 {
-		r.closeUpstream(batch)
-		delete(r.service.renewers, r.identity)
-	}
+	r.response = response.AppendMessage(r.responseBuffer[:0], nil)
+	s.advanceLocked(batch)
 }

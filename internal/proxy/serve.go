@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,8 +22,8 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// drainTimeout bounds the wait for unary calls at shutdown.
-const drainTimeout = time.Second
+// drainTimeout bounds the wait for unary calls at shutdown. It covers a failover.
+const drainTimeout = unavailableTimeout
 
 // Config holds the flags of `quorate proxy`, which docs/proxy.md describes.
 type Config struct {
@@ -38,6 +37,9 @@ type Config struct {
 
 // Serve runs a proxy on config.Listen until ctx ends, and then drains its clients.
 func Serve(ctx context.Context, config Config) error {
+	if config.LendsIdentity && !strings.HasPrefix(config.Listen, "unix:") {
+		return fmt.Errorf("--lend-identity needs --listen unix:PATH, whose file permissions select the workers; --listen is %q", config.Listen)
+	}
 	tlsConfig, err := config.Security.BuildTLSConfig(config.Logger)
 	if err != nil {
 		return fmt.Errorf("client TLS: %w", err)
@@ -45,6 +47,9 @@ func Serve(ctx context.Context, config Config) error {
 	clientListener, err := openListener(config.Listen, config.Security)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
+	}
+	if config.Name, err = deriveName(clientListener.Addr()); err != nil {
+		return err
 	}
 	router := rpc.NewRouter()
 	p := New(router, config.Options)
@@ -64,6 +69,7 @@ func Serve(ctx context.Context, config Config) error {
 	defer waitGroup.Wait()
 	defer stopProxy()
 	waitGroup.Go(func() { p.Run(proxyCtx) })
+	p.identity.waitForFirstToken(ctx)
 	serveErrors := make(chan error, 1)
 	waitGroup.Go(func() { serveErrors <- server.Serve(clientListener) })
 	config.Logger.Info("serving clients", "address", config.Listen)
@@ -71,12 +77,24 @@ func Serve(ctx context.Context, config Config) error {
 	case err = <-serveErrors:
 	case <-ctx.Done():
 	}
+	p.locks.Shutdown()
 	drainCtx, cancelDrain := context.WithTimeout(proxyCtx, drainTimeout)
 	defer cancelDrain()
 	if server.Shutdown(drainCtx) != nil {
 		config.Logger.Info("closed the connections of unfinished calls")
 	}
 	return err
+}
+
+// deriveName returns the Options.Name of the proxy that listens on address. Only one process at a
+// time can do so in one container of one boot, and other machines do not know the boot's random ID.
+func deriveName(address net.Addr) (string, error) {
+	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, namespaceErr := os.Readlink("/proc/self/ns/net")
+	if err := errors.Join(bootErr, namespaceErr); err != nil {
+		return "", fmt.Errorf("identify this proxy: %w", err)
+	}
+	return string(bootID) + namespace + address.String(), nil
 }
 
 // openListener replaces a Unix socket that a killed process left behind, and no other file.

@@ -27,8 +27,8 @@ func (s *watchService) OpenSession(info rpc.CallInfo) (watch.Session, error) {
 	return session, session.CheckAvailability()
 }
 
-func (s *watchService) GetHeader() wire.Header { return *s.proxy.upstream.header.Load() }
-func (s *watchService) IsAvailable() bool      { return s.proxy.upstream.isAvailable() }
+func (s *watchService) GetHeader() wire.Header { return s.proxy.status.Load().Header }
+func (s *watchService) IsAvailable() bool      { return s.proxy.isAvailable() }
 
 // GetPermissionVersion is constant: on a revocation, the replica ends the upstream stream.
 func (*watchService) GetPermissionVersion() uint64 { return 0 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -178,21 +177,6 @@ func findUpstream(t *testing.T, c *cluster.Cluster, client *clientv3.Client) *cl
 	}
 	t.Fatalf("member %x is not in %v", members.Header.MemberId, members.Members)
 	return nil
-}
-
-var preferencePattern = regexp.MustCompile(`msg="using replica" endpoint=(\S+) preferenceIndex=(\d+)`)
-
-// waitForPreferredReplica waits until proxy uses its first choice, which it skips if that is slow to answer.
-func waitForPreferredReplica(t *testing.T, c *cluster.Cluster, proxy *cluster.Endpoint) *cluster.Replica {
-	t.Helper()
-	var lastMatch []string
-	testutil.WaitUntil(t, "the proxy uses its preferred replica", func() bool {
-		for _, match := range preferencePattern.FindAllStringSubmatch(proxy.ReadLog(), -1) {
-			lastMatch = match
-		}
-		return lastMatch != nil && lastMatch[2] == "0"
-	})
-	return c.Replicas[slices.Index(c.GetEndpoints(), lastMatch[1])]
 }
 
 // peerNetwork relays the peer connections of a cluster, and holds the bytes from and to an isolated replica.

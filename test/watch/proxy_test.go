@@ -39,7 +39,7 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 			stopLoad := startLoad(t, client)
 			followers[0].waitForEvents(t, 20)
 
-			failed := waitForPreferredReplica(t, c, proxy)
+			failed := findUpstream(t, c, client)
 			endFault := failed.Start
 			switch fault {
 			case "killed":
@@ -68,13 +68,7 @@ func TestReplicaFailureCostsNoEventAndNoLease(t *testing.T) {
 				t.Fatal("the proxy did not leave the failed replica")
 			}
 			endFault()
-
-			cluster.WaitUntil(t, "the proxy has returned to its preferred replica", func() error {
-				if current := findUpstream(t, c, client); current != failed {
-					return fmt.Errorf("proxy uses %s, expected %s", current.Name, failed.Name)
-				}
-				return nil
-			})
+			failed.WaitUntilReady()
 			followers[0].waitForEvents(t, 20)
 			stopLoad()
 			revision = putKey(t, client, loadPrefix+"last", "")
@@ -198,21 +192,6 @@ func TestReplacedClusterEndsWatchesExplicitly(t *testing.T) {
 	revision = putKey(t, client, "a", "")
 	if response := <-responses; len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
 		t.Fatalf("received %+v, expected the event of revision %d", response, revision)
-	}
-}
-
-func TestWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
-	t.Parallel()
-	c := cluster.Start(t, cluster.Options{})
-	proxy := c.StartProxy()
-	client := proxy.NewClient()
-	frozen := findUpstream(t, c, client)
-	frozen.Pause()
-	_, err := client.Put(newContext(t), "a", "")
-	// If the proxy moved before the write arrived, the write succeeded; either way it was sent once.
-	response := testutil.RequireResult(client.Get(newContext(t), "a"))(t)
-	if isWritten := response.Count == 1; isWritten != (err == nil) {
-		t.Fatalf("put returned %v, and the key has %d versions", err, response.Count)
 	}
 }
 

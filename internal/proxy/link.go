@@ -1,0 +1,270 @@
+package proxy
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// connectTimeout covers a connection attempt and its first probe.
+	connectTimeout = 3 * time.Second
+	// keepaliveInterval and keepaliveTimeout end the remaining calls on a former link if its upstream freezes.
+	keepaliveInterval = 5 * time.Second
+	keepaliveTimeout  = 10 * time.Second
+	// streamWindowBytes bounds the unread bytes of one upstream stream.
+	streamWindowBytes = 1 << 20
+	// maxUpstreamTier ends a cycle of proxies, whose tiers would grow without bound.
+	maxUpstreamTier = 4
+	replicaTier     = 1
+)
+
+var (
+	probeMethod        = rpc.NewMethod(wire.ProbeMethod)
+	errOutdatedReplica = errors.New("the upstream's release has no batch protocol; upgrade the replicas first, then rack proxies, then host proxies")
+	errOtherCluster    = errors.New("the advertised address does not lead to a replica of this cluster")
+)
+
+// endpoint is one address of an upstream.
+type endpoint struct {
+	// name is the HOST:PORT that the upstream's certificate must match, and address is one of its resolutions.
+	name, address string
+	// isDiscovered marks an address that a member advertises. On this machine it may lead elsewhere.
+	isDiscovered bool
+}
+
+// link is one connection to an upstream. It is closed when its last reference is released.
+type link struct {
+	conn     *rpc.ClientConn
+	endpoint endpoint
+	// status is that of the last successful probe.
+	status         atomic.Pointer[batchrpc.Status]
+	referenceCount atomic.Int64
+}
+
+// acquireReference returns l, or nil if l is nil or accepts no more calls.
+func (l *link) acquireReference() *link {
+	if l == nil || l.isDone() {
+		return nil
+	}
+	l.referenceCount.Add(1)
+	return l
+}
+
+func (l *link) releaseReference() {
+	if l.referenceCount.Add(-1) == 0 {
+		l.conn.Close()
+	}
+}
+
+func (l *link) isDone() bool {
+	select {
+	case <-l.conn.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+// openStream starts a call that holds a reference until it ends. The caller holds another.
+func (l *link) openStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+	l.referenceCount.Add(1)
+	return l.conn.OpenStream(batch, method, linkReceiver{Receiver: receiver, link: l})
+}
+
+// OpenStream implements batchrpc.Upstream.
+func (l *link) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+	l.referenceCount.Add(1)
+	return l.conn.OpenStream(batch, method, linkReceiver{Receiver: receiver, link: l, isRequired: true})
+}
+
+type linkReceiver struct {
+	rpc.Receiver
+	link *link
+	// isRequired makes a failure of the stream close the link, so that its owner connects again.
+	isRequired bool
+}
+
+func (r linkReceiver) HandleClose(batch *rpc.Batch, err error) {
+	if err != nil && r.isRequired && !r.link.isDone() {
+		r.link.conn.Close()
+	}
+	r.Receiver.HandleClose(batch, err)
+	r.link.releaseReference()
+}
+
+// resolveEndpoints returns every address of names.
+func resolveEndpoints(ctx context.Context, names []string, isDiscovered bool) (endpoints []endpoint) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for _, name := range names {
+		var addresses []string
+		host, port, _ := net.SplitHostPort(name)
+		if host != "unix" {
+			addresses, _ = net.DefaultResolver.LookupHost(ctx, host)
+		}
+		if len(addresses) == 0 {
+			// Dialing the name reports the cause.
+			endpoints = append(endpoints, endpoint{name, name, isDiscovered})
+		}
+		for _, address := range addresses {
+			endpoints = append(endpoints, endpoint{name, net.JoinHostPort(address, port), isDiscovered})
+		}
+	}
+	return endpoints
+}
+
+// refreshEndpoints resolves the configured endpoints and, unless the upstream is a proxy, the members.
+// A failover uses the stored result, so that it does not wait for a name server.
+func (p *Proxy) refreshEndpoints(ctx context.Context) {
+	endpoints := resolveEndpoints(ctx, p.options.Endpoints, false)
+	if status := p.status.Load(); status.Tier == replicaTier {
+		for _, member := range resolveEndpoints(ctx, status.MemberAddresses, true) {
+			if !slices.ContainsFunc(endpoints, func(known endpoint) bool { return known.address == member.address }) {
+				endpoints = append(endpoints, member)
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		p.endpoints.Store(&endpoints)
+	}
+}
+
+// listEndpoints returns the endpoints in random order, without that of excluded, which may be nil.
+func (p *Proxy) listEndpoints(excluded *link) []endpoint {
+	endpoints := slices.DeleteFunc(slices.Clone(*p.endpoints.Load()), func(candidate endpoint) bool {
+		return excluded != nil && candidate.address == excluded.endpoint.address
+	})
+	shuffleEndpoints(endpoints)
+	return endpoints
+}
+
+func shuffleEndpoints(endpoints []endpoint) {
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+}
+
+// connectLink returns a link on the given poller whose upstream has passed a probe.
+func (p *Proxy) connectLink(ctx context.Context, target endpoint, pollerIndex int) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var tlsConfig *tls.Config
+	if p.options.BuildTLSConfig != nil {
+		tlsConfig = p.options.BuildTLSConfig(target.name)
+	}
+	conn, err := rpc.Dial(ctx, target.address, rpc.ClientOptions{
+		TLSConfig:         tlsConfig,
+		Poller:            p.getPoller(pollerIndex),
+		MaxMessageBytes:   math.MaxInt32,
+		StreamWindowBytes: streamWindowBytes,
+		KeepaliveInterval: keepaliveInterval,
+		KeepaliveTimeout:  keepaliveTimeout,
+		HasReadPriority:   true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	l := &link{conn: conn, endpoint: target}
+	l.referenceCount.Store(1)
+	if err := p.probeLink(ctx, l); err != nil {
+		l.releaseReference()
+		return nil, fmt.Errorf("probe %s: %w", target.address, err)
+	}
+	return l, nil
+}
+
+// probeLink returns nil if the upstream of l can serve linearizable reads.
+func (p *Proxy) probeLink(ctx context.Context, l *link) error {
+	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
+	if err != nil {
+		return err
+	}
+	status, err := batchrpc.DecodeStatus(response)
+	switch {
+	case err != nil:
+		return err
+	case status.Tier == 0:
+		return errOutdatedReplica
+	case status.Tier > maxUpstreamTier:
+		return fmt.Errorf("upstream is behind %d proxies; check --endpoints for a cycle", status.Tier-replicaTier)
+	case l.endpoint.isDiscovered && (status.Tier != replicaTier || status.Header.ClusterID != p.status.Load().Header.ClusterID):
+		return errOtherCluster
+	}
+	l.status.Store(status)
+	return nil
+}
+
+const (
+	// candidateDelay separates the first two connection attempts. It doubles up to maxCandidateDelay.
+	candidateDelay    = 200 * time.Millisecond
+	maxCandidateDelay = time.Second
+)
+
+// findLink returns a link to the first endpoint that passes a probe, or nil. An
+// attempt starts when the previous one has failed or has been pending for a delay.
+func (p *Proxy) findLink(ctx context.Context, endpoints []endpoint, pollerIndex int) *link {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan *link)
+	connect := func(target endpoint) {
+		l, err := p.connectLink(ctx, target, pollerIndex)
+		if err != nil && ctx.Err() == nil {
+			p.recordFailure(target, err)
+		}
+		deliverLink(ctx, results, l)
+	}
+	for pendingCount, delay := 0, candidateDelay; len(endpoints) > 0 || pendingCount > 0; {
+		if len(endpoints) > 0 {
+			go connect(endpoints[0])
+			endpoints, pendingCount = endpoints[1:], pendingCount+1
+		}
+		select {
+		case found := <-results:
+			if pendingCount--; found != nil {
+				return found
+			}
+		case <-time.After(delay):
+			delay = min(2*delay, maxCandidateDelay)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// deliverLink sends l, which may be nil, or releases it if ctx ends first.
+func deliverLink(ctx context.Context, results chan<- *link, l *link) {
+	select {
+	case results <- l:
+	case <-ctx.Done():
+		if l != nil {
+			l.releaseReference()
+		}
+	}
+}
+
+// minBacklogBytes, transferred since the previous sample or unread, show that a connection is busy rather than frozen.
+const minBacklogBytes = 4 << 10
+
+// backlogSampler tells a slow network from a frozen upstream.
+type backlogSampler struct {
+	conn          *rpc.ClientConn
+	previousBytes int
+}
+
+func (s *backlogSampler) hasBacklog() bool {
+	transferredBytes, unreadBytes := s.conn.GetSocketCounters()
+	newBytes := transferredBytes - s.previousBytes
+	s.previousBytes = transferredBytes
+	return newBytes+unreadBytes >= minBacklogBytes
+}

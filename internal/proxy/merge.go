@@ -1,0 +1,90 @@
+package proxy
+
+import (
+	"sync"
+
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+// downstreamProxy merges the batches of another proxy into this one's. It decodes no request or response.
+type downstreamProxy struct {
+	proxy  *Proxy
+	stream *batchrpc.ServerStream
+	// clientID makes all workers of that proxy one client.
+	clientID uint64
+}
+
+// mergedRequest is never duplicated if it is a write: only the first proxy decides to send one again.
+type mergedRequest struct {
+	downstream *downstreamProxy
+	id         uint64
+	request    batchrpc.Request
+	caller     batchrpc.Caller
+	budget     *callBudget
+}
+
+var mergedRequestPool = sync.Pool{New: func() any { return new(mergedRequest) }}
+
+func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Handler {
+	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID()}
+}
+
+func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+	p := d.proxy
+	reads, isAvailable := &p.selectReadRoute(batch).channel, p.isAvailable()
+	for index, request := range requests {
+		id := firstID + uint64(index)
+		if !isAvailable {
+			d.stream.Respond(batch, id, batchrpc.Response{Form: batchrpc.FormRetry})
+			continue
+		}
+		budget := d.admitRequest(batch, id, &request)
+		if budget == nil {
+			continue
+		}
+		merged := mergedRequestPool.Get().(*mergedRequest)
+		request.Body = append(merged.request.Body, request.Body...)
+		*merged = mergedRequest{downstream: d, id: id, request: request, caller: *request.Caller, budget: budget}
+		merged.caller.ClientID, merged.request.Caller = d.clientID, &merged.caller
+		if request.Kind.IsWrite() || request.Kind == batchrpc.KindRegister {
+			p.writeRoute.channel.Send(batch, merged)
+		} else {
+			reads.Send(batch, merged)
+		}
+	}
+}
+
+// admitRequest returns the budget in which it has reserved request, or answers it and returns nil. A refused write
+// that has a number goes on as a no-op: an earlier copy may have been executed, and later writes wait for its number.
+func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *batchrpc.Request) *callBudget {
+	p := d.proxy
+	budget := &p.calls
+	if request.Kind == batchrpc.KindRenew {
+		budget = &p.renewalCalls
+	}
+	if budget.reserveCall(d.clientID, len(request.Body)) {
+		return budget
+	}
+	refusal := batchrpc.NewErrorResponse(p.recordRefusal())
+	if request.Number.SessionID != 0 {
+		if p.noOpCalls.reserveCall(d.clientID, 0) {
+			request.Kind, request.Body = batchrpc.KindNoOp, nil
+			return &p.noOpCalls
+		}
+		refusal = batchrpc.Response{Form: batchrpc.FormRetry}
+	}
+	d.stream.Respond(batch, id, refusal)
+	return nil
+}
+
+func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
+
+func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	m.downstream.stream.Respond(batch, m.id, *response)
+	m.budget.releaseCall(m.caller.ClientID, len(m.request.Body))
+	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
+		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}
+		mergedRequestPool.Put(m)
+	}
+}

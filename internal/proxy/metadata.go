@@ -1,0 +1,92 @@
+package proxy
+
+import (
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// maxCachedMethods bounds the encoded headers that are kept.
+	maxCachedMethods = 1024
+	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
+	maxMetadataBytes = 32 << 10
+	// separateMetadataKey tells an upstream proxy to pass the call on as it is.
+	separateMetadataKey = "quorate-separate"
+)
+
+var (
+	errMetadataSize    = status.Errorf(codes.ResourceExhausted, "quorate proxy: metadata exceeds %d bytes", maxMetadataBytes)
+	barrierProbeMethod = rpc.NewMethod(wire.ProbeMethod, separateMetadataKey, "true")
+)
+
+func requiresLeader(info rpc.CallInfo) bool {
+	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+}
+
+func getOwnToken(info rpc.CallInfo) string {
+	return auth.SelectToken(info.GetMetadata(rpctypes.TokenFieldNameGRPC), info.GetMetadata(rpctypes.TokenFieldNameSwagger))
+}
+
+// getToken returns the token that stands for a call upstream. Only a replica can verify it.
+func (p *Proxy) getToken(info rpc.CallInfo) string {
+	if token := getOwnToken(info); token != "" {
+		return token
+	}
+	return p.identity.getToken()
+}
+
+// admitCaller describes the client of a call, or returns the error that refuses the call.
+func (p *Proxy) admitCaller(info rpc.CallInfo) (batchrpc.Caller, error) {
+	caller := batchrpc.Caller{Token: p.getToken(info), Host: p.getHost(info), ClientID: info.GetConnectionID(), RequiresLeader: requiresLeader(info)}
+	if len(caller.Token) > maxMetadataBytes {
+		return caller, errMetadataSize
+	}
+	return caller, p.checkAvailability(caller.RequiresLeader)
+}
+
+// methodCache holds encoded request headers, by path and metadata.
+type methodCache struct {
+	mutex   sync.Mutex
+	methods map[string]*rpc.Method
+	key     []byte
+}
+
+// getMethod returns the upstream method for a call to path, with token and the call's other metadata.
+func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*rpc.Method, error) {
+	pairs := []string{wire.ProxiedMetadataKey, "true", separateMetadataKey, "true", rpctypes.TokenFieldNameGRPC, token}
+	info.VisitMetadata(func(key, value string) {
+		switch key {
+		case wire.ProxiedMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:
+		default:
+			pairs = append(pairs, key, value)
+		}
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// Lengths make the key unambiguous for binary values.
+	c.key = protowire.AppendString(c.key[:0], path)
+	for _, text := range pairs {
+		c.key = protowire.AppendString(c.key, text)
+	}
+	if len(c.key) > maxMetadataBytes {
+		return nil, errMetadataSize
+	}
+	method := c.methods[string(c.key)]
+	if method == nil {
+		if c.methods == nil || len(c.methods) >= maxCachedMethods {
+			c.methods = map[string]*rpc.Method{}
+		}
+		method = rpc.NewMethod(path, pairs...)
+		c.methods[string(c.key)] = method
+	}
+	return method, nil
+}

@@ -1,0 +1,309 @@
+package proxy
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// 2 × probeInterval + suspicionTimeout + switchDelay bounds the time on a frozen or cut-off upstream.
+	probeInterval    = 200 * time.Millisecond
+	suspicionTimeout = 300 * time.Millisecond
+	// statusInterval is the time between probes while answered requests prove that the upstream works.
+	statusInterval = 2 * time.Second
+	// switchDelay lets the current upstream answer after another one has. When an election ends, all of
+	// them answer at about the same time, and no proxy should move. It counts only consecutive samples
+	// without a backlog, behind which a late probe says nothing about the upstream.
+	switchDelay    = 100 * time.Millisecond
+	sampleInterval = 10 * time.Millisecond
+	// maxBacklogWait ends the wait for a replica that passes no barrier but keeps sending, such as a backup.
+	maxBacklogWait = 4 * time.Second
+	// minReconnectDelay is the first delay between searches, and the shortest life of a link.
+	minReconnectDelay = 50 * time.Millisecond
+	// A route with busyRequestRate requests per second rebalances busyRebalanceFactor times as often.
+	busyRequestRate     = 2000
+	busyRebalanceFactor = 5
+)
+
+// addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.
+func addJitter(mean time.Duration) time.Duration {
+	return mean/2 + rand.N(mean+1)
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// readRoute carries the reads and renewals of one poller to one upstream.
+type readRoute struct {
+	pollerIndex int
+	channel     batchrpc.Channel
+	// hasProgress is set by each response that needed a quorum, and cleared every probeInterval.
+	hasProgress atomic.Bool
+
+	mutex sync.Mutex
+	link  *link
+}
+
+func (r *readRoute) recordProgress() {
+	if !r.hasProgress.Load() {
+		r.hasProgress.Store(true)
+	}
+}
+
+// acquireLink returns the current link, which the caller must release, or nil.
+func (r *readRoute) acquireLink() *link {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.link.acquireReference()
+}
+
+// replaceLink takes over the caller's reference to next, which may be nil.
+func (r *readRoute) replaceLink(next *link) {
+	r.mutex.Lock()
+	previous := r.link
+	r.link = next
+	r.mutex.Unlock()
+	connectChannel(&r.channel, next)
+	if previous != nil {
+		previous.releaseReference()
+	}
+}
+
+// connectChannel makes channel use l, or queue its requests if l is nil.
+func connectChannel(channel *batchrpc.Channel, l *link) {
+	var batch rpc.Batch
+	defer batch.Flush()
+	if l == nil {
+		channel.Disconnect(&batch)
+	} else {
+		channel.Connect(&batch, l)
+	}
+}
+
+// connectionManager keeps a readRoute on a working upstream with a low load.
+// It connects before it disconnects: a link is given up only for one that works.
+type connectionManager struct {
+	*Proxy
+	route   *readRoute
+	current *link
+	// candidates receives the result of the search, which cancelSearch ends. Both are nil without a search.
+	candidates   chan *link
+	cancelSearch context.CancelFunc
+	// isSuspect is set from a failed or late probe until a successful one.
+	isSuspect bool
+	// requestRate is the route's own, between the last two rebalancing attempts.
+	requestRate   float64
+	sampleTime    time.Duration
+	sampleStarted uint64
+}
+
+func (m *connectionManager) maintainLink(ctx context.Context) {
+	defer m.stopSearch()
+	defer m.route.replaceLink(nil)
+	for ctx.Err() == nil {
+		m.isSuspect = true
+		m.startSearch(ctx)
+		select {
+		case candidate := <-m.candidates:
+			m.switchLink(ctx, candidate, nil)
+		case <-ctx.Done():
+		}
+		startTime := clock.ReadMonotonic()
+		for m.current != nil && ctx.Err() == nil {
+			m.monitorLink(ctx)
+		}
+		sleepFor(ctx, startTime+minReconnectDelay-clock.ReadMonotonic())
+	}
+}
+
+// monitorLink probes the current link until it has been replaced or has closed.
+func (m *connectionManager) monitorLink(ctx context.Context) {
+	probeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current, statusTime := m.current, clock.ReadMonotonic()
+	probeResults := make(chan error, 1)
+	probeTimer, suspicionTimer := time.NewTimer(rand.N(probeInterval)), time.NewTimer(math.MaxInt64)
+	rebalanceTimer := time.NewTimer(m.selectRebalanceDelay())
+	for m.current == current {
+		select {
+		case <-probeTimer.C:
+			if m.route.hasProgress.Swap(false) && !m.isSuspect && clock.ReadMonotonic()-statusTime < statusInterval {
+				m.recordSuccess()
+				probeTimer.Reset(probeInterval)
+				continue
+			}
+			suspicionTimer.Reset(suspicionTimeout)
+			go func() { probeResults <- m.probeLink(probeCtx, current) }()
+		case err := <-probeResults:
+			suspicionTimer.Stop()
+			probeTimer.Reset(probeInterval)
+			if m.setSuspect(ctx, err != nil); err == nil {
+				statusTime = clock.ReadMonotonic()
+				m.recordStatus(ctx, m.route, current.status.Load())
+			}
+		case <-suspicionTimer.C:
+			m.setSuspect(ctx, true)
+		case <-rebalanceTimer.C:
+			m.measureRequestRate()
+			if rebalanceTimer.Reset(m.selectRebalanceDelay()); m.candidates == nil {
+				m.startSearch(ctx)
+			}
+		case candidate := <-m.candidates:
+			m.stopSearch()
+			if m.isSuspect {
+				m.considerFailover(ctx, candidate, probeResults)
+			} else if candidate != nil {
+				m.considerRebalancing(ctx, candidate)
+			}
+		case <-current.conn.Done():
+			m.options.Logger.Warn("connection to the replica ended", "endpoint", current.endpoint.address)
+			m.current = nil
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *connectionManager) setSuspect(ctx context.Context, isSuspect bool) {
+	if isSuspect == m.isSuspect {
+		return
+	}
+	if m.isSuspect = isSuspect; isSuspect {
+		m.startSearch(ctx)
+	} else {
+		m.stopSearch()
+	}
+}
+
+func (m *connectionManager) measureRequestRate() {
+	now, started := clock.ReadMonotonic(), m.route.channel.GetCounters().Started
+	m.requestRate = float64(started-m.sampleStarted) / (now - m.sampleTime).Seconds()
+	m.sampleTime, m.sampleStarted = now, started
+}
+
+func (m *connectionManager) selectRebalanceDelay() time.Duration {
+	if m.requestRate >= busyRequestRate {
+		return addJitter(m.options.RebalanceInterval / busyRebalanceFactor)
+	}
+	return addJitter(m.options.RebalanceInterval)
+}
+
+// considerRebalancing moves only if the candidate, with this route's load and a margin, is still less loaded than the current upstream.
+func (m *connectionManager) considerRebalancing(ctx context.Context, candidate *link) {
+	const margin = 1.08
+	current, other := m.current.status.Load(), candidate.status.Load()
+	if other.Tier <= current.Tier && margin*(float64(other.Load)+m.requestRate+batchrpc.StreamLoad) < float64(current.Load) {
+		// The former link stays open until its calls have ended.
+		m.switchLink(ctx, candidate, nil)
+	} else {
+		candidate.releaseReference()
+	}
+}
+
+func (m *connectionManager) considerFailover(ctx context.Context, candidate *link, probeResults chan error) {
+	// Without new requests the backlog ends, also on a cut-off replica that still serves serializable reads.
+	connectChannel(&m.route.channel, nil)
+	if !waitForProbe(ctx, m.current.conn, probeResults) {
+		m.switchLink(ctx, candidate, m.current)
+		return
+	}
+	probeResults <- nil
+	candidate.releaseReference()
+	connectChannel(&m.route.channel, m.current)
+}
+
+// waitForProbe reports whether the pending probe succeeds before conn has been without a backlog for switchDelay.
+// It counts samples instead of reading a clock, so time in which this process did not run is not charged to the upstream.
+func waitForProbe(ctx context.Context, conn *rpc.ClientConn, probeResults <-chan error) bool {
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	sampler := backlogSampler{conn: conn}
+	for idleTime, totalTime := time.Duration(0), time.Duration(0); idleTime < switchDelay && totalTime < maxBacklogWait; totalTime += sampleInterval {
+		select {
+		case err := <-probeResults:
+			return err == nil
+		case <-ticker.C:
+		case <-ctx.Done():
+			return false
+		}
+		if idleTime += sampleInterval; sampler.hasBacklog() {
+			idleTime = 0
+		}
+	}
+	return false
+}
+
+// switchLink makes next the current link, and ends the calls of failed, which may be nil.
+func (m *connectionManager) switchLink(ctx context.Context, next, failed *link) {
+	m.stopSearch()
+	m.options.Logger.Info("using replica", "endpoint", next.endpoint.address, "poller", m.route.pollerIndex, "previousWasUnresponsive", failed != nil)
+	m.current, m.isSuspect = next, false
+	m.connectionCount.Add(1)
+	m.recordStatus(ctx, m.route, next.status.Load())
+	m.route.replaceLink(next)
+	if m.route == m.getPrimaryRoute() {
+		m.followPrimaryLink()
+	}
+	if failed != nil {
+		failed.conn.Close()
+	}
+}
+
+// startSearch looks for another upstream. A search for a suspect link does not end without a result;
+// any other samples one endpoint.
+func (m *connectionManager) startSearch(ctx context.Context) {
+	m.stopSearch()
+	ctx, m.cancelSearch = context.WithCancel(ctx)
+	m.candidates = make(chan *link)
+	search, candidates, current := m.sampleEndpoint, m.candidates, m.current
+	if m.isSuspect {
+		search = m.findReplacement
+	}
+	go func() { deliverLink(ctx, candidates, search(ctx, current)) }()
+}
+
+func (m *connectionManager) stopSearch() {
+	if m.cancelSearch != nil {
+		m.cancelSearch()
+	}
+	m.candidates, m.cancelSearch = nil, nil
+}
+
+// sampleEndpoint returns a link to a random other endpoint, or nil. It refreshes the status of current, so that the loads are comparable.
+func (m *connectionManager) sampleEndpoint(ctx context.Context, current *link) *link {
+	m.refreshEndpoints(ctx)
+	endpoints := m.listEndpoints(current)
+	if len(endpoints) == 0 || m.probeLink(ctx, current) != nil {
+		return nil
+	}
+	return m.findLink(ctx, endpoints[:1], m.route.pollerIndex)
+}
+
+func (m *connectionManager) findReplacement(ctx context.Context, current *link) *link {
+	for delay := minReconnectDelay; ; delay = min(2*delay, maxCandidateDelay) {
+		endpoints := m.listEndpoints(current)
+		if current != nil {
+			// The connection itself may be at fault, so its endpoint is the last resort.
+			endpoints = append(endpoints, current.endpoint)
+		}
+		if found := m.findLink(ctx, endpoints, m.route.pollerIndex); found != nil || !sleepFor(ctx, addJitter(delay)) {
+			return found
+		}
+		m.refreshEndpoints(ctx)
+	}
+}

@@ -1,0 +1,244 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// maxAttempts bounds how often a separate call is sent.
+	maxAttempts = 3
+	// separateCallBytes is the memory of a separate call whose client does not read.
+	separateCallBytes = 3 * streamWindowBytes
+	// maxSeparateCallsPerClient keeps one client from holding the whole output budget. Further calls wait.
+	maxSeparateCallsPerClient = 16
+	messagePrefixBytes        = 5
+	// A client must read a large response at a minimum rate.
+	baseTransferTimeout       = 30 * time.Second
+	minTransferBytesPerSecond = 4 << 20
+)
+
+// isRepeatableByMethod lists the separate calls that are sent again if their connection fails. Only a read-only Txn is separate.
+var isRepeatableByMethod = map[string]bool{
+	pb.KV_Range_FullMethodName:              true,
+	wire.RenewTokenMethod:                   true,
+	wire.ListLeasedKeysMethod:               true,
+	pb.KV_Txn_FullMethodName:                true,
+	pb.Lease_LeaseTimeToLive_FullMethodName: true,
+	pb.Lease_LeaseLeases_FullMethodName:     true,
+	pb.Auth_Authenticate_FullMethodName:     true,
+	pb.Cluster_MemberList_FullMethodName:    true,
+	pb.Maintenance_Status_FullMethodName:    true,
+}
+
+var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the upstream's response is incomplete")
+
+// clientSlots limits the separate calls of each client. The zero value is ready for use.
+type clientSlots struct {
+	mutex sync.Mutex
+	slots map[uint64]chan struct{}
+}
+
+func (c *clientSlots) getSemaphore(clientID uint64) chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.slots == nil {
+		c.slots = map[uint64]chan struct{}{}
+	}
+	bucket := clientID % clientBucketCount
+	if c.slots[bucket] == nil {
+		c.slots[bucket] = make(chan struct{}, maxSeparateCallsPerClient)
+	}
+	return c.slots[bucket]
+}
+
+type cancelFunc func()
+
+func (f cancelFunc) Cancel() { f() }
+
+// newSeparateHandler returns the handler of a unary method that does not travel in batches.
+func (p *Proxy) newSeparateHandler(path string) rpc.UnaryHandler {
+	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
+		clientID := call.GetConnectionID()
+		if !p.calls.reserveCall(clientID, len(request)) {
+			call.Fail(batch, p.recordRefusal())
+			return
+		}
+		request = append([]byte(nil), request...)
+		go func() {
+			defer p.calls.releaseCall(clientID, len(request))
+			p.forwardSeparately(call, path, request)
+		}()
+	}
+}
+
+// forwardSeparately completes call by an upstream call of its own, whose response it passes on as the client reads it.
+func (p *Proxy) forwardSeparately(call rpc.Call, path string, request []byte) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	notifyAbandoned(call, cancelFunc(cancel))
+	var batch rpc.Batch
+	defer batch.Flush()
+	if err := p.runSeparateCall(ctx, &batch, call, path, request); err != nil && path == batchrpc.FetchMethod {
+		call.Fail(&batch, batchrpc.ErrResponseLost)
+	} else if err != nil {
+		call.Fail(&batch, err)
+	}
+}
+
+// runSeparateCall completes call unless it returns an error.
+func (p *Proxy) runSeparateCall(ctx context.Context, batch *rpc.Batch, call rpc.Call, path string, request []byte) error {
+	semaphore := p.separateCalls.getSemaphore(call.GetConnectionID())
+	select {
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := p.options.OutputBudget.Reserve(ctx, separateCallBytes); err != nil {
+		return err
+	}
+	defer p.options.OutputBudget.Release(separateCallBytes)
+	for attemptCount := 1; ; attemptCount++ {
+		token := p.getToken(call)
+		method, err := p.methods.getMethod(path, call, token)
+		if err != nil {
+			return err
+		}
+		l, err := p.waitForLink(ctx, call, path)
+		if err != nil {
+			return err
+		}
+		err = relayResponse(ctx, batch, call, l.conn, method, request)
+		isConnectionLost := status.Code(err) == codes.Unavailable && (l.isDone() || !strings.HasPrefix(status.Convert(err).Message(), "etcdserver: "))
+		l.releaseReference()
+		switch {
+		case err == nil || attemptCount == maxAttempts:
+			return err
+		case p.identity.isRefused(call, err):
+			replaced := newSignal()
+			p.identity.replaceToken(batch, token, func(*rpc.Batch) { replaced.notify() })
+			<-replaced
+		case !errors.Is(err, rpc.ErrNotProcessed) && (!isConnectionLost || !isRepeatableByMethod[path]):
+			return err
+		}
+	}
+}
+
+// relayResponse makes one upstream call. It completes call unless it returns an error.
+func relayResponse(ctx context.Context, batch *rpc.Batch, call rpc.Call, conn *rpc.ClientConn, method *rpc.Method, request []byte) error {
+	reader := &responseReader{changes: newSignal()}
+	reader.mutex.Lock()
+	reader.stream = conn.OpenStream(batch, method, reader)
+	reader.mutex.Unlock()
+	defer reader.stream.Cancel(batch)
+	reader.stream.Send(batch, request)
+	reader.stream.CloseSend(batch)
+	batch.Flush()
+	part, err := reader.readData(ctx, nil, messagePrefixBytes)
+	if err != nil {
+		return err
+	}
+	totalBytes := int(binary.BigEndian.Uint32(part[1:]))
+	if part = part[messagePrefixBytes:]; totalBytes > maxUnreadBytes {
+		call.ReplyInParts(rpc.PartialResponse{
+			TotalBytes: totalBytes,
+			Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
+			WritePart: func(write func([]byte)) (err error) {
+				if len(part) == 0 {
+					part, err = reader.readData(ctx, part, 1)
+				}
+				write(part)
+				part = part[:0]
+				return err
+			},
+		})
+		return nil
+	}
+	remainder, err := reader.readData(ctx, nil, totalBytes-len(part))
+	if err == nil {
+		call.ReplyVectored(batch, [][]byte{part, remainder})
+	}
+	return err
+}
+
+// maxUnreadBytes in a responseReader withhold the stream's flow-control credit.
+const maxUnreadBytes = 256 << 10
+
+// responseReader receives the bytes of a response without assembling its message.
+type responseReader struct {
+	changes signal
+
+	mutex  sync.Mutex
+	stream rpc.ClientStream
+	data   []byte
+	// err is io.EOF after a successful call.
+	err error
+}
+
+// readData waits for at least minBytes, and returns all unread ones. It takes over the memory of spare.
+func (r *responseReader) readData(ctx context.Context, spare []byte, minBytes int) ([]byte, error) {
+	var batch rpc.Batch
+	defer batch.Flush()
+	for {
+		r.mutex.Lock()
+		data, err := r.data, r.err
+		if len(data) >= minBytes {
+			r.data = spare[:0]
+			r.stream.SetReceivePaused(&batch, false)
+		}
+		r.mutex.Unlock()
+		switch {
+		case len(data) >= minBytes:
+			return data, nil
+		case errors.Is(err, io.EOF):
+			return nil, errIncompleteResponse
+		case err != nil:
+			return nil, err
+		}
+		select {
+		case <-r.changes:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// HandleData replaces HandleMessage.
+func (r *responseReader) HandleData(batch *rpc.Batch, data []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.data = append(r.data, data...); len(r.data) > maxUnreadBytes {
+		r.stream.SetReceivePaused(batch, true)
+	}
+	r.changes.notify()
+}
+
+func (r *responseReader) HandleMessage(batch *rpc.Batch, message []byte) {
+	r.HandleData(batch, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+}
+
+func (*responseReader) HandleHalfClose(*rpc.Batch) {}
+func (*responseReader) HandleWritable(*rpc.Batch)  {}
+
+func (r *responseReader) HandleClose(_ *rpc.Batch, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err = err; err == nil {
+		r.err = io.EOF
+	}
+	r.changes.notify()
+}
