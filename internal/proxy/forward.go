@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -128,6 +129,9 @@ type forwardedWrite struct{ forwardedCall }
 
 func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
 	if response.Form != batchrpc.FormSeparate {
+		if response.Form == batchrpc.FormMessage {
+			w.proxy.writeRevision.Store(response.Header.Revision)
+		}
 		w.finishCall(batch, response, nil)
 		return
 	}
@@ -186,6 +190,20 @@ func (r *forwardedRead) GetRequest() batchrpc.Request {
 	return request
 }
 
+// precedesOwnWrite reports whether response comes from a replica that lacks a write that this proxy has acknowledged.
+func (r *forwardedRead) precedesOwnWrite(response *batchrpc.Response) bool {
+	if response.Form == batchrpc.FormError {
+		return errors.Is(response.GetError(), rpctypes.ErrGRPCFutureRev)
+	}
+	return response.Header.Revision < r.proxy.writeRevision.Load()
+}
+
+// repeatAsLinearizable keeps what the client of a single replica can rely on: a serializable read sees its own writes.
+func (r *forwardedRead) repeatAsLinearizable(batch *rpc.Batch) {
+	r.isSerializable, r.caller.RequiresBarrier = false, true
+	r.FlushBatch(batch)
+}
+
 func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
 	switch response.Form {
 	case batchrpc.FormSeparate:
@@ -199,6 +217,10 @@ func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 			runAfter(retryDelay, r.FlushBatch)
 		}
 	default:
+		if r.isSerializable && r.precedesOwnWrite(response) {
+			r.repeatAsLinearizable(batch)
+			return
+		}
 		if !r.isSerializable && response.Form != batchrpc.FormError {
 			r.route.recordProgress()
 		}

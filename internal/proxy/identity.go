@@ -32,11 +32,14 @@ type lentIdentity struct {
 	waiters []func(*rpc.Batch)
 }
 
+// isLentTo excludes the calls that a further proxy or gateway makes for its own clients.
+func (i *lentIdentity) isLentTo(info rpc.CallInfo) bool {
+	return i != nil && getOwnToken(info) == "" && !wire.IsRelayedCall(info)
+}
+
 func (i *lentIdentity) getToken() string {
-	if i != nil {
-		if token := i.token.Load(); token != nil {
-			return *token
-		}
+	if token := i.token.Load(); token != nil {
+		return *token
 	}
 	return ""
 }
@@ -52,7 +55,7 @@ func (i *lentIdentity) waitForFirstToken(ctx context.Context) {
 
 // isRefused reports whether err refuses a lent token in a way that a new one can cure. The call was then not executed.
 func (i *lentIdentity) isRefused(info rpc.CallInfo, err error) bool {
-	return i != nil && getOwnToken(info) == "" &&
+	return i.isLentTo(info) &&
 		(errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty))
 }
 

@@ -38,10 +38,10 @@ func getOwnToken(info rpc.CallInfo) string {
 
 // getToken returns the token that stands for a call upstream. Only a replica can verify it.
 func (p *Proxy) getToken(info rpc.CallInfo) string {
-	if token := getOwnToken(info); token != "" {
-		return token
+	if p.identity.isLentTo(info) {
+		return p.identity.getToken()
 	}
-	return p.identity.getToken()
+	return getOwnToken(info)
 }
 
 // admitCaller describes the client of a call, or returns the error that refuses the call.

@@ -76,8 +76,10 @@ type Proxy struct {
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
 	separateCalls                  clientSlots
-	load                           batchrpc.LoadMeter
-	connectionCount, refusalCount  atomic.Uint64
+	// writeRevision is that of the last acknowledged write.
+	writeRevision                 atomic.Int64
+	load                          batchrpc.LoadMeter
+	connectionCount, refusalCount atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router. Calls make progress while Run is running.

@@ -72,7 +72,7 @@ func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
 		l.owner.failRequest(batch, read, err)
 		return
 	}
-	if request.IsSerializable {
+	if request.IsSerializable && !read.Caller.RequiresBarrier {
 		if _, err := b.identifyCaller(read.Caller); err == nil {
 			l.answerReads(batch, []batchedRequest{*read})
 			return

@@ -15,6 +15,8 @@ type Caller struct {
 	// The receiver makes it unique among its connections.
 	ClientID       uint64
 	RequiresLeader bool
+	// RequiresBarrier makes serializable reads linearizable.
+	RequiresBarrier bool
 }
 
 func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }

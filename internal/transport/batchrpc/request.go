@@ -75,7 +75,7 @@ func (k Kind) IsWrite() bool { return k >= KindPut }
 // Request is one call. A message is a sequence of
 //
 //	Kind (varint) | handle (varint) | Number, only for a write | length (varint) | Body
-//	kindCaller | handle | length, Token | length, Host | ClientID (varint) | RequiresLeader (varint)
+//	kindCaller | handle | length, Token | length, Host | ClientID | RequiresLeader | RequiresBarrier (varints)
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
 type Request struct {
@@ -120,6 +120,7 @@ func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 	e.message = binary.AppendUvarint(append(e.message, byte(kindCaller)), handle)
 	e.message = protowire.AppendString(protowire.AppendString(e.message, caller.Token), caller.Host)
 	e.message = binary.AppendUvarint(binary.AppendUvarint(e.message, caller.ClientID), protowire.EncodeBool(caller.RequiresLeader))
+	e.message = binary.AppendUvarint(e.message, protowire.EncodeBool(caller.RequiresBarrier))
 	return handle
 }
 
@@ -164,7 +165,8 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 		d.callers, d.tableBytes = nil, 0
 	}
 	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes())}
-	caller.ClientID, caller.RequiresLeader = d.connectionID<<32|scanner.ReadVarint()&math.MaxUint32, scanner.ReadVarint() != 0
+	caller.ClientID = d.connectionID<<32 | scanner.ReadVarint()&math.MaxUint32
+	caller.RequiresLeader, caller.RequiresBarrier = scanner.ReadVarint() != 0, scanner.ReadVarint() != 0
 	if handle != uint64(len(d.callers)) {
 		return errMalformed
 	}
