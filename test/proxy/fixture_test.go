@@ -1,0 +1,35 @@
+package proxy
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"testing"
+
+	"quorate/test/cluster"
+)
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// startTiers starts two rack proxies, and a host proxy behind them.
+func startTiers(c *cluster.Cluster) (host *cluster.Endpoint, racks []*cluster.Endpoint) {
+	racks = []*cluster.Endpoint{c.StartProxy("--cores", "2"), c.StartProxy("--cores", "2")}
+	return c.StartProxyTo([]string{racks[0].ClientAddress, racks[1].ClientAddress}), racks
+}
+
+var upstreamPattern = regexp.MustCompile(`msg="using replica" endpoint=(\S+) poller=0`)
+
+// getUpstreamAddress returns the address to which the first poller of proxy sends its reads.
+func getUpstreamAddress(proxy *cluster.Endpoint) string {
+	matches := upstreamPattern.FindAllStringSubmatch(proxy.ReadLog(), -1)
+	return matches[len(matches)-1][1]
+}
+
+func findUpstream(proxy *cluster.Endpoint, candidates []*cluster.Endpoint) *cluster.Endpoint {
+	address := getUpstreamAddress(proxy)
+	return candidates[slices.IndexFunc(candidates, func(candidate *cluster.Endpoint) bool { return candidate.ClientAddress == address })]
+}
