@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -123,11 +124,9 @@ func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests 
 // failRequest answers with err, or with FormRetry if another attempt or another replica may succeed.
 func (s *batchStream) failRequest(batch *rpc.Batch, request *batchedRequest, err error) {
 	s.backend.observeBatched(batch, request.Kind, 0, err)
-	for _, transient := range []error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped} {
-		if err == transient { //nolint:errorlint // errors.Is compares status messages by reflection
-			s.stream.Respond(batch, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
-			return
-		}
+	if slices.Contains([]error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped}, err) {
+		s.stream.Respond(batch, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
+	} else {
+		s.stream.Respond(batch, request.id, batchrpc.NewErrorResponse(err))
 	}
-	s.stream.Respond(batch, request.id, batchrpc.NewErrorResponse(err))
 }
