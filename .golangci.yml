@@ -27,6 +27,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    errcheck:
+      exclude-functions: ["(*quorate/client.Lock).Unlock"]
     funlen:
       lines: 90
       statements: 60

@@ -122,17 +122,23 @@ func (o *connectionOptions) resolvePassword() error {
 	return err
 }
 
+// prepareConnection checks the flags, completes the password, and returns the result of loadTransport.
+func (o *connectionOptions) prepareConnection() ([]string, *tls.Config, error) {
+	addresses, tlsConfig, err := o.loadTransport()
+	if err != nil {
+		return nil, nil, err
+	}
+	if o.timeout <= 0 {
+		return nil, nil, fmt.Errorf("--timeout is %v, expected a positive duration such as 5s", o.timeout)
+	}
+	return addresses, tlsConfig, o.resolvePassword()
+}
+
 // openClient returns a client that the caller must close. The client outlives ctx,
 // so that a command can release what it holds after a signal.
 func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, error) {
-	addresses, tlsConfig, err := o.loadTransport()
+	addresses, tlsConfig, err := o.prepareConnection()
 	if err != nil {
-		return nil, err
-	}
-	if o.timeout <= 0 {
-		return nil, fmt.Errorf("--timeout is %v, expected a positive duration such as 5s", o.timeout)
-	}
-	if err := o.resolvePassword(); err != nil {
 		return nil, err
 	}
 	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: o.timeout}

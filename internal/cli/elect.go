@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc/status"
+
+	"quorate/client"
 )
 
 type leaderJSON struct {
@@ -62,16 +64,19 @@ func newElectCommand() *cobra.Command {
 }
 
 func (o *holderOptions) runCampaign(command *cobra.Command, name, value string) error {
-	return o.runAsHolder(command, name, value, func(holder *lockHolder) error {
-		leader := &mvccpb.KeyValue{Key: []byte(holder.key), Value: []byte(value), CreateRevision: holder.fencingToken}
+	campaign := func(locks *client.Client, ctx context.Context, name string) (*client.Lock, error) {
+		return locks.Campaign(ctx, name, value)
+	}
+	return o.runAsHolder(command, name, campaign, func(holder *client.Lock) error {
+		leader := &mvccpb.KeyValue{Key: []byte(holder.Key), Value: []byte(value), CreateRevision: holder.Token}
 		if err := o.printLeader(command.OutOrStdout(), leader); err != nil {
 			return err
 		}
 		select {
 		case <-command.Context().Done():
 			return nil
-		case <-holder.ctx.Done():
-			return reportFailure(command, exitLockLost, "leadership lost: %v", context.Cause(holder.ctx))
+		case <-holder.Context().Done():
+			return reportFailure(command, exitLockLost, "leadership lost: %v", context.Cause(holder.Context()))
 		}
 	})
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -14,10 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+
+	"quorate/client"
 )
 
 // signalExitCodeBase plus a signal's number is the exit code of a process that the signal ended, as in a shell.
 const signalExitCodeBase = 128
+
+const groupPollInterval = 20 * time.Millisecond
 
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -41,22 +44,20 @@ func newLockCommand() *cobra.Command {
 		if _, err := exec.LookPath(arguments[1]); err != nil {
 			return reportFailure(command, exitCommandNotFound, "%v", err)
 		}
-		// The value only identifies the holder in `quorate locks`, so it may lack the host name.
-		hostName, _ := os.Hostname()
-		return options.runAsHolder(command, arguments[0], fmt.Sprintf("%s pid %d", hostName, os.Getpid()), func(holder *lockHolder) error {
-			return superviseChild(command, holder, child)
+		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
+			return superviseChild(command, holder, options.ttl, child)
 		})
 	}
 	return command
 }
 
 // superviseChild runs child in a process group of its own, and ends that group before the lease can expire.
-func superviseChild(command *cobra.Command, holder *lockHolder, child *exec.Cmd) error {
+func superviseChild(command *cobra.Command, holder *client.Lock, ttl time.Duration, child *exec.Cmd) error {
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Env = append(os.Environ(),
-		environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.fencingToken, 10),
-		environmentPrefix+"LOCK_KEY="+holder.key,
-		environmentPrefix+"LOCK_LEASE="+formatLease(int64(holder.leaseID)))
+		environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
+		environmentPrefix+"LOCK_KEY="+holder.Key,
+		environmentPrefix+"LOCK_LEASE="+formatLease(int64(holder.GetLease())))
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if group, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP); err == nil && group == syscall.Getpgrp() {
 		// A background process group cannot read the terminal.
@@ -75,30 +76,28 @@ func superviseChild(command *cobra.Command, holder *lockHolder, child *exec.Cmd)
 	for interrupted := command.Context().Done(); ; {
 		select {
 		case err := <-exited:
-			// The deadline is checked again, because this process may have been paused while child ran.
-			if holder.hasElapsed(1) {
-				holder.markLost(errLeaseUnconfirmed)
-			}
-			if holder.ctx.Err() == nil {
+			// Err checks the deadline again, because this process may have been paused while child ran.
+			if holder.Context().Err() == nil {
 				return convertExitError(err)
 			}
 		case <-interrupted:
 			interrupted = nil
 			signalGroup(child, syscall.SIGTERM)
 			continue
-		case <-holder.ctx.Done():
+		case <-holder.Context().Done():
 		}
-		stopGroup(holder, child)
-		return reportFailure(command, exitLockLost, "lock lost, command stopped: %v", context.Cause(holder.ctx))
+		stopGroup(holder, ttl, child)
+		return reportFailure(command, exitLockLost, "lock lost, command stopped: %v", context.Cause(holder.Context()))
 	}
 }
 
 // stopGroup sends SIGTERM to child's process group, and SIGKILL if a member outlives the grace period.
-func stopGroup(holder *lockHolder, child *exec.Cmd) {
-	graceDeadline := readBootTime() + time.Duration((killFraction-stopFraction)*float64(holder.ttl))
+func stopGroup(holder *client.Lock, ttl time.Duration, child *exec.Cmd) {
+	// The last tenth of the TTL covers NTP's largest slew, 1/12.
+	graceDeadline, minRemainingTTL := time.Now().Add(ttl/5), ttl/10
 	isRunning := signalGroup(child, syscall.SIGTERM)
-	for isRunning && !holder.hasElapsed(killFraction) && readBootTime() < graceDeadline {
-		time.Sleep(leasePollInterval)
+	for isRunning && holder.GetRemainingTTL() > minRemainingTTL && time.Now().Before(graceDeadline) {
+		time.Sleep(groupPollInterval)
 		isRunning = signalGroup(child, 0)
 	}
 	if isRunning {

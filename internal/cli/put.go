@@ -84,8 +84,8 @@ func (o *putOptions) runPut(command *cobra.Command, client *clientv3.Client, key
 
 // grantLease grants a lease of at least ttl.
 func (o *connectionOptions) grantLease(ctx context.Context, client *clientv3.Client, ttl time.Duration) (*clientv3.LeaseGrantResponse, error) {
-	if ttl <= 0 {
-		return nil, fmt.Errorf("--ttl is %v, expected a positive duration such as 10s", ttl)
+	if err := checkTTL(ttl); err != nil {
+		return nil, err
 	}
 	ctx, cancel := o.newRequestContext(ctx)
 	defer cancel()

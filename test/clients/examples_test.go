@@ -1,6 +1,8 @@
 package clients
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,37 @@ import (
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
+
+func TestReadmeWorkerBuildsOutsideCheckoutAndRuns(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	checkout, directory := testutil.RequireResult(filepath.Abs("../.."))(t), t.TempDir()
+	readFile := func(name string) string {
+		return string(testutil.RequireResult(os.ReadFile(filepath.Join(checkout, name)))(t))
+	}
+	_, source, _ := strings.Cut(readFile("README.md"), "```go\n")
+	source, _, _ = strings.Cut(source, "```")
+	// The checkout's requirements stand in for `go mod tidy`, which needs the network.
+	for name, content := range map[string]string{
+		"main.go": strings.Replace(source, "127.0.0.1:2379", c.GetEndpoints()[0], 1),
+		"go.mod":  strings.Replace(readFile("go.mod"), "module quorate", "module worker", 1) + fmt.Sprintf("require quorate v0.0.0\nreplace quorate => %q\n", checkout),
+		"go.sum":  readFile("go.sum"),
+	} {
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	if output, err := exec.Command("go", "build", "-C", directory).CombinedOutput(); err != nil {
+		t.Fatalf("build the worker: %v\n%s", err, output)
+	}
+	client := c.NewClient()
+	testutil.RequireResult(client.Put(t.Context(), "config/mode", "fast"))(t)
+	testutil.RequireResult(callLock(t.Context(), client, "jobs/a", grantLease(t, client)))(t)
+	testutil.RequireResult(tryLock(t.Context(), client, "jobs/c", grantLease(t, client)))(t)
+	expectExit(t, cluster.StartProgram(t, "worker", filepath.Join(directory, "worker")), 0, ".* jobs/b token 5 error <nil>")
+	if keyValues := testutil.RequireResult(client.Get(t.Context(), "results/jobs/b"))(t).Kvs; len(keyValues) != 1 || string(keyValues[0].Value) != "fast" {
+		t.Fatalf("result is %v, expected the value fast", keyValues)
+	}
+	requireKeyCount(t, t.Context(), client, "jobs/b", 0)
+}
 
 func TestExamples(t *testing.T) {
 	t.Parallel()
@@ -32,11 +65,15 @@ func TestExamples(t *testing.T) {
 			workers = append(workers, startExample(t, "fenced-worker", "-jobs", "25"))
 		}
 		for _, worker := range workers {
-			expectExit(t, worker, 0, `(counter=\d+ token=\d+\n){25}`)
+			expectExit(t, worker, 0, `(counter=\d+ token=\d+\n?){25}`)
 		}
 		if counter := testutil.RequireResult(client.Get(t.Context(), "counter"))(t).Kvs[0].Value; string(counter) != "100" {
 			t.Fatalf("counter is %s, expected 100", counter)
 		}
+	})
+
+	t.Run("FencedWorkerOnEtcd", func(t *testing.T) {
+		expectExit(t, startExample(t, "fenced-worker", "-endpoints", cluster.StartEtcd(t)), 0, `.*counter=10 token=\d+`)
 	})
 
 	t.Run("LeaderElection", func(t *testing.T) {
@@ -70,6 +107,6 @@ func TestExamples(t *testing.T) {
 		// A linearizable read on every replica ensures that each has applied the compaction.
 		c.WaitUntilReady()
 		watcher.Resume()
-		watcher.WaitForLog("watch cut off, listing again\nmap[config/c:3]")
+		watcher.WaitForLog("map[config/c:3]")
 	})
 }

@@ -119,7 +119,7 @@ func TestShutdownDeletesKeysOfWaitingCalls(t *testing.T) {
 	client := c.NewClient()
 	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
 	leader := c.WaitForLeader()
-	for _, stopped := range []*cluster.Endpoint{&c.ListReplicasExcept(leader)[0].Endpoint, &leader.Endpoint} {
+	for _, stopped := range []*cluster.Endpoint{c.StartProxy(), &c.ListReplicasExcept(leader)[0].Endpoint, &leader.Endpoint} {
 		var waiters []<-chan lockResult
 		for range 10 {
 			waiters = append(waiters, startWaiter(t, t.Context(), stopped.NewClient(), "job", grantLease(t, client)))

@@ -1,14 +1,9 @@
 package differential
 
 import (
-	"context"
-	"fmt"
-	"os/exec"
-	"syscall"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
@@ -18,27 +13,7 @@ import (
 
 // startEtcd starts a one-member etcd on a random loopback address and connects to it.
 func startEtcd(t *testing.T) *grpc.ClientConn {
-	host := cluster.ReserveSubnet(t) + ".1"
-	address, peerURL := fmt.Sprintf("%s:%d", host, cluster.ClientPort), fmt.Sprintf("http://%s:%d", host, cluster.PeerPort)
-	command := exec.Command(cluster.BuildTool(t, "etcd"), "--data-dir", t.TempDir(), "--unsafe-no-fsync", "--bcrypt-cost", "4",
-		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	})
-	conn := dialServer(t, address)
-	cluster.WaitUntil(t, "etcd is ready", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("a")})
-		return err
-	})
-	return conn
+	return dialServer(t, cluster.StartEtcd(t))
 }
 
 // dialServer returns a plain connection, without the retries and error conversion of etcd's client.

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/service/lock/layout"
+)
+
+const (
+	// keyWatchDelay saves a lock that is held briefly the watch of its own key.
+	keyWatchDelay = 100 * time.Millisecond
+	// maxWithdrawalWait is how long a call's error waits for the deletion of its key, which continues afterwards.
+	maxWithdrawalWait = time.Second
+)
+
+var (
+	errEmptyName = errors.New("the lock name is empty")
+	// errTokenOvertaken means that a try-lock may have been granted a higher fencing token than a waiter's.
+	errTokenOvertaken = errors.New("a try-lock overtook the waiter")
+)
+
+// acquireLock queues again with a new lease or token if an attempt outlasts either.
+func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait bool) (*Lock, error) {
+	if name == "" {
+		return nil, errEmptyName
+	}
+	for {
+		session, err := c.takeSession(ctx)
+		if err != nil {
+			return nil, err
+		}
+		l := &Lock{Name: name, Key: string(layout.Name(name).FormatKey(session.leaseID)), session: session}
+		l.ctx, l.cancel = context.WithCancelCause(session.ctx)
+		err = l.runAttempt(ctx, value, shouldWait)
+		// However the lock ends, its keys are deleted and its lease is no longer renewed for it.
+		released := make(chan error, 1)
+		context.AfterFunc(l.ctx, func() { released <- l.Unlock() })
+		if err == nil {
+			return l, nil
+		}
+		// A paused process may learn that its key is gone before its timer reports why.
+		isUnconfirmed := session.Context().Err() != nil && errors.Is(context.Cause(session.ctx), ErrLeaseUnconfirmed)
+		l.cancel(err)
+		select {
+		case <-released:
+		case <-time.After(maxWithdrawalWait):
+		}
+		if !isUnconfirmed && !errors.Is(err, errTokenOvertaken) {
+			return nil, err
+		}
+	}
+}
+
+func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) error {
+	ctx, cancel := joinContexts(ctx, l.ctx)
+	defer cancel(nil)
+	if err := l.enqueueKey(ctx, value); err != nil {
+		return err
+	}
+	go l.watchOwnKey()
+	if l.guardRevision == 0 {
+		if err := l.waitInQueue(ctx, cancel, shouldWait); err != nil {
+			return cmp.Or(context.Cause(ctx), rpctypes.Error(err))
+		}
+	}
+	// After an outage the lease may be near its end, so success counts only with a recent renewal.
+	for l.session.getTimeUntil(grantFraction) <= 0 && sleepUnlessDone(ctx, minRetryDelay) {
+	}
+	return context.Cause(ctx)
+}
+
+// enqueueKey creates the key, and also the guard if the lock has no other key.
+func (l *Lock) enqueueKey(ctx context.Context, value string) error {
+	isFree := []clientv3.Cmp{compareCreateRevision(l.Name, 0), compareCreateRevision(l.Name+"/", 0).WithPrefix()}
+	put := clientv3.OpPut(l.Key, value, clientv3.WithLease(l.session.GetLease()))
+	_, _, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put}, nil))
+	if errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return fmt.Errorf("%w: a lock needs read and write permission for the key %q and the prefix %q", err, l.Name, l.Name+"/")
+	}
+	return err
+}
+
+// writeKeys applies operations, creates the guard if guardConditions hold, and updates Token and guardRevision.
+// It returns the key Name, which may be another client's or nil, and the revision of the transaction.
+func (l *Lock) writeKeys(ctx context.Context, guardConditions []clientv3.Cmp, operations ...clientv3.Op) (*mvccpb.KeyValue, int64, error) {
+	putGuard := clientv3.OpPut(l.Name, l.Key, clientv3.WithLease(l.session.GetLease()))
+	operations = append(operations, clientv3.OpTxn(guardConditions, []clientv3.Op{putGuard}, nil), clientv3.OpGet(l.Key), clientv3.OpGet(l.Name))
+	response, isAmbiguous, err := l.session.client.repeatTransaction(ctx, operations...)
+	if isAmbiguous || err != nil {
+		l.needsRevocation.Store(true)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	key, guard := getKeyValue(response.Responses[len(operations)-2]), getKeyValue(response.Responses[len(operations)-1])
+	if guard.GetLease() == l.session.leaseID {
+		l.guardRevision = guard.CreateRevision
+	}
+	if l.Token == 0 {
+		l.Token = key.GetCreateRevision()
+	}
+	if key.GetCreateRevision() != l.Token || key.GetLease() != l.session.leaseID {
+		return nil, 0, l.markLost()
+	}
+	return guard, response.Header.Revision, nil
+}
+
+// waitInQueue returns nil when the key is first in the queue and no try-lock is held.
+func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, shouldWait bool) error {
+	c := l.session.client
+	guardSeen := make(chan struct{})
+	go func() {
+		if err := l.watchTryLocks(ctx); err != nil {
+			cancel(err)
+		}
+		close(guardSeen)
+	}()
+	for {
+		blocker, header, err := layout.Name(l.Name).FindPredecessor(ctx, c.rawKV, l.Token)
+		revision := header.GetRevision()
+		if err == nil && blocker == nil {
+			blocker, revision, err = l.writeKeys(ctx, []clientv3.Cmp{compareCreateRevision(l.Key, l.Token), compareCreateRevision(l.Name, 0)})
+		}
+		switch {
+		case err != nil:
+			return err
+		case l.guardRevision != 0:
+			<-guardSeen
+			return context.Cause(ctx)
+		case blocker.GetLease() == 0:
+			// Name holds data, which excludes try-locks as a guard would.
+			return nil
+		case !shouldWait:
+			return ErrLocked
+		}
+		if err := c.waitForRelease(ctx, blocker, revision); err != nil {
+			return err
+		}
+	}
+}
+
+// watchTryLocks returns nil when it sees the lock's own guard, if no try-lock was granted since the token was.
+func (l *Lock) watchTryLocks(ctx context.Context) error {
+	isOvertaken := false
+	err := l.session.client.connection.runWatcher(ctx, &watcher{key: []byte(l.Name), revision: l.Token, handleEvents: func(events []*mvccpb.Event) bool {
+		for _, event := range events {
+			isOvertaken = event.Kv.Lease != 0 && event.Kv.Version == 1 && !layout.IsGuard(event.Kv)
+			if isOvertaken || event.Kv.Lease == l.session.leaseID {
+				return true
+			}
+		}
+		return false
+	}})
+	if isOvertaken || errors.Is(err, rpctypes.ErrCompacted) {
+		return errTokenOvertaken
+	}
+	return err
+}
+
+// watchOwnKey detects a key that was deleted while its lease lives.
+func (l *Lock) watchOwnKey() {
+	key := &mvccpb.KeyValue{Key: []byte(l.Key), CreateRevision: l.Token, Lease: l.session.leaseID}
+	for sleepUnlessDone(l.ctx, keyWatchDelay) {
+		if l.session.client.waitForRelease(l.ctx, key, l.Token) == nil {
+			_ = l.markLost()
+		}
+	}
+}
+
+// repeatTransaction sends idempotent operations until it has a response. isAmbiguous is that of sendRequest.
+func (c *Client) repeatTransaction(ctx context.Context, operations ...clientv3.Op) (response *clientv3.TxnResponse, isAmbiguous bool, err error) {
+	for {
+		response, err = c.Txn(ctx).Then(operations...).Commit()
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			return response, isAmbiguous, err
+		}
+		if isAmbiguous = true; !sleepUnlessDone(ctx, moveDelay) {
+			return nil, true, context.Cause(ctx)
+		}
+	}
+}
+
+// getKeyValue returns the first key of a range operation's response, or nil.
+func getKeyValue(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
+	if keyValues := response.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+		return keyValues[0]
+	}
+	return nil
+}

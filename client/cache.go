@@ -1,0 +1,155 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	cachePageKeyCount = 1000
+	// maxProgressAge is how long a cache counts as current after its endpoint has said so.
+	maxProgressAge = 3 * progressInterval
+)
+
+// Cache is a local copy of the keys under a prefix. It is always their exact state at one revision, which never decreases.
+type Cache struct {
+	client        *Client
+	key, rangeEnd string
+
+	mutex    sync.RWMutex
+	values   map[string]string
+	revision int64
+	// currentUntil is a readClock time.
+	currentUntil time.Duration
+	err          error
+	// changed is closed and replaced when values changes.
+	changed chan struct{}
+}
+
+// CacheStatus says how recent a Cache is.
+type CacheStatus struct {
+	// Revision is the revision of the store that the cache shows.
+	Revision int64
+	// IsCurrent is true if the endpoint confirmed within the last three seconds that it had sent every change.
+	IsCurrent bool
+	// Err says why the cache must list its keys again, which it keeps trying, or why it has stopped.
+	Err error
+}
+
+// Snapshot is a copy of a Cache's content.
+type Snapshot struct {
+	CacheStatus
+	Values map[string]string
+	// Changed is closed when the cache's values change.
+	Changed <-chan struct{}
+}
+
+// NewCache reads the keys under prefix, and follows their changes until ctx ends or the Client is closed.
+func (c *Client) NewCache(ctx context.Context, prefix string) (*Cache, error) {
+	cache := &Cache{client: c, key: cmp.Or(prefix, "\x00"), rangeEnd: clientv3.GetPrefixRangeEnd(prefix), changed: make(chan struct{})}
+	if err := cache.listKeys(ctx); err != nil {
+		return nil, err
+	}
+	go cache.followChanges(ctx)
+	return cache, nil
+}
+
+// Get returns the value of key, which includes the prefix.
+func (c *Cache) Get(key string) (value string, exists bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	value, exists = c.values[key]
+	return value, exists
+}
+
+// GetStatus returns the cache's revision and whether it is current.
+func (c *Cache) GetStatus() CacheStatus {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.getStatusLocked()
+}
+
+// GetSnapshot copies all values at one revision.
+func (c *Cache) GetSnapshot() Snapshot {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return Snapshot{CacheStatus: c.getStatusLocked(), Values: maps.Clone(c.values), Changed: c.changed}
+}
+
+func (c *Cache) getStatusLocked() CacheStatus {
+	return CacheStatus{Revision: c.revision, IsCurrent: c.err == nil && readClock() < c.currentUntil, Err: c.err}
+}
+
+// followChanges is the only writer of the cache, so it reads without the mutex.
+func (c *Cache) followChanges(ctx context.Context) {
+	ctx, cancel := joinContexts(ctx, c.client.connection.ctx)
+	defer cancel(nil)
+	for err := error(nil); ; err = c.listKeys(ctx) {
+		if err == nil {
+			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true}
+			w.handleEvents = func(events []*mvccpb.Event) bool {
+				c.applyEvents(events, w.revision)
+				return false
+			}
+			err = c.client.connection.runWatcher(ctx, w)
+		}
+		c.mutex.Lock()
+		c.err = err
+		c.mutex.Unlock()
+		if !sleepUnlessDone(ctx, maxRetryDelay) {
+			return
+		}
+	}
+}
+
+func (c *Cache) listKeys(ctx context.Context) error {
+	values, startTime := map[string]string{}, readClock()
+	var revision int64
+	for key, hasMore := c.key, true; hasMore; {
+		response, err := c.client.Get(ctx, key, clientv3.WithRange(c.rangeEnd), clientv3.WithRev(revision), clientv3.WithLimit(cachePageKeyCount))
+		if err != nil {
+			return err
+		}
+		for _, keyValue := range response.Kvs {
+			values[string(keyValue.Key)] = string(keyValue.Value)
+			key = string(keyValue.Key) + "\x00"
+		}
+		revision, hasMore = cmp.Or(revision, response.Header.Revision), response.More
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !maps.Equal(c.values, values) {
+		c.signalChangeLocked()
+	}
+	c.values, c.revision, c.currentUntil, c.err = values, revision, startTime+maxProgressAge, nil
+	return nil
+}
+
+func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.revision = revision
+	if len(events) == 0 {
+		c.currentUntil = readClock() + maxProgressAge
+		return
+	}
+	for _, event := range events {
+		if event.Type == mvccpb.Event_DELETE {
+			delete(c.values, string(event.Kv.Key))
+		} else {
+			c.values[string(event.Kv.Key)] = string(event.Kv.Value)
+		}
+	}
+	c.signalChangeLocked()
+}
+
+func (c *Cache) signalChangeLocked() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}

@@ -1,0 +1,128 @@
+// Package client provides sessions, locks, elections and a cache on etcd's v3 API. It works with Quorate and with etcd.
+//
+// A Lock's context ends before another holder can start, a call that fails leaves no lock
+// behind, and a Client leaves an endpoint that has stopped answering in under a second.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+)
+
+// DefaultTTL is the default of Config.TTL.
+const DefaultTTL = 10 * time.Second
+
+// Errors are wrapped: match them with errors.Is.
+var (
+	// ErrLocked means that every requested lock has another holder.
+	ErrLocked = errors.New("the lock is held")
+	// ErrLockLost means that the lock's key was deleted. A transaction that returns it wrote nothing.
+	ErrLockLost = errors.New("the lock key was deleted")
+	// ErrLeaseUnconfirmed means that a lease may expire soon, so whatever depends on it must stop.
+	ErrLeaseUnconfirmed = errors.New("no lease renewal was acknowledged in time")
+	// ErrLeaseEnded means that the cluster no longer has the lease.
+	ErrLeaseEnded = errors.New("the lease expired or was revoked")
+	// ErrOutcomeUnknown means that a write got no answer, and may have been applied or may still be.
+	ErrOutcomeUnknown = errors.New("the write may or may not have been applied")
+	// ErrNoLeader means that an election has no candidate.
+	ErrNoLeader = errors.New("the election has no leader")
+	// ErrClosed is the cause of a context that Close or Unlock ended.
+	ErrClosed = errors.New("closed by its owner")
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints are replicas or proxies, as HOST, HOST:PORT, a URL or unix:PATH.
+	// An element may list several, separated by commas or spaces.
+	Endpoints []string
+	// TLS is nil for plaintext, or for the system's CAs with https:// endpoints.
+	TLS *tls.Config
+	// Username and Password are empty if auth is disabled or a certificate names the user.
+	Username, Password string
+	// TTL is the time until the locks of a dead process are released. It is rounded up to seconds.
+	TTL time.Duration
+	// Owner identifies this process in `quorate locks`. The default is the host name and the process ID.
+	Owner string
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	// KV retries a read until its context ends, and a write only if it was certainly not applied.
+	clientv3.KV
+
+	connection *connection
+	rawKV      etcdserverpb.KVClient
+	ttlSeconds int64
+	owner      string
+
+	mutex sync.Mutex
+	// sessions is nil after Close.
+	sessions map[*Session]struct{}
+	// idleSessions have no keys and no unanswered writes. Locks reuse them.
+	idleSessions map[*Session]struct{}
+}
+
+// New returns a Client, which connects at its first request. The caller must close it.
+func New(config Config) (*Client, error) {
+	if config.TTL < 0 {
+		return nil, fmt.Errorf("TTL is %v, expected a positive duration", config.TTL)
+	}
+	connection, err := newConnection(config)
+	if err != nil {
+		return nil, err
+	}
+	// The owner is only displayed, so it may lack the host name.
+	hostName, _ := os.Hostname()
+	rawKV := etcdserverpb.NewKVClient(connection)
+	return &Client{
+		KV:           clientv3.NewKVFromKVClient(rawKV, nil),
+		connection:   connection,
+		rawKV:        rawKV,
+		ttlSeconds:   int64((cmp.Or(config.TTL, DefaultTTL)-1)/time.Second) + 1,
+		owner:        cmp.Or(config.Owner, fmt.Sprintf("%s pid %d", hostName, os.Getpid())),
+		sessions:     map[*Session]struct{}{},
+		idleSessions: map[*Session]struct{}{},
+	}, nil
+}
+
+// Close releases all locks, closes all sessions and stops all caches. After an error, the leases expire by themselves.
+func (c *Client) Close() error {
+	var closers errgroup.Group
+	c.mutex.Lock()
+	for session := range c.sessions {
+		closers.Go(session.Close)
+	}
+	c.sessions = nil
+	c.mutex.Unlock()
+	defer c.connection.closeEndpoints()
+	return closers.Wait()
+}
+
+// sleepUnlessDone returns false if ctx ends before duration has passed.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// joinContexts returns a child of parent that also ends with other, and has its cause then.
+func joinContexts(parent, other context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(other, func() { cancel(context.Cause(other)) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/service/lock/layout"
+)
+
+const (
+	// namesPerRead keeps a search for free locks within etcd's 128 operations per transaction.
+	namesPerRead = 32
+	// maxPollDelay bounds the interval between the searches of LockAny.
+	maxPollDelay = time.Second
+)
+
+// Lock is a held lock. It excludes etcd's queued locks (the key NAME/<lease>) and try-locks (the key NAME).
+//
+// Each Lock has a lease to itself. If one of its writes gets no answer, that lease is revoked
+// instead of reused, so the write cannot take a lock later, however long it is delayed.
+type Lock struct {
+	// Name is the name that was requested, and Key the holder's key under it.
+	Name, Key string
+	// Token is the fencing token: the create revision of Key. It grows from each holder to the next.
+	Token int64
+
+	session *Session
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// guardRevision is the create revision of the key Name, or 0 if this lock has not created it.
+	guardRevision int64
+	// needsRevocation is true if the lease may have, or may still get, keys besides Key and the guard.
+	needsRevocation atomic.Bool
+	releaseOnce     sync.Once
+	releaseErr      error
+}
+
+// Lock waits for the lock name, in order of arrival. ctx limits only the wait. After an error, the lock is not held.
+func (c *Client) Lock(ctx context.Context, name string) (*Lock, error) {
+	return c.acquireLock(ctx, name, c.owner, true)
+}
+
+// TryLock returns ErrLocked instead of waiting.
+func (c *Client) TryLock(ctx context.Context, name string) (*Lock, error) {
+	return c.TryLockAny(ctx, name)
+}
+
+// TryLockAny takes a random one of the free locks among names, or returns ErrLocked. A held lock costs no write.
+func (c *Client) TryLockAny(ctx context.Context, names ...string) (*Lock, error) {
+	return c.searchLocks(ctx, names, false)
+}
+
+// LockAny is TryLockAny that waits. While all locks are held, it polls 32 of them about once a second, and keeps no order of arrival.
+func (c *Client) LockAny(ctx context.Context, names ...string) (*Lock, error) {
+	return c.searchLocks(ctx, names, true)
+}
+
+func (c *Client) searchLocks(ctx context.Context, names []string, shouldWait bool) (*Lock, error) {
+	if len(names) == 0 || slices.Contains(names, "") {
+		return nil, errEmptyName
+	}
+	names = slices.Clone(names)
+	for pollDelay := time.Duration(0); ; pollDelay = max(pollDelay, minRetryDelay) {
+		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		for chunk := range slices.Chunk(names, namesPerRead) {
+			if pollDelay = min(2*pollDelay, maxPollDelay); pollDelay > 0 {
+				sleepUnlessDone(ctx, pollDelay/2+rand.N(pollDelay/2))
+			}
+			if lock, err := c.tryFreeLocks(ctx, chunk); !errors.Is(err, ErrLocked) {
+				return lock, err
+			}
+		}
+		if !shouldWait {
+			return nil, ErrLocked
+		}
+	}
+}
+
+// tryFreeLocks reads the keys of names in one request, and tries those that appear to be free.
+func (c *Client) tryFreeLocks(ctx context.Context, names []string) (*Lock, error) {
+	var reads []clientv3.Op
+	for _, name := range names {
+		reads = append(reads, clientv3.OpGet(name), clientv3.OpGet(name+"/", clientv3.WithPrefix(), clientv3.WithLimit(1)))
+	}
+	response, err := c.Txn(ctx).Then(reads...).Commit()
+	if err != nil {
+		return nil, err
+	}
+	for index, name := range names {
+		if getKeyValue(response.Responses[2*index]).GetLease() != 0 ||
+			slices.ContainsFunc(response.Responses[2*index+1].GetResponseRange().Kvs, layout.Name(name).IsContender) {
+			continue
+		}
+		if lock, err := c.acquireLock(ctx, name, c.owner, false); !errors.Is(err, ErrLocked) {
+			return lock, err
+		}
+	}
+	return nil, ErrLocked
+}
+
+// Context returns a context for the work that the lock protects. It ends like that of a Session,
+// before the lease can expire, and with the cause ErrLockLost soon after the lock is broken.
+func (l *Lock) Context() context.Context { return sessionContext{l.ctx, l.session} }
+
+// GetRemainingTTL returns the time until the lock's lease can expire.
+func (l *Lock) GetRemainingTTL() time.Duration { return l.session.GetRemainingTTL() }
+
+// GetLease returns a lease for keys that must end with the lock.
+func (l *Lock) GetLease() clientv3.LeaseID {
+	l.needsRevocation.Store(true)
+	return l.session.GetLease()
+}
+
+// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost.
+// After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
+func (l *Lock) Commit(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	response, err := l.session.client.Txn(ctx).If(compareCreateRevision(l.Key, l.Token)).Then(operations...).Commit()
+	if err == nil && !response.Succeeded {
+		return nil, l.markLost()
+	}
+	return response, err
+}
+
+// Unlock ends the context and releases the lock. After an error, the lock is released when its lease expires.
+// Further calls return the same result.
+func (l *Lock) Unlock() error {
+	l.cancel(ErrClosed)
+	l.releaseOnce.Do(func() {
+		if l.needsRevocation.Load() || l.deleteKeys() != nil {
+			l.releaseErr = l.session.Close()
+		} else {
+			l.session.client.addIdleSession(l.session)
+		}
+	})
+	return l.releaseErr
+}
+
+// deleteKeys is conditional on create revisions, so a delayed copy cannot affect a later lock with the same lease.
+func (l *Lock) deleteKeys() error {
+	ctx, cancel := context.WithTimeout(l.session.ctx, releaseTimeout)
+	defer cancel()
+	// The holder may have replaced the guard by data of its own.
+	isGuard := []clientv3.Cmp{compareCreateRevision(l.Name, l.guardRevision), clientv3.Compare(clientv3.LeaseValue(l.Name), "=", l.session.leaseID)}
+	_, _, err := l.session.client.repeatTransaction(ctx,
+		clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, l.Token)}, []clientv3.Op{clientv3.OpDelete(l.Key)}, nil),
+		clientv3.OpTxn(isGuard, []clientv3.Op{clientv3.OpDelete(l.Name)}, nil))
+	return err
+}
+
+func (l *Lock) markLost() error {
+	err := fmt.Errorf("%q: %w", l.Key, ErrLockLost)
+	l.cancel(err)
+	return err
+}
+
+func compareCreateRevision(key string, createRevision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(key), "=", createRevision)
+}

@@ -1,0 +1,197 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+// A session's schedule, as fractions of the TTL since it sent the last acknowledged grant or renewal.
+const (
+	renewFraction = 0.2
+	// grantFraction is the latest time at which a lock is reported as acquired.
+	grantFraction = 0.4
+	// stopFraction is when the session ends. The rest of the TTL is for its work to stop.
+	stopFraction = 0.7
+	// pollFraction is the period of deadline checks. They poll, because Go's timers ignore host suspension.
+	pollFraction = 0.02
+)
+
+// releaseTimeout bounds the wait of Close and Unlock. The revocation continues until the Client is closed.
+const releaseTimeout = 5 * time.Second
+
+// Session is a lease that is renewed until Close. Keys that are written with clientv3.WithLease(session.GetLease()) end with it.
+type Session struct {
+	client  *Client
+	leaseID int64
+	ttl     time.Duration
+	// renewalSendTime is the readClock time at which the last acknowledged grant or renewal was sent.
+	renewalSendTime atomic.Int64
+	ctx             context.Context
+	cancel          context.CancelCauseFunc
+	// finished is closed after revokeErr is set.
+	finished  chan struct{}
+	revokeErr error
+}
+
+// NewSession grants a lease of Config.TTL. ctx limits only this call.
+func (c *Client) NewSession(ctx context.Context) (*Session, error) {
+	s := &Session{client: c, finished: make(chan struct{})}
+	// The lease of an unanswered attempt has no keys, and expires.
+	_, err := c.connection.sendRequest(ctx, true, func(ctx context.Context, endpoint *grpc.ClientConn) error {
+		s.renewalSendTime.Store(int64(readClock()))
+		response, err := etcdserverpb.NewLeaseClient(endpoint).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
+		s.leaseID, s.ttl = response.GetID(), time.Duration(response.GetTTL())*time.Second
+		return err
+	})
+	if err != nil {
+		return nil, rpctypes.Error(err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sessions == nil {
+		return nil, ErrClosed
+	}
+	c.sessions[s] = struct{}{}
+	s.ctx, s.cancel = context.WithCancelCause(c.connection.ctx)
+	go s.maintainLease()
+	go func() {
+		for sleepUnlessDone(s.ctx, min(s.scaleTTL(pollFraction), s.getTimeUntil(stopFraction))) {
+			s.checkDeadline()
+		}
+	}()
+	return s, nil
+}
+
+// GetLease returns the ID of the session's lease.
+func (s *Session) GetLease() clientv3.LeaseID { return clientv3.LeaseID(s.leaseID) }
+
+// Context returns a context that ends 30% of the TTL before the lease can expire.
+// context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded or ErrClosed.
+func (s *Session) Context() context.Context { return sessionContext{s.ctx, s} }
+
+// GetRemainingTTL returns the time until the lease can expire, counted from when its last acknowledged renewal was sent.
+func (s *Session) GetRemainingTTL() time.Duration { return s.getTimeUntil(1) }
+
+// Close ends the context and revokes the lease. After an error, the lease expires by itself.
+func (s *Session) Close() error {
+	s.cancel(ErrClosed)
+	err := context.DeadlineExceeded
+	select {
+	case <-s.finished:
+		if err = s.revokeErr; err == nil {
+			return nil
+		}
+	case <-time.After(min(releaseTimeout, max(s.GetRemainingTTL(), maxRetryDelay))):
+	}
+	return fmt.Errorf("revoke lease %x, which expires within %v: %w", s.leaseID, s.ttl, err)
+}
+
+// sessionContext checks the deadline in Err, so that a process that was paused need not wait for a timer to learn of it.
+type sessionContext struct {
+	context.Context
+	session *Session
+}
+
+func (c sessionContext) Err() error {
+	c.session.checkDeadline()
+	return c.Context.Err()
+}
+
+func (s *Session) checkDeadline() {
+	if s.getTimeUntil(stopFraction) <= 0 {
+		s.cancel(ErrLeaseUnconfirmed)
+	}
+}
+
+func (s *Session) scaleTTL(fraction float64) time.Duration {
+	return time.Duration(fraction * float64(s.ttl))
+}
+
+func (s *Session) getTimeUntil(ttlFraction float64) time.Duration {
+	return time.Duration(s.renewalSendTime.Load()) + s.scaleTTL(ttlFraction) - readClock()
+}
+
+// maintainLease renews the lease until the session ends, and then revokes it.
+func (s *Session) maintainLease() {
+	c := s.client
+	for sleepUnlessDone(s.ctx, max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))) {
+		if c.removeIdleSession(s) {
+			// The lease has no keys, so it needs no revocation.
+			s.cancel(ErrLeaseEnded)
+		} else {
+			// After any error, the loop tries again until the deadline.
+			_, _ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
+		}
+	}
+	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
+		_, s.revokeErr = c.connection.sendRequest(c.connection.ctx, true, s.sendRevocation)
+	}
+	c.mutex.Lock()
+	delete(c.sessions, s)
+	delete(c.idleSessions, s)
+	c.mutex.Unlock()
+	close(s.finished)
+}
+
+func (s *Session) sendRenewal(ctx context.Context, endpoint *grpc.ClientConn) error {
+	stream, err := etcdserverpb.NewLeaseClient(endpoint).LeaseKeepAlive(ctx)
+	if err != nil {
+		return err
+	}
+	sendTime := readClock()
+	// Recv reports the cause of a failed Send.
+	_ = stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
+	response, err := stream.Recv()
+	switch s.checkDeadline(); {
+	case err != nil:
+	case response.TTL <= 0:
+		s.cancel(ErrLeaseEnded)
+	default:
+		s.renewalSendTime.Store(int64(sendTime))
+	}
+	return err
+}
+
+func (s *Session) sendRevocation(ctx context.Context, endpoint *grpc.ClientConn) error {
+	_, err := etcdserverpb.NewLeaseClient(endpoint).LeaseRevoke(ctx, &etcdserverpb.LeaseRevokeRequest{ID: s.leaseID})
+	if hasText(err, rpctypes.ErrLeaseNotFound) {
+		return nil
+	}
+	return err
+}
+
+// takeSession returns a session that no lock uses.
+func (c *Client) takeSession(ctx context.Context) (*Session, error) {
+	c.mutex.Lock()
+	for session := range c.idleSessions {
+		delete(c.idleSessions, session)
+		if session.Context().Err() == nil {
+			c.mutex.Unlock()
+			return session, nil
+		}
+	}
+	c.mutex.Unlock()
+	return c.NewSession(ctx)
+}
+
+func (c *Client) addIdleSession(session *Session) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.idleSessions[session] = struct{}{}
+}
+
+func (c *Client) removeIdleSession(session *Session) (wasIdle bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, wasIdle = c.idleSessions[session]
+	delete(c.idleSessions, session)
+	return wasIdle
+}
