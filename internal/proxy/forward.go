@@ -40,7 +40,7 @@ func (p *Proxy) newBatchedHandler(kind batchrpc.Kind) rpc.UnaryHandler {
 	// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
 	isKVCall := kind != batchrpc.KindGrant && kind != batchrpc.KindRevoke
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		if isKVCall && batch.ShouldRefuseCall() {
+		if isKVCall && batch.ShouldRefuseCall(call.GetConnectionID()) {
 			call.Fail(batch, p.recordRefusal())
 		} else {
 			p.forwardCall(batch, forwardedCall{proxy: p, call: call, kind: kind, request: request})
@@ -84,7 +84,7 @@ func (p *Proxy) forwardCall(batch *rpc.Batch, f forwardedCall) {
 		write := &forwardedWrite{f}
 		write.request = bytes.Clone(f.request)
 		p.session.StartWrite(batch, batchrpc.Request{Kind: f.kind, Caller: &write.caller, Body: write.request}, write, func(started *batchrpc.Write) {
-			notifyAbandoned(f.call, started)
+			f.call.NotifyAbandoned(started)
 		})
 	}
 }

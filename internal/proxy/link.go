@@ -164,7 +164,7 @@ func (p *Proxy) connectLink(ctx context.Context, target endpoint, pollerIndex in
 	}
 	conn, err := rpc.Dial(ctx, target.address, rpc.ClientOptions{
 		TLSConfig:         tlsConfig,
-		Poller:            p.getPoller(pollerIndex),
+		Poller:            p.options.Pollers.GetPollers()[pollerIndex],
 		MaxMessageBytes:   math.MaxInt32,
 		StreamWindowBytes: streamWindowBytes,
 		KeepaliveInterval: keepaliveInterval,

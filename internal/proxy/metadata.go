@@ -46,7 +46,7 @@ func (p *Proxy) getToken(info rpc.CallInfo) string {
 
 // admitCaller describes the client of a call, or returns the error that refuses the call.
 func (p *Proxy) admitCaller(info rpc.CallInfo) (batchrpc.Caller, error) {
-	caller := batchrpc.Caller{Token: p.getToken(info), Host: p.getHost(info), ClientID: info.GetConnectionID(), RequiresLeader: requiresLeader(info)}
+	caller := batchrpc.Caller{Token: p.getToken(info), Host: info.GetRemoteHost(), ClientID: info.GetConnectionID(), RequiresLeader: requiresLeader(info)}
 	if len(caller.Token) > maxMetadataBytes {
 		return caller, errMetadataSize
 	}

@@ -22,6 +22,8 @@ import (
 	"quorate/internal/service/lock"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -44,6 +46,8 @@ type Options struct {
 	LendsIdentity bool
 	// CoreCount is the number of pollers, each of which has its own upstream connection for reads.
 	CoreCount int
+	// Pollers has CoreCount pollers. Serve sets it.
+	Pollers *reactor.Group
 	// DisablesCompression saves the proxy the decompression of events. It is off because the replicas then send
 	// several times the bytes. Turn it on for incompressible values. See journal/proxy-fan-out.md.
 	DisablesCompression bool
@@ -128,7 +132,7 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 		router.HandleUnary(path, p.newSeparateHandler(path))
 	}
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
-	p.locks = lock.Register(router, rpc.NewLocalConn(router), nil)
+	p.locks = lock.Register(router, grpcbridge.NewLocalConn(router), nil)
 	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
 	p.registerWatches(router)
 	router.HandleUnknown(p.newRelayHandler)

@@ -89,7 +89,7 @@ func (p *Proxy) newSeparateHandler(path string) rpc.UnaryHandler {
 func (p *Proxy) forwardSeparately(call rpc.Call, path string, request []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	notifyAbandoned(call, cancelFunc(cancel))
+	call.NotifyAbandoned(cancelFunc(cancel))
 	var batch rpc.Batch
 	defer batch.Flush()
 	if err := p.runSeparateCall(ctx, &batch, call, path, request); err != nil && path == batchrpc.FetchMethod {
@@ -227,12 +227,9 @@ func (r *responseReader) HandleData(batch *rpc.Batch, data []byte) {
 	r.changes.notify()
 }
 
-func (r *responseReader) HandleMessage(batch *rpc.Batch, message []byte) {
-	r.HandleData(batch, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
-}
-
-func (*responseReader) HandleHalfClose(*rpc.Batch) {}
-func (*responseReader) HandleWritable(*rpc.Batch)  {}
+func (*responseReader) HandleMessage(*rpc.Batch, []byte) {}
+func (*responseReader) HandleHalfClose(*rpc.Batch)       {}
+func (*responseReader) HandleWritable(*rpc.Batch)        {}
 
 func (r *responseReader) HandleClose(_ *rpc.Batch, err error) {
 	r.mutex.Lock()

@@ -4,26 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/service/gateway"
+	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
-	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
-
-// drainTimeout bounds the wait for unary calls at shutdown. It covers a failover.
-const drainTimeout = unavailableTimeout
 
 // Config holds the flags of `quorate proxy`, which docs/proxy.md describes.
 type Config struct {
@@ -44,23 +41,28 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("client TLS: %w", err)
 	}
-	clientListener, err := openListener(config.Listen, config.Security)
+	clientListener, err := config.Security.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	if config.Name, err = deriveName(clientListener.Addr()); err != nil {
 		return err
 	}
+	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {
+		return errors.Join(err, clientListener.Close())
+	}
+	defer config.Pollers.Close()
 	router := rpc.NewRouter()
 	p := New(router, config.Options)
 	gateway.RegisterHealth(router, p.CheckReady)
 	// Most proxies never see an HTTP request, so they do not pay for the routes.
 	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getMux().ServeHTTP(writer, request) })
-	server := rpc.NewServer(router, rpc.ServerOptions{
-		TLSConfig:   tlsConfig,
-		HTTPHandler: listener.GuardHTTP(handler, append([]string{config.Listen}, config.AllowedHosts...)),
-		Logger:      config.Logger,
+	server := listener.NewServer(router, listener.Options{
+		ServerOptions: rpc.ServerOptions{Pollers: config.Pollers, Logger: config.Logger},
+		TLSConfig:     tlsConfig,
+		HTTPHandler:   handler,
+		AllowedHosts:  append([]string{config.Listen}, config.AllowedHosts...),
 	})
 
 	// The upstream connection outlives ctx, because draining calls need it.
@@ -78,11 +80,8 @@ func Serve(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 	}
 	p.locks.Shutdown()
-	drainCtx, cancelDrain := context.WithTimeout(proxyCtx, drainTimeout)
-	defer cancelDrain()
-	if server.Shutdown(drainCtx) != nil {
-		config.Logger.Info("closed the connections of unfinished calls")
-	}
+	// The timeout covers a failover.
+	server.Drain(unavailableTimeout)
 	return err
 }
 
@@ -97,31 +96,17 @@ func deriveName(address net.Addr) (string, error) {
 	return string(bootID) + namespace + address.String(), nil
 }
 
-// openListener replaces a Unix socket that a killed process left behind, and no other file.
-func openListener(address string, security listener.Security) (net.Listener, error) {
-	path, isUnix := strings.CutPrefix(address, "unix:")
-	if !isUnix {
-		address = netaddr.StripScheme(address)
-		if err := security.CheckExposure(address); err != nil {
-			return nil, err
-		}
-		return net.Listen("tcp", address)
+// startPollers gives each of several cores a poller thread. One core needs no thread of its own.
+func startPollers(ctx context.Context, coreCount int) (*reactor.Group, error) {
+	if coreCount <= 1 {
+		return reactor.StartGroup(nil)
 	}
-	path = strings.TrimPrefix(path, "//")
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		if conn, err := net.Dial("unix", path); err == nil {
-			_ = conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			// If the removal fails, Listen reports that the address is in use.
-			_ = os.Remove(path)
-		}
-	}
-	return net.Listen("unix", path)
+	return reactor.StartGroup(eventloop.NewThreads(ctx, eventloop.ThreadOptions{CoreCount: coreCount, PollerCount: coreCount}))
 }
 
 func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 	mux := http.NewServeMux()
-	gateway.Register(mux, rpc.NewLocalConn(router), p.CheckReady)
+	gateway.Register(mux, grpcbridge.NewLocalConn(router), p.CheckReady)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(p.hub.BuildCollectors()...)

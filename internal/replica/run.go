@@ -33,17 +33,17 @@ type Poller interface {
 
 // Run serves until ctx ends and leadership has been handed over, when it returns
 // nil, or until a fatal error. It then fails all pending requests and closes the files.
-func (r *Replica) Run(ctx context.Context, poller Poller) error {
+func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Threads) error {
 	r.signals[StageConsensus].Interrupt = poller.Interrupt
 	var stages sync.WaitGroup
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
 		stages.Go(func() {
-			var loop eventloop.Loop
+			loop := &eventloop.Loop{}
 			if stage != StageSnapshot {
-				loop.BindService()
+				loop = threads.BindService()
 			}
 			for r.Step(stage) == nil {
-				loop.RenewTurn(clock.ReadMonotonic())
+				loop.YieldIfDue(clock.ReadMonotonic())
 				r.signals[stage].Wait()
 				if stage == StageStorage {
 					_ = r.waitUntil(r.lifetime, r.periodicSave.mayLogGrow) // Step reports the end of the lifetime.
@@ -56,7 +56,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 		r.stop(ErrStopped)
 	})
 	defer stopWatching()
-	stages.Go(func() { r.runConsensus(poller) })
+	stages.Go(func() { r.runConsensus(poller, threads.BindService()) })
 	<-r.lifetime.Done()
 	for stage := range StageCount {
 		r.signalStage(stage)
@@ -72,15 +72,13 @@ func (r *Replica) Run(ctx context.Context, poller Poller) error {
 
 // runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
 // interval and followers wake for its messages only, so that local inputs wake nobody.
-func (r *Replica) runConsensus(poller Poller) {
-	var loop eventloop.Loop
-	loop.BindService()
+func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}
 	for r.Step(StageConsensus) == nil {
 		now := clock.ReadMonotonic()
-		loop.RenewTurn(now)
+		loop.YieldIfDue(now)
 		isPaced := pacer.RecordEvents(now, int(r.commandCount.Swap(0)))
 		schedule := ScheduleImmediate
 		if isPaced {

@@ -22,6 +22,8 @@ import (
 	"quorate/internal/service/gateway"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/datadir"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/listener"
 	"quorate/internal/transport/peer"
 	"quorate/internal/transport/rpc"
 )
@@ -59,7 +61,7 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 // discoverIdentity asks the peers. If that takes long, the log and the client port say why.
 func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Directory) (peer.Identity, error) {
 	var waitReason atomic.Pointer[error]
-	var waitServer *rpc.Server
+	var waitServer *listener.Server
 	waitLog, startTime := rate.Sometimes{Interval: waitLogInterval}, clock.ReadMonotonic()
 	var serving errgroup.Group
 	identity, err := s.transport.Discover(ctx, directory.SaveIdentity, func(reason error) {
@@ -78,10 +80,7 @@ func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Direct
 		}
 	})
 	if waitServer != nil {
-		drainCtx, cancel := context.WithTimeout(ctx, drainTimeout)
-		defer cancel()
-		// Every call was refused, so none is lost.
-		_ = waitServer.Shutdown(drainCtx)
+		waitServer.Drain(drainTimeout)
 	}
 	// Serve has released the port when it returns.
 	return identity, errors.Join(err, serving.Wait())
@@ -89,7 +88,7 @@ func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Direct
 
 // newWaitServer answers health checks, Status and MemberList with the error of
 // getReason, and all other calls so that etcd's client tries another endpoint.
-func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *rpc.Server {
+func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Server {
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	gateway.RegisterHealth(router, getReason)
 	router.HandleUnknown(func(method string) rpc.StreamHandler {
@@ -98,7 +97,6 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *rpc.Server {
 		}
 		return rpc.NewRefusingHandler(api.ErrUnverified)
 	})
-	gateway.Register(mux, rpc.NewLocalConn(router), getReason)
-	// The native transport would start its pollers before dedicateProcessors has configured them.
-	return s.newClientServer(router, mux, true)
+	gateway.Register(mux, grpcbridge.NewLocalConn(router), getReason)
+	return s.newClientServer(router, mux)
 }

@@ -27,10 +27,11 @@ import (
 	"quorate/internal/storage/wal"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/peer"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
-// drainTimeout bounds the wait for unary calls at shutdown. A queued Lock call would never end.
+// drainTimeout bounds the wait for unary calls at shutdown.
 const drainTimeout = time.Second
 
 // server holds the parts of a running replica process.
@@ -40,6 +41,8 @@ type server struct {
 	peerOptions peer.Options
 	clientTLS   *tls.Config
 	coreCount   int
+	threads     *eventloop.Threads
+	pollers     *reactor.Group
 	reservation memory.Reservation
 	transport   *peer.Transport
 	replica     *replica.Replica
@@ -90,6 +93,10 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
 	go memory.TuneCollector(ctx)
+	if err := s.startPollers(ctx); err != nil {
+		return err
+	}
+	defer s.pollers.Close()
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
 		if identity, err = s.discoverIdentity(ctx, directory); errors.Is(err, context.Canceled) {
@@ -142,19 +149,20 @@ func (s *server) prefaultForLoad(snapshotBytes int64) {
 }
 
 func (s *server) listenForClients() (net.Listener, error) {
-	clientListener, err := net.Listen("tcp", s.config.ListenClient)
+	clientListener, err := s.config.Security.Listen(s.config.ListenClient)
 	if err != nil {
 		return nil, fmt.Errorf("--listen-client: %w", err)
 	}
 	return clientListener, nil
 }
 
-func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, useGRPCGo bool) *rpc.Server {
-	return rpc.NewServer(router, rpc.ServerOptions{
-		TLSConfig:   s.clientTLS,
-		HTTPHandler: listener.GuardHTTP(mux, append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...)),
-		UseGRPCGo:   useGRPCGo,
-		Logger:      s.config.Logger,
+func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux) *listener.Server {
+	return listener.NewServer(router, listener.Options{
+		ServerOptions: rpc.ServerOptions{Pollers: s.pollers, Logger: s.config.Logger},
+		TLSConfig:     s.clientTLS,
+		HTTPHandler:   mux,
+		AllowedHosts:  append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...),
+		UseGRPCGo:     s.config.UseGRPCGo,
 	})
 }
 
@@ -164,12 +172,10 @@ func (s *server) serveClients(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, s.replica.Close())
 	}
-	s.dedicateProcessors()
-	go eventloop.ConfigureOtherThreads(ctx)
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
-	clientServer := s.newClientServer(router, mux, s.config.UseGRPCGo)
+	clientServer := s.newClientServer(router, mux)
 
 	// The replica outlives ctx, because draining calls need it.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
@@ -177,7 +183,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	var tasks errgroup.Group
 	tasks.Go(func() error {
 		defer beginShutdown()
-		return s.replica.Run(replicaCtx, s.transport)
+		return s.replica.Run(replicaCtx, s.transport, s.threads)
 	})
 	tasks.Go(func() error {
 		defer beginShutdown()
@@ -193,25 +199,19 @@ func (s *server) serveClients(ctx context.Context) error {
 	s.config.Logger.Info("shutting down")
 	s.locks.Shutdown()
 	s.replica.HandOverLeadership()
-	drainCtx, cancelDrain := context.WithTimeout(replicaCtx, drainTimeout)
-	defer cancelDrain()
-	if clientServer.Shutdown(drainCtx) != nil {
-		s.config.Logger.Info("closed the connections of unfinished calls")
-	}
+	clientServer.Drain(drainTimeout)
 	stopReplica()
 	return tasks.Wait()
 }
 
-// dedicateProcessors gives each loop that blocks in the kernel a processor of its own.
-// A quarter of the cores remains for consensus, apply and watches.
-func (s *server) dedicateProcessors() {
-	const maxPollerCount, watchLoopCount, minSharedCount = 8, 1, 3
-	pollerCount := min(max(s.coreCount*3/4, 1), maxPollerCount)
-	rpc.DedicatePollers(pollerCount)
-	if s.config.PinThreads && pollerCount > 1 {
-		eventloop.PlanCores(s.coreCount, pollerCount)
-	}
-	runtime.GOMAXPROCS(pollerCount + replica.LoopCount + watchLoopCount + max(s.coreCount, minSharedCount))
+// startPollers leaves a quarter of the cores to consensus, storage and apply.
+func (s *server) startPollers(ctx context.Context) (err error) {
+	pollerCount := max(s.coreCount*3/4, 1)
+	s.threads = eventloop.NewThreads(ctx, eventloop.ThreadOptions{
+		CoreCount: s.coreCount, PollerCount: pollerCount, ServiceLoopCount: replica.LoopCount, IsPinned: s.config.PinThreads && pollerCount > 1,
+	})
+	s.pollers, err = reactor.StartGroup(s.threads)
+	return err
 }
 
 // publishMember keeps this replica's name and client address in the membership current.

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/service/watch"
+	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/rpc"
 )
@@ -23,7 +24,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		TokenTTL:        s.config.TokenTTL,
 		CoreCount:       s.coreCount,
 	})
-	localConn := rpc.NewLocalConn(router)
+	localConn := grpcbridge.NewLocalConn(router)
 	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
 
 	api.RegisterKV(router, backend)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
 	"quorate/test/cluster"
 )
@@ -40,7 +41,7 @@ func newCallLoad(t *testing.T, path string, request proto.Message) *callLoad {
 
 // startCalls opens a connection and starts callCount concurrent calls on it.
 func (l *callLoad) startCalls(t *testing.T, address string, callCount int) {
-	conn := testutil.RequireResult(rpc.Dial(newContext(t), address, rpc.ClientOptions{}))(t)
+	conn := testutil.RequireResult(rpc.Dial(newContext(t), address, rpc.ClientOptions{Poller: reactortest.StartGroup(t).SelectPoller()}))(t)
 	t.Cleanup(conn.Close)
 	var batch rpc.Batch
 	defer batch.Flush()

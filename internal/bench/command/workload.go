@@ -9,10 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/bench/report"
-	"quorate/internal/bench/topology"
-	"quorate/internal/platform/eventloop"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -20,7 +16,10 @@ import (
 	"quorate/internal/bench/broadcast"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/fleet"
+	"quorate/internal/bench/report"
 	"quorate/internal/bench/single"
+	"quorate/internal/bench/topology"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/transport/netaddr"
 )
@@ -97,11 +96,8 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	options.Endpoints = endpoints
 	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
 	if options.Client != driver.StockClient && options.Client != driver.JSONClient {
-		runtime.GOMAXPROCS(options.ShardCount + spareProcessorCount)
 		// Unbound, two polling shards often share a core for milliseconds, which counts as latency (journal/load-generator.md).
-		if f.pinsShards {
-			eventloop.PlanCores(runtime.NumCPU(), options.ShardCount)
-		}
+		options.Threads = eventloop.NewThreads(command.Context(), eventloop.ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: options.ShardCount, IsPinned: f.pinsShards})
 	}
 	user, password, _ := strings.Cut(f.User, ":")
 	options.User, options.Password = user, cmp.Or(password, f.Password, os.Getenv(passwordVariable))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -33,7 +34,7 @@ type batchPool struct {
 }
 
 type batchSlotKey struct {
-	poller  *rpc.Poller
+	poller  *reactor.Poller
 	address string
 	index   int
 }

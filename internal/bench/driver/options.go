@@ -12,10 +12,13 @@ import (
 	"time"
 
 	"quorate/internal/bench/report"
+	"quorate/internal/platform/eventloop"
 )
 
 // Options are the settings that all workloads share.
 type Options struct {
+	// Threads binds the shards to cores. It may be nil.
+	Threads   *eventloop.Threads
 	Endpoints []string
 	// ControlEndpoints, if set, serve setup and the final checks instead of Endpoints.
 	ControlEndpoints []string

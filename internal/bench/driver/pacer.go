@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"quorate/internal/platform/eventloop"
-
 	"quorate/internal/bench/report"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
@@ -27,8 +25,7 @@ const (
 // ctx ends. It waits in epoll with a timeout in nanoseconds: Go's own timers round up to a millisecond when idle.
 func (s *Shard) runPacer(ctx context.Context) {
 	defer s.poller.Close()
-	var loop eventloop.Loop
-	loop.BindPoller(s.Index)
+	loop := s.Run.Options.Threads.BindPoller(s.Index)
 	var batch rpc.Batch
 	var flushTime time.Duration
 	for flushCount := 1; ctx.Err() == nil; flushCount++ {
@@ -42,7 +39,7 @@ func (s *Shard) runPacer(ctx context.Context) {
 		s.unlockShard()
 		batch.Flush()
 		flushTime = clock.ReadMonotonic()
-		loop.RenewTurn(flushTime)
+		loop.YieldIfDue(flushTime)
 		switch timeout := wakeTime - flushTime; {
 		case isBehind && flushCount%maxFlushesPerPoll != 0:
 		case timeout < minPacerSleep:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/bench/echo"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -16,7 +17,7 @@ type poller interface {
 func newPoller(client ClientKind) (poller, error) {
 	switch client {
 	case LeanClient, BatchClient:
-		return rpc.NewPoller()
+		return reactor.NewPoller()
 	case EchoClient:
 		return echo.NewPoller()
 	}

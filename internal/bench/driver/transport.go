@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/bench/echo"
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -181,7 +182,7 @@ func (d *dialer) dialTransport(ctx context.Context, address string, poller polle
 		connection, err := poller.(*echo.Poller).Dial(ctx, address)
 		return echoTransport{connection}, err
 	}
-	options := rpc.ClientOptions{TLSConfig: d.tlsConfig, Poller: poller.(*rpc.Poller), StreamWindowBytes: streamWindowBytes}
+	options := rpc.ClientOptions{TLSConfig: d.tlsConfig, Poller: poller.(*reactor.Poller), StreamWindowBytes: streamWindowBytes}
 	if d.options.Client == BatchClient {
 		return d.batchPool.dialTransport(ctx, d, address, options)
 	}

@@ -16,7 +16,7 @@ import (
 
 var errConnectionEnded = errors.New("echo connection ended")
 
-// Poller reads client connections on its caller's goroutine, like rpc.Poller.
+// Poller reads client connections on its caller's goroutine, like reactor.Poller.
 type Poller struct {
 	descriptor int
 	events     [64]unix.EpollEvent

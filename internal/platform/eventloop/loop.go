@@ -20,50 +20,25 @@ func yieldLocally()
 // Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
 type Loop struct {
 	// cores is nil if the loop is not bound. Otherwise the goroutine is locked to the thread threadID.
-	cores     []int
-	timeSlice time.Duration
-	threadID  int
+	cores    []int
+	threads  *Threads
+	threadID int
 	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
 	ownsThread  atomic.Bool
 	turnEndTime time.Duration
 }
 
-// BindPoller binds the calling goroutine to the core of the poller with the given index, if there is a plan.
-func (l *Loop) BindPoller(index int) {
-	if p := plan.Load(); p != nil {
-		l.cores, l.timeSlice = p.cores[index:index+1], shortTimeSlice
-		l.lockThread()
-	}
-}
-
-// BindService binds the calling goroutine to the service cores, if there is a plan.
-func (l *Loop) BindService() {
-	if p := plan.Load(); p != nil {
-		l.cores, l.timeSlice = p.cores[p.pollerCount:], shortTimeSlice
-		l.lockThread()
-	}
-}
-
-// BindAnyCore gives the calling goroutine a loop's priority on all cores, if there is
-// a plan. It keeps the default time slice, so that the other loops preempt it.
-func (l *Loop) BindAnyCore() {
-	if p := plan.Load(); p != nil {
-		l.cores = p.cores
-		l.lockThread()
-	}
-}
-
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
 	if threadID := unix.Gettid(); threadID != l.threadID || !l.ownsThread.Load() {
-		plan.Load().assignThread(l, threadID)
+		l.threads.assignThread(l, threadID)
 	}
 }
 
-// RenewTurn passes through the Go scheduler often enough that the runtime never preempts the loop.
+// YieldIfDue passes through the Go scheduler often enough that the runtime never preempts the loop.
 // The loop calls it in every iteration. A preemption takes a signal and several thread wake-ups,
 // during which the loop stands still; this takes none, unless the runtime has other work for the thread.
-func (l *Loop) RenewTurn(now time.Duration) {
+func (l *Loop) YieldIfDue(now time.Duration) {
 	if now < l.turnEndTime {
 		return
 	}

@@ -14,23 +14,20 @@ func TestLoopKeepsItsCoreAcrossThreads(t *testing.T) {
 	if runtime.NumCPU() < 2 {
 		t.Skip("a plan needs two cores")
 	}
-	PlanCores(runtime.NumCPU(), runtime.NumCPU()-1)
-	defer plan.Store(nil)
+	threads := NewThreads(t.Context(), ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: runtime.NumCPU() - 1, IsPinned: true})
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const loopCount, turnCount = 4, 200
-	p := plan.Load()
 	var loops sync.WaitGroup
 	for index := range loopCount {
 		loops.Go(func() {
-			var loop Loop
-			loop.BindPoller(index % p.pollerCount)
+			loop := threads.BindPoller(index % threads.pollerCount)
 			var expected, actual unix.CPUSet
-			expected.Set(p.cores[index%p.pollerCount])
+			expected.Set(threads.cores[index%threads.pollerCount])
 			for turn := range turnCount {
 				if turn%50 == 0 {
 					go runtime.GC()
 				}
-				loop.RenewTurn(time.Duration(turn) * turnDuration)
+				loop.YieldIfDue(time.Duration(turn) * turnDuration)
 				if err := unix.SchedGetaffinity(0, &actual); err != nil || actual != expected {
 					t.Errorf("loop %d, turn %d: affinity is %x (error %v), expected %x", index, turn, actual[0], err, expected[0])
 					return
@@ -39,7 +36,7 @@ func TestLoopKeepsItsCoreAcrossThreads(t *testing.T) {
 		})
 	}
 	loops.Wait()
-	if len(p.owners) > loopCount {
-		t.Errorf("%d threads are bound, expected at most %d", len(p.owners), loopCount)
+	if len(threads.owners) > loopCount {
+		t.Errorf("%d threads are bound, expected at most %d", len(threads.owners), loopCount)
 	}
 }

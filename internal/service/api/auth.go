@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"maps"
-	"runtime"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -24,7 +23,7 @@ import (
 // RegisterAuth adds etcd's Auth service to router.
 func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
-	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(runtime.GOMAXPROCS(0))})
+	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)})
 }
 
 type authService struct {

@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/mvcc"
-
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -34,11 +34,12 @@ var readGroupPool = sync.Pool{New: func() any { return new(readGroup) }}
 
 // deferRead runs read after a barrier that starts when batch is flushed. The caller bounds its pending reads.
 func (b *Backend) deferRead(batch *rpc.Batch, read barrierWaiter) {
-	group, _ := batch.ReadGroup.(*readGroup)
+	openGroup := reactor.GetBatchState[*readGroup](batch)
+	group := *openGroup
 	if group == nil || group.backend != b || len(group.reads) == maxReadsPerGroup {
 		group = readGroupPool.Get().(*readGroup)
 		group.backend, group.executor = b, batch.GetExecutor()
-		batch.ReadGroup = group
+		*openGroup = group
 		batch.Defer(group)
 	}
 	group.reads = append(group.reads, read)
@@ -51,8 +52,8 @@ func (g *readGroup) FlushBatch(batch *rpc.Batch) {
 		return
 	}
 	g.isRequested = true
-	if batch.ReadGroup == g {
-		batch.ReadGroup = nil
+	if openGroup := reactor.GetBatchState[*readGroup](batch); *openGroup == g {
+		*openGroup = nil
 	}
 	if err := g.backend.replica.RequestRead(g); err != nil {
 		g.CompleteRead(err)

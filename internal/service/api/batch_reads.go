@@ -57,7 +57,7 @@ func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case batch.ShouldRefuseCall():
+	case batch.ShouldRefuseCall(read.Caller.ClientID):
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:
 		err = request.Decode(read.Body)

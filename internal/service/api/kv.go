@@ -4,9 +4,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/state/mvcc"
-
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -25,7 +24,7 @@ func RegisterKV(router *rpc.Router, backend *Backend) {
 // refuseUnderOverload marks the calls that make room for lease renewals, watches and administration.
 func refuseUnderOverload(handler rpc.UnaryHandler) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
-		if batch.ShouldRefuseCall() {
+		if batch.ShouldRefuseCall(call.GetConnectionID()) {
 			call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		} else {
 			handler(batch, call, message)

@@ -34,9 +34,9 @@ type passwordHasher struct {
 	verified  map[[sha256.Size]byte]struct{}
 }
 
-func newPasswordHasher(processorCount int) *passwordHasher {
+func newPasswordHasher(coreCount int) *passwordHasher {
 	return &passwordHasher{
-		slots:     make(chan struct{}, max(processorCount/4, 1)),
+		slots:     make(chan struct{}, max(coreCount/4, 1)),
 		digestKey: []byte(rand.Text()),
 		verified:  map[[sha256.Size]byte]struct{}{},
 	}

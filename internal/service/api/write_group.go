@@ -6,6 +6,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -57,11 +58,12 @@ func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, prior
 	for _, part := range parts {
 		byteCount += len(part)
 	}
-	group, _ := batch.WriteGroup.(*writeGroup)
+	openGroup := reactor.GetBatchState[*writeGroup](batch)
+	group := *openGroup
 	if group == nil || group.backend != b || !group.commands.HasRoomFor(byteCount) {
 		group = writeGroupPool.Get().(*writeGroup)
 		group.backend, group.executor = b, batch.GetExecutor()
-		batch.WriteGroup = group
+		*openGroup = group
 		batch.Defer(group)
 	}
 	group.commands.AddCommand(client, priority, parts...)
@@ -77,8 +79,8 @@ func getClientKey(info rpc.CallInfo) replica.ClientKey {
 func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
 	if g.proposingBatch == nil {
 		g.proposingBatch = batch
-		if batch.WriteGroup == g {
-			batch.WriteGroup = nil
+		if openGroup := reactor.GetBatchState[*writeGroup](batch); *openGroup == g {
+			*openGroup = nil
 		}
 		if g.backend.replica.ProposeGroup(&g.commands, g) {
 			return

@@ -45,7 +45,7 @@ var streamRequestTypes = map[string]proto.Message{
 }
 
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
-// which must pass on the identity in a call's context, as rpc.NewLocalConn does.
+// which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
 	api := &jsonAPI{conn: conn, mux: newAPIMux(conn)}
 	for _, prefix := range apiPrefixes {

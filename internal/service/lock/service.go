@@ -57,7 +57,7 @@ type Service struct {
 }
 
 // Register adds the Lock and Election services to registrar. conn must reach the KV and Watch services and
-// wire.RenewTokenMethod, and pass on the identity in a call's context, as rpc.NewLocalConn does.
+// wire.RenewTokenMethod, and pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 //
 // issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
 // If it is nil, such a key stays until its lease ends, which that caller can no longer renew.

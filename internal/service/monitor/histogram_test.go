@@ -20,6 +20,7 @@ func TestHistogramBoundsAreInclusive(t *testing.T) {
 
 type discardedCall struct{ rpc.CallInfo }
 
+func (discardedCall) NotifyAbandoned(rpc.Canceler)     {}
 func (discardedCall) IsAbandoned() bool                { return false }
 func (discardedCall) ReplyInParts(rpc.PartialResponse) {}
 

@@ -121,6 +121,8 @@ func (h *harness) openStream(feedMode string) *fakeStream {
 }
 
 func (s *fakeStream) GetConnectionID() uint64                      { return 1 }
+func (s *fakeStream) GetWritableBytes() int                        { return 0 }
+func (s *fakeStream) SendPart(*rpc.Batch, int, ...[]byte)          {}
 func (s *fakeStream) IsWritable() bool                             { return !s.isFull }
 func (s *fakeStream) Finish(_ *rpc.Batch, err error)               { s.finishErr = err }
 func (s *fakeStream) SetReceivePaused(_ *rpc.Batch, isPaused bool) { s.isPaused = isPaused }

@@ -210,7 +210,6 @@ func (h *Hub) Run(ctx context.Context) {
 	timer := time.NewTimer(math.MaxInt64)
 	defer timer.Stop()
 	var loop eventloop.Loop
-	loop.BindAnyCore()
 	var pacer eventloop.Pacer
 	var tasks []func()
 	for isStopped := false; !isStopped; {
@@ -220,7 +219,7 @@ func (h *Hub) Run(ctx context.Context) {
 		h.inboxMutex.Unlock()
 		wakeTime := h.runRound(clock.ReadMonotonic(), tasks)
 		clear(tasks)
-		loop.RenewTurn(h.now)
+		loop.YieldIfDue(h.now)
 		switch {
 		case len(h.activeFeeds) > 0:
 			h.writer.yieldProcessor()

@@ -1,15 +1,19 @@
-// Package listener holds the access rules that the client ports of replicas and proxies share.
+// Package listener is the client port of replicas and proxies: its address, access rules, protocol selection and draining.
 package listener
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
@@ -51,12 +55,12 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
-// GuardHTTP keeps web pages of other origins away from next.
+// guardHTTP keeps web pages of other origins away from next.
 //
 // A browser names the page in Origin, so a request with another origin is refused. With DNS rebinding,
 // a page has the same origin, but Host holds its author's domain. So over plaintext, Host must be an IP
 // address, localhost or one of allowedHosts (HOST or HOST:PORT). Over TLS, the certificate limits the names.
-func GuardHTTP(next http.Handler, allowedHosts []string) http.Handler {
+func guardHTTP(next http.Handler, allowedHosts []string) http.Handler {
 	isAllowed := func(host string) bool {
 		return net.ParseIP(host) != nil || IsLoopback(host) || slices.ContainsFunc(allowedHosts, func(allowed string) bool {
 			return strings.EqualFold(host, getHostName(netaddr.StripScheme(strings.TrimSpace(allowed))))
@@ -80,4 +84,26 @@ func GuardHTTP(next http.Handler, allowedHosts []string) http.Handler {
 
 func getHostName(hostPort string) string {
 	return (&url.URL{Host: hostPort}).Hostname()
+}
+
+// Listen opens HOST:PORT or unix:PATH. It replaces a Unix socket that a killed process left behind, and no other file.
+func (s Security) Listen(address string) (net.Listener, error) {
+	path, isUnix := strings.CutPrefix(address, "unix:")
+	if !isUnix {
+		address = netaddr.StripScheme(address)
+		if err := s.CheckExposure(address); err != nil {
+			return nil, err
+		}
+		return net.Listen("tcp", address)
+	}
+	path = strings.TrimPrefix(path, "//")
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if conn, err := net.Dial("unix", path); err == nil {
+			_ = conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			// If the removal fails, Listen reports that the address is in use.
+			_ = os.Remove(path)
+		}
+	}
+	return net.Listen("unix", path)
 }

@@ -33,7 +33,7 @@ func TestCheckExposure(t *testing.T) {
 }
 
 func TestGuardHTTP(t *testing.T) {
-	handler := GuardHTTP(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"store.example:2379"})
+	handler := guardHTTP(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), []string{"store.example:2379"})
 	for _, test := range []struct {
 		url, origin string
 		expected    int

@@ -74,7 +74,7 @@ func appendFrameHeader(buffer []byte, kind frameKind, payloadParts [][]byte) []b
 }
 
 // frameReader reads frames, and nothing beyond them, from source. After
-// eventloop.ErrWouldBlock, the next call continues with the same frame.
+// reactor.ErrWouldBlock, the next call continues with the same frame.
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderBytes]byte

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
+	"quorate/internal/transport/reactor"
 )
 
 const readBufferBytes = 256 << 10
@@ -75,7 +76,7 @@ func (t *Transport) deliverFrames(r *receiver) {
 	c := r.connection
 	for c.socket.allowReads(); c.ctx.Err() == nil; {
 		switch kind, payload, err := r.reader.readFrame(maxFrameBytes); {
-		case errors.Is(err, eventloop.ErrWouldBlock):
+		case errors.Is(err, reactor.ErrWouldBlock):
 			return
 		case err != nil:
 			c.cancel(err)

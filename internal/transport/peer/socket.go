@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/transport/reactor"
 )
 
 const (
@@ -63,7 +64,7 @@ type transfer struct {
 
 func (t *transfer) bindSystemCall(trap uintptr) {
 	t.call = func(descriptor uintptr) {
-		t.byteCount, t.errno = eventloop.TransferBytes(trap, int(descriptor), t.buffer)
+		t.byteCount, t.errno = reactor.TransferBytes(trap, int(descriptor), t.buffer)
 	}
 }
 
@@ -75,17 +76,17 @@ func (t *transfer) runSystemCall(raw syscall.RawConn, buffer []byte) (int, error
 	case err != nil:
 		return 0, err
 	case t.errno == unix.EAGAIN:
-		return 0, eventloop.ErrWouldBlock
+		return 0, reactor.ErrWouldBlock
 	case t.errno != 0:
 		return 0, t.errno
 	}
 	return t.byteCount, nil
 }
 
-// detachDescriptor makes Read return eventloop.ErrWouldBlock, and Write append to the queue that flushQueue
+// detachDescriptor makes Read return reactor.ErrWouldBlock, and Write append to the queue that flushQueue
 // sends. It must not overlap either. The socket is closed when ctx ends.
 func (s *socket) detachDescriptor(ctx context.Context) error {
-	descriptor, err := eventloop.DetachSocket(s.Conn)
+	descriptor, err := reactor.DetachSocket(s.Conn)
 	if err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (s *socket) Read(buffer []byte) (byteCount int, err error) {
 	case s.file == nil:
 		return s.Conn.Read(buffer)
 	case s.readBudget <= 0:
-		return 0, eventloop.ErrWouldBlock
+		return 0, reactor.ErrWouldBlock
 	}
 	if byteCount, err = s.receiving.runSystemCall(s.raw, buffer); byteCount == 0 {
 		return 0, cmp.Or(err, io.EOF)
@@ -152,7 +153,7 @@ func (s *socket) writeVectored(parts [][]byte) {
 	defer s.mutex.Unlock()
 	if !s.isDraining && len(s.queue) == 0 {
 		// After an error, drainQueue repeats the write and handles it.
-		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = eventloop.SendBuffers(int(descriptor), parts) })
+		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = reactor.SendBuffers(int(descriptor), parts) })
 	}
 	for _, part := range parts {
 		s.queue = append(s.queue, part...)

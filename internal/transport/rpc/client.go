@@ -11,11 +11,12 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/sys/unix"
+	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 // maxUnsentRequestBytes bounds the unary requests that wait for flow control on one connection.
@@ -27,8 +28,8 @@ type ClientOptions struct {
 	TLSConfig *tls.Config
 	// LocalAddress is the source address of the connection.
 	LocalAddress net.Addr
-	// Poller runs the connection's callbacks. The default is a shared one.
-	Poller *Poller
+	// Poller runs the connection's callbacks. It is required.
+	Poller *reactor.Poller
 	// MaxMessageBytes limits a response message. The default is 2 GiB.
 	MaxMessageBytes int
 	// StreamWindowBytes is each stream's flow-control window. The default is 4 MiB.
@@ -68,37 +69,37 @@ func Dial(ctx context.Context, address string, options ClientOptions) (*ClientCo
 	return conn, nil
 }
 
-func newClientConn(ctx context.Context, socket net.Conn, authority string, options ClientOptions) (_ *ClientConn, err error) {
-	handshaken, scheme := &handshakenSocket{socket: socket}, "http"
+func newClientConn(ctx context.Context, socket net.Conn, authority string, options ClientOptions) (*ClientConn, error) {
+	handshaken, scheme := &reactor.Conn{Conn: socket}, "http"
 	if options.TLSConfig != nil {
 		config := options.TLSConfig.Clone()
-		config.NextProtos, config.DynamicRecordSizingDisabled, scheme = []string{http2.NextProtoTLS}, true, "https"
+		config.NextProtos, config.DynamicRecordSizingDisabled, scheme = []string{h2.NextProtoTLS}, true, "https"
 		host, _, _ := net.SplitHostPort(authority)
 		config.ServerName = cmp.Or(config.ServerName, host, authority)
-		if handshaken, err = performTLSHandshake(ctx, socket, config, tls.Client); err != nil {
+		if err := handshaken.StartTLS(ctx, config, tls.Client); err != nil {
 			return nil, err
 		}
 	}
 	limits := &connectionLimits{
 		maxMessageBytes: cmp.Or(options.MaxMessageBytes, math.MaxInt32),
 		// A smaller window could be exceeded by a server that has not yet seen the SETTINGS frame.
-		streamWindowBytes:         min(max(cmp.Or(options.StreamWindowBytes, 4<<20), defaultWindowBytes), maxWindowBytes),
+		streamWindowBytes:         min(max(cmp.Or(options.StreamWindowBytes, 4<<20), http2.DefaultWindowBytes), http2.MaxWindowBytes),
 		maxControlFramesPerSecond: math.MaxInt,
-		keepaliveInterval:         cmp.Or(options.KeepaliveInterval, maxTimeout),
+		keepaliveInterval:         cmp.Or(options.KeepaliveInterval, http2.MaxTimeout),
 		keepaliveTimeout:          cmp.Or(options.KeepaliveTimeout, 20*time.Second),
-		hasReadPriority:           options.HasReadPriority,
 	}
 	conn := &ClientConn{}
 	c := &conn.connection
 	if err := c.initializeConnection(handshaken, c, limits, options.Poller); err != nil {
 		return nil, err
 	}
+	c.reader, c.socket.HasReadPriority = http2.NewReader(""), options.HasReadPriority
 	c.done = make(chan struct{})
 	c.requestEncoder.initializeEncoder(scheme, authority)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.output.appendBytes([]byte(http2.ClientPreface))
-	c.appendPrefaceLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
+	c.output.AppendClientPreface()
+	c.appendPrefaceLocked(h2.Setting{ID: h2.SettingEnablePush, Val: 0})
 	c.writeOutputLocked()
 	c.notifyPollerLocked()
 	return conn, nil
@@ -122,6 +123,7 @@ func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler 
 func (c *ClientConn) OpenStream(batch *Batch, method *Method, receiver Receiver) ClientStream {
 	s := c.connection.newStream()
 	s.receiver = receiver
+	s.dataReceiver, _ = receiver.(DataReceiver)
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
 	c.connection.openStreamLocked(batch, s, method)
@@ -182,7 +184,7 @@ func (r *waitingReceiver) HandleClose(_ *Batch, err error) {
 func (c *ClientConn) Close() {
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
-	c.connection.requestCloseLocked(errClosedLocally)
+	c.connection.requestCloseLocked(reactor.ErrClosedLocally)
 	c.connection.stopAcceptingCallsLocked()
 }
 
@@ -198,11 +200,7 @@ func (c *ClientConn) GetSocketCounters() (transferredBytes, unreadBytes int) {
 	if c.connection.isClosed {
 		return 0, 0
 	}
-	if info, err := unix.GetsockoptTCPInfo(c.connection.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		transferredBytes = int(info.Bytes_received + info.Bytes_acked)
-	}
-	unreadCount, _ := unix.IoctlGetUint32(c.connection.descriptor, unix.SIOCINQ)
-	return transferredBytes, int(unreadCount)
+	return c.connection.socket.GetCounters()
 }
 
 // CloseSend implements ClientStream.
@@ -222,7 +220,7 @@ func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Met
 	var err error
 	if c.isDraining || c.closeError != nil {
 		err = ErrNotProcessed
-	} else if c.streams.count >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.getLength() >= maxUnsentRequestBytes {
+	} else if c.streams.Count >= c.peerMaxStreamCount || c.pendingUnaryBytes+c.output.GetLength() >= maxUnsentRequestBytes {
 		err = ErrTooManyCalls
 	}
 	if err != nil {
@@ -231,7 +229,7 @@ func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Met
 		return false
 	}
 	c.lastStreamID = (c.lastStreamID + 1) | 1
-	if c.lastStreamID == maxStreamID {
+	if c.lastStreamID == http2.MaxStreamID {
 		c.stopAcceptingCallsLocked()
 	}
 	s.id, s.hasSentHeaders = c.lastStreamID, true

@@ -3,11 +3,13 @@ package rpc
 import (
 	"strconv"
 
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/transport/http2"
 )
 
 // clientConnection is the connectionRole that starts calls. The mutex guards its fields.
@@ -31,21 +33,21 @@ type responseHeaders struct {
 	httpStatus, contentType, encoding, statusCode, statusMessage, statusDetails string
 }
 
-func parseResponseHeaders(headers *headerList) (parsed responseHeaders) {
-	for index := range headers.entries {
-		switch field := headers.entries[index].field; field.kind {
-		case headerHTTPStatus:
-			parsed.httpStatus = field.value
-		case headerContentType:
-			parsed.contentType = field.value
-		case headerEncoding:
-			parsed.encoding = field.value
-		case headerStatus:
-			parsed.statusCode = field.value
-		case headerMessage:
-			parsed.statusMessage = field.value
-		case headerStatusDetails:
-			parsed.statusDetails = field.value
+func parseResponseHeaders(headers *http2.HeaderList) (parsed responseHeaders) {
+	for index := range headers.Entries {
+		switch field := headers.Entries[index].Field; field.Kind {
+		case http2.HeaderHTTPStatus:
+			parsed.httpStatus = field.Value
+		case http2.HeaderContentType:
+			parsed.contentType = field.Value
+		case http2.HeaderEncoding:
+			parsed.encoding = field.Value
+		case http2.HeaderStatus:
+			parsed.statusCode = field.Value
+		case http2.HeaderMessage:
+			parsed.statusMessage = field.Value
+		case http2.HeaderStatusDetails:
+			parsed.statusDetails = field.Value
 		}
 	}
 	return parsed
@@ -58,7 +60,7 @@ var httpStatusCodes = map[string]codes.Code{
 }
 
 func (h *responseHeaders) validateFirstBlock() error {
-	if isGRPCContentType(h.contentType) {
+	if IsGRPCContentType(h.contentType) {
 		return nil
 	}
 	code, isMapped := httpStatusCodes[h.httpStatus]
@@ -85,7 +87,7 @@ func (h *responseHeaders) getStatusError() error {
 	return status.Error(codes.Code(code), decodeStatusMessage(h.statusMessage))
 }
 
-func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers *headerList, endsStream bool) error {
+func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
 	parsed := parseResponseHeaders(headers)
 	c.mutex.Lock()
 	s, err := c.findStreamLocked(streamID)
@@ -94,7 +96,7 @@ func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 		return err
 	}
 	switch {
-	case headers.sizeBytes > maxHeaderListBytes:
+	case headers.SizeBytes > http2.MaxHeaderListBytes:
 		err = errHeaderListSize
 	case !s.hasReceivedHeaders:
 		s.hasReceivedHeaders, s.encoding = true, parsed.encoding
@@ -109,8 +111,8 @@ func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 		c.mutex.Unlock()
 		return nil
 	}
-	if isRequestIncomplete := !s.isSendClosed || s.pending.getLength() > 0; isRequestIncomplete {
-		c.sendResetLocked(batch, streamID, http2.ErrCodeNo)
+	if isRequestIncomplete := !s.isSendClosed || s.pending.GetLength() > 0; isRequestIncomplete {
+		c.sendResetLocked(batch, streamID, h2.ErrCodeNo)
 	}
 	c.unlinkStreamLocked(batch, s)
 	c.mutex.Unlock()
@@ -120,7 +122,7 @@ func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 
 // deliverStatus runs the last callback of an unlinked stream that ended with trailers.
 func (s *stream) deliverStatus(batch *Batch, err error) {
-	if err == nil && s.input.getLength() > 0 && !s.hasCompleteInput() {
+	if err == nil && s.input.GetLength() > 0 && !s.hasCompleteInput() {
 		err = errTruncatedMessage
 	}
 	if !s.isUnary {
@@ -130,7 +132,7 @@ func (s *stream) deliverStatus(batch *Batch, err error) {
 	}
 	var response []byte
 	if err == nil && s.hasCompleteInput() {
-		response, err = s.decodeMessage(s.input.getBytes())
+		response, err = s.decodeMessage(batch, s.input.GetBytes())
 	} else if err == nil {
 		err = errMissingResponse
 	}
@@ -148,7 +150,7 @@ func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
 	defer c.mutex.Unlock()
 	c.stopAcceptingCallsLocked()
 	c.scheduleFlushLocked(batch)
-	for s := range c.streams.iterateStreams() {
+	for s := range c.streams.IterateStreams() {
 		if s.id > lastStreamID {
 			c.removeStreamLocked(batch, s, ErrNotProcessed)
 		}

@@ -12,8 +12,8 @@ import (
 // a compression flag and a big-endian 32-bit length.
 const messageHeaderBytes = 5
 
-// marshalMessage encodes a proto.Message, or copies the bytes of a *[]byte.
-func marshalMessage(message any) ([]byte, error) {
+// MarshalMessage encodes a proto.Message, or copies the bytes of a *[]byte.
+func MarshalMessage(message any) ([]byte, error) {
 	switch typed := message.(type) {
 	case *[]byte:
 		return bytes.Clone(*typed), nil
@@ -27,8 +27,8 @@ func marshalMessage(message any) ([]byte, error) {
 	return nil, status.Errorf(codes.Internal, "rpc: message has type %T, expected proto.Message or *[]byte", message)
 }
 
-// unmarshalMessage decodes into a proto.Message, or copies into a *[]byte.
-func unmarshalMessage(encoded []byte, message any) error {
+// UnmarshalMessage decodes into a proto.Message, or copies into a *[]byte.
+func UnmarshalMessage(encoded []byte, message any) error {
 	switch typed := message.(type) {
 	case *[]byte:
 		*typed = bytes.Clone(encoded)
@@ -40,15 +40,4 @@ func unmarshalMessage(encoded []byte, message any) error {
 		return nil
 	}
 	return status.Errorf(codes.Internal, "rpc: message has type %T, expected proto.Message or *[]byte", message)
-}
-
-// rawCodec is a grpc-go codec that also passes encoded messages through as *[]byte.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "proto" }
-
-func (rawCodec) Marshal(message any) ([]byte, error) { return marshalMessage(message) }
-
-func (rawCodec) Unmarshal(encoded []byte, message any) error {
-	return unmarshalMessage(encoded, message)
 }

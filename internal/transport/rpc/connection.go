@@ -1,26 +1,18 @@
 package rpc
 
 import (
-	"crypto/tls"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 const (
-	frameHeaderBytes     = 9
-	defaultMaxFrameBytes = 16 << 10
-	defaultWindowBytes   = 65535
-	maxWindowBytes       = 1<<31 - 1
-	maxStreamID          = 1<<31 - 1
 	// connectionWindowBytes is large because memory is bounded per stream and by
 	// connectionLimits. It is replenished at half, so it is never exhausted.
 	connectionWindowBytes = 1 << 30
@@ -34,13 +26,12 @@ type connectionLimits struct {
 	maxControlFramesPerSecond int
 	keepaliveInterval         time.Duration
 	keepaliveTimeout          time.Duration
-	hasReadPriority           bool
 }
 
 // connectionRole is the behavior in which a server's and a client's connection differ.
 // Only the poller calls these methods, and without the connection's mutex.
 type connectionRole interface {
-	handleHeaders(batch *Batch, streamID uint32, headers *headerList, endsStream bool) error
+	handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error
 	// handleEndOfData is called when a DATA frame ends the peer's half of a stream.
 	// message is a unary call's message with its prefix, or nil.
 	handleEndOfData(batch *Batch, s *stream, message []byte)
@@ -54,19 +45,17 @@ type connectionRole interface {
 // output under mutex; the goroutine that flushes the Batch writes them to the socket.
 // Methods whose name ends in Locked require mutex.
 type connection struct {
-	role       connectionRole
-	poller     *Poller
-	limits     *connectionLimits
-	descriptor int
-	tlsSession *tlsSession
+	socket reactor.Socket
+	role   connectionRole
+	limits *connectionLimits
 	// server is nil for a client's connection.
-	server *nativeBackend
+	server *Server
 
 	readerState
 
 	mutex sync.Mutex
 	writerState
-	streams streamTable
+	streams http2.StreamTable[stream]
 	// lastStreamID is the highest ID that the client has used.
 	lastStreamID uint32
 	// abandonedCallCount counts removed streams whose unary handler has not completed.
@@ -83,48 +72,29 @@ type connection struct {
 	isShutdownRequested bool
 	isNotified          bool
 	isClosed            bool
-	// The poller writes isRegistered and slotIndex under mutex, so it may read them without.
-	isRegistered bool
-	slotIndex    int32
 	// endedStreams await their last callback.
 	endedStreams []*stream
 
 	// These fields need no mutex. They are last because most calls do not use them.
-	id                 uint64
-	remoteAddress      net.Addr
-	tlsState           *tls.ConnectionState
+	Peer
 	bufferedInputBytes atomic.Int64
 }
 
-// initializeConnection takes over the socket. The caller queues the preface and then calls notifyPollerLocked.
-func (c *connection) initializeConnection(socket *handshakenSocket, role connectionRole, limits *connectionLimits, poller *Poller) (err error) {
-	if poller == nil {
-		if poller, err = selectSharedPoller(); err != nil {
-			return err
-		}
-	}
-	c.remoteAddress = socket.socket.RemoteAddr()
-	if c.descriptor, err = eventloop.DetachSocket(socket.socket); err != nil {
-		return err
-	}
-	c.role, c.limits, c.poller = role, limits, poller
-	c.id = lastConnectionID.Add(1)
-	if c.tlsSession, c.tlsState = socket.tlsSession, socket.tlsState; c.tlsSession != nil {
-		c.tlsSession.isDetached = true
-	}
-	c.headerDecoder.capacityBytes = headerTableBytes
-	c.epollEvents = unix.EPOLLIN | unix.EPOLLRDHUP
-	c.sendWindowBytes, c.peerStreamWindowBytes = defaultWindowBytes, defaultWindowBytes
-	c.peerMaxFrameBytes, c.peerMaxStreamCount, c.peerHeaderTableBytes = defaultMaxFrameBytes, maxStreamID, headerTableBytes
-	c.earliestDeadline = noDeadline
-	return nil
+// initializeConnection takes over conn. The caller queues the preface and then calls notifyPollerLocked.
+func (c *connection) initializeConnection(conn *reactor.Conn, role connectionRole, limits *connectionLimits, poller *reactor.Poller) error {
+	c.role, c.limits = role, limits
+	c.Peer = NewPeer(conn.RemoteAddr(), conn.TLSState)
+	c.sendWindowBytes, c.peerStreamWindowBytes = http2.DefaultWindowBytes, http2.DefaultWindowBytes
+	c.output.MaxFrameBytes, c.peerMaxStreamCount, c.peerHeaderTableBytes = http2.DefaultMaxFrameBytes, http2.MaxStreamID, http2.HeaderTableBytes
+	c.earliestDeadline = reactor.NoDeadline
+	return c.socket.Attach(conn, poller, c)
 }
 
-// notifyPollerLocked makes the poller call handleNotification.
+// notifyPollerLocked makes the poller call HandleNotification.
 func (c *connection) notifyPollerLocked() {
 	if !c.isNotified {
 		c.isNotified = true
-		c.poller.notifyConnection(c)
+		c.socket.Notify()
 	}
 }
 
@@ -136,22 +106,18 @@ func (c *connection) requestCloseLocked(err error) {
 	}
 }
 
-// handleNotification does the work that other goroutines, or code that holds mutex, left for the poller.
-func (c *connection) handleNotification(batch *Batch) {
+// HandleNotification does the work that other goroutines, or code that holds mutex, left for the poller.
+func (c *connection) HandleNotification(batch *Batch) {
 	c.mutex.Lock()
-	isNew := !c.isRegistered && !c.isClosed
-	if isNew {
-		c.lastInputTime = c.poller.now
-		if err := c.poller.registerConnection(c); err != nil {
-			c.requestCloseLocked(err)
-		}
+	if isNew := c.lastInputTime == 0; isNew {
+		c.lastInputTime = c.socket.GetPollTime()
 		c.scheduleFlushLocked(batch)
 	}
 	if c.isShutdownRequested && !c.isDraining {
 		c.startServerShutdownLocked(batch)
 	}
 	c.isNotified = false
-	c.poller.scheduleTimer(c, c.getWakeTimeLocked())
+	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams
 	c.endedStreams = nil
 	c.mutex.Unlock()
@@ -159,58 +125,42 @@ func (c *connection) handleNotification(batch *Batch) {
 	for _, s := range endedStreams {
 		s.deliverClose(batch)
 	}
-	if closeError == nil && isNew && c.tlsSession != nil {
-		// The handshake may have read records that follow it.
-		closeError = c.decryptInput(batch, nil)
-	}
 	if closeError != nil {
-		c.closeConnection(batch, closeError)
+		c.HandleError(batch, closeError)
 		return
 	}
 	c.deliverWritable(batch)
 }
 
-// closeConnection releases the socket and ends all streams. Only the poller calls it.
-func (c *connection) closeConnection(batch *Batch, err error) {
+// HandleError releases the socket and ends all streams. Only the poller calls it.
+func (c *connection) HandleError(batch *Batch, err error) {
 	c.mutex.Lock()
 	if c.isClosed {
 		c.mutex.Unlock()
 		return
 	}
-	if violation, isViolation := err.(protocolError); isViolation { //nolint:errorlint // It is never wrapped.
-		c.appendGoAwayLocked(violation.code, violation.reason)
+	if violation, isViolation := err.(http2.ProtocolError); isViolation { //nolint:errorlint // It is never wrapped.
+		c.output.AppendGoAway(c.lastAcceptedStreamID, violation.Code, violation.Reason)
 		c.writeOutputLocked()
 	}
 	c.isClosed, c.isDraining, c.closeError = true, true, err
 	streamError := status.Errorf(codes.Unavailable, "rpc: connection closed: %v", err)
-	for s := range c.streams.iterateStreams() {
+	for s := range c.streams.IterateStreams() {
 		c.removeStreamLocked(batch, s, streamError)
 	}
-	c.output.clearBytes()
+	c.output.ClearBytes()
 	c.writableWaiters, c.blockedStreamIDs = nil, nil
-	if c.isRegistered {
-		c.poller.unregisterConnection(c)
-	}
+	c.socket.Unregister()
 	if !c.isWriting {
 		c.releaseSocketLocked()
 	}
 	c.mutex.Unlock()
-	c.partialFrame.clearBytes()
-	c.headerBlock.clearBytes()
 	c.role.handleClose(err)
 }
 
-// releaseSocketLocked runs once, after closeConnection and any write in progress, so that
+// releaseSocketLocked runs once, after HandleError and any write in progress, so that
 // no write can reach another connection that reuses the descriptor.
 func (c *connection) releaseSocketLocked() {
-	c.unsent.clearBytes()
-	_ = unix.Close(c.descriptor)
+	c.unsent.ClearBytes()
+	c.socket.Close()
 }
-
-// protocolError ends a connection with GOAWAY.
-type protocolError struct {
-	code   http2.ErrCode
-	reason string
-}
-
-func (e protocolError) Error() string { return e.code.String() + ": " + e.reason }

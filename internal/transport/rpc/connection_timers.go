@@ -3,9 +3,10 @@ package rpc
 import (
 	"time"
 
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/reactor"
 )
 
 // A grpc-go client estimates the bandwidth-delay product by sending a PING after each response,
@@ -28,13 +29,13 @@ func (c *connection) handlePingLocked(batch *Batch, payload []byte) {
 		c.acknowledgeProbeLocked()
 	} else if c.server != nil && string(payload) == bandwidthProbePayload {
 		if c.bytesSinceProbeAck < probeBulkBytes {
-			c.heldProbeTime = c.poller.now
-			c.poller.scheduleTimer(c, c.heldProbeTime+probeMaxDelay)
+			c.heldProbeTime = c.socket.GetPollTime()
+			c.socket.ScheduleTimer(c.heldProbeTime + probeMaxDelay)
 			return
 		}
 		c.bytesSinceProbeAck = 0
 	}
-	copy(c.appendFrameLocked(http2.FramePing, http2.FlagPingAck, 0, len(payload)), payload)
+	c.output.AppendPing(h2.FlagPingAck, string(payload))
 	c.scheduleFlushLocked(batch)
 }
 
@@ -47,7 +48,7 @@ func (c *connection) piggybackProbeAckLocked() {
 
 func (c *connection) acknowledgeProbeLocked() {
 	c.heldProbeTime, c.bytesSinceProbeAck = 0, 0
-	copy(c.appendFrameLocked(http2.FramePing, http2.FlagPingAck, 0, len(bandwidthProbePayload)), bandwidthProbePayload)
+	c.output.AppendPing(h2.FlagPingAck, bandwidthProbePayload)
 }
 
 func (c *connection) getKeepaliveTime() time.Duration {
@@ -61,7 +62,7 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	wakeTime := min(c.getKeepaliveTime(), c.earliestDeadline)
 	if c.keepalivePingTime > c.lastInputTime {
 		// The ACK does not reschedule the timer, and may make the next PING due before the timeout.
-		wakeTime = min(wakeTime, c.poller.now+c.limits.keepaliveInterval)
+		wakeTime = min(wakeTime, c.socket.GetPollTime()+c.limits.keepaliveInterval)
 	}
 	if c.heldProbeTime != 0 {
 		wakeTime = min(wakeTime, c.heldProbeTime+probeMaxDelay)
@@ -72,28 +73,28 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	return wakeTime
 }
 
-func (c *connection) handleTimer(batch *Batch, now time.Duration) {
+func (c *connection) HandleTimer(batch *Batch, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.lingerDeadline != 0 && now >= c.lingerDeadline {
-		c.requestCloseLocked(errClosedLocally)
+		c.requestCloseLocked(reactor.ErrClosedLocally)
 	}
 	if now >= c.getKeepaliveTime() {
 		if c.keepalivePingTime > c.lastInputTime {
 			c.requestCloseLocked(errKeepaliveTimeout)
 		} else {
 			c.keepalivePingTime = now
-			copy(c.appendFrameLocked(http2.FramePing, 0, 0, len(keepalivePayload)), keepalivePayload)
+			c.output.AppendPing(0, keepalivePayload)
 		}
 	}
 	if c.heldProbeTime != 0 && now >= c.heldProbeTime+probeMaxDelay {
 		c.acknowledgeProbeLocked()
 	}
 	if now >= c.earliestDeadline {
-		c.earliestDeadline = noDeadline
-		for s := range c.streams.iterateStreams() {
+		c.earliestDeadline = reactor.NoDeadline
+		for s := range c.streams.IterateStreams() {
 			deadline, err := s.deadline, errDeadlineExceeded
-			if s.isDispatched && deadline < noDeadline-cancellationDelay {
+			if s.isDispatched && deadline < reactor.NoDeadline-cancellationDelay {
 				deadline, err = deadline+cancellationDelay, errCallTimedOut
 			}
 			if deadline <= now {
@@ -104,7 +105,7 @@ func (c *connection) handleTimer(batch *Batch, now time.Duration) {
 		}
 	}
 	c.scheduleFlushLocked(batch)
-	c.poller.scheduleTimer(c, c.getWakeTimeLocked())
+	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 }
 
 // cancellationDelay is how long past its deadline a dispatched call waits for the client to cancel it, so

@@ -1,15 +1,14 @@
 package rpc
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/sys/unix"
+	h2 "golang.org/x/net/http2"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 const (
@@ -33,26 +32,23 @@ const (
 // A message passes through stream.pending (only if flow control or a full output holds
 // it back), output (frames) and unsent (bytes for the socket, encrypted under TLS).
 type writerState struct {
-	output byteQueue
+	output http2.Writer
 	// unsent belongs to the goroutine that set isWriting, which uses it without the mutex.
-	unsent      byteQueue
+	unsent      reactor.ByteQueue
 	unsentBytes int
 	isWriting   bool
 	// isWriteBlocked means that the poller continues the write on EPOLLOUT.
 	isWriteBlocked bool
-	epollEvents    uint32
+	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
+	isSocketFull bool
+	isReadPaused bool
 	// scheduledBatch is the batch in which a flush was last scheduled.
 	scheduledBatch *Batch
 	// delayedBatch is the first delayed batch that has added to output.
 	delayedBatch *Batch
 
-	// lastDataStreamID is non-zero if output ends with a DATA frame of that stream, at lastDataOffset.
-	lastDataStreamID uint32
-	lastDataOffset   int
-
 	sendWindowBytes       int
 	peerStreamWindowBytes int
-	peerMaxFrameBytes     int
 	peerHeaderTableBytes  int
 	isHeaderTableReduced  bool
 	// lastAcceptedStreamID is the value for GOAWAY. It stays 0 on a client.
@@ -69,66 +65,32 @@ type writerState struct {
 	bytesSinceProbeAck int
 }
 
-// appendFrameLocked queues a frame and returns its payload for the caller to fill.
-func (c *connection) appendFrameLocked(kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) []byte {
-	c.lastDataStreamID = 0
-	encoded := c.output.extendBytes(frameHeaderBytes + payloadBytes)
-	encodeFrameHeader(encoded, kind, flags, streamID, payloadBytes)
-	return encoded[frameHeaderBytes:]
-}
-
-func encodeFrameHeader(header []byte, kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) {
-	binary.BigEndian.PutUint32(header, uint32(payloadBytes)<<8|uint32(kind))
-	header[4] = byte(flags)
-	binary.BigEndian.PutUint32(header[5:], streamID)
-}
-
 // appendHeadersLocked queues a header block as HEADERS and any necessary CONTINUATION frames.
-func (c *connection) appendHeadersLocked(streamID uint32, block []byte, flags http2.Flags) {
+func (c *connection) appendHeadersLocked(streamID uint32, block []byte, flags h2.Flags) {
 	if c.isHeaderTableReduced && c.server != nil {
 		// A reduction must be confirmed, although a server never uses the table: set its size to 0.
 		c.isHeaderTableReduced, c.peerHeaderTableBytes = false, 0
 		block = slices.Concat([]byte{0x20}, block)
 	}
-	kind := http2.FrameHeaders
-	for len(block) > c.peerMaxFrameBytes {
-		block = block[copy(c.appendFrameLocked(kind, flags, streamID, c.peerMaxFrameBytes), block):]
-		kind, flags = http2.FrameContinuation, 0
-	}
-	copy(c.appendFrameLocked(kind, flags|http2.FlagHeadersEndHeaders, streamID, len(block)), block)
+	c.output.AppendHeaders(streamID, block, flags)
 }
 
 // appendDataLocked queues as much of data as flow control allows, and returns that byte count.
-// It extends the last frame if that is a DATA frame of the same stream.
 func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	byteCount := max(0, min(len(data), s.sendWindowBytes, c.sendWindowBytes))
 	s.sendWindowBytes -= byteCount
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
-	if byteCount > c.peerMaxFrameBytes {
-		c.output.reserveBytes(byteCount + (byteCount/c.peerMaxFrameBytes+1)*frameHeaderBytes + 128)
-	}
-	for data = data[:byteCount]; len(data) > 0; {
-		payloadBytes := c.output.getLength() - c.lastDataOffset - frameHeaderBytes
-		if c.lastDataStreamID != s.id || payloadBytes >= c.peerMaxFrameBytes {
-			c.lastDataOffset, payloadBytes = c.output.getLength(), 0
-			c.appendFrameLocked(http2.FrameData, 0, s.id, 0)
-			c.lastDataStreamID = s.id
-		}
-		addedBytes := min(len(data), c.peerMaxFrameBytes-payloadBytes)
-		c.output.appendBytes(data[:addedBytes])
-		binary.BigEndian.PutUint32(c.output.getBytes()[c.lastDataOffset:], uint32(payloadBytes+addedBytes)<<8|uint32(http2.FrameData))
-		data = data[addedBytes:]
-	}
+	c.output.AppendData(s.id, data[:byteCount])
 	return byteCount
 }
 
 func (c *connection) enqueueBlockedStreamLocked(s *stream) {
-	if s.isBlocked || s.pending.getLength() == 0 || s.sendWindowBytes <= 0 {
+	if s.isBlocked || s.pending.GetLength() == 0 || s.sendWindowBytes <= 0 {
 		return
 	}
-	if len(c.blockedStreamIDs) > 2*c.streams.count {
-		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.getStream(id) == nil })
+	if len(c.blockedStreamIDs) > 2*c.streams.Count {
+		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.GetStream(id) == nil })
 	}
 	s.isBlocked = true
 	c.blockedStreamIDs = append(c.blockedStreamIDs, s.id)
@@ -136,18 +98,18 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 
 // drainBlockedStreamsLocked moves pending bytes to output, round-robin, so that a large message does not delay small ones.
 func (c *connection) drainBlockedStreamsLocked() {
-	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.getLength() < writableOutputBytes {
-		s := c.streams.getStream(c.blockedStreamIDs[0])
+	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < writableOutputBytes {
+		s := c.streams.GetStream(c.blockedStreamIDs[0])
 		c.blockedStreamIDs = c.blockedStreamIDs[1:]
 		if s == nil {
 			continue
 		}
 		s.isBlocked = false
-		pending := s.pending.getBytes()
+		pending := s.pending.GetBytes()
 		s.consumePendingLocked(c.appendDataLocked(s, pending[:min(len(pending), blockedStreamQuantumBytes)]))
 		c.enqueueBlockedStreamLocked(s)
 		s.enqueueWritableWaiterLocked()
-		if s.isSendClosed && s.pending.getLength() == 0 {
+		if s.isSendClosed && s.pending.GetLength() == 0 {
 			c.appendEndOfStreamLocked(nil, s)
 		}
 	}
@@ -190,23 +152,22 @@ func (c *connection) FlushBatch(*Batch) {
 	c.mutex.Unlock()
 }
 
-// resumeWriting handles EPOLLOUT, and reports whether the write is still incomplete.
-func (c *connection) resumeWriting() bool {
+// HandleWritable implements reactor.Handler.
+func (c *connection) HandleWritable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// The peer made room in the socket, so it is alive even if reading is paused.
-	c.lastInputTime = c.poller.now
+	c.lastInputTime = c.socket.GetPollTime()
 	c.isWriteBlocked = false
 	c.writeOutputLocked()
-	return c.isWriteBlocked
+	return c.isWriteBlocked && !c.isSocketFull
 }
 
 // writeOutputLocked writes until nothing is left, the socket is full or maxWritesPerFlush is
 // reached. It releases the mutex during system calls, and then also writes what was added meanwhile.
 func (c *connection) writeOutputLocked() {
 	if c.isClosed || c.lingerDeadline != 0 {
-		c.lastDataStreamID = 0
-		c.output.clearBytes()
+		c.output.ClearBytes()
 		return
 	}
 	if c.isWriting {
@@ -216,7 +177,7 @@ func (c *connection) writeOutputLocked() {
 	for writeCount := 0; !c.isWriteBlocked && !c.isClosed; writeCount++ {
 		isNewOutput := c.unsentBytes == 0
 		if isNewOutput {
-			if c.drainBlockedStreamsLocked(); c.output.getLength() == 0 {
+			if c.drainBlockedStreamsLocked(); c.output.GetLength() == 0 {
 				break
 			}
 		}
@@ -226,13 +187,13 @@ func (c *connection) writeOutputLocked() {
 		}
 		if isNewOutput {
 			c.piggybackProbeAckLocked()
-			c.unsent, c.lastDataStreamID, c.delayedBatch = c.output.takeBytes(), 0, nil
-			c.unsentBytes = c.unsent.getLength()
+			c.unsent, c.delayedBatch = c.output.TakeBytes(), nil
+			c.unsentBytes = c.unsent.GetLength()
 		}
 		c.mutex.Unlock()
-		isSocketFull, err := c.writeUnsent(isNewOutput, maxWriteBytes)
+		isSocketFull, err := c.writeUnsent(isNewOutput)
 		c.mutex.Lock()
-		c.unsentBytes, c.isWriteBlocked = c.unsent.getLength(), isSocketFull
+		c.unsentBytes, c.isWriteBlocked, c.isSocketFull = c.unsent.GetLength(), isSocketFull, isSocketFull
 		if err != nil {
 			c.requestCloseLocked(err)
 			break
@@ -242,20 +203,13 @@ func (c *connection) writeOutputLocked() {
 	c.finishWriteLocked()
 }
 
-func (c *connection) writeUnsent(isNewOutput bool, maxBytes int) (isSocketFull bool, err error) {
-	if isNewOutput && c.tlsSession != nil {
-		if err := c.tlsSession.encryptQueue(&c.unsent); err != nil {
+func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error) {
+	if isNewOutput {
+		if err := c.socket.Encrypt(&c.unsent); err != nil {
 			return false, err
 		}
 	}
-	data := c.unsent.getBytes()
-	data = data[:min(len(data), maxBytes)]
-	byteCount, errno := eventloop.TransferBytes(unix.SYS_SENDTO, c.descriptor, data)
-	if errno != 0 && errno != unix.EAGAIN {
-		return false, errno
-	}
-	c.unsent.consumeBytes(byteCount)
-	return byteCount < len(data), nil
+	return c.socket.WriteQueue(&c.unsent, maxWriteBytes)
 }
 
 // finishWriteLocked applies the consequences of a changed backlog.
@@ -264,46 +218,36 @@ func (c *connection) finishWriteLocked() {
 		c.releaseSocketLocked()
 		return
 	}
-	backlogBytes := c.output.getLength() + c.unsentBytes
-	events := uint32(unix.EPOLLIN | unix.EPOLLRDHUP)
-	if c.isWriteBlocked {
-		// Only servers pause, because two paused peers would deadlock.
-		if c.server != nil && backlogBytes+c.pendingUnaryBytes >= readPauseBytes {
-			events = 0
-		}
-		events |= unix.EPOLLOUT
+	backlogBytes := c.output.GetLength() + c.unsentBytes
+	// Only servers pause, because two paused peers would deadlock.
+	c.isReadPaused = c.isWriteBlocked && c.server != nil && backlogBytes+c.pendingUnaryBytes >= readPauseBytes
+	if err := c.socket.SetInterest(!c.isReadPaused, c.isWriteBlocked); err != nil {
+		c.requestCloseLocked(err)
 	}
-	if events != c.epollEvents {
-		if c.epollEvents = events; c.isRegistered {
-			if err := c.poller.modifyEvents(c); err != nil {
-				c.requestCloseLocked(err)
-			}
-		}
-	}
-	if len(c.writableWaiters) > 0 && c.hasOutputRoomLocked() {
+	if len(c.writableWaiters) > 0 && c.writableWaiters[0].hasOutputRoomLocked() {
 		c.notifyPollerLocked()
 	}
-	if c.isDraining && c.streams.count == 0 && backlogBytes == 0 {
-		_ = unix.Shutdown(c.descriptor, unix.SHUT_WR)
+	if c.isDraining && c.streams.Count == 0 && backlogBytes == 0 {
+		c.socket.CloseWrite()
 		c.lingerDeadline = clock.ReadMonotonic() + lingerTimeout
 		c.notifyPollerLocked()
 	}
 }
 
 func (c *connection) hasOutputRoomLocked() bool {
-	return c.output.getLength()+c.unsentBytes < writableOutputBytes
+	return c.output.GetLength()+c.unsentBytes < writableOutputBytes
 }
 
 // deliverWritable calls the waiting receivers in order, for as long as output has room.
 func (c *connection) deliverWritable(batch *Batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for remainingCount := len(c.writableWaiters); remainingCount > 0 && len(c.writableWaiters) > 0 && c.hasOutputRoomLocked(); remainingCount-- {
+	for remainingCount := len(c.writableWaiters); remainingCount > 0 && len(c.writableWaiters) > 0 && c.writableWaiters[0].hasOutputRoomLocked(); remainingCount-- {
 		s := c.writableWaiters[0]
 		c.writableWaiters[0] = nil
 		c.writableWaiters = c.writableWaiters[1:]
 		s.isWritableWaiter = false
-		if s.isRemoved || s.pending.getLength() >= writablePendingBytes {
+		if s.isRemoved || !s.hasPendingRoomLocked() {
 			continue
 		}
 		s.needsWritable = false

@@ -10,48 +10,77 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+
+	"quorate/internal/transport/http2"
 )
 
 // callOrigin is the part of a call's description that only generated handlers need.
 type callOrigin interface {
-	getRemoteAddress() net.Addr
-	getRemainingTime() (remaining time.Duration, hasDeadline bool)
+	GetRemoteAddress() net.Addr
+	GetRemainingTime() (remaining time.Duration, hasDeadline bool)
 }
 
 var lastConnectionID atomic.Uint64
 
-// callDescription is an immutable CallInfo that does not depend on a connection.
-type callDescription struct {
-	metadata      metadata.MD
-	tlsState      *tls.ConnectionState
+// Peer describes the other end of a connection. It is immutable.
+type Peer struct {
 	connectionID  uint64
+	tlsState      *tls.ConnectionState
 	remoteAddress net.Addr
+	remoteHost    string
 }
 
-// NewCallInfo describes a call that arrived by another protocol, such as HTTP/1.1.
-// Both arguments may be nil.
+// NewPeer describes a new connection. Both arguments may be nil.
+func NewPeer(remoteAddress net.Addr, tlsState *tls.ConnectionState) Peer {
+	described := Peer{connectionID: lastConnectionID.Add(1), tlsState: tlsState, remoteAddress: remoteAddress}
+	if address, isTCP := remoteAddress.(*net.TCPAddr); isTCP {
+		described.remoteHost = address.IP.String()
+	}
+	return described
+}
+
+// GetTLSState implements CallInfo.
+func (p *Peer) GetTLSState() *tls.ConnectionState { return p.tlsState }
+
+// GetConnectionID implements CallInfo.
+func (p *Peer) GetConnectionID() uint64 { return p.connectionID }
+
+// GetRemoteHost implements CallInfo.
+func (p *Peer) GetRemoteHost() string { return p.remoteHost }
+
+// GetRemoteAddress returns the argument of NewPeer.
+func (p *Peer) GetRemoteAddress() net.Addr { return p.remoteAddress }
+
+// CallDescription is an immutable CallInfo that does not depend on a connection.
+type CallDescription struct {
+	Peer
+	Metadata metadata.MD
+}
+
+// NewCallInfo describes a call without a connection. Both arguments may be nil.
 func NewCallInfo(callMetadata metadata.MD, tlsState *tls.ConnectionState) CallInfo {
-	return &callDescription{metadata: callMetadata, tlsState: tlsState, connectionID: lastConnectionID.Add(1)}
+	return &CallDescription{NewPeer(nil, tlsState), callMetadata}
 }
 
-func copyCallInfo(info CallInfo) *callDescription {
-	description := &callDescription{metadata: metadata.MD{}, tlsState: info.GetTLSState(), connectionID: info.GetConnectionID()}
-	info.VisitMetadata(func(key, value string) { description.metadata.Append(key, value) })
+// CopyCallInfo returns a copy that outlives the call.
+func CopyCallInfo(info CallInfo) *CallDescription {
+	description := &CallDescription{Peer{connectionID: info.GetConnectionID(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost()}, metadata.MD{}}
+	info.VisitMetadata(func(key, value string) { description.Metadata.Append(key, value) })
 	return description
 }
 
-func (d *callDescription) GetMetadata(key string) string {
-	if values := d.metadata[key]; len(values) > 0 {
+func (d *CallDescription) GetMetadata(key string) string {
+	if values := d.Metadata[key]; len(values) > 0 {
 		return values[0]
 	}
 	return ""
 }
 
-func (d *callDescription) HasMetadata(key string) bool { return len(d.metadata[key]) > 0 }
+func (d *CallDescription) HasMetadata(key string) bool { return len(d.Metadata[key]) > 0 }
 
-func (d *callDescription) VisitMetadata(visit func(key, value string)) {
-	for key, values := range d.metadata {
-		if classifyHeader(key) != headerMetadata {
+func (d *CallDescription) VisitMetadata(visit func(key, value string)) {
+	for key, values := range d.Metadata {
+		if http2.ClassifyHeader(key) != http2.HeaderMetadata {
 			continue
 		}
 		for _, value := range values {
@@ -59,12 +88,6 @@ func (d *callDescription) VisitMetadata(visit func(key, value string)) {
 		}
 	}
 }
-
-func (d *callDescription) GetTLSState() *tls.ConnectionState { return d.tlsState }
-
-func (d *callDescription) GetConnectionID() uint64 { return d.connectionID }
-
-func (d *callDescription) getRemoteAddress() net.Addr { return d.remoteAddress }
 
 type callInfoKey struct{}
 
@@ -84,18 +107,18 @@ func GetCallInfo(ctx context.Context) CallInfo {
 
 // newCallContext builds the context that a generated handler expects from grpc-go.
 func newCallContext(info CallInfo) (context.Context, context.CancelFunc) {
-	description := copyCallInfo(info)
-	ctx := metadata.NewIncomingContext(WithCallInfo(context.Background(), description), description.metadata)
+	description := CopyCallInfo(info)
+	ctx := metadata.NewIncomingContext(WithCallInfo(context.Background(), description), description.Metadata)
 	origin, hasOrigin := info.(callOrigin)
 	if !hasOrigin {
 		return context.WithCancel(ctx)
 	}
-	callPeer := &peer.Peer{Addr: origin.getRemoteAddress()}
+	callPeer := &peer.Peer{Addr: origin.GetRemoteAddress()}
 	if description.tlsState != nil {
 		callPeer.AuthInfo = credentials.TLSInfo{State: *description.tlsState}
 	}
 	ctx = peer.NewContext(ctx, callPeer)
-	if remaining, hasDeadline := origin.getRemainingTime(); hasDeadline {
+	if remaining, hasDeadline := origin.GetRemainingTime(); hasDeadline {
 		return context.WithTimeout(ctx, remaining)
 	}
 	return context.WithCancel(ctx)

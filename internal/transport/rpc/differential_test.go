@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"bytes"
@@ -10,14 +10,17 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/testutil"
-
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
 )
 
 var (
@@ -78,12 +81,14 @@ func checkUnaryOutcomes(t *testing.T, invoke invokeFunc) {
 }
 
 func TestUnaryOutcomesAgreeWithGRPCGo(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) { forEachClient(t, server, checkUnaryOutcomes) })
-	t.Run("local", func(t *testing.T) { checkUnaryOutcomes(t, adaptClientConn(NewLocalConn(newTestService().router))) })
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) { forEachClient(t, server, checkUnaryOutcomes) })
+	t.Run("local", func(t *testing.T) {
+		checkUnaryOutcomes(t, adaptClientConn(grpcbridge.NewLocalConn(newTestService().router)))
+	})
 }
 
 func TestOversizedRequestAgreesWithGRPCGo(t *testing.T) {
-	forEachServer(t, ServerOptions{MaxMessageBytes: 1000}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{ServerOptions: ServerOptions{MaxMessageBytes: 1000}}, func(t *testing.T, server *testServer) {
 		forEachClient(t, server, func(t *testing.T, invoke invokeFunc) {
 			for _, size := range []int{1001, 2 << 20} {
 				_, err := invoke(newTestContext(t), "/test/Echo", make([]byte, size))
@@ -98,7 +103,7 @@ func TestOversizedRequestAgreesWithGRPCGo(t *testing.T) {
 }
 
 func TestGzipAgreesWithGRPCGo(t *testing.T) {
-	forEachServer(t, ServerOptions{MaxMessageBytes: 1 << 20}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{ServerOptions: ServerOptions{MaxMessageBytes: 1 << 20}}, func(t *testing.T, server *testServer) {
 		invoke := adaptClientConn(server.dialGRPCGo(t), grpc.UseCompressor("gzip"))
 		for _, size := range []int{0, 100, 1 << 19} {
 			response, err := invoke(newTestContext(t), "/test/Echo", makePayload(size))
@@ -113,7 +118,7 @@ func TestGzipAgreesWithGRPCGo(t *testing.T) {
 }
 
 func TestConcurrentCallsKeepTheirResponses(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		forEachClient(t, server, func(t *testing.T, invoke invokeFunc) {
 			group, ctx := errgroup.WithContext(newTestContext(t))
 			for seed := range uint64(24) {
@@ -151,7 +156,7 @@ func checkEchoStream(t *testing.T, conn grpc.ClientConnInterface) {
 }
 
 func TestStreamsAgreeWithGRPCGo(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		checkEchoStream(t, server.dialGRPCGo(t))
 		testutil.RequireNoError(t, receiveValue(t, receiveValue(t, server.streams).closeErrors))
 
@@ -163,20 +168,20 @@ func TestStreamsAgreeWithGRPCGo(t *testing.T) {
 			stream.CloseSend(batch)
 		})
 		for _, size := range boundarySizes {
-			response, err := responses.popMessage(newTestContext(t))
+			response, err := responses.PopMessage(newTestContext(t))
 			testutil.RequireNoError(t, err)
 			requireBytes(t, response, makePayload(size))
 		}
-		if _, err := responses.popMessage(newTestContext(t)); !errors.Is(err, io.EOF) {
+		if _, err := responses.PopMessage(newTestContext(t)); !errors.Is(err, io.EOF) {
 			t.Fatalf("stream ended with %v, expected io.EOF", err)
 		}
 	})
-	t.Run("local", func(t *testing.T) { checkEchoStream(t, NewLocalConn(newTestService().router)) })
+	t.Run("local", func(t *testing.T) { checkEchoStream(t, grpcbridge.NewLocalConn(newTestService().router)) })
 }
 
 func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 	const streamCount, messageCount = 4, 4000
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		nativeConn, grpcGoConn := server.dialNative(t, ClientOptions{}), server.dialGRPCGo(t)
 		group, ctx := errgroup.WithContext(newTestContext(t))
 		checkMessages := func(receiveMessage func() ([]byte, error)) error {
@@ -194,7 +199,7 @@ func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 		for range streamCount {
 			nativeStream, responses := openTestStream(nativeConn, NewMethod("/test/Flood"))
 			runBatch(func(batch *Batch) { nativeStream.Send(batch, request) })
-			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.popMessage(ctx) }) })
+			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.PopMessage(ctx) }) })
 
 			stream, err := grpcGoConn.NewStream(ctx, bidirectionalStream, "/test/Flood")
 			testutil.RequireNoError(t, err)

@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"bytes"
@@ -17,14 +17,18 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/testutil"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/reactor/reactortest"
+	. "quorate/internal/transport/rpc"
 )
 
 const testTimeout = 30 * time.Second
@@ -163,39 +167,40 @@ var getTestTLSConfigs = sync.OnceValues(func() (*tls.Config, *tls.Config) {
 
 type testServer struct {
 	*testService
-	server    *Server
+	server    *listener.Server
 	address   string
 	clientTLS *tls.Config
 }
 
-func startTestServer(t testing.TB, options ServerOptions) *testServer {
+func startTestServer(t testing.TB, options listener.Options) *testServer {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
-	return serveTestService(t, newTestService(), listener, options)
+	return serveTestService(t, newTestService(), socket, options)
 }
 
-func serveTestService(t testing.TB, service *testService, listener net.Listener, options ServerOptions) *testServer {
-	server := &testServer{testService: service, server: NewServer(service.router, options), address: listener.Addr().String()}
+func serveTestService(t testing.TB, service *testService, socket net.Listener, options listener.Options) *testServer {
+	options.Pollers = reactortest.StartGroup(t)
+	server := &testServer{testService: service, server: listener.NewServer(service.router, options), address: socket.Addr().String()}
 	if options.TLSConfig != nil {
 		_, server.clientTLS = getTestTLSConfigs()
 	}
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.server.Serve(listener) }()
+	go func() { serveErrors <- server.server.Serve(socket) }()
 	t.Cleanup(func() {
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel()
 		_ = server.server.Shutdown(ctx)
 		testutil.RequireNoError(t, receiveValue(t, serveErrors))
-		if backend, isNative := server.server.backend.(*nativeBackend); isNative {
-			testutil.WaitUntil(t, "the input budget is released", func() bool { return backend.bufferedInputBytes.Load() == 0 })
+		if backend := server.server.GetRPCServer(); backend != nil {
+			testutil.WaitUntil(t, "the input budget is released", func() bool { return backend.GetBufferedInputBytes() == 0 })
 		}
 	})
 	return server
 }
 
 // forEachServer runs test against both backends, with and without TLS.
-func forEachServer(t *testing.T, options ServerOptions, test func(t *testing.T, server *testServer)) {
+func forEachServer(t *testing.T, options listener.Options, test func(t *testing.T, server *testServer)) {
 	serverTLS, _ := getTestTLSConfigs()
 	for _, useGRPCGo := range []bool{false, true} {
 		for _, tlsConfig := range []*tls.Config{nil, serverTLS} {
@@ -209,7 +214,7 @@ func forEachServer(t *testing.T, options ServerOptions, test func(t *testing.T, 
 
 func (s *testServer) dialNative(t testing.TB, options ClientOptions) *ClientConn {
 	t.Helper()
-	options.TLSConfig = s.clientTLS
+	options.TLSConfig, options.Poller = s.clientTLS, reactortest.StartGroup(t).SelectPoller()
 	conn, err := Dial(newTestContext(t), s.address, options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(conn.Close)
@@ -223,7 +228,7 @@ func (s *testServer) dialGRPCGo(t testing.TB) *grpc.ClientConn {
 		transportCredentials = credentials.NewTLS(s.clientTLS)
 	}
 	conn, err := grpc.NewClient("passthrough:///"+s.address, grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(1<<30)))
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(grpcbridge.RawCodec{}), grpc.MaxCallRecvMsgSize(1<<30)))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
@@ -245,20 +250,23 @@ func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResu
 }
 
 // queueReceiver lets a test read a client stream with blocking calls.
-type queueReceiver struct{ *messageQueue }
+type queueReceiver struct{ *MessageQueue }
 
 func (r queueReceiver) HandleMessage(batch *Batch, message []byte) {
-	r.pushMessage(batch, bytes.Clone(message))
+	r.PushMessage(batch, bytes.Clone(message))
 }
 func (r queueReceiver) HandleHalfClose(*Batch)          {}
 func (r queueReceiver) HandleWritable(*Batch)           {}
-func (r queueReceiver) HandleClose(_ *Batch, err error) { r.closeQueue(err) }
+func (r queueReceiver) HandleClose(_ *Batch, err error) { r.CloseQueue(err) }
 
 // openTestStream returns a stream that pauses while its unread messages fill the queue.
-func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, responses *messageQueue) {
-	responses = newMessageQueue(func(batch *Batch, isFull bool) { stream.SetReceivePaused(batch, isFull) })
-	responses.mutex.Lock()
-	defer responses.mutex.Unlock()
+func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, responses *MessageQueue) {
+	opened := make(chan struct{})
+	defer close(opened)
+	responses = NewMessageQueue(func(batch *Batch, isFull bool) {
+		<-opened
+		stream.SetReceivePaused(batch, isFull)
+	})
 	runBatch(func(batch *Batch) { stream = conn.OpenStream(batch, method, queueReceiver{responses}) })
 	return stream, responses
 }

@@ -17,15 +17,15 @@ type generatedStream struct {
 	stream         ServerStream
 	ctx            context.Context
 	cancel         context.CancelFunc
-	requests       *messageQueue
-	writableSignal wakeSignal
+	requests       *MessageQueue
+	writableSignal WakeSignal
 	// batch belongs to the handler's sending goroutine.
 	batch Batch
 }
 
 func adaptGeneratedHandler(implementation any, handler grpc.StreamHandler) StreamHandler {
 	return func(_ *Batch, stream ServerStream) Receiver {
-		adapter := &generatedStream{stream: stream, requests: newMessageQueue(stream.SetReceivePaused), writableSignal: newWakeSignal()}
+		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
 		adapter.ctx, adapter.cancel = newCallContext(stream)
 		go func() {
 			err := handler(implementation, adapter)
@@ -42,7 +42,7 @@ func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 		decodeRequest := func(request any) error {
 			err := stream.RecvMsg(request)
 			if errors.Is(err, io.EOF) {
-				return errMissingRequest
+				return ErrMissingRequest
 			}
 			return err
 		}
@@ -55,32 +55,32 @@ func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 }
 
 func (g *generatedStream) HandleMessage(batch *Batch, message []byte) {
-	g.requests.pushMessage(batch, bytes.Clone(message))
+	g.requests.PushMessage(batch, bytes.Clone(message))
 }
 
-func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.closeQueue(nil) }
+func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.CloseQueue(nil) }
 
-func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.notifyWaiter() }
+func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.NotifyWaiter() }
 
 func (g *generatedStream) HandleClose(*Batch, error) { g.cancel() }
 
 func (g *generatedStream) Context() context.Context { return g.ctx }
 
 func (g *generatedStream) RecvMsg(message any) error {
-	encoded, err := g.requests.popMessage(g.ctx)
+	encoded, err := g.requests.PopMessage(g.ctx)
 	if err != nil {
 		return err
 	}
-	return unmarshalMessage(encoded, message)
+	return UnmarshalMessage(encoded, message)
 }
 
 func (g *generatedStream) SendMsg(message any) error {
-	encoded, err := marshalMessage(message)
+	encoded, err := MarshalMessage(message)
 	if err != nil {
 		return err
 	}
 	for !g.stream.IsWritable() {
-		if err := g.writableSignal.waitForSignal(g.ctx); err != nil {
+		if err := g.writableSignal.WaitForSignal(g.ctx); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"context"
@@ -9,13 +9,16 @@ import (
 	"net"
 	"testing"
 
-	"quorate/internal/testutil"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
 )
 
 // generatedService implements part of gRPC's interoperability service.
@@ -93,12 +96,12 @@ func checkGeneratedService(t *testing.T, service *generatedService, conn grpc.Cl
 func TestGeneratedServiceRunsOnEveryTransport(t *testing.T) {
 	service, generated := newTestService(), &generatedService{contexts: make(chan context.Context, 1)}
 	testpb.RegisterTestServiceServer(service.router, generated)
-	t.Run("local", func(t *testing.T) { checkGeneratedService(t, generated, NewLocalConn(service.router)) })
+	t.Run("local", func(t *testing.T) { checkGeneratedService(t, generated, grpcbridge.NewLocalConn(service.router)) })
 	for _, useGRPCGo := range []bool{false, true} {
 		t.Run(fmt.Sprintf("UseGRPCGo=%t", useGRPCGo), func(t *testing.T) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			socket, err := net.Listen("tcp", "127.0.0.1:0")
 			testutil.RequireNoError(t, err)
-			checkGeneratedService(t, generated, serveTestService(t, service, listener, ServerOptions{UseGRPCGo: useGRPCGo}).dialGRPCGo(t))
+			checkGeneratedService(t, generated, serveTestService(t, service, socket, listener.Options{UseGRPCGo: useGRPCGo}).dialGRPCGo(t))
 		})
 	}
 }
@@ -107,7 +110,7 @@ func TestLocalConnPassesCallInfo(t *testing.T) {
 	router := NewRouter()
 	testpb.RegisterTestServiceServer(router, &generatedService{})
 	ctx := WithCallInfo(context.Background(), NewCallInfo(metadata.Pairs("token", "caller"), &tls.ConnectionState{}))
-	response, err := testpb.NewTestServiceClient(NewLocalConn(router)).UnaryCall(ctx, &testpb.SimpleRequest{})
+	response, err := testpb.NewTestServiceClient(grpcbridge.NewLocalConn(router)).UnaryCall(ctx, &testpb.SimpleRequest{})
 	testutil.RequireNoError(t, err)
 	requireBytes(t, []byte(response.GetUsername()), []byte("[caller] caller false true true\n"))
 }
@@ -121,7 +124,7 @@ func TestRawHandlerPrecedesGeneratedAndUnknownHandlers(t *testing.T) {
 			return &echoReceiver{stream: stream, closeErrors: make(chan error, 1)}
 		}
 	})
-	invoke := adaptClientConn(NewLocalConn(router))
+	invoke := adaptClientConn(grpcbridge.NewLocalConn(router))
 	for method, expected := range map[string]string{testpb.TestService_UnaryCall_FullMethodName: "raw", "/other/Method": "request"} {
 		response, err := invoke(newTestContext(t), method, []byte("request"))
 		testutil.RequireNoError(t, err)

@@ -7,50 +7,16 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
-const (
-	grpcContentType  = "application/grpc"
-	maxTimeoutDigits = 8
-	// maxTimeout keeps deadline arithmetic from overflowing.
-	maxTimeout = 100 * 365 * 24 * time.Hour
-	// timeoutUnitSymbols lists the symbols of timeoutUnits.
-	timeoutUnitSymbols = "numSMH"
-)
+const grpcContentType = "application/grpc"
 
-var timeoutUnits = [...]time.Duration{time.Nanosecond, time.Microsecond, time.Millisecond, time.Second, time.Minute, time.Hour}
-
-// parseTimeout parses a grpc-timeout value. It returns -1 if text is malformed.
-func parseTimeout(text []byte) time.Duration {
-	digitCount := len(text) - 1
-	if digitCount < 1 || digitCount > maxTimeoutDigits {
-		return -1
-	}
-	unitIndex := strings.IndexByte(timeoutUnitSymbols, text[digitCount])
-	count, err := strconv.ParseUint(string(text[:digitCount]), 10, 32)
-	if unitIndex < 0 || err != nil {
-		return -1
-	}
-	unit := timeoutUnits[unitIndex]
-	return time.Duration(min(count, uint64(maxTimeout/unit))) * unit
-}
-
-// formatTimeout rounds timeout, which is in [0, maxTimeout], up to a grpc-timeout value.
-func formatTimeout(timeout time.Duration) string {
-	for unitIndex := 0; ; unitIndex++ {
-		unit := timeoutUnits[unitIndex]
-		if digits := strconv.FormatInt(int64((timeout+unit-1)/unit), 10); len(digits) <= maxTimeoutDigits {
-			return digits + timeoutUnitSymbols[unitIndex:unitIndex+1]
-		}
-	}
-}
-
-func isGRPCContentType(contentType string) bool {
+// IsGRPCContentType reports whether contentType is application/grpc or a variant of it.
+func IsGRPCContentType(contentType string) bool {
 	suffix, hasPrefix := strings.CutPrefix(contentType, grpcContentType)
 	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
 }

@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"bytes"
@@ -12,18 +12,22 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/testutil"
-
 	"google.golang.org/grpc/codes"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/reactor"
+	. "quorate/internal/transport/rpc"
 )
 
 func TestCancellationReachesReceiver(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{}), NewMethod("/test/Stream"))
 		receiver := receiveValue(t, server.streams)
 		runBatch(stream.Cancel)
 		requireCode(t, receiveValue(t, receiver.closeErrors), codes.Canceled)
-		_, err := responses.popMessage(newTestContext(t))
+		_, err := responses.PopMessage(newTestContext(t))
 		requireCode(t, err, codes.Canceled)
 
 		ctx, cancel := context.WithCancel(t.Context())
@@ -37,7 +41,7 @@ func TestCancellationReachesReceiver(t *testing.T) {
 }
 
 func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		results := startCall(conn, NewMethod("/test/Hold").WithTimeout(300*time.Millisecond), nil)
 		requireCode(t, receiveValue(t, results).err, codes.DeadlineExceeded)
@@ -51,7 +55,7 @@ func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
 }
 
 func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
 		results := startCall(conn, NewMethod("/test/Hold"), nil)
 		heldCall := receiveValue(t, server.heldCalls)
@@ -76,7 +80,7 @@ func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
 }
 
 func TestShutdownTimeoutClosesConnections(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
 		heldCall := receiveValue(t, server.heldCalls)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
@@ -93,7 +97,7 @@ func TestShutdownTimeoutClosesConnections(t *testing.T) {
 }
 
 func TestCloseEndsEveryCallExactlyOnce(t *testing.T) {
-	server := startTestServer(t, ServerOptions{})
+	server := startTestServer(t, listener.Options{})
 	for range 20 {
 		conn := server.dialNative(t, ClientOptions{})
 		var allResults []<-chan callResult
@@ -121,7 +125,7 @@ func TestHTTPSharesThePort(t *testing.T) {
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(writer, request.Proto, " ", request.TLS != nil)
 	})
-	forEachServer(t, ServerOptions{HTTPHandler: handler}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{HTTPHandler: handler}, func(t *testing.T, server *testServer) {
 		transport := &http.Transport{TLSClientConfig: server.clientTLS.Clone(), ForceAttemptHTTP2: true}
 		defer transport.CloseIdleConnections()
 		scheme := map[bool]string{false: "http://", true: "https://"}[server.clientTLS != nil]
@@ -137,7 +141,7 @@ func TestHTTPSharesThePort(t *testing.T) {
 func TestClientThatOffersBothProtocolsReachesGRPCAndHTTP(t *testing.T) {
 	serverTLS, clientTLS := getTestTLSConfigs()
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.Proto) })
-	server := startTestServer(t, ServerOptions{TLSConfig: serverTLS, HTTPHandler: handler})
+	server := startTestServer(t, listener.Options{TLSConfig: serverTLS, HTTPHandler: handler})
 	message := encodeMessage([]byte("request"))
 	postMessage := func(transport *http.Transport, contentType string) []byte {
 		t.Cleanup(transport.CloseIdleConnections)
@@ -149,17 +153,17 @@ func TestClientThatOffersBothProtocolsReachesGRPCAndHTTP(t *testing.T) {
 		return body
 	}
 	transport := &http.Transport{TLSClientConfig: clientTLS.Clone(), ForceAttemptHTTP2: true}
-	requireBytes(t, postMessage(transport, grpcContentType), message)
+	requireBytes(t, postMessage(transport, GRPCContentType), message)
 	requireBytes(t, postMessage(transport, "application/json"), []byte("HTTP/2.0"))
 	http1Config := clientTLS.Clone()
-	http1Config.NextProtos = []string{http1Protocol}
+	http1Config.NextProtos = []string{"http/1.1"}
 	requireBytes(t, postMessage(&http.Transport{TLSClientConfig: http1Config}, "application/json"), []byte("HTTP/1.1"))
 }
 
 // etcd's Go client repeats a write after Canceled or DeadlineExceeded while its own context is live.
 func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
-		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, errCanceled, errDeadlineExceeded} {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
+		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrCanceled, ErrDeadlineExceeded} {
 			results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
 			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).Fail(batch, cause) })
 			requireCode(t, receiveValue(t, results).err, codes.Unavailable)
@@ -168,7 +172,7 @@ func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
 }
 
 func TestSilentConnectionIsClosedAfterHandshakeTimeout(t *testing.T) {
-	forEachServer(t, ServerOptions{HandshakeTimeout: 20 * time.Millisecond}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{HandshakeTimeout: 20 * time.Millisecond}, func(t *testing.T, server *testServer) {
 		if _, err := dialSocket(t, server.address).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Fatalf("read returned %v, expected io.EOF", err)
 		}
@@ -177,17 +181,17 @@ func TestSilentConnectionIsClosedAfterHandshakeTimeout(t *testing.T) {
 
 func TestUnixSocketServesCalls(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rpc.sock")
-	listener, err := net.Listen("unix", path)
+	socket, err := net.Listen("unix", path)
 	testutil.RequireNoError(t, err)
-	server := serveTestService(t, newTestService(), listener, ServerOptions{})
+	server := serveTestService(t, newTestService(), socket, listener.Options{})
 	server.address = "unix://" + path
 	forEachClient(t, server, checkUnaryOutcomes)
 }
 
 func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
-	poller, err := NewPoller()
+	poller, err := reactor.NewPoller()
 	testutil.RequireNoError(t, err)
-	conn, err := Dial(newTestContext(t), startTestServer(t, ServerOptions{}).address, ClientOptions{Poller: poller})
+	conn, err := Dial(newTestContext(t), startTestServer(t, listener.Options{}).address, ClientOptions{Poller: poller})
 	testutil.RequireNoError(t, err)
 	var batch Batch
 	var isCompleted bool
@@ -212,7 +216,7 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 }
 
 func TestClientRespectsStreamLimit(t *testing.T) {
-	server := startTestServer(t, ServerOptions{MaxConcurrentStreams: 1})
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxConcurrentStreams: 1}})
 	conn := server.dialNative(t, ClientOptions{})
 	testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
 	openTestStream(conn, NewMethod("/test/Stream"))
@@ -222,35 +226,33 @@ func TestClientRespectsStreamLimit(t *testing.T) {
 }
 
 func TestClientDrainsAfterLastStreamID(t *testing.T) {
-	conn := startTestServer(t, ServerOptions{}).dialNative(t, ClientOptions{})
-	conn.connection.mutex.Lock()
-	conn.connection.lastStreamID = maxStreamID - 2
-	conn.connection.mutex.Unlock()
+	conn := startTestServer(t, listener.Options{}).dialNative(t, ClientOptions{})
+	conn.SetLastStreamID(http2.MaxStreamID - 2)
 	testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err)
 	receiveValue(t, conn.Done())
 	requireCode(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
 }
 
 func TestClientKeepaliveDetectsSilentServer(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
-	defer listener.Close()
-	server := &testServer{address: listener.Addr().String()}
+	defer socket.Close()
+	server := &testServer{address: socket.Addr().String()}
 	conn := server.dialNative(t, ClientOptions{KeepaliveInterval: time.Millisecond, KeepaliveTimeout: time.Millisecond})
 	requireCode(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err, codes.Unavailable)
 	receiveValue(t, conn.Done())
 }
 
 func TestStalledStreamBoundsSenderAndSparesOtherCalls(t *testing.T) {
-	server := startTestServer(t, ServerOptions{})
+	server := startTestServer(t, listener.Options{})
 	conn := server.dialNative(t, ClientOptions{StreamWindowBytes: 64 << 10})
 	stream, _ := openTestStream(conn, NewMethod("/test/Flood"))
 	runBatch(func(batch *Batch) { stream.Send(batch, encodeSize(1<<20)) })
-	testutil.WaitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= messageQueueLimitBytes })
+	testutil.WaitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= MessageQueueLimitBytes })
 	for range 100 {
 		testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), makePayload(1000))).err)
 	}
-	if sentBytes, limit := server.floodedBytes.Load(), int64(messageQueueLimitBytes+64<<10+2*writablePendingBytes); sentBytes > limit {
+	if sentBytes, limit := server.floodedBytes.Load(), int64(MessageQueueLimitBytes+64<<10+2*WritablePendingBytes); sentBytes > limit {
 		t.Fatalf("server queued %d bytes for a paused stream, expected at most %d", sentBytes, limit)
 	}
 }

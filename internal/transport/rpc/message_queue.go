@@ -8,23 +8,25 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// messageQueueLimitBytes is the size at which a messageQueue asks its producer to pause.
+// messageQueueLimitBytes is the size at which a MessageQueue asks its producer to pause.
 const messageQueueLimitBytes = 256 << 10
 
-// wakeSignal wakes one goroutine. A notification without a waiter is kept for the next wait.
-type wakeSignal chan struct{}
+// WakeSignal wakes one goroutine. A notification without a waiter is kept for the next wait.
+type WakeSignal chan struct{}
 
-func newWakeSignal() wakeSignal { return make(wakeSignal, 1) }
+// NewWakeSignal returns a signal without a notification.
+func NewWakeSignal() WakeSignal { return make(WakeSignal, 1) }
 
-func (s wakeSignal) notifyWaiter() {
+// NotifyWaiter never blocks.
+func (s WakeSignal) NotifyWaiter() {
 	select {
 	case s <- struct{}{}:
 	default:
 	}
 }
 
-// waitForSignal returns a status error if ctx ends first.
-func (s wakeSignal) waitForSignal(ctx context.Context) error {
+// WaitForSignal returns a status error if ctx ends first.
+func (s WakeSignal) WaitForSignal(ctx context.Context) error {
 	select {
 	case <-s:
 		return nil
@@ -33,9 +35,10 @@ func (s wakeSignal) waitForSignal(ctx context.Context) error {
 	}
 }
 
-// messageQueue carries messages from callbacks, which must not block, to one goroutine.
-type messageQueue struct {
-	signal wakeSignal
+// MessageQueue carries messages from callbacks, which must not block, to one goroutine.
+type MessageQueue struct {
+	// Signal is notified when the queue changes.
+	Signal WakeSignal
 	// handleFullChange is called with mutex held, so that its calls keep their order.
 	handleFullChange func(batch *Batch, isFull bool)
 
@@ -47,22 +50,23 @@ type messageQueue struct {
 	endError error
 }
 
-func newMessageQueue(handleFullChange func(batch *Batch, isFull bool)) *messageQueue {
-	return &messageQueue{signal: newWakeSignal(), handleFullChange: handleFullChange}
+// NewMessageQueue returns an empty queue that calls handleFullChange when its producer must pause or resume.
+func NewMessageQueue(handleFullChange func(batch *Batch, isFull bool)) *MessageQueue {
+	return &MessageQueue{Signal: NewWakeSignal(), handleFullChange: handleFullChange}
 }
 
-// pushMessage takes ownership of message. It does nothing after closeQueue.
-func (q *messageQueue) pushMessage(batch *Batch, message []byte) {
+// PushMessage takes ownership of message. It does nothing after CloseQueue.
+func (q *MessageQueue) PushMessage(batch *Batch, message []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.endError == nil {
 		q.messages = append(q.messages, message)
 		q.addBytes(batch, messageHeaderBytes+len(message))
-		q.signal.notifyWaiter()
+		q.Signal.NotifyWaiter()
 	}
 }
 
-func (q *messageQueue) addBytes(batch *Batch, delta int) {
+func (q *MessageQueue) addBytes(batch *Batch, delta int) {
 	q.byteCount += delta
 	if isFull := q.byteCount >= messageQueueLimitBytes; isFull != q.isFull {
 		q.isFull = isFull
@@ -70,8 +74,8 @@ func (q *messageQueue) addBytes(batch *Batch, delta int) {
 	}
 }
 
-// closeQueue makes pop return err, or io.EOF for nil, after the queued messages. The first close wins.
-func (q *messageQueue) closeQueue(err error) {
+// CloseQueue makes pop return err, or io.EOF for nil, after the queued messages. The first close wins.
+func (q *MessageQueue) CloseQueue(err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if err == nil {
@@ -79,12 +83,12 @@ func (q *messageQueue) closeQueue(err error) {
 	}
 	if q.endError == nil {
 		q.endError = err
-		q.signal.notifyWaiter()
+		q.Signal.NotifyWaiter()
 	}
 }
 
-// popMessage waits for the next message.
-func (q *messageQueue) popMessage(ctx context.Context) ([]byte, error) {
+// PopMessage waits for the next message.
+func (q *MessageQueue) PopMessage(ctx context.Context) ([]byte, error) {
 	var batch Batch
 	defer batch.Flush()
 	for {
@@ -102,8 +106,15 @@ func (q *messageQueue) popMessage(ctx context.Context) ([]byte, error) {
 		if endError != nil {
 			return nil, endError
 		}
-		if err := q.signal.waitForSignal(ctx); err != nil {
+		if err := q.Signal.WaitForSignal(ctx); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// GetByteCount returns the size of the queued messages.
+func (q *MessageQueue) GetByteCount() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.byteCount
 }

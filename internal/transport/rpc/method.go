@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+
+	"quorate/internal/transport/http2"
 )
 
 // Method holds the request headers of a method. It is immutable, and any number of
@@ -42,8 +44,8 @@ func NewMethod(path string, metadataPairs ...string) *Method {
 // on the server and locally. The failure can be up to 50 ms late.
 func (m *Method) WithTimeout(timeout time.Duration) *Method {
 	method := *m
-	method.timeout = min(max(timeout, 0), maxTimeout)
-	method.timeoutValue = formatTimeout(method.timeout)
+	method.timeout = min(max(timeout, 0), http2.MaxTimeout)
+	method.timeoutValue = http2.FormatTimeout(method.timeout)
 	return &method
 }
 

@@ -22,7 +22,7 @@ func (s *stream) ReplyInParts(response PartialResponse) {
 	defer cancel()
 	var batch Batch
 	defer batch.Flush()
-	c, drainSignal := s.connection, newWakeSignal()
+	c, drainSignal := s.connection, NewWakeSignal()
 	remainingBytes := messageHeaderBytes + response.TotalBytes
 	writePart := func(part []byte) {
 		remainingBytes -= len(part)
@@ -48,7 +48,7 @@ func (s *stream) ReplyInParts(response PartialResponse) {
 }
 
 // queuePart always goes through pending, so that the part takes turns with other streams' messages.
-func (s *stream) queuePart(batch *Batch, part []byte, drainSignal wakeSignal) {
+func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -57,16 +57,16 @@ func (s *stream) queuePart(batch *Batch, part []byte, drainSignal wakeSignal) {
 	}
 	s.sendHeadersLocked()
 	s.drainSignal = drainSignal
-	s.pending.appendBytes(part)
+	s.pending.AppendBytes(part)
 	c.addPendingUnaryBytesLocked(len(part))
 	c.enqueueBlockedStreamLocked(s)
 	c.scheduleFlushLocked(batch)
 }
 
-func (s *stream) waitUntilDrained(ctx context.Context, drainSignal wakeSignal) error {
+func (s *stream) waitUntilDrained(ctx context.Context, drainSignal WakeSignal) error {
 	for {
 		s.connection.mutex.Lock()
-		isRemoved, isDrained := s.isRemoved, s.pending.getLength() < writablePendingBytes
+		isRemoved, isDrained := s.isRemoved, s.pending.GetLength() < writablePendingBytes
 		s.connection.mutex.Unlock()
 		switch {
 		case isRemoved:
@@ -74,25 +74,8 @@ func (s *stream) waitUntilDrained(ctx context.Context, drainSignal wakeSignal) e
 		case isDrained:
 			return ctx.Err()
 		}
-		if err := drainSignal.waitForSignal(ctx); err != nil {
+		if err := drainSignal.WaitForSignal(ctx); err != nil {
 			return err
 		}
 	}
-}
-
-// ReplyInParts assembles the message, because a bridged transport takes only whole ones.
-func (c *bridgedCall) ReplyInParts(response PartialResponse) {
-	var batch Batch
-	defer batch.Flush()
-	message := make([]byte, 0, response.TotalBytes)
-	var err error
-	for err == nil && len(message) < response.TotalBytes {
-		if err = c.ctx.Err(); err == nil {
-			err = response.WritePart(func(part []byte) { message = append(message, part...) })
-		}
-	}
-	if err == nil {
-		c.responses.pushMessage(&batch, message)
-	}
-	c.Finish(&batch, err)
 }

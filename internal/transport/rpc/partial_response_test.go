@@ -1,13 +1,15 @@
-package rpc
+package rpc_test
 
 import (
 	"errors"
 	"testing"
 	"time"
 
-	"quorate/internal/testutil"
+	h2 "golang.org/x/net/http2"
 
-	"golang.org/x/net/http2"
+	"quorate/internal/testutil"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
 )
 
 const testPartBytes = 100_000
@@ -24,7 +26,7 @@ func replyWithPayload(call Call, payload []byte, timeout time.Duration) (written
 }
 
 func TestReplyInPartsDeliversOneMessage(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		conn, payload := server.dialNative(t, ClientOptions{}), makePayload(3_000_001)
 		results := startCall(conn, NewMethod("/test/Hold"), nil)
 		replyWithPayload(receiveValue(t, server.heldCalls), payload, time.Minute)
@@ -43,13 +45,13 @@ func TestReplyInPartsDeliversOneMessage(t *testing.T) {
 }
 
 func TestReplyInPartsStopsForClientThatDoesNotRead(t *testing.T) {
-	server := startTestServer(t, ServerOptions{})
-	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	server := startTestServer(t, listener.Options{})
+	peer := server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0})
 	peer.writeFrames(encodeCall(1, "/test/Hold", nil))
 	if writtenBytes := replyWithPayload(receiveValue(t, server.heldCalls), makePayload(3_000_000), 50*time.Millisecond); writtenBytes > testPartBytes {
 		t.Fatalf("%d bytes were built without a window, expected at most %d", writtenBytes, testPartBytes)
 	}
-	peer.requireReset(http2.ErrCodeInternal)
+	peer.requireReset(h2.ErrCodeInternal)
 
 	peer.writeFrames(encodeCall(3, "/test/Hold", nil))
 	call := receiveValue(t, server.heldCalls)

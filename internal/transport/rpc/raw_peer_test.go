@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"crypto/tls"
@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/testutil"
-
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/http2"
+	. "quorate/internal/transport/rpc"
 )
 
 // rawPeer is a client that sends arbitrary frames to a test server. Its writes ignore
@@ -22,7 +24,7 @@ import (
 type rawPeer struct {
 	t      *testing.T
 	socket net.Conn
-	framer *http2.Framer
+	framer *h2.Framer
 }
 
 func isRaceBuild() bool {
@@ -38,40 +40,40 @@ func dialSocket(t *testing.T, address string) net.Conn {
 	return socket
 }
 
-func (s *testServer) dialRaw(t *testing.T, settings ...http2.Setting) *rawPeer {
+func (s *testServer) dialRaw(t *testing.T, settings ...h2.Setting) *rawPeer {
 	socket := dialSocket(t, s.address)
 	if s.clientTLS != nil {
 		config := s.clientTLS.Clone()
-		config.NextProtos, config.ServerName = []string{http2.NextProtoTLS}, "127.0.0.1"
+		config.NextProtos, config.ServerName = []string{h2.NextProtoTLS}, "127.0.0.1"
 		socket = tls.Client(socket, config)
 	}
-	peer := &rawPeer{t: t, socket: socket, framer: http2.NewFramer(socket, socket)}
+	peer := &rawPeer{t: t, socket: socket, framer: h2.NewFramer(socket, socket)}
 	peer.framer.AllowIllegalWrites = true
-	peer.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	_, _ = socket.Write([]byte(http2.ClientPreface))
+	peer.framer.ReadMetaHeaders = hpack.NewDecoder(http2.HeaderTableBytes, nil)
+	_, _ = socket.Write([]byte(h2.ClientPreface))
 	_ = peer.framer.WriteSettings(settings...)
 	return peer
 }
 
 func encodeRequestHeaders(path string, extraPairs ...string) []byte {
-	return encodeStatelessHeaders(append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", grpcContentType}, extraPairs...)...)
+	return EncodeStatelessHeaders(append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", GRPCContentType}, extraPairs...)...)
 }
 
 func encodeMessage(body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
 }
 
-func encodeFrame(kind http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) []byte {
+func encodeFrame(kind h2.FrameType, flags h2.Flags, streamID uint32, payload []byte) []byte {
 	header := append(binary.BigEndian.AppendUint32(nil, uint32(len(payload))<<8|uint32(kind)), byte(flags))
 	return append(binary.BigEndian.AppendUint32(header, streamID), payload...)
 }
 
 func encodeHeadersFrame(streamID uint32, path string, extraPairs ...string) []byte {
-	return encodeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, encodeRequestHeaders(path, extraPairs...))
+	return encodeFrame(h2.FrameHeaders, h2.FlagHeadersEndHeaders, streamID, encodeRequestHeaders(path, extraPairs...))
 }
 
 func encodeLastDataFrame(streamID uint32, data []byte) []byte {
-	return encodeFrame(http2.FrameData, http2.FlagDataEndStream, streamID, data)
+	return encodeFrame(h2.FrameData, h2.FlagDataEndStream, streamID, data)
 }
 
 func encodeCall(streamID uint32, path string, request []byte, extraPairs ...string) []byte {
@@ -79,13 +81,13 @@ func encodeCall(streamID uint32, path string, request []byte, extraPairs ...stri
 }
 
 func encodeResetFrame(streamID uint32) []byte {
-	return encodeFrame(http2.FrameRSTStream, 0, streamID, encodeSize(int(http2.ErrCodeCancel)))
+	return encodeFrame(h2.FrameRSTStream, 0, streamID, encodeSize(int(h2.ErrCodeCancel)))
 }
 
 func (p *rawPeer) writeFrames(frames ...[]byte) { _, _ = p.socket.Write(slices.Concat(frames...)) }
 
 // readFrameOfType discards frames until one has type Frame.
-func readFrameOfType[Frame http2.Frame](p *rawPeer) Frame {
+func readFrameOfType[Frame h2.Frame](p *rawPeer) Frame {
 	p.t.Helper()
 	for {
 		received, err := p.framer.ReadFrame()
@@ -100,7 +102,7 @@ func readFrameOfType[Frame http2.Frame](p *rawPeer) Frame {
 func (p *rawPeer) readStatus() codes.Code {
 	p.t.Helper()
 	for {
-		for _, field := range readFrameOfType[*http2.MetaHeadersFrame](p).Fields {
+		for _, field := range readFrameOfType[*h2.MetaHeadersFrame](p).Fields {
 			if field.Name == "grpc-status" {
 				code, err := strconv.Atoi(field.Value)
 				testutil.RequireNoError(p.t, err)
@@ -117,9 +119,9 @@ func (p *rawPeer) requireStatus(expected codes.Code) {
 	}
 }
 
-func (p *rawPeer) requireReset(expected http2.ErrCode) {
+func (p *rawPeer) requireReset(expected h2.ErrCode) {
 	p.t.Helper()
-	if code := readFrameOfType[*http2.RSTStreamFrame](p).ErrCode; code != expected {
+	if code := readFrameOfType[*h2.RSTStreamFrame](p).ErrCode; code != expected {
 		p.t.Fatalf("RST_STREAM has code %v, expected %v", code, expected)
 	}
 }
@@ -128,17 +130,5 @@ func (p *rawPeer) requireReset(expected http2.ErrCode) {
 func (p *rawPeer) waitForProcessing() {
 	p.t.Helper()
 	_ = p.framer.WritePing(false, [8]byte{1})
-	readFrameOfType[*http2.PingFrame](p)
-}
-
-// inspectConnection calls inspectLocked for each of the native server's connections.
-func (s *testServer) inspectConnection(inspectLocked func(c *connection)) {
-	backend := s.server.backend.(*nativeBackend)
-	backend.mutex.Lock()
-	defer backend.mutex.Unlock()
-	for c := range backend.connections {
-		c.mutex.Lock()
-		inspectLocked(c)
-		c.mutex.Unlock()
-	}
+	readFrameOfType[*h2.PingFrame](p)
 }

@@ -8,37 +8,37 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// route is the handler of one method. Exactly one of unaryHandler and streamHandler is set.
-type route struct {
-	unaryHandler  UnaryHandler
-	streamHandler StreamHandler
-	// isUnary is also true for a generated unary method, which uses streamHandler
+// Route is the handler of one method. Exactly one of UnaryHandler and StreamHandler is set.
+type Route struct {
+	UnaryHandler  UnaryHandler
+	StreamHandler StreamHandler
+	// IsUnary is also true for a generated unary method, which uses StreamHandler
 	// to observe cancellation. Shutdown waits for unary calls and ends all others.
-	isUnary     bool
+	IsUnary     bool
 	isGenerated bool
 }
 
 // Router maps method paths, such as "/etcdserverpb.KV/Range", to handlers.
 // All registrations must precede the first call.
 type Router struct {
-	routes             map[string]route
+	routes             map[string]Route
 	findUnknownHandler func(method string) StreamHandler
 }
 
 // NewRouter returns a Router without methods.
 func NewRouter() *Router {
-	return &Router{routes: make(map[string]route)}
+	return &Router{routes: make(map[string]Route)}
 }
 
 // HandleUnary registers a raw unary handler. It replaces any handler of method.
 func (r *Router) HandleUnary(method string, handler UnaryHandler) {
-	r.routes[method] = route{unaryHandler: handler, isUnary: true}
+	r.routes[method] = Route{UnaryHandler: handler, IsUnary: true}
 }
 
 // HandleStream registers a raw stream handler. It replaces any handler of method.
 // It also suits a unary method that must observe cancellation.
 func (r *Router) HandleStream(method string, handler StreamHandler) {
-	r.routes[method] = route{streamHandler: handler}
+	r.routes[method] = Route{StreamHandler: handler}
 }
 
 // HandleUnknown registers the source of handlers for all other methods.
@@ -53,7 +53,7 @@ func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation a
 	addRoute := func(name string, isUnary bool, handler grpc.StreamHandler) {
 		method := "/" + description.ServiceName + "/" + name
 		if existing, exists := r.routes[method]; !exists || existing.isGenerated {
-			r.routes[method] = route{streamHandler: adaptGeneratedHandler(implementation, handler), isUnary: isUnary, isGenerated: true}
+			r.routes[method] = Route{StreamHandler: adaptGeneratedHandler(implementation, handler), IsUnary: isUnary, isGenerated: true}
 		}
 	}
 	for _, method := range description.Methods {
@@ -67,31 +67,31 @@ func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation a
 // WrapUnaryHandlers replaces each raw unary handler that is registered with the result of wrap.
 func (r *Router) WrapUnaryHandlers(wrap func(method string, handler UnaryHandler) UnaryHandler) {
 	for method, existing := range r.routes {
-		if existing.unaryHandler != nil {
-			r.HandleUnary(method, wrap(method, existing.unaryHandler))
+		if existing.UnaryHandler != nil {
+			r.HandleUnary(method, wrap(method, existing.UnaryHandler))
 		}
 	}
 }
 
-// findRoute returns the route of method, or an Unimplemented error with grpc-go's text.
-func (r *Router) findRoute(method string) (route, error) {
+// FindRoute returns the route of method, or an Unimplemented error with grpc-go's text.
+func (r *Router) FindRoute(method string) (Route, error) {
 	if found, exists := r.routes[method]; exists {
 		return found, nil
 	}
 	if r.findUnknownHandler != nil {
 		if handler := r.findUnknownHandler(method); handler != nil {
-			return route{streamHandler: handler}, nil
+			return Route{StreamHandler: handler}, nil
 		}
 	}
 	separatorIndex := strings.LastIndexByte(method, '/')
 	if separatorIndex <= 0 || method[0] != '/' {
-		return route{}, status.Errorf(codes.Unimplemented, "malformed method name: %q", method)
+		return Route{}, status.Errorf(codes.Unimplemented, "malformed method name: %q", method)
 	}
 	service := method[1:separatorIndex]
 	for registered := range r.routes {
 		if strings.HasPrefix(registered, method[:separatorIndex+1]) {
-			return route{}, status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method[separatorIndex+1:], service)
+			return Route{}, status.Errorf(codes.Unimplemented, "unknown method %s for service %s", method[separatorIndex+1:], service)
 		}
 	}
-	return route{}, status.Errorf(codes.Unimplemented, "unknown service %s", service)
+	return Route{}, status.Errorf(codes.Unimplemented, "unknown service %s", service)
 }

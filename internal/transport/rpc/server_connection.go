@@ -5,11 +5,12 @@ import (
 	"reflect"
 	"strconv"
 
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/http2"
 )
 
 // unchargedHeaderListBytes is the header list size up to which the stream limit alone bounds metadata.
@@ -20,7 +21,7 @@ type serverConnection struct {
 	connection
 }
 
-func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers *headerList, endsStream bool) error {
+func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
 	// Only the poller writes a server's lastStreamID.
 	if streamID <= c.lastStreamID || streamID%2 == 0 {
 		return c.handleRequestTrailers(batch, streamID)
@@ -28,12 +29,12 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 	s := c.newStream()
 	s.id, s.hasReceivedHeaders, s.isReceiveClosed = streamID, true, endsStream
 	target, httpStatus, err := c.parseRequestHeaders(s, headers)
-	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.unaryHandler, target.unaryHandler != nil, !target.isUnary
+	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary
 
 	c.mutex.Lock()
 	c.lastStreamID = streamID
-	if c.isDraining || c.streams.count+c.abandonedCallCount >= c.server.maxStreamCount {
-		c.sendResetLocked(batch, streamID, http2.ErrCodeRefusedStream)
+	if c.isDraining || c.streams.Count+c.abandonedCallCount >= c.server.maxStreamCount {
+		c.sendResetLocked(batch, streamID, h2.ErrCodeRefusedStream)
 		c.mutex.Unlock()
 		s.recycleStream()
 		return c.countControlFrame()
@@ -52,7 +53,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 	c.mutex.Unlock()
 
 	if !s.isUnary {
-		s.receiver = target.streamHandler(batch, s)
+		s.receiver = target.StreamHandler(batch, s)
 	}
 	if endsStream {
 		c.handleEndOfData(batch, s, nil)
@@ -64,68 +65,68 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 func (c *serverConnection) handleRequestTrailers(batch *Batch, streamID uint32) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.streams.getStream(streamID)
+	s := c.streams.GetStream(streamID)
 	if s == nil {
-		return protocolError{http2.ErrCodeProtocol, "HEADERS does not open a new odd-numbered stream"}
+		return http2.NewProtocolError(h2.ErrCodeProtocol, "HEADERS does not open a new odd-numbered stream")
 	}
-	c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errMalformedStream)
+	c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errMalformedStream)
 	return c.countControlFrame()
 }
 
 // parseRequestHeaders sets the metadata, deadline and encoding of s.
 // httpStatus is non-empty if err means that the request is not valid gRPC.
-func (c *serverConnection) parseRequestHeaders(s *stream, headers *headerList) (target route, httpStatus string, err error) {
-	if headers.sizeBytes > maxHeaderListBytes {
-		return route{}, "", errHeaderListSize
+func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderList) (target Route, httpStatus string, err error) {
+	if headers.SizeBytes > http2.MaxHeaderListBytes {
+		return Route{}, "", errHeaderListSize
 	}
-	if err := headers.validateRequest(); err != nil {
-		s.resetCode = http2.ErrCodeProtocol
-		return route{}, "400", status.Errorf(codes.Internal, "rpc: malformed request: %v", err)
+	if err := headers.ValidateRequest(); err != nil {
+		s.resetCode = h2.ErrCodeProtocol
+		return Route{}, "400", status.Errorf(codes.Internal, "rpc: malformed request: %v", err)
 	}
 	var method, path, contentType string
 	var hasZeroTimeout bool
-	for index := range headers.entries {
-		entry := &headers.entries[index]
-		field := entry.field
-		switch field.kind {
-		case headerMetadata:
+	for index := range headers.Entries {
+		entry := &headers.Entries[index]
+		field := entry.Field
+		switch field.Kind {
+		case http2.HeaderMetadata:
 			s.metadata = append(s.metadata, field)
-		case headerMethod:
-			method = field.value
-		case headerPath:
-			path = field.value
-		case headerContentType:
-			contentType = field.value
-		case headerContentLength:
-			s.missingContentBytes, _ = strconv.Atoi(field.value) // validateRequest has checked it.
+		case http2.HeaderMethod:
+			method = field.Value
+		case http2.HeaderPath:
+			path = field.Value
+		case http2.HeaderContentType:
+			contentType = field.Value
+		case http2.HeaderContentLength:
+			s.missingContentBytes, _ = strconv.Atoi(field.Value) // ValidateRequest has checked it.
 			s.hasContentLength = true
-		case headerTimeout:
+		case http2.HeaderTimeout:
 			// poller.now may precede the request by the length of a pause. The deadline would then pass before
 			// the client's, and etcd's Go client repeats even a write after such a DeadlineExceeded.
-			s.deadline, hasZeroTimeout = clock.ReadMonotonic()+entry.timeout, entry.timeout == 0
-		case headerEncoding:
-			s.encoding = field.value
+			s.deadline, hasZeroTimeout = clock.ReadMonotonic()+entry.Timeout, entry.Timeout == 0
+		case http2.HeaderEncoding:
+			s.encoding = field.Value
 		}
 	}
 	switch {
 	case s.isReceiveClosed && s.missingContentBytes > 0:
-		return route{}, "400", errContentLength
-	case !isGRPCContentType(contentType):
-		return route{}, "415", status.Errorf(codes.InvalidArgument, "invalid gRPC request content-type %q", contentType)
+		return Route{}, "400", errContentLength
+	case !IsGRPCContentType(contentType):
+		return Route{}, "415", status.Errorf(codes.InvalidArgument, "invalid gRPC request content-type %q", contentType)
 	case method != "POST":
-		return route{}, "405", status.Errorf(codes.Internal, "rpc: :method is %q, expected POST", method)
+		return Route{}, "405", status.Errorf(codes.Internal, "rpc: :method is %q, expected POST", method)
 	case s.encoding != "" && s.encoding != "identity" && s.encoding != "gzip":
-		return route{}, "", status.Errorf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %q", s.encoding)
+		return Route{}, "", status.Errorf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %q", s.encoding)
 	case hasZeroTimeout:
-		return route{}, "", errDeadlineExceeded
+		return Route{}, "", errDeadlineExceeded
 	}
-	if headers.sizeBytes > unchargedHeaderListBytes {
-		if !c.reserveInputBytes(headers.sizeBytes) {
-			return route{}, "", errInputBudget
+	if headers.SizeBytes > unchargedHeaderListBytes {
+		if !c.reserveInputBytes(headers.SizeBytes) {
+			return Route{}, "", errInputBudget
 		}
-		s.metadataBytes = headers.sizeBytes
+		s.metadataBytes = headers.SizeBytes
 	}
-	target, err = c.server.router.findRoute(path)
+	target, err = c.server.router.FindRoute(path)
 	return target, "", err
 }
 
@@ -135,27 +136,27 @@ func (c *serverConnection) handleEndOfData(batch *Batch, s *stream, message []by
 		return
 	}
 	if message == nil {
-		s.abortStream(batch, errMissingRequest)
+		s.abortStream(batch, ErrMissingRequest)
 		return
 	}
-	request, err := s.decodeMessage(message)
+	request, err := s.decodeMessage(batch, message)
 	if err != nil {
 		s.abortStream(batch, err)
 		return
 	}
 	// No other goroutine can reach s before the handler runs, and s may be recycled before it returns.
-	input := s.input.takeBytes()
+	input := s.input.TakeBytes()
 	s.releaseInput()
 	s.isDispatched = true
 	s.unaryHandler(batch, s, request)
-	input.clearBytes()
+	input.ClearBytes()
 }
 
 // handleGoAway has nothing to do: a server opens no streams, and the client closes the socket.
 func (c *serverConnection) handleGoAway(*Batch, uint32) {}
 
 func (c *serverConnection) handleClose(err error) {
-	if _, isViolation := errors.AsType[protocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) {
+	if _, isViolation := errors.AsType[http2.ProtocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) {
 		c.server.logger.Warn("client connection closed", "remoteAddress", c.remoteAddress, "error", err)
 	}
 	c.server.removeConnection(&c.connection)
@@ -167,6 +168,10 @@ func (c *connection) finishStreamLocked(batch *Batch, s *stream, err error) {
 		failure := c.server.encodeFailure(err)
 		s.trailerBlock, s.closeError = failure.trailerBlock, failure.statusError
 	}
+	if s.isInsideMessage && err == nil {
+		c.resetStreamLocked(batch, s, serverAbortCode, errTruncatedMessage)
+		return
+	}
 	c.closeSendLocked(batch, s)
 }
 
@@ -177,15 +182,15 @@ type encodedFailure struct {
 }
 
 // encodeFailure remembers the last status error, because under overload a refusal must cost less than an answer.
-func (b *nativeBackend) encodeFailure(err error) *encodedFailure {
-	if last := b.lastFailure.Load(); last != nil && last.cause == err { //nolint:errorlint // Identity is intended.
+func (server *Server) encodeFailure(err error) *encodedFailure {
+	if last := server.lastFailure.Load(); last != nil && last.cause == err { //nolint:errorlint // Identity is intended.
 		return last
 	}
-	callStatus := convertToStatus(err)
+	callStatus := ConvertToStatus(err)
 	failure := &encodedFailure{err, callStatus.Err(), encodeTrailers(callStatus)}
 	// Status errors are immutable and comparable; other errors may be neither.
 	if reflect.TypeOf(err) == reflect.TypeOf(failure.statusError) {
-		b.lastFailure.Store(failure)
+		server.lastFailure.Store(failure)
 	}
 	return failure
 }
@@ -199,7 +204,7 @@ func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
 		var buffer [256]byte
 		block = append(append(buffer[:0], responseHeaderBlock...), block...)
 	}
-	c.appendHeadersLocked(s.id, block, http2.FlagHeadersEndStream)
+	c.appendHeadersLocked(s.id, block, h2.FlagHeadersEndStream)
 	if !s.isReceiveClosed {
 		c.sendResetLocked(batch, s.id, s.resetCode)
 	}

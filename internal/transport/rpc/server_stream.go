@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 // maxUndroppableResponseBytes is the size up to which a response is queued even past
@@ -24,13 +26,22 @@ func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil
 func (s *stream) ReplyVectored(batch *Batch, parts [][]byte) { s.completeCall(batch, nil, parts...) }
 
 // Fail implements Call.
-func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, convertCallFailure(err)) }
+func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, ConvertCallFailure(err)) }
 
 // IsAbandoned implements Call.
 func (s *stream) IsAbandoned() bool {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	return s.isRemoved
+}
+
+// NotifyAbandoned implements Call.
+func (s *stream) NotifyAbandoned(canceler Canceler) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.canceler = canceler; s.isRemoved {
+		canceler.Cancel()
+	}
 }
 
 func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
@@ -90,8 +101,8 @@ func (s *stream) Finish(batch *Batch, err error) {
 // GetMetadata implements CallInfo.
 func (s *stream) GetMetadata(key string) string {
 	for _, field := range s.metadata {
-		if field.name == key {
-			return field.value
+		if field.Name == key {
+			return field.Value
 		}
 	}
 	return ""
@@ -99,13 +110,13 @@ func (s *stream) GetMetadata(key string) string {
 
 // HasMetadata implements CallInfo.
 func (s *stream) HasMetadata(key string) bool {
-	return slices.ContainsFunc(s.metadata, func(field *headerField) bool { return field.name == key })
+	return slices.ContainsFunc(s.metadata, func(field *http2.HeaderField) bool { return field.Name == key })
 }
 
 // VisitMetadata implements CallInfo.
 func (s *stream) VisitMetadata(visit func(key, value string)) {
 	for _, field := range s.metadata {
-		visit(field.name, field.value)
+		visit(field.Name, field.Value)
 	}
 }
 
@@ -113,10 +124,13 @@ func (s *stream) VisitMetadata(visit func(key, value string)) {
 func (s *stream) GetTLSState() *tls.ConnectionState { return s.connection.tlsState }
 
 // GetConnectionID implements CallInfo.
-func (s *stream) GetConnectionID() uint64 { return s.connection.id }
+func (s *stream) GetConnectionID() uint64 { return s.connection.connectionID }
 
-func (s *stream) getRemoteAddress() net.Addr { return s.connection.remoteAddress }
+// GetRemoteHost implements CallInfo.
+func (s *stream) GetRemoteHost() string { return s.connection.remoteHost }
 
-func (s *stream) getRemainingTime() (time.Duration, bool) {
-	return s.deadline - clock.ReadMonotonic(), s.deadline != noDeadline
+func (s *stream) GetRemoteAddress() net.Addr { return s.connection.remoteAddress }
+
+func (s *stream) GetRemainingTime() (time.Duration, bool) {
+	return s.deadline - clock.ReadMonotonic(), s.deadline != reactor.NoDeadline
 }

@@ -7,7 +7,21 @@
 // written at once and without that copy, if its connection is idle.
 package rpc
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+
+	"quorate/internal/transport/reactor"
+)
+
+// Handlers use these types of package reactor in every signature.
+type (
+	// Batch is reactor.Batch.
+	Batch = reactor.Batch
+	// Executor is reactor.Executor.
+	Executor = reactor.Executor
+	// Flusher is reactor.Flusher.
+	Flusher = reactor.Flusher
+)
 
 // CallInfo describes a call that a server received. Its methods are safe for concurrent use.
 type CallInfo interface {
@@ -21,6 +35,8 @@ type CallInfo interface {
 	GetTLSState() *tls.ConnectionState
 	// GetConnectionID is equal for the calls of one connection, and unique in the process.
 	GetConnectionID() uint64
+	// GetRemoteHost returns the client's IP address, or "" if it has none.
+	GetRemoteHost() string
 }
 
 // Call is the server side of a unary call. The handler completes it exactly once,
@@ -37,6 +53,14 @@ type Call interface {
 	Fail(batch *Batch, err error)
 	// IsAbandoned reports whether the call was canceled or has timed out. It must still be completed.
 	IsAbandoned() bool
+	// NotifyAbandoned makes the call's abandonment, even an earlier one, call canceler. It replaces the previous one.
+	NotifyAbandoned(canceler Canceler)
+}
+
+// Canceler observes the abandonment of a Call.
+type Canceler interface {
+	// Cancel may run under a transport lock, so it must neither block nor use the call. It never runs after the call's completion.
+	Cancel()
 }
 
 // UnaryHandler starts to serve a unary call.
@@ -58,6 +82,12 @@ type Sender interface {
 type ServerStream interface {
 	CallInfo
 	Sender
+	// GetWritableBytes returns how many bytes can be sent without waiting in the stream. It is at least 1 if
+	// nothing waits there and the connection has room. After it returns 0, Receiver.HandleWritable follows.
+	GetWritableBytes() int
+	// SendPart is Send for a piece of a message, after which followingBytes of that message remain.
+	// If the stream ends before they are sent, the client receives an error.
+	SendPart(batch *Batch, followingBytes int, parts ...[]byte)
 	// Finish ends the stream after the queued messages, with the status of err (nil is OK).
 	Finish(batch *Batch, err error)
 	// SetReceivePaused withholds or resumes flow-control credit for the client's messages.
@@ -75,6 +105,12 @@ type Receiver interface {
 	// HandleClose is called exactly once, however the stream ended. On a client,
 	// err is the call's status error, or nil for OK.
 	HandleClose(batch *Batch, err error)
+}
+
+// DataReceiver is a client's Receiver that takes the response bytes as they arrive, instead of by HandleMessage.
+type DataReceiver interface {
+	// HandleData receives the next bytes of the messages, including each one's 5-byte prefix.
+	HandleData(batch *Batch, data []byte)
 }
 
 // StreamHandler accepts a streaming call and returns its non-nil Receiver.

@@ -6,9 +6,12 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 // maxInputPreallocationBytes bounds the memory that a length prefix alone can allocate.
@@ -20,16 +23,16 @@ func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes, conte
 	s.missingContentBytes -= contentBytes
 	switch {
 	case s.isReceiveClosed:
-		c.resetStreamLocked(batch, s, http2.ErrCodeStreamClosed, errMalformedStream)
+		c.resetStreamLocked(batch, s, h2.ErrCodeStreamClosed, errMalformedStream)
 		return false
 	case !s.hasReceivedHeaders:
-		c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errMalformedStream)
+		c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errMalformedStream)
 		return false
 	case s.hasContentLength && (s.missingContentBytes < 0 || (endsStream && s.missingContentBytes > 0)):
-		c.resetStreamLocked(batch, s, http2.ErrCodeProtocol, errContentLength)
+		c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errContentLength)
 		return false
 	case s.receiveWindowBytes < 0:
-		c.resetStreamLocked(batch, s, http2.ErrCodeFlowControl, errFlowControl)
+		c.resetStreamLocked(batch, s, h2.ErrCodeFlowControl, errFlowControl)
 		return false
 	}
 	s.isReceiveClosed = endsStream
@@ -42,7 +45,7 @@ func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes, conte
 func (s *stream) replenishWindowLocked(batch *Batch, requiredBytes int) {
 	windowBytes := s.connection.limits.streamWindowBytes
 	if !s.isReceivePaused && !s.isReceiveClosed && s.receiveWindowBytes < max(windowBytes/2, requiredBytes) {
-		targetBytes := min(windowBytes+requiredBytes, maxWindowBytes)
+		targetBytes := min(windowBytes+requiredBytes, http2.MaxWindowBytes)
 		s.connection.sendWindowUpdateLocked(batch, s.id, targetBytes-s.receiveWindowBytes)
 		s.receiveWindowBytes = targetBytes
 	}
@@ -58,13 +61,17 @@ func (s *stream) SetReceivePaused(batch *Batch, isPaused bool) {
 
 // receiveData splits the content of a DATA frame into messages. It may recycle s.
 func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
+	if s.dataReceiver != nil {
+		s.dataReceiver.HandleData(batch, data)
+		data = nil
+	}
 	var message []byte
 	for len(data) > 0 {
 		var err error
 		if s.isUnary && (message != nil || s.hasCompleteInput()) {
 			err = s.connection.getExtraMessageError()
 		} else if message, data, err = s.readMessage(batch, data); message != nil && !s.isUnary {
-			if message, err = s.decodeMessage(message); err == nil {
+			if message, err = s.decodeMessage(batch, message); err == nil {
 				s.receiver.HandleMessage(batch, message)
 			}
 			message = nil
@@ -76,30 +83,30 @@ func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
 		}
 	}
 	switch {
-	case endsStream && s.input.getLength() > 0 && !s.hasCompleteInput():
+	case endsStream && s.input.GetLength() > 0 && !s.hasCompleteInput():
 		s.abortStream(batch, errTruncatedMessage)
 	case endsStream && message != nil:
 		s.connection.role.handleEndOfData(batch, s, message)
 	case endsStream:
-		s.connection.role.handleEndOfData(batch, s, s.input.getBytes())
+		s.connection.role.handleEndOfData(batch, s, s.input.GetBytes())
 	case message != nil && s.inputBytes == 0:
 		if err := s.reserveInput(len(message)); err != nil {
 			s.abortStream(batch, err)
 			return
 		}
-		s.input.appendBytes(message)
+		s.input.AppendBytes(message)
 	}
 }
 
 func (c *connection) getExtraMessageError() error {
 	if c.server != nil {
-		return errExtraRequest
+		return ErrExtraRequest
 	}
 	return errExtraResponse
 }
 
 func (s *stream) hasCompleteInput() bool {
-	return s.inputBytes > 0 && s.input.getLength() == s.inputBytes
+	return s.inputBytes > 0 && s.input.GetLength() == s.inputBytes
 }
 
 // readMessage returns the next message with its prefix, or nil if data does not complete one.
@@ -107,10 +114,10 @@ func (s *stream) hasCompleteInput() bool {
 func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, err error) {
 	if s.inputBytes == 0 {
 		prefix := data
-		isPrefixSplit := s.input.getLength() > 0 || len(data) < messageHeaderBytes
+		isPrefixSplit := s.input.GetLength() > 0 || len(data) < messageHeaderBytes
 		if isPrefixSplit {
 			data = s.fillInput(data, messageHeaderBytes)
-			if prefix = s.input.getBytes(); len(prefix) < messageHeaderBytes {
+			if prefix = s.input.GetBytes(); len(prefix) < messageHeaderBytes {
 				return nil, nil, nil
 			}
 		}
@@ -127,20 +134,20 @@ func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, e
 		}
 		if totalBytes > s.connection.limits.streamWindowBytes/2 {
 			s.connection.mutex.Lock()
-			s.replenishWindowLocked(batch, min(totalBytes, maxWindowBytes))
+			s.replenishWindowLocked(batch, min(totalBytes, http2.MaxWindowBytes))
 			s.connection.mutex.Unlock()
 		}
 	}
 	if rest = s.fillInput(data, s.inputBytes); s.hasCompleteInput() {
-		message = s.input.getBytes()
+		message = s.input.GetBytes()
 	}
 	return message, rest, nil
 }
 
 // fillInput moves bytes from data until input has targetBytes, and returns the rest of data.
 func (s *stream) fillInput(data []byte, targetBytes int) []byte {
-	byteCount := min(len(data), targetBytes-s.input.getLength())
-	s.input.appendBytes(data[:byteCount])
+	byteCount := min(len(data), targetBytes-s.input.GetLength())
+	s.input.AppendBytes(data[:byteCount])
 	return data[byteCount:]
 }
 
@@ -149,14 +156,14 @@ func (s *stream) reserveInput(totalBytes int) error {
 		return errInputBudget
 	}
 	s.inputBytes = totalBytes
-	s.input.reserveBytes(min(totalBytes, maxInputPreallocationBytes) - s.input.getLength())
+	s.input.ReserveBytes(min(totalBytes, maxInputPreallocationBytes) - s.input.GetLength())
 	return nil
 }
 
 func (s *stream) releaseInput() {
 	s.connection.releaseInputBytes(s.inputBytes)
 	s.inputBytes = 0
-	s.input.clearBytes()
+	s.input.ClearBytes()
 }
 
 // reserveInputBytes charges a server's input budgets. A message that fits in one frame is exempt
@@ -167,7 +174,7 @@ func (c *connection) reserveInputBytes(byteCount int) bool {
 	}
 	limit := int64(c.limits.maxBufferedInputBytes)
 	connectionBytes, serverBytes := c.bufferedInputBytes.Add(int64(byteCount)), c.server.bufferedInputBytes.Add(int64(byteCount))
-	if connectionBytes > limit/2 || (serverBytes > limit && byteCount > defaultMaxFrameBytes) {
+	if connectionBytes > limit/2 || (serverBytes > limit && byteCount > http2.DefaultMaxFrameBytes) {
 		c.releaseInputBytes(byteCount)
 		return false
 	}
@@ -182,7 +189,7 @@ func (c *connection) releaseInputBytes(byteCount int) {
 }
 
 // decodeMessage removes the prefix and decompresses. The result is valid until the poller's next message.
-func (s *stream) decodeMessage(message []byte) ([]byte, error) {
+func (s *stream) decodeMessage(batch *Batch, message []byte) ([]byte, error) {
 	switch format, body := message[0], message[messageHeaderBytes:]; {
 	case format == 0:
 		return body, nil
@@ -191,7 +198,7 @@ func (s *stream) decodeMessage(message []byte) ([]byte, error) {
 	case s.encoding != "gzip":
 		return nil, status.Error(codes.Internal, "grpc: compressed flag set with identity or empty encoding")
 	default:
-		return s.connection.poller.decompressor.decompressMessage(body, s.connection.limits.maxMessageBytes)
+		return reactor.GetBatchState[decompressor](batch).decompressMessage(body, s.connection.limits.maxMessageBytes)
 	}
 }
 

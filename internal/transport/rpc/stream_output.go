@@ -3,6 +3,8 @@ package rpc
 import (
 	"encoding/binary"
 	"slices"
+
+	"quorate/internal/transport/reactor"
 )
 
 const (
@@ -23,15 +25,15 @@ func encodeMessagePrefix(parts [][]byte) (prefix [messageHeaderBytes]byte, bodyB
 
 // stageLargeMessage returns a copy of a large message with its prefix, and nothing for a small one. It
 // runs before the connection's mutex is taken, for which the poller, and so all its connections, may wait.
-func stageLargeMessage(parts ...[]byte) (staged byteQueue) {
+func stageLargeMessage(parts ...[]byte) (staged reactor.ByteQueue) {
 	if prefix, bodyBytes := encodeMessagePrefix(parts); bodyBytes > maxDirectOutputBytes {
-		staged.reserveBytes(messageHeaderBytes + bodyBytes)
-		staged.appendBytes(prefix[:])
+		staged.ReserveBytes(messageHeaderBytes + bodyBytes)
+		staged.AppendBytes(prefix[:])
 		for _, part := range parts {
 			for ; len(part) > copyChunkBytes; part = part[copyChunkBytes:] {
-				staged.appendBytes(part[:copyChunkBytes])
+				staged.AppendBytes(part[:copyChunkBytes])
 			}
-			staged.appendBytes(part)
+			staged.AppendBytes(part)
 		}
 	}
 	return staged
@@ -57,14 +59,14 @@ func (s *stream) sendHeadersLocked() {
 }
 
 // appendMessageLocked queues a message. staged is the result of stageLargeMessage for the same parts.
-func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
+func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) {
 	c := s.connection
 	s.sendHeadersLocked()
-	oldPendingBytes := s.pending.getLength()
-	if oldPendingBytes == 0 && staged.getLength() > 0 {
+	oldPendingBytes := s.pending.GetLength()
+	if oldPendingBytes == 0 && staged.GetLength() > 0 {
 		s.pending = staged
 	} else {
-		staged.clearBytes()
+		staged.ClearBytes()
 		prefix, remainingBytes := encodeMessagePrefix(parts)
 		s.appendBytesLocked(prefix[:], remainingBytes)
 		for _, part := range parts {
@@ -73,7 +75,7 @@ func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
 		}
 	}
 	if s.isUnary {
-		c.addPendingUnaryBytesLocked(s.pending.getLength() - oldPendingBytes)
+		c.addPendingUnaryBytesLocked(s.pending.GetLength() - oldPendingBytes)
 	}
 	c.enqueueBlockedStreamLocked(s)
 }
@@ -81,19 +83,19 @@ func (s *stream) appendMessageLocked(staged byteQueue, parts ...[]byte) {
 // appendBytesLocked queues data, after which followingBytes of the same message will be queued.
 func (s *stream) appendBytesLocked(data []byte, followingBytes int) {
 	c := s.connection
-	if roomBytes := maxDirectOutputBytes - c.output.getLength(); roomBytes > 0 && s.pending.getLength() == 0 {
+	if roomBytes := maxDirectOutputBytes - c.output.GetLength(); roomBytes > 0 && s.pending.GetLength() == 0 {
 		data = data[c.appendDataLocked(s, data[:min(len(data), roomBytes)]):]
 	}
 	if len(data) > 0 {
-		s.pending.reserveBytes(len(data) + followingBytes)
-		s.pending.appendBytes(data)
+		s.pending.ReserveBytes(len(data) + followingBytes)
+		s.pending.AppendBytes(data)
 	}
 }
 
 func (s *stream) consumePendingLocked(byteCount int) {
-	s.pending.consumeBytes(byteCount)
-	if s.drainSignal != nil && s.pending.getLength() < writablePendingBytes {
-		s.drainSignal.notifyWaiter()
+	s.pending.ConsumeBytes(byteCount)
+	if s.drainSignal != nil && s.pending.GetLength() < writablePendingBytes {
+		s.drainSignal.NotifyWaiter()
 	}
 	if s.isUnary {
 		s.connection.addPendingUnaryBytesLocked(-byteCount)
@@ -114,7 +116,7 @@ func (s *stream) IsWritable() bool {
 	if s.isSendClosed {
 		return false
 	}
-	if s.pending.getLength() < writablePendingBytes && c.hasOutputRoomLocked() {
+	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
 		return true
 	}
 	s.needsWritable = true
@@ -123,8 +125,8 @@ func (s *stream) IsWritable() bool {
 }
 
 func (s *stream) enqueueWritableWaiterLocked() {
-	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.pending.getLength() < writablePendingBytes {
-		if len(c.writableWaiters) > 2*c.streams.count {
+	if c := s.connection; s.needsWritable && !s.isWritableWaiter && s.hasPendingRoomLocked() {
+		if len(c.writableWaiters) > 2*c.streams.Count {
 			c.writableWaiters = slices.DeleteFunc(c.writableWaiters, func(waiter *stream) bool { return waiter.isRemoved })
 		}
 		s.isWritableWaiter = true

@@ -4,7 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
+
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
 )
 
 // stream is one call on a connection. It implements Call, ServerStream and ClientStream.
@@ -14,16 +17,18 @@ type stream struct {
 	// isUnary is true if unaryHandler or responseHandler, and not receiver, gets the call's events.
 	isUnary  bool
 	deadline time.Duration
-	metadata []*headerField
+	metadata []*http2.HeaderField
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 
 	// The poller owns the following fields.
-	receiver        Receiver
+	receiver Receiver
+	// dataReceiver is set if a client's receiver implements it.
+	dataReceiver    DataReceiver
 	unaryHandler    UnaryHandler
 	responseHandler ResponseHandler
 	// input is an incomplete message, or the message of a unary call whose stream has not ended.
-	input byteQueue
+	input reactor.ByteQueue
 	// inputBytes is the full size of that message, once known. It is charged to the input budget.
 	inputBytes         int
 	encoding           string
@@ -35,24 +40,27 @@ type stream struct {
 	endsOnShutdown bool
 
 	// The connection's mutex guards the remaining fields.
-	pending byteQueue
+	pending reactor.ByteQueue
 	// drainSignal, if not nil, is notified when pending is nearly empty or the stream is removed.
-	drainSignal        wakeSignal
+	drainSignal        WakeSignal
 	sendWindowBytes    int
 	receiveWindowBytes int
 	// trailerBlock is the encoded status of a server's stream; nil means OK.
 	trailerBlock []byte
 	closeError   error
+	canceler     Canceler
 	// resetCode is sent after the trailers if the request is incomplete.
-	resetCode http2.ErrCode
+	resetCode h2.ErrCode
 	// isSendClosed means that no message follows the pending bytes.
 	isSendClosed     bool
 	isReceiveClosed  bool
 	isReceivePaused  bool
 	hasSentHeaders   bool
 	isBlocked        bool
-	needsWritable    bool
 	isWritableWaiter bool
+	needsWritable    bool
+	// sendsParts selects the limits of GetWritableBytes. isInsideMessage means that SendPart has left a message incomplete.
+	sendsParts, isInsideMessage bool
 	// isRemoved means that the stream is closed and absent from the connection's map.
 	isRemoved bool
 	// isDispatched means that a server's unary handler was called, and isCompleted that it replied.
@@ -66,7 +74,7 @@ var streamPool = sync.Pool{New: func() any { return new(stream) }}
 
 func (c *connection) newStream() *stream {
 	s := streamPool.Get().(*stream)
-	s.connection, s.deadline, s.receiveWindowBytes = c, noDeadline, c.limits.streamWindowBytes
+	s.connection, s.deadline, s.receiveWindowBytes = c, reactor.NoDeadline, c.limits.streamWindowBytes
 	return s
 }
 
@@ -79,7 +87,7 @@ func (s *stream) recycleStream() {
 
 func (c *connection) addStreamLocked(s *stream) {
 	s.sendWindowBytes = c.peerStreamWindowBytes
-	c.streams.addStream(s)
+	c.streams.AddStream(s.id, s)
 	if s.deadline < c.earliestDeadline {
 		c.earliestDeadline = s.deadline
 		c.notifyPollerLocked()
@@ -88,9 +96,9 @@ func (c *connection) addStreamLocked(s *stream) {
 
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(batch *Batch, s *stream) {
-	c.streams.removeStream(s.id)
+	c.streams.RemoveStream(s.id)
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
-	s.consumePendingLocked(s.pending.getLength())
+	s.consumePendingLocked(s.pending.GetLength())
 	if c.isDraining && !c.isClosed {
 		c.scheduleFlushLocked(batch)
 	}
@@ -106,6 +114,9 @@ func (c *connection) removeStreamLocked(batch *Batch, s *stream, err error) {
 		s.recycleStream()
 	default:
 		c.abandonedCallCount++
+		if s.canceler != nil {
+			s.canceler.Cancel()
+		}
 	}
 }
 
@@ -126,25 +137,25 @@ func (s *stream) deliverClose(batch *Batch) {
 	}
 }
 
-func (c *connection) resetStreamLocked(batch *Batch, s *stream, code http2.ErrCode, err error) {
+func (c *connection) resetStreamLocked(batch *Batch, s *stream, code h2.ErrCode, err error) {
 	c.sendResetLocked(batch, s.id, code)
 	c.removeStreamLocked(batch, s, err)
 }
 
 // serverAbortCode ends an incomplete response. gRPC reports CANCEL as Canceled, after which
 // etcd's Go client repeats even a write that was executed.
-const serverAbortCode = http2.ErrCodeInternal
+const serverAbortCode = h2.ErrCodeInternal
 
 // abortStreamLocked ends s at once with the status error err, which a server also sends if it can.
 func (c *connection) abortStreamLocked(batch *Batch, s *stream, err error) {
 	switch {
 	case s.isRemoved:
-	case c.server != nil && s.pending.getLength() == 0:
+	case c.server != nil && s.pending.GetLength() == 0:
 		c.finishStreamLocked(batch, s, err)
 	case c.server != nil:
 		c.resetStreamLocked(batch, s, serverAbortCode, err)
 	default:
-		c.resetStreamLocked(batch, s, http2.ErrCodeCancel, err)
+		c.resetStreamLocked(batch, s, h2.ErrCodeCancel, err)
 	}
 }
 
@@ -159,18 +170,15 @@ func (s *stream) abortStream(batch *Batch, err error) {
 func (c *connection) closeSendLocked(batch *Batch, s *stream) {
 	s.isSendClosed = true
 	c.scheduleFlushLocked(batch)
-	if s.pending.getLength() == 0 {
+	if s.pending.GetLength() == 0 {
 		c.appendEndOfStreamLocked(batch, s)
 	}
 }
 
 func (c *connection) appendEndOfStreamLocked(batch *Batch, s *stream) {
-	switch {
-	case c.server != nil:
+	if c.server != nil {
 		c.appendTrailersLocked(batch, s)
-	case c.lastDataStreamID == s.id:
-		c.output.getBytes()[c.lastDataOffset+4] |= byte(http2.FlagDataEndStream)
-	default:
-		c.appendFrameLocked(http2.FrameData, http2.FlagDataEndStream, s.id, 0)
+	} else {
+		c.output.AppendEndOfData(s.id)
 	}
 }

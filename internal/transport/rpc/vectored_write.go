@@ -1,13 +1,11 @@
 package rpc
 
 import (
-	"math"
 	"sync"
 
-	"golang.org/x/net/http2"
-	"golang.org/x/sys/unix"
+	h2 "golang.org/x/net/http2"
 
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/transport/http2"
 )
 
 // minVectoredBytes is the size from which a response saves more by avoiding
@@ -20,7 +18,7 @@ type vectoredWrite struct {
 	buffers [][]byte
 	prefix  [messageHeaderBytes]byte
 	// frameHeaders suffices for a message of maxDirectOutputBytes.
-	frameHeaders [maxDirectOutputBytes/defaultMaxFrameBytes + 1][frameHeaderBytes]byte
+	frameHeaders [maxDirectOutputBytes/http2.DefaultMaxFrameBytes + 1][http2.FrameHeaderBytes]byte
 }
 
 var vectoredWritePool = sync.Pool{New: func() any { return new(vectoredWrite) }}
@@ -32,7 +30,7 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 	return bodyBytes >= minVectoredBytes && bodyBytes <= maxDirectOutputBytes &&
 		messageHeaderBytes+bodyBytes <= min(s.sendWindowBytes, c.sendWindowBytes) &&
 		!c.isWriting && !c.isWriteBlocked && c.unsentBytes == 0 && c.lingerDeadline == 0 &&
-		len(c.blockedStreamIDs) == 0 && c.output.getLength() < writableOutputBytes
+		len(c.blockedStreamIDs) == 0 && c.output.GetLength() < writableOutputBytes
 }
 
 // writeVectoredResponseLocked writes the queued output, the message and the trailers with one system call,
@@ -40,28 +38,28 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
 	s.sendHeadersLocked()
-	precedingOutput := c.output.takeBytes()
-	write.addBuffer(precedingOutput.getBytes())
-	messageBytes := write.addMessage(s.id, parts, c.peerMaxFrameBytes)
+	precedingOutput := c.output.TakeBytes()
+	write.addBuffer(precedingOutput.GetBytes())
+	messageBytes := write.addMessage(s.id, parts, c.output.MaxFrameBytes)
 	c.sendWindowBytes -= messageBytes
 	c.bytesSinceProbeAck += messageBytes
-	if batch.poller != nil {
-		batch.poller.vectoredFrameCount += messageBytes / defaultMaxFrameBytes
-	}
+	batch.RecordBulkWrite(messageBytes)
 	c.finishStreamLocked(batch, s, nil)
 	c.piggybackProbeAckLocked()
-	trailingOutput := c.output.takeBytes()
-	write.addBuffer(trailingOutput.getBytes())
+	trailingOutput := c.output.TakeBytes()
+	write.addBuffer(trailingOutput.GetBytes())
 	c.isWriting, c.unsentBytes = true, messageBytes
 	c.mutex.Unlock()
 
-	err := write.writeBuffers(c)
+	unsent, err := c.socket.WriteBuffers(write.buffers)
+	clear(write.buffers)
+	write.buffers = write.buffers[:0]
 	vectoredWritePool.Put(write)
-	precedingOutput.clearBytes()
-	trailingOutput.clearBytes()
+	precedingOutput.ClearBytes()
+	trailingOutput.ClearBytes()
 
 	c.mutex.Lock()
-	c.unsentBytes = c.unsent.getLength()
+	c.unsent, c.unsentBytes = unsent, unsent.GetLength()
 	c.isWriting, c.isWriteBlocked = false, c.unsentBytes > 0
 	if err != nil {
 		c.requestCloseLocked(err)
@@ -84,7 +82,7 @@ func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameByte
 	part := w.prefix[:]
 	for frameIndex := 0; frameIndex*maxFrameBytes < messageBytes; frameIndex++ {
 		header, missingBytes := w.frameHeaders[frameIndex][:], min(maxFrameBytes, messageBytes-frameIndex*maxFrameBytes)
-		encodeFrameHeader(header, http2.FrameData, 0, streamID, missingBytes)
+		http2.EncodeFrameHeader(header, h2.FrameData, 0, streamID, missingBytes)
 		w.addBuffer(header)
 		for missingBytes > 0 {
 			if len(part) == 0 {
@@ -96,25 +94,4 @@ func (w *vectoredWrite) addMessage(streamID uint32, parts [][]byte, maxFrameByte
 		}
 	}
 	return messageBytes
-}
-
-// writeBuffers appends to c.unsent whatever the socket does not accept, and then drops the buffers.
-func (w *vectoredWrite) writeBuffers(c *connection) error {
-	defer w.clearBuffers()
-	if c.tlsSession != nil {
-		c.unsent.appendBuffers(w.buffers)
-		_, err := c.writeUnsent(true, math.MaxInt)
-		return err
-	}
-	unsent, errno := eventloop.SendBuffers(c.descriptor, w.buffers)
-	c.unsent.appendBuffers(unsent)
-	if errno != 0 && errno != unix.EAGAIN {
-		return errno
-	}
-	return nil
-}
-
-func (w *vectoredWrite) clearBuffers() {
-	clear(w.buffers)
-	w.buffers = w.buffers[:0]
 }

@@ -1,4 +1,4 @@
-package rpc
+package rpc_test
 
 import (
 	"crypto/tls"
@@ -6,16 +6,19 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/net/http2"
+	h2 "golang.org/x/net/http2"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
 )
 
 func TestReplyVectoredDeliversConcatenation(t *testing.T) {
-	forEachServer(t, ServerOptions{}, func(t *testing.T, server *testServer) {
+	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		conn := server.dialNative(t, ClientOptions{})
-		const wholeFramesBytes = 4*defaultMaxFrameBytes - messageHeaderBytes
-		for _, byteCount := range []int{20, minVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, maxDirectOutputBytes, maxDirectOutputBytes + 1} {
+		const wholeFramesBytes = 4*http2.DefaultMaxFrameBytes - MessageHeaderBytes
+		for _, byteCount := range []int{20, MinVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, MaxDirectOutputBytes, MaxDirectOutputBytes + 1} {
 			payload, results := makePayload(byteCount), startCall(conn, NewMethod("/test/Hold"), nil)
 			parts := [][]byte{nil, payload[:7], nil, nil, payload[7 : byteCount-3], payload[byteCount-3:], nil}
 			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).ReplyVectored(batch, parts) })
@@ -31,15 +34,15 @@ func TestVectoredWriteCopiesWhatSocketRefuses(t *testing.T) {
 	serverTLS, _ := getTestTLSConfigs()
 	for name, tlsConfig := range map[string]*tls.Config{"plaintext": nil, "TLS": serverTLS} {
 		t.Run(name, func(t *testing.T) {
-			checkRepliesToStalledPeer(t, startTestServer(t, ServerOptions{TLSConfig: tlsConfig}))
+			checkRepliesToStalledPeer(t, startTestServer(t, listener.Options{TLSConfig: tlsConfig}))
 		})
 	}
 }
 
 func checkRepliesToStalledPeer(t *testing.T, server *testServer) {
 	const callCount, payloadBytes = 32, 1_000_003
-	peer := server.dialRaw(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
-	peer.writeFrames(encodeFrame(http2.FrameWindowUpdate, 0, 0, encodeSize(1<<30)))
+	peer := server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: math.MaxInt32})
+	peer.writeFrames(encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(1<<30)))
 	var calls []Call
 	for index := range uint32(callCount) {
 		peer.writeFrames(encodeCall(2*index+1, "/test/Hold", nil))
@@ -52,9 +55,9 @@ func checkRepliesToStalledPeer(t *testing.T, server *testServer) {
 	}
 	var received [callCount][]byte
 	for completeCount := 0; completeCount < callCount; {
-		frame := readFrameOfType[*http2.DataFrame](peer)
+		frame := readFrameOfType[*h2.DataFrame](peer)
 		index := int(frame.StreamID / 2)
-		if received[index] = append(received[index], frame.Data()...); len(received[index]) >= messageHeaderBytes+payloadBytes+index {
+		if received[index] = append(received[index], frame.Data()...); len(received[index]) >= MessageHeaderBytes+payloadBytes+index {
 			requireBytes(t, received[index], encodeMessage(makePayload(payloadBytes+index)))
 			completeCount++
 		}

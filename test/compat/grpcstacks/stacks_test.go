@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
 )
 
@@ -36,7 +38,10 @@ func (r echoReceiver) HandleClose(*rpc.Batch, error)                  { r.openSt
 // startServer serves the methods that the scripts in testdata call, and returns its address.
 func startServer(t *testing.T, tlsConfig *tls.Config) string {
 	router := rpc.NewRouter()
-	server := rpc.NewServer(router, rpc.ServerOptions{TLSConfig: tlsConfig, KeepaliveInterval: 100 * time.Millisecond})
+	server := listener.NewServer(router, listener.Options{
+		ServerOptions: rpc.ServerOptions{Pollers: reactortest.StartGroup(t), KeepaliveInterval: 100 * time.Millisecond},
+		TLSConfig:     tlsConfig,
+	})
 	var openStreamCount atomic.Int64
 	router.HandleUnary("/test/Echo", func(batch *rpc.Batch, call rpc.Call, request []byte) { call.Reply(batch, request) })
 	router.HandleUnary("/test/Fail", func(batch *rpc.Batch, call rpc.Call, request []byte) {
@@ -57,13 +62,13 @@ func startServer(t *testing.T, tlsConfig *tls.Config) string {
 		openStreamCount.Add(1)
 		return echoReceiver{stream: stream, openStreamCount: &openStreamCount}
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(socket) }()
 	t.Cleanup(func() { _ = server.Shutdown(t.Context()) })
-	return listener.Addr().String()
+	return socket.Addr().String()
 }
 
 func TestOtherStacks(t *testing.T) {

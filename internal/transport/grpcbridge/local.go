@@ -1,4 +1,4 @@
-package rpc
+package grpcbridge
 
 import (
 	"context"
@@ -10,29 +10,31 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/rpc"
 )
 
 type localConn struct {
-	router *Router
+	router *rpc.Router
 }
 
 // NewLocalConn returns a connection that calls router's handlers in this process.
 // A call carries the context's CallInfo (see WithCallInfo), whose metadata is
 // overridden key by key by the context's outgoing metadata. Call options are ignored.
-func NewLocalConn(router *Router) grpc.ClientConnInterface {
+func NewLocalConn(router *rpc.Router) grpc.ClientConnInterface {
 	return localConn{router: router}
 }
 
-func (l localConn) prepareCall(ctx context.Context, method string) (route, *callDescription, error) {
+func (l localConn) prepareCall(ctx context.Context, method string) (rpc.Route, *rpc.CallDescription, error) {
 	if err := ctx.Err(); err != nil {
-		return route{}, nil, status.FromContextError(err).Err()
+		return rpc.Route{}, nil, status.FromContextError(err).Err()
 	}
-	target, err := l.router.findRoute(method)
-	info := GetCallInfo(ctx)
-	description, isImmutable := info.(*callDescription)
+	target, err := l.router.FindRoute(method)
+	info := rpc.GetCallInfo(ctx)
+	description, isImmutable := info.(*rpc.CallDescription)
 	if outgoing, _ := metadata.FromOutgoingContext(ctx); !isImmutable || len(outgoing) > 0 {
-		description = copyCallInfo(info)
-		maps.Copy(description.metadata, outgoing)
+		description = rpc.CopyCallInfo(info)
+		maps.Copy(description.Metadata, outgoing)
 	}
 	return target, description, err
 }
@@ -43,7 +45,7 @@ func (l localConn) Invoke(ctx context.Context, method string, request, response 
 		return err
 	}
 	transport := &localUnaryTransport{response: response}
-	if transport.request, err = marshalMessage(request); err != nil {
+	if transport.request, err = rpc.MarshalMessage(request); err != nil {
 		return err
 	}
 	return serveBridgedCall(ctx, context.Background(), target, description, transport)
@@ -64,7 +66,7 @@ func (t *localUnaryTransport) receiveRequest() ([]byte, error) {
 }
 
 func (t *localUnaryTransport) sendResponse(message []byte) error {
-	return unmarshalMessage(message, t.response)
+	return rpc.UnmarshalMessage(message, t.response)
 }
 
 func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -119,7 +121,7 @@ func (s *localStream) sendResponse(message []byte) error {
 }
 
 func (s *localStream) SendMsg(message any) error {
-	encoded, err := marshalMessage(message)
+	encoded, err := rpc.MarshalMessage(message)
 	if err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func (s *localStream) SendMsg(message any) error {
 func (s *localStream) RecvMsg(message any) error {
 	select {
 	case response := <-s.responses:
-		return unmarshalMessage(response, message)
+		return rpc.UnmarshalMessage(response, message)
 	case <-s.done:
 		if s.err != nil {
 			return s.err

@@ -1,4 +1,4 @@
-package rpc
+package http2
 
 import (
 	"bytes"
@@ -11,7 +11,10 @@ import (
 )
 
 const (
-	headerTableBytes      = 4096
+	// HeaderTableBytes is the default size of the HPACK table.
+	HeaderTableBytes = 4096
+	// MaxHeaderListBytes is the local SETTINGS_MAX_HEADER_LIST_SIZE.
+	MaxHeaderListBytes    = 32 << 10
 	headerOverheadBytes   = 32
 	staticTableLength     = 61
 	maxInternedFieldCount = 1024
@@ -20,87 +23,87 @@ const (
 
 var errInvalidHeaderBlock = errors.New("invalid HPACK header block")
 
-// headerField is a classified header. It is immutable, and shared between connections and calls.
-type headerField struct {
-	name string
-	// value is already base64-decoded for a name that ends in "-bin".
-	value       string
-	kind        headerKind
-	isMalformed bool
+// HeaderField is a classified header. It is immutable, and shared between connections and calls.
+type HeaderField struct {
+	Name string
+	// Value is already base64-decoded for a name that ends in "-bin".
+	Value       string
+	Kind        HeaderKind
+	IsMalformed bool
 }
 
-func newHeaderField(name, value string) *headerField {
-	field := &headerField{name: name, value: value, kind: classifyHeader(name)}
-	field.isMalformed = !isValidField(name, value)
+func newHeaderField(name, value string) *HeaderField {
+	field := &HeaderField{Name: name, Value: value, Kind: ClassifyHeader(name)}
+	field.IsMalformed = !isValidField(name, value)
 	if strings.HasSuffix(name, "-bin") {
 		decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
-		field.value, field.isMalformed = string(decoded), field.isMalformed || err != nil
+		field.Value, field.IsMalformed = string(decoded), field.IsMalformed || err != nil
 	}
 	return field
 }
 
-// headerEntry is an element of a header list or an HPACK table. The value of grpc-timeout
+// HeaderEntry is an element of a header list or an HPACK table. The value of grpc-timeout
 // differs in every call, so it is kept as a number, which needs no allocation.
-type headerEntry struct {
-	field *headerField
-	// timeout is set for headerTimeout; it is negative if the value is malformed.
-	timeout   time.Duration
-	sizeBytes int
+type HeaderEntry struct {
+	Field *HeaderField
+	// Timeout is set for HeaderTimeout; it is negative if the value is malformed.
+	Timeout   time.Duration
+	SizeBytes int
 }
 
 var timeoutField = newHeaderField("grpc-timeout", "")
 
-var staticTable = func() (table [staticTableLength + 1]headerEntry) {
+var staticTable = func() (table [staticTableLength + 1]HeaderEntry) {
 	for index := 1; index < len(table); index++ {
 		fields, err := hpack.NewDecoder(0, nil).DecodeFull([]byte{0x80 | byte(index)})
 		if err != nil {
 			panic(err)
 		}
-		table[index] = headerEntry{field: newHeaderField(fields[0].Name, fields[0].Value), sizeBytes: int(fields[0].Size())}
+		table[index] = HeaderEntry{Field: newHeaderField(fields[0].Name, fields[0].Value), SizeBytes: int(fields[0].Size())}
 	}
 	return table
 }()
 
-// headerList holds the last decoded block, and the scratch state that a poller's connections share.
-type headerList struct {
-	// entries is truncated if sizeBytes exceeds maxHeaderListBytes.
-	entries   []headerEntry
-	sizeBytes int
+// HeaderList holds the last decoded block, and the scratch state that a poller's connections share.
+type HeaderList struct {
+	// Entries is truncated if sizeBytes exceeds MaxHeaderListBytes.
+	Entries   []HeaderEntry
+	SizeBytes int
 	scratch   bytes.Buffer
 	// internedFields is keyed by the concatenation of name and value.
-	internedFields map[string]*headerField
+	internedFields map[string]*HeaderField
 }
 
-func (l *headerList) addEntry(entry headerEntry) {
-	if l.sizeBytes += entry.sizeBytes; l.sizeBytes <= maxHeaderListBytes {
-		l.entries = append(l.entries, entry)
+func (l *HeaderList) addEntry(entry HeaderEntry) {
+	if l.SizeBytes += entry.SizeBytes; l.SizeBytes <= MaxHeaderListBytes {
+		l.Entries = append(l.Entries, entry)
 	}
 }
 
 // internScratch converts scratch, which holds a name of nameLength bytes and a value.
-func (l *headerList) internScratch(nameLength int) headerEntry {
+func (l *HeaderList) internScratch(nameLength int) HeaderEntry {
 	text := l.scratch.Bytes()
-	entry := headerEntry{sizeBytes: len(text) + headerOverheadBytes}
-	if string(text[:nameLength]) == timeoutField.name {
-		entry.field, entry.timeout = timeoutField, parseTimeout(text[nameLength:])
+	entry := HeaderEntry{SizeBytes: len(text) + headerOverheadBytes}
+	if string(text[:nameLength]) == timeoutField.Name {
+		entry.Field, entry.Timeout = timeoutField, parseTimeout(text[nameLength:])
 		return entry
 	}
-	if entry.field = l.internedFields[string(text)]; entry.field != nil && len(entry.field.name) == nameLength {
+	if entry.Field = l.internedFields[string(text)]; entry.Field != nil && len(entry.Field.Name) == nameLength {
 		return entry
 	}
 	key := string(text)
-	entry.field = newHeaderField(key[:nameLength], key[nameLength:])
+	entry.Field = newHeaderField(key[:nameLength], key[nameLength:])
 	if len(key) <= maxInternedFieldBytes {
 		if l.internedFields == nil || len(l.internedFields) >= maxInternedFieldCount {
-			l.internedFields = make(map[string]*headerField)
+			l.internedFields = make(map[string]*HeaderField)
 		}
-		l.internedFields[key] = entry.field
+		l.internedFields[key] = entry.Field
 	}
 	return entry
 }
 
 // readString appends the string literal at the start of block to scratch, and returns the rest.
-func (l *headerList) readString(block []byte) ([]byte, error) {
+func (l *HeaderList) readString(block []byte) ([]byte, error) {
 	length, rest, err := readInteger(block, 7)
 	if err != nil || length > len(rest) {
 		return nil, errInvalidHeaderBlock
@@ -137,16 +140,16 @@ func readInteger(block []byte, prefixBits uint) (value int, rest []byte, err err
 // fields in its dynamic table, keeps no maps, and allocates nothing for a repeated field.
 type headerDecoder struct {
 	// ring holds entryCount entries, the newest at newestIndex. Its length is a power of two.
-	ring          []headerEntry
+	ring          []HeaderEntry
 	newestIndex   int
 	entryCount    int
-	sizeBytes     int
+	SizeBytes     int
 	capacityBytes int
 }
 
 // decodeBlock replaces the content of list. After an error the decoder is unusable.
-func (d *headerDecoder) decodeBlock(block []byte, list *headerList) (err error) {
-	list.entries, list.sizeBytes = list.entries[:0], 0
+func (d *headerDecoder) decodeBlock(block []byte, list *HeaderList) (err error) {
+	list.Entries, list.SizeBytes = list.Entries[:0], 0
 	for len(block) > 0 && err == nil {
 		var number int
 		switch firstByte := block[0]; {
@@ -160,7 +163,7 @@ func (d *headerDecoder) decodeBlock(block []byte, list *headerList) (err error) 
 		case firstByte&0x40 != 0:
 			block, err = d.decodeLiteral(block, list, true)
 		case firstByte&0x20 != 0:
-			if number, block, err = readInteger(block, 5); number > headerTableBytes || list.sizeBytes > 0 {
+			if number, block, err = readInteger(block, 5); number > HeaderTableBytes || list.SizeBytes > 0 {
 				return errInvalidHeaderBlock
 			}
 			d.capacityBytes = number
@@ -169,14 +172,14 @@ func (d *headerDecoder) decodeBlock(block []byte, list *headerList) (err error) 
 			block, err = d.decodeLiteral(block, list, false)
 		}
 		// A block can name a large table entry many times; stop before that becomes expensive.
-		if list.sizeBytes > 8*maxHeaderListBytes {
+		if list.SizeBytes > 8*MaxHeaderListBytes {
 			return errInvalidHeaderBlock
 		}
 	}
 	return err
 }
 
-func (d *headerDecoder) decodeLiteral(block []byte, list *headerList, isIndexed bool) ([]byte, error) {
+func (d *headerDecoder) decodeLiteral(block []byte, list *HeaderList, isIndexed bool) ([]byte, error) {
 	prefixBits := uint(4)
 	if isIndexed {
 		prefixBits = 6
@@ -191,7 +194,7 @@ func (d *headerDecoder) decodeLiteral(block []byte, list *headerList, isIndexed 
 			return nil, err
 		}
 	} else if named := d.getEntry(nameIndex); named != nil {
-		list.scratch.WriteString(named.field.name)
+		list.scratch.WriteString(named.Field.Name)
 	} else {
 		return nil, errInvalidHeaderBlock
 	}
@@ -208,7 +211,7 @@ func (d *headerDecoder) decodeLiteral(block []byte, list *headerList, isIndexed 
 }
 
 // getEntry returns nil if index is not in the static or the dynamic table.
-func (d *headerDecoder) getEntry(index int) *headerEntry {
+func (d *headerDecoder) getEntry(index int) *HeaderEntry {
 	switch age := index - staticTableLength - 1; {
 	case index == 0 || age >= d.entryCount:
 		return nil
@@ -219,26 +222,26 @@ func (d *headerDecoder) getEntry(index int) *headerEntry {
 	}
 }
 
-func (d *headerDecoder) getEntryByAge(age int) *headerEntry {
+func (d *headerDecoder) getEntryByAge(age int) *HeaderEntry {
 	return &d.ring[(d.newestIndex+age)&(len(d.ring)-1)]
 }
 
 func (d *headerDecoder) evictEntries(requiredBytes int) {
-	for d.entryCount > 0 && d.sizeBytes+requiredBytes > d.capacityBytes {
+	for d.entryCount > 0 && d.SizeBytes+requiredBytes > d.capacityBytes {
 		d.entryCount--
 		oldest := d.getEntryByAge(d.entryCount)
-		d.sizeBytes -= oldest.sizeBytes
-		*oldest = headerEntry{}
+		d.SizeBytes -= oldest.SizeBytes
+		*oldest = HeaderEntry{}
 	}
 }
 
-func (d *headerDecoder) insertEntry(entry headerEntry) {
-	d.evictEntries(entry.sizeBytes)
-	if entry.sizeBytes > d.capacityBytes {
+func (d *headerDecoder) insertEntry(entry HeaderEntry) {
+	d.evictEntries(entry.SizeBytes)
+	if entry.SizeBytes > d.capacityBytes {
 		return
 	}
 	if d.entryCount == len(d.ring) {
-		ring := make([]headerEntry, max(8, 2*len(d.ring)))
+		ring := make([]HeaderEntry, max(8, 2*len(d.ring)))
 		for age := range d.entryCount {
 			ring[age] = *d.getEntryByAge(age)
 		}
@@ -247,5 +250,5 @@ func (d *headerDecoder) insertEntry(entry headerEntry) {
 	d.newestIndex = (d.newestIndex - 1) & (len(d.ring) - 1)
 	d.ring[d.newestIndex] = entry
 	d.entryCount++
-	d.sizeBytes += entry.sizeBytes
+	d.SizeBytes += entry.SizeBytes
 }

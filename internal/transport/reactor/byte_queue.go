@@ -1,4 +1,4 @@
-package rpc
+package reactor
 
 import (
 	"math/bits"
@@ -19,33 +19,34 @@ type pooledBuffer struct {
 	readOffset int
 }
 
-// byteQueue is a contiguous FIFO of bytes. It holds a pooled buffer only
+// ByteQueue is a contiguous FIFO of bytes. It holds a pooled buffer only
 // while it is in use, so that an idle connection or stream has none.
-type byteQueue struct {
+type ByteQueue struct {
 	buffer *pooledBuffer
 }
 
-func (q *byteQueue) getLength() int {
+// GetLength returns the size of the content.
+func (q *ByteQueue) GetLength() int {
 	if q.buffer == nil {
 		return 0
 	}
 	return len(q.buffer.data) - q.buffer.readOffset
 }
 
-// getBytes returns the content, which is valid until the queue is next modified.
-func (q *byteQueue) getBytes() []byte {
+// GetBytes returns the content, which is valid until the queue is next modified.
+func (q *ByteQueue) GetBytes() []byte {
 	if q.buffer == nil {
 		return nil
 	}
 	return q.buffer.data[q.buffer.readOffset:]
 }
 
-// reserveBytes ensures that byteCount more bytes can be appended without a copy.
-func (q *byteQueue) reserveBytes(byteCount int) {
+// ReserveBytes ensures that byteCount more bytes can be appended without a copy.
+func (q *ByteQueue) ReserveBytes(byteCount int) {
 	if q.buffer != nil && cap(q.buffer.data)-len(q.buffer.data) >= byteCount {
 		return
 	}
-	content := q.getBytes()
+	content := q.GetBytes()
 	capacity := max(len(content)+byteCount, len(content)+len(content)/2, 1<<minBufferSizeLog2)
 	var replacement *pooledBuffer
 	if sizeLog2 := bits.Len(uint(capacity - 1)); sizeLog2 <= maxBufferSizeLog2 {
@@ -56,55 +57,57 @@ func (q *byteQueue) reserveBytes(byteCount int) {
 		replacement = &pooledBuffer{data: make([]byte, 0, capacity)}
 	}
 	replacement.data = append(replacement.data, content...)
-	q.clearBytes()
+	q.ClearBytes()
 	q.buffer = replacement
 }
 
-// extendBytes appends byteCount bytes of unspecified content and returns them.
-func (q *byteQueue) extendBytes(byteCount int) []byte {
-	q.reserveBytes(byteCount)
+// ExtendBytes appends byteCount bytes of unspecified content and returns them.
+func (q *ByteQueue) ExtendBytes(byteCount int) []byte {
+	q.ReserveBytes(byteCount)
 	oldLength := len(q.buffer.data)
 	q.buffer.data = q.buffer.data[:oldLength+byteCount]
 	return q.buffer.data[oldLength:]
 }
 
-func (q *byteQueue) appendBytes(data []byte) {
+// AppendBytes appends a copy of data.
+func (q *ByteQueue) AppendBytes(data []byte) {
 	if len(data) > 0 {
-		copy(q.extendBytes(len(data)), data)
+		copy(q.ExtendBytes(len(data)), data)
 	}
 }
 
-// appendBuffers appends all buffers with at most one reallocation.
-func (q *byteQueue) appendBuffers(buffers [][]byte) {
+// AppendBuffers appends all buffers with at most one reallocation.
+func (q *ByteQueue) AppendBuffers(buffers [][]byte) {
 	totalBytes := 0
 	for _, buffer := range buffers {
 		totalBytes += len(buffer)
 	}
 	if totalBytes > 0 {
-		q.reserveBytes(totalBytes)
+		q.ReserveBytes(totalBytes)
 	}
 	for _, buffer := range buffers {
-		q.appendBytes(buffer)
+		q.AppendBytes(buffer)
 	}
 }
 
-// consumeBytes removes the first byteCount bytes.
-func (q *byteQueue) consumeBytes(byteCount int) {
-	if byteCount == q.getLength() {
-		q.clearBytes()
+// ConsumeBytes removes the first byteCount bytes.
+func (q *ByteQueue) ConsumeBytes(byteCount int) {
+	if byteCount == q.GetLength() {
+		q.ClearBytes()
 	} else {
 		q.buffer.readOffset += byteCount
 	}
 }
 
-// takeBytes moves the content to the returned queue.
-func (q *byteQueue) takeBytes() byteQueue {
+// TakeBytes moves the content to the returned queue.
+func (q *ByteQueue) TakeBytes() ByteQueue {
 	taken := *q
 	q.buffer = nil
 	return taken
 }
 
-func (q *byteQueue) clearBytes() {
+// ClearBytes removes the content and returns the buffer to its pool.
+func (q *ByteQueue) ClearBytes() {
 	if q.buffer == nil {
 		return
 	}

@@ -1,0 +1,163 @@
+package eventloop
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// shortTimeSlice lets a waking loop preempt other threads at once. Linux before 6.12 ignores it.
+	shortTimeSlice = 100 * time.Microsecond
+	// otherTimeSlice is for the threads without a loop. The collector stops each loop several times per cycle, and one
+	// of those threads must then restart it. With the default, that thread waits milliseconds behind the marking ones.
+	otherTimeSlice = 150 * time.Microsecond
+	// niceDecrement gives a loop nine times the weight of the process's other threads, so that the garbage
+	// collector and snapshots run in the loops' idle time. It needs CAP_SYS_NICE or RLIMIT_NICE.
+	niceDecrement = 10
+)
+
+// ThreadOptions describes the loops of a process.
+type ThreadOptions struct {
+	// CoreCount is the number of cores that the process may use.
+	CoreCount   int
+	PollerCount int
+	// ServiceLoopCount is the number of other loops.
+	ServiceLoopCount int
+	// IsPinned reserves one core for each poller and the others for the service loops, if the affinity mask
+	// has exactly CoreCount cores. Left alone, the kernel often queues one loop behind another while a core idles.
+	IsPinned bool
+}
+
+// Threads assigns processors and cores to the loops of a process. A nil *Threads assigns nothing and has one poller.
+type Threads struct {
+	pollerCount int
+	// cores is nil unless the loops are pinned. The first pollerCount go to the pollers.
+	cores []int
+	// nice is the value of the threads without a loop.
+	nice int32
+
+	mutex sync.Mutex
+	// owners maps the ID of each bound thread to its loop.
+	owners map[int]*Loop
+}
+
+// NewThreads sets GOMAXPROCS so that each loop has a processor besides those of the other goroutines.
+// From then on GOMAXPROCS is not the number of cores. It configures new threads until ctx ends.
+func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
+	const minSharedProcessorCount = 3
+	runtime.GOMAXPROCS(options.PollerCount + options.ServiceLoopCount + max(options.CoreCount, minSharedProcessorCount))
+	t := &Threads{pollerCount: options.PollerCount, owners: map[int]*Loop{}}
+	var set unix.CPUSet
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if !options.IsPinned || err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() != options.CoreCount || options.PollerCount >= options.CoreCount {
+		return t
+	}
+	var cores []int
+	for core := 0; len(cores) < options.CoreCount; core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	// The division starts at a random core, so that replicas that share cores spread out.
+	start := rand.IntN(len(cores))
+	t.cores, t.nice = slices.Concat(cores[start:], cores[:start]), attributes.Nice
+	go t.configureOtherThreads(ctx)
+	return t
+}
+
+// GetPollerCount returns the number of pollers to start.
+func (t *Threads) GetPollerCount() int {
+	if t == nil {
+		return 1
+	}
+	return t.pollerCount
+}
+
+// BindPoller returns the Loop of the calling goroutine, on the core of the poller with the given index.
+func (t *Threads) BindPoller(index int) *Loop {
+	if t == nil || t.cores == nil {
+		return &Loop{}
+	}
+	return t.bindLoop(t.cores[index : index+1])
+}
+
+// BindService returns the Loop of the calling goroutine, on the service cores.
+func (t *Threads) BindService() *Loop {
+	if t == nil || t.cores == nil {
+		return &Loop{}
+	}
+	return t.bindLoop(t.cores[t.pollerCount:])
+}
+
+func (t *Threads) bindLoop(cores []int) *Loop {
+	loop := &Loop{threads: t, cores: cores}
+	loop.lockThread()
+	return loop
+}
+
+// assignThread binds the thread threadID to the cores of loop, and releases the thread that loop has left, if any.
+func (t *Threads) assignThread(loop *Loop, threadID int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if previous := t.owners[threadID]; previous != nil {
+		previous.ownsThread.Store(false)
+	}
+	if loop.ownsThread.Swap(true) {
+		delete(t.owners, loop.threadID)
+		configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
+	}
+	t.owners[threadID], loop.threadID = loop, threadID
+	configureThread(threadID, loop.cores, shortTimeSlice, t.nice-niceDecrement)
+}
+
+// configureOtherThreads handles the threads without a loop until ctx ends.
+// It polls, because the runtime does not report a new thread.
+func (t *Threads) configureOtherThreads(ctx context.Context) {
+	isConfigured := map[int]bool{}
+	for {
+		tasks, _ := os.ReadDir("/proc/self/task")
+		for _, task := range tasks {
+			if threadID, err := strconv.Atoi(task.Name()); err == nil && !isConfigured[threadID] {
+				isConfigured[threadID] = true
+				t.configureOtherThread(threadID)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+func (t *Threads) configureOtherThread(threadID int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.owners[threadID] == nil {
+		configureThread(threadID, t.cores, otherTimeSlice, t.nice)
+	}
+}
+
+// configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.
+func configureThread(threadID int, cores []int, slice time.Duration, nice int32) {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	_ = unix.SchedSetaffinity(threadID, &set)
+	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
+		attributes.Runtime = uint64(slice)
+		// Threads that this one creates start with the defaults.
+		attributes.Flags |= unix.SCHED_FLAG_RESET_ON_FORK
+		_ = unix.SchedSetAttr(threadID, attributes, 0)
+	}
+	_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, int(nice))
+}

@@ -1,0 +1,44 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRefusedShareFollowsDelay(t *testing.T) {
+	const callCount = 1000
+	for delay, expectedCount := range map[time.Duration]int{
+		0: 0, minRefusalDelay: 0, (minRefusalDelay + maxRefusalDelay) / 2: callCount / 2, time.Minute: callCount * maxRefusedShare,
+	} {
+		var controller Controller
+		refusedCount := 0
+		for range callCount {
+			if controller.ShouldRefuseCall(time.Hour, delay, 1) {
+				refusedCount++
+			}
+		}
+		if refusedCount > expectedCount || refusedCount < expectedCount-2 {
+			t.Errorf("%d of %d calls are refused after a delay of %v, expected %d", refusedCount, callCount, delay, expectedCount)
+		}
+	}
+}
+
+func TestOnlyHeavyClientsAreRefused(t *testing.T) {
+	const callCount, lightClientCount = 1_000_000, 200
+	for _, heavyClientCount := range []uint64{1, 7, 61} {
+		var controller Controller
+		refusedCount := 0
+		for index := range uint64(callCount) {
+			now := time.Duration(index) * 10 * time.Microsecond
+			if controller.ShouldRefuseCall(now, maxRefusalDelay, lightClientCount+index%heavyClientCount) {
+				refusedCount++
+			}
+			if index%20 == 0 && controller.ShouldRefuseCall(now, maxRefusalDelay, index/20%lightClientCount) {
+				t.Fatalf("a light client is refused beside %d heavy ones", heavyClientCount)
+			}
+		}
+		if refusedCount < callCount*8/10 {
+			t.Errorf("%d of %d calls of %d heavy clients are refused, expected at least 80%%", refusedCount, callCount, heavyClientCount)
+		}
+	}
+}

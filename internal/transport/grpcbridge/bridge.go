@@ -1,0 +1,225 @@
+// Package grpcbridge connects the handlers of an rpc.Router to grpc-go: to its servers, and to its generated clients in the same process.
+package grpcbridge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/transport/reactor"
+	"quorate/internal/transport/rpc"
+)
+
+// blockingTransport is the server side of a call whose operations block:
+// a grpc-go stream or an in-process one.
+type blockingTransport interface {
+	// receiveRequest returns io.EOF after the last request. It must return when the call ends.
+	receiveRequest() ([]byte, error)
+	sendResponse(message []byte) error
+}
+
+// bridgedCall presents a blockingTransport to raw handlers as a Call or ServerStream.
+type bridgedCall struct {
+	*rpc.CallDescription
+	ctx       context.Context
+	responses *rpc.MessageQueue
+
+	isFull          atomic.Bool
+	needsWritable   atomic.Bool
+	isReceivePaused atomic.Bool
+	resumeSignal    rpc.WakeSignal
+
+	// receiverMutex serializes the receiver's callbacks and guards isClosed.
+	receiverMutex sync.Mutex
+	isClosed      bool
+
+	mutex sync.Mutex
+	// canceler is nil once the call is complete.
+	canceler rpc.Canceler
+
+	// The caller of SendPart owns these two.
+	assembledMessage []byte
+	isInsideMessage  bool
+}
+
+// serveBridgedCall runs one call to its end and returns its status.
+// If shutdownCtx ends, a streaming call ends with Unavailable.
+func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, description *rpc.CallDescription, transport blockingTransport) error {
+	call := &bridgedCall{CallDescription: description, ctx: ctx}
+	call.responses = rpc.NewMessageQueue(func(_ *rpc.Batch, isFull bool) { call.isFull.Store(isFull) })
+	if target.UnaryHandler != nil {
+		return call.serveUnary(target.UnaryHandler, transport)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call.ctx, call.resumeSignal = ctx, rpc.NewWakeSignal()
+	if !target.IsUnary {
+		defer context.AfterFunc(shutdownCtx, func() { call.responses.CloseQueue(rpc.ErrShuttingDown) })()
+	}
+	var batch rpc.Batch
+	receiver := target.StreamHandler(&batch, call)
+	batch.Flush()
+	go call.forwardRequests(transport, receiver)
+	err := call.forwardResponses(transport, receiver)
+	call.responses.CloseQueue(err)
+	call.receiverMutex.Lock()
+	call.isClosed = true
+	receiver.HandleClose(&batch, err)
+	call.receiverMutex.Unlock()
+	batch.Flush()
+	return err
+}
+
+func (c *bridgedCall) serveUnary(handler rpc.UnaryHandler, transport blockingTransport) error {
+	request, err := transport.receiveRequest()
+	if errors.Is(err, io.EOF) {
+		return rpc.ErrMissingRequest
+	} else if err != nil {
+		return err
+	}
+	if _, err := transport.receiveRequest(); err == nil {
+		return rpc.ErrExtraRequest
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	batch, tasks := reactor.NewWaitingBatch()
+	handler(batch, c, request)
+	batch.Flush()
+	// This goroutine runs the task that usually completes the call, which saves starting and waking another.
+	select {
+	case task := <-tasks:
+		task.FlushBatch(batch)
+		batch.Flush()
+	case <-c.responses.Signal:
+	case <-c.ctx.Done():
+	}
+	err = c.forwardResponses(transport, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.canceler != nil {
+		c.canceler.Cancel()
+	}
+	return err
+}
+
+func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver rpc.Receiver) {
+	var batch rpc.Batch
+	for {
+		for c.isReceivePaused.Load() {
+			if c.resumeSignal.WaitForSignal(c.ctx) != nil {
+				return
+			}
+		}
+		request, err := transport.receiveRequest()
+		c.receiverMutex.Lock()
+		isClosed := c.isClosed
+		switch {
+		case isClosed:
+		case err == nil:
+			receiver.HandleMessage(&batch, request)
+		case errors.Is(err, io.EOF):
+			receiver.HandleHalfClose(&batch)
+		default:
+			c.responses.CloseQueue(err)
+		}
+		c.receiverMutex.Unlock()
+		batch.Flush()
+		if isClosed || err != nil {
+			return
+		}
+	}
+}
+
+// forwardResponses returns the call's status. receiver is nil for a unary call.
+func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver rpc.Receiver) error {
+	var batch rpc.Batch
+	for {
+		response, err := c.responses.PopMessage(c.ctx)
+		if err == io.EOF { //nolint:errorlint // A handler's error that wraps io.EOF is a failure.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := transport.sendResponse(response); err != nil {
+			return err
+		}
+		if receiver != nil && !c.isFull.Load() && c.needsWritable.Swap(false) {
+			receiver.HandleWritable(&batch)
+			batch.Flush()
+		}
+	}
+}
+
+func (c *bridgedCall) Send(batch *rpc.Batch, parts ...[]byte) {
+	c.responses.PushMessage(batch, bytes.Join(parts, nil))
+}
+
+func (c *bridgedCall) IsWritable() bool {
+	if !c.isFull.Load() {
+		return true
+	}
+	// The second load covers a queue that drained before needsWritable was set.
+	c.needsWritable.Store(true)
+	return !c.isFull.Load()
+}
+
+func (c *bridgedCall) NotifyAbandoned(canceler rpc.Canceler) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.canceler = canceler; c.IsAbandoned() {
+		c.canceler = nil
+		canceler.Cancel()
+	}
+}
+
+func (c *bridgedCall) Finish(_ *rpc.Batch, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.canceler = nil
+	c.responses.CloseQueue(rpc.ConvertToStatus(err).Err())
+}
+
+func (c *bridgedCall) Reply(batch *rpc.Batch, message []byte) {
+	c.Send(batch, message)
+	c.Finish(batch, nil)
+}
+
+func (c *bridgedCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+	c.Send(batch, parts...)
+	c.Finish(batch, nil)
+}
+
+func (c *bridgedCall) Fail(batch *rpc.Batch, err error) { c.Finish(batch, rpc.ConvertCallFailure(err)) }
+
+func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
+
+func (c *bridgedCall) SetReceivePaused(_ *rpc.Batch, isPaused bool) {
+	c.isReceivePaused.Store(isPaused)
+	c.resumeSignal.NotifyWaiter()
+}
+
+func (c *bridgedCall) GetRemainingTime() (time.Duration, bool) {
+	deadline, hasDeadline := c.ctx.Deadline()
+	return time.Until(deadline), hasDeadline //nolint:forbidigo // The deadline has a monotonic reading.
+}
+
+// ReplyInParts assembles the message, because a bridged transport takes only whole ones.
+func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
+	var batch rpc.Batch
+	defer batch.Flush()
+	message := make([]byte, 0, response.TotalBytes)
+	var err error
+	for err == nil && len(message) < response.TotalBytes {
+		if err = c.ctx.Err(); err == nil {
+			err = response.WritePart(func(part []byte) { message = append(message, part...) })
+		}
+	}
+	if err == nil {
+		c.responses.PushMessage(&batch, message)
+	}
+	c.Finish(&batch, err)
+}

@@ -1,0 +1,43 @@
+package grpcbridge
+
+import (
+	"context"
+	"slices"
+
+	"quorate/internal/transport/rpc"
+)
+
+// maxBridgedPartBytes bounds both one part and the backlog of its stream.
+const maxBridgedPartBytes = 16 << 10
+
+type responsePartsKey struct{}
+
+// WithResponseParts returns a context whose streams through NewLocalConn receive the argument of each
+// ServerStream.SendPart as a message of its own. The first part of a response starts with gRPC's 5-byte prefix.
+func WithResponseParts(ctx context.Context) context.Context {
+	return context.WithValue(ctx, responsePartsKey{}, true)
+}
+
+func (c *bridgedCall) GetWritableBytes() int {
+	if c.responses.GetByteCount() >= maxBridgedPartBytes {
+		// The second comparison covers a queue that drained before needsWritable was set.
+		if c.needsWritable.Store(true); c.responses.GetByteCount() >= maxBridgedPartBytes {
+			return 0
+		}
+	}
+	return maxBridgedPartBytes
+}
+
+// SendPart assembles the message, unless the call's context comes from WithResponseParts.
+func (c *bridgedCall) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
+	forwardsParts := c.ctx.Value(responsePartsKey{}) != nil
+	if forwardsParts && !c.isInsideMessage {
+		prefix, _ := rpc.EncodePartPrefix(parts, followingBytes)
+		c.assembledMessage = prefix[:]
+	}
+	c.assembledMessage, c.isInsideMessage = append(c.assembledMessage, slices.Concat(parts...)...), followingBytes > 0
+	if forwardsParts || !c.isInsideMessage {
+		c.responses.PushMessage(batch, c.assembledMessage)
+		c.assembledMessage = nil
+	}
+}

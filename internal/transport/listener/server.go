@@ -1,0 +1,203 @@
+package listener
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/transport/admission"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/http2"
+	"quorate/internal/transport/reactor"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// maxConcurrentHandshakes bounds the goroutines of connections that have not yet chosen a protocol.
+	maxConcurrentHandshakes = 16384
+	acceptRetryDelay        = 50 * time.Millisecond
+	limitLogInterval        = 10 * time.Second
+	httpIdleTimeout         = 2 * time.Minute
+)
+
+// Options configures a Server. A zero field selects its default.
+type Options struct {
+	rpc.ServerOptions
+	// TLSConfig enables TLS. The server sets NextProtos on a copy.
+	TLSConfig *tls.Config
+	// HTTPHandler serves the requests that are not gRPC. The default answers 404.
+	HTTPHandler http.Handler
+	// AllowedHosts is the argument of guardHTTP.
+	AllowedHosts []string
+	// HandshakeTimeout limits the TLS handshake, and the wait for the first bytes. The default is 20 s.
+	HandshakeTimeout time.Duration
+	// UseGRPCGo serves HTTP/2 with grpc-go, an independent implementation. It is off because
+	// it needs several times the CPU per request and the memory per connection. Turn it on to
+	// check whether a client's problem is caused by the native transport. See journal/transport.md.
+	UseGRPCGo bool
+}
+
+// Server serves gRPC and plain HTTP on the same listeners.
+type Server struct {
+	options Options
+	// Exactly one of rpcServer and grpcGoServer is set.
+	rpcServer       *rpc.Server
+	grpcGoServer    *grpcbridge.Server
+	grpcGoListener  *channelListener
+	httpServer      *http.Server
+	httpListener    *channelListener
+	handshakeSlots  chan struct{}
+	descriptorLimit admission.DescriptorLimit
+	limitLog        rate.Sometimes
+	// acceptCtx ends when Shutdown starts.
+	acceptCtx     context.Context
+	stopAccepting context.CancelFunc
+}
+
+// NewServer returns a server for router's methods. Drain or Shutdown releases its resources.
+func NewServer(router *rpc.Router, options Options) *Server {
+	options.ServerOptions = options.ApplyDefaults()
+	options.HandshakeTimeout = cmp.Or(options.HandshakeTimeout, 20*time.Second)
+	if options.HTTPHandler == nil {
+		options.HTTPHandler = http.NotFoundHandler()
+	}
+	s := &Server{
+		options:         options,
+		httpListener:    newChannelListener(),
+		grpcGoListener:  newChannelListener(),
+		handshakeSlots:  make(chan struct{}, maxConcurrentHandshakes),
+		descriptorLimit: admission.ReadDescriptorLimit(),
+		limitLog:        rate.Sometimes{Interval: limitLogInterval},
+	}
+	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
+	s.httpServer = &http.Server{
+		Handler:           grpcbridge.NewHTTPHandler(s.acceptCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts)),
+		ConnContext:       describeConnection,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
+		ReadHeaderTimeout: options.HandshakeTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    http2.MaxHeaderListBytes,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
+	}
+	if options.UseGRPCGo {
+		s.grpcGoServer = grpcbridge.StartServer(s.grpcGoListener, router, options.ServerOptions)
+	} else {
+		s.rpcServer = rpc.NewServer(router, options.ServerOptions)
+	}
+	// Serve fails only when Accept does, which for a channelListener means shutdown.
+	go func() { _ = s.httpServer.Serve(s.httpListener) }()
+	return s
+}
+
+// describeConnection gives the requests of one HTTP connection a common rpc.CallInfo.
+func describeConnection(ctx context.Context, conn net.Conn) context.Context {
+	var tlsState *tls.ConnectionState
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		tlsState = new(tlsConn.ConnectionState())
+	}
+	return rpc.WithCallInfo(ctx, &rpc.CallDescription{Peer: rpc.NewPeer(conn.RemoteAddr(), tlsState)})
+}
+
+// GetRPCServer returns the server of the gRPC connections, or nil with UseGRPCGo.
+func (s *Server) GetRPCServer() *rpc.Server { return s.rpcServer }
+
+// Serve accepts TCP or Unix connections, and closes listener when it returns.
+// It returns nil after Shutdown. It may run for several listeners at once.
+func (s *Server) Serve(listener net.Listener) error {
+	closeListener := func() { _ = listener.Close() }
+	defer closeListener()
+	defer context.AfterFunc(s.acceptCtx, closeListener)()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil && !s.descriptorLimit.AllowsSocket(socket):
+			s.rejectSocket(socket, admission.ErrNoDescriptor)
+		case err == nil:
+			s.handshakeSlots <- struct{}{}
+			go s.serveSocket(socket)
+		case s.acceptCtx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		default:
+			s.options.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) serveSocket(socket net.Conn) {
+	defer func() { <-s.handshakeSlots }()
+	if err := s.dispatchSocket(socket); err != nil {
+		s.rejectSocket(socket, err)
+	}
+}
+
+func (s *Server) rejectSocket(socket net.Conn, reason error) {
+	s.options.Logger.Debug("connection rejected", "remoteAddress", socket.RemoteAddr(), "error", reason)
+	if errors.Is(reason, admission.ErrNoDescriptor) {
+		s.limitLog.Do(func() { s.options.Logger.Warn("closing new connections", "error", reason) })
+	}
+	_ = socket.Close()
+}
+
+func (s *Server) dispatchSocket(socket net.Conn) error {
+	ctx, cancel := context.WithTimeout(s.acceptCtx, s.options.HandshakeTimeout)
+	defer cancel()
+	conn := &reactor.Conn{Conn: socket}
+	var prefix []byte
+	var isGRPCOnly bool
+	var err error
+	if s.options.TLSConfig != nil {
+		isGRPCOnly, err = acceptTLS(ctx, conn, s.options.TLSConfig)
+		socket = conn.Conn
+	} else {
+		prefix, err = readPreface(ctx, socket)
+		socket, isGRPCOnly = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !isGRPCOnly:
+		return s.httpListener.deliverConnection(socket)
+	case s.options.UseGRPCGo:
+		return s.grpcGoListener.deliverConnection(grpcbridge.DescribeConn(socket, conn.TLSState))
+	}
+	return s.rpcServer.ServeConn(conn, len(prefix))
+}
+
+// Drain is Shutdown for a terminating process, which waits up to timeout.
+func (s *Server) Drain(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if s.Shutdown(ctx) != nil {
+		s.options.Logger.Info("closed the connections of unfinished calls", "timeout", timeout)
+	}
+}
+
+// Shutdown stops accepting, sends GOAWAY and ends streaming calls with Unavailable. It waits for
+// unary calls and HTTP requests until ctx ends, then closes all connections and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopAccepting()
+	var waitGroup sync.WaitGroup
+	if s.options.UseGRPCGo {
+		waitGroup.Go(func() { s.grpcGoServer.Shutdown(ctx) })
+	} else {
+		waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
+	}
+	if s.httpServer.Shutdown(ctx) != nil {
+		_ = s.httpServer.Close()
+	}
+	_ = s.httpListener.Close()
+	waitGroup.Wait()
+	return ctx.Err()
+}

@@ -1,0 +1,134 @@
+package reactor
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/platform/clock"
+)
+
+// Flusher is work that a Batch runs when it is flushed.
+type Flusher interface {
+	FlushBatch(batch *Batch)
+}
+
+// Batch collects work so that each connection is written once for many messages.
+// The zero value is ready for use. One goroutine owns a Batch.
+type Batch struct {
+	// IsDelayed marks a batch that is flushed late, in the expectation that other writes carry its messages.
+	// Its flush skips the connections that were written meanwhile, whatever they have queued since.
+	IsDelayed bool
+
+	flushers []Flusher
+	// states holds one pointer for each type argument of GetBatchState.
+	states []any
+	// poller is set if a Poller owns the batch.
+	poller *Poller
+	// waiter is set by NewWaitingBatch.
+	waiter chan Flusher
+}
+
+// NewWaitingBatch returns a batch for a goroutine that waits for one call. Its Executor passes
+// a task through the channel if that goroutine is receiving, which saves starting another.
+func NewWaitingBatch() (*Batch, <-chan Flusher) {
+	waiter := make(chan Flusher)
+	return &Batch{waiter: waiter}, waiter
+}
+
+// GetBatchState returns the batch's one value of type State, which starts as zero and survives flushes.
+// A package uses a type of its own, for deferred work that it extends or for scratch memory.
+func GetBatchState[State any](batch *Batch) *State {
+	for _, state := range batch.states {
+		if typed, isMatch := state.(*State); isMatch {
+			return typed
+		}
+	}
+	state := new(State)
+	batch.states = append(batch.states, state)
+	return state
+}
+
+// GetExecutor returns the Executor of the goroutine that owns b.
+func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter} }
+
+// GetShardIndex returns the index of b's poller in its Group, or 0, to spread state over cache lines.
+func (b *Batch) GetShardIndex() int {
+	if b.poller == nil {
+		return 0
+	}
+	return b.poller.index
+}
+
+// ShouldRefuseCall reports whether the current call, of the client clientID, should be refused to
+// relieve an overloaded poller. A handler asks once, and only for calls that may be refused.
+func (b *Batch) ShouldRefuseCall(clientID uint64) bool {
+	p := b.poller
+	return p != nil && p.admission.ShouldRefuseCall(p.now, p.inputDelay, clientID)
+}
+
+// RecordBulkWrite offsets the poller's event rate by a large response. Pacing saves a wake-up
+// per event, which is little beside the cost of such a response, and would idle its clients.
+func (b *Batch) RecordBulkWrite(byteCount int) {
+	const bytesPerEvent = 16 << 10
+	if b.poller != nil {
+		b.poller.eventCount -= byteCount / bytesPerEvent
+	}
+}
+
+// Defer schedules flusher for the next Flush. It does not remove duplicates.
+func (b *Batch) Defer(flusher Flusher) {
+	b.flushers = append(b.flushers, flusher)
+}
+
+// Flush runs the deferred work, including work that is deferred meanwhile. It never blocks on a socket.
+func (b *Batch) Flush() { b.flushOldest(math.MaxInt) }
+
+// flushOldest is Flush for at most maxCount flushers.
+func (b *Batch) flushOldest(maxCount int) {
+	index := 0
+	for ; index < min(len(b.flushers), maxCount); index++ {
+		b.flushers[index].FlushBatch(b)
+	}
+	b.flushers = slices.Delete(b.flushers, 0, index)
+}
+
+// Executor runs work where a call arrived. Answering there keeps the connection's
+// state, in the process and in the kernel, in one core's cache. It is comparable.
+type Executor struct {
+	poller *Poller
+	waiter chan<- Flusher
+}
+
+// Post schedules task, which must not block, and flushes the batch that it receives.
+// Any goroutine may call it. Tasks may run concurrently and in any order.
+func (e Executor) Post(task Flusher) { e.postTask(postedTask{Flusher: task}) }
+
+// PostAtLowPriority is Post for a task whose socket writes may wait for new input and for the tasks of Post.
+func (e Executor) PostAtLowPriority(task Flusher) {
+	e.postTask(postedTask{Flusher: task, isLowPriority: true})
+}
+
+// PostAt is PostAtLowPriority once clock.ReadMonotonic reaches dueTime.
+func (e Executor) PostAt(dueTime time.Duration, task Flusher) {
+	if e.poller == nil {
+		time.AfterFunc(dueTime-clock.ReadMonotonic(), func() { e.Post(task) })
+		return
+	}
+	e.postTask(postedTask{Flusher: task, isLowPriority: true, dueTime: dueTime})
+}
+
+func (e Executor) postTask(task postedTask) {
+	p := e.poller
+	if p == nil {
+		select {
+		case e.waiter <- task.Flusher:
+		default:
+			go (&Batch{flushers: []Flusher{task.Flusher}}).Flush()
+		}
+		return
+	}
+	p.mutex.Lock()
+	p.tasks = append(p.tasks, task)
+	p.unlockAndWake()
+}

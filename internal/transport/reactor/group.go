@@ -1,0 +1,130 @@
+package reactor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/platform/eventloop"
+)
+
+// Group runs the pollers of a process.
+type Group struct {
+	pollers       []*Poller
+	assignedCount atomic.Uint64
+	isClosing     atomic.Bool
+	waitGroup     sync.WaitGroup
+}
+
+// StartGroup starts the pollers of threads, each on a thread of its own. If threads is nil,
+// it starts one poller that waits in the Go scheduler, which is the cheapest form for a mostly idle process.
+func StartGroup(threads *eventloop.Threads) (*Group, error) {
+	g := &Group{}
+	for index := range threads.GetPollerCount() {
+		poller, err := NewPoller()
+		if err != nil {
+			g.Close()
+			return nil, err
+		}
+		poller.index = index
+		g.pollers = append(g.pollers, poller)
+	}
+	for _, poller := range g.pollers {
+		if threads == nil {
+			g.waitGroup.Go(func() { g.runInScheduler(poller) })
+		} else {
+			g.waitGroup.Go(func() { g.runOnThread(poller, threads.BindPoller(poller.index)) })
+		}
+	}
+	return g, nil
+}
+
+// GetPollers returns the pollers in the order of Batch.GetShardIndex. The caller must not modify the slice.
+func (g *Group) GetPollers() []*Poller { return g.pollers }
+
+// SelectPoller returns the poller for a new socket.
+func (g *Group) SelectPoller() *Poller {
+	return g.pollers[(g.assignedCount.Add(1)-1)%uint64(len(g.pollers))]
+}
+
+// Close stops the pollers and ends their sockets.
+func (g *Group) Close() {
+	g.isClosing.Store(true)
+	for _, poller := range g.pollers {
+		poller.epoll.Interrupt()
+	}
+	g.waitGroup.Wait()
+	for _, poller := range g.pollers {
+		poller.Close()
+	}
+}
+
+// runInScheduler waits for the epoll descriptor in the Go runtime's network poller, after every
+// iteration. A waiting poller therefore holds no processor, and a saturated one takes turns
+// with all other goroutines, including those that wait for their own sockets.
+func (g *Group) runInScheduler(p *Poller) {
+	descriptor, err := unix.FcntlInt(uintptr(p.epoll.Descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err = errors.Join(err, unix.SetNonblock(descriptor, true)); err != nil {
+		panic(fmt.Sprintf("add epoll descriptor to the runtime's poller: %v", err))
+	}
+	file := os.NewFile(uintptr(descriptor), "epoll")
+	defer file.Close()
+	rawConn, _ := file.SyscallConn() // It fails only for a nil file.
+	var batch Batch
+	armedTime := NoDeadline
+	runIteration := func(uintptr) (isDone bool) {
+		p.Poll(&batch, 0)
+		if timerTime := p.getNextTimerTime(); timerTime < armedTime {
+			armedTime = timerTime
+			_ = file.SetReadDeadline(time.Now().Add(timerTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
+		}
+		return g.isClosing.Load()
+	}
+	for err := rawConn.Read(runIteration); err != nil; err = rawConn.Read(runIteration) {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			panic(fmt.Sprintf("wait for epoll descriptor: %v", err))
+		}
+		armedTime = NoDeadline
+		_ = file.SetReadDeadline(time.Time{})
+	}
+}
+
+const (
+	// Pacing starts at pacedEventsPerSecond for all pollers together, but not below minPacedEventsPerSecond for one.
+	pacedEventsPerSecond    = 24_000
+	minPacedEventsPerSecond = 5_000
+	// Within these bounds, the interval is the time in which eventsPerInterval events arrive.
+	minPacedInterval  = 150 * time.Microsecond
+	maxPacedInterval  = 400 * time.Microsecond
+	eventsPerInterval = 3
+	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, and at
+	// least minLowPriorityWrites. So a burst of read responses delays neither the requests nor the responses of writes.
+	lowPriorityDivisor   = 4
+	minLowPriorityWrites = 6
+)
+
+func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
+	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond)}
+	var batch Batch
+	for timeout := NoDeadline; !g.isClosing.Load(); {
+		hasMoreWork := p.handleEvents(&batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
+		loop.YieldIfDue(p.now)
+		p.isPaced, p.eventCount, timeout = pacer.RecordEvents(p.now, p.eventCount), 0, 0
+		if !p.isPaced {
+			if p.lowPriorityBatch.Flush(); p.prepareWait(hasMoreWork) {
+				timeout = NoDeadline
+			}
+			continue
+		}
+		p.lowPriorityBatch.flushOldest(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor))
+		if !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
+			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package reactor
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Epoll is edge-triggered, and the poller orders the ready sockets by start-time fair queuing (Goyal et al., 1996):
+// a socket that has used less than its share is served next, however many others have a backlog.
+const (
+	// maxReadBytes is the most that a socket reads in one turn.
+	maxReadBytes = 128 << 10
+	// turnCostBytes is the amount of input that costs as much CPU as the system calls of a turn.
+	turnCostBytes = 512
+	// maxTurnsPerPoll and maxBytesPerPoll bound the work between two flushes.
+	maxTurnsPerPoll = 64
+	maxBytesPerPoll = 2 * maxReadBytes
+)
+
+type scheduler struct {
+	// readySlots holds slot indexes by the virtual start time of their next turn.
+	readySlots priorityQueue[int32]
+	// virtualTime, in bytes, is at least the start time of the latest turn.
+	virtualTime int64
+	// inputDelay is how long the input that is being handled has waited, and 0 between turns.
+	inputDelay time.Duration
+}
+
+type readyState struct {
+	// readyEvents is non-zero exactly while the slot is in readySlots or has its turn.
+	readyEvents uint32
+	// markedBytes is the unread part of the input that the kernel held at markTime.
+	markedBytes int32
+	markTime    time.Duration
+	// lastDelay is the time that the previously marked input took to read, if a backlog has remained since.
+	lastDelay         time.Duration
+	virtualFinishTime int64
+	// costBytes is the cost of the turns since the group last compared its pollers.
+	costBytes int64
+}
+
+func (p *Poller) markReady(slotIndex int32, events uint32) {
+	slot := &p.slots[slotIndex]
+	if slot.readyEvents == 0 {
+		slot.markTime, slot.markedBytes, slot.lastDelay = p.now, 0, 0
+		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
+		p.readySlots.pushEntry(max(slot.virtualFinishTime, p.virtualTime), slotIndex)
+		p.virtualTime += max(turnCostBytes/int64(len(p.readySlots)), 1)
+	}
+	slot.readyEvents |= events
+}
+
+func (p *Poller) serveReadySockets(batch *Batch) {
+	for turnCount, totalBytes := 0, 0; len(p.readySlots) > 0 && turnCount < maxTurnsPerPoll && totalBytes < maxBytesPerPoll; turnCount++ {
+		next := p.readySlots.popEntry()
+		p.virtualTime = max(p.virtualTime, next.key)
+		// Slots are allocated only in handleNotifications, so the pointer stays valid.
+		slot := &p.slots[next.value]
+		if socket := slot.socket; socket != nil {
+			p.inputDelay = max(slot.lastDelay, p.now-slot.markTime)
+			byteCount, remainingEvents := socket.handleEvents(p, batch, slot.readyEvents)
+			totalBytes += byteCount
+			p.eventCount++
+			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount)
+			slot.markedBytes -= int32(byteCount)
+			slot.costBytes += int64(turnCostBytes + byteCount)
+		}
+		if slot.socket == nil {
+			slot.readyEvents = 0
+			p.releaseSlot(next.value)
+		} else if slot.readyEvents != 0 {
+			p.readySlots.pushEntry(slot.virtualFinishTime, next.value)
+			if slot.markedBytes <= 0 {
+				unreadBytes, _ := unix.IoctlGetUint32(slot.socket.descriptor, unix.SIOCINQ)
+				slot.markedBytes, slot.markTime, slot.lastDelay = int32(unreadBytes), p.now, p.now-slot.markTime
+			}
+		}
+	}
+	p.inputDelay = 0
+}
+
+func (s *Socket) getTurnCost(byteCount int) int64 {
+	if s.HasReadPriority {
+		return turnCostBytes
+	}
+	return int64(turnCostBytes + byteCount)
+}

@@ -1,0 +1,130 @@
+package reactor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Conn is a TCP or Unix connection while it still blocks.
+type Conn struct {
+	// Conn carries plaintext: it is the TLS connection after StartTLS.
+	net.Conn
+	// TLSState is nil without TLS.
+	TLSState *tls.ConnectionState
+	session  *tlsSession
+}
+
+// StartTLS runs the handshake of newConn, which is tls.Server or tls.Client.
+func (c *Conn) StartTLS(ctx context.Context, config *tls.Config, newConn func(net.Conn, *tls.Config) *tls.Conn) error {
+	session := &tlsSession{Conn: c.Conn}
+	session.tlsConn = newConn(session, config)
+	if err := session.tlsConn.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.Conn, c.session, c.TLSState = session.tlsConn, session, new(session.tlsConn.ConnectionState())
+	return nil
+}
+
+// Detach closes c, and returns its continuation on a descriptor that the Go runtime's poller does not watch.
+func (c *Conn) Detach() (Stream, error) {
+	socket := c.Conn
+	if c.session != nil {
+		socket, c.session.isDetached = c.session.Conn, true
+	}
+	descriptor, err := DetachSocket(socket)
+	return Stream{descriptor: descriptor, session: c.session}, err
+}
+
+// Stream is a connection, with or without TLS, whose operations never block.
+// One read and one write may run at the same time. Close must not overlap any method.
+type Stream struct {
+	descriptor int
+	session    *tlsSession
+}
+
+// GetDescriptor returns the socket's file descriptor.
+func (s *Stream) GetDescriptor() int { return s.descriptor }
+
+// ReadAvailable makes one system call and stores plaintext in buffer, also if it returns an error. isDrained means that
+// epoll reports any further input. With TLS, buffer and scratch must be equally long, and longer than maxHeldBytes.
+func (s *Stream) ReadAvailable(buffer, scratch []byte) (byteCount int, isDrained bool, err error) {
+	target := buffer
+	if s.session != nil {
+		target = scratch[:len(buffer)-maxHeldBytes]
+	}
+	byteCount, errno := TransferBytes(unix.SYS_RECVFROM, s.descriptor, target)
+	isDrained = byteCount < len(target)
+	if errno == 0 && byteCount == 0 {
+		err = io.EOF
+	} else if errno != 0 && errno != unix.EAGAIN {
+		err = errno
+	}
+	if s.session != nil {
+		var decryptErr error
+		if byteCount, decryptErr = s.session.decryptRecords(buffer, target[:byteCount]); decryptErr != nil {
+			err = decryptErr
+		}
+	}
+	return byteCount, isDrained, err
+}
+
+// Encrypt replaces the plaintext in queue by the bytes for WriteQueue. Without TLS they are the same.
+func (s *Stream) Encrypt(queue *ByteQueue) error {
+	if s.session == nil {
+		return nil
+	}
+	return s.session.encryptQueue(queue)
+}
+
+// WriteQueue sends up to maxBytes of queue, which must not be empty, and removes what the socket accepted.
+func (s *Stream) WriteQueue(queue *ByteQueue, maxBytes int) (isSocketFull bool, err error) {
+	data := queue.GetBytes()
+	data = data[:min(len(data), maxBytes)]
+	byteCount, errno := TransferBytes(unix.SYS_SENDTO, s.descriptor, data)
+	if errno != 0 && errno != unix.EAGAIN {
+		return false, errno
+	}
+	queue.ConsumeBytes(byteCount)
+	return byteCount < len(data), nil
+}
+
+// WriteBuffers sends plaintext with one system call, and without TLS copies only what the
+// socket does not accept. It returns that rest for WriteQueue, and may modify the slice buffers.
+func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
+	if s.session != nil {
+		unsent.AppendBuffers(buffers)
+		if err = s.session.encryptQueue(&unsent); err == nil {
+			_, err = s.WriteQueue(&unsent, math.MaxInt)
+		}
+		return unsent, err
+	}
+	buffers, errno := SendBuffers(s.descriptor, buffers)
+	unsent.AppendBuffers(buffers)
+	if errno != 0 && !errors.Is(errno, unix.EAGAIN) {
+		err = errno
+	}
+	return unsent, err
+}
+
+// GetCounters returns the TCP payload bytes that were received or acknowledged so far, and the
+// received bytes that are unread. A counter that the socket cannot report is 0.
+func (s *Stream) GetCounters() (transferredBytes, unreadBytes int) {
+	if info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		transferredBytes = int(info.Bytes_received + info.Bytes_acked)
+	}
+	unreadCount, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
+	return transferredBytes, int(unreadCount)
+}
+
+// CloseWrite shuts the sending half down. It fails only if the connection has ended, which reads report.
+func (s *Stream) CloseWrite() { _ = unix.Shutdown(s.descriptor, unix.SHUT_WR) }
+
+// Close releases the descriptor.
+func (s *Stream) Close() { _ = unix.Close(s.descriptor) }

@@ -1,0 +1,90 @@
+package reactor
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxHeldBytes bounds the ciphertext that crypto/tls holds between reads: an incomplete record, or what followed the handshake.
+	maxHeldBytes = 32 << 10
+	// maxUnsentReplyBytes bounds the replies to TLS key updates, which are sent with the next output.
+	maxUnsentReplyBytes = 1 << 20
+)
+
+// tlsSession is the net.Conn below a tls.Conn. It forwards to the socket during the
+// handshake. Once detached it exchanges ciphertext with memory, and never blocks.
+type tlsSession struct {
+	net.Conn
+	tlsConn    *tls.Conn
+	isDetached bool
+	// input is the unread ciphertext. Only the reader uses it.
+	input []byte
+	// outputMutex is needed because tls.Conn.Read also writes: alerts and key updates.
+	outputMutex       sync.Mutex
+	output            ByteQueue
+	isEncrypting      bool
+	hasTooManyReplies atomic.Bool
+}
+
+func (s *tlsSession) Read(buffer []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.input) == 0 {
+		return 0, ErrWouldBlock
+	}
+	byteCount := copy(buffer, s.input)
+	s.input = s.input[byteCount:]
+	return byteCount, nil
+}
+
+func (s *tlsSession) Write(ciphertext []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Write(ciphertext)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.output.AppendBytes(ciphertext)
+	if !s.isEncrypting && s.output.GetLength() > maxUnsentReplyBytes {
+		s.hasTooManyReplies.Store(true)
+	}
+	return len(ciphertext), nil
+}
+
+// encryptQueue replaces the content of queue by ciphertext, preceded by any records that reading produced.
+func (s *tlsSession) encryptQueue(queue *ByteQueue) error {
+	const recordBytes, maxRecordOverheadBytes = 16 << 10, 96
+	plaintext := queue.GetBytes()
+	s.outputMutex.Lock()
+	s.isEncrypting = true
+	s.output.ReserveBytes(len(plaintext) + (len(plaintext)/recordBytes+1)*maxRecordOverheadBytes)
+	s.outputMutex.Unlock()
+	_, err := s.tlsConn.Write(plaintext)
+	queue.ClearBytes()
+	s.outputMutex.Lock()
+	*queue, s.isEncrypting = s.output.TakeBytes(), false
+	s.outputMutex.Unlock()
+	return err
+}
+
+// decryptRecords stores the content of all complete records in plaintext.
+func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, err error) {
+	for s.input = ciphertext; err == nil && length < len(plaintext); {
+		var byteCount int
+		byteCount, err = s.tlsConn.Read(plaintext[length:])
+		length += byteCount
+	}
+	switch {
+	case err != ErrWouldBlock: //nolint:errorlint // crypto/tls returns it unwrapped.
+		return length, cmp.Or(err, io.ErrShortBuffer)
+	case s.hasTooManyReplies.Load():
+		return length, errors.New("too many TLS key updates")
+	}
+	return length, nil
+}

@@ -1,0 +1,68 @@
+package rpc
+
+import (
+	"encoding/binary"
+)
+
+const (
+	// maxPartBytes bounds both one part and the connection's backlog before it, and so the memory for a client that has stopped reading.
+	maxPartBytes = 64 << 10
+)
+
+// GetWritableBytes implements ServerStream. With a closed window it returns 1: that pending byte causes the callback.
+func (s *stream) GetWritableBytes() int {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.sendsParts = true; !s.isSendClosed && !s.hasOutputRoomLocked() && !c.isWriteBlocked {
+		// The backlog may consist of the caller's own unflushed messages.
+		c.writeOutputLocked()
+	}
+	if s.isSendClosed {
+		return 0
+	}
+	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
+		return max(min(s.sendWindowBytes, c.sendWindowBytes, maxPartBytes), 1)
+	}
+	s.needsWritable = true
+	s.enqueueWritableWaiterLocked()
+	return 0
+}
+
+func (s *stream) hasPendingRoomLocked() bool {
+	return s.pending.GetLength() == 0 || (!s.sendsParts && s.pending.GetLength() < writablePendingBytes)
+}
+
+func (s *stream) hasOutputRoomLocked() bool {
+	c := s.connection
+	return c.hasOutputRoomLocked() && (!s.sendsParts || c.output.GetLength()+c.unsentBytes < maxPartBytes)
+}
+
+// EncodePartPrefix returns the prefix of a message that starts with parts, and their size.
+func EncodePartPrefix(parts [][]byte, followingBytes int) (prefix [messageHeaderBytes]byte, partBytes int) {
+	prefix, partBytes = encodeMessagePrefix(parts)
+	binary.BigEndian.PutUint32(prefix[1:], uint32(partBytes+followingBytes))
+	return prefix, partBytes
+}
+
+// SendPart implements ServerStream.
+func (s *stream) SendPart(batch *Batch, followingBytes int, parts ...[]byte) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isSendClosed {
+		return
+	}
+	s.sendHeadersLocked()
+	prefix, remainingBytes := EncodePartPrefix(parts, followingBytes)
+	if !s.isInsideMessage {
+		s.appendBytesLocked(prefix[:], remainingBytes)
+	}
+	for _, part := range parts {
+		remainingBytes -= len(part)
+		s.appendBytesLocked(part, remainingBytes)
+	}
+	s.isInsideMessage = followingBytes > 0
+	c.enqueueBlockedStreamLocked(s)
+	c.scheduleFlushLocked(batch)
+}
