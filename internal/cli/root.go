@@ -66,7 +66,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
-		newRecoverCommand(), newTLSCommand(),
+		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(),
 	)
 	return root
 }

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/service/api"
 )
 
 const (
@@ -24,6 +26,7 @@ const (
 
 type memberStatus struct {
 	memberJSON
+	api.VersionInfo
 	IsLeader     bool   `json:"leader"`
 	IsReachable  bool   `json:"reachable"`
 	Term         uint64 `json:"term"`
@@ -92,7 +95,8 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.IsReachable, row.IsLeader, row.Problems = true, response.Leader == member.ID, response.Errors
 				row.Term, row.AppliedIndex, row.Revision = response.RaftTerm, response.RaftAppliedIndex, response.Header.Revision
 				row.DataBytes, row.QuotaBytes = response.DbSizeInUse, response.DbSizeQuota
-				return nil
+				row.VersionInfo, err = requestVersion(ctx, admin.options, client, api.DescribeVersion)
+				return err
 			})
 			if err != nil {
 				row.Problems = []string{"unreachable: " + status.Convert(err).Message()}
@@ -109,7 +113,7 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 		highestIndex = max(highestIndex, row.AppliedIndex)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tADDRESS\tROLE\tTERM\tREVISION\tLAG\tDATA\tSTATE")
+	fmt.Fprintln(table, "NAME\tID\tADDRESS\tROLE\tTERM\tREVISION\tLAG\tDATA\tRELEASE\tSTATE")
 	for _, row := range statuses {
 		if row.IsLeader {
 			row.Role = "leader"
@@ -118,9 +122,10 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 		if row.IsReachable {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%s of %s", row.Term, row.Revision, highestIndex-row.AppliedIndex, formatBytes(row.DataBytes), formatBytes(row.QuotaBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
-			figures, cmp.Or(strings.Join(row.Problems, "; "), "ok"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
+			figures, cmp.Or(row.Release, "-"), cmp.Or(strings.Join(row.Problems, "; "), "ok"))
 	}
+	fmt.Fprint(table, describeClusterVersion(statuses))
 	return table.Flush()
 }
 

@@ -264,7 +264,7 @@ func (n *Node) explainFailedPreVote() string {
 		return "a majority of the voters is unreachable; waiting for " + silentList
 	case verifiedCount < membership.GetQuorumSize():
 		return fmt.Sprintf("only %d of %d voters are known to have current disks, so an election needs every voter; "+
-			"waiting for %s. If a replica's disk is known to be current, stop that replica and run `quorate recover trust-disk`",
+			"waiting for %s. If a replica's disk is known to be current, run `quorate recover trust-disk` on its machine",
 			verifiedCount, membership.CountVoters(), silentList)
 	case !n.hasQuorumWhere(func(id MemberID) bool { return ballots[id].isVerified }):
 		promoted, _ := membership.FindMember(n.log.findProvisionalVoter(n.commitIndex))

@@ -84,6 +84,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		}
 	}
 	r.apply.publishApplied()
+	r.trustRefusal = disk.checkTrustable(config.DataDirectory)
 	diskID, sequence, hasWitness := config.Witness.Load()
 	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
 	r.consensus.node = raft.NewNode(raft.Config{
@@ -98,12 +99,12 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		if membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) && (len(membership) == 1 || !r.consensus.node.IsBelowFloor()) {
 			return fmt.Errorf("data directory %s has no peer to repair it from; restore a backup: %w", config.DataDirectory, disk.damage)
 		}
-		config.Logger.Warn("setting damaged files aside; the other replicas will repair this one", "damage", disk.damage)
+		config.Logger.Warn("renaming damaged files to *.damaged; the other replicas will repair this one", "damage", disk.damage)
 	}
 	if !state.IsVerified {
-		config.Logger.Info("no witness vouches for the disk; this replica counts toward no majority until it is verified",
+		config.Logger.Info("no witness matches the disk; this replica counts toward no majority until it is verified",
 			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", disk.log.GetSequence())
-		// A leftover witness would be overtaken during catch-up, and then vouch for an incomplete log.
+		// A leftover witness would be overtaken during catch-up, and then verify an incomplete log.
 		if err := config.Witness.Remove(); err != nil {
 			return fmt.Errorf("remove witness: %w", err)
 		}
@@ -111,7 +112,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}
 	if disk.isSnapshotDamaged {
 		if err := disk.snapshots.Discard(); err != nil {
-			return fmt.Errorf("set damaged snapshot aside: %w", err)
+			return fmt.Errorf("quarantine damaged snapshot: %w", err)
 		}
 	}
 	if err := disk.log.Prepare(); err != nil {
@@ -128,6 +129,32 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	return nil
 }
 
+// checkTrustable returns an error if the disk has evidently lost data.
+func (d *diskState) checkTrustable(dataDirectory string) error {
+	if d.damage != nil {
+		return fmt.Errorf("data directory %s cannot be current: %w", dataDirectory, d.damage)
+	}
+	if d.recovered.HardState.Term == 0 {
+		return fmt.Errorf("data directory %s cannot be current: it holds no log", dataDirectory)
+	}
+	return nil
+}
+
+// TrustDisk verifies a waiting replica whose disk the operator knows to be current.
+func (r *Replica) TrustDisk() error {
+	if r.trustRefusal != nil && !r.IsVerified() {
+		return r.trustRefusal
+	}
+	result := make(chan error, 1)
+	r.enqueueReport(func(node *raft.Node) { result <- node.TrustDisk() })
+	select {
+	case err := <-result:
+		return err
+	case <-r.lifetime.Done():
+		return ErrStopped
+	}
+}
+
 // TrustDisk writes the witness of a stopped replica whose disk the operator knows to be current.
 func TrustDisk(fileSystem vfs.FS, dataDirectory string, witness wal.Witness) (err error) {
 	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
@@ -135,11 +162,8 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, witness wal.Witness) (er
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
-	if disk.damage != nil {
-		return fmt.Errorf("data directory %s cannot be current: %w", dataDirectory, disk.damage)
-	}
-	if disk.recovered.HardState.Term == 0 {
-		return fmt.Errorf("data directory %s cannot be current: it holds no log", dataDirectory)
+	if err := disk.checkTrustable(dataDirectory); err != nil {
+		return err
 	}
 	return witness.Store(disk.log.GetDiskID(), disk.log.GetSequence())
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
@@ -24,7 +25,6 @@ import (
 	"quorate/internal/storage/datadir"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
-	"quorate/internal/transport/peer"
 	"quorate/internal/transport/rpc"
 )
 
@@ -41,13 +41,15 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 		return len(entries) > 0
 	}
 	s.peerOptions.HasData = hasFiles(replica.WALDirectoryName) || hasFiles(replica.SnapshotDirectoryName)
-	s.peerOptions.SupportedVersion = uint32(fsm.NewestVersion)
+	s.peerOptions.SupportedVersion, s.peerOptions.SaveIdentity = uint32(fsm.NewestVersion), directory.SaveIdentity
 	identity, err := directory.LoadIdentity()
 	switch {
 	case errors.Is(err, datadir.ErrIdentityDamaged):
 		s.config.Logger.Warn("identity file is damaged; discovering the identity again")
 	case err != nil:
 		return fmt.Errorf("load identity: %w", err)
+	case identity.PromisedVersion > s.peerOptions.SupportedVersion:
+		return fmt.Errorf("data directory %s needs cluster version %d, but this release supports at most %d", directory.Path, identity.PromisedVersion, fsm.NewestVersion)
 	case identity.ClusterID == 0 && hasFiles("member/wal"):
 		return fmt.Errorf("data directory %s is etcd's, whose files Quorate cannot read: run that etcd and copy its keys with `quorate import`", directory.Path)
 	case identity.ClusterID != 0 && identity.Name != s.config.Name:
@@ -59,12 +61,12 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 }
 
 // discoverIdentity asks the peers. If that takes long, the log and the client port say why.
-func (s *server) discoverIdentity(ctx context.Context, directory *datadir.Directory) (peer.Identity, error) {
+func (s *server) discoverIdentity(ctx context.Context, _ *datadir.Directory) (raft.Identity, error) {
 	var waitReason atomic.Pointer[error]
 	var waitServer *listener.Server
 	waitLog, startTime := rate.Sometimes{Interval: waitLogInterval}, clock.ReadMonotonic()
 	var serving errgroup.Group
-	identity, err := s.transport.Discover(ctx, directory.SaveIdentity, func(reason error) {
+	identity, err := s.transport.Discover(ctx, func(reason error) {
 		if clock.ReadMonotonic()-startTime < waitReportDelay {
 			return
 		}

@@ -117,7 +117,7 @@ func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {
 	return max(s.config.HistoryBytes-usedBytes, 0), s.replica.IsAvailable()
 }
 
-func (s *server) openReplica(identity peer.Identity) error {
+func (s *server) openReplica(identity raft.Identity) error {
 	witness, err := wal.OpenWitness(s.config.WitnessDirectory, s.config.DataDirectory)
 	if err != nil {
 		return err

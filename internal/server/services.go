@@ -36,6 +36,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	})
 	api.RegisterAuth(router, backend)
 	api.RegisterMaintenance(router, backend)
+	api.RegisterVersion(router, backend, s.transport.CollectPromises)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	s.locks = lock.Register(router, localConn, backend.IssueRootToken)
 	gateway.RegisterHealth(router, checkReady)
@@ -50,6 +51,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	}
 	watchCtx, stopWatches := context.WithCancel(context.Background())
 	go watchHub.Run(watchCtx)
+	go s.serveTrustRequests(watchCtx)
 	return stopWatches
 }
 

@@ -50,6 +50,8 @@ type Cluster struct {
 	Replicas []*Replica
 	// Certificates issues further certificates if TLS is enabled.
 	Certificates certs.Generator
+	// ProxyCommandPrefix is the Process.CommandPrefix of the proxies that start next.
+	ProxyCommandPrefix []string
 
 	t       testing.TB
 	options Options
@@ -206,6 +208,7 @@ func (c *Cluster) StartProxyTo(endpoints []string, flags ...string) *Endpoint {
 	c.proxyCount++
 	proxy := c.newEndpoint(fmt.Sprintf("proxy%d", c.proxyCount), fmt.Sprintf("%s.%d", c.subnet, 100+c.proxyCount), "proxy")
 	proxy.Arguments = slices.Concat(proxy.Arguments, []string{"--listen", proxy.ClientAddress}, c.BuildClientFlags(endpoints...), flags)
+	proxy.CommandPrefix = c.ProxyCommandPrefix
 	proxy.Start()
 	proxy.WaitUntilReady()
 	return &proxy

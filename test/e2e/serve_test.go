@@ -47,6 +47,45 @@ func TestSameCommandRestartsReplicaWhateverHappenedToItsDisk(t *testing.T) {
 	load.finishLoad(c.Replicas)
 }
 
+func TestOldDiskIsDetectedAfterRunThroughSymlink(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	restored, intact, lagging := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	putValue(t, c.NewClient(), "key", "old")
+	killAll(c)
+	oldDisk, link, arguments := restored.CopyDisk(), filepath.Join(t.TempDir(), "link"), restored.Arguments
+	testutil.RequireNoError(t, os.Symlink(restored.DataDirectory, link))
+	restored.Arguments = append(slices.Clone(arguments), "--data-dir", link)
+	c.StartAll()
+	lagging.Kill()
+	cluster.WaitUntil(t, "two replicas commit a write", func() error {
+		_, err := restored.RunEtcdctl("put", "key", "new")
+		return err
+	})
+	killAll(c)
+
+	restored.RestoreDisk(oldDisk)
+	restored.Arguments = arguments
+	restored.Start()
+	lagging.Start()
+	cluster.WaitUntil(t, "the cluster waits for the third member", func() error {
+		if restored.CheckReady() == nil {
+			t.Fatal("two replicas that lack an acknowledged write serve reads")
+		}
+		return checkStatusNamesTrustDisk(c)
+	})
+	intact.Start()
+	c.WaitUntilReady()
+	requireValue(t, restored.NewClient(), "key", "new")
+}
+
+func checkStatusNamesTrustDisk(c *cluster.Cluster) error {
+	if output, err := c.RunQuorate("status"); err == nil || !strings.Contains(output, "trust-disk") {
+		return fmt.Errorf("status gave %q, %w", output, err)
+	}
+	return nil
+}
+
 func TestTrustDiskEndsWaitAfterMajorityReboot(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
@@ -58,22 +97,19 @@ func TestTrustDiskEndsWaitAfterMajorityReboot(t *testing.T) {
 		replica.RemoveWitness()
 		replica.Start()
 	}
-	cluster.WaitUntil(t, "status names the command", func() error {
-		if output, err := c.RunQuorate("status"); err == nil || !strings.Contains(output, "trust-disk") {
-			return fmt.Errorf("status gave %q, %w", output, err)
-		}
-		return nil
-	})
+	cluster.WaitUntil(t, "status names the command", func() error { return checkStatusNamesTrustDisk(c) })
+	// One replica is stopped and the other keeps running. The command gets neither their witness directory nor their path.
+	stopped := rebooted[1]
 	for _, replica := range rebooted {
 		requireError(t, replica.CheckReady(), "503")
-		trustDisk := []string{"recover", "trust-disk", "--data-dir", replica.DataDirectory, "--witness-dir", replica.WitnessDirectory}
-		requireFailure(t, "locked by another process", cluster.RunQuorate, trustDisk...)
-		replica.Stop()
-		requireOutput(t, "is trusted", cluster.RunQuorate, trustDisk...)
+		if replica == stopped {
+			replica.Stop()
+		}
+		link := filepath.Join(t.TempDir(), "link")
+		testutil.RequireNoError(t, os.Symlink(replica.DataDirectory, link))
+		requireOutput(t, "is trusted", cluster.RunQuorate, "recover", "trust-disk", "--data-dir", link)
 	}
-	for _, replica := range rebooted {
-		replica.Start()
-	}
+	stopped.Start()
 	c.WaitUntilReady()
 	requireValue(t, rebooted[0].NewClient(), "key", "value")
 }
@@ -149,7 +185,7 @@ func TestDevStartsAndStopsAllReplicas(t *testing.T) {
 	t.Parallel()
 	basePort, directory := findFreeBasePort(t, 30), t.TempDir()
 	endpoints := fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d", basePort, basePort+10, basePort+20)
-	arguments := []string{"dev", "--replicas", "3", "--base-port", fmt.Sprint(basePort), "--data-dir", directory, "--", "--witness-dir", directory + "/witness"}
+	arguments := []string{"dev", "--replicas", "3", "--base-port", fmt.Sprint(basePort), "--data-dir", directory, "--", "--witness-dir", testutil.MakeMemoryDirectory(t)}
 	requireFailure(t, "unknown flag: --unknown", cluster.RunQuorate, append(slices.Clone(arguments), "--unknown")...)
 
 	// The second run needs the ports and the locks that the first one held.

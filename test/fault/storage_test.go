@@ -56,7 +56,7 @@ func TestOldEmptyAndDamagedDisks(t *testing.T) {
 		h.damageSnapshots(0, replicas[0])
 		h.damageLogs(0, replicas[1])
 		for _, replica := range replicas[:2] {
-			replica.WaitForLog("setting damaged files aside")
+			replica.WaitForLog("renaming damaged files")
 		}
 	})
 }

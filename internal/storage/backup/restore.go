@@ -54,7 +54,7 @@ func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
 
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
-func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (peer.Identity, error) {
+func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (raft.Identity, error) {
 	identity := peer.NewIdentity(target.Seeds, target.Name, uint32(fsm.NewestVersion))
 	if err := target.Validate(); err != nil {
 		return identity, err

@@ -13,13 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
-	"quorate/internal/transport/peer"
 )
 
 const (
 	identityFileName = "identity.json"
-	identityVersion  = 1
 	// restoreMarkerName exists while a restore writes to the directory.
 	restoreMarkerName = "restore-incomplete"
 )
@@ -29,7 +28,8 @@ var ErrIdentityDamaged = errors.New("identity file is damaged")
 
 // identityFile is padded with zeros to a whole block.
 type identityFile struct {
-	Version int `json:"version"`
+	// Version is the promised cluster version. Releases that support only version 1 refuse any other.
+	Version uint32 `json:"version"`
 	// Checksum is the CRC-32 of Identity.
 	Checksum uint32          `json:"checksum"`
 	Identity json.RawMessage `json:"identity"`
@@ -63,8 +63,8 @@ func Open(path string) (*Directory, error) {
 }
 
 // LoadIdentity returns the zero value if the directory has no identity.
-func (d *Directory) LoadIdentity() (peer.Identity, error) {
-	var identity peer.Identity
+func (d *Directory) LoadIdentity() (raft.Identity, error) {
+	var identity raft.Identity
 	content, err := os.ReadFile(filepath.Join(d.Path, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity, nil
@@ -76,19 +76,19 @@ func (d *Directory) LoadIdentity() (peer.Identity, error) {
 	if json.Unmarshal(bytes.TrimRight(content, "\x00"), &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Identity) {
 		return identity, ErrIdentityDamaged
 	}
-	if file.Version != identityVersion {
-		return identity, fmt.Errorf("%s has format version %d, expected %d", identityFileName, file.Version, identityVersion)
+	if json.Unmarshal(file.Identity, &identity) != nil || file.Version != max(identity.PromisedVersion, 1) {
+		return raft.Identity{}, ErrIdentityDamaged
 	}
-	return identity, json.Unmarshal(file.Identity, &identity)
+	return identity, nil
 }
 
 // SaveIdentity is atomic and durable.
-func (d *Directory) SaveIdentity(identity peer.Identity) error {
+func (d *Directory) SaveIdentity(identity raft.Identity) error {
 	encoded, err := json.Marshal(identity)
 	if err != nil {
 		return err
 	}
-	content, err := json.Marshal(identityFile{Version: identityVersion, Checksum: crc32.ChecksumIEEE(encoded), Identity: encoded})
+	content, err := json.Marshal(identityFile{Version: max(identity.PromisedVersion, 1), Checksum: crc32.ChecksumIEEE(encoded), Identity: encoded})
 	if err != nil {
 		return err
 	}

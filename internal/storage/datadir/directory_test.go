@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"quorate/internal/raft"
-	"quorate/internal/transport/peer"
 )
 
 func createDirectory(t *testing.T) *Directory {
@@ -28,7 +27,7 @@ func TestLoadIdentityNeverReturnsAlteredIdentity(t *testing.T) {
 	if identity, err := directory.LoadIdentity(); err != nil || identity.ClusterID != 0 {
 		t.Fatalf("empty directory gave %+v, %v", identity, err)
 	}
-	expected := peer.NewIdentity(raft.Membership{{Name: "<n1>", PeerAddress: "host:1"}}, "<n1>", 1)
+	expected := raft.Identity{ClusterID: 1, MemberID: 2, Name: "<n1>", Membership: raft.Membership{{ID: 2, Name: "<n1>", PeerAddress: "host:1"}}}
 	if err := directory.SaveIdentity(expected); err != nil {
 		t.Fatal(err)
 	}

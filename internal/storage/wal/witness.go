@@ -2,16 +2,13 @@ package wal
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -52,7 +49,7 @@ func (w *MemoryWitness) Remove() error {
 }
 
 // A witness file holds the sequence (8 bytes, native byte order), the disk ID (16), witnessMagic
-// and the kernel's boot ID. The boot ID voids a file that outlived a reboot on a persistent
+// and the kernel's boot ID. The boot ID invalidates a file that outlived a reboot on a persistent
 // file system, where its last updates may have been lost.
 const (
 	witnessMagic       = "quorate witness 1\n"
@@ -60,56 +57,16 @@ const (
 	bootIDPath         = "/proc/sys/kernel/random/boot_id"
 )
 
-// fileWitness maps its file, so that a Store with an unchanged disk ID is one atomic memory write.
-type fileWitness struct {
+// FileWitness maps its file, so that a Store with an unchanged disk ID is one atomic memory write.
+type FileWitness struct {
 	path    string
 	trailer []byte
 	// mapping is nil until the first Store.
 	mapping []byte
 }
 
-// GetDefaultWitnessDirectory returns the current user's witness directory on tmpfs.
-func GetDefaultWitnessDirectory() string {
-	return fmt.Sprintf("/dev/shm/quorate-%d", os.Geteuid())
-}
-
-// OpenWitness returns the witness of dataDirectory, which is identified by its absolute path.
-// An empty witnessDirectory selects the default. The caller must hold the data directory's lock
-// from before its first call of a Witness method.
-func OpenWitness(witnessDirectory, dataDirectory string) (Witness, error) {
-	if witnessDirectory == "" {
-		witnessDirectory = GetDefaultWitnessDirectory()
-	}
-	absolutePath, pathErr := filepath.Abs(dataDirectory)
-	bootID, bootIDErr := os.ReadFile(bootIDPath)
-	if err := errors.Join(pathErr, bootIDErr, makePrivateDirectory(witnessDirectory)); err != nil {
-		return nil, fmt.Errorf("open witness: %w", err)
-	}
-	pathHash := sha256.Sum256([]byte(absolutePath))
-	return &fileWitness{
-		path:    filepath.Join(witnessDirectory, hex.EncodeToString(pathHash[:16])+".witness"),
-		trailer: append([]byte(witnessMagic), bootID...),
-	}, nil
-}
-
-// makePrivateDirectory refuses a directory in which another user could replace a witness.
-func makePrivateDirectory(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	info, err := os.Lstat(path)
-	if err != nil {
-		return err
-	}
-	status, hasStatus := info.Sys().(*syscall.Stat_t)
-	if !hasStatus || !info.IsDir() || int(status.Uid) != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
-		return fmt.Errorf("%s has mode %v, expected a directory that user %d owns and no other user can write",
-			path, info.Mode(), os.Geteuid())
-	}
-	return nil
-}
-
-func (w *fileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) {
+// Load implements Witness.
+func (w *FileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) {
 	content, err := os.ReadFile(w.path)
 	if err != nil || len(content) < witnessValuesBytes || !bytes.Equal(content[witnessValuesBytes:], w.trailer) {
 		return diskID, 0, false
@@ -117,7 +74,8 @@ func (w *fileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) {
 	return [16]byte(content[8:]), binary.NativeEndian.Uint64(content), true
 }
 
-func (w *fileWitness) Store(diskID [16]byte, sequence uint64) error {
+// Store implements Witness.
+func (w *FileWitness) Store(diskID [16]byte, sequence uint64) error {
 	if w.mapping != nil && [16]byte(w.mapping[8:]) == diskID {
 		atomic.StoreUint64((*uint64)(unsafe.Pointer(&w.mapping[0])), sequence)
 		return nil
@@ -129,8 +87,8 @@ func (w *fileWitness) Store(diskID [16]byte, sequence uint64) error {
 }
 
 // replaceFile writes the content before mapping it, so that a full tmpfs is an error and not a SIGBUS.
-func (w *fileWitness) replaceFile(diskID [16]byte, sequence uint64) (err error) {
-	if err := errors.Join(w.unmapFile(), makePrivateDirectory(filepath.Dir(w.path))); err != nil {
+func (w *FileWitness) replaceFile(diskID [16]byte, sequence uint64) (err error) {
+	if err := errors.Join(w.unmapFile(), makeWitnessDirectory(filepath.Dir(w.path))); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(w.path+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -149,7 +107,7 @@ func (w *fileWitness) replaceFile(diskID [16]byte, sequence uint64) (err error) 
 	return err
 }
 
-func (w *fileWitness) unmapFile() error {
+func (w *FileWitness) unmapFile() error {
 	mapping := w.mapping
 	if w.mapping = nil; mapping == nil {
 		return nil
@@ -157,7 +115,8 @@ func (w *fileWitness) unmapFile() error {
 	return unix.Munmap(mapping)
 }
 
-func (w *fileWitness) Remove() error {
+// Remove implements Witness.
+func (w *FileWitness) Remove() error {
 	if err := os.Remove(w.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove witness: %w", err)
 	}

@@ -15,16 +15,16 @@ import (
 // An old membership may name a removed member there, and an adopted identity is permanent. So a peer must have
 // confirmed the membership with a quorum, or need only this replica for a unanimous election. These are also the
 // two ways in which an empty replica becomes verified, so waiting for them costs no availability.
-func (t *Transport) adoptIdentity(o *observations) (Identity, error) {
+func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 	members := o.listMembers()
 	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
 	if len(loaded) == 0 {
-		return Identity{}, fmt.Errorf("%s is still loading its data", members[0].Name)
+		return raft.Identity{}, fmt.Errorf("%s is still loading its data", members[0].Name)
 	}
 	source := slices.MaxFunc(loaded, func(a, b hello) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
 	for _, remote := range members {
 		if remote.ClusterID != source.ClusterID {
-			return Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",
+			return raft.Identity{}, fmt.Errorf("%s is in cluster %x but %s is in cluster %x: stop the replicas of the wrong cluster",
 				source.Name, source.ClusterID, remote.Name, remote.ClusterID)
 		}
 	}
@@ -41,15 +41,15 @@ func (t *Transport) adoptIdentity(o *observations) (Identity, error) {
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.
 	case !isMember:
-		return Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
+		return raft.Identity{}, fmt.Errorf("cluster %x has no member with the peer address %s: run `quorate member add` or `quorate member replace`",
 			source.ClusterID, t.options.PeerAddress)
 	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
-		return Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
+		return raft.Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
 	case !isCurrent:
-		return Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
+		return raft.Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
 			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
 	}
-	return Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: o.findFloor()}, nil
+	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: o.findFloor()}, nil
 }
 
 // findFloor returns a lower bound of what the peers know to be committed.

@@ -21,27 +21,21 @@ const (
 	maxRecordedCallers  = 64
 )
 
-// Discover finds the identity of a replica that has none, and passes it to save before
-// peers can see it. If the current membership holds this replica's peer address, it is that member.
+// Discover finds the identity of a replica that has none, and saves it.
+// If the current membership holds this replica's peer address, it is that member.
 // If every seed is empty and has the same seeds, the first one forms a new cluster, which the others then find.
 // Until then, or until ctx ends, Discover calls reportWait after each round.
-func (t *Transport) Discover(ctx context.Context, save func(Identity) error, reportWait func(reason error)) (Identity, error) {
+func (t *Transport) Discover(ctx context.Context, reportWait func(reason error)) (raft.Identity, error) {
 	for round := 0; ; round++ {
 		mayBootstrap := round >= bootstrapRoundCount || len(t.options.Seeds) == 1
 		identity, err := t.chooseIdentity(t.queryPeers(), mayBootstrap)
 		if err == nil {
-			if err := save(identity); err != nil {
-				return Identity{}, err
-			}
-			t.mutex.Lock()
-			t.identity, t.callers = identity, nil
-			t.mutex.Unlock()
-			return identity, nil
+			return identity, t.saveIdentity(identity)
 		}
 		reportWait(err)
 		select {
 		case <-ctx.Done():
-			return Identity{}, ctx.Err()
+			return raft.Identity{}, ctx.Err()
 		case <-time.After(discoveryInterval):
 		}
 	}
@@ -62,6 +56,10 @@ type observations struct {
 	callers   []hello
 }
 
+func newObservations() *observations {
+	return &observations{responses: map[string]hello{}, failures: map[string]error{}}
+}
+
 // listMembers returns the hellos of the peers that have an identity.
 func (o *observations) listMembers() []hello {
 	hellos := slices.AppendSeq(slices.Clone(o.callers), maps.Values(o.responses))
@@ -70,7 +68,7 @@ func (o *observations) listMembers() []hello {
 
 // queryPeers asks the seeds, and then the members that they name, which may know a newer membership.
 func (t *Transport) queryPeers() *observations {
-	o := &observations{responses: map[string]hello{}, failures: map[string]error{}}
+	o := newObservations()
 	t.queryMembers(o, t.options.Seeds)
 	t.mutex.Lock()
 	o.callers = slices.Collect(maps.Values(t.callers))
@@ -120,7 +118,7 @@ func (t *Transport) queryAddresses(o *observations, addresses []string, purpose 
 }
 
 // chooseIdentity returns an error that says what is missing if it cannot decide yet.
-func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity, error) {
+func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (raft.Identity, error) {
 	if len(o.listMembers()) > 0 {
 		return t.adoptIdentity(o)
 	}
@@ -132,14 +130,14 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 		case seed.Name == t.options.Name:
 			remote = t.buildHello()
 		case !hasResponse:
-			return Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
+			return raft.Identity{}, fmt.Errorf("a new cluster needs every member, and %s does not answer: %w", seed.Name, o.failures[seed.PeerAddress])
 		case remote.Name != seed.Name:
-			return Identity{}, fmt.Errorf("the replica at %s has --name %q, expected %q", seed.PeerAddress, remote.Name, seed.Name)
+			return raft.Identity{}, fmt.Errorf("the replica at %s has --name %q, expected %q", seed.PeerAddress, remote.Name, seed.Name)
 		case FormatSeeds(remote.Seeds) != seedList:
-			return Identity{}, fmt.Errorf("%s has --cluster %s, expected %s", seed.Name, FormatSeeds(remote.Seeds), seedList)
+			return raft.Identity{}, fmt.Errorf("%s has --cluster %s, expected %s", seed.Name, FormatSeeds(remote.Seeds), seedList)
 		}
 		if remote.HasData {
-			return Identity{}, fmt.Errorf("%s has data but has lost its identity, and no peer knows it: "+
+			return raft.Identity{}, fmt.Errorf("%s has data but has lost its identity, and no peer knows it: "+
 				"run `quorate snapshot restore` on its data directory", seed.Name)
 		}
 		seeds[index].ClientAddress = remote.ClientAddress
@@ -147,9 +145,9 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (Identity
 	}
 	switch {
 	case seeds[0].Name != t.options.Name:
-		return Identity{}, fmt.Errorf("every member is empty, and %s has not yet formed the cluster: see its log", seeds[0].Name)
+		return raft.Identity{}, fmt.Errorf("every member is empty, and %s has not yet formed the cluster: see its log", seeds[0].Name)
 	case !mayBootstrap:
-		return Identity{}, errors.New("an existing cluster may still dial in")
+		return raft.Identity{}, errors.New("an existing cluster may still dial in")
 	}
 	return NewIdentity(seeds, t.options.Name, version), nil
 }

@@ -16,8 +16,8 @@ func (n *testNode) openEmpty(t *testing.T, seeds raft.Membership) {
 	n.openTransport(t)
 }
 
-func (n *testNode) discoverIdentity(t *testing.T) (Identity, error) {
-	return n.Discover(t.Context(), func(Identity) error { return nil }, func(error) {})
+func (n *testNode) discoverIdentity(t *testing.T) (raft.Identity, error) {
+	return n.Discover(t.Context(), func(error) {})
 }
 
 func (n *testNode) requireWaitReason(t *testing.T, expected string) {
@@ -29,7 +29,7 @@ func (n *testNode) requireWaitReason(t *testing.T, expected string) {
 
 func TestEmptySeedsFormOneCluster(t *testing.T) {
 	nodes, seeds := newNodes(t, 3)
-	identities := make([]Identity, len(nodes))
+	identities := make([]raft.Identity, len(nodes))
 	var group errgroup.Group
 	for index, node := range nodes {
 		node.openEmpty(t, seeds)
@@ -116,7 +116,7 @@ func TestEmptyReplicaIgnoresMembershipOfLoadingPeer(t *testing.T) {
 	nodes, old := newNodes(t, 2)
 	current := slices.Clone(old)
 	current[1].ID = 9
-	nodes[0].options.Identity = Identity{ClusterID: testClusterID, MemberID: old[0].ID, Name: old[0].Name, Membership: old}
+	nodes[0].options.Identity = raft.Identity{ClusterID: testClusterID, MemberID: old[0].ID, Name: old[0].Name, Membership: old}
 	nodes[0].openTransport(t)
 	nodes[1].openEmpty(t, old)
 	nodes[1].requireWaitReason(t, "still loading")

@@ -62,6 +62,7 @@ func newNodes(t testing.TB, count int) ([]*testNode, raft.Membership) {
 		membership = append(membership, member)
 		nodes = append(nodes, &testNode{listener: listener, member: member, options: Options{
 			Name: member.Name, PeerAddress: member.PeerAddress, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
+			SupportedVersion: 1, SaveIdentity: func(raft.Identity) error { return nil },
 		}})
 	}
 	return nodes, membership
@@ -88,7 +89,7 @@ func (n *testNode) openTransport(t testing.TB) {
 }
 
 func (n *testNode) startMember(t testing.TB, clusterID uint64, membership raft.Membership) {
-	n.options.Identity = Identity{ClusterID: clusterID, MemberID: n.member.ID, Name: n.member.Name, Membership: membership}
+	n.options.Identity = raft.Identity{ClusterID: clusterID, MemberID: n.member.ID, Name: n.member.Name, Membership: membership}
 	n.updateState(func(state *nodeState) { state.membership = membership })
 	n.openTransport(t)
 	n.Start(n)

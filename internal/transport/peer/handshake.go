@@ -35,7 +35,7 @@ func (p purpose) isQuery() bool { return p == purposeDiscovery || p == purposeCo
 // hello describes its sender.
 type hello struct {
 	// Identity has a zero ClusterID while the sender has none. Its Membership is committed.
-	Identity
+	raft.Identity
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
 	// Log is absent until the sender has read it. The receiver then assumes an empty log with Membership.
@@ -155,7 +155,7 @@ func (t *Transport) checkResponse(local, remote hello) error {
 	case remote.Refusal != "":
 		return fmt.Errorf("refused by the peer: %s", remote.Refusal)
 	}
-	return nil
+	return t.adoptPromise(remote)
 }
 
 // checkRemovalNotice reports the removal only if remote has applied more than this replica, and everything up to
@@ -179,11 +179,11 @@ func (t *Transport) acceptPeer(c *connection) (err error) {
 		return err
 	}
 	isConfirmed := c.remote.Purpose == purposeConfirmation && t.passReadBarrier()
+	refusal := t.adoptPromise(c.remote)
 	local := t.buildHello()
 	local.IsConfirmed = isConfirmed
-	var refusal error
 	if !c.remote.Purpose.isQuery() {
-		refusal = t.checkRequest(c.remote)
+		refusal = errors.Join(t.checkRequest(c.remote), refusal)
 	}
 	if refusal != nil {
 		local.Refusal, local.IsReceiverRemoved = refusal.Error(), errors.Is(refusal, errMemberRemoved)

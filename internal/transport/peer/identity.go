@@ -11,17 +11,6 @@ import (
 	"quorate/internal/transport/netaddr"
 )
 
-// Identity names a replica and its cluster. It is part of the disk and peer formats.
-type Identity struct {
-	ClusterID uint64        `json:"clusterID"`
-	MemberID  raft.MemberID `json:"memberID"`
-	Name      string        `json:"name"`
-	// Membership is a committed membership. The replica uses it until its log holds one.
-	Membership raft.Membership `json:"membership"`
-	// Floor is the highest that a peer reported during discovery. The first release ignores it.
-	Floor raft.Floor `json:"floor,omitzero"`
-}
-
 // ParseSeeds parses NAME=HOST:PORT entries into members without IDs, sorted by name.
 // An element of lists may hold several entries, separated by commas or spaces.
 func ParseSeeds(lists []string) (raft.Membership, error) {
@@ -60,8 +49,8 @@ func FormatSeeds(members raft.Membership) string {
 
 // NewIdentity draws the IDs of a new cluster that starts at version, and returns the identity of the seed called name.
 // They are random, so that a cluster that is recreated with the same flags accepts no disk of the former one.
-func NewIdentity(seeds raft.Membership, name string, version uint32) Identity {
-	identity := Identity{ClusterID: max(rand.Uint64(), 1), Name: name, Membership: slices.Clone(seeds)}
+func NewIdentity(seeds raft.Membership, name string, version uint32) raft.Identity {
+	identity := raft.Identity{ClusterID: max(rand.Uint64(), 1), Name: name, Membership: slices.Clone(seeds), PromisedVersion: version}
 	for index := range identity.Membership {
 		member := &identity.Membership[index]
 		member.ID, member.InitialVersion = NewMemberID(), version

@@ -45,7 +45,9 @@ type Options struct {
 	// SupportedVersion is the newest cluster version of this release.
 	SupportedVersion uint32
 	// Identity is the zero value if the data directory has none.
-	Identity Identity
+	Identity raft.Identity
+	// SaveIdentity must be atomic and durable.
+	SaveIdentity func(raft.Identity) error
 	// HasData means that the data directory holds a log or a snapshot. No new cluster may take it over.
 	HasData bool
 	// Name, PeerAddress and ClientAddress describe this replica.
@@ -76,8 +78,11 @@ type Transport struct {
 	// links is replaced under mutex and never modified, so that Send takes no shared lock.
 	links atomic.Pointer[map[raft.MemberID]*link]
 
+	// promiseMutex orders the saves of promises. It is taken before mutex.
+	promiseMutex sync.Mutex
+
 	mutex    sync.Mutex
-	identity Identity
+	identity raft.Identity
 	// handler is set once, before any link exists.
 	handler    Handler
 	membership raft.Membership

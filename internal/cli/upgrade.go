@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/service/api"
+	"quorate/internal/state/fsm"
+)
+
+func newUpgradeCommand() *cobra.Command {
+	finalize := &cobra.Command{
+		Use:   "finalize",
+		Short: "Raise the cluster version once every member runs the new release",
+		Long: "Raise the cluster version once every member runs the new release.\n\n" +
+			"It changes nothing unless all members answer and support that version. Afterwards, no member can go back to an earlier release.",
+		Args: cobra.NoArgs,
+	}
+	options := addConnectionFlags(finalize)
+	finalize.RunE = func(command *cobra.Command, _ []string) error {
+		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
+			info, err := requestVersion(command.Context(), options, client, api.FinalizeUpgrade)
+			switch {
+			case err != nil:
+				return err
+			case info.SupportedVersion == fsm.Version1:
+				return errors.New("the endpoint runs a release that supports only cluster version 1: upgrade it")
+			case options.isJSON:
+				return printJSON(command.OutOrStdout(), info)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "cluster version is %d\n", info.ClusterVersion)
+			return nil
+		})
+	}
+	command := &cobra.Command{Use: "upgrade", Short: "Complete an upgrade of the cluster"}
+	command.AddCommand(finalize)
+	return command
+}
+
+// requestVersion describes a release without the version service as one of version 1.
+func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method api.VersionMethod) (api.VersionInfo, error) {
+	ctx, cancel := options.newRequestContext(ctx)
+	defer cancel()
+	info, err := api.CallVersionService(ctx, client.ActiveConnection(), method)
+	if status.Code(err) == codes.Unimplemented {
+		return api.VersionInfo{Release: "0.1.x", ClusterVersion: fsm.Version1, SupportedVersion: fsm.Version1}, nil
+	}
+	return info, err
+}
+
+// describeClusterVersion returns "" if no member has answered.
+func describeClusterVersion(statuses []memberStatus) string {
+	clusterVersion, supportedVersion := fsm.Version(0), ^fsm.Version(0)
+	for _, row := range statuses {
+		clusterVersion, supportedVersion = max(clusterVersion, row.ClusterVersion), min(supportedVersion, row.SupportedVersion)
+	}
+	switch {
+	case clusterVersion == 0:
+		return ""
+	case clusterVersion < supportedVersion:
+		return fmt.Sprintf("cluster version %d; `quorate upgrade finalize` raises it to %d\n", clusterVersion, supportedVersion)
+	}
+	return fmt.Sprintf("cluster version %d\n", clusterVersion)
+}

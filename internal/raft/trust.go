@@ -1,0 +1,18 @@
+package raft
+
+import "errors"
+
+// TrustDisk makes the node verified, like a restart with RecoveredState.IsVerified.
+// The operator knows that the disk held, at NewNode, everything that the member had acknowledged.
+func (n *Node) TrustDisk() error {
+	switch {
+	case n.isVerified:
+		return nil
+	case n.leaderID != 0:
+		return errors.New("a leader exists, and catching up with it will verify the disk")
+	}
+	// An election that began while the node was unverified stays subject to the unanimous rule, so it is abandoned.
+	n.becomeFollower()
+	n.markVerified()
+	return nil
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"quorate/internal/replica"
+	"quorate/internal/storage/datadir"
+	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
+)
+
+// A running replica has a Unix socket beside its witness, which only its own user can open.
+// A client sends trustRequest, and the replica answers with trustResponse or the text of an error.
+const (
+	trustSocketSuffix = ".sock"
+	trustRequest      = "trust-disk"
+	trustResponse     = "trusted"
+	trustTimeout      = 10 * time.Second
+)
+
+// TrustDisk declares that the data directory of a stopped or waiting replica is current.
+func TrustDisk(dataDirectory string) error {
+	directory, err := datadir.Open(dataDirectory)
+	if errors.Is(err, vfs.ErrLocked) {
+		return sendTrustRequest(dataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	witness, err := wal.ReopenWitness(dataDirectory)
+	if err != nil {
+		return err
+	}
+	return replica.TrustDisk(vfs.OS, dataDirectory, witness)
+}
+
+func sendTrustRequest(dataDirectory string) error {
+	witnessPath, err := wal.FindWitnessPath(dataDirectory)
+	if err != nil {
+		return err
+	}
+	conn, err := net.Dial("unix", witnessPath+trustSocketSuffix)
+	if err != nil {
+		return fmt.Errorf("the process that has locked %s accepts no request; it may be loading its data: %w", dataDirectory, err)
+	}
+	defer conn.Close()
+	deadlineErr := conn.SetDeadline(time.Now().Add(trustTimeout))
+	_, writeErr := io.WriteString(conn, trustRequest)
+	response, readErr := io.ReadAll(conn)
+	if err := cmp.Or(deadlineErr, writeErr, readErr); err != nil || string(response) == trustResponse {
+		return err
+	}
+	return fmt.Errorf("the replica refuses: %s", response)
+}
+
+// serveTrustRequests serves until ctx ends. Without it, TrustDisk still works on the stopped replica.
+func (s *server) serveTrustRequests(ctx context.Context) {
+	listener, err := listenForTrustRequests(s.config.DataDirectory)
+	if err == nil {
+		context.AfterFunc(ctx, func() { listener.Close() })
+	}
+	for err == nil {
+		var conn net.Conn
+		if conn, err = listener.Accept(); err == nil {
+			go s.handleTrustRequest(conn)
+		}
+	}
+	if ctx.Err() == nil {
+		s.config.Logger.Warn("`quorate recover trust-disk` will need this replica to be stopped", "error", err)
+	}
+}
+
+func listenForTrustRequests(dataDirectory string) (net.Listener, error) {
+	witnessPath, err := wal.FindWitnessPath(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	path := witnessPath + trustSocketSuffix
+	// Listen fails if an earlier process's socket remains.
+	_ = os.Remove(path)
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+func (s *server) handleTrustRequest(conn net.Conn) {
+	defer conn.Close()
+	request := make([]byte, len(trustRequest))
+	if _, err := io.ReadFull(conn, request); err != nil || string(request) != trustRequest {
+		return
+	}
+	if err := s.replica.TrustDisk(); err != nil {
+		fmt.Fprint(conn, err)
+		return
+	}
+	s.config.Logger.Warn("the operator declared that the disk is current")
+	fmt.Fprint(conn, trustResponse)
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quorate/internal/platform/version"
+	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+)
+
+const versionServiceName = "quorate.Version"
+
+// VersionMethod is a method of the version service. Each takes Empty, and returns a VersionInfo as JSON in a BytesValue.
+type VersionMethod string
+
+const (
+	// DescribeVersion needs no quorum.
+	DescribeVersion VersionMethod = "Describe"
+	// FinalizeUpgrade raises the cluster version to the replica's SupportedVersion. It needs the root role.
+	FinalizeUpgrade VersionMethod = "Finalize"
+)
+
+// VersionInfo describes a replica's release and its applied cluster version.
+type VersionInfo struct {
+	Release          string      `json:"release,omitempty"`
+	ClusterVersion   fsm.Version `json:"cluster_version,omitempty"`
+	SupportedVersion fsm.Version `json:"supported_version,omitempty"`
+}
+
+// CallVersionService is the client of RegisterVersion.
+func CallVersionService(ctx context.Context, conn grpc.ClientConnInterface, method VersionMethod) (info VersionInfo, err error) {
+	var response wrapperspb.BytesValue
+	if err = conn.Invoke(ctx, "/"+versionServiceName+"/"+string(method), &emptypb.Empty{}, &response); err == nil {
+		err = json.Unmarshal(response.Value, &info)
+	}
+	return info, err
+}
+
+// PromiseCollector returns nil once every member has durably promised to support version.
+type PromiseCollector func(membership raft.Membership, version uint32) error
+
+// RegisterVersion adds the version service to router.
+func RegisterVersion(router *rpc.Router, backend *Backend, collectPromises PromiseCollector) {
+	router.RegisterService(&grpc.ServiceDesc{ServiceName: versionServiceName, Methods: []grpc.MethodDesc{
+		backend.buildVersionMethod(DescribeVersion, backend.authorizeDiagnosticCall),
+		backend.buildVersionMethod(FinalizeUpgrade, func(ctx context.Context) error { return backend.finalizeUpgrade(ctx, collectPromises) }),
+	}}, nil)
+}
+
+func (b *Backend) buildVersionMethod(method VersionMethod, run func(context.Context) error) grpc.MethodDesc {
+	handler := func(_ any, ctx context.Context, decodeRequest func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		if err := decodeRequest(&emptypb.Empty{}); err != nil {
+			return nil, err
+		}
+		if err := run(ctx); err != nil {
+			return nil, err
+		}
+		encoded, err := json.Marshal(VersionInfo{version.GetRelease(), b.machine.GetVersion(), fsm.NewestVersion})
+		return wrapperspb.Bytes(encoded), err
+	}
+	return grpc.MethodDesc{MethodName: string(method), Handler: handler}
+}
+
+// finalizeUpgrade may overlap a membership change: a new member adopts the promise before it receives any entry.
+func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCollector) error {
+	if _, err := b.confirmRoot(ctx); err != nil {
+		return err
+	}
+	if err := b.waitForBarrier(ctx); err != nil || b.machine.GetVersion() == fsm.NewestVersion {
+		return err
+	}
+	if err := collectPromises(b.replica.GetStatus().Membership, uint32(fsm.NewestVersion)); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	_, err := b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))
+	return convertError(err)
+}

@@ -1,0 +1,169 @@
+package upgrade
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// recordedArchive holds what the previous release wrote: the data directories, a backup of the
+// last one, and each directory's NAME.txt, which is describeState of that release after a restart.
+const recordedArchive = "testdata/version1.tar.gz"
+
+var (
+	// recordedDirectories maps each directory to its --snapshot-log-size.
+	recordedDirectories = [][2]string{{"log-only", "128MiB"}, {"snapshot", "512KiB"}}
+	shouldRecord        = flag.Bool("record", false, "rewrite "+recordedArchive+" with the previous release")
+)
+
+func newUserClient(t *testing.T, c *cluster.Cluster, user string) *clientv3.Client {
+	config := c.BuildClientConfig()
+	config.Username, config.Password = user, user+"-password"
+	client := testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// describeState summarizes the keys, leases and permissions that a client sees.
+func describeState(t *testing.T, c *cluster.Cluster) string {
+	ctx, root := t.Context(), newUserClient(t, c, "root")
+	keys, digest := testutil.RequireResult(root.Get(ctx, "", clientv3.WithPrefix()))(t), sha256.New()
+	for _, stored := range keys.Kvs {
+		fmt.Fprintln(digest, stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Version, stored.Lease)
+	}
+	lines := []string{fmt.Sprintf("%d keys with digest %x", keys.Count, digest.Sum(nil))}
+	leases := testutil.RequireResult(root.Leases(ctx))(t).Leases
+	slices.SortFunc(leases, func(left, right clientv3.LeaseStatus) int { return cmp.Compare(left.ID, right.ID) })
+	for _, lease := range leases {
+		info := testutil.RequireResult(root.TimeToLive(ctx, lease.ID, clientv3.WithAttachedKeys()))(t)
+		lines = append(lines, fmt.Sprintf("lease %x has TTL %d and %d keys", info.ID, info.GrantedTTL, len(info.Keys)))
+	}
+	alice := newUserClient(t, c, "alice")
+	for _, key := range []string{"kept/", "large/"} {
+		_, err := alice.Get(ctx, key)
+		lines = append(lines, fmt.Sprintf("alice reads %s with error %v", key, err))
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
+
+// describeHistory summarizes every event since the first revision.
+func describeHistory(t *testing.T, c *cluster.Cluster) string {
+	root, digest, eventCount := newUserClient(t, c, "root"), sha256.New(), 0
+	revision := testutil.RequireResult(root.Get(t.Context(), "key"))(t).Header.Revision
+	for response := range root.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(1)) {
+		testutil.RequireNoError(t, response.Err())
+		for _, event := range response.Events {
+			fmt.Fprintln(digest, event.Type, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision)
+		}
+		if eventCount += len(response.Events); response.Events[len(response.Events)-1].Kv.ModRevision >= revision {
+			break
+		}
+	}
+	return fmt.Sprintf("%d events through revision %d with digest %x\n", eventCount, revision, digest.Sum(nil))
+}
+
+func TestRecordedDataOpensWhole(t *testing.T) {
+	t.Parallel()
+	if *shouldRecord {
+		recordArchive(t)
+	}
+	directory := t.TempDir()
+	testutil.RequireNoError(t, exec.Command("tar", "-xzf", recordedArchive, "-C", directory).Run())
+	readExpected := func(name string) string {
+		return string(testutil.RequireResult(os.ReadFile(filepath.Join(directory, name+".txt")))(t))
+	}
+	for _, recorded := range recordedDirectories {
+		t.Run("serve "+recorded[0], func(t *testing.T) {
+			c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+			c.Replicas[0].RestoreDisk(filepath.Join(directory, recorded[0]))
+			// The second start replays the same entries, followed by the one that raises the version.
+			for range 2 {
+				c.StartAll()
+				if actual, expected := describeState(t, c)+describeHistory(t, c), readExpected(recorded[0]); actual != expected {
+					t.Fatalf("state is\n%sexpected\n%s", actual, expected)
+				}
+				testutil.RequireResult(c.RunQuorate("upgrade", "finalize", "--user", "root:root-password"))(t)
+				c.Replicas[0].Stop()
+			}
+		})
+	}
+	for source, name := range map[string]string{"backup": "snapshot", "snapshot": "snapshot", "log-only": "log-only"} {
+		t.Run("restore "+source, func(t *testing.T) {
+			c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+			testutil.RequireResult(cluster.RunQuorate("snapshot", "restore", filepath.Join(directory, source),
+				"--name", c.Replicas[0].Name, "--data-dir", c.Replicas[0].DataDirectory, "--cluster", c.FormatSeeds()))(t)
+			c.StartAll()
+			if actual, expected := describeState(t, c), readExpected(name); !strings.HasPrefix(expected, actual) {
+				t.Fatalf("state is\n%sexpected, besides the history\n%s", actual, expected)
+			}
+		})
+	}
+}
+
+func recordArchive(t *testing.T) {
+	directory := t.TempDir()
+	for _, recorded := range recordedDirectories {
+		c := startPreviousRelease(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", recorded[1]}})
+		writeRecordedState(t, c)
+		c.Replicas[0].Kill()
+		path := filepath.Join(directory, recorded[0])
+		testutil.RequireNoError(t, os.Rename(c.Replicas[0].CopyDisk(), path))
+		c.StartAll()
+		testutil.RequireNoError(t, os.WriteFile(path+".txt", []byte(describeState(t, c)+describeHistory(t, c)), 0o600))
+		testutil.RequireResult(c.RunQuorate("snapshot", "save", filepath.Join(directory, "backup"), "--user", "root:root-password"))(t)
+	}
+	testutil.RequireNoError(t, exec.Command("tar", "--owner=0", "--group=0", "-czf", recordedArchive, "-C", directory, ".").Run())
+}
+
+// writeRecordedState writes auth, live leases and a mass expiry during puts, and ends with a pending large delete.
+func writeRecordedState(t *testing.T, c *cluster.Cluster) {
+	const tenYears, expiringLeaseCount = 10 * 365 * 24 * 3600, 2000
+	for _, command := range []string{
+		"user add root:root-password", "user grant-role root root", "user add alice:alice-password", "role add reader",
+		"role grant-permission reader read kept/ --prefix", "user grant-role alice reader", "auth enable",
+	} {
+		testutil.RequireResult(c.Replicas[0].RunEtcdctl(strings.Fields(command)...))(t)
+	}
+	ctx, root := t.Context(), newUserClient(t, c, "root")
+	withLease := clientv3.WithLease(testutil.RequireResult(root.Grant(ctx, tenYears))(t).ID)
+	testutil.RequireResult(root.Grant(ctx, tenYears+1))(t)
+	for batch := range 80 {
+		var puts []clientv3.Op
+		for index := range 128 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("large/%02d/%03d", batch, index), "", withLease))
+		}
+		testutil.RequireResult(root.Txn(ctx).Then(puts...).Commit())(t)
+	}
+	var grants errgroup.Group
+	for index := range expiringLeaseCount {
+		grants.Go(func() error {
+			lease, err := root.Grant(ctx, 3)
+			if err == nil {
+				_, err = root.Put(ctx, fmt.Sprint("expiring/", index), "", clientv3.WithLease(lease.ID))
+			}
+			return err
+		})
+	}
+	testutil.RequireNoError(t, grants.Wait())
+	for index, deadline := 0, time.Now().Add(hashCheckInterval); time.Now().Before(deadline); index++ {
+		testutil.RequireResult(root.Put(ctx, fmt.Sprint("kept/", index%50), fmt.Sprint(index)))(t)
+		time.Sleep(5 * time.Millisecond)
+	}
+	cluster.WaitForKeyCount(t, root, "expiring/", 0)
+	testutil.RequireResult(root.Delete(ctx, "large/01", clientv3.WithRange("large0")))(t)
+	testutil.RequireResult(root.Put(ctx, "large/79/000", "created again", withLease))(t)
+}

@@ -1,0 +1,157 @@
+package upgrade
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/state/fsm"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+	"quorate/test/fault/audit"
+)
+
+// hashCheckInterval is longer than the interval at which replicas compare their state hashes.
+const hashCheckInterval = 6 * time.Second
+
+// loadedCluster is a cluster under the fault suite's recorded workload.
+type loadedCluster struct {
+	*cluster.Cluster
+	t        *testing.T
+	recorder *audit.Recorder
+}
+
+// waitForWrites starts the stopped replicas and waits until each has acknowledged more writes.
+func (c *loadedCluster) waitForWrites() {
+	c.t.Helper()
+	c.StartAll()
+	initialCounts := c.recorder.GetCounts()
+	for _, address := range c.GetEndpoints() {
+		counter := audit.FormatWriteCounter(address)
+		testutil.WaitUntil(c.t, address+" acknowledges writes", func() bool { return c.recorder.GetCounts()[counter] > initialCounts[counter]+3 })
+	}
+}
+
+func (c *loadedCluster) restartInTurn(commandPrefix []string, replicas ...*cluster.Replica) {
+	c.t.Helper()
+	for _, replica := range replicas {
+		replica.Stop()
+		replica.CommandPrefix = commandPrefix
+		c.waitForWrites()
+	}
+}
+
+// rebuildFollower makes leader send the whole state to follower.
+func (c *loadedCluster) rebuildFollower(leader, follower *cluster.Replica) {
+	c.t.Helper()
+	cluster.WaitUntil(c.t, leader.Name+" leads", func() error {
+		_, err := c.RunQuorate("member", "move-leader", leader.Name)
+		return err
+	})
+	follower.Kill()
+	follower.WipeDisk()
+	c.waitForWrites()
+}
+
+func (c *loadedCluster) requireFinalizeFails(expectedText string) {
+	c.t.Helper()
+	_, err := cluster.RunQuorate(append([]string{"upgrade", "finalize"}, c.BuildClientFlags(c.Replicas[0].ClientAddress)...)...)
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		c.t.Fatalf("finalize gave %v, expected an error that contains %q", err, expectedText)
+	}
+}
+
+func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
+	t.Parallel()
+	previous := getPreviousReleasePrefix(t)
+	c := &loadedCluster{t: t, Cluster: startPreviousRelease(t, cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}})}
+	first, second, third := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	// Proxies are upgraded last.
+	c.ProxyCommandPrefix = previous
+	proxy := c.StartProxy()
+	c.recorder = testutil.RequireResult(audit.StartRecorder(audit.Config{
+		Replicas: c.GetEndpoints(), Proxies: []string{proxy.ClientAddress},
+		TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
+	}))(t)
+	defer c.recorder.Close()
+	c.waitForWrites()
+
+	t.Log("mixed cluster, led by each release")
+	c.restartInTurn(nil, first, second)
+	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version 1", third.Name))
+	c.rebuildFollower(first, third)
+	c.rebuildFollower(third, first)
+	time.Sleep(hashCheckInterval)
+	waitForVersion(t, c.Cluster, fsm.Version1)
+
+	t.Log("upgrade without finalizing, and roll back")
+	third.Stop()
+	c.requireFinalizeFails("does not answer")
+	third.CommandPrefix = nil
+	c.waitForWrites()
+	waitForVersion(t, c.Cluster, fsm.Version1)
+	c.restartInTurn(previous, c.Replicas...)
+
+	t.Log("upgrade and finalize")
+	c.restartInTurn(nil, c.Replicas...)
+	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
+	waitForVersion(t, c.Cluster, fsm.NewestVersion)
+
+	t.Log("the previous release can neither open a data directory nor join")
+	third.Stop()
+	third.CommandPrefix = previous
+	third.Start()
+	third.WaitForLog("identity.json has format version 2")
+	third.WaitForExit()
+	third.WipeDisk()
+	third.Start()
+	third.WaitForLog("supports cluster version 1, expected 2")
+	proxy.Stop()
+	proxy.CommandPrefix = nil
+	proxy.Start()
+	proxy.WaitUntilReady()
+	c.restartInTurn(nil, third, first)
+	waitForVersion(t, c.Cluster, fsm.NewestVersion)
+
+	cluster.WaitUntil(t, "every checker has input", c.recorder.CheckCoverage)
+	for _, violation := range audit.CheckHistory(testutil.RequireResult(c.recorder.Finish())(t)) {
+		t.Errorf("%s: %s", violation.Checker, violation.Description)
+	}
+	for _, replica := range c.Replicas {
+		if strings.Contains(replica.ReadLog(), "state hashes differ") {
+			t.Errorf("%s reported a divergence", replica.Name)
+		}
+	}
+}
+
+func TestNewClusterStartsAtVersionThatAllFoundersSupport(t *testing.T) {
+	t.Parallel()
+	waitForVersion(t, cluster.Start(t, cluster.Options{}), fsm.NewestVersion)
+	for previousIndex := range 2 {
+		mixed := cluster.New(t, cluster.Options{})
+		mixed.Replicas[previousIndex].CommandPrefix = getPreviousReleasePrefix(t)
+		mixed.StartAll()
+		waitForVersion(t, mixed, fsm.Version1)
+	}
+}
+
+// With a member down, the others can elect a leader only if their witnesses are valid.
+func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t, cluster.Options{})
+	c.Replicas[2].Stop()
+	for _, commandPrefix := range [][]string{nil, getPreviousReleasePrefix(t), nil} {
+		// Both replicas store their witness before they acknowledge this write.
+		cluster.WaitUntil(t, "a write commits", func() error {
+			_, err := c.RunQuorate("put", "key", "value")
+			return err
+		})
+		for _, replica := range c.Replicas[:2] {
+			replica.Kill()
+			replica.CommandPrefix = commandPrefix
+			replica.Start()
+		}
+		c.WaitUntilReady()
+	}
+}
