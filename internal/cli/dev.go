@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/launcher"
+	"quorate/internal/platform/memory"
 )
 
 const (
@@ -81,6 +82,7 @@ func (d *devCluster) runReplicas(ctx context.Context, output io.Writer) error {
 		return err
 	}
 
+	d.serveFlags = append([]string{"--memory-limit", fmt.Sprint(memory.ReadLimitBytes() / int64(d.replicaCount))}, d.serveFlags...)
 	members := make([]launcher.Member, d.replicaCount)
 	for index := range members {
 		name := launcher.FormatMemberName(index)

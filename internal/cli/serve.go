@@ -22,7 +22,7 @@ const (
 )
 
 func newServeCommand() *cobra.Command {
-	config := server.Config{HistoryBytes: replica.DefaultHistoryBytes, QuotaBytes: api.DefaultQuotaBytes, SnapshotLogBytes: replica.DefaultSnapshotLogBytes}
+	var config server.Config
 	var logging logFlags
 	var readMode, transport string
 	command := &cobra.Command{
@@ -57,9 +57,10 @@ func newServeCommand() *cobra.Command {
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "silence of the leader after which an election starts")
-	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need")
-	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail")
-	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots")
+	flags.Var((*byteSize)(&config.MemoryLimitBytes), "memory-limit", "memory that the default sizes must fit (default: that of the machine or the cgroup)")
+	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need (default: fits the memory, up to 1GiB)")
+	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to 8GiB)")
+	flags.Var((*byteSize)(&config.SnapshotLogBytes), "snapshot-log-size", "growth of the log between snapshots (default: fits the memory, up to 128MiB)")
 	addWatchFlags(flags, &config.WatchStallTimeout, &config.WatchProgressInterval)
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
 	addChoiceFlag(flags, &transport, "transport", "gRPC server; grpc-go is slower and serves to isolate transport problems", "native", "grpc-go")

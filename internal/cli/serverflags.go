@@ -86,7 +86,15 @@ var byteUnits = []string{"B", "KiB", "MiB", "GiB", "TiB"}
 func (s *byteSize) Type() string { return "size" }
 
 func (s *byteSize) String() string {
-	value, unit := float64(*s), 0
+	// The help text omits a default of "0".
+	if *s == 0 {
+		return "0"
+	}
+	return formatBytes(int64(*s))
+}
+
+func formatBytes(byteCount int64) string {
+	value, unit := float64(byteCount), 0
 	for ; value >= 1024 && unit < len(byteUnits)-1; unit++ {
 		value /= 1024
 	}
@@ -104,5 +112,3 @@ func (s *byteSize) Set(text string) error {
 	*s = byteSize(value)
 	return nil
 }
-
-func formatBytes(byteCount int64) string { return (*byteSize)(&byteCount).String() }

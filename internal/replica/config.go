@@ -17,6 +17,7 @@ import (
 const (
 	DefaultHistoryBytes     = 1 << 30
 	DefaultSnapshotLogBytes = 128 << 20
+	DefaultRetainedLogBytes = 128 << 20
 )
 
 // Transport carries frames and snapshots to other replicas.
@@ -78,7 +79,7 @@ func (c *Config) applyDefaults() {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
-	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 128<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, DefaultRetainedLogBytes)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 8<<20)
 }
 

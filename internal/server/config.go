@@ -38,9 +38,11 @@ type Config struct {
 	PeerTLS      certs.Files
 	AllowedHosts []string
 
-	ElectionTimeout       time.Duration
-	UseLeaderLease        bool
-	UseGRPCGo             bool
+	ElectionTimeout time.Duration
+	UseLeaderLease  bool
+	UseGRPCGo       bool
+	// The next four sizes get defaults if they are zero.
+	MemoryLimitBytes      int64
 	HistoryBytes          int64
 	QuotaBytes            int64
 	SnapshotLogBytes      int64

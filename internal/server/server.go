@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -57,6 +58,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	config.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, memory.ReadLimitBytes())
+	if err := config.fitMemoryLimit(); err != nil {
+		return err
+	}
 	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0)}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
@@ -92,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
-	go memory.TuneCollector(ctx)
+	go memory.TuneCollector(ctx, config.getHeapLimitBytes())
 	if err := s.startPollers(ctx); err != nil {
 		return err
 	}
@@ -135,6 +140,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		ElectionTimeout:   s.config.ElectionTimeout,
 		UseLeaderLease:    s.config.UseLeaderLease,
 		HistoryBytes:      s.config.HistoryBytes,
+		RetainedLogBytes:  s.config.getRetainedLogBytes(),
 		SnapshotLogBytes:  s.config.SnapshotLogBytes,
 		Snapshots:         snapshot.Options{ObserveLoad: s.prefaultForLoad},
 		ObserveSync:       s.syncLatency.Observe,

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/memory"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -68,5 +69,42 @@ func TestWALStaysWithinItsLimit(t *testing.T) {
 	// Released segments stay for reuse, so the final size is the peak.
 	if walBytes := countDirectoryBytes(filepath.Join(c.Replicas[0].DataDirectory, "wal")); walBytes == 0 || walBytes > maxWALBytes {
 		t.Fatalf("WAL has %d bytes, expected 1 to %d", walBytes, maxWALBytes)
+	}
+}
+
+func requirePeakMemoryBelow(t *testing.T, replica *cluster.Replica, limitKiB int) {
+	t.Helper()
+	status := testutil.RequireResult(os.ReadFile(fmt.Sprintf("/proc/%d/status", replica.GetPID())))(t)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	if _, err := fmt.Sscan(field, &peakKiB); err != nil || peakKiB >= limitKiB {
+		t.Fatalf("peak resident size of %s is %d KiB with error %v, expected below %d", replica.Name, peakKiB, err, limitKiB)
+	}
+	t.Logf("peak resident size of %s is %d MiB", replica.Name, peakKiB>>10)
+}
+
+func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
+	if memory.IsRaceBuild() {
+		t.Skip("the race detector's shadow memory is outside the heap")
+	}
+	t.Parallel()
+	const limitKiB = 1 << 20
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--memory-limit", fmt.Sprint(limitKiB, "KiB"), "--election-timeout", "3s"}})
+	leader := c.WaitForLeader()
+	follower, client, value := c.ListReplicasExcept(leader)[0], leader.NewClient(), strings.Repeat("x", 100_000)
+	fillQuota := func() {
+		requireError(t, putConcurrently(newTestContext(t), client, 32, limitKiB/100, limitKiB/100, value), "space exceeded")
+	}
+	fillQuota()
+	follower.Kill()
+	testutil.RequireResult(client.Delete(newTestContext(t), "", clientv3.WithPrefix()))(t)
+	cluster.WaitUntil(t, "puts are accepted again", func() error { return putConcurrently(newTestContext(t), client, 1, 1, 1, value) })
+	fillQuota()
+	// The follower loads a full state, and then receives another.
+	follower.Start()
+	follower.WaitUntilReady()
+	follower.WaitForLog("installing a snapshot")
+	for _, replica := range c.Replicas {
+		requirePeakMemoryBelow(t, replica, limitKiB)
 	}
 }

@@ -1,4 +1,4 @@
-// Package memory paces the garbage collector for a heap that is mostly pointer-free slabs.
+// Package memory finds the memory limit, and configures the collector and the pages of a heap that is mostly pointer-free slabs.
 package memory
 
 import (
@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,22 +18,22 @@ const (
 	maxGrowthBytes = 608 << 20
 	// minGrowthPercent overrides maxGrowthBytes, because a cycle's cost does grow with the heap.
 	minGrowthPercent = 8
-	ballastBytes     = 128 << 20
-	tuneInterval     = 100 * time.Millisecond
+	// minHeapBytes is the heap size that the runtime multiplies by the percentage while the live heap is smaller.
+	minHeapBytes = 4 << 20
+	tuneInterval = 100 * time.Millisecond
 )
-
-// allocateBallast adds live heap that is never touched, and so never resident. It keeps the
-// percentage low: a high one would overshoot when the heap grows between two adjustments.
-var allocateBallast = sync.OnceValue(func() [][]byte { return allocateUntouched(ballastBytes) })
 
 // TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
 // of 100% would double a large store's memory, and collect a small one many times a second.
-// Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides this.
-func TuneCollector(ctx context.Context) {
+// Slabs cost almost nothing to mark, so frequent cycles over them are cheap. Near limitBytes it collects as often as
+// necessary. GOGC and GOMEMLIMIT override these rules.
+func TuneCollector(ctx context.Context, limitBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limitBytes)
+	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	allocateBallast()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()
@@ -54,7 +53,7 @@ func TuneCollector(ctx context.Context) {
 }
 
 func computeGrowthPercent(liveBytes uint64) int {
-	liveBytes = max(liveBytes, ballastBytes)
+	liveBytes = max(liveBytes, minHeapBytes)
 	return int(max(100*minGrowthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
 }
 

@@ -25,7 +25,7 @@ const hugePageSettingPath = "/sys/kernel/mm/transparent_hugepage/enabled"
 // The runtime has no such option. But it never unmaps heap, so the advice stays on a freed allocation.
 func RequestHugePages(heapBytes int64) Reservation {
 	setting, err := os.ReadFile(hugePageSettingPath)
-	if err != nil || isRaceBuild() || !bytes.Contains(setting, []byte("[madvise]")) {
+	if err != nil || IsRaceBuild() || !bytes.Contains(setting, []byte("[madvise]")) {
 		return nil
 	}
 	var system unix.Sysinfo_t
@@ -40,8 +40,6 @@ func RequestHugePages(heapBytes int64) Reservation {
 	if err != nil || unix.Munmap(probe) != nil {
 		return nil
 	}
-	// Reused memory is cleared on allocation, which would make the ballast resident.
-	allocateBallast()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	var reservation Reservation
 	for _, piece := range allocateUntouched(length) {
@@ -64,8 +62,8 @@ func allocateUntouched(totalBytes int) [][]byte {
 	return pieces
 }
 
-// isRaceBuild reports whether the race detector is on, which would shadow the whole allocation.
-func isRaceBuild() bool {
+// IsRaceBuild reports whether the race detector is on, which shadows every allocation.
+func IsRaceBuild() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

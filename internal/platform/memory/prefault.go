@@ -12,18 +12,17 @@ import (
 
 const (
 	prefaultInterval = 50 * time.Millisecond
-	// prefaultLeadBytes is the resident memory kept ahead of a heap that has outgrown minPrefaultedHeapBytes.
-	prefaultLeadBytes      = 96 << 20
-	minPrefaultedHeapBytes = 48 << 20
-	hugePageBytes          = 2 << 20
+	// minBulkGrowthBytes is the growth per prefaultInterval from which the heap is being loaded.
+	minBulkGrowthBytes = 5 << 20
+	hugePageBytes      = 2 << 20
 )
 
 // PrefaultHeap makes the reserved memory resident before the heap grows into it, until ctx ends.
 // The first touch of a huge page takes milliseconds on a virtual machine, and would stall
 // whichever request loop allocates there. The runtime allocates at the lowest free address.
 //
-// Prefaulting stalls a core too. So the growth that is certain to come, the collector's headroom and the result of
-// getFutureBytes, is prefaulted while the data is being loaded, not during the traffic that follows (journal/lock-latency.md).
+// Prefaulting stalls a core too, and doubles the p99 of a light load. So the growth that is certain to come, the collector's
+// headroom and the result of getFutureBytes, is prefaulted only during a bulk load (journal/memory-settings.md).
 // It waits until the replica is serving, because it would delay the catch-up after a restart.
 func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes func() (byteCount int64, isServing bool)) {
 	var samples []metrics.Sample
@@ -33,26 +32,26 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	ticker := time.NewTicker(prefaultInterval)
 	defer ticker.Stop()
-	for offset := 0; offset < len(reservation)*pieceBytes; {
+	for offset, previousHeapBytes := 0, 0; offset < len(reservation)*pieceBytes; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		heapBytes := -ballastBytes
+		heapBytes := 0
 		for _, sample := range samples {
 			heapBytes += int(sample.Value.Uint64())
 		}
-		if heapBytes < minPrefaultedHeapBytes {
+		growthBytes := heapBytes - previousHeapBytes
+		offset, previousHeapBytes = max(offset, heapBytes&^(hugePageBytes-1)), heapBytes
+		futureBytes, isServing := getFutureBytes()
+		if !isServing {
 			continue
 		}
-		expectedBytes := heapBytes
-		if futureBytes, isServing := getFutureBytes(); isServing {
-			metrics.Read(goal)
-			expectedBytes = int(goal[0].Value.Uint64()) - ballastBytes + int(futureBytes)
-		}
-		for end := min(computePrefaultBytes(heapBytes, expectedBytes), len(reservation)*pieceBytes); offset < end; offset += hugePageBytes {
+		metrics.Read(goal)
+		expectedBytes := min(int(goal[0].Value.Uint64())+int(futureBytes), len(reservation)*pieceBytes)
+		for end := computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes); offset < end; offset += hugePageBytes {
 			if !reservation.populatePage(offset) {
 				return
 			}
@@ -60,9 +59,13 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 	}
 }
 
-// computePrefaultBytes limits the lead to half of the heap, so that a small store stays small.
-func computePrefaultBytes(heapBytes, expectedBytes int) int {
-	return max(heapBytes, min(expectedBytes, heapBytes+heapBytes/2)) + prefaultLeadBytes
+// computePrefaultEnd limits the lead to half of the heap, so that a small store stays
+// small, and the work to twice the growth, so that it ends with the load.
+func computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes int) int {
+	if growthBytes < minBulkGrowthBytes {
+		return offset
+	}
+	return min(offset+2*growthBytes, expectedBytes, heapBytes+heapBytes/2)
 }
 
 // StartPrefault makes the first byteCount reserved bytes resident in the background, on all cores. It precedes a load

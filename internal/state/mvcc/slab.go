@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/platform/slabpool"
 )
 
 const minSlabBytes = 512
@@ -108,7 +107,7 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 			s.retireSlabIfDead(target)
 			s.cleaner.isSearchDue = true
 		}
-		target = s.addSlab(slabpool.AllocateSlab(min(max(slabBytes, size), s.limits.maxSlabBytes)))
+		target = s.addSlab(make([]byte, min(max(slabBytes, size), s.limits.maxSlabBytes)))
 		s.slabs.open[stream] = target
 	}
 	offset := target.usedBytes

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/platform/slabpool"
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
@@ -26,7 +25,7 @@ const testDirectory = "/data/snapshot"
 func getConstantReplayTime() time.Duration { return 0 }
 
 func makeChunk(random *rand.Rand, byteCount int) []byte {
-	chunk := slabpool.AllocateSlab(byteCount)
+	chunk := make([]byte, byteCount)
 	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}).Read(chunk)
 	return chunk
 }
@@ -192,7 +191,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 	store := openStore(t, vfs.OS, directory)
 	for index := range uint64(10) {
 		runtime.GC()
-		expected := makeSnapshot(random, index, 300_000, 0, 1, slabpool.SlabBytes-100)
+		expected := makeSnapshot(random, index, 300_000, 0, 1, 2<<20-100)
 		testutil.RequireNoError(t, store.Save(t.Context(), expected))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
 			t.Fatalf("snapshot %d differs after loading", index)

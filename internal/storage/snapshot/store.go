@@ -14,7 +14,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"quorate/internal/platform/slabpool"
 	"quorate/internal/storage/vfs"
 )
 
@@ -137,11 +136,7 @@ func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
 		return nil, nil
 	}
 	path := s.getBlobPath(blob.FileNumber)
-	var buffer []byte
-	if slabpool.IsSlabLength(blob.Length) {
-		buffer = slabpool.AllocateSlab(slabpool.SlabBytes)
-	}
-	content, err := vfs.ReadFile(s.fileSystem, path, buffer)
+	content, err := vfs.ReadFile(s.fileSystem, path, nil)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)

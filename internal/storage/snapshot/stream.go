@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"quorate/internal/platform/slabpool"
 )
 
 // A stream is the header, the blobs, zeros up to a multiple of streamAlignment, and the SHA-256 of
@@ -97,7 +95,7 @@ func Read(r io.Reader) (*Snapshot, error) {
 // readToLength extends content from r to length bytes, growing the allocation as they arrive.
 func readToLength(r io.Reader, content []byte, length int) ([]byte, error) {
 	for len(content) < length {
-		extended := slabpool.AllocateSlab(min(length, max(2*len(content), maxUnbackedBytes)))
+		extended := make([]byte, min(length, max(2*len(content), maxUnbackedBytes)))
 		_, err := io.ReadFull(r, extended[copy(extended, content):])
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, fmt.Errorf("%w: stream is truncated", ErrDamaged)

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+
+	"quorate/internal/platform/budget"
+	"quorate/internal/replica"
+	"quorate/internal/service/api"
+)
+
+const (
+	minMemoryLimitBytes = 128 << 20
+	// heapPercent of the memory limit is the collector's limit. The rest is for the program's text and the kernel's socket buffers.
+	heapPercent = 90
+	// statePercent is the memory of keys and history per accounted byte. Indexes and dead records add a quarter. All of
+	// it can exist twice: while a replica receives a snapshot, or saves or sends one whose keys are being overwritten.
+	statePercent = 250
+	// maxQueueBytes covers the pending proposals, the peers' send queues and the WAL's buffer.
+	maxQueueBytes = 256 << 20
+)
+
+func (c *Config) getHeapLimitBytes() int64 { return c.MemoryLimitBytes / 100 * heapPercent }
+
+// getOutputBytes returns the limit of the process's budget.Budget.
+func (c *Config) getOutputBytes() int64 { return min(budget.DefaultLimitBytes, c.MemoryLimitBytes/16) }
+
+func (c *Config) getRetainedLogBytes() int64 {
+	return min(replica.DefaultRetainedLogBytes, c.MemoryLimitBytes/32)
+}
+
+// fitMemoryLimit gives the sizes that are zero their defaults, which MemoryLimitBytes can hold at their peak.
+// docs/configuration.md has the formula.
+func (c *Config) fitMemoryLimit() error {
+	if c.MemoryLimitBytes < minMemoryLimitBytes {
+		return fmt.Errorf("the memory limit (--memory-limit) is %d bytes, expected at least %d", c.MemoryLimitBytes, minMemoryLimitBytes)
+	}
+	c.HistoryBytes = cmp.Or(c.HistoryBytes, min(replica.DefaultHistoryBytes, c.MemoryLimitBytes/16))
+	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, min(replica.DefaultSnapshotLogBytes, c.MemoryLimitBytes/32))
+	// A restart loads up to four times SnapshotLogBytes, and a leader retains four times the usual log for a recovering follower.
+	logBytes := 4 * float64(max(c.SnapshotLogBytes, c.getRetainedLogBytes()))
+	stateBytes := float64(c.getHeapLimitBytes()-c.getOutputBytes()-min(maxQueueBytes, c.MemoryLimitBytes/4)) - logBytes
+	fittingQuotaBytes := int64(max(stateBytes*100/statePercent-float64(c.HistoryBytes), 0)) &^ (1<<20 - 1)
+	switch {
+	case c.QuotaBytes == 0 && fittingQuotaBytes == 0:
+		return fmt.Errorf("--history-size of %d bytes and --snapshot-log-size of %d leave no memory for keys under the memory limit of %d; lower them or set --quota",
+			c.HistoryBytes, c.SnapshotLogBytes, c.MemoryLimitBytes)
+	case c.QuotaBytes == 0:
+		c.QuotaBytes = min(api.DefaultQuotaBytes, fittingQuotaBytes)
+	case c.QuotaBytes > fittingQuotaBytes:
+		c.Logger.Warn("a full replica can exceed the memory limit with this --quota", "quota", c.QuotaBytes, "fittingQuota", fittingQuotaBytes)
+	}
+	c.Logger.Info("memory settings", "limit", c.MemoryLimitBytes, "quota", c.QuotaBytes, "historySize", c.HistoryBytes, "snapshotLogSize", c.SnapshotLogBytes)
+	return nil
+}

@@ -1,0 +1,26 @@
+package server
+
+import (
+	"log/slog"
+	"testing"
+)
+
+// The sizes are those of docs/configuration.md.
+func TestDefaultsFitMemoryLimit(t *testing.T) {
+	for _, expected := range []struct{ limitMiB, quotaMiB, historyMiB int64 }{
+		{1 << 10, 125, 64}, {3 << 10, 581, 192}, {8 << 10, 1925, 512}, {16 << 10, 4362, 1024}, {32 << 10, 8192, 1024},
+	} {
+		config := Config{MemoryLimitBytes: expected.limitMiB << 20, Logger: slog.New(slog.DiscardHandler)}
+		if err := config.fitMemoryLimit(); err != nil || config.QuotaBytes>>20 != expected.quotaMiB || config.HistoryBytes>>20 != expected.historyMiB {
+			t.Errorf("error is %v, quota is %d MiB and history is %d MiB, expected %+v", err, config.QuotaBytes>>20, config.HistoryBytes>>20, expected)
+		}
+	}
+}
+
+func TestSettingsWithoutMemoryForKeysAreRefused(t *testing.T) {
+	for _, config := range []Config{{MemoryLimitBytes: 64 << 20}, {MemoryLimitBytes: 1 << 30, HistoryBytes: 1 << 30}} {
+		if config.fitMemoryLimit() == nil {
+			t.Errorf("MemoryLimitBytes %d with HistoryBytes %d is accepted, expected an error", config.MemoryLimitBytes, config.HistoryBytes)
+		}
+	}
+}
