@@ -29,9 +29,13 @@ func newLockCommand() *cobra.Command {
 		Long: "Wait for the lock NAME, run COMMAND, release the lock and exit with COMMAND's exit code.\n\n" +
 			"COMMAND gets QUORATE_FENCING_TOKEN, QUORATE_LOCK_KEY and QUORATE_LOCK_LEASE, so a `quorate put`\n" +
 			"or `quorate del` inside it writes only while the lock is held. If the lease cannot be renewed,\n" +
-			"COMMAND's process group gets SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.",
-		Example: "  quorate lock jobs/nightly -- ./backup.sh",
+			"COMMAND's process group gets SIGTERM at 70% of the TTL and SIGKILL at 90%, and the exit code is 76.\n\n" +
+			"With --break and no COMMAND, take the lock away from the holder with that fencing token. The replica logs it.",
+		Example: "  quorate lock jobs/nightly -- ./backup.sh\n  quorate lock jobs/nightly --break 412",
 		Args: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("break") {
+				return cobra.ExactArgs(1)(command, arguments)
+			}
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
 				return errors.New("expected `quorate lock NAME -- COMMAND [ARGUMENT...]`")
 			}
@@ -39,7 +43,11 @@ func newLockCommand() *cobra.Command {
 		},
 	}
 	options := addHolderFlags(command)
+	brokenToken := command.Flags().Int64("break", 0, "break the lock if it is held with this fencing `token`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 1 {
+			return options.breakLock(command, arguments[0], *brokenToken)
+		}
 		child := exec.Command(arguments[1], arguments[2:]...)
 		if _, err := exec.LookPath(arguments[1]); err != nil {
 			return reportFailure(command, exitCommandNotFound, "%v", err)

@@ -158,6 +158,32 @@ func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
 	}
 }
 
+func TestBreakLockCommand(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client, proxy := c.NewClient(), c.StartProxy()
+	testutil.RequireResult(tryLock(t.Context(), client, "other", grantLease(t, client)))(t)
+	testutil.RequireResult(client.Put(t.Context(), "jobs/data", ""))(t)
+	enableAuth(t, client)
+	startAs := func(user string, arguments ...string) *cluster.Process {
+		return startCommand(t, c, append([]string{"lock", "--user", user + ":" + user, "--endpoints", proxy.ClientAddress, "--ttl", "10m"}, arguments...)...)
+	}
+	holder := startAs("worker", "jobs/a", "--", "sh", "-c", "echo token $QUORATE_FENCING_TOKEN; sleep 600")
+	holder.WaitForLog("token 4")
+	holder.Pause()
+	expectExit(t, startAs("worker", "jobs/a", "--break", "5"), 2, ".*is not held with token 5.*")
+	expectExit(t, startAs("worker", "jobs/data", "--break", "3"), 2, ".*is not held with token 3.*")
+	expectExit(t, startAs("worker", "jobs/a", "--break", "0"), 1, ".*--break is 0.*")
+	expectExit(t, startAs("worker", "other", "--break", "2"), 1, ".*permission denied.*")
+	expectExit(t, startAs("root", "other", "--break", "2"), 0, "2")
+	expectExit(t, startAs("worker", "jobs/a", "--break", "4"), 0, "4\t.* pid "+strconv.Itoa(holder.GetPID()))
+	c.Replicas[0].WaitForLog(`msg="a lock was broken" lock=jobs/a token=4`)
+	c.Replicas[0].WaitForLog("user=worker")
+	expectExit(t, startAs("worker", "jobs/a", "--", "echo", "acquired"), 0, "acquired")
+	holder.Resume()
+	expectExit(t, holder, 76, "token 4\nquorate: lock lost.*")
+}
+
 func TestElectCommand(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

@@ -51,3 +51,9 @@ func (b *Backend) renewToken(ctx context.Context, _ *emptypb.Empty) (*durationpb
 func (b *Backend) IssueRootToken() string {
 	return b.machine.GetAuthState().SignToken(auth.RootName, b.machine.GetLogTime()+b.options.TokenTTL)
 }
+
+// GetUserName returns the name of the caller of a generated handler, which is empty while auth is disabled.
+func (b *Backend) GetUserName(ctx context.Context) (string, error) {
+	caller, err := b.confirmCall(ctx)
+	return caller.identity.Name, err
+}

@@ -8,6 +8,7 @@ const (
 	// ListLeasedKeysMethod takes a RangeRequest with key, range_end and limit.
 	// It returns a RangeResponse with only those keys that have a lease.
 	ListLeasedKeysMethod = "/quorate.v1.Locks/ListLeasedKeys"
-	// BreakLockMethod takes a TxnRequest that deletes a holder's keys, logs it if it succeeds, and returns the TxnResponse.
+	// BreakLockMethod takes a LeaderKey with a lock's name and its holder's token. It deletes the holder's key, logs that,
+	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
 )
