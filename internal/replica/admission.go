@@ -32,6 +32,8 @@ const internalClient ClientKey = 0
 const (
 	// The cost of a command is its size in bytes, and at least minCommandCost.
 	minCommandCost = 1 << 10
+	// It is also at least bytesPerApplyCost per unit of fsm.Cost, so that a capacity bounds the time that apply lags.
+	bytesPerApplyCost = 128
 	// reserveDivisor sets the further share of a capacity that a client may use for each halving of its own cost.
 	reserveDivisor = 8
 	// Commands are charged to their clients only while over 1/chargingDivisor of a capacity is in use.
@@ -43,7 +45,9 @@ type priorityCosts [priorityCount]int64
 // capacities hold the pending cost that one client can reach alone. They absorb the writes of a failover.
 var capacities = priorityCosts{PriorityNormal: 32 << 20, PriorityHigh: 64 << 20, prioritySubstitute: 128 << 20}
 
-func (c *groupCommand) getCost() int64 { return max(int64(c.encodedBytes), minCommandCost) }
+func (c *groupCommand) getCost() int64 {
+	return max(int64(c.encodedBytes), minCommandCost, int64(c.applyCost)*bytesPerApplyCost)
+}
 
 // computeAdmissionLimit returns the total pending cost up to which a client may reach clientCost. It is at most three
 // times the capacity. Only lighter clients can use up the reserve of a client, and it takes thousands to do so for the lightest.

@@ -58,7 +58,9 @@ type groupCommand struct {
 	isCharged bool
 	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
 	encodedBytes int32
-	result       fsm.Result
+	// applyCost is an fsm.Cost.
+	applyCost int32
+	result    fsm.Result
 }
 
 func (c *groupCommand) isDropped() bool { return c.encodedBytes == 0 }
@@ -74,6 +76,14 @@ func (g *ProposalGroup) isLarge() bool { return g.commands[0].encodedBytes >= mi
 // AddCommand copies the concatenation of parts into the group, as the command with the next index.
 func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
 	g.commands = append(g.commands, g.extendPayload(client, priority, appendCommand(g.payload, false, parts...)))
+}
+
+// SetApplyCost sets the estimated work of the command that was added last.
+func (g *ProposalGroup) SetApplyCost(cost fsm.Cost) {
+	last := &g.commands[len(g.commands)-1]
+	g.costs[last.priority] -= last.getCost()
+	last.applyCost = int32(min(cost, capacities[last.priority]/bytesPerApplyCost))
+	g.costs[last.priority] += last.getCost()
 }
 
 // extendPayload adopts payload, which extends the group's by one command, and describes that command.

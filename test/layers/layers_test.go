@@ -20,14 +20,14 @@ const sourceDirectory, importPrefix = "../../internal", "quorate/internal/"
 // lower ones. It belongs to the layer that has the longest prefix of its path.
 var layers = [][]string{
 	{"kv"},
-	{"platform"},
+	{"platform", "testutil"},
 	{"raft", "transport/wire"},
 	{"state"},
 	{"storage", "transport"},
 	{"replica"},
 	{"service", "storage/backup"},
 	{"server", "proxy"},
-	{"cli", "bench", "testutil"},
+	{"cli", "bench", "launcher"},
 }
 
 // pureImports matches the packages outside this module that deterministic code may use. The gRPC and etcd

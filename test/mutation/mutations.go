@@ -212,7 +212,7 @@ var replicaMutations = []mutation{
 	},
 	{
 		"restore drops a lease's keys", "internal/state/fsm/image.go",
-		"target.AttachKey(keyValue.Key)", "",
+		"m.attachRestoredKeys(target, keys)", "",
 		randomSeeds,
 	},
 	{

@@ -46,6 +46,10 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	if len(request) > MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
+	if err := s.backend.authChanges.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.backend.authChanges.Release(1)
 	result, err := s.backend.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindAuthChange, caller.identity, request))
 	return s.backend.newHeader(result.Revision), convertError(err)
 }

@@ -8,13 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/platform/cacheline"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/budget"
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
@@ -32,9 +33,11 @@ const (
 // MaxRequestBytes is etcd's limit on a request that goes through the log.
 const MaxRequestBytes = wire.MaxRequestBytes
 
+const maxPendingAuthChanges = 4
+
 // Options configures a Backend. A zero field selects its default.
 type Options struct {
-	// QuotaBytes is the size of the current keys and values above which puts and lease grants are refused.
+	// QuotaBytes is the size of the current keys, values and leases above which puts and lease grants are refused.
 	QuotaBytes int64
 	// ElectionTimeout determines the minimum lease TTL. The default is one second.
 	ElectionTimeout time.Duration
@@ -42,6 +45,8 @@ type Options struct {
 	TokenTTL time.Duration
 	// CoreCount bounds the concurrency of large reads.
 	CoreCount int
+	// OutputBudget is the process's memory budget for responses and read views.
+	OutputBudget *budget.Budget
 }
 
 // Backend is the state that all services share.
@@ -54,16 +59,19 @@ type Backend struct {
 	clusterID, memberID uint64
 	tokens              auth.TokenVerifier
 
-	queries    sync.Pool
-	largeReads []*readTier
+	queries sync.Pool
 	// observeBatched is the argument of ObserveBatchedRequests.
 	observeBatched BatchObserver
 
 	_ cacheline.Padding
 	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
 	pendingReadBytes atomic.Int64
-	// chunkedReadCount is the number of RangeStream calls and of responses that are sent in parts.
-	chunkedReadCount atomic.Int64
+	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
+	authChanges      *semaphore.Weighted
+	largeReads       readAdmission
+	readCores        coreQueue
+	rangeStreamCount atomic.Int64
+	timeSliceCount   atomic.Uint64
 	renewalCount     atomic.Uint64
 }
 
@@ -72,15 +80,19 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 	options.QuotaBytes = cmp.Or(options.QuotaBytes, DefaultQuotaBytes)
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, time.Second)
 	options.TokenTTL = cmp.Or(options.TokenTTL, DefaultTokenTTL)
+	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
+	r.GetMachine().GetStore().SetViewBudget(options.OutputBudget)
 	replicaStatus := r.GetStatus()
 	backend := &Backend{
-		replica:    r,
-		machine:    r.GetMachine(),
-		store:      r.GetMachine().GetStore(),
-		options:    options,
-		clusterID:  replicaStatus.ClusterID,
-		memberID:   uint64(replicaStatus.MemberID),
-		largeReads: buildReadTiers(max(options.CoreCount, 1)),
+		replica:     r,
+		machine:     r.GetMachine(),
+		store:       r.GetMachine().GetStore(),
+		options:     options,
+		clusterID:   replicaStatus.ClusterID,
+		memberID:    uint64(replicaStatus.MemberID),
+		authChanges: semaphore.NewWeighted(maxPendingAuthChanges),
+		largeReads:  readAdmission{bytesByClient: map[uint64]int{}},
+		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1), tasksByClient: map[uint64][]func(){}},
 	}
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
 	return backend
@@ -121,7 +133,7 @@ func requiresLeader(info rpc.CallInfo) bool {
 
 // IsOverQuota reports whether puts and lease grants are being refused. Any goroutine may call it.
 func (b *Backend) IsOverQuota() bool {
-	return b.store.GetSizes().LiveBytes > b.options.QuotaBytes
+	return b.machine.GetDataBytes() > b.options.QuotaBytes
 }
 
 // convertError returns the error that etcd's clients recognize. Status and context errors pass unchanged.

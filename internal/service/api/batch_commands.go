@@ -97,7 +97,7 @@ func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
 		c.failCopy(batch, ErrUnverified)
 		return true
 	}
-	identity, request, err := c.checkRequest(hasBarrier)
+	identity, write, err := c.checkRequest(hasBarrier)
 	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
 	// Without a session or a valid caller, nothing reaches the log.
 	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
@@ -109,40 +109,40 @@ func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
 	case isUnknown:
 		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormMessage})
 	case c.isNumbered() && err != nil:
-		b.deferCommand(batch, client, replica.PriorityNormal, c, c.buildRefusal(err))
+		b.deferCommand(batch, client, replica.PriorityNormal, c, 0, c.buildRefusal(err))
 	case c.isNumbered():
-		prefix := fsm.AppendCommand(fsm.AppendWriteNumber(make([]byte, 0, 96), c.Number), commandKinds[c.Kind], identity, nil)
-		b.deferCommand(batch, client, replica.PriorityNormal, c, prefix, request)
+		prefix := fsm.AppendCommand(fsm.AppendWriteNumber(make([]byte, 0, 96), c.Number), write.Kind, identity, nil)
+		b.deferCommand(batch, client, replica.PriorityNormal, c, write.Cost, prefix, write.Request)
 	case err != nil:
 		c.failCopy(batch, err)
 	default:
-		b.deferRequest(batch, client, c, commandKinds[c.Kind], identity, request)
+		b.deferRequest(batch, client, c, identity, write)
 	}
 	return true
 }
 
-func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, request []byte, err error) {
+func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, write fsm.Write, err error) {
 	b := c.owner.backend
-	switch request = c.Body; {
+	switch write = (fsm.Write{Kind: commandKinds[c.Kind], Request: c.Body}); {
 	case c.Kind == batchrpc.KindNoOp:
 		err = rpctypes.ErrGRPCRequestTooManyRequests
-	case len(request) > MaxRequestBytes:
+	case len(c.Body) > MaxRequestBytes:
 		err = rpctypes.ErrGRPCRequestTooLarge
 	case c.Kind != batchrpc.KindRegister:
-		request, err = b.checkWrite(commandKinds[c.Kind], request)
+		write, err = b.checkWrite(write.Kind, c.Body)
 	}
 	if err == nil && c.Kind.IsWrite() {
 		err = b.admitCall(c.Caller)
 	}
 	if err != nil {
-		return identity, nil, err
+		return identity, write, err
 	}
 	if hasBarrier {
 		identity, err = b.confirmCaller(c.Caller)
 	} else {
 		identity, err = b.identifyCaller(c.Caller)
 	}
-	return identity, request, err
+	return identity, write, err
 }
 
 func (c *batchedCommand) buildRefusal(err error) []byte {

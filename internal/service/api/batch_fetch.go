@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -15,9 +17,8 @@ import (
 const (
 	// parkTimeout is the time that a proxy has to fetch the large response of a write.
 	parkTimeout = 10 * time.Second
-	// maxParkedBytes bounds those responses. One that is not built yet counts as deferredResponseBytes.
-	maxParkedBytes        = 128 << 20
-	deferredResponseBytes = 128 << 10
+	// maxParkedBytes bounds those responses.
+	maxParkedBytes = 128 << 20
 )
 
 // parkedResponses holds the large responses of batched writes, by a ticket that only their proxy knows.
@@ -27,14 +28,16 @@ type parkedResponses struct {
 	totalBytes int
 }
 
-type parkedResponse struct{ fsm.Result }
-
-func (r *parkedResponse) getBytes() int { return max(len(r.Response), deferredResponseBytes) }
+type parkedResponse struct {
+	fsm.Result
+	byteCount int
+}
 
 func (s *proxyService) parkResponse(header wire.Header, result *fsm.Result) batchrpc.Response {
-	response, parked := parkedResponse{*result}, &s.parkedResponses
+	response, parked := parkedResponse{*result, readOverheadBytes + len(result.Response)}, &s.parkedResponses
 	if response.Deferred != nil {
 		response.Deferred.AppendHeader(header)
+		response.byteCount += response.Deferred.GetMemoryBytes()
 	} else {
 		response.Response = wire.AppendHeader(bytes.Clone(response.Response), header)
 	}
@@ -42,11 +45,11 @@ func (s *proxyService) parkResponse(header wire.Header, result *fsm.Result) batc
 	defer parked.mutex.Unlock()
 	if parked.totalBytes >= maxParkedBytes {
 		response.Deferred.Close()
-		return batchrpc.NewErrorResponse(errWriteResponseDropped)
+		return batchrpc.NewErrorResponse(newDroppedResponseError(rpctypes.ErrGRPCRequestTooManyRequests))
 	}
 	ticket := rand.Text()
 	parked.responses[ticket] = response
-	parked.totalBytes += response.getBytes()
+	parked.totalBytes += response.byteCount
 	time.AfterFunc(parkTimeout, func() {
 		expired, _ := parked.takeResponse(ticket)
 		expired.Deferred.Close()
@@ -60,7 +63,7 @@ func (p *parkedResponses) takeResponse(ticket string) (parkedResponse, bool) {
 	response, exists := p.responses[ticket]
 	if exists {
 		delete(p.responses, ticket)
-		p.totalBytes -= response.getBytes()
+		p.totalBytes -= response.byteCount
 	}
 	return response, exists
 }

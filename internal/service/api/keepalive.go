@@ -135,7 +135,7 @@ func (s *keepAliveStream) proposeRenewal(batch *rpc.Batch, id int64) {
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.proposalTime = s, clock.ReadMonotonic()
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, id)
-	s.backend.deferRequest(batch, getClientKey(s.stream), proposed, fsm.KindLeaseRenew, s.identity, request)
+	s.backend.deferRequest(batch, getClientKey(s.stream), proposed, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
 	if s.first == nil {
 		s.first = proposed
 	} else {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -42,43 +44,51 @@ func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {
 	if len(request.End) == 0 {
 		keyHash = mvcc.HashKey(request.Key)
 	}
-	b.startRead(batch, call, message, keyHash, false, request.IsSerializable)
+	b.startRead(batch, call, message, keyHash, readRange, request.IsSerializable)
 }
 
 func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
-	message, summary, err := b.checkTxn(message)
+	write, summary, err := b.checkTxn(message)
 	switch {
 	case err != nil:
 		call.Fail(batch, err)
 	case summary.PutCount+summary.DeleteCount == 0:
-		b.startRead(batch, call, message, 0, true, summary.IsSerializable)
+		b.startRead(batch, call, message, 0, readTxn, summary.IsSerializable)
 	default:
-		b.startWrite(batch, call, fsm.KindTxn, message)
+		b.startWrite(batch, call, write)
 	}
 }
 
-// checkTxn validates a transaction. It returns an encoding that has the same meaning at every cluster version.
-func (b *Backend) checkTxn(message []byte) (normalized []byte, summary wire.TxnSummary, err error) {
+// checkTxn validates a transaction. If it has a put or delete, write has the same meaning at every cluster version.
+func (b *Backend) checkTxn(message []byte) (write fsm.Write, summary wire.TxnSummary, err error) {
 	request := txnPool.Get().(*wire.TxnRequest)
 	defer txnPool.Put(request)
 	if err := request.Decode(message); err != nil {
-		return nil, summary, err
+		return write, summary, err
 	}
-	summary = request.SummarizeOperations()
-	if request.IsIrregular && b.machine.GetVersion() == fsm.Version1 {
-		if message, err = wire.NormalizeTxn(message); err != nil {
-			return nil, summary, err
+	if summary = request.SummarizeOperations(); summary.PutCount+summary.DeleteCount == 0 {
+		return write, summary, nil
+	}
+	if summary.PutCount > 0 {
+		if summary.PutCount+summary.DeleteCount > 1 {
+			err = request.CheckDuplicateKeys()
 		}
+		err = cmp.Or(err, b.checkQuota(message))
 	}
-	if summary.PutCount == 0 {
-		return message, summary, nil
+	if err = cmp.Or(err, checkRequestSize(message)); err == nil && request.IsIrregular && b.machine.GetVersion() == fsm.Version1 {
+		message, err = wire.NormalizeTxn(message)
 	}
-	if summary.PutCount+summary.DeleteCount > 1 {
-		if err := request.CheckDuplicateKeys(); err != nil {
-			return nil, summary, err
-		}
+	if err == nil {
+		write, err = b.machine.PrepareTxn(request, message)
 	}
-	return message, summary, b.checkQuota(message)
+	return write, summary, err
+}
+
+func checkRequestSize(message []byte) error {
+	if len(message) > MaxRequestBytes {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	return nil
 }
 
 // checkQuota runs before proposing, so no alarm needs clearing: puts work again as soon as there is room.
@@ -90,32 +100,42 @@ func (b *Backend) checkQuota(message []byte) error {
 	return nil
 }
 
-// checkWrite validates the request of a command of the given kind, and returns the encoding to propose.
-func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (request []byte, err error) {
-	switch kind {
+// checkWrite validates the request of a command of the given kind, and returns the form to propose.
+func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (write fsm.Write, err error) {
+	switch write = (fsm.Write{Kind: kind, Request: message}); kind {
 	case fsm.KindPut:
-		if err = new(wire.PutRequest).Decode(message); err == nil {
-			err = b.checkQuota(message)
+		var request wire.PutRequest
+		if err = cmp.Or(request.Decode(message), b.checkQuota(message)); err == nil {
+			write, err = b.machine.PreparePut(&request, message)
 		}
 	case fsm.KindDelete:
-		err = new(wire.DeleteRequest).Decode(message)
+		var request wire.DeleteRequest
+		if err = request.Decode(message); err == nil {
+			write, err = b.machine.PrepareDelete(&request, message)
+		}
 	case fsm.KindTxn:
-		message, _, err = b.checkTxn(message)
+		var summary wire.TxnSummary
+		if write, summary, err = b.checkTxn(message); err == nil && summary.PutCount+summary.DeleteCount == 0 {
+			err = wire.ErrMalformed
+		}
 	case fsm.KindLeaseGrant:
-		return b.checkGrant(message)
+		write.Request, err = b.checkGrant(message)
+	case fsm.KindLeaseRevoke:
+		write, err = b.machine.PrepareRevoke(message)
+	case fsm.KindCompact:
+		write, err = fsm.PrepareCompaction(message)
 	default:
-		// The other requests consist of one integer.
-		_, err = wire.DecodeInt(message, 1)
+		_, err = wire.DecodeInt(message, wire.LeaseIDField)
 	}
-	return message, err
+	return write, cmp.Or(err, checkRequestSize(message))
 }
 
 func (b *Backend) buildWriteHandler(kind fsm.Kind) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
-		if request, err := b.checkWrite(kind, message); err != nil {
+		if write, err := b.checkWrite(kind, message); err != nil {
 			call.Fail(batch, err)
 		} else {
-			b.startWrite(batch, call, kind, request)
+			b.startWrite(batch, call, write)
 		}
 	}
 }

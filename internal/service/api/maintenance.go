@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,10 +14,9 @@ import (
 
 	"quorate/internal/platform/version"
 	"quorate/internal/raft"
-	"quorate/internal/state/mvcc"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
 const (
@@ -25,6 +24,7 @@ const (
 	snapshotMessageBytes = 256 << 10
 	// maxConcurrentBackups bounds the slabs that slow backup clients keep from the garbage collector.
 	maxConcurrentBackups = 2
+	deletionPollInterval = 10 * time.Millisecond
 )
 
 // RegisterMaintenance adds etcd's Maintenance service to router.
@@ -82,12 +82,13 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		return nil, err
 	}
 	replicaStatus, sizes := s.backend.replica.GetStatus(), s.backend.store.GetSizes()
+	dataBytes := s.backend.machine.GetDataBytes()
 	member, _ := replicaStatus.Membership.FindMember(replicaStatus.MemberID)
 	response := &pb.StatusResponse{
 		Header:           s.backend.newHeader(0),
 		Version:          version.EtcdAPI,
-		DbSize:           max(sizes.AllocatedBytes, sizes.LiveBytes),
-		DbSizeInUse:      sizes.LiveBytes,
+		DbSize:           max(sizes.AllocatedBytes, dataBytes),
+		DbSizeInUse:      dataBytes,
 		DbSizeQuota:      s.backend.options.QuotaBytes,
 		Leader:           uint64(replicaStatus.LeaderID),
 		RaftIndex:        replicaStatus.CommitIndex,
@@ -162,24 +163,16 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
-	view, err := s.backend.store.OpenView(max(request.Revision, 0))
-	if err != nil {
-		return nil, convertError(err)
-	}
-	defer view.Close()
-	digest := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	var record []byte
-	view.Scan([]byte{0}, []byte{0}, func(keyValue mvcc.KeyValue) bool {
-		record = wire.AppendKeyValue(record[:0], 1, &keyValue)
-		digest.Write(record)
-		return ctx.Err() == nil
+	response := &pb.HashKVResponse{CompactRevision: s.backend.store.GetCompactRevision()}
+	read := s.backend.newLargeRead(rpc.GetCallInfo(ctx), func() bool { return ctx.Err() != nil })
+	defer read.releaseMemory()
+	s.backend.readCores.waitForCore(read.client)
+	err := read.runQuery(func(query *fsm.Query) (err error) {
+		response.Hash, response.HashRevision, err = query.HashKeys(max(request.Revision, 0), read.buildBudget(maxBufferedResponseBytes))
+		return err
 	})
-	return &pb.HashKVResponse{
-		Header:          s.backend.newHeader(0),
-		Hash:            digest.Sum32(),
-		HashRevision:    view.GetRevision(),
-		CompactRevision: s.backend.store.GetCompactRevision(),
-	}, ctx.Err()
+	response.Header = s.backend.newHeader(0)
+	return response, err
 }
 
 func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
@@ -206,6 +199,14 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 		defer func() { <-s.backupSlots }()
 	default:
 		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	// A capture would complete the pending deletions on the apply goroutine, in one step.
+	for s.backend.store.HasPendingDeletion() {
+		select {
+		case <-time.After(deletionPollInterval):
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
 	}
 	captured, err := s.backend.replica.CaptureSnapshot(stream.Context())
 	if err != nil {

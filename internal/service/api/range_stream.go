@@ -13,11 +13,8 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// rangeChunkBytes keeps a chunk, with one more value of the maximum size, below gRPC's default limit of 4 MiB.
-const rangeChunkBytes = 192 << 10
-
-// maxChunkedReads bounds the memory of clients that do not read: each call holds one chunk.
-const maxChunkedReads = 1024
+// maxRangeStreams keeps unread streams, which have no timeout, from taking all the memory of large reads.
+const maxRangeStreams = 1024
 
 var (
 	errStreamSort    = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
@@ -101,14 +98,16 @@ func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
 		}
 		identity = caller.identity
 	}
-	defer s.backend.chunkedReadCount.Add(-1)
-	if s.backend.chunkedReadCount.Add(1) > maxChunkedReads {
+	defer s.backend.rangeStreamCount.Add(-1)
+	if s.backend.rangeStreamCount.Add(1) > maxRangeStreams {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
+	defer read.releaseMemory()
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {
-		if isLast, err := s.sendChunk(batch, &options, cursor); isLast || err != nil {
+		if isLast, err := s.sendChunk(batch, read, &options, cursor); isLast || err != nil {
 			return err
 		}
 		batch.Flush()
@@ -127,25 +126,18 @@ func (s *rangeStream) waitUntilWritable() bool {
 	return s.ctx.Err() == nil
 }
 
-func (s *rangeStream) sendChunk(batch *rpc.Batch, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
-	err = s.backend.runChunkQuery(func(query *fsm.Query) error {
+// sendChunk reserves the memory that the chunk occupies until the client reads it.
+func (s *rangeStream) sendChunk(batch *rpc.Batch, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
+	s.backend.readCores.waitForCore(read.client)
+	err = read.runQuery(func(query *fsm.Query) error {
 		var chunk []byte
-		if chunk, isLast, err = query.ReadChunk(options, cursor, rangeChunkBytes); err == nil {
+		if chunk, isLast, err = query.ReadChunk(options, cursor, responsePartBytes); err != nil {
+			return err
+		}
+		if err = read.ReserveMemory(len(chunk) / responsePartBytes * responsePartBytes); err == nil {
 			s.stream.Send(batch, chunk)
 		}
 		return err
 	})
 	return isLast, err
-}
-
-// runChunkQuery runs the work for one chunk in turn with the other large reads.
-func (b *Backend) runChunkQuery(run func(*fsm.Query) error) error {
-	tier := b.largeReads[0]
-	if !tier.acquireSlot() {
-		return rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	defer tier.releaseSlot()
-	query := b.queries.Get().(*fsm.Query)
-	defer b.releaseQuery(query)
-	return run(query)
 }

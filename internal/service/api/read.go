@@ -1,10 +1,7 @@
 package api
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"quorate/internal/state/mvcc"
 
@@ -20,48 +17,21 @@ const (
 	maxPendingReadBytes = 128 << 20
 	// readOverheadBytes estimates the memory of a pending read besides its request, transport included.
 	readOverheadBytes = 1 << 10
-
-	maxQueuedReadsPerTier = 4096
-	tierQueueTimeout      = 30 * time.Second
 )
 
 // inlineBudget is the work that a read may do on a poller, about 100 µs.
-var inlineBudget = fsm.Budget{KeyCount: 256, ResponseBytes: 128 << 10}
+var inlineBudget = fsm.Budget{KeyCount: 512, ResponseBytes: 128 << 10}
 
-// readTier runs reads that exceeded a smaller budget. A read's size is not known in advance,
-// so it starts inline and is evaluated again in each next tier until it fits. The abandoned
-// attempts are much smaller than the last one, and a read never queues behind a far larger one.
-type readTier struct {
-	budget fsm.Budget
-	// slots bounds the concurrency, and so the memory of the responses being built.
-	slots       chan struct{}
-	queuedCount atomic.Int64
-}
+// readKind is the method of a pendingRead.
+type readKind uint8
 
-func buildReadTiers(processorCount int) []*readTier {
-	return []*readTier{
-		{budget: fsm.Budget{KeyCount: 32 << 10, ResponseBytes: 8 << 20}, slots: make(chan struct{}, max(processorCount*3/4, 1))},
-		{budget: fsm.UnlimitedBudget, slots: make(chan struct{}, min(max(processorCount/4, 1), 2))},
-	}
-}
-
-// acquireSlot waits for a slot and reports whether it got one. The caller must then call releaseSlot.
-func (t *readTier) acquireSlot() bool {
-	defer t.queuedCount.Add(-1)
-	if t.queuedCount.Add(1) > maxQueuedReadsPerTier {
-		return false
-	}
-	select {
-	case t.slots <- struct{}{}:
-		return true
-	case <-time.After(tierQueueTimeout):
-		return false
-	}
-}
-
-func (t *readTier) releaseSlot() {
-	<-t.slots
-}
+const (
+	readRange readKind = iota
+	readTxn
+	// The lease queries may wait for apply, so they never run on a poller.
+	readTimeToLive
+	readLeases
+)
 
 // reserveRead counts request toward maxPendingReadBytes and reports whether it fits.
 func (b *Backend) reserveRead(request []byte) bool {
@@ -76,14 +46,14 @@ func (b *Backend) releaseRead(request []byte) {
 	b.pendingReadBytes.Add(-int64(len(request)) - readOverheadBytes)
 }
 
-// pendingRead is a Range or a read-only Txn call.
+// pendingRead is a unary call that only reads.
 type pendingRead struct {
 	backend *Backend
 	call    rpc.Call
 	// request is a copy of the validated message. It is decoded again when it runs, which
 	// costs less than keeping the decoded form of every pending transaction.
 	request []byte
-	isTxn   bool
+	kind    readKind
 	// keyHash is that of a point read's key, or 0. It serves only to prefetch.
 	keyHash mvcc.KeyHash
 	options fsm.QueryOptions
@@ -97,7 +67,7 @@ var (
 )
 
 // startRead answers a validated read, after a barrier unless it is serializable.
-func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, keyHash mvcc.KeyHash, isTxn, isSerializable bool) {
+func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, keyHash mvcc.KeyHash, kind readKind, isSerializable bool) {
 	if err := b.admitCall(call); err != nil {
 		call.Fail(batch, err)
 		return
@@ -107,7 +77,7 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 		return
 	}
 	read := pendingReadPool.Get().(*pendingRead)
-	read.backend, read.call, read.isTxn, read.request = b, call, isTxn, append(read.request, request...)
+	read.backend, read.call, read.kind, read.request = b, call, kind, append(read.request, request...)
 	read.keyHash = keyHash
 	if isSerializable {
 		if _, err := b.identifyCaller(call); err == nil {
@@ -122,81 +92,58 @@ func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 	if err == nil {
 		r.options.Identity, err = r.backend.confirmCaller(r.call)
 	}
+	r.options.Header = r.backend.getQueryHeader()
 	if err != nil {
 		r.finishRead(batch, nil, err)
-	} else if !r.backend.tryRead(batch, inlineBudget, r.evaluateRequest, r.finishRead) {
-		go r.runLargeRead()
+	} else if r.kind > readTxn || !r.tryInlineRead(batch) {
+		r.options.ValueReference = nil
+		r.backend.releaseRead(r.request)
+		r.backend.startLargeRead(batch, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
 	}
 }
 
-func (r *pendingRead) runLargeRead() {
-	tiers := r.backend.largeReads
-	var request wire.RangeRequest
-	canUseParts := !r.isTxn && request.Decode(r.request) == nil && request.IsKeyOrder() && !request.HasRevisionFilters()
-	if canUseParts {
-		tiers = tiers[:1]
+// tryInlineRead answers the call and returns true, unless the read exceeds inlineBudget.
+func (r *pendingRead) tryInlineRead(batch *rpc.Batch) (isFinished bool) {
+	query := r.backend.queries.Get().(*fsm.Query)
+	defer r.backend.releaseQuery(query)
+	r.options.ValueReference = &r.value
+	response, err := r.evaluateRequest(query, inlineBudget)
+	if isFinished = err != fsm.ErrOverBudget; isFinished { //nolint:errorlint // errors.Is compares status messages by reflection
+		r.finishRead(batch, response, err)
 	}
-	if !r.backend.runInTiers(tiers, r.call, r.evaluateRequest, r.finishRead, rpctypes.ErrGRPCRequestTooManyRequests) {
-		r.replyInParts(request)
-	}
-}
-
-// evaluateFunc builds a response, or returns fsm.ErrOverBudget.
-type evaluateFunc func(*fsm.Query, fsm.Budget) ([]byte, error)
-
-// finishFunc answers a call, and must not keep response.
-type finishFunc func(batch *rpc.Batch, response []byte, err error)
-
-// runInTiers reports whether it called finish, which it always does if tiers includes the last one.
-func (b *Backend) runInTiers(tiers []*readTier, call rpc.Call, evaluate evaluateFunc, finish finishFunc, errQueueFull error) bool {
-	var batch rpc.Batch
-	defer batch.Flush()
-	for _, tier := range tiers {
-		if !tier.acquireSlot() {
-			finish(&batch, nil, errQueueFull)
-			return true
-		}
-		isFinished := call.IsAbandoned()
-		if isFinished {
-			finish(&batch, nil, context.Canceled)
-		} else {
-			isFinished = b.tryRead(&batch, tier.budget, evaluate, finish)
-		}
-		tier.releaseSlot()
-		if isFinished {
-			return true
-		}
-	}
-	return false
-}
-
-// tryRead answers the call and returns true, unless the read needs a larger budget that exists.
-func (b *Backend) tryRead(batch *rpc.Batch, budget fsm.Budget, evaluate evaluateFunc, finish finishFunc) (isFinished bool) {
-	query := b.queries.Get().(*fsm.Query)
-	response, err := evaluate(query, budget)
-	if isFinished = err != fsm.ErrOverBudget || budget == fsm.UnlimitedBudget; isFinished { //nolint:errorlint // errors.Is compares status messages by reflection
-		finish(batch, response, err)
-	}
-	b.releaseQuery(query)
 	return isFinished
 }
 
 func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
-	r.options.Budget, r.options.Header = budget, r.backend.getQueryHeader()
-	if r.isTxn {
+	r.options.Budget = budget
+	switch r.kind {
+	case readRange:
+		var request wire.RangeRequest
+		if err := request.Decode(r.request); err != nil {
+			return nil, err
+		}
+		return query.ReadRange(&r.options, &request)
+	case readTxn:
 		txn := txnPool.Get().(*wire.TxnRequest)
 		defer txnPool.Put(txn)
 		if err := txn.Decode(r.request); err != nil {
 			return nil, err
 		}
 		return query.ReadTxn(&r.options, txn)
+	case readTimeToLive:
+		includesKeys, _ := wire.DecodeInt(r.request, wire.TimeToLiveKeysField)
+		id, _ := wire.DecodeInt(r.request, wire.LeaseIDField)
+		return query.ReadTimeToLive(&r.options, id, includesKeys != 0)
+	default:
+		return query.ReadLeases(&r.options)
 	}
-	var request wire.RangeRequest
-	if err := request.Decode(r.request); err != nil {
-		return nil, err
+}
+
+func (r *pendingRead) finishLargeRead(batch *rpc.Batch, err error) {
+	if err != nil {
+		r.call.Fail(batch, err)
 	}
-	r.options.ValueReference = &r.value
-	return query.ReadRange(&r.options, &request)
+	r.recycleRead()
 }
 
 func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
@@ -205,11 +152,11 @@ func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
 	} else {
 		completeCall(batch, r.call, response, err)
 	}
-	r.releaseRead()
+	r.backend.releaseRead(r.request)
+	r.recycleRead()
 }
 
-func (r *pendingRead) releaseRead() {
-	r.backend.releaseRead(r.request)
+func (r *pendingRead) recycleRead() {
 	if cap(r.request) <= maxPooledBufferBytes {
 		*r = pendingRead{request: r.request[:0]}
 		pendingReadPool.Put(r)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
@@ -17,8 +16,10 @@ import (
 // maxPooledBufferBytes is the capacity above which a request buffer is not reused.
 const maxPooledBufferBytes = 16 << 10
 
-// errWriteResponseDropped differs from a refusal, after which a client may repeat the write.
-var errWriteResponseDropped = status.Error(codes.ResourceExhausted, "quorate: the request was applied, but too many large responses are waiting")
+// newDroppedResponseError returns an error that differs from a refusal, after which a client may repeat the write.
+func newDroppedResponseError(cause error) error {
+	return status.Error(codes.ResourceExhausted, "quorate: the request was applied, but its response was dropped: "+status.Convert(cause).Message())
+}
 
 // pendingWrite is a unary call that waits for its proposal.
 type pendingWrite struct {
@@ -29,11 +30,7 @@ type pendingWrite struct {
 var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
 
 // startWrite proposes a validated request and answers call with the result.
-func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, request []byte) {
-	if len(request) > MaxRequestBytes {
-		call.Fail(batch, rpctypes.ErrGRPCRequestTooLarge)
-		return
-	}
+func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, write fsm.Write) {
 	if err := b.admitCall(call); err != nil {
 		call.Fail(batch, err)
 		return
@@ -41,25 +38,26 @@ func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, req
 	identity, err := b.identifyCaller(call)
 	switch {
 	case err == nil:
-		b.proposeWrite(batch, call, kind, identity, request)
-	case b.reserveRead(request):
-		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, kind: kind, request: slices.Clone(request)})
+		b.proposeWrite(batch, call, identity, write)
+	case b.reserveRead(write.Request):
+		write.Request = slices.Clone(write.Request)
+		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, write: write})
 	default:
 		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 }
 
-func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, kind fsm.Kind, identity auth.Identity, request []byte) {
-	write := pendingWritePool.Get().(*pendingWrite)
-	write.backend, write.call = b, call
-	b.deferRequest(batch, getClientKey(call), write, kind, identity, request)
+func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, identity auth.Identity, write fsm.Write) {
+	pending := pendingWritePool.Get().(*pendingWrite)
+	pending.backend, pending.call = b, call
+	b.deferRequest(batch, getClientKey(call), pending, identity, write)
 }
 
 func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }
 
 func (w *pendingWrite) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	if result.Deferred != nil {
-		go w.sendDeferredResponse(result.Deferred)
+		w.sendDeferredResponse(batch, result.Deferred)
 		return
 	}
 	completeCall(batch, w.call, result.Response, convertError(result.Err))
@@ -67,18 +65,17 @@ func (w *pendingWrite) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 }
 
 // sendDeferredResponse builds a large response like a large read, while apply goes on.
-func (w *pendingWrite) sendDeferredResponse(deferred *fsm.DeferredResponse) {
-	defer w.releaseWrite()
-	defer deferred.Close()
+func (w *pendingWrite) sendDeferredResponse(batch *rpc.Batch, deferred *fsm.DeferredResponse) {
 	evaluate := func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
 		return query.ReadDeferredResponse(deferred, budget)
 	}
-	w.backend.runInTiers(w.backend.largeReads, w.call, evaluate, func(batch *rpc.Batch, response []byte, err error) {
-		if errors.Is(err, fsm.ErrOverBudget) {
-			err = fsm.ErrWriteResponseTooLarge
+	w.backend.startLargeRead(batch, w.call, deferred.GetMemoryBytes(), evaluate, func(batch *rpc.Batch, err error) {
+		if err != nil {
+			w.call.Fail(batch, newDroppedResponseError(err))
 		}
-		completeCall(batch, w.call, response, err)
-	}, errWriteResponseDropped)
+		deferred.Close()
+		w.releaseWrite()
+	})
 }
 
 func (w *pendingWrite) releaseWrite() {
@@ -99,12 +96,11 @@ func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {
 type unidentifiedWrite struct {
 	backend *Backend
 	call    rpc.Call
-	kind    fsm.Kind
-	request []byte
+	write   fsm.Write
 }
 
 func (w *unidentifiedWrite) runAfterBarrier(batch *rpc.Batch, err error) {
-	w.backend.releaseRead(w.request)
+	w.backend.releaseRead(w.write.Request)
 	var identity auth.Identity
 	if err == nil {
 		identity, err = w.backend.confirmCaller(w.call)
@@ -113,5 +109,5 @@ func (w *unidentifiedWrite) runAfterBarrier(batch *rpc.Batch, err error) {
 		w.call.Fail(batch, err)
 		return
 	}
-	w.backend.proposeWrite(batch, w.call, w.kind, identity, w.request)
+	w.backend.proposeWrite(batch, w.call, identity, w.write)
 }

@@ -42,18 +42,18 @@ type writeGroup struct {
 var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 
 // deferRequest is deferCommand for one request. Renewals have priority, so that overload costs no live client its lease.
-func (b *Backend) deferRequest(batch *rpc.Batch, client replica.ClientKey, waiter commandWaiter, kind fsm.Kind, identity auth.Identity, request []byte) {
+func (b *Backend) deferRequest(batch *rpc.Batch, client replica.ClientKey, waiter commandWaiter, identity auth.Identity, write fsm.Write) {
 	priority := replica.PriorityNormal
-	if kind == fsm.KindLeaseRenew {
+	if write.Kind == fsm.KindLeaseRenew {
 		priority = replica.PriorityHigh
 	}
-	b.deferCommand(batch, client, priority, waiter, fsm.AppendCommand(make([]byte, 0, 64), kind, identity, nil), request)
+	b.deferCommand(batch, client, priority, waiter, write.Cost, fsm.AppendCommand(make([]byte, 0, 64), write.Kind, identity, nil), write.Request)
 }
 
 // deferCommand copies the concatenation of parts, and proposes it when batch is flushed. The input that the
 // poller has read is parsed by then, so a command is not proposed if that input also holds its cancellation.
 // Commands are proposed in the order of the calls. waiter is not called before the flush.
-func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, parts ...[]byte) {
+func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, cost fsm.Cost, parts ...[]byte) {
 	byteCount := 0
 	for _, part := range parts {
 		byteCount += len(part)
@@ -67,6 +67,7 @@ func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, prior
 		batch.Defer(group)
 	}
 	group.commands.AddCommand(client, priority, parts...)
+	group.commands.SetApplyCost(cost)
 	group.waiters = append(group.waiters, waiter)
 }
 

@@ -1,6 +1,8 @@
 package fsm
 
 import (
+	"math"
+
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/transport/wire"
@@ -12,7 +14,7 @@ func (e *executor) isPutPermitted(request *wire.PutRequest) bool {
 	}
 	// Attaching a key needs the right to revoke the lease.
 	return e.user.CanWrite(request.Key, nil) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, nil)) &&
-		(request.Lease == 0 || e.machine.canWriteLease(e.user, e.machine.leases.Find(request.Lease)))
+		(request.Lease == 0 || e.machine.canWriteLease(e.machine.leases.Find(request.Lease)))
 }
 
 func (e *executor) isDeletePermitted(request *wire.DeleteRequest) bool {
@@ -50,25 +52,40 @@ func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
 	return false
 }
 
-// canWriteLease reports whether user may write every key of target, which may be nil.
-func (m *Machine) canWriteLease(user *auth.User, target *lease.Lease) bool {
-	if user.IsRoot() || target == nil || target.AuthorizedWriter == user {
+// canWriteLease reports whether the caller of the current command may write every key of target, which may be nil.
+func (m *Machine) canWriteLease(target *lease.Lease) bool {
+	user := m.executor.user
+	if user.IsRoot() || target == nil || (target.AuthorizedWriter == m.callerID && m.callerID != 0) {
 		return true
 	}
-	for _, key := range target.GetKeys() {
-		if !user.CanWrite([]byte(key), nil) && !m.isKeyDeleted(key) {
+	if !m.leases.AreKeysCovered(target, user.CanWrite) {
+		if m.detachHiddenKeys(target); !m.leases.AreKeysCovered(target, user.CanWrite) {
 			return false
 		}
 	}
-	target.AuthorizedWriter = user
+	target.AuthorizedWriter = m.callerID
 	return true
 }
 
-func canReadKeys(user *auth.User, keys []string) bool {
-	for _, key := range keys {
-		if !user.CanRead([]byte(key), nil) {
-			return false
-		}
+// callerNumbering gives the users of the current auth state IDs, which leases can hold in place of pointers.
+type callerNumbering struct {
+	state  *auth.State
+	ids    map[*auth.User]uint32
+	lastID uint32
+}
+
+// getCallerID returns an ID that no other user or auth state has had, or 0.
+func (n *callerNumbering) getCallerID(state *auth.State, user *auth.User) uint32 {
+	if user.IsRoot() {
+		return 0
 	}
-	return true
+	if state != n.state {
+		n.state, n.ids = state, map[*auth.User]uint32{}
+	}
+	id := n.ids[user]
+	if id == 0 && n.lastID < math.MaxUint32 {
+		n.lastID++
+		id, n.ids[user] = n.lastID, n.lastID
+	}
+	return id
 }

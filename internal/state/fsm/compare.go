@@ -13,25 +13,27 @@ import (
 // evaluateCompare reports whether compare holds for every key of its range. An
 // empty range counts as one key with zero fields, for which value compares fail.
 func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool {
+	e.compare, e.compareKeyCount = compare, 0
+	if !e.chargeCost(getCompareCost(compare)) {
+		return false
+	}
 	if len(compare.End) == 0 {
-		if keyValue, isFound := source.Get(compare.Key); isFound {
+		if keyValue, isFound := source.Get(compare.Key); e.checkSource(source) && isFound {
 			return matchesCompare(compare, &keyValue)
 		}
 	} else if isTrue, isDecided := e.evaluateFromHistory(compare); isDecided {
 		return isTrue
-	} else {
-		e.compare, e.compareKeyCount = compare, 0
-		if source.Scan(compare.Key, compare.End, e.compareVisitor); e.compareKeyCount > 0 {
-			return e.isCompareTrue
-		}
+	} else if e.scanKeys(source, compare.Key, compare.End, (*executor).visitComparedKey); e.compareKeyCount > 0 {
+		return e.isCompareTrue
 	}
 	return compare.Target != pb.Compare_VALUE && matchesCompare(compare, &kv.KeyValue{})
 }
 
-func (e *executor) visitComparedKey(keyValue kv.KeyValue) bool {
+func (e *executor) visitComparedKey(keyValue *kv.KeyValue) bool {
 	e.compareKeyCount++
-	e.isCompareTrue = matchesCompare(e.compare, &keyValue)
-	return e.isCompareTrue && !isExistenceCheck(e.compare) && e.chargeKey()
+	e.remainingCost -= getComparedBytesCost(e.compare)
+	e.isCompareTrue = matchesCompare(e.compare, keyValue)
+	return e.isCompareTrue && !isExistenceCheck(e.compare)
 }
 
 // isExistenceCheck reports whether compare holds for every key that exists.
@@ -40,16 +42,22 @@ func isExistenceCheck(compare *wire.Compare) bool {
 	return isFieldPositive && compare.Number <= 0 && (compare.Result == pb.Compare_GREATER || compare.Result == pb.Compare_NOT_EQUAL)
 }
 
-// evaluateFromHistory decides, for a write, that no key of a large range was created or modified since a revision.
-// Only a key with an event since then can fail. It gives up after as many events as the range has keys.
+// isDecidableFromHistory reports whether compare says that none of many keys was created or modified since a recent revision.
+func isDecidableFromHistory(compare *wire.Compare, keyCount, revision int64) bool {
+	const minKeyCount = 256
+	return (compare.Target == pb.Compare_CREATE || compare.Target == pb.Compare_MOD) && compare.Result == pb.Compare_LESS &&
+		keyCount >= minKeyCount && compare.Number > revision-keyCount
+}
+
+// evaluateFromHistory decides such a compare of a write. Only a key with an event since
+// its revision can fail. It gives up after as many events as the range has keys.
 func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided bool) {
-	isRevision := compare.Target == pb.Compare_CREATE || compare.Target == pb.Compare_MOD
-	if e.transaction == nil || !isRevision || compare.Result != pb.Compare_LESS {
+	if e.transaction == nil || compare.Result != pb.Compare_LESS {
 		return false, false
 	}
 	// The transaction has not written yet, so the history ends at its state.
 	remainingCount, revision := e.transaction.Count(compare.Key, compare.End), e.transaction.GetRevision()
-	if remainingCount <= maxInlineKeyCount || compare.Number <= revision-remainingCount {
+	if !isDecidableFromHistory(compare, remainingCount, revision) {
 		return false, false
 	}
 	isTrue = true
@@ -59,7 +67,7 @@ func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided
 			isTrue = !isFound || matchesCompare(compare, &keyValue)
 		}
 		remainingCount--
-		return isTrue && remainingCount > 0
+		return e.chargeCost(1+Cost(len(event.Key)/comparedBytesPerCost)) && isTrue && remainingCount > 0
 	})
 	return isTrue, err == nil && remainingCount > 0
 }

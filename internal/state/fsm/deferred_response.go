@@ -8,13 +8,15 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// A write reads at most this much for its response on the apply goroutine, about 0.5 ms.
+// A write reads at most this much for its response on the apply goroutine, about 20 µs.
 const (
-	maxInlineKeyCount = 2048
-	maxInlineBytes    = 2 << 20
+	maxInlineKeyCount = 128
+	maxInlineBytes    = 8 << 10
 )
 
-// deferredScan is a range, or the previous values of a delete, at its position in a write.
+var inlineWriteBudget = Budget{KeyCount: maxInlineKeyCount, ResponseBytes: maxInlineBytes}
+
+// deferredScan is a range, or the previous values of a put or delete, at its position in a write.
 type deferredScan struct {
 	// operationNumber counts the executed operations of a transaction from 1, in preorder.
 	operationNumber int
@@ -29,6 +31,16 @@ type DeferredResponse struct {
 	partialResponse []byte
 	isTxn           bool
 	scans           []deferredScan
+}
+
+// GetMemoryBytes estimates the memory of d, without the history that it retains.
+func (d *DeferredResponse) GetMemoryBytes() int {
+	const scanBytes = 256
+	byteCount := len(d.partialResponse)
+	for index := range d.scans {
+		byteCount += scanBytes + len(d.scans[index].request.Key) + len(d.scans[index].request.End)
+	}
+	return byteCount
 }
 
 // Close releases the response. It does nothing if d is nil.
@@ -52,38 +64,46 @@ func (e *executor) scanOrDefer(kind wire.OperationKind, request *wire.RangeReque
 		source = view
 	}
 	offset := len(e.response)
-	e.budget = Budget{KeyCount: e.inlineKeyCount, ResponseBytes: maxInlineBytes}
-	e.appendScan(kind, source, request)
-	e.inlineKeyCount, e.budget = e.budget.KeyCount, UnlimitedBudget
-	if !e.isOverBudget {
+	if e.chargeCost(1) {
+		source.SetMeter(e)
+		e.appendScan(kind, source, request)
+		source.SetMeter(nil)
+	}
+	if e.err == nil {
 		if view != nil {
 			view.Close()
 		}
 		return
 	}
-	e.response, e.isResponding, e.isOverBudget = e.response[:offset], true, false
+	e.response, e.isResponding, e.err = e.response[:offset], true, nil
 	if view == nil {
 		view = e.transaction.OpenView()
 	}
+	view.MakeRevocable()
 	scan := deferredScan{operationNumber: e.operationCount, kind: kind, request: *request, view: view}
 	scan.request.Key, scan.request.End = bytes.Clone(request.Key), bytes.Clone(request.End)
 	e.deferredScans = append(e.deferredScans, scan)
 }
 
 func (e *executor) appendScan(kind wire.OperationKind, source keySource, request *wire.RangeRequest) {
-	if kind == wire.OperationDelete {
-		source.Scan(request.Key, request.End, e.previousVisitor)
-	} else {
+	switch kind {
+	case wire.OperationPut:
+		if previous, isFound := source.Get(request.Key); e.checkSource(source) && isFound {
+			e.appendKeyValue(wire.PutPreviousField, &previous)
+		}
+	case wire.OperationDelete:
+		e.scanKeys(source, request.Key, request.End, (*executor).visitPreviousKey)
+	default:
 		e.evaluateRange(source, request)
 	}
 }
 
-// takeDeferredResponse returns nil if command, which was just executed, deferred no scan.
-func (e *executor) takeDeferredResponse(command []byte) *DeferredResponse {
+// takeDeferredResponse returns nil if the command that was just executed deferred no scan.
+func (e *executor) takeDeferredResponse() *DeferredResponse {
 	if len(e.deferredScans) == 0 {
 		return nil
 	}
-	deferred := &DeferredResponse{bytes.Clone(e.response), Kind(command[0]) == KindTxn, e.deferredScans}
+	deferred := &DeferredResponse{bytes.Clone(e.response), e.operationCount > 0, e.deferredScans}
 	e.deferredScans = nil
 	return deferred
 }

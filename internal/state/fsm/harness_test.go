@@ -163,3 +163,16 @@ func buildTxn(requests ...proto.Message) *pb.TxnRequest {
 	}
 	return txn
 }
+
+func (m *testMachine) readTimeToLive(identity auth.Identity, id int64) (*pb.LeaseTimeToLiveResponse, error) {
+	m.t.Helper()
+	data, err := m.NewQuery().ReadTimeToLive(&QueryOptions{Identity: identity, Budget: UnlimitedBudget}, id, true)
+	return decodeResponse[pb.LeaseTimeToLiveResponse](m.t, data), err
+}
+
+func (m *testMachine) countAttachedKeys() (keyCount int64) {
+	for target := range m.leases.TakeSnapshot() {
+		keyCount += target.GetKeyCount()
+	}
+	return keyCount
+}

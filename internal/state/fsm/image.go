@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	authSection
 	sessionSection
 	tokenExtensionSection
+	debtSection
 	sectionCount
 )
 
@@ -42,7 +44,8 @@ func countSections(version Version) int {
 // Capture is the machine's content at one applied index.
 type Capture struct {
 	store     *mvcc.Capture
-	leases    []lease.Record
+	leases    iter.Seq[*lease.Lease]
+	debts     workDebts
 	authState *auth.State
 	logTime   time.Duration
 	version   Version
@@ -51,24 +54,28 @@ type Capture struct {
 	tokenExtensions []byte
 }
 
-// Capture records the current content. It copies 24 bytes per lease and no key.
+// Capture records the current content. It copies no lease and no key.
 // It completes a pending range delete first.
 func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return &Capture{store: m.store.Capture(), leases: m.leases.CopyRecords(), authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
+	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), debts: m.debts, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime())}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
 func (c *Capture) BuildImage() kv.Image {
 	image := c.store.BuildImage()
-	slices.SortFunc(c.leases, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
+	var records []lease.Record
+	for target := range c.leases {
+		records = append(records, target.Record)
+	}
+	slices.SortFunc(records, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
 	var sections [sectionCount][]byte
-	sections[leaseSection] = make([]byte, 0, len(c.leases)*lease.RecordBytes)
-	for _, record := range c.leases {
+	for _, record := range records {
 		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], record)
 	}
+	sections[debtSection] = c.debts.encodeDebts()
 	sections[authSection] = c.authState.Encode()
 	sections[sessionSection] = c.sessions
 	sections[tokenExtensionSection] = c.tokenExtensions
@@ -100,9 +107,10 @@ func (m *Machine) Restore(image kv.Image) error {
 		}
 		sections[index], remaining = section, remaining[size:]
 	}
-	leases, leaseErr := lease.DecodeTable(sections[0])
+	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
+	debts, debtErr := decodeDebts(sections[debtSection])
 	authState, authErr := auth.DecodeState(sections[1])
-	if err := errors.Join(leaseErr, authErr, m.sessions.Restore(sections[sessionSection]), m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, debtErr, authErr, m.sessions.Restore(sections[sessionSection]), m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.
@@ -110,23 +118,32 @@ func (m *Machine) Restore(image kv.Image) error {
 	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
-	m.leaseMutex.Lock()
-	defer m.leaseMutex.Unlock()
-	m.leases = leases
+	m.debts = debts
 	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	return nil
 }
 
-// restoreStore also attaches the restored keys to leases.
+// restoreStore replaces the store and the leases together, because leases refer to the store's key IDs.
 func (m *Machine) restoreStore(image kv.Image, leases *lease.Table) error {
-	var attachErr error
-	err := m.store.Restore(image, func(keyValue mvcc.KeyValue) {
-		if target := leases.Find(keyValue.Lease); target != nil {
-			target.AttachKey(keyValue.Key)
-		} else {
-			attachErr = fmt.Errorf("the key of revision %d refers to the unknown lease %x", keyValue.ModRevision, keyValue.Lease)
-		}
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
+	keysByLease := map[int64][]restoredKey{}
+	err := m.store.Restore(image, func(id mvcc.KeyID, keyValue kv.KeyValue) {
+		keysByLease[keyValue.Lease] = append(keysByLease[keyValue.Lease], restoredKey{id, keyValue.Key})
 	})
-	return errors.Join(err, attachErr)
+	if err != nil {
+		return err
+	}
+	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0
+	m.leaseCount.Store(int64(leases.GetCount()))
+	m.leaseCosts.Clear()
+	for leaseID, keys := range keysByLease {
+		target := leases.Find(leaseID)
+		if target == nil {
+			return fmt.Errorf("%d keys refer to the unknown lease %x", len(keys), leaseID)
+		}
+		m.attachRestoredKeys(target, keys)
+	}
+	return nil
 }

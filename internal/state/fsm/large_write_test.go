@@ -14,7 +14,7 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-const largeKeyCount = 3 * maxInlineKeyCount
+const largeKeyCount = 6144
 
 func getLargeKey(index int) string { return fmt.Sprintf("large/%05d", index) }
 
@@ -102,7 +102,7 @@ func TestLargeComparesAgreeWithEachKey(t *testing.T) {
 		switch {
 		case step == 300:
 			// Its tombstones stay pending.
-			m.applyRequest(&pb.DeleteRangeRequest{Key: []byte(getLargeKey(0)), RangeEnd: []byte(getLargeKey(maxInlineKeyCount))})
+			m.applyRequest(&pb.DeleteRangeRequest{Key: []byte(getLargeKey(0)), RangeEnd: []byte(getLargeKey(largeKeyCount / 3))})
 		case step%50 == 49:
 			m.applyRequest(&pb.CompactionRequest{Revision: revision - 2})
 		default:
@@ -156,7 +156,7 @@ func TestReplicasAgreeDuringPendingDeletion(t *testing.T) {
 		for index, m := range []*testMachine{eager, lazy} {
 			var result Result
 			m.Apply(m.buildCommand(request), &result)
-			info, err := m.DescribeLease(auth.Identity{}, id, true)
+			info, err := m.readTimeToLive(auth.Identity{}, id)
 			outcomes[index] = fmt.Sprint(result, info, err)
 		}
 		if outcomes[0] != outcomes[1] {
@@ -172,7 +172,7 @@ func TestReplicasAgreeDuringPendingDeletion(t *testing.T) {
 	if restored := lazy.restoreCopy(); restored.GetHash() != eager.GetHash() || lazy.GetHash() != eager.GetHash() {
 		t.Fatal("hashes differ")
 	}
-	if actual, expected := len(lazy.leases.CopyKeys()), len(eager.leases.CopyKeys()); actual != expected {
+	if actual, expected := lazy.countAttachedKeys(), eager.countAttachedKeys(); actual != expected {
 		t.Fatalf("%d keys are attached, expected %d", actual, expected)
 	}
 }

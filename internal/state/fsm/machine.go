@@ -7,7 +7,6 @@ package fsm
 
 import (
 	"fmt"
-	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
@@ -22,9 +22,10 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// The cost of replaying a command, each operation of a transaction, and its bytes (journal/restart.md).
+// The time to replay a command, each unit of its Cost, and its bytes (journal/restart.md).
 const (
-	operationTime      = time.Microsecond
+	commandTime        = time.Microsecond
+	timePerCost        = 100 * time.Nanosecond
 	bytesPerNanosecond = 2
 )
 
@@ -35,7 +36,7 @@ type Result struct {
 	// Deferred replaces Response if a range or the previous values of a delete are too large
 	// to be read by apply. The receiver must close it.
 	Deferred *DeferredResponse
-	// Err, if not nil, is a gRPC status error. The command then changed nothing, except with ErrWriteResponseTooLarge.
+	// Err, if not nil, is a gRPC status error. The command then changed nothing.
 	Err error
 	// Revision is the store's revision after the command.
 	Revision int64
@@ -45,29 +46,48 @@ type Result struct {
 type Machine struct {
 	store     *mvcc.Store
 	authState atomic.Pointer[auth.State]
-	logTime   atomic.Int64
 	version   atomic.Uint32
+	// leaseCosts maps the ID of each lease with many keys to the Cost of deleting them.
+	leaseCosts sync.Map
+
+	// Readers load the fields above for every request, and these for some.
+	_          cacheline.Padding
+	logTime    atomic.Int64
+	_          cacheline.Padding
+	leaseCount atomic.Int64
+	_          cacheline.Padding
 
 	// leaseMutex is held while a command, an expiry or a pending range delete runs, and while a lease query copies its result.
-	leaseMutex   sync.Mutex
-	leases       *lease.Table
-	expiredCount atomic.Uint64
+	leaseMutex       sync.Mutex
+	leases           *lease.Table
+	expiredCount     atomic.Uint64
+	leaseReaderMutex sync.Mutex
+	// exactLeases holds leases that have no key of the pending deletions up to exactLeasesSequence.
+	exactLeases         map[int64]bool
+	exactLeasesSequence uint64
+	callers             callerNumbering
+	debts               workDebts
 
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
 
-	// replayTime is the estimate that GetReplayTime returns.
+	// replayTime is the part of GetReplayTime that does not follow from totalCost.
 	replayTime time.Duration
+	// totalCost is that of all puts, transactions and removed leases.
+	totalCost Cost
 
 	// Scratch space of the command being applied.
 	executor executor
+	callerID uint32
+	keyIDs   []mvcc.KeyID
 	txn      wire.TxnRequest
 	outcome  []byte
 }
 
 // New returns an empty machine.
 func New() *Machine {
-	machine := &Machine{store: mvcc.New(), leases: lease.NewTable(), sessions: session.NewTable()}
+	machine := &Machine{store: mvcc.New(), sessions: session.NewTable()}
+	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.RaiseVersion(Version1)
 	machine.executor.bindMachine(machine)
@@ -91,15 +111,16 @@ func (m *Machine) GetLogTime() time.Duration {
 }
 
 // GetReplayTime estimates the time that a restart would take to replay all commands that were passed to Apply.
-func (m *Machine) GetReplayTime() time.Duration { return m.replayTime }
+func (m *Machine) GetReplayTime() time.Duration {
+	return m.replayTime + time.Duration(m.totalCost)*timePerCost
+}
 
 // SetIdentity sets the IDs that response headers carry.
 func (m *Machine) SetIdentity(clusterID, memberID uint64) {
 	m.executor.header.ClusterID, m.executor.header.MemberID = clusterID, memberID
 }
 
-// BeginEntry must be called for every entry, before its commands. It expires leases that are
-// due at logTime: at least one, and at most one per timePerExpiry since the previous entry, up to MaxExpiriesPerEntry.
+// BeginEntry must be called for every entry, before its commands. It expires leases that are due at logTime, at a limited rate.
 func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	previous := m.GetLogTime()
 	if logTime < previous {
@@ -108,6 +129,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.executor.header.Term = term
 	m.logTime.Store(int64(logTime))
 	m.store.AdvanceTime(logTime - previous)
+	m.debts.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }
@@ -122,20 +144,17 @@ func (m *Machine) Apply(command []byte, result *Result) {
 }
 
 func (m *Machine) applyCommand(command []byte, result *Result) {
-	m.executor.beginRequest(result != nil, UnlimitedBudget)
-	m.executor.inlineKeyCount, m.executor.operationCount = maxInlineKeyCount, 0
+	m.executor.beginRequest(result != nil, inlineWriteBudget)
+	m.executor.operationCount = 0
 	m.leaseMutex.Lock()
 	err := m.executeCommand(command)
 	m.leaseMutex.Unlock()
-	m.replayTime += time.Duration(1+m.executor.operationCount)*operationTime + time.Duration(len(command)/bytesPerNanosecond)
+	m.replayTime += commandTime + time.Duration(len(command)/bytesPerNanosecond)
 	if result == nil {
 		return
 	}
-	if err == nil && m.executor.isOverBudget {
-		err = ErrWriteResponseTooLarge
-	}
 	*result = Result{Err: err, Revision: m.store.GetRevision()}
-	switch deferred := m.executor.takeDeferredResponse(command); {
+	switch deferred := m.executor.takeDeferredResponse(); {
 	case err != nil:
 		deferred.Close()
 	case deferred != nil:
@@ -171,14 +190,14 @@ func (m *Machine) executeCommand(command []byte) error {
 	if err != nil {
 		return err
 	}
-	m.executor.user = user
+	m.executor.user, m.callerID = user, m.callers.getCallerID(m.GetAuthState(), user)
 	switch kind {
-	case KindPut:
-		return m.applyPut(request)
+	case KindPut, KindTxn:
+		return m.applyLimitedWrite(kind, MaxWriteCost, request)
 	case KindDelete:
 		return m.applyDelete(request)
-	case KindTxn:
-		return m.applyTxn(request)
+	case KindEstimatedWrite:
+		return m.applyLimitedWrite(decodeEstimatedWrite(request))
 	case KindLeaseGrant:
 		return m.applyLeaseGrant(request)
 	case KindLeaseRevoke:
@@ -228,16 +247,6 @@ func (m *Machine) applyAuthChange(request []byte) error {
 	return nil
 }
 
-// GetExpiryDeadline returns a lower bound of the log time at which the next lease
-// expires. needsLogTime tells the leader to keep log time advancing. It is true
-// while leases exist, and while auth is enabled, because tokens expire on log time.
-func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
-	if deadline, hasLeases := m.leases.GetEarliestDeadline(); hasLeases {
-		return deadline, true
-	}
-	return math.MaxInt64, m.GetAuthState().IsEnabled
-}
-
 // BuildCompactionCommand returns the command that brings the history within historyBudgetBytes,
 // or nil if it is. It compacts a sixteenth further, so that compactions are infrequent.
 func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
@@ -273,11 +282,5 @@ func (m *Machine) GetHash() uint64 {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
-		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash()
+		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ uint64(m.debts.expiry<<1^m.debts.overrun<<32)
 }
-
-// Maintain is the earlier name of ReclaimMemory.
-func (m *Machine) Maintain() bool { return m.ReclaimMemory() }
-
-// MaintainIncrementally is the earlier name of ReclaimMemoryIncrementally.
-func (m *Machine) MaintainIncrementally() bool { return m.ReclaimMemoryIncrementally() }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -56,7 +55,7 @@ func TestLeaseExpiresAtDeadlineOfLastRenewal(t *testing.T) {
 	m.applyRequest(&pb.LeaseKeepAliveRequest{ID: 1})
 	m = m.restoreCopy()
 	m.setLogTime(19*time.Second - 1)
-	if info, err := m.DescribeLease(m.caller, 1, true); err != nil || info.RemainingSeconds != 0 || !slices.Equal(info.Keys, []string{"a", "b"}) {
+	if info, err := m.readTimeToLive(m.caller, 1); err != nil || info.TTL != 0 || fmt.Sprintf("%s", info.Keys) != "[a b]" {
 		t.Fatalf("lease before its deadline is %+v, error %v", info, err)
 	}
 	m.setLogTime(19 * time.Second)
@@ -156,7 +155,7 @@ func TestLeasePermissionCacheIsInvalidated(t *testing.T) {
 			for _, request := range []proto.Message{&pb.LeaseKeepAliveRequest{ID: 1}, &pb.LeaseRevokeRequest{ID: 1}, buildPut("a2", 1)} {
 				m.requireRefusal(request, rpctypes.ErrGRPCPermissionDenied)
 			}
-			if _, err := m.DescribeLease(alice, 1, true); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+			if _, err := m.readTimeToLive(alice, 1); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 				t.Errorf("error of DescribeLease is %v, expected permission denied", err)
 			}
 		})

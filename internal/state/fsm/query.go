@@ -1,8 +1,13 @@
 package fsm
 
 import (
+	"cmp"
+	"hash/crc32"
+	"unsafe"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/wire"
@@ -15,6 +20,7 @@ import (
 // nothing that was written after a revocation is returned.
 type Query struct {
 	executor executor
+	leases   leaseReading
 }
 
 // QueryOptions holds what a read needs besides its request.
@@ -62,12 +68,35 @@ func (e *executor) beginRangeRead(options *QueryOptions, request *wire.RangeRequ
 	return err
 }
 
+// openView returns a view that stays open until the read ends. A second pass receives the views of the first.
+func (e *executor) openView(revision int64) (*mvcc.View, error) {
+	if e.isSecondPass() {
+		e.stream.viewIndex++
+		return e.views[e.stream.viewIndex-1], nil
+	}
+	view, err := e.machine.store.OpenView(revision)
+	if err != nil {
+		return nil, convertStoreError(err)
+	}
+	view.MakeRevocable()
+	view.SetMeter(e)
+	e.views = append(e.views, view)
+	return view, nil
+}
+
+func (e *executor) closeViews() {
+	for _, view := range e.views {
+		view.Close()
+	}
+	e.views = e.views[:0]
+}
+
 func (e *executor) finishRead(err error) ([]byte, error) {
-	switch {
-	case err != nil:
-		return nil, err
-	case e.isOverBudget:
-		return nil, ErrOverBudget
+	if e.stream == nil {
+		e.closeViews()
+	}
+	if e.stopEvaluation(err); e.err != nil {
+		return nil, e.err
 	}
 	return e.response, nil
 }
@@ -88,9 +117,8 @@ func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]
 	}
 	view, revision, err := e.openRange(options, request)
 	if err != nil {
-		return nil, err
+		return e.finishRead(err)
 	}
-	defer view.Close()
 	e.appendHeader(revision)
 	e.evaluateRange(view, request)
 	return e.finishRead(nil)
@@ -98,16 +126,12 @@ func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]
 
 // openRange authorizes request and opens the view that it reads. It also returns the header's revision.
 func (e *executor) openRange(options *QueryOptions, request *wire.RangeRequest) (*mvcc.View, int64, error) {
-	view, openErr := e.machine.store.OpenView(request.Revision)
-	if err := e.beginRangeRead(options, request); err != nil {
-		if openErr == nil {
-			view.Close()
-		}
+	view, openErr := e.openView(request.Revision)
+	switch err := cmp.Or(e.beginRangeRead(options, request), openErr); {
+	case err != nil:
 		return nil, 0, err
-	}
-	switch {
-	case openErr != nil:
-		return nil, 0, convertStoreError(openErr)
+	case e.isSecondPass():
+		return view, e.revision, nil
 	case request.Revision > 0:
 		return view, e.machine.store.GetRevision(), nil
 	}
@@ -117,21 +141,38 @@ func (e *executor) openRange(options *QueryOptions, request *wire.RangeRequest) 
 // ReadTxn returns the encoded TxnResponse of a transaction without puts and deletes.
 func (q *Query) ReadTxn(options *QueryOptions, request *wire.TxnRequest) ([]byte, error) {
 	e := &q.executor
-	view, err := e.machine.store.OpenView(0)
-	if err != nil {
-		return nil, convertStoreError(err)
+	view, openErr := e.openView(0)
+	if err := cmp.Or(e.beginRead(options), openErr); err != nil {
+		return e.finishRead(err)
 	}
-	defer view.Close()
-	if err := e.beginRead(options); err != nil {
-		return nil, err
-	}
+	e.heldBytes = request.ElementCount * int(unsafe.Sizeof(wire.Operation{}))
 	return e.finishRead(e.runTxn(view, request))
 }
 
 // GetRevision returns the header revision of the last response.
 func (q *Query) GetRevision() int64 { return q.executor.revision }
 
+// HashKeys returns a CRC of the keys that exist at a revision, and that revision. Revision 0 is the current one.
+func (q *Query) HashKeys(revision int64, budget Budget) (hash uint32, hashedRevision int64, err error) {
+	e, table := &q.executor, crc32.MakeTable(crc32.Castagnoli)
+	e.beginRequest(true, budget)
+	view, err := e.openView(revision)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer e.closeViews()
+	e.scanKeys(view, []byte{0}, []byte{0}, func(e *executor, keyValue *kv.KeyValue) bool {
+		e.response = wire.AppendKeyValue(e.response[:0], 1, keyValue)
+		hash = crc32.Update(hash, table, e.response)
+		e.remainingCost -= Cost(len(e.response) / comparedBytesPerCost)
+		return true
+	})
+	return hash, view.GetRevision(), e.err
+}
+
 // ReleaseResponse lets the memory of a large response be collected. The response becomes invalid.
 func (q *Query) ReleaseResponse() {
+	q.executor.closeViews()
+	q.executor.stream, q.leases = nil, leaseReading{}
 	q.executor.beginRequest(false, Budget{})
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"slices"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
 
@@ -22,24 +21,26 @@ type rangeScan struct {
 	stopsAtLimit bool
 	visitedCount int64
 	matchCount   int64
-	// candidates holds the matches of a sorted range. Once isTrimmed, its first limit
-	// elements are sorted, and a match that sorts after them is dropped at once.
-	candidates []mvcc.KeyValue
-	isTrimmed  bool
+	// candidates holds the matches of a sorted range. Once it has limit
+	// elements, it is a heap whose root is the last one in sort order.
+	candidates []kv.KeyValue
 }
+
+const candidateBytes = int(unsafe.Sizeof(kv.KeyValue{}))
+
+func (s *rangeScan) getCandidateBytes() int { return cap(s.candidates) * candidateBytes }
 
 // executeRange evaluates a range inside a transaction, whose keys are in source.
 func (e *executor) executeRange(source keySource, request *wire.RangeRequest) error {
 	if request.Revision > 0 {
-		view, err := e.machine.store.OpenView(request.Revision)
+		view, err := e.openView(request.Revision)
 		if err != nil {
-			return convertStoreError(err)
+			return err
 		}
-		defer view.Close()
 		source = view
 	}
 	e.evaluateRange(source, request)
-	return nil
+	return e.err
 }
 
 // evaluateRange appends the fields of a RangeResponse, without the header. source is at the request's revision.
@@ -50,9 +51,10 @@ func (e *executor) evaluateRange(source keySource, request *wire.RangeRequest) {
 	}
 	keyValue, isFound := source.Get(request.Key)
 	e.appendSingleKey(request, &keyValue, isFound)
+	e.checkSource(source)
 }
 
-func (e *executor) appendSingleKey(request *wire.RangeRequest, keyValue *mvcc.KeyValue, isFound bool) {
+func (e *executor) appendSingleKey(request *wire.RangeRequest, keyValue *kv.KeyValue, isFound bool) {
 	if !isFound {
 		return
 	}
@@ -71,39 +73,34 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 	// With sort order NONE and no filter, etcd applies the limit in key order, and then sorts by the target.
 	scan.stopsAtLimit = request.IsKeyOrder() || (request.SortOrder == pb.RangeRequest_NONE && !request.HasRevisionFilters())
 	if !request.IsCountOnly {
-		source.Scan(request.Key, request.End, e.rangeVisitor)
+		e.scanKeys(source, request.Key, request.End, (*executor).visitRangeKey)
 	}
 	e.appendCandidates()
 	count := scan.visitedCount
 	if isIncomplete := request.IsCountOnly || (scan.stopsAtLimit && scan.matchCount > scan.limit); isIncomplete && e.isResponding {
 		count = source.Count(request.Key, request.End)
+		e.checkSource(source)
 	}
 	e.response = wire.AppendBool(e.response, wire.RangeMoreField, scan.matchCount > scan.limit)
 	e.response = wire.AppendInt(e.response, wire.RangeCountField, count)
 }
 
-func (e *executor) visitRangeKey(keyValue mvcc.KeyValue) bool {
+func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 	scan := &e.scan
-	if !e.chargeKey() {
-		return false
-	}
 	scan.visitedCount++
-	if !matchesFilters(&scan.request, &keyValue) {
+	if !matchesFilters(&scan.request, keyValue) {
 		return true
 	}
 	scan.matchCount++
 	if !scan.request.IsKeyOrder() {
-		scan.addCandidate(keyValue)
-		if len(scan.candidates)*int(unsafe.Sizeof(keyValue)) > e.budget.ResponseBytes {
-			e.exhaustBudget()
-		}
+		e.addCandidate(keyValue)
 	} else if scan.matchCount <= scan.limit {
-		e.appendRangeKey(&scan.request, &keyValue)
+		e.appendRangeKey(&scan.request, keyValue)
 	}
 	return e.isResponding && (!scan.stopsAtLimit || scan.matchCount <= scan.limit)
 }
 
-func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *mvcc.KeyValue) {
+func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyValue) {
 	if request.IsKeysOnly {
 		keyValue.Value = nil
 		// etcd 3.7 answers from its index, which has no lease, unless it sorts by value.
@@ -120,11 +117,9 @@ func (e *executor) appendCandidates() {
 	if len(scan.candidates) == 0 {
 		return
 	}
-	if e.isResponding {
-		scan.trimCandidates()
-		for index := range scan.candidates {
-			e.appendRangeKey(&scan.request, &scan.candidates[index])
-		}
+	sortInTimeSlices(e, scan.candidates, func(left, right kv.KeyValue) int { return e.compareCandidates(&left, &right) })
+	for index := 0; index < len(scan.candidates) && e.chargeCost(0); index++ {
+		e.appendRangeKey(&scan.request, &scan.candidates[index])
 	}
 	clear(scan.candidates)
 	scan.candidates = scan.candidates[:0]
@@ -133,31 +128,55 @@ func (e *executor) appendCandidates() {
 	}
 }
 
-// addCandidate keeps at most twice the limit, so a top-N query needs O(N) memory.
-func (s *rangeScan) addCandidate(keyValue mvcc.KeyValue) {
-	if s.isTrimmed && s.compareCandidates(keyValue, s.candidates[s.limit-1]) > 0 {
+// addCandidate keeps at most the limit, so a top-N query needs O(N) memory.
+func (e *executor) addCandidate(keyValue *kv.KeyValue) {
+	s := &e.scan
+	if int64(len(s.candidates)) == s.limit {
+		if e.compareCandidates(keyValue, &s.candidates[0]) < 0 {
+			s.candidates[0] = *keyValue
+			e.siftCandidateDown(0)
+		}
 		return
 	}
-	s.candidates = append(s.candidates, keyValue)
-	if int64(len(s.candidates))/2 >= s.limit {
-		s.trimCandidates()
+	if length := len(s.candidates); length == cap(s.candidates) {
+		capacity := int(min(int64(2*length+1), s.limit))
+		if !e.reserveMemory(capacity * candidateBytes) {
+			return
+		}
+		s.candidates = append(make([]kv.KeyValue, 0, capacity), s.candidates...)
+	}
+	if s.candidates = append(s.candidates, *keyValue); int64(len(s.candidates)) == s.limit {
+		for index := len(s.candidates)/2 - 1; index >= 0; index-- {
+			e.siftCandidateDown(index)
+		}
 	}
 }
 
-func (s *rangeScan) trimCandidates() {
-	slices.SortFunc(s.candidates, s.compareCandidates)
-	if int64(len(s.candidates)) > s.limit {
-		clear(s.candidates[s.limit:])
-		s.candidates, s.isTrimmed = s.candidates[:s.limit], true
+func (e *executor) siftCandidateDown(index int) {
+	heap := e.scan.candidates
+	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
+		if child+1 < len(heap) && e.compareCandidates(&heap[child+1], &heap[child]) > 0 {
+			child++
+		}
+		if e.compareCandidates(&heap[child], &heap[index]) < 0 {
+			return
+		}
+		heap[index], heap[child] = heap[child], heap[index]
 	}
+}
+
+func (e *executor) compareBytes(left, right []byte) int {
+	e.remainingCost -= Cost(min(len(left), len(right)) / comparedBytesPerCost)
+	return bytes.Compare(left, right)
 }
 
 // compareCandidates orders by the sort target. Ties are in ascending key order.
-func (s *rangeScan) compareCandidates(left, right mvcc.KeyValue) int {
+func (e *executor) compareCandidates(left, right *kv.KeyValue) int {
 	var order int
+	s := &e.scan
 	switch s.request.SortTarget {
 	case pb.RangeRequest_KEY:
-		order = bytes.Compare(left.Key, right.Key)
+		order = e.compareBytes(left.Key, right.Key)
 	case pb.RangeRequest_VERSION:
 		order = cmp.Compare(left.Version, right.Version)
 	case pb.RangeRequest_CREATE:
@@ -165,18 +184,18 @@ func (s *rangeScan) compareCandidates(left, right mvcc.KeyValue) int {
 	case pb.RangeRequest_MOD:
 		order = cmp.Compare(left.ModRevision, right.ModRevision)
 	case pb.RangeRequest_VALUE:
-		order = bytes.Compare(left.Value, right.Value)
+		order = e.compareBytes(left.Value, right.Value)
 	}
 	switch {
 	case order == 0:
-		return bytes.Compare(left.Key, right.Key)
+		return e.compareBytes(left.Key, right.Key)
 	case s.request.SortOrder == pb.RangeRequest_DESCEND:
 		return -order
 	}
 	return order
 }
 
-func matchesFilters(request *wire.RangeRequest, keyValue *mvcc.KeyValue) bool {
+func matchesFilters(request *wire.RangeRequest, keyValue *kv.KeyValue) bool {
 	return isWithinBounds(keyValue.ModRevision, request.MinModRevision, request.MaxModRevision) &&
 		isWithinBounds(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision)
 }

@@ -29,17 +29,18 @@ func NewRangeCursor(request wire.RangeRequest) *RangeCursor {
 // Only the last chunk has the header, more and count fields.
 func (q *Query) ReadChunk(options *QueryOptions, cursor *RangeCursor, chunkBytes int) (response []byte, isLast bool, err error) {
 	e, request := &q.executor, &cursor.request
+	defer e.closeViews()
 	view, headerRevision, err := e.openRange(options, request)
 	if err != nil {
 		return nil, false, err
 	}
-	defer view.Close()
 	if cursor.headerRevision == 0 {
 		cursor.headerRevision, request.Revision = headerRevision, view.GetRevision()
 	}
 	offset := e.beginMessage(wire.RangeStreamResponseField)
 	isLast = e.appendChunk(view, cursor, chunkBytes)
 	e.endMessage(offset)
+	e.checkSource(view)
 	response, err = e.finishRead(nil)
 	return response, isLast, err
 }
@@ -68,35 +69,3 @@ func (e *executor) appendChunk(view *mvcc.View, cursor *RangeCursor, chunkBytes 
 	}
 	return isLast
 }
-
-// RangeParts produces one RangeResponse in parts, any number of times. It retains history until Close.
-type RangeParts struct {
-	view          *mvcc.View
-	header        wire.Header
-	start, cursor RangeCursor
-}
-
-// OpenRangeParts authorizes a request like those of NewRangeCursor, and fixes its revision.
-func (q *Query) OpenRangeParts(options *QueryOptions, request wire.RangeRequest) (*RangeParts, error) {
-	view, headerRevision, err := q.executor.openRange(options, &request)
-	if err != nil {
-		return nil, err
-	}
-	cursor := NewRangeCursor(request)
-	cursor.headerRevision = headerRevision
-	return &RangeParts{view: view, header: options.Header, start: *cursor, cursor: *cursor}, nil
-}
-
-// ReadPart returns the next part, which ends at the first key beyond partBytes. The first part follows the last.
-func (q *Query) ReadPart(parts *RangeParts, partBytes int) (part []byte, isLast bool) {
-	e := &q.executor
-	e.beginRequest(true, UnlimitedBudget)
-	e.header = parts.header
-	if isLast = e.appendChunk(parts.view, &parts.cursor, partBytes); isLast {
-		parts.cursor = parts.start
-	}
-	return e.response, isLast
-}
-
-// Close releases the revision.
-func (p *RangeParts) Close() { p.view.Close() }

@@ -29,7 +29,11 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
-	if err := e.planTxn(source, request); err != nil {
+	err := e.planTxn(source, request)
+	if e.transaction != nil {
+		e.endPlanning()
+	}
+	if err != nil {
 		return err
 	}
 	if err := e.executeTxn(source, request); err != nil {
@@ -50,33 +54,34 @@ func selectBranch(request *wire.TxnRequest, isSuccess bool) []wire.Operation {
 // transaction, as etcd does, and checks the operations that will run.
 func (e *executor) planTxn(source keySource, request *wire.TxnRequest) error {
 	isSuccess := true
-	for index := 0; index < len(request.Compares) && isSuccess; index++ {
+	for index := 0; index < len(request.Compares) && isSuccess && e.err == nil; index++ {
 		isSuccess = e.evaluateCompare(source, &request.Compares[index])
-	}
-	if e.isOverBudget {
-		return ErrOverBudget
 	}
 	e.outcomes = append(e.outcomes, isSuccess)
 	branch := selectBranch(request, isSuccess)
-	for index := range branch {
+	for index := 0; index < len(branch) && e.err == nil; index++ {
 		var err error
 		switch operation := &branch[index]; operation.Kind {
 		case wire.OperationRange:
+			e.chargeCost(operationCost)
 			err = e.checkRevision(source, operation.Range.Revision)
 		case wire.OperationPut:
 			err = e.preparePut(&operation.Put)
+		case wire.OperationDelete:
+			e.chargeCost(e.getDeleteCost(&operation.Delete))
 		case wire.OperationTxn:
+			e.chargeCost(1)
 			err = e.planTxn(source, operation.Txn)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.err
 }
 
 func (e *executor) checkRevision(source keySource, revision int64) error {
-	if revision == 0 {
+	if revision == 0 || e.isSecondPass() {
 		return nil
 	}
 	if revision > source.GetRevision() {
@@ -108,7 +113,7 @@ func (e *executor) executeTxn(source keySource, request *wire.TxnRequest) error 
 	return nil
 }
 
-// executeOperation fails only in a read, if a compaction ran since planTxn.
+// executeOperation fails only in a read, if its evaluation stops or a compaction ran since planTxn.
 func (e *executor) executeOperation(source keySource, operation *wire.Operation) (err error) {
 	// etcd's inner headers hold only the revision, and that of a nested transaction is empty.
 	var header wire.Header

@@ -3,7 +3,7 @@ package fsm
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
 
@@ -18,7 +18,7 @@ func (m *Machine) applyPut(message []byte) error {
 	}
 	e.transaction = m.store.Begin()
 	err := e.preparePut(&request)
-	if err == nil {
+	if e.endPlanning(); err == nil {
 		e.executePut(&request)
 	}
 	e.appendHeader(e.transaction.Commit())
@@ -43,42 +43,45 @@ func (m *Machine) applyDelete(message []byte) error {
 // preparePut checks request against the state before the command, and fills
 // in the value and lease that it keeps. executePut cannot fail afterwards.
 func (e *executor) preparePut(request *wire.PutRequest) error {
-	if request.Lease != 0 && e.machine.leases.Find(request.Lease) == nil {
-		return rpctypes.ErrGRPCLeaseNotFound
+	if request.Lease != 0 {
+		if target := e.machine.leases.Find(request.Lease); target == nil {
+			return rpctypes.ErrGRPCLeaseNotFound
+		} else if !e.machine.canAttachKey(target, request.Key) {
+			return ErrLeaseFull
+		}
 	}
-	if !request.IgnoresValue && !request.IgnoresLease {
-		return nil
+	if request.IgnoresValue || request.IgnoresLease {
+		previous, isFound := e.transaction.Get(request.Key)
+		if !isFound {
+			return rpctypes.ErrGRPCKeyNotFound
+		}
+		if request.IgnoresValue {
+			request.Value = previous.Value
+		}
+		if request.IgnoresLease {
+			request.Lease = previous.Lease
+		}
 	}
-	previous, isFound := e.transaction.Get(request.Key)
-	if !isFound {
-		return rpctypes.ErrGRPCKeyNotFound
-	}
-	if request.IgnoresValue {
-		request.Value = previous.Value
-	}
-	if request.IgnoresLease {
-		request.Lease = previous.Lease
-	}
-	return nil
+	e.chargeCost(getPutCost(request))
+	return e.err
 }
 
 func (e *executor) executePut(request *wire.PutRequest) {
-	previous := e.transaction.Put(request.Key, request.Value, request.Lease)
-	if previous.Lease != request.Lease {
-		if previous.Lease != 0 {
-			e.machine.leases.Find(previous.Lease).DetachKey(previous.Key)
-		}
-		if request.Lease != 0 {
-			target := e.machine.leases.Find(request.Lease)
-			target.AttachKey(request.Key)
-			if target.AuthorizedWriter != e.user {
-				target.AuthorizedWriter = nil
-			}
+	if request.ReturnsPrevious && e.isResponding {
+		e.scanOrDefer(wire.OperationPut, &wire.RangeRequest{Key: request.Key})
+	}
+	if previous := e.transaction.Put(request.Key, request.Value, request.Lease); previous.Lease != request.Lease {
+		if e.machine.detachKey(previous); request.Lease != 0 {
+			e.machine.attachKey(request.Lease, request.Key)
 		}
 	}
-	if request.ReturnsPrevious && previous.Version != 0 {
-		e.appendKeyValue(wire.PutPreviousField, &previous)
+}
+
+func (e *executor) getDeleteCost(request *wire.DeleteRequest) Cost {
+	if len(request.End) == 0 {
+		return operationCost
 	}
+	return operationCost + getRangeDeleteCost(e.transaction.Count(request.Key, request.End))
 }
 
 func (e *executor) executeDelete(request *wire.DeleteRequest) {
@@ -91,19 +94,7 @@ func (e *executor) executeDelete(request *wire.DeleteRequest) {
 	}
 }
 
-func (e *executor) visitPreviousKey(previous mvcc.KeyValue) bool {
-	if e.chargeKey() {
-		e.appendKeyValue(wire.DeletePreviousField, &previous)
-	}
+func (e *executor) visitPreviousKey(previous *kv.KeyValue) bool {
+	e.appendKeyValue(wire.DeletePreviousField, previous)
 	return e.isResponding
-}
-
-// visitDeletedKey may run long after the delete, when the key's lease has ended or its ID is in use again.
-func (e *executor) visitDeletedKey(deleted mvcc.KeyValue) {
-	if deleted.Lease == 0 {
-		return
-	}
-	if target := e.machine.leases.Find(deleted.Lease); target != nil {
-		target.DetachKey(deleted.Key)
-	}
 }

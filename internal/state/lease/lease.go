@@ -1,16 +1,23 @@
-// Package lease holds the replicated TTL leases. Deadlines are in log time.
-// Nothing here is safe for concurrent use.
+// Package lease holds the replicated TTL leases. Deadlines are in log time. Except for the keys of leases that
+// have more than a few, its memory has no pointers, so the garbage collector does not scan it.
+// Nothing here is safe for concurrent use, unless it says otherwise.
 package lease
 
 import (
-	"slices"
+	"encoding/binary"
+	"math"
 	"time"
 
-	"quorate/internal/state/auth"
+	"github.com/zeebo/xxh3"
+
+	"quorate/internal/state/mvcc"
 )
 
-// maxUnindexedKeys is the number of keys up to which a linear search replaces the index.
-const maxUnindexedKeys = 8
+// MaxTTLSeconds is etcd's limit, which keeps a TTL within a time.Duration.
+const MaxTTLSeconds = 9_000_000_000
+
+// inlineKeyCapacity makes a Lease fill one cache line.
+const inlineKeyCapacity = 6
 
 // Record is the replicated state of a lease, without its keys: those follow from the key-value store.
 type Record struct {
@@ -19,60 +26,56 @@ type Record struct {
 	Deadline   time.Duration
 }
 
-// Lease is a Record with its attached keys.
+// Lease is a Record with its attached keys. Those include the keys that a pending
+// range delete has not visited yet, and so may differ between replicas.
 type Lease struct {
 	Record
-	// AuthorizedWriter, if not nil, is known to have write permission for every attached
+	keyBytes int64
+	// AuthorizedWriter, if not 0, identifies a user who has write permission for every attached
 	// key. It is a local cache that keeps the permission check of a renewal O(1).
-	AuthorizedWriter *auth.User
-
-	keys []string
-	// firstKeys is the initial array of keys, which saves most leases an object.
-	firstKeys  [2]string
-	keyIndexes map[string]int
-	queueIndex int
+	AuthorizedWriter uint32
+	keyCount         uint32
+	// inlineKeys holds the keys, in no particular order, if they fit. Otherwise Table.keySets holds them.
+	inlineKeys [inlineKeyCapacity]mvcc.KeyID
 }
 
-// GetKeys returns the attached keys in an order that differs between replicas.
-// They may include keys of a pending range delete. The slice is valid until the next change to the lease.
-func (l *Lease) GetKeys() []string {
-	return l.keys
+// GetKeyCount returns the number of attached keys.
+func (l *Lease) GetKeyCount() int64 { return int64(l.keyCount) }
+
+// GetKeyBytes returns the total length of the attached keys, without their values.
+func (l *Lease) GetKeyBytes() int64 { return l.keyBytes }
+
+// GetInlineKeys returns the attached keys if they are stored in l itself.
+func (l *Lease) GetInlineKeys() (ids []mvcc.KeyID, isInline bool) {
+	if l.keyCount > inlineKeyCapacity {
+		return nil, false
+	}
+	return l.inlineKeys[:l.keyCount], true
 }
 
-// AttachKey adds a key that is not attached.
-func (l *Lease) AttachKey(key []byte) {
-	if l.keys == nil {
-		l.keys = l.firstKeys[:0]
-	}
-	l.keys = append(l.keys, string(key))
-	if l.keyIndexes == nil && len(l.keys) > maxUnindexedKeys {
-		l.keyIndexes = make(map[string]int, 2*len(l.keys))
-	}
-	if l.keyIndexes != nil {
-		for index := len(l.keyIndexes); index < len(l.keys); index++ {
-			l.keyIndexes[l.keys[index]] = index
-		}
+func computeDeadline(ttlSeconds int64, logTime time.Duration) time.Duration {
+	return logTime + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-logTime)
+}
+
+// recordBytes is the length of an encoded Record: ID, TTL and deadline as little-endian 64-bit integers.
+const recordBytes = 24
+
+// AppendRecord appends the encoding of record.
+func AppendRecord(buffer []byte, record Record) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(record.ID))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(record.TTLSeconds))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(record.Deadline))
+}
+
+func decodeRecord(data []byte) Record {
+	return Record{
+		ID:         int64(binary.LittleEndian.Uint64(data)),
+		TTLSeconds: int64(binary.LittleEndian.Uint64(data[8:])),
+		Deadline:   time.Duration(binary.LittleEndian.Uint64(data[16:])),
 	}
 }
 
-// DetachKey removes key if it is attached.
-func (l *Lease) DetachKey(key []byte) {
-	index, isAttached := l.keyIndexes[string(key)]
-	if l.keyIndexes == nil {
-		index = slices.IndexFunc(l.keys, func(attached string) bool { return attached == string(key) })
-		isAttached = index >= 0
-	}
-	if !isAttached {
-		return
-	}
-	lastIndex := len(l.keys) - 1
-	if l.keyIndexes != nil {
-		l.keyIndexes[l.keys[lastIndex]] = index
-		delete(l.keyIndexes, l.keys[index])
-	}
-	l.keys[index], l.keys[lastIndex] = l.keys[lastIndex], ""
-	l.keys = l.keys[:lastIndex]
-	if lastIndex == 0 && l.keyIndexes != nil {
-		l.keys, l.keyIndexes = nil, nil
-	}
+func (r Record) computeHash() uint64 {
+	var buffer [recordBytes]byte
+	return xxh3.Hash(AppendRecord(buffer[:0], r))
 }

@@ -2,40 +2,60 @@ package lease
 
 import "time"
 
+// heapArity halves the depth of a binary heap, and with it the cache misses.
+const heapArity = 4
+
 type queueEntry struct {
 	// deadline is the lease's deadline when it was last queued. Renewals do not
-	// update it, so it is a lower bound of lease.Deadline.
-	deadline time.Duration
-	lease    *Lease
+	// update it, so it is a lower bound of the lease's deadline.
+	deadline  time.Duration
+	id        int64
+	slotIndex uint32
 }
 
-// expiryQueue is a container/heap ordered by queued deadline, then ID.
-type expiryQueue []queueEntry
+func (e *queueEntry) isBefore(other *queueEntry) bool {
+	return e.deadline < other.deadline || (e.deadline == other.deadline && e.id < other.id)
+}
 
-func (q expiryQueue) Len() int { return len(q) }
+// expiryQueue is a heap ordered by queued deadline, then ID.
+type expiryQueue struct {
+	entries pagedArray[queueEntry]
+	// positions maps a slot index to the index of its entry. All queues of a table share it.
+	positions *pagedArray[uint32]
+}
 
-func (q expiryQueue) Less(left, right int) bool {
-	if q[left].deadline != q[right].deadline {
-		return q[left].deadline < q[right].deadline
+func (q *expiryQueue) getFirst() *queueEntry { return q.entries.getElement(0) }
+
+func (q *expiryQueue) pushEntry(entry queueEntry) {
+	q.replaceEntry(q.entries.appendElement(entry), entry)
+}
+
+func (q *expiryQueue) removeEntry(slotIndex uint32) {
+	if last := q.entries.removeLast(); last.slotIndex != slotIndex {
+		q.replaceEntry(*q.positions.getElement(slotIndex), last)
 	}
-	return q[left].lease.ID < q[right].lease.ID
 }
 
-func (q expiryQueue) Swap(left, right int) {
-	q[left], q[right] = q[right], q[left]
-	q[left].lease.queueIndex, q[right].lease.queueIndex = left, right
+// replaceEntry overwrites the entry at position and restores the heap order.
+func (q *expiryQueue) replaceEntry(position uint32, entry queueEntry) {
+	for position > 0 && entry.isBefore(q.entries.getElement((position-1)/heapArity)) {
+		q.setEntry(position, q.entries.getElement((position-1)/heapArity))
+		position = (position - 1) / heapArity
+	}
+	for {
+		lowest, lowestPosition := &entry, position
+		for child := position*heapArity + 1; child <= (position+1)*heapArity && child < q.entries.length; child++ {
+			if candidate := q.entries.getElement(child); candidate.isBefore(lowest) {
+				lowest, lowestPosition = candidate, child
+			}
+		}
+		if q.setEntry(position, lowest); lowestPosition == position {
+			return
+		}
+		position = lowestPosition
+	}
 }
 
-func (q *expiryQueue) Push(element any) {
-	lease := element.(*Lease)
-	lease.queueIndex = len(*q)
-	*q = append(*q, queueEntry{deadline: lease.Deadline, lease: lease})
-}
-
-func (q *expiryQueue) Pop() any {
-	lastIndex := len(*q) - 1
-	lease := (*q)[lastIndex].lease
-	(*q)[lastIndex] = queueEntry{}
-	*q = (*q)[:lastIndex]
-	return lease
+func (q *expiryQueue) setEntry(position uint32, entry *queueEntry) {
+	*q.entries.getElement(position), *q.positions.getElement(entry.slotIndex) = *entry, position
 }

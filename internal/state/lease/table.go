@@ -1,42 +1,55 @@
 package lease
 
 import (
-	"container/heap"
-	"encoding/binary"
 	"fmt"
-	"math"
+	"iter"
+	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/state/mvcc"
 )
 
-// MaxTTLSeconds is etcd's limit, which keeps a TTL within a time.Duration.
-const MaxTTLSeconds = 9_000_000_000
-
-// Table holds all leases.
+// Table holds all leases. A *Lease is valid until that lease is removed or TakeSnapshot is called.
 type Table struct {
-	leases map[int64]*Lease
-	queue  expiryQueue
+	// A free slot has ID 0.
+	slots       pagedArray[Lease]
+	freeSlots   pagedArray[uint32]
+	slotIndexes map[int64]uint32
+
+	// queues is indexed by the bit length of the TTL, and usedQueues has a bit for each nonempty one.
+	queues         [64]expiryQueue
+	usedQueues     uint64
+	queuePositions pagedArray[uint32]
+
+	// keySets holds the keys of the leases that have more than inlineKeyCapacity, by lease ID.
+	keySets map[int64]*keySet
+	getKey  func(mvcc.KeyID) []byte
+
 	// hash is the XOR of the hashes of all records.
 	hash uint64
 }
 
-// NewTable returns an empty table.
-func NewTable() *Table {
-	return &Table{leases: map[int64]*Lease{}}
+// NewTable returns an empty table. getKey resolves the ID of an attached key.
+func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
+	table := &Table{slotIndexes: map[int64]uint32{}, keySets: map[int64]*keySet{}, getKey: getKey}
+	for index := range table.queues {
+		table.queues[index].positions = &table.queuePositions
+	}
+	return table
 }
 
 // DecodeTable returns a table with no attached keys from a sequence of encoded records.
-func DecodeTable(data []byte) (*Table, error) {
-	if len(data)%RecordBytes != 0 {
-		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), RecordBytes)
+func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
+	if len(data)%recordBytes != 0 {
+		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), recordBytes)
 	}
-	table := NewTable()
-	for encoded := range slices.Chunk(data, RecordBytes) {
+	table := NewTable(getKey)
+	for encoded := range slices.Chunk(data, recordBytes) {
 		record := decodeRecord(encoded)
-		if record.ID == 0 || table.Find(record.ID) != nil {
-			return nil, fmt.Errorf("decode leases: ID %x is zero or occurs twice", record.ID)
+		if record.ID == 0 || record.TTLSeconds < 0 || table.Find(record.ID) != nil {
+			return nil, fmt.Errorf("decode leases: ID %x is zero, occurs twice or has a negative TTL", record.ID)
 		}
 		table.insertRecord(record)
 	}
@@ -45,7 +58,25 @@ func DecodeTable(data []byte) (*Table, error) {
 
 // Find returns the lease with the given id, or nil.
 func (t *Table) Find(id int64) *Lease {
-	return t.leases[id]
+	if slotIndex, isFound := t.slotIndexes[id]; isFound {
+		return t.slots.getWritableElement(slotIndex)
+	}
+	return nil
+}
+
+// Peek is Find for a caller that does not modify the lease. It writes nothing, so it may run concurrently with itself.
+func (t *Table) Peek(id int64) *Lease {
+	if slotIndex, isFound := t.slotIndexes[id]; isFound {
+		return t.slots.getElement(slotIndex)
+	}
+	return nil
+}
+
+// PrefetchLease starts to load the lease with the given id. It may run concurrently with Peek and TakeSnapshot.
+func (t *Table) PrefetchLease(id int64) {
+	if target := t.Peek(id); target != nil {
+		cacheline.PrefetchValue(target)
+	}
 }
 
 // Grant adds a lease whose id is not in use.
@@ -53,10 +84,17 @@ func (t *Table) Grant(id, ttlSeconds int64, logTime time.Duration) {
 	t.insertRecord(Record{ID: id, TTLSeconds: ttlSeconds, Deadline: computeDeadline(ttlSeconds, logTime)})
 }
 
+func (r Record) getQueueIndex() int { return bits.Len64(uint64(r.TTLSeconds)) }
+
 func (t *Table) insertRecord(record Record) {
-	lease := &Lease{Record: record}
-	t.leases[record.ID] = lease
-	heap.Push(&t.queue, lease)
+	if t.freeSlots.length == 0 {
+		t.queuePositions.appendElement(0)
+		t.freeSlots.appendElement(t.slots.appendElement(Lease{}))
+	}
+	slotIndex := t.freeSlots.removeLast()
+	*t.slots.getWritableElement(slotIndex), t.slotIndexes[record.ID] = Lease{Record: record}, slotIndex
+	t.queues[record.getQueueIndex()].pushEntry(queueEntry{deadline: record.Deadline, id: record.ID, slotIndex: slotIndex})
+	t.usedQueues |= 1 << record.getQueueIndex()
 	t.hash ^= record.computeHash()
 }
 
@@ -67,86 +105,71 @@ func (t *Table) Renew(lease *Lease, logTime time.Duration) {
 	t.hash ^= lease.computeHash()
 }
 
-// Remove deletes lease from the table. The lease keeps its keys.
+// Remove deletes lease and its list of keys.
 func (t *Table) Remove(lease *Lease) {
-	delete(t.leases, lease.ID)
-	heap.Remove(&t.queue, lease.queueIndex)
+	slotIndex, queue := t.slotIndexes[lease.ID], &t.queues[lease.getQueueIndex()]
+	if queue.removeEntry(slotIndex); queue.entries.length == 0 {
+		t.usedQueues &^= 1 << lease.getQueueIndex()
+	}
+	delete(t.slotIndexes, lease.ID)
+	delete(t.keySets, lease.ID)
+	t.freeSlots.appendElement(slotIndex)
 	t.hash ^= lease.computeHash()
+	*lease = Lease{}
 }
 
-// FindExpired returns the first lease in (deadline, ID) order if it is due at logTime, else nil.
+// FindExpired returns the first lease in (deadline, ID) order if it is due at logTime, else nil. With
+// prefersShortTTL it considers only the due leases whose TTL has the fewest binary digits.
 // The result depends only on the records, so a replica that was restored from a snapshot agrees.
-func (t *Table) FindExpired(logTime time.Duration) *Lease {
-	for len(t.queue) > 0 && t.queue[0].deadline <= logTime {
-		first := &t.queue[0]
-		if first.deadline == first.lease.Deadline {
-			return first.lease
+func (t *Table) FindExpired(logTime time.Duration, prefersShortTTL bool) *Lease {
+	var earliest *queueEntry
+	for remaining := t.usedQueues; remaining != 0 && (earliest == nil || !prefersShortTTL); remaining &= remaining - 1 {
+		if due := t.findDueEntry(&t.queues[bits.TrailingZeros64(remaining)], logTime); due != nil && (earliest == nil || due.isBefore(earliest)) {
+			earliest = due
 		}
-		first.deadline = first.lease.Deadline
-		heap.Fix(&t.queue, 0)
+	}
+	if earliest == nil {
+		return nil
+	}
+	return t.slots.getWritableElement(earliest.slotIndex)
+}
+
+func (t *Table) findDueEntry(queue *expiryQueue, logTime time.Duration) *queueEntry {
+	for first := queue.getFirst(); first.deadline <= logTime; {
+		deadline := t.slots.getElement(first.slotIndex).Deadline
+		if first.deadline == deadline {
+			return first
+		}
+		queue.replaceEntry(0, queueEntry{deadline: deadline, id: first.id, slotIndex: first.slotIndex})
 	}
 	return nil
 }
 
 // GetEarliestDeadline returns a lower bound of all deadlines.
 func (t *Table) GetEarliestDeadline() (deadline time.Duration, hasLeases bool) {
-	if len(t.queue) == 0 {
-		return 0, false
+	for remaining := t.usedQueues; remaining != 0; remaining &= remaining - 1 {
+		if first := t.queues[bits.TrailingZeros64(remaining)].getFirst(); !hasLeases || first.deadline < deadline {
+			deadline, hasLeases = first.deadline, true
+		}
 	}
-	return t.queue[0].deadline, true
+	return deadline, hasLeases
 }
 
 // GetCount returns the number of leases.
-func (t *Table) GetCount() int {
-	return len(t.queue)
-}
-
-// CopyRecords returns the records in an order that differs between replicas.
-func (t *Table) CopyRecords() []Record {
-	records := make([]Record, len(t.queue))
-	for index, entry := range t.queue {
-		records[index] = entry.lease.Record
-	}
-	return records
-}
-
-// CopyKeys returns the keys of all leases.
-func (t *Table) CopyKeys() []string {
-	var keys []string
-	for _, entry := range t.queue {
-		keys = append(keys, entry.lease.keys...)
-	}
-	return keys
-}
+func (t *Table) GetCount() int { return len(t.slotIndexes) }
 
 // GetHash returns a hash of all records.
-func (t *Table) GetHash() uint64 {
-	return t.hash
-}
+func (t *Table) GetHash() uint64 { return t.hash }
 
-func computeDeadline(ttlSeconds int64, logTime time.Duration) time.Duration {
-	return logTime + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-logTime)
-}
-
-// RecordBytes is the length of an encoded Record: ID, TTL and deadline as little-endian 64-bit integers.
-const RecordBytes = 24
-
-// AppendRecord appends the encoding of record.
-func AppendRecord(buffer []byte, record Record) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(record.ID))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(record.TTLSeconds))
-	return binary.LittleEndian.AppendUint64(buffer, uint64(record.Deadline))
-}
-
-func decodeRecord(data []byte) Record {
-	return Record{
-		ID:         int64(binary.LittleEndian.Uint64(data)),
-		TTLSeconds: int64(binary.LittleEndian.Uint64(data[8:])),
-		Deadline:   time.Duration(binary.LittleEndian.Uint64(data[16:])),
+// TakeSnapshot returns the current leases, in an order that differs between replicas. It copies one
+// pointer per pageLength leases. Any goroutine may iterate over the result, but must not modify a lease.
+func (t *Table) TakeSnapshot() iter.Seq[*Lease] {
+	slots := t.slots.sharePages()
+	return func(yield func(*Lease) bool) {
+		for slotIndex := range slots.length {
+			if slot := slots.getElement(slotIndex); slot.ID != 0 && !yield(slot) {
+				return
+			}
+		}
 	}
-}
-
-func (r Record) computeHash() uint64 {
-	var buffer [RecordBytes]byte
-	return xxh3.Hash(AppendRecord(buffer[:0], r))
 }

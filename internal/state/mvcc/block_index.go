@@ -56,8 +56,7 @@ func (x *blockIndex) getBlock(startSequence, minSequence uint64) *historyBlock {
 func (r *HistoryReader) readBlock(endSequence uint64) {
 	s, startSequence := r.state, r.sequence/blockLength*blockLength
 	blockEnd := startSequence + blockLength
-	deletion := s.pendingDeletion.Load()
-	hasUnwrittenEvents := deletion != nil && deletion.firstSequence < blockEnd && deletion.endSequence > startSequence
+	hasUnwrittenEvents := s.getPendingDeletions().findOverlap(startSequence, blockEnd) != nil
 	if startSequence < r.firstSequence || blockEnd > endSequence || hasUnwrittenEvents {
 		r.scanEvents(min(blockEnd, endSequence))
 		return

@@ -19,15 +19,21 @@ type epoch struct {
 	}
 	// viewCount is the number of open views. Between its operations a view holds no ID,
 	// so it retains only the events. It is incremented while the epoch is pinned.
-	viewCount       atomic.Int64
-	compactRevision int64
+	viewCount atomic.Int64
+	// revocableViewCount is the number of open revocable views, which count in viewCount only during an operation.
+	// That increments viewCount before it loads isRevoked, and the writer accesses them in the opposite order.
+	revocableViewCount atomic.Int64
+	isRevoked          atomic.Bool
+	compactRevision    int64
 	// firstSequence is the first event whose revision is at least compactRevision.
 	firstSequence uint64
 
 	// Only the writer accesses the remaining fields.
-	next          *epoch
+	next *epoch
+	// endTotalBytes is history.totalBytes at the start of the next epoch.
+	endTotalBytes int64
 	retiredSlabs  []*slab
-	retiredKeyIDs []keyID
+	retiredKeyIDs []KeyID
 }
 
 // pinEpoch returns the current epoch and a counter that the caller must decrement to unpin it.
@@ -56,9 +62,14 @@ func (e *epoch) hasReaders() bool {
 	return false
 }
 
+func (e *epoch) hasViews() bool {
+	return e.viewCount.Load() != 0 || (e.revocableViewCount.Load() != 0 && !e.isRevoked.Load())
+}
+
 func (s *state) startEpoch(compactRevision int64, firstSequence uint64) {
 	next := &epoch{compactRevision: compactRevision, firstSequence: firstSequence}
-	s.epoch.Load().next = next
+	current := s.epoch.Load()
+	current.next, current.endTotalBytes = next, s.history.totalBytes
 	s.epoch.Store(next)
 }
 
@@ -78,7 +89,7 @@ func (s *state) releaseEpochs() {
 		s.keys.freeIDs.addIDs(oldest.retiredKeyIDs)
 		oldest.retiredSlabs, oldest.retiredKeyIDs, s.oldestPinnedEpoch = nil, nil, oldest.next
 	}
-	for s.oldestEpoch != s.oldestPinnedEpoch && s.oldestEpoch.viewCount.Load() == 0 {
+	for s.oldestEpoch != s.oldestPinnedEpoch && !s.oldestEpoch.hasViews() {
 		s.oldestEpoch = s.oldestEpoch.next
 	}
 }

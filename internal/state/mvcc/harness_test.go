@@ -114,13 +114,12 @@ func (h *harness) deleteRangeLazily(transaction *Transaction, key, end []byte) {
 
 // deleteKeys deletes every stride-th key of a range.
 func (h *harness) deleteKeys(transaction *Transaction, key, end []byte, stride int) {
-	var keys []string
+	var ids []KeyID
 	for selected := range slices.Chunk(selectRange(h.model.keys, key, end), stride) {
 		h.model.deleteRange(selected[0].Key, nil)
-		keys = append(keys, string(selected[0].Key))
+		ids = append(ids, h.store.FindKeyID(selected[0].Key))
 	}
-	slices.Reverse(keys)
-	transaction.DeleteKeys(keys)
+	transaction.DeleteKeys(ids)
 }
 
 func (h *harness) commitTransaction(transaction *Transaction) {
@@ -181,7 +180,7 @@ func (h *harness) checkContent() {
 // checkInvariants verifies that the indexes agree and that exactly the referenced records are live.
 func checkInvariants(t reporter, s *state) {
 	var referenced []recordRef
-	leafCount := checkSubtree(t, s, s.root.Load(), keyRange{}, func(id keyID) {
+	leafCount := checkSubtree(t, s, s.root.Load(), keyRange{}, func(id KeyID) {
 		foundID, entry := s.findKey(s.getKey(id), HashKey(s.getKey(id)))
 		checkEqual(t, "key ID in the hash index", foundID, id)
 		if entry.getLastSequence() < s.history.firstSequence {
@@ -236,7 +235,7 @@ func countHashSlots(s *state) (slotCount int64) {
 	return slotCount
 }
 
-func checkSubtree(t reporter, s *state, n *node, bounds keyRange, visit func(keyID)) (leafCount int) {
+func checkSubtree(t reporter, s *state, n *node, bounds keyRange, visit func(KeyID)) (leafCount int) {
 	var keyCount int64
 	if n.isLeaf() {
 		leafCount = 1

@@ -18,7 +18,7 @@ const (
 	minSegmentSize = 8
 	hashSlotBytes  = 8
 
-	// A slot is tag<<32 | keyID.
+	// A slot is tag<<32 | KeyID.
 	emptySlot   = 0
 	deletedSlot = 1 << 32
 )
@@ -55,18 +55,18 @@ func (d *hashDirectory) getSegment(tag uint32) *hashSegment {
 }
 
 // findKey returns the ID and entry of key, or 0 and nil.
-func (s *state) findKey(key []byte, keyHash uint64) (keyID, *keyEntry) {
+func (s *state) findKey(key []byte, keyHash uint64) (KeyID, *keyEntry) {
 	return s.findEntry(keyHash, func(head recordRef) bool { return bytes.Equal(decodeKey(s.getRecord(head)), key) })
 }
 
 // findRecordKey is findKey for the key of the record at ref. It reads no record unless a tag matches.
-func (s *state) findRecordKey(ref recordRef, keyHash uint64) (keyID, *keyEntry) {
+func (s *state) findRecordKey(ref recordRef, keyHash uint64) (KeyID, *keyEntry) {
 	return s.findEntry(keyHash, func(head recordRef) bool {
 		return head == ref || bytes.Equal(decodeKey(s.getRecord(head)), decodeKey(s.getRecord(ref)))
 	})
 }
 
-func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (keyID, *keyEntry) {
+func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (KeyID, *keyEntry) {
 	directory := s.hashShards[getShardIndex(keyHash)].Load()
 	if directory == nil {
 		return 0, nil
@@ -78,29 +78,10 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (ke
 		if slot == emptySlot {
 			return 0, nil
 		}
-		if id := keyID(slot); uint32(slot>>32) == tag && id != 0 {
+		if id := KeyID(slot); uint32(slot>>32) == tag && id != 0 {
 			if entry := s.getEntry(id); isMatch(entry.getHead()) {
 				return id, entry
 			}
-		}
-	}
-}
-
-// findOnlyTagMatch identifies a key that is known to exist without reading its entry or record.
-// It returns 0 if another key has the same tag. Only the writer may call it.
-func (s *state) findOnlyTagMatch(keyHash KeyHash) (match keyID) {
-	tag := uint32(keyHash)
-	slots := s.hashShards[getShardIndex(keyHash)].Load().getSegment(tag).slots
-	for position := int(tag); ; position++ {
-		slot := slots[position&(len(slots)-1)]
-		if slot == emptySlot {
-			return match
-		}
-		if id := keyID(slot); uint32(slot>>32) == tag && id != 0 {
-			if match != 0 {
-				return 0
-			}
-			match = id
 		}
 	}
 }
@@ -121,7 +102,7 @@ func getSlotCount(keyCount int) int { return max(minSegmentSize, 1<<bits.Len(uin
 
 // insertHashSlot adds an absent key, whose entry must already have its head.
 // Calls for different shards may run concurrently.
-func (s *state) insertHashSlot(keyHash uint64, id keyID) {
+func (s *state) insertHashSlot(keyHash uint64, id KeyID) {
 	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
 	if shard.Load() == nil {
 		s.createShard(getShardIndex(keyHash), 1)
@@ -136,7 +117,7 @@ func (s *state) insertHashSlot(keyHash uint64, id keyID) {
 
 func (g *hashSegment) reserveSlot(tag uint32) *uint64 {
 	for position := int(tag); ; position++ {
-		if slot := &g.slots[position&(len(g.slots)-1)]; keyID(*slot) == 0 {
+		if slot := &g.slots[position&(len(g.slots)-1)]; KeyID(*slot) == 0 {
 			if *slot == emptySlot {
 				g.occupiedCount++
 			}
@@ -147,11 +128,11 @@ func (g *hashSegment) reserveSlot(tag uint32) *uint64 {
 }
 
 // removeHashSlot removes a key that is present.
-func (s *state) removeHashSlot(keyHash uint64, id keyID) {
+func (s *state) removeHashSlot(keyHash uint64, id KeyID) {
 	shard, tag := &s.hashShards[getShardIndex(keyHash)], uint32(keyHash)
 	segment := shard.Load().getSegment(tag)
 	position, mask := int(tag), len(segment.slots)-1
-	for keyID(segment.slots[position&mask]) != id {
+	for KeyID(segment.slots[position&mask]) != id {
 		position++
 	}
 	atomic.StoreUint64(&segment.slots[position&mask], deletedSlot)
@@ -180,7 +161,7 @@ func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32)
 	}
 	s.allocatedBytes.Add(-int64(len(old.slots)) * hashSlotBytes)
 	for _, slot := range old.slots {
-		if keyID(slot) != 0 {
+		if KeyID(slot) != 0 {
 			*halves[slot>>(63-old.depth)&1].reserveSlot(uint32(slot >> 32)) = slot
 		}
 	}

@@ -59,7 +59,7 @@ func (s *state) getEvent(sequence uint64) *event {
 }
 
 func (s *state) getEventRevision(sequence uint64) int64 {
-	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+	if deletion := s.getPendingDeletions().findOverlap(sequence, sequence+1); deletion != nil {
 		return deletion.revision
 	}
 	d := decoder{data: s.getRecord(s.getEvent(sequence).record), offset: sequenceBytes}
@@ -84,7 +84,7 @@ func getEventCost(record recordRef, recordBytes, previousBytes int) int64 {
 
 // readEventCost returns the event's share of history.totalBytes.
 func (s *state) readEventCost(sequence uint64) int64 {
-	if deletion := s.pendingDeletion.Load(); deletion != nil && deletion.containsSequence(sequence) {
+	if s.getPendingDeletions().findOverlap(sequence, sequence+1) != nil {
 		return 0
 	}
 	var kv KeyValue
@@ -192,7 +192,7 @@ func (s *state) getChunkEnd(chunkIndex uint64) (endSequence uint64, endBytes int
 	if chunk := s.history.chunks.getElement(chunkIndex); chunk != nil {
 		return endSequence, chunk.endBytes
 	}
-	return endSequence, s.pendingDeletion.Load().baseBytes
+	return endSequence, s.getPendingDeletions().findOverlap(endSequence-1, endSequence).baseBytes
 }
 
 // compactHistory sets the compaction revision, which must not be above the current revision.

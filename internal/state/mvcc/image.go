@@ -35,7 +35,7 @@ type Capture struct {
 // Capture records the current content, in time proportional to the number of slabs. See HasPendingDeletion.
 func (s *Store) Capture() *Capture {
 	current := s.getCommittedState()
-	current.finishDeletion()
+	current.finishDeletions()
 	slabs := &current.slabs
 	capture := &Capture{
 		metadata: imageMetadata{

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 )
 
-// keyID identifies a key that exists or has a retained event. Both indexes store key IDs,
+// KeyID identifies a key that exists or has a retained event. Both indexes store key IDs,
 // so a write to a known key changes the structure of neither. 0 is no key.
-type keyID uint32
+type KeyID uint32
 
 const (
 	keyChunkLength = 1024
@@ -39,22 +39,22 @@ type keyTable struct {
 }
 
 // keyIDPool is a stack of unused IDs, in nonempty batches.
-type keyIDPool [][]keyID
+type keyIDPool [][]KeyID
 
-func (p *keyIDPool) addIDs(ids []keyID) {
+func (p *keyIDPool) addIDs(ids []KeyID) {
 	if len(ids) > 0 {
 		*p = append(*p, ids)
 	}
 }
 
-func (s *state) getEntry(id keyID) *keyEntry {
+func (s *state) getEntry(id KeyID) *keyEntry {
 	return &s.keys.chunks.getElement(uint64(id / keyChunkLength))[id%keyChunkLength]
 }
 
-func (s *state) getKey(id keyID) []byte { return decodeKey(s.getRecord(s.getEntry(id).getHead())) }
+func (s *state) getKey(id KeyID) []byte { return decodeKey(s.getRecord(s.getEntry(id).getHead())) }
 
 // allocateKey takes an ID from pool and returns it with its zeroed entry.
-func (s *state) allocateKey(pool *keyIDPool) (keyID, *keyEntry) {
+func (s *state) allocateKey(pool *keyIDPool) (KeyID, *keyEntry) {
 	if len(*pool) == 0 {
 		pool.addIDs(s.addKeyChunk())
 	}
@@ -68,7 +68,7 @@ func (s *state) allocateKey(pool *keyIDPool) (keyID, *keyEntry) {
 	return batch[0], entry
 }
 
-func (s *state) addKeyChunk() []keyID {
+func (s *state) addKeyChunk() []KeyID {
 	s.keys.growthMutex.Lock()
 	defer s.keys.growthMutex.Unlock()
 	firstID := s.keys.chunkCount * keyChunkLength
@@ -78,9 +78,9 @@ func (s *state) addKeyChunk() []keyID {
 	s.keys.chunks.setElement(s.keys.chunkCount, new([keyChunkLength]keyEntry))
 	s.keys.chunkCount++
 	s.allocatedBytes.Add(keyChunkLength * keyEntryBytes)
-	ids := make([]keyID, 0, keyChunkLength)
+	ids := make([]KeyID, 0, keyChunkLength)
 	for id := max(firstID, 1); id < firstID+keyChunkLength; id++ {
-		ids = append(ids, keyID(id))
+		ids = append(ids, KeyID(id))
 	}
 	return ids
 }

@@ -96,9 +96,10 @@ func (s *Store) ReclaimMemoryIncrementally() (hasMore bool) {
 
 func (s *Store) runMaintenance(budget workUnits) (hasMore bool) {
 	current := s.getCommittedState()
+	s.chargeViews()
 	current.releaseEpochs()
-	if deletion := current.pendingDeletion.Load(); deletion != nil {
-		current.advanceDeletion(deletion, deletion.bounds.end, int64(max(budget, current.limits.maintenanceBudget)/costDeleteKey))
+	if s.HasPendingDeletion() {
+		current.advanceDeletion(int64(max(budget, current.limits.maintenanceBudget) / costDeleteKey))
 	}
 	// Half of the budget is reserved so that a long expiry does not starve cleaning.
 	budget = budget/2 + current.expireEvents(budget-budget/2)
@@ -134,8 +135,8 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 	h := &s.history
 	var kv KeyValue
 	endSequence := h.nextSequence
-	if deletion := s.pendingDeletion.Load(); deletion != nil {
-		endSequence = deletion.firstSequence
+	if deletions := s.getPendingDeletions(); deletions != nil {
+		endSequence = deletions[0].firstSequence
 	}
 	for budget > 0 && h.firstSequence < min(s.oldestEpoch.firstSequence, endSequence) {
 		if h.firstSequence%cacheline.GroupLength == 0 {

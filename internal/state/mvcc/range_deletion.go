@@ -14,11 +14,14 @@ import (
 // exactly as if they had been written at once. Until then the deletion is pending, and readers
 // treat every value of its range that is older than its first sequence as absent.
 //
-// At most one deletion is pending, and no event from its first sequence on expires meanwhile.
+// Pending deletions are completed in order, and no event from the oldest one's first sequence on expires meanwhile.
 
-// maxOutOfOrderCount bounds the tombstones that puts write ahead of a pending deletion's cursor.
-// Each makes the sequence of the next one more expensive to find.
-const maxOutOfOrderCount = 256
+const (
+	// MaxPendingDeletionCount bounds the ranges that each read checks. A further deletion first completes the oldest.
+	MaxPendingDeletionCount = 256
+	// keyBytesPerDeletion bytes of a key take as long to copy into a tombstone as a short key takes to delete.
+	keyBytesPerDeletion = 1024
+)
 
 // rangeDeletion describes the events [firstSequence, endSequence). It is immutable.
 type rangeDeletion struct {
@@ -35,9 +38,10 @@ type pendingDeletion struct {
 
 	// Only the writer accesses the remaining fields.
 	// cursorSequence is reserved for the first deleted key from cursor on.
-	cursorSequence  uint64
-	outOfOrderCount int
-	visit           func(KeyValue)
+	cursorSequence uint64
+	// keyCounts caches the number of keys that tree nodes had before the deletion.
+	keyCounts map[*node]int64
+	visit     func(KeyValue)
 	// The history's byte counts exclude the deletion until it ends. baseBytes is
 	// history.totalBytes at its start, and chunkCosts has its share of each event chunk.
 	baseBytes  int64
@@ -50,14 +54,60 @@ func (d *rangeDeletion) containsSequence(sequence uint64) bool {
 
 func (d *pendingDeletion) getRemainder() keyRange { return keyRange{*d.cursor.Load(), d.bounds.end} }
 
-// isHidden reports whether ref is a value that d, which may be nil, deleted before the event at endSequence.
-// A reader must load d before ref.
-func (s *state) isHidden(d *pendingDeletion, ref recordRef, endSequence uint64) bool {
-	if d == nil || d.firstSequence >= endSequence || !ref.isValue() {
-		return false
+// deletionList is immutable and in sequence order.
+type deletionList []*pendingDeletion
+
+// getPendingDeletions returns nil if there are none.
+func (s *state) getPendingDeletions() deletionList {
+	if list := s.pendingDeletions.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+func (s *state) setPendingDeletions(list deletionList) {
+	if len(list) == 0 {
+		s.pendingDeletions.Store(nil)
+	} else {
+		s.pendingDeletions.Store(&list)
+	}
+}
+
+// findOverlap returns the first deletion that has an event in [firstSequence, endSequence), or nil.
+func (list deletionList) findOverlap(firstSequence, endSequence uint64) *pendingDeletion {
+	for _, d := range list {
+		if d.firstSequence < endSequence && d.endSequence > firstSequence {
+			return d
+		}
+	}
+	return nil
+}
+
+// findHidingDeletion returns the deletion that deleted the value at ref before the event at endSequence, or nil.
+// A reader must load list before ref.
+func (s *state) findHidingDeletion(list deletionList, ref recordRef, endSequence uint64) *pendingDeletion {
+	if list == nil || !ref.isValue() {
+		return nil
 	}
 	record := s.getRecord(ref)
-	return decodeSequence(record) < d.firstSequence && d.bounds.containsKey(decodeKey(record))
+	for _, d := range list {
+		if d.firstSequence < endSequence && decodeSequence(record) < d.firstSequence && d.bounds.containsKey(decodeKey(record)) {
+			return d
+		}
+	}
+	return nil
+}
+
+// isCheapToDelete reports whether the keyCount keys of a range are few and short enough to be deleted at once.
+func (t *Transaction) isCheapToDelete(key, end []byte, keyCount int64) bool {
+	remainingCount := t.state.limits.maxEagerDeleteCount - keyCount
+	if remainingCount >= 0 && keyCount > 1 && len(t.state.getPendingDeletions()) < MaxPendingDeletionCount {
+		t.Scan(key, end, func(kv KeyValue) bool {
+			remainingCount -= int64(len(kv.Key) / keyBytesPerDeletion)
+			return remainingCount >= 0
+		})
+	}
+	return remainingCount >= 0
 }
 
 // DeleteRangeLazily is DeleteRange in logarithmic time if the range is large. visit may then be
@@ -69,10 +119,12 @@ func (t *Transaction) DeleteRangeLazily(key, end []byte, visit func(KeyValue)) i
 		return t.DeleteRange(key, end, visit)
 	}
 	count := t.Count(key, end)
-	if count <= s.limits.maxEagerDeleteCount {
+	if t.isCheapToDelete(key, end, count) {
 		return t.DeleteRange(key, end, visit)
 	}
-	s.finishDeletion()
+	if len(s.getPendingDeletions()) == MaxPendingDeletionCount {
+		s.advanceDeletion(math.MaxInt64)
+	}
 	bounds, _ := parseRange(bytes.Clone(key), bytes.Clone(end))
 	firstSequence, endSequence := h.nextSequence, h.nextSequence+uint64(count)
 	s.checkSequence(endSequence - 1)
@@ -80,6 +132,7 @@ func (t *Transaction) DeleteRangeLazily(key, end []byte, visit func(KeyValue)) i
 	d := &pendingDeletion{
 		rangeDeletion:  rangeDeletion{bounds, s.revision.Load() + 1, firstSequence, endSequence},
 		cursorSequence: firstSequence,
+		keyCounts:      map[*node]int64{},
 		visit:          visit,
 		baseBytes:      h.totalBytes,
 		chunkCosts:     make([]int64, lastChunk-firstChunk+1),
@@ -94,13 +147,24 @@ func (t *Transaction) DeleteRangeLazily(key, end []byte, visit func(KeyValue)) i
 	}
 	h.nextSequence = endSequence
 	s.setRangeDeletions(append(s.findRangeDeletions(h.firstSequence), d.rangeDeletion))
-	s.pendingDeletion.Store(d)
+	s.setPendingDeletions(append(slices.Clip(s.getPendingDeletions()), d))
 	return count
 }
 
 // HasPendingDeletion reports whether the work of DeleteRangeLazily is incomplete.
 // GetHash and Capture then complete it, in time proportional to its remaining keys.
-func (s *Store) HasPendingDeletion() bool { return s.state.Load().pendingDeletion.Load() != nil }
+func (s *Store) HasPendingDeletion() bool { return s.GetPendingDeletionCount() > 0 }
+
+// GetPendingDeletionCount returns the number of calls of DeleteRangeLazily whose work is incomplete.
+func (s *Store) GetPendingDeletionCount() int { return len(s.state.Load().getPendingDeletions()) }
+
+// GetLastDeletionSequence identifies the newest pending deletion. It returns 0 if there is none.
+func (s *Store) GetLastDeletionSequence() uint64 {
+	if list := s.state.Load().getPendingDeletions(); list != nil {
+		return list[len(list)-1].firstSequence
+	}
+	return 0
+}
 
 // findRangeDeletions returns the lazy deletions that start at minSequence or later.
 func (s *state) findRangeDeletions(minSequence uint64) []rangeDeletion {
@@ -113,29 +177,31 @@ func (s *state) findRangeDeletions(minSequence uint64) []rangeDeletion {
 
 func (s *state) setRangeDeletions(list []rangeDeletion) { s.rangeDeletions.Store(&list) }
 
-func (s *state) finishDeletion() {
-	if d := s.pendingDeletion.Load(); d != nil {
-		s.advanceDeletion(d, d.bounds.end, math.MaxInt64)
+func (s *state) finishDeletions() {
+	for s.getPendingDeletions() != nil {
+		s.advanceDeletion(math.MaxInt64)
 	}
 }
 
-// advanceDeletion writes the next tombstones of d, whose keys are below end, until about maxCount are written.
-func (s *state) advanceDeletion(d *pendingDeletion, end []byte, maxCount int64) {
+// advanceDeletion writes up to maxCount tombstones of the oldest pending deletion.
+func (s *state) advanceDeletion(maxCount int64) {
+	d := s.getPendingDeletions()[0]
 	var lastKey []byte
 	deleter := rangeDeleter{endSequence: d.firstSequence, remainingCount: maxCount}
-	count := s.deleteBelow(s.root.Load(), keyRange{*d.cursor.Load(), end}, &deleter, func(entry *keyEntry) uint64 {
+	count := s.deleteBelow(s.root.Load(), d.getRemainder(), &deleter, func(entry *keyEntry) uint64 {
 		for s.isEventWritten(d.cursorSequence) {
 			d.cursorSequence++
 		}
 		lastKey = s.writeReservedTombstone(d, entry, d.cursorSequence)
+		deleter.remainingCount -= int64(len(lastKey) / keyBytesPerDeletion)
 		d.cursorSequence++
 		return d.cursorSequence - 1
 	})
 	if count > 0 {
-		cursor := getNextKey(lastKey)
+		cursor := GetNextKey(lastKey)
 		d.cursor.Store(&cursor)
 	}
-	if deleter.remainingCount > 0 && bytes.Equal(end, d.bounds.end) {
+	if deleter.remainingCount > 0 {
 		s.endDeletion(d)
 	}
 	if !s.hasUncommittedEvents() {
@@ -143,23 +209,33 @@ func (s *state) advanceDeletion(d *pendingDeletion, end []byte, maxCount int64) 
 	}
 }
 
-// getNextKey returns the lowest key above key.
-func getNextKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+// GetNextKey returns the lowest key above key.
+func GetNextKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
 // revealKey writes the tombstone of a key that the pending deletion hides, so that a later event can follow it.
 func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
-	if d.outOfOrderCount == maxOutOfOrderCount {
-		s.advanceDeletion(d, getNextKey(key), math.MaxInt64)
-		return
-	}
-	d.outOfOrderCount++
 	sequence := d.cursorSequence
 	if cursor := *d.cursor.Load(); bytes.Compare(cursor, key) < 0 {
-		before := reader{state: s, endSequence: d.firstSequence}
-		sequence += uint64(before.countNode(s.root.Load(), keyRange{cursor, key}))
+		before := reader{state: s, endSequence: d.firstSequence, keyCounts: d.keyCounts}
+		sequence += uint64(before.countWithin(keyRange{cursor, key}))
 	}
 	s.writeReservedTombstone(d, entry, sequence)
 	s.updateTreeCounts(key, -1, sequence)
+}
+
+// saveKeyCounts caches the counts that the creation of key will change, so that revealKey need not recount those nodes.
+// d must be the oldest pending deletion, because only its counts include no hidden key.
+func (s *state) saveKeyCounts(d *pendingDeletion, key []byte) {
+	for n := s.root.Load(); d.getRemainder().containsKey(key); {
+		if keyCount, isKnown := n.getKeyCount(d.firstSequence); isKnown {
+			d.keyCounts[n] = keyCount
+		}
+		if n.isLeaf() {
+			return
+		}
+		b := n.branch.Load()
+		n = b.children[b.findChild(key)].node
+	}
 }
 
 func (s *state) isEventWritten(sequence uint64) bool {
@@ -194,41 +270,48 @@ func (s *state) endDeletion(d *pendingDeletion) {
 		if offset < uint64(len(d.chunkCosts)) {
 			cost += d.chunkCosts[offset]
 		}
-		h.chunks.getElement(firstChunk + offset).endBytes += cost
+		if chunk := h.chunks.getElement(firstChunk + offset); chunk != nil {
+			chunk.endBytes += cost
+		}
 	}
 	if h.totalBytes += cost; s.epoch.Load().firstSequence > d.firstSequence {
 		h.compactedBytes += cost
 	}
-	s.pendingDeletion.Store(nil)
+	remaining := slices.Clone(s.getPendingDeletions()[1:])
+	for _, later := range remaining {
+		later.baseBytes += cost
+	}
+	s.setPendingDeletions(remaining)
 }
 
 // visitDeletionEvents derives the events of d from the keys that existed before it, so they need not be written yet.
 func (s *state) visitDeletionEvents(d *rangeDeletion, event *Event, visit func(*Event) bool) bool {
 	before := reader{state: s, endSequence: d.firstSequence}
-	return before.scanNode(s.root.Load(), d.bounds, func(previous KeyValue) bool {
-		*event = Event{KeyValue: KeyValue{Key: previous.Key, ModRevision: d.revision}, IsDelete: true, Previous: previous}
-		return visit(event)
+	return s.getPendingDeletions().visitParts(before, d.bounds, func(part reader, bounds keyRange) bool {
+		return part.scanNode(s.root.Load(), bounds, func(previous KeyValue) bool {
+			*event = Event{KeyValue: KeyValue{Key: previous.Key, ModRevision: d.revision}, IsDelete: true, Previous: previous}
+			return visit(event)
+		})
 	})
 }
 
-// visitParts visits the nonempty parts of bounds before, within and after the remainder of a pending
-// deletion, each with the reader for it, until visit returns false. No tree node that lies
-// entirely in one of the outer parts counts a hidden key.
+// visitParts splits bounds at the remainders of the pending deletions, and visits each nonempty part with the reader
+// for it, until visit returns false. No tree node that lies entirely outside the remainders counts a hidden key.
 func (r *reader) visitParts(bounds keyRange, visit func(reader, keyRange) bool) {
-	d := r.state.pendingDeletion.Load()
-	if d == nil || d.firstSequence >= r.endSequence {
-		visit(*r, bounds)
-		return
+	r.state.getPendingDeletions().visitParts(*r, bounds, visit)
+}
+
+func (list deletionList) visitParts(outer reader, bounds keyRange, visit func(reader, keyRange) bool) bool {
+	for index, d := range list {
+		common, isEmpty := bounds.findIntersection(d.getRemainder())
+		if isEmpty || d.firstSequence >= outer.endSequence {
+			continue
+		}
+		inner, later := outer, list[index+1:]
+		inner.minSequence = d.firstSequence
+		return (bytes.Equal(bounds.start, common.start) || later.visitParts(outer, keyRange{bounds.start, common.start}, visit)) &&
+			later.visitParts(inner, common, visit) &&
+			(bytes.Equal(bounds.end, common.end) || later.visitParts(outer, keyRange{common.end, bounds.end}, visit))
 	}
-	inner, isEmpty := bounds.findIntersection(d.getRemainder())
-	if isEmpty {
-		visit(*r, bounds)
-		return
-	}
-	if !bytes.Equal(bounds.start, inner.start) && !visit(*r, keyRange{bounds.start, inner.start}) {
-		return
-	}
-	if visit(reader{r.state, r.endSequence, d.firstSequence}, inner) && !bytes.Equal(bounds.end, inner.end) {
-		visit(*r, keyRange{inner.end, bounds.end})
-	}
+	return visit(outer, bounds)
 }

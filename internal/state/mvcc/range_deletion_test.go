@@ -12,7 +12,7 @@ import (
 
 func getNumberedKey(index int) []byte { return fmt.Appendf(nil, "key/%05d", index) }
 
-// More puts than maxOutOfOrderCount land ahead of the cursor, and the history is compacted past the deletion.
+// Many puts land ahead of the cursor, and the history is compacted past the deletion.
 func TestPutsDuringPendingDeletionMatchModel(t *testing.T) {
 	const keyCount = 6000
 	for _, isCompacted := range []bool{false, true} {

@@ -58,17 +58,19 @@ func (r *HistoryReader) ReadRange(view *View, key, end []byte, from kv.Position,
 	}
 	_, readerCount := s.pinEpoch()
 	defer readerCount.Add(-1)
-	deletion := s.pendingDeletion.Load()
-	if deletion != nil && deletion.revision >= from.Revision && deletion.revision <= toRevision && deletion.overlapsRange(key, end) {
-		if toRevision = deletion.revision - 1; toRevision < from.Revision {
-			return from, ErrDeletionPending
+	deletions := s.getPendingDeletions()
+	for _, d := range deletions {
+		if d.revision >= from.Revision && d.revision <= toRevision && d.overlapsRange(key, end) {
+			if toRevision = d.revision - 1; toRevision < from.Revision {
+				return from, ErrDeletionPending
+			}
 		}
 	}
 	firstSequence := view.epoch.firstSequence
 	endSequence := s.findSequenceAfter(toRevision, firstSequence)
 	sequence := min(s.findSequenceAfter(from.Revision-1, firstSequence)+uint64(from.EventIndex), endSequence)
 	*r = HistoryReader{state: s, key: key, end: end, firstSequence: firstSequence, sequence: sequence, visit: visit, chainHeads: r.chainHeads, matches: r.matches}
-	if deletion != nil && deletion.firstSequence < endSequence && deletion.endSequence > sequence {
+	if deletion := deletions.findOverlap(sequence, endSequence); deletion != nil {
 		if r.readInterval(deletion.firstSequence); r.sequence >= deletion.firstSequence {
 			r.sequence = deletion.endSequence
 		}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"quorate/internal/platform/cacheline"
 )
@@ -13,6 +14,24 @@ type reader struct {
 	endSequence uint64
 	// minSequence is set within a pending deletion: values written before it are absent.
 	minSequence uint64
+	// meter may be nil.
+	meter Meter
+	// keyCounts, if not nil, caches the results of countNode for whole nodes.
+	keyCounts map[*node]int64
+}
+
+// Meter limits the part of a read's work that does not result in visited keys.
+type Meter interface {
+	// ChargeSlots receives the number of index slots that Scan skipped or Count inspected. If it
+	// returns false, the read ends with an incomplete result, and further calls must return false too.
+	ChargeSlots(slotCount int) bool
+}
+
+// SetMeter makes Scan and Count report to meter, which may be nil. The charges differ between replicas.
+func (r *reader) SetMeter(meter Meter) { r.meter = meter }
+
+func (r *reader) chargeSlots(slotCount int) bool {
+	return r.meter == nil || r.meter.ChargeSlots(slotCount)
 }
 
 // GetLatest returns the version of key at the current revision, and that revision.
@@ -20,7 +39,7 @@ func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) 
 	current := s.state.Load()
 	pinned, readerCount := current.pinEpoch()
 	revision = current.revision.Load()
-	if deletion := current.pendingDeletion.Load(); deletion != nil && deletion.bounds.containsKey(key) {
+	if slices.ContainsFunc(current.getPendingDeletions(), func(d *pendingDeletion) bool { return d.bounds.containsKey(key) }) {
 		committed := reader{state: current, endSequence: current.findSequenceAfter(revision, pinned.firstSequence)}
 		kv, _ = committed.Get(key)
 	} else if _, entry := current.findKey(key, HashKey(key)); entry != nil {
@@ -47,9 +66,9 @@ func (s *state) readValue(ref recordRef, kv *KeyValue) []byte {
 
 // Get returns the version of key, and whether the key exists.
 func (r *reader) Get(key []byte) (kv KeyValue, found bool) {
-	deletion := r.state.pendingDeletion.Load()
+	deletions := r.state.getPendingDeletions()
 	if _, entry := r.state.findKey(key, HashKey(key)); entry != nil {
-		if ref := r.state.resolveEntry(entry, r.endSequence); !r.state.isHidden(deletion, ref, r.endSequence) {
+		if ref := r.state.resolveEntry(entry, r.endSequence); r.state.findHidingDeletion(deletions, ref, r.endSequence) == nil {
 			r.state.readValue(ref, &kv)
 		}
 	}
@@ -96,7 +115,7 @@ func (r *reader) getKeyCount(n *node) (keyCount int64, isKnown bool) {
 
 func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) bool {
 	if keyCount, isKnown := r.getKeyCount(n); isKnown && keyCount == 0 {
-		return true
+		return r.chargeSlots(1)
 	}
 	if !n.isLeaf() {
 		return n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
@@ -110,7 +129,11 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 		slotIndexes = slotIndexes[len(refs):]
 		r.state.prefetchRecords(refs)
 		for _, ref := range refs {
-			if r.state.readValue(ref, &kv) != nil && !visit(kv) {
+			if r.state.readValue(ref, &kv) == nil {
+				if !r.chargeSlots(1) {
+					return false
+				}
+			} else if !visit(kv) {
 				return false
 			}
 		}
@@ -118,11 +141,12 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 	return true
 }
 
-// resolveSlots appends the result of resolveEntry for each of the leaf's slotIndexes to refs.
+// resolveSlots appends the value of each of the leaf's slotIndexes to refs, or 0 for an absent key.
 func (r *reader) resolveSlots(refs []recordRef, leaf *node, slotIndexes []uint8) []recordRef {
 	for _, slotIndex := range slotIndexes {
-		ref := r.state.resolveEntry(r.state.getEntry(leaf.slots[slotIndex].id), r.endSequence)
-		if r.minSequence != 0 && ref.isValue() && decodeSequence(r.state.getRecord(ref)) < r.minSequence {
+		entry := r.state.getEntry(leaf.slots[slotIndex].id)
+		ref := r.state.resolveEntry(entry, r.endSequence)
+		if !ref.isValue() || r.minSequence != 0 && (entry.getLastSequence() < r.minSequence || decodeSequence(r.state.getRecord(ref)) < r.minSequence) {
 			ref = 0
 		}
 		refs = append(refs, ref)
@@ -131,34 +155,54 @@ func (r *reader) resolveSlots(refs []recordRef, leaf *node, slotIndexes []uint8)
 }
 
 // Count returns the number of keys in the range.
-func (r *reader) Count(key, end []byte) (count int64) {
+func (r *reader) Count(key, end []byte) int64 {
 	if len(end) == 0 {
 		if _, found := r.Get(key); found {
 			return 1
 		}
 	} else if bounds, isEmpty := parseRange(key, end); !isEmpty {
-		r.visitParts(bounds, func(part reader, partBounds keyRange) bool {
-			count += part.countNode(r.state.root.Load(), partBounds)
-			return true
-		})
+		return r.countWithin(bounds)
 	}
+	return 0
+}
+
+func (r *reader) countWithin(bounds keyRange) (count int64) {
+	r.visitParts(bounds, func(part reader, partBounds keyRange) bool {
+		count += part.countNode(r.state.root.Load(), partBounds)
+		return true
+	})
 	return count
 }
 
-func (r *reader) countNode(n *node, bounds keyRange) (count int64) {
-	if keyCount, isKnown := r.getKeyCount(n); isKnown && len(bounds.start)+len(bounds.end) == 0 {
-		return keyCount
+func (r *reader) countNode(n *node, bounds keyRange) int64 {
+	if len(bounds.start)+len(bounds.end) > 0 {
+		return r.countChildren(n, bounds)
 	}
+	keyCount, isKnown := r.getKeyCount(n)
+	if !isKnown {
+		keyCount, isKnown = r.keyCounts[n]
+	}
+	if !isKnown {
+		if keyCount = r.countChildren(n, bounds); r.keyCounts != nil {
+			r.keyCounts[n] = keyCount
+		}
+	}
+	return keyCount
+}
+
+func (r *reader) countChildren(n *node, bounds keyRange) (count int64) {
 	if !n.isLeaf() {
 		n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
 			count += r.countNode(child, childBounds)
-			return true
+			return r.chargeSlots(1)
 		})
 		return count
 	}
 	var buffer [leafCapacity]recordRef
-	for _, ref := range r.resolveSlots(buffer[:0], n, r.state.findLeafSlots(n, bounds)) {
-		if ref.isValue() {
+	refs := r.resolveSlots(buffer[:0], n, r.state.findLeafSlots(n, bounds))
+	r.chargeSlots(len(refs))
+	for _, ref := range refs {
+		if ref != 0 {
 			count++
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // never modifies. Open views keep reading the old content. On an error, which wraps
 // ErrMalformedImage, the store is unchanged. Large images are indexed on all cores.
 // visitLeased, which may be nil, receives the current keys that have a lease, in no particular order.
-func (s *Store) Restore(image kv.Image, visitLeased func(KeyValue)) error {
+func (s *Store) Restore(image kv.Image, visitLeased func(KeyID, KeyValue)) error {
 	restored, err := restoreState(s.getCommittedState().limits, image, visitLeased)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedImage, err)
@@ -44,7 +44,7 @@ type restorer struct {
 	leasedRecords []recordRef
 }
 
-func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyValue)) (*state, error) {
+func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyID, KeyValue)) (*state, error) {
 	metadata, err := decodeImageMetadata(image)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,8 @@ func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyValue)
 	for i := 0; i < len(r.leasedRecords) && visitLeased != nil; i++ {
 		var kv KeyValue
 		r.readRecord(r.leasedRecords[i], &kv)
-		visitLeased(kv)
+		id, _ := r.findRecordKey(r.leasedRecords[i], HashKey(kv.Key))
+		visitLeased(id, kv)
 	}
 	r.cleaner.isSearchDue = true
 	return r.state, nil
@@ -217,7 +218,7 @@ func (r *restorer) replayEvent(sequence, keyHash uint64, pool *keyIDPool) error 
 	if r.linkEvent(entry, e, sequence); e.record.isTombstone() && e.previous == 0 {
 		return fmt.Errorf("event %d deletes a key that does not exist", sequence)
 	}
-	addedID := keyID(0)
+	addedID := KeyID(0)
 	if isNewKey {
 		r.insertHashSlot(keyHash, id)
 		addedID = id

@@ -19,7 +19,7 @@ type parsedSlab struct {
 }
 
 type baseKey struct {
-	id  keyID
+	id  KeyID
 	tag uint32
 }
 

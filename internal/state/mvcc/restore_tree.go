@@ -18,11 +18,11 @@ const (
 type keyDistribution struct {
 	lowerBounds [][]byte
 	// buckets holds each bucket's keys in batches, which grow without copying.
-	buckets    [][][]keyID
+	buckets    [][][]KeyID
 	lastBucket int
 }
 
-func (d *keyDistribution) addKey(key []byte, id keyID) {
+func (d *keyDistribution) addKey(key []byte, id KeyID) {
 	bounds, bucket := d.lowerBounds, d.lastBucket
 	// Keys that were written together are often adjacent.
 	if bytes.Compare(key, bounds[bucket]) < 0 || bucket+1 < len(bounds) && bytes.Compare(key, bounds[bucket+1]) >= 0 {
@@ -31,7 +31,7 @@ func (d *keyDistribution) addKey(key []byte, id keyID) {
 	}
 	batches := d.buckets[bucket]
 	if len(batches) == 0 || len(batches[len(batches)-1]) == bucketBatchLength {
-		batches = append(batches, make([]keyID, 0, bucketBatchLength))
+		batches = append(batches, make([]KeyID, 0, bucketBatchLength))
 		d.buckets[bucket] = batches
 	}
 	batches[len(batches)-1] = append(batches[len(batches)-1], id)
@@ -72,8 +72,8 @@ func (r *restorer) buildTree() {
 func (r *restorer) sampleLowerBounds() [][]byte {
 	var samples [][]byte
 	for id := uint64(1); id < r.keys.chunkCount*keyChunkLength; id += uint64(r.limits.restoreTaskSize / samplesPerBucket) {
-		if r.getEntry(keyID(id)).getHead() != 0 {
-			samples = append(samples, r.getKey(keyID(id)))
+		if r.getEntry(KeyID(id)).getHead() != 0 {
+			samples = append(samples, r.getKey(KeyID(id)))
 		}
 	}
 	slices.SortFunc(samples, bytes.Compare)
@@ -88,20 +88,20 @@ func (r *restorer) sampleLowerBounds() [][]byte {
 func (r *restorer) distributeKeys(lowerBounds [][]byte) []keyDistribution {
 	distributions := make([]keyDistribution, r.workerCount)
 	for i := range distributions {
-		distributions[i] = keyDistribution{lowerBounds: lowerBounds, buckets: make([][][]keyID, len(lowerBounds))}
+		distributions[i] = keyDistribution{lowerBounds: lowerBounds, buckets: make([][][]KeyID, len(lowerBounds))}
 	}
 	firstEventChunk, eventChunkCount := r.getEventChunkRange()
 	r.runTasks(r.baseChunkCount+eventChunkCount, func(worker, task int) {
-		ids, refs := make([]keyID, 0, keyChunkLength), make([]recordRef, 0, keyChunkLength)
+		ids, refs := make([]KeyID, 0, keyChunkLength), make([]recordRef, 0, keyChunkLength)
 		if task < r.baseChunkCount {
 			for i := range keyChunkLength {
-				id := keyID(task*keyChunkLength + i)
+				id := KeyID(task*keyChunkLength + i)
 				ids, refs = append(ids, id), append(refs, r.getEntry(id).getHead())
 			}
 		} else {
 			start, end := r.getChunkSequences(firstEventChunk + uint64(task-r.baseChunkCount))
 			for sequence := start; sequence < end; sequence++ {
-				if id := keyID(r.eventKeys[sequence-r.history.firstSequence]); id != 0 {
+				if id := KeyID(r.eventKeys[sequence-r.history.firstSequence]); id != 0 {
 					ids, refs = append(ids, id), append(refs, r.getEvent(sequence).record)
 				}
 			}
@@ -131,7 +131,7 @@ type bucketKey struct {
 	key []byte
 	// changeSequence is an upper bound of the last retained event that created or deleted the key.
 	changeSequence uint64
-	id             keyID
+	id             KeyID
 	exists         bool
 }
 
@@ -141,7 +141,7 @@ type sortItem struct {
 }
 
 // addKeys adds up to bucketBatchLength keys. firstRevision is that of the first retained event.
-func (k *keySorter) addKeys(s *state, ids []keyID, firstRevision int64) {
+func (k *keySorter) addKeys(s *state, ids []KeyID, firstRevision int64) {
 	var heads [bucketBatchLength]recordRef
 	var lastSequences [bucketBatchLength]uint64
 	for i, id := range ids {

@@ -26,7 +26,11 @@ import (
 // Store is a multi-version key-value store.
 type Store struct {
 	// Restore replaces state; open views keep reading the old one.
-	state atomic.Pointer[state]
+	state      atomic.Pointer[state]
+	viewBudget atomic.Pointer[ViewBudget]
+	_          cacheline.Padding
+	// reservedViewBytes is the writer's reservation in viewBudget.
+	reservedViewBytes int
 }
 
 // limits holds the sizes that tests reduce to reach every code path with little data.
@@ -61,8 +65,8 @@ type state struct {
 	slabs      slabSet
 	history    history
 
-	// pendingDeletion is set before its revision is committed, and cleared after its last tombstone.
-	pendingDeletion atomic.Pointer[pendingDeletion]
+	// A deletion joins pendingDeletions before its revision is committed, and leaves after its last tombstone.
+	pendingDeletions atomic.Pointer[deletionList]
 	// rangeDeletions lists the lazy deletions in order. It may start with expired ones.
 	rangeDeletions atomic.Pointer[[]rangeDeletion]
 
@@ -90,11 +94,40 @@ const liveKeyOverheadBytes = 64
 type totals struct {
 	hash                uint64
 	liveBytes, keyCount int64
+	// largeRecordHashes is indexed by sequence. With it, replacing or deleting a value takes time independent of its size.
+	largeRecordHashes map[uint64]uint64
+}
+
+const minLargeRecordBytes = 4 << 10
+
+func (t *totals) hashLargeRecord(record []byte, sign int64) uint64 {
+	sequence := decodeSequence(record)
+	hash, isCached := t.largeRecordHashes[sequence]
+	if isCached {
+		delete(t.largeRecordHashes, sequence)
+		return hash
+	}
+	// All imported records have sequence 0.
+	if hash = hashRecord(record); sign > 0 && sequence != 0 {
+		t.cacheHash(sequence, hash)
+	}
+	return hash
+}
+
+func (t *totals) cacheHash(sequence, hash uint64) {
+	if t.largeRecordHashes == nil {
+		t.largeRecordHashes = map[uint64]uint64{}
+	}
+	t.largeRecordHashes[sequence] = hash
 }
 
 // addValue adds (sign 1) or subtracts (-1) kv, whose encoding is record.
 func (t *totals) addValue(record []byte, kv *KeyValue, sign int64) {
-	t.hash += uint64(sign) * hashRecord(record)
+	if len(record) < minLargeRecordBytes {
+		t.hash += uint64(sign) * hashRecord(record)
+	} else {
+		t.hash += uint64(sign) * t.hashLargeRecord(record, sign)
+	}
 	t.liveBytes += sign * int64(len(kv.Key)+len(kv.Value)+liveKeyOverheadBytes)
 	t.keyCount += sign
 }
@@ -103,6 +136,9 @@ func (t *totals) addTotals(other totals) {
 	t.hash += other.hash
 	t.liveBytes += other.liveBytes
 	t.keyCount += other.keyCount
+	for sequence, hash := range other.largeRecordHashes {
+		t.cacheHash(sequence, hash)
+	}
 }
 
 // New returns an empty store at revision 1.
@@ -172,7 +208,7 @@ func (s *Store) AdvanceRevision(revision int64) {
 // and the compaction revision. It does not depend on the memory layout. See HasPendingDeletion.
 func (s *Store) GetHash() uint64 {
 	current := s.getCommittedState()
-	current.finishDeletion()
+	current.finishDeletions()
 	return current.getHash()
 }
 

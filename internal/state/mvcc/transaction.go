@@ -3,7 +3,6 @@ package mvcc
 import (
 	"fmt"
 	"math"
-	"slices"
 )
 
 // Transaction is the writer's access to the store. It reads its own writes, which share one
@@ -47,6 +46,10 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 	s, keyHash := t.state, HashKey(key)
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
+	deletions := s.getPendingDeletions()
+	if deletions != nil {
+		s.saveKeyCounts(deletions[0], key)
+	}
 	_, entry := s.findKey(key, keyHash)
 	if entry == nil {
 		id, entry := s.allocateKey(&s.keys.freeIDs)
@@ -55,7 +58,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 		s.insertTreeKey(key, id, sequence)
 		return previous
 	}
-	if deletion := s.pendingDeletion.Load(); s.isHidden(deletion, entry.getHead(), sequence) {
+	if deletion := s.findHidingDeletion(deletions, entry.getHead(), sequence); deletion != nil {
 		s.revealKey(deletion, key, entry)
 	}
 	previousRecord := s.readValue(entry.getHead(), &previous)
@@ -72,10 +75,10 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 // DeleteRange deletes the keys of the range and returns their number. visit, which may be
 // nil, receives each deleted version in ascending key order and must not use the transaction.
 func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
-	s, deletion := t.state, t.state.pendingDeletion.Load()
+	s := t.state
 	if len(end) == 0 {
 		_, entry := s.findKey(key, HashKey(key))
-		if entry == nil || !entry.getHead().isValue() || s.isHidden(deletion, entry.getHead(), t.endSequence) {
+		if entry == nil || !entry.getHead().isValue() || s.findHidingDeletion(s.getPendingDeletions(), entry.getHead(), t.endSequence) != nil {
 			return 0
 		}
 		s.updateTreeCounts(key, -1, s.deleteEntry(entry, visit))
@@ -85,14 +88,9 @@ func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 	if isEmpty {
 		return 0
 	}
-	return t.deleteWithin(bounds, nil, visit)
-}
-
-// deleteWithin deletes the keys within bounds, and only those of selectedIDs if that is not nil.
-func (t *Transaction) deleteWithin(bounds keyRange, selectedIDs keyIDSet, visit func(KeyValue)) (count int64) {
-	s := t.state
+	var count int64
 	t.visitParts(bounds, func(part reader, partBounds keyRange) bool {
-		deleter := rangeDeleter{selectedIDs: selectedIDs, minSequence: part.minSequence, endSequence: math.MaxUint64, remainingCount: math.MaxInt64}
+		deleter := rangeDeleter{minSequence: part.minSequence, endSequence: math.MaxUint64, remainingCount: math.MaxInt64}
 		count += s.deleteBelow(s.root.Load(), partBounds, &deleter, func(entry *keyEntry) uint64 { return s.deleteEntry(entry, visit) })
 		return true
 	})
@@ -101,11 +99,9 @@ func (t *Transaction) deleteWithin(bounds keyRange, selectedIDs keyIDSet, visit 
 
 // rangeDeleter selects the keys that deleteBelow deletes.
 type rangeDeleter struct {
-	// selectedIDs, if not nil, must hold a key's ID.
-	selectedIDs keyIDSet
 	// A key's last event must be in [minSequence, endSequence).
 	minSequence, endSequence uint64
-	// No further leaf is entered once remainingCount is not positive.
+	// No further key is deleted once remainingCount is not positive.
 	remainingCount int64
 	// lastSequence is that of the newest tombstone.
 	lastSequence uint64
@@ -118,12 +114,6 @@ func (s *state) deleteBelow(n *node, bounds keyRange, deleter *rangeDeleter, wri
 	case n.isLeaf():
 		var buffer [leafCapacity]recordRef
 		slotIndexes := s.findLeafSlots(n, bounds)
-		if deleter.selectedIDs != nil {
-			var selected [leafCapacity]uint8
-			slotIndexes = slices.DeleteFunc(append(selected[:0], slotIndexes...), func(index uint8) bool {
-				return !deleter.selectedIDs.hasID(n.slots[index].id)
-			})
-		}
 		refs := s.transaction.resolveSlots(buffer[:0], n, slotIndexes)
 		s.prefetchValues(refs)
 		for i, ref := range refs {
@@ -131,9 +121,11 @@ func (s *state) deleteBelow(n *node, bounds keyRange, deleter *rangeDeleter, wri
 			if sequence := entry.getLastSequence(); ref.isValue() && sequence >= deleter.minSequence && sequence < deleter.endSequence {
 				deleter.lastSequence = writeTombstone(entry)
 				count++
+				if deleter.remainingCount--; deleter.remainingCount <= 0 {
+					break
+				}
 			}
 		}
-		deleter.remainingCount -= count
 	default:
 		n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
 			count += s.deleteBelow(child, childBounds, deleter, writeTombstone)

@@ -42,7 +42,7 @@ type node struct {
 }
 
 type leafSlot struct {
-	id keyID
+	id KeyID
 	// hint is the high half of getKeyHint. It decides most comparisons without a cache miss.
 	hint uint32
 }

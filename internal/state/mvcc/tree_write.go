@@ -108,14 +108,14 @@ func (s *state) setRoot(nodes []child) {
 }
 
 // insertTreeKey adds an absent key, which the event at sequence created.
-func (s *state) insertTreeKey(key []byte, id keyID, sequence uint64) {
+func (s *state) insertTreeKey(key []byte, id KeyID, sequence uint64) {
 	if replacements := s.insertBelow(s.root.Load(), keyRange{}, key, id, sequence); replacements != nil {
 		s.setRoot(replacements)
 	}
 }
 
 // insertBelow returns the nodes that replace n, or nil if n stays.
-func (s *state) insertBelow(n *node, bounds keyRange, key []byte, id keyID, sequence uint64) []child {
+func (s *state) insertBelow(n *node, bounds keyRange, key []byte, id KeyID, sequence uint64) []child {
 	n.addKeyCount(1, sequence)
 	if n.isLeaf() {
 		return s.insertInLeaf(n, bounds, key, id)
@@ -134,7 +134,7 @@ func (s *state) insertBelow(n *node, bounds keyRange, key []byte, id keyID, sequ
 	return nil
 }
 
-func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id keyID) []child {
+func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id KeyID) []child {
 	old := leaf.order.Load()
 	position := s.findLeafPosition(leaf, old.getSlotIndexes(), key)
 	slot := leafSlot{id, getLeafHint(key, int(leaf.prefixLength))}
@@ -168,7 +168,7 @@ func (s *state) updateTreeCounts(key []byte, delta int64, sequence uint64) {
 }
 
 // removeTreeKey removes an indexed key whose head is a tombstone, so no count changes.
-func (s *state) removeTreeKey(key []byte, id keyID) {
+func (s *state) removeTreeKey(key []byte, id KeyID) {
 	root := s.root.Load()
 	if s.removeBelow(root, nil, key, id) == 1 && !root.isLeaf() {
 		s.setRoot(root.branch.Load().children)
@@ -176,7 +176,7 @@ func (s *state) removeTreeKey(key []byte, id keyID) {
 }
 
 // removeBelow returns the number of slots or children that n has afterwards.
-func (s *state) removeBelow(n *node, upperBound, key []byte, id keyID) int {
+func (s *state) removeBelow(n *node, upperBound, key []byte, id KeyID) int {
 	if n.isLeaf() {
 		old := n.order.Load()
 		position := slices.IndexFunc(old.getSlotIndexes(), func(slotIndex uint8) bool { return n.slots[slotIndex].id == id })

@@ -24,16 +24,29 @@ type branchWrite struct {
 // and delete it. Like etcd, it accepts an overlap with a delete that has no upper bound, and
 // with a delete in a later nested transaction; those writes apply in order.
 func (t *TxnRequest) CheckDuplicateKeys() error {
+	// Each write is sorted once per level above it.
+	remainingCount := 2 * maxTxnElements
+	return t.checkDuplicateKeys(&remainingCount)
+}
+
+func (t *TxnRequest) checkDuplicateKeys(remainingCount *int) error {
 	for _, branch := range t.GetBranches() {
 		for index := range branch {
 			if branch[index].Kind != OperationTxn {
 				continue
 			}
-			if err := branch[index].Txn.CheckDuplicateKeys(); err != nil {
+			if err := branch[index].Txn.checkDuplicateKeys(remainingCount); err != nil {
 				return err
 			}
 		}
-		if len(branch) > 1 && hasConflict(collectWrites(branch)) {
+		if len(branch) <= 1 {
+			continue
+		}
+		writes := collectWrites(branch)
+		if *remainingCount -= len(writes); *remainingCount < 0 {
+			return rpctypes.ErrGRPCTooManyOps
+		}
+		if hasConflict(writes) {
 			return rpctypes.ErrGRPCDuplicateKey
 		}
 	}

@@ -4,6 +4,7 @@ package wire
 const (
 	// LeaseIDField is the ID in LeaseRevokeRequest and LeaseKeepAliveRequest.
 	LeaseIDField         = 1
+	TimeToLiveKeysField  = 2
 	GrantTTLField        = 1
 	GrantIDField         = 2
 	CompactRevisionField = 1

@@ -78,7 +78,8 @@ type txnDecoder struct {
 	// isVersion1 selects the behavior of DecodeVersion1.
 	isVersion1 bool
 	// isIrregular is set where DecodeVersion1 and Decode may differ.
-	isIrregular bool
+	isIrregular            bool
+	hasRangeOrIgnoredValue bool
 }
 
 func (d *txnDecoder) decodeOperation(o *Operation, message []byte, depth int) error {
@@ -97,10 +98,13 @@ func (d *txnDecoder) decodeOperation(o *Operation, message []byte, depth int) er
 		switch o.Kind {
 		case OperationRange:
 			err = o.Range.mergeFields(reader.Bytes)
+			d.hasRangeOrIgnoredValue = d.hasRangeOrIgnoredValue || len(o.Range.End) > 0
 		case OperationPut:
 			err = o.Put.mergeFields(reader.Bytes)
+			d.hasRangeOrIgnoredValue = d.hasRangeOrIgnoredValue || o.Put.IgnoresValue
 		case OperationDelete:
 			err = o.Delete.mergeFields(reader.Bytes)
+			d.hasRangeOrIgnoredValue = d.hasRangeOrIgnoredValue || len(o.Delete.End) > 0
 		case OperationTxn:
 			err = d.mergeTxn(o.Txn, reader.Bytes, depth+1)
 		}
@@ -135,6 +139,10 @@ type TxnRequest struct {
 	// IsIrregular means that Decode merged an operation or skipped an unknown field,
 	// so that DecodeVersion1 may give another result. NormalizeTxn removes the difference.
 	IsIrregular bool
+	// HasRangeOrIgnoredValue is false if the work of the transaction, at any depth, is proportional to its length.
+	HasRangeOrIgnoredValue bool
+	// ElementCount is the number of compares and operations at any depth.
+	ElementCount int
 }
 
 // Decode replaces t with the content of message. It returns etcd's error for a request
@@ -163,7 +171,7 @@ func (t *TxnRequest) decodeWith(decoder txnDecoder, message []byte) error {
 	if err := decoder.mergeTxn(t, message, 0); err != nil {
 		return err
 	}
-	t.IsIrregular = decoder.isIrregular
+	t.IsIrregular, t.HasRangeOrIgnoredValue, t.ElementCount = decoder.isIrregular, decoder.hasRangeOrIgnoredValue, decoder.elementCount
 	return t.validateFields(MaxTxnOperations)
 }
 
@@ -176,7 +184,9 @@ func (d *txnDecoder) mergeTxn(t *TxnRequest, message []byte, depth int) error {
 		var err error
 		switch reader.Tag {
 		case 1<<3 | BytesType:
-			err = appendElement(&t.Compares).decodeFields(reader.Bytes)
+			compare := appendElement(&t.Compares)
+			err = compare.decodeFields(reader.Bytes)
+			d.hasRangeOrIgnoredValue = d.hasRangeOrIgnoredValue || len(compare.End) > 0
 		case 2<<3 | BytesType:
 			err = d.decodeOperation(appendElement(&t.Success), reader.Bytes, depth)
 		case 3<<3 | BytesType:

@@ -1,0 +1,205 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"runtime"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// timeSliceCost is the work after which a large read yields its core, about 1 ms.
+	timeSliceCost = 8 << 10
+	// maxBufferedResponseBytes is the size above which a response is sent in parts, which takes two evaluations.
+	maxBufferedResponseBytes = 8 << 20
+	// responsePartBytes keeps a RangeStream chunk, with one more value of the maximum size, below gRPC's default limit of 4 MiB.
+	responsePartBytes = 192 << 10
+	// pausedReadBytes estimates the stack and state of a read between its time slices.
+	pausedReadBytes = 16 << 10
+
+	// A response in parts retains history, so its client must read it at a minimum rate.
+	baseTransferTimeout       = 30 * time.Second
+	minTransferBytesPerSecond = 4 << 20
+)
+
+// largeRead is a read that runs beside the pollers, in time slices. It implements fsm.Scheduler.
+type largeRead struct {
+	backend       *Backend
+	client        uint64
+	isAbandoned   func() bool
+	reservedBytes int
+}
+
+func (b *Backend) newLargeRead(info rpc.CallInfo, isAbandoned func() bool) *largeRead {
+	return &largeRead{backend: b, client: uint64(getClientKey(info)), isAbandoned: isAbandoned}
+}
+
+func (r *largeRead) buildBudget(responseBytes int) fsm.Budget {
+	return fsm.Budget{KeyCount: timeSliceCost, ResponseBytes: responseBytes, Scheduler: r}
+}
+
+// YieldCore implements fsm.Scheduler.
+func (r *largeRead) YieldCore() error {
+	r.backend.timeSliceCount.Add(1)
+	return r.runWithoutCore(runtime.Gosched)
+}
+
+func (r *largeRead) runWithoutCore(wait func()) error {
+	r.backend.readCores.releaseCore()
+	wait()
+	if r.backend.readCores.waitForCore(r.client); r.isAbandoned() {
+		return context.Canceled
+	}
+	return nil
+}
+
+// ReserveMemory implements fsm.Scheduler. The more a read needs, the more it must leave for others: from an eighth to a half.
+func (r *largeRead) ReserveMemory(totalBytes int) error {
+	output := r.backend.options.OutputBudget
+	addedBytes, limitBytes := totalBytes+pausedReadBytes-r.reservedBytes, output.GetLimitBytes()
+	if addedBytes <= 0 {
+		return nil
+	}
+	headroomBytes := min(limitBytes/8+256*totalBytes, limitBytes/2)
+	if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
+		return &outputLimitError{totalBytes, limitBytes}
+	}
+	r.reservedBytes += addedBytes
+	return nil
+}
+
+func (r *largeRead) releaseMemory() {
+	r.backend.options.OutputBudget.Release(r.reservedBytes)
+	r.reservedBytes = 0
+}
+
+type outputLimitError struct{ requiredBytes, limitBytes int }
+
+func (e *outputLimitError) Error() string { return e.GRPCStatus().Message() }
+
+// GRPCStatus is used by status.Convert.
+func (e *outputLimitError) GRPCStatus() *status.Status {
+	return status.Newf(codes.ResourceExhausted, "quorate: the response needs %d KiB, which the output memory limit of %d MiB does not leave now; "+
+		"set a limit or retry later", e.requiredBytes>>10, e.limitBytes>>20)
+}
+
+// runQuery calls run on the core that r has been assigned, and then releases that core.
+func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
+	query := r.backend.queries.Get().(*fsm.Query)
+	defer r.backend.readCores.releaseCore()
+	defer r.backend.releaseQuery(query)
+	if r.isAbandoned() {
+		return context.Canceled
+	}
+	return run(query)
+}
+
+// readAdmission bounds the memory of the requests of large reads.
+type readAdmission struct {
+	mutex         sync.Mutex
+	totalBytes    int
+	bytesByClient map[uint64]int
+}
+
+// addBytes reports whether it added byteCount, as it always does if that is negative.
+// Above maxPendingReadBytes, as much again remains for the clients that hold little.
+func (a *readAdmission) addBytes(client uint64, byteCount int) bool {
+	const maxLightClientBytes = 64 << 10
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clientBytes, limitBytes := a.bytesByClient[client]+byteCount, maxPendingReadBytes
+	if clientBytes <= maxLightClientBytes {
+		limitBytes *= 2
+	}
+	if byteCount > 0 && a.totalBytes+byteCount > limitBytes {
+		return false
+	}
+	a.totalBytes += byteCount
+	if a.bytesByClient[client] = clientBytes; clientBytes == 0 {
+		delete(a.bytesByClient, client)
+	}
+	return true
+}
+
+// startLargeRead answers call with the result of evaluate, whose request holds requestBytes, without
+// blocking. It then calls finish, which must fail call if err is not nil.
+func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
+	r := b.newLargeRead(call, call.IsAbandoned)
+	if requestBytes += readOverheadBytes; !b.largeReads.addBytes(r.client, requestBytes) {
+		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		return
+	}
+	b.readCores.requestCore(r.client, func() {
+		go func() {
+			var batch rpc.Batch
+			defer batch.Flush()
+			defer r.releaseMemory()
+			defer b.largeReads.addBytes(r.client, -requestBytes)
+			finish(&batch, r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) }))
+		}()
+	})
+}
+
+// sendResponse completes call unless it returns an error.
+func (r *largeRead) sendResponse(batch *rpc.Batch, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
+	output, maxBytes := r.backend.options.OutputBudget, responsePartBytes
+	if output.GetReservedBytes() < output.GetLimitBytes()/8 {
+		maxBytes = maxBufferedResponseBytes
+	}
+	response, err := evaluate(query, r.buildBudget(maxBytes))
+	if err == nil {
+		call.Reply(batch, response)
+		return nil
+	}
+	if _, isAboveLimit := errors.AsType[*outputLimitError](err); !isAboveLimit && !errors.Is(err, fsm.ErrOverBudget) {
+		return err
+	}
+	r.releaseMemory()
+	return r.sendParts(call, query, evaluate)
+}
+
+func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
+	budget := r.buildBudget(fsm.UnlimitedBudget.ResponseBytes)
+	totalBytes, err := query.MeasureResponse(evaluate, budget, responsePartBytes)
+	if err != nil {
+		return err
+	}
+	getNextPart, stop := iter.Pull(func(yield func([]byte) bool) {
+		err = query.StreamResponse(evaluate, budget, func(part []byte) error {
+			var isAccepted bool
+			if err := r.runWithoutCore(func() { isAccepted = yield(part) }); isAccepted {
+				return err
+			}
+			return context.Canceled
+		})
+	})
+	call.ReplyInParts(rpc.PartialResponse{
+		TotalBytes: totalBytes,
+		Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
+		WritePart: func(write func([]byte)) error {
+			part, hasPart := getNextPart()
+			if !hasPart {
+				return cmp.Or(err, errors.New("the response is shorter than its measured length"))
+			}
+			write(part)
+			return nil
+		},
+	})
+	// The call is complete, and its memory may be in use for another.
+	r.isAbandoned = func() bool { return true }
+	stop()
+	return nil
+}
+
+// GetTimeSliceCount returns the number of time slices, of about 1 ms, that large reads have used up.
+func (b *Backend) GetTimeSliceCount() uint64 { return b.timeSliceCount.Load() }

@@ -1,0 +1,58 @@
+package fsm
+
+import (
+	"math"
+	"time"
+)
+
+// All constants of this file determine how entries apply. See journal/lease-expiry.md.
+const (
+	// Version 1 expires one lease per timePerExpiry of log time, but 1 to MaxExpiriesPerEntry in an entry.
+	MaxExpiriesPerEntry = 512
+	timePerExpiry       = 18 * time.Microsecond
+
+	// Version 2 paces expiry by its cost, so that it takes about half of the apply loop and at most about 5 ms plus one lease at a time.
+	expiryCost        Cost = 4
+	expiryTimePerCost      = 400 * time.Nanosecond
+	maxExpiryDebt          = 10 * time.Millisecond
+	// Once a lease is this late, every second expiry is that of a short TTL, for which a delay matters most.
+	minBacklogDelay = 500 * time.Millisecond
+)
+
+func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
+	if deadline, hasLeases := m.leases.GetEarliestDeadline(); !hasLeases || deadline > logTime {
+		return
+	}
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
+	maxCount, timePerCost := int64(math.MaxInt64), expiryTimePerCost
+	isVersion1 := m.GetVersion() == Version1
+	if isVersion1 {
+		maxCount, timePerCost = int64(min(max(logTime/timePerExpiry-previousTime/timePerExpiry, 1), MaxExpiriesPerEntry)), 0
+	}
+	for ; maxCount > 0 && m.debts.expiry <= maxExpiryDebt; maxCount-- {
+		expired := m.leases.FindExpired(logTime, false)
+		if expired == nil {
+			return
+		}
+		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && m.leases.GetCount()%2 == 0 {
+			expired = m.leases.FindExpired(logTime, true)
+		}
+		m.debts.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
+		m.expiredCount.Add(1)
+	}
+}
+
+// GetExpiryDeadline returns a lower bound of the log time at which the next lease
+// expires. needsLogTime tells the leader to keep log time advancing. It is true
+// while leases exist, and while auth is enabled, because tokens expire on log time.
+func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
+	deadline, hasLeases := m.leases.GetEarliestDeadline()
+	if !hasLeases {
+		return math.MaxInt64, m.GetAuthState().IsEnabled
+	}
+	if delay := m.debts.expiry - maxExpiryDebt; delay > 0 {
+		deadline = max(deadline, m.GetLogTime()+delay)
+	}
+	return deadline, true
+}

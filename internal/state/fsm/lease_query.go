@@ -1,0 +1,135 @@
+package fsm
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+	"unsafe"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/state/lease"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
+)
+
+// leaseReading is the result of a lease query before it is encoded. The second pass of a streamed response reuses it.
+type leaseReading struct {
+	logTime time.Duration
+	records []lease.Record
+	keys    [][]byte
+}
+
+// readLeaseTable runs read between two commands. Only one reader at a time competes with apply for leaseMutex.
+func (m *Machine) readLeaseTable(read func()) {
+	m.leaseReaderMutex.Lock()
+	defer m.leaseReaderMutex.Unlock()
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
+	read()
+}
+
+// beginLeaseRead calls copyLeases, except in a second pass, and returns a view of the same state.
+func (q *Query) beginLeaseRead(options *QueryOptions, copyLeases func(*lease.Table)) (view *mvcc.View, err error) {
+	e := &q.executor
+	e.machine.readLeaseTable(func() {
+		if view, err = e.openView(0); !e.isSecondPass() {
+			q.leases = leaseReading{logTime: e.machine.GetLogTime()}
+			copyLeases(e.machine.leases)
+		}
+	})
+	return view, cmp.Or(err, e.beginRead(options))
+}
+
+// ReadTimeToLive returns an encoded LeaseTimeToLiveResponse. It may wait for the command that is being applied.
+func (q *Query) ReadTimeToLive(options *QueryOptions, id int64, includesKeys bool) ([]byte, error) {
+	const idField, remainingField, grantedField, keysField = 2, 3, 4, 5
+	e := &q.executor
+	var keyIDs []mvcc.KeyID
+	view, err := q.beginLeaseRead(options, func(table *lease.Table) {
+		if target := table.Peek(id); target != nil {
+			if q.leases.records = []lease.Record{target.Record}; includesKeys {
+				keyIDs = table.AppendKeys(nil, target)
+			}
+		}
+	})
+	if e.heldBytes = len(keyIDs) * int(unsafe.Sizeof([]byte{})); err != nil || !e.reserveMemory(0) {
+		return e.finishRead(err)
+	}
+	e.visitReadableKeys(view, keyIDs, func(key []byte) { q.leases.keys = append(q.leases.keys, key) })
+	sortInTimeSlices(e, q.leases.keys, bytes.Compare)
+	e.appendHeader(view.GetRevision())
+	remainingSeconds, grantedSeconds := int64(-1), int64(0)
+	for _, record := range q.leases.records {
+		// Some time has passed since the last entry, so a whole number of seconds is an overestimate.
+		remainingSeconds, grantedSeconds = max(int64((record.Deadline-q.leases.logTime-1)/time.Second), 0), record.TTLSeconds
+	}
+	e.response = wire.AppendInt(wire.AppendInt(wire.AppendInt(e.response, idField, id), remainingField, remainingSeconds), grantedField, grantedSeconds)
+	for _, key := range q.leases.keys {
+		if e.chargeCost(0) && e.reserveResponse(len(key)) {
+			e.response = wire.AppendBytes(e.response, keysField, key)
+		}
+	}
+	return e.finishRead(nil)
+}
+
+// visitReadableKeys visits those of keyIDs that exist in view. It stops the evaluation at one that the user may not read.
+func (e *executor) visitReadableKeys(view *mvcc.View, keyIDs []mvcc.KeyID, visit func(key []byte)) {
+	for _, id := range keyIDs {
+		switch keyValue, isFound := view.GetByID(id); {
+		case !e.checkSource(view) || !e.chargeCost(1):
+			return
+		case isFound && !e.user.CanRead(keyValue.Key, nil):
+			e.stopEvaluation(rpctypes.ErrGRPCPermissionDenied)
+		case isFound:
+			visit(keyValue.Key)
+		}
+	}
+}
+
+// ReadLeases returns an encoded LeaseLeasesResponse, in the order of the deadlines like etcd's. The caller
+// needs read permission for every key that has a lease. It may wait for the command that is being applied.
+func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
+	const leasesField, idField = 2, 1
+	e := &q.executor
+	var table *lease.Table
+	snapshot, leaseCount := slices.Values([]*lease.Lease{}), 0
+	view, err := q.beginLeaseRead(options, func(current *lease.Table) {
+		table, snapshot, leaseCount = current, current.TakeSnapshot(), current.GetCount()
+	})
+	// Apply copies each page of the snapshot that it modifies.
+	if e.heldBytes = leaseCount * int(unsafe.Sizeof(lease.Record{})+unsafe.Sizeof(lease.Lease{})); err != nil || !e.reserveMemory(0) {
+		return e.finishRead(err)
+	}
+	q.leases.records = slices.Grow(q.leases.records, leaseCount)
+	canReadAllKeys := e.user.CanRead([]byte{0}, []byte{0})
+	for target := range snapshot {
+		if q.leases.records = append(q.leases.records, target.Record); !canReadAllKeys && e.err == nil {
+			e.visitReadableKeys(view, e.machine.copyLeaseKeys(table, target), func([]byte) {})
+		}
+	}
+	sortInTimeSlices(e, q.leases.records, func(left, right lease.Record) int {
+		return cmp.Or(cmp.Compare(left.Deadline, right.Deadline), cmp.Compare(left.ID, right.ID))
+	})
+	e.appendHeader(view.GetRevision())
+	for _, record := range q.leases.records {
+		if e.chargeCost(0) && e.reserveResponse(0) {
+			e.response = wire.AppendBytes(e.response, leasesField, wire.AppendInt(make([]byte, 0, 16), idField, record.ID))
+		}
+	}
+	return e.finishRead(nil)
+}
+
+// copyLeaseKeys returns the keys of a lease in a snapshot of table. Those that the snapshot does not hold are the current ones.
+func (m *Machine) copyLeaseKeys(table *lease.Table, target *lease.Lease) []mvcc.KeyID {
+	keyIDs, isInline := target.GetInlineKeys()
+	if !isInline {
+		m.readLeaseTable(func() {
+			if current := table.Peek(target.ID); current != nil {
+				keyIDs = table.AppendKeys(nil, current)
+			}
+		})
+	}
+	return keyIDs
+}

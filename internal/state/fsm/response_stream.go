@@ -1,0 +1,83 @@
+package fsm
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+// Evaluation builds one response with a Read method of query. It may be called again, with the same request.
+type Evaluation func(query *Query, budget Budget) ([]byte, error)
+
+// responseStream is the state of a response that is never in memory as a whole. gRPC and protobuf send a message's
+// length first, so the request is evaluated twice from the same views: to measure every message, and to write it.
+type responseStream struct {
+	partBytes int
+	// writePart is nil in the first pass.
+	writePart    func(part []byte) error
+	flushedBytes int
+	// messageLengths lists the nested messages in preorder. While one is measured, its element is its start offset.
+	messageLengths []int
+	// The second pass continues at these indexes of messageLengths and executor.views.
+	messageIndex, viewIndex int
+}
+
+// MeasureResponse returns the length of the response of evaluate, which it builds in parts
+// that end at the first key beyond partBytes. q retains the revision until ReleaseResponse.
+func (q *Query) MeasureResponse(evaluate Evaluation, budget Budget, partBytes int) (totalBytes int, err error) {
+	e := &q.executor
+	e.stream, e.response = &responseStream{partBytes: partBytes}, nil
+	if _, err := evaluate(q, budget); err != nil {
+		return 0, err
+	}
+	e.flushPart()
+	return e.stream.flushedBytes, e.err
+}
+
+// StreamResponse passes the measured response to writePart, which may block and must not keep the part.
+func (q *Query) StreamResponse(evaluate Evaluation, budget Budget, writePart func(part []byte) error) error {
+	q.executor.stream.writePart = writePart
+	lastPart, err := evaluate(q, budget)
+	if err != nil || len(lastPart) == 0 {
+		return err
+	}
+	return writePart(lastPart)
+}
+
+func (e *executor) isSecondPass() bool { return e.stream != nil && e.stream.writePart != nil }
+
+func (e *executor) isPartFull() bool { return e.stream != nil && len(e.response) >= e.stream.partBytes }
+
+func (e *executor) flushPart() {
+	if !e.reserveMemory(e.scan.getCandidateBytes()) {
+		return
+	}
+	if e.isSecondPass() {
+		e.stopEvaluation(e.stream.writePart(e.response))
+	} else if e.stream.flushedBytes += len(e.response); e.stream.flushedBytes > e.budget.ResponseBytes {
+		e.stopEvaluation(ErrOverBudget)
+	}
+	e.remainingCost -= Cost(len(e.response) / comparedBytesPerCost)
+	e.response = e.response[:0]
+}
+
+func (e *executor) beginStreamedMessage(number byte) (messageIndex int) {
+	s := e.stream
+	e.response = append(e.response, number<<3|wire.BytesType)
+	if e.isSecondPass() {
+		e.response = binary.AppendUvarint(e.response, uint64(s.messageLengths[s.messageIndex]))
+		s.messageIndex++
+		return s.messageIndex - 1
+	}
+	s.messageLengths = append(s.messageLengths, s.flushedBytes+len(e.response))
+	return len(s.messageLengths) - 1
+}
+
+func (e *executor) endStreamedMessage(messageIndex int) {
+	if s := e.stream; !e.isSecondPass() {
+		s.messageLengths[messageIndex] = s.flushedBytes + len(e.response) - s.messageLengths[messageIndex]
+		s.flushedBytes += protowire.SizeVarint(uint64(s.messageLengths[messageIndex]))
+	}
+}

@@ -1,0 +1,135 @@
+package fsm
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/wire"
+)
+
+// Cost is work in units of one visited key, about 150 ns. The cost of a write depends on logical state alone.
+// All constants of this file determine how entries of cluster version 2 apply. See journal/request-costs.md.
+type Cost = int64
+
+// MaxWriteCost bounds the time for which one command occupies apply.
+const MaxWriteCost Cost = 1 << 16
+
+const (
+	keyCompareCost Cost = 2
+	// operationCost is that of each range, put and delete.
+	operationCost Cost = 8
+	// rangeSearchCost is added for a compare or delete with a range end.
+	rangeSearchCost Cost = 64
+	deletedKeyCost  Cost = 4
+	// The store deletes more than maxChargedDeleteCount keys of a range between later commands.
+	maxChargedDeleteCount = 1024
+	copiedBytesPerCost    = 128
+	comparedBytesPerCost  = 1024
+)
+
+// A write may cost more than its proposer estimated, because earlier writes were not applied yet.
+// All such writes share a budget, which refills by one unit per overrunRefillTime of log time.
+const (
+	maxOverrunCost    = 2 * MaxWriteCost
+	overrunRefillTime = time.Microsecond
+)
+
+// ErrWriteTooCostly means that a transaction exceeds MaxWriteCost.
+var ErrWriteTooCostly = status.Errorf(codes.InvalidArgument, "quorate: the transaction exceeds the write cost limit of %d, which allows about "+
+	"%d compared keys, %d writes or %d MiB; split it, or compare in a read-only transaction",
+	MaxWriteCost, MaxWriteCost, MaxWriteCost/operationCost, MaxWriteCost*copiedBytesPerCost>>20)
+
+func getCompareCost(compare *wire.Compare) Cost {
+	if len(compare.End) == 0 {
+		return keyCompareCost
+	}
+	return rangeSearchCost
+}
+
+func getComparedBytesCost(compare *wire.Compare) Cost {
+	return Cost(len(compare.Value) / comparedBytesPerCost)
+}
+
+func getPutCost(request *wire.PutRequest) Cost {
+	return operationCost + Cost((len(request.Key)+len(request.Value))/copiedBytesPerCost)
+}
+
+func getRangeDeleteCost(keyCount int64) Cost {
+	return rangeSearchCost + deletedKeyCost*min(keyCount, maxChargedDeleteCount)
+}
+
+func getLeaseKeysCost(keyCount, keyBytes int64) Cost {
+	return deletedKeyCost*keyCount + keyBytes/copiedBytesPerCost
+}
+
+// encodeEstimatedWrite returns the request of a KindEstimatedWrite.
+func encodeEstimatedWrite(kind Kind, estimate Cost, request []byte) []byte {
+	return slices.Concat(binary.AppendUvarint([]byte{byte(kind)}, uint64(estimate)), request)
+}
+
+// decodeEstimatedWrite returns a KindPut or KindTxn, or 0 if data is malformed.
+func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte) {
+	if len(data) == 0 || (Kind(data[0]) != KindPut && Kind(data[0]) != KindTxn) {
+		return 0, 0, nil
+	}
+	value, size := binary.Uvarint(data[1:])
+	if size <= 0 || value > uint64(MaxWriteCost) {
+		return 0, 0, nil
+	}
+	return Kind(data[0]), Cost(value), data[1+size:]
+}
+
+// applyLimitedWrite applies a KindPut or KindTxn within its cost limit.
+func (m *Machine) applyLimitedWrite(kind Kind, estimate Cost, request []byte) (err error) {
+	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.debts.overrun/overrunRefillTime))
+	if m.GetVersion() == Version1 {
+		estimate, limit = math.MaxInt64, math.MaxInt64
+	}
+	e.remainingCost, e.unusedWriteCost = limit, limit
+	switch kind {
+	case KindPut:
+		err = m.applyPut(request)
+	case KindTxn:
+		err = m.applyTxn(request)
+	default:
+		return wire.ErrMalformed
+	}
+	cost := limit - max(e.unusedWriteCost, 0)
+	m.debts.overrun += time.Duration(max(cost-estimate, 0)) * overrunRefillTime
+	m.totalCost += cost
+	switch {
+	case e.unusedWriteCost >= 0:
+		return err
+	case limit < MaxWriteCost:
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return ErrWriteTooCostly
+}
+
+// endPlanning follows the checks of a write, which are the same on all replicas. Later charges are for the response.
+func (e *executor) endPlanning() {
+	e.unusedWriteCost, e.remainingCost = e.remainingCost, maxInlineKeyCount
+}
+
+// workDebts is the log time that must pass to pay for recent work. It is replicated state.
+type workDebts struct{ expiry, overrun time.Duration }
+
+func (d *workDebts) advanceTime(elapsed time.Duration) {
+	d.expiry, d.overrun = max(d.expiry-elapsed, 0), max(d.overrun-elapsed, 0)
+}
+
+func (d *workDebts) encodeDebts() []byte {
+	return wire.AppendInt(wire.AppendInt(nil, 1, int64(d.expiry)), 2, int64(d.overrun))
+}
+
+func decodeDebts(data []byte) (workDebts, error) {
+	expiry, _ := wire.DecodeInt(data, 1)
+	overrun, err := wire.DecodeInt(data, 2)
+	return workDebts{time.Duration(expiry), time.Duration(overrun)}, err
+}

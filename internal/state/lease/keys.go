@@ -1,0 +1,140 @@
+package lease
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"quorate/internal/state/mvcc"
+)
+
+const maxBlockLength = 512
+
+// keySet holds key IDs in ascending key order, in nonempty blocks. The order lets a lease
+// end without a sort, and lets a permission check cover many keys at once.
+type keySet struct {
+	blocks [][]mvcc.KeyID
+}
+
+// findPosition returns the position of the first key of set that is not below key, or the end of the last block.
+func (t *Table) findPosition(set *keySet, key []byte) (blockIndex, index int) {
+	lastIndex := len(set.blocks) - 1
+	// Keys are often attached, and always deleted, in ascending order.
+	if last := set.blocks[lastIndex]; bytes.Compare(t.getKey(last[len(last)-1]), key) < 0 {
+		return lastIndex, len(last)
+	}
+	if bytes.Compare(t.getKey(set.blocks[0][0]), key) >= 0 {
+		return 0, 0
+	}
+	blockIndex = sort.Search(lastIndex, func(index int) bool { return bytes.Compare(t.getKey(set.blocks[index+1][0]), key) > 0 })
+	block := set.blocks[blockIndex]
+	return blockIndex, sort.Search(len(block), func(index int) bool { return bytes.Compare(t.getKey(block[index]), key) >= 0 })
+}
+
+func (t *Table) sortKeys(ids []mvcc.KeyID) []mvcc.KeyID {
+	slices.SortFunc(ids, func(left, right mvcc.KeyID) int { return bytes.Compare(t.getKey(left), t.getKey(right)) })
+	return ids
+}
+
+// AttachKey adds a key that is not attached to lease.
+func (t *Table) AttachKey(lease *Lease, id mvcc.KeyID, key []byte) {
+	lease.keyCount++
+	lease.keyBytes += int64(len(key))
+	switch {
+	case lease.keyCount <= inlineKeyCapacity:
+		lease.inlineKeys[lease.keyCount-1] = id
+		return
+	case lease.keyCount == inlineKeyCapacity+1:
+		t.keySets[lease.ID] = &keySet{blocks: [][]mvcc.KeyID{t.sortKeys(append(lease.inlineKeys[:], id))}}
+		return
+	}
+	set := t.keySets[lease.ID]
+	blockIndex, index := t.findPosition(set, key)
+	block := slices.Insert(set.blocks[blockIndex], index, id)
+	if set.blocks[blockIndex] = block; len(block) >= maxBlockLength {
+		set.blocks[blockIndex] = block[:len(block)/2]
+		set.blocks = slices.Insert(set.blocks, blockIndex+1, slices.Clone(block[len(block)/2:]))
+	}
+}
+
+// DetachKey removes a key if it is attached to lease.
+func (t *Table) DetachKey(lease *Lease, id mvcc.KeyID, key []byte) {
+	if ids, isInline := lease.GetInlineKeys(); isInline {
+		if index := slices.Index(ids, id); index >= 0 {
+			ids[index] = ids[len(ids)-1]
+			lease.keyCount--
+			lease.keyBytes -= int64(len(key))
+		}
+		return
+	}
+	set := t.keySets[lease.ID]
+	blockIndex, index := t.findPosition(set, key)
+	block := set.blocks[blockIndex]
+	if index == len(block) || block[index] != id {
+		return
+	}
+	if set.blocks[blockIndex] = slices.Delete(block, index, index+1); len(block) == 1 {
+		set.blocks = slices.Delete(set.blocks, blockIndex, blockIndex+1)
+	}
+	lease.keyBytes -= int64(len(key))
+	if lease.keyCount--; lease.keyCount == inlineKeyCapacity {
+		t.SetKeys(lease, slices.Concat(set.blocks...), lease.keyBytes)
+	}
+}
+
+// SetKeys replaces the keys of lease. ids must be in ascending key order, and keyBytes their total length.
+func (t *Table) SetKeys(lease *Lease, ids []mvcc.KeyID, keyBytes int64) {
+	lease.keyCount, lease.keyBytes = uint32(len(ids)), keyBytes
+	if len(ids) <= inlineKeyCapacity {
+		copy(lease.inlineKeys[:], ids)
+		delete(t.keySets, lease.ID)
+		return
+	}
+	set := new(keySet)
+	for block := range slices.Chunk(ids, maxBlockLength/2) {
+		set.blocks = append(set.blocks, slices.Clone(block))
+	}
+	t.keySets[lease.ID] = set
+}
+
+// AppendKeys appends the keys of lease to ids, in no particular order. It does not call getKey.
+func (t *Table) AppendKeys(ids []mvcc.KeyID, lease *Lease) []mvcc.KeyID {
+	if inlineIDs, isInline := lease.GetInlineKeys(); isInline {
+		return append(ids, inlineIDs...)
+	}
+	ids = slices.Grow(ids, int(lease.keyCount))
+	for _, block := range t.keySets[lease.ID].blocks {
+		ids = append(ids, block...)
+	}
+	return ids
+}
+
+// GetSortedKeys returns the keys of lease in ascending key order. It reuses the memory of buffer.
+func (t *Table) GetSortedKeys(buffer []mvcc.KeyID, lease *Lease) []mvcc.KeyID {
+	if buffer = t.AppendKeys(buffer[:0], lease); len(buffer) <= inlineKeyCapacity {
+		return t.sortKeys(buffer)
+	}
+	return buffer
+}
+
+// AreKeysCovered reports whether coversRange, which takes a range in etcd's convention, holds for every key of lease.
+// It takes logarithmic time per covered range that the keys span.
+func (t *Table) AreKeysCovered(lease *Lease, coversRange func(key, end []byte) bool) bool {
+	if ids, isInline := lease.GetInlineKeys(); isInline {
+		return !slices.ContainsFunc(ids, func(id mvcc.KeyID) bool { return !coversRange(t.getKey(id), nil) })
+	}
+	return t.areBlocksCovered(t.keySets[lease.ID].blocks, coversRange)
+}
+
+func (t *Table) areBlocksCovered(blocks [][]mvcc.KeyID, coversRange func(key, end []byte) bool) bool {
+	first, last := blocks[0], blocks[len(blocks)-1]
+	switch lastKey := t.getKey(last[len(last)-1]); {
+	case !coversRange(lastKey, nil):
+		return false
+	case (len(blocks) == 1 && len(first) == 1) || coversRange(t.getKey(first[0]), lastKey):
+		return true
+	case len(blocks) == 1:
+		blocks = [][]mvcc.KeyID{first[:len(first)/2], first[len(first)/2:]}
+	}
+	return t.areBlocksCovered(blocks[:len(blocks)/2], coversRange) && t.areBlocksCovered(blocks[len(blocks)/2:], coversRange)
+}
