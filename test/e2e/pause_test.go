@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +22,7 @@ func TestPauseLongerThanDeadlineExecutesNoWriteTwice(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, replica := c.NewClient(), c.Replicas[0]
 	ctx, stopWriters := context.WithCancel(t.Context())
+	var timeoutCount atomic.Int64
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer stopWriters()
@@ -29,8 +32,9 @@ func TestPauseLongerThanDeadlineExecutesNoWriteTwice(t *testing.T) {
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
 				putCtx, cancel := context.WithTimeout(ctx, timeout)
-				// Timeouts are expected. Only the keys' versions are checked.
-				_, _ = client.Put(putCtx, fmt.Sprintf("once/%d/%d", writerIndex, index), "")
+				if _, err := client.Put(putCtx, fmt.Sprintf("once/%d/%d", writerIndex, index), ""); errors.Is(err, context.DeadlineExceeded) {
+					timeoutCount.Add(1)
+				}
 				cancel()
 			}
 		})
@@ -38,7 +42,9 @@ func TestPauseLongerThanDeadlineExecutesNoWriteTwice(t *testing.T) {
 	for range pauseCount {
 		time.Sleep(timeout / 2)
 		replica.Pause()
+		previousCount := timeoutCount.Load()
 		time.Sleep(3 * timeout / 2)
+		testutil.WaitUntil(t, "a put times out during the pause", func() bool { return timeoutCount.Load() > previousCount })
 		replica.Resume()
 	}
 	stopWriters()

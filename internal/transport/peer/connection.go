@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"net"
 	"sync"
+
+	"quorate/internal/transport/reactor"
 )
 
 // connection is a socket after its handshake.
 type connection struct {
-	socket *socket
-	// stream is socket, or the TLS connection on top of it.
-	stream net.Conn
+	// stream blocks. For frames, socket takes it over after the handshake.
+	stream reactor.Conn
+	socket socket
 	remote hello
 
 	// ctx ends when the connection is closed. Its cause is the first reason.
@@ -22,10 +24,11 @@ type connection struct {
 	sendMutex sync.Mutex
 	hasSent   bool
 	// backgroundFrames starts with the frame that runSender is writing. While it is
-	// not empty, that goroutine alone calls writeFrame and uses sendBuffer.
+	// not empty, that goroutine alone calls writeFrame and uses sendHeader and sendParts.
 	backgroundFrames []backgroundFrame
 	backgroundBytes  int
-	sendBuffer       []byte
+	sendHeader       [frameHeaderBytes]byte
+	sendParts        [][]byte
 
 	// silentTickCount counts consecutive ticks without received bytes. Only checkLiveness uses it.
 	silentTickCount int
@@ -33,8 +36,7 @@ type connection struct {
 
 // newConnection takes ownership of conn, and closes it when ctx ends.
 func newConnection(ctx context.Context, conn net.Conn) *connection {
-	socket := &socket{Conn: conn}
-	c := &connection{socket: socket, stream: socket}
+	c := &connection{stream: reactor.Conn{Conn: conn}}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, func() { conn.Close() })
 	return c
@@ -56,21 +58,9 @@ func (c *connection) sendFrame(kind frameKind, payload []byte) {
 }
 
 func (c *connection) writeFrame(kind frameKind, payloadParts ...[]byte) error {
-	if c.socket.isQueueFull() {
-		return errQueueFull
-	}
-	if countBytes(payloadParts) >= minVectoredBytes && c.stream == c.socket && c.socket.file != nil {
-		c.sendBuffer = appendFrameHeader(c.sendBuffer, kind, payloadParts)[:0]
-		c.socket.writeVectored(append([][]byte{c.sendBuffer[:frameHeaderBytes]}, payloadParts...))
-		return nil
-	}
-	frame := appendFrame(c.sendBuffer, kind, payloadParts...)
-	c.sendBuffer = recycleBuffer(frame)
-	if _, err := c.stream.Write(frame); err != nil {
-		return err
-	}
-	c.socket.flushQueue()
-	return nil
+	c.sendParts = append(append(c.sendParts[:0], appendFrameHeader(c.sendHeader[:0], kind, payloadParts)), payloadParts...)
+	defer clear(c.sendParts)
+	return c.socket.writeParts(c.sendParts)
 }
 
 // checkLiveness runs once per tick. It pings an idle connection and closes a silent one,

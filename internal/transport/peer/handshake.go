@@ -131,7 +131,10 @@ func (t *Transport) dialPeer(address string, purpose purpose, target raft.Member
 	defer t.limitHandshake(c).Stop()
 	if t.options.BuildClientTLS != nil {
 		host, _, _ := net.SplitHostPort(address)
-		c.stream = tls.Client(c.socket, t.options.BuildClientTLS(host))
+		if err := c.stream.StartTLS(c.ctx, t.options.BuildClientTLS(host), tls.Client); err != nil {
+			c.cancel(err)
+			return nil, context.Cause(c.ctx)
+		}
 	}
 	local := t.buildHello()
 	local.Purpose, local.Target = purpose, target
@@ -173,7 +176,9 @@ func (t *Transport) checkRemovalNotice(remote hello) error {
 func (t *Transport) acceptPeer(c *connection) (err error) {
 	defer t.limitHandshake(c).Stop()
 	if t.options.ServerTLS != nil {
-		c.stream = tls.Server(c.socket, t.options.ServerTLS)
+		if err := c.stream.StartTLS(c.ctx, t.options.ServerTLS, tls.Server); err != nil {
+			return err
+		}
 	}
 	if c.remote, err = readHello(c.stream); err != nil {
 		return err

@@ -156,7 +156,7 @@ func (l *link) serveConnection(c *connection, direction direction) {
 }
 
 func (l *link) attachConnection(c *connection, direction direction) {
-	if err := c.socket.detachDescriptor(c.ctx); err != nil {
+	if err := c.socket.attachConn(c.ctx, &c.stream); err != nil {
 		c.cancel(err)
 	}
 	l.isDownReportPending.Store(true)

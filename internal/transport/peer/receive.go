@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +13,6 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/transport/reactor"
 )
-
-const readBufferBytes = 256 << 10
 
 // receiver is the reading half of a connection that carries frames.
 type receiver struct {
@@ -53,7 +50,7 @@ func (t *Transport) Interrupt() { t.receivers.epoll.Interrupt() }
 // receiveUntilClosed offers c to Poll until it is closed.
 func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 	set := &t.receivers
-	r := &receiver{from: from, connection: c, reader: frameReader{source: bufio.NewReaderSize(c.stream, readBufferBytes)}}
+	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket}}
 	set.mutex.Lock()
 	set.lastToken++
 	token := set.lastToken

@@ -1,16 +1,12 @@
 package peer
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
+	"math"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -22,196 +18,141 @@ const (
 	// maxQueuedBytes bounds what waits for a slow peer. Past it the connection is closed,
 	// so the frames of one connection never have a gap.
 	maxQueuedBytes = 64 << 20
-	// maxRetainedBufferBytes bounds the buffers that an idle connection keeps.
-	maxRetainedBufferBytes = 4 << 20
 	// maxReadBytesPerPoll keeps one peer's entries from delaying the other peers.
 	maxReadBytesPerPoll = 4 << 20
-	// minVectoredBytes is the size from which a plaintext frame is sent without copying it.
-	minVectoredBytes = 32 << 10
+	readBufferBytes     = 256 << 10
+	// framePriority is TC_PRIO_INTERACTIVE, the highest SO_PRIORITY that needs no privilege.
+	// The queuing disciplines fq and pfifo_fast send such packets before those of the clients.
+	framePriority = 6
 )
 
 var errQueueFull = fmt.Errorf("send queue exceeds %d bytes", maxQueuedBytes)
 
-// socket is a TCP connection whose reads and writes stop blocking after detachDescriptor. It
-// lies below TLS, so encrypted connections get the same paths.
+// socket carries the frames of a connection without blocking. Any goroutine may write, and one may read.
 type socket struct {
-	net.Conn
+	stream reactor.Stream
+	// closeMutex is held for reading while stream is in use, so that no operation reaches a reused descriptor.
+	closeMutex sync.RWMutex
+	isClosed   bool
 	// hasReceived is set by every successful Read, and cleared by the liveness check.
 	hasReceived atomic.Bool
-	// file replaces Conn after detachDescriptor. It is in blocking mode, so the runtime's poller does not watch it.
-	file *os.File
-	raw  syscall.RawConn
 
-	// readBudget is the number of bytes that Read may still take. Only the reader uses it and receiving.
-	readBudget int
-	receiving  transfer
+	// Only the reader uses these fields. readBudget is the number of bytes that Read may still take from the kernel.
+	readBudget                           int
+	unread, readBuffer, ciphertextBuffer []byte
 
-	mutex   sync.Mutex
-	queue   []byte
-	spare   []byte
-	sending transfer
-	// isDraining is true while the drainQueue goroutine owns the write side.
+	writeMutex sync.Mutex
+	// queue holds the plaintext that waits for the drainQueue goroutine, which runs while isDraining.
+	queue      reactor.ByteQueue
 	isDraining bool
 }
 
-// transfer makes non-blocking system calls through a RawConn without allocating.
-type transfer struct {
-	buffer    []byte
-	byteCount int
-	errno     unix.Errno
-	call      func(descriptor uintptr)
-}
-
-func (t *transfer) bindSystemCall(trap uintptr) {
-	t.call = func(descriptor uintptr) {
-		t.byteCount, t.errno = reactor.TransferBytes(trap, int(descriptor), t.buffer)
-	}
-}
-
-func (t *transfer) runSystemCall(raw syscall.RawConn, buffer []byte) (int, error) {
-	t.buffer = buffer
-	err := raw.Control(t.call)
-	t.buffer = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case t.errno == unix.EAGAIN:
-		return 0, reactor.ErrWouldBlock
-	case t.errno != 0:
-		return 0, t.errno
-	}
-	return t.byteCount, nil
-}
-
-// detachDescriptor makes Read return reactor.ErrWouldBlock, and Write append to the queue that flushQueue
-// sends. It must not overlap either. The socket is closed when ctx ends.
-func (s *socket) detachDescriptor(ctx context.Context) error {
-	descriptor, err := reactor.DetachSocket(s.Conn)
-	if err != nil {
+// attachConn takes over conn, and closes the socket when ctx ends.
+func (s *socket) attachConn(ctx context.Context, conn *reactor.Conn) (err error) {
+	if s.stream, err = conn.Detach(); err != nil {
+		s.isClosed = true
 		return err
 	}
-	err = unix.SetNonblock(descriptor, false)
-	s.file = os.NewFile(uintptr(descriptor), "peer")
-	s.raw, _ = s.file.SyscallConn() // It fails only for a nil file.
-	s.receiving.bindSystemCall(unix.SYS_RECVFROM)
-	s.sending.bindSystemCall(unix.SYS_SENDTO)
+	s.readBuffer, s.ciphertextBuffer = make([]byte, readBufferBytes), make([]byte, readBufferBytes)
+	err = unix.SetsockoptInt(s.stream.GetDescriptor(), unix.SOL_SOCKET, unix.SO_PRIORITY, framePriority)
 	context.AfterFunc(ctx, func() {
 		s.shutDown()
-		s.file.Close()
+		s.closeMutex.Lock()
+		defer s.closeMutex.Unlock()
+		s.isClosed = true
+		s.stream.Close()
 	})
 	return err
 }
 
-// shutDown ends a blocked write, and makes the reader see the end of the input.
-func (s *socket) shutDown() {
-	_ = s.raw.Control(func(descriptor uintptr) { _ = unix.Shutdown(int(descriptor), unix.SHUT_RDWR) })
-}
+// shutDown ends the wait of drainQueue, and makes the reader see the end of the input.
+func (s *socket) shutDown() { _ = unix.Shutdown(s.stream.GetDescriptor(), unix.SHUT_RDWR) }
 
-func (s *socket) addToEpoll(epoll eventloop.Epoll, token int32) (err error) {
-	if s.raw == nil {
+func (s *socket) runIfOpen(operation func() error) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
 		return net.ErrClosed
 	}
-	controlErr := s.raw.Control(func(descriptor uintptr) {
-		err = epoll.Control(unix.EPOLL_CTL_ADD, int(descriptor), unix.EPOLLIN, token)
-	})
-	return errors.Join(controlErr, err)
+	return operation()
+}
+
+func (s *socket) addToEpoll(epoll eventloop.Epoll, token int32) error {
+	return s.runIfOpen(func() error { return epoll.Control(unix.EPOLL_CTL_ADD, s.stream.GetDescriptor(), unix.EPOLLIN, token) })
 }
 
 func (s *socket) allowReads() { s.readBudget = maxReadBytesPerPoll }
 
-func (s *socket) Read(buffer []byte) (byteCount int, err error) {
-	switch {
-	case s.file == nil:
-		return s.Conn.Read(buffer)
-	case s.readBudget <= 0:
-		return 0, reactor.ErrWouldBlock
+// Read returns reactor.ErrWouldBlock if no input is available or readBudget is used up.
+func (s *socket) Read(buffer []byte) (int, error) {
+	for len(s.unread) == 0 {
+		if s.readBudget <= 0 {
+			return 0, reactor.ErrWouldBlock
+		}
+		// The next read reports an error again that came with input.
+		if err := s.runIfOpen(s.fillReadBuffer); err != nil && len(s.unread) == 0 {
+			return 0, err
+		}
 	}
-	if byteCount, err = s.receiving.runSystemCall(s.raw, buffer); byteCount == 0 {
-		return 0, cmp.Or(err, io.EOF)
-	}
+	byteCount := copy(buffer, s.unread)
+	s.unread = s.unread[byteCount:]
 	s.hasReceived.Store(true)
-	// After a short read the next call would fail, and epoll reports later input.
-	if s.readBudget -= byteCount; byteCount < len(buffer) {
-		s.readBudget = 0
-	}
 	return byteCount, nil
 }
 
-func (s *socket) Write(data []byte) (int, error) {
-	if s.file == nil {
-		return s.Conn.Write(data)
+func (s *socket) fillReadBuffer() error {
+	byteCount, isDrained, err := s.stream.ReadAvailable(s.readBuffer, s.ciphertextBuffer)
+	s.unread = s.readBuffer[:byteCount]
+	if s.readBudget -= byteCount; isDrained {
+		s.readBudget = 0
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.queue = append(s.queue, data...)
-	return len(data), nil
+	return err
 }
 
-// writeVectored is Write and flushQueue for a frame in parts. It queues only what the kernel does not accept at once.
-func (s *socket) writeVectored(parts [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isDraining && len(s.queue) == 0 {
-		// After an error, drainQueue repeats the write and handles it.
-		_ = s.raw.Control(func(descriptor uintptr) { parts, _ = reactor.SendBuffers(int(descriptor), parts) })
-	}
-	for _, part := range parts {
-		s.queue = append(s.queue, part...)
-	}
-	if !s.isDraining && len(s.queue) > 0 {
-		s.isDraining = true
-		go s.drainQueue(0)
-	}
-}
-
-// isQueueFull reports whether the queue has passed its limit.
-func (s *socket) isQueueFull() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.queue) > maxQueuedBytes
-}
-
-// flushQueue writes the queue on the calling goroutine, which saves the wake-up of a
-// writer goroutine. One is started only for what the kernel does not accept at once.
-func (s *socket) flushQueue() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// drainQueue may have emptied the queue and ended since the caller's Write.
-	if s.isDraining || len(s.queue) == 0 {
-		return
-	}
-	// After an error, drainQueue repeats the write and handles it.
-	if byteCount, _ := s.sending.runSystemCall(s.raw, s.queue); byteCount == len(s.queue) {
-		s.queue = recycleBuffer(s.queue)
-	} else {
-		s.isDraining = true
-		go s.drainQueue(byteCount)
-	}
-}
-
-// drainQueue writes the queue from offset on, until it is empty.
-func (s *socket) drainQueue(offset int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ; len(s.queue) > 0; offset = 0 {
-		data := s.queue
-		s.queue, s.spare = s.spare, nil
-		s.mutex.Unlock()
-		_, err := s.file.Write(data[offset:])
-		s.mutex.Lock()
-		if err != nil {
-			// isDraining stays true: nothing may follow a partial frame.
-			s.shutDown()
-			return
+// writeParts writes on the calling goroutine, which saves the wake-up of a writer goroutine.
+// One is started only for what the kernel does not accept at once. It may modify the slice parts.
+func (s *socket) writeParts(parts [][]byte) error {
+	return s.runIfOpen(func() error {
+		s.writeMutex.Lock()
+		defer s.writeMutex.Unlock()
+		if s.queue.GetLength() > maxQueuedBytes {
+			return errQueueFull
 		}
-		s.spare = recycleBuffer(data)
-	}
-	s.isDraining = false
+		if s.isDraining {
+			s.queue.AppendBuffers(parts)
+			return nil
+		}
+		unsent, err := s.stream.WriteBuffers(parts)
+		if s.isDraining = unsent.GetLength() > 0; s.isDraining {
+			go s.drainQueue(unsent)
+		}
+		return err
+	})
 }
 
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBufferBytes {
-		return nil
-	}
-	return buffer[:0]
+// drainQueue writes unsent and then the queue, until that is empty.
+// After an error isDraining stays true, because nothing may follow a partial frame, and the reader reports the end.
+func (s *socket) drainQueue(unsent reactor.ByteQueue) {
+	_ = s.runIfOpen(func() (err error) {
+		for err == nil && unsent.GetLength() > 0 {
+			// An interrupted wait only causes a write that sends nothing.
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.stream.GetDescriptor()), Events: unix.POLLOUT}}, -1)
+			if _, err = s.stream.WriteQueue(&unsent, math.MaxInt); err == nil && unsent.GetLength() == 0 {
+				if unsent = s.takeQueue(); unsent.GetLength() > 0 {
+					err = s.stream.Encrypt(&unsent)
+				}
+			}
+		}
+		if err != nil {
+			s.shutDown()
+		}
+		return err
+	})
+}
+
+func (s *socket) takeQueue() reactor.ByteQueue {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.isDraining = s.queue.GetLength() > 0
+	return s.queue.TakeBytes()
 }

@@ -80,13 +80,6 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 	})
 }
 
-func TestFlushAfterQueueWasDrainedKeepsConnection(t *testing.T) {
-	first, second := startPair(t, false, nil)
-	(*first.links.Load())[2].active.Load().socket.flushQueue()
-	first.Send(2, []byte("frame"))
-	testutil.WaitUntil(t, "the frame arrives", func() bool { return len(second.getState().frames) == 1 })
-}
-
 func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 	released := make(chan struct{})
 	first, _ := startPair(t, false, func(first, second *testNode) {

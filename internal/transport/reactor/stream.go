@@ -38,7 +38,7 @@ func (c *Conn) Detach() (Stream, error) {
 	if c.session != nil {
 		socket, c.session.isDetached = c.session.Conn, true
 	}
-	descriptor, err := DetachSocket(socket)
+	descriptor, err := detachDescriptor(socket)
 	return Stream{descriptor: descriptor, session: c.session}, err
 }
 
@@ -59,7 +59,7 @@ func (s *Stream) ReadAvailable(buffer, scratch []byte) (byteCount int, isDrained
 	if s.session != nil {
 		target = scratch[:len(buffer)-maxHeldBytes]
 	}
-	byteCount, errno := TransferBytes(unix.SYS_RECVFROM, s.descriptor, target)
+	byteCount, errno := transferBytes(unix.SYS_RECVFROM, s.descriptor, target)
 	isDrained = byteCount < len(target)
 	if errno == 0 && byteCount == 0 {
 		err = io.EOF
@@ -87,7 +87,7 @@ func (s *Stream) Encrypt(queue *ByteQueue) error {
 func (s *Stream) WriteQueue(queue *ByteQueue, maxBytes int) (isSocketFull bool, err error) {
 	data := queue.GetBytes()
 	data = data[:min(len(data), maxBytes)]
-	byteCount, errno := TransferBytes(unix.SYS_SENDTO, s.descriptor, data)
+	byteCount, errno := transferBytes(unix.SYS_SENDTO, s.descriptor, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return false, errno
 	}
@@ -105,7 +105,7 @@ func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
 		}
 		return unsent, err
 	}
-	buffers, errno := SendBuffers(s.descriptor, buffers)
+	buffers, errno := sendBuffers(s.descriptor, buffers)
 	unsent.AppendBuffers(buffers)
 	if errno != 0 && !errors.Is(errno, unix.EAGAIN) {
 		err = errno

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DetachSocket closes socket and returns a non-blocking duplicate of its
+// detachDescriptor closes socket and returns a non-blocking duplicate of its
 // descriptor, which the Go runtime's poller does not watch.
-func DetachSocket(socket net.Conn) (int, error) {
+func detachDescriptor(socket net.Conn) (int, error) {
 	syscallConn, hasDescriptor := socket.(syscall.Conn)
 	if !hasDescriptor {
 		return 0, fmt.Errorf("connection has type %T, expected a TCP or Unix socket", socket)
@@ -49,14 +49,14 @@ func callSocket(trap uintptr, descriptor int, pointer unsafe.Pointer, third, fou
 	}
 }
 
-// TransferBytes calls recvfrom or sendto with a non-empty buffer. It never blocks.
-func TransferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
+// transferBytes calls recvfrom or sendto with a non-empty buffer. It never blocks.
+func transferBytes(trap uintptr, descriptor int, buffer []byte) (int, unix.Errno) {
 	return callSocket(trap, descriptor, unsafe.Pointer(&buffer[0]), uintptr(len(buffer)), transferFlags)
 }
 
-// SendBuffers is TransferBytes for sendmsg. It returns the suffix of buffers that was not
+// sendBuffers is transferBytes for sendmsg. It returns the suffix of buffers that was not
 // sent, for which it may shorten an element. It sends at most the first 1,024 buffers, the kernel's limit.
-func SendBuffers(descriptor int, buffers [][]byte) (unsent [][]byte, _ unix.Errno) {
+func sendBuffers(descriptor int, buffers [][]byte) (unsent [][]byte, _ unix.Errno) {
 	const maxVectorCount, stackVectorCount = 1024, 160
 	vectors := make([]unix.Iovec, 0, stackVectorCount)
 	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
