@@ -74,7 +74,7 @@ func (c *Config) validateFlags() error {
 	case c.PeerTLS.IsEnabled() && c.PeerTLS.TrustedCA == "":
 		return errors.New("peer TLS is always mutual, so it needs --peer-trusted-ca-file")
 	}
-	if err := c.Security.CheckExposure(c.ListenClient); err != nil {
+	if err := c.Security.CheckExposure(c.ListenClient); err != nil && !c.requiresAuth() {
 		return fmt.Errorf("--listen-client: %w", err)
 	}
 	peerSecurity := listener.Security{TLS: c.PeerTLS, IsInsecure: c.Security.IsInsecure}
@@ -82,6 +82,11 @@ func (c *Config) validateFlags() error {
 		return fmt.Errorf("--listen-peer: %w", err)
 	}
 	return nil
+}
+
+// requiresAuth reports whether only passwords protect the client port from other machines.
+func (c *Config) requiresAuth() bool {
+	return c.Security.TLS.IsEnabled() && errors.Is(c.Security.CheckExposure(c.ListenClient), listener.ErrExposed)
 }
 
 func isInsideDirectory(path, directory string) bool {

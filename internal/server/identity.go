@@ -100,5 +100,5 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 		return rpc.NewRefusingHandler(api.ErrUnverified)
 	})
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), getReason)
-	return s.newClientServer(router, mux)
+	return s.newClientServer(router, mux, nil)
 }

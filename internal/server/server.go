@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/version"
@@ -37,16 +38,17 @@ const drainTimeout = time.Second
 
 // server holds the parts of a running replica process.
 type server struct {
-	locks       *lock.Service
-	config      Config
-	peerOptions peer.Options
-	clientTLS   *tls.Config
-	coreCount   int
-	threads     *eventloop.Threads
-	pollers     *reactor.Group
-	reservation memory.Reservation
-	transport   *peer.Transport
-	replica     *replica.Replica
+	locks        *lock.Service
+	config       Config
+	peerOptions  peer.Options
+	clientTLS    *tls.Config
+	coreCount    int
+	outputBudget *budget.Budget
+	threads      *eventloop.Threads
+	pollers      *reactor.Group
+	reservation  memory.Reservation
+	transport    *peer.Transport
+	replica      *replica.Replica
 	// syncLatency exists before the replica that reports to it.
 	syncLatency monitor.Histogram
 }
@@ -62,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.fitMemoryLimit(); err != nil {
 		return err
 	}
-	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0)}
+	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0), outputBudget: budget.New(int(config.getOutputBytes()))}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}
@@ -155,21 +157,29 @@ func (s *server) prefaultForLoad(snapshotBytes int64) {
 }
 
 func (s *server) listenForClients() (net.Listener, error) {
-	clientListener, err := s.config.Security.Listen(s.config.ListenClient)
+	clientListener, err := net.Listen("tcp", s.config.ListenClient)
 	if err != nil {
 		return nil, fmt.Errorf("--listen-client: %w", err)
 	}
 	return clientListener, nil
 }
 
-func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux) *listener.Server {
+func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRemoteAccess func() error) *listener.Server {
 	return listener.NewServer(router, listener.Options{
-		ServerOptions: rpc.ServerOptions{Pollers: s.pollers, Logger: s.config.Logger},
-		TLSConfig:     s.clientTLS,
-		HTTPHandler:   mux,
-		AllowedHosts:  append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...),
-		UseGRPCGo:     s.config.UseGRPCGo,
+		ServerOptions:     rpc.ServerOptions{Pollers: s.pollers, OutputBudget: s.outputBudget, Logger: s.config.Logger},
+		TLSConfig:         s.clientTLS,
+		HTTPHandler:       mux,
+		AllowedHosts:      append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...),
+		CheckRemoteAccess: checkRemoteAccess,
+		UseGRPCGo:         s.config.UseGRPCGo,
 	})
+}
+
+func (s *server) checkRemoteAccess() error {
+	if s.config.requiresAuth() && !s.replica.GetMachine().GetAuthState().IsEnabled {
+		return errors.New("quorate: this replica has no --trusted-ca-file, so it refuses other machines until `auth enable` has run on its own")
+	}
+	return nil
 }
 
 // serveClients opens the client port only now, so that clients try another replica while this one loads its data.
@@ -181,7 +191,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
-	clientServer := s.newClientServer(router, mux)
+	clientServer := s.newClientServer(router, mux, s.checkRemoteAccess)
 
 	// The replica outlives ctx, because draining calls need it.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))

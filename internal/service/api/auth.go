@@ -62,6 +62,9 @@ func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (
 }
 
 func (s *authService) AuthDisable(ctx context.Context, _ *pb.AuthDisableRequest) (*pb.AuthDisableResponse, error) {
+	if s.backend.options.RequiresAuth {
+		return nil, status.Error(codes.FailedPrecondition, "quorate: only passwords protect this replica's client port: restart it with --trusted-ca-file or --insecure to disable auth")
+	}
 	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Disable}, nil)
 	return &pb.AuthDisableResponse{Header: header}, err
 }
@@ -89,7 +92,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if user := state.Users[request.Name]; user != nil {
 		passwordHash = user.PasswordHash
 	}
-	if err := s.passwords.checkPassword(ctx, passwordHash, request.Password); err != nil {
+	if err := s.passwords.checkPassword(ctx, request.Name, passwordHash, request.Password); err != nil {
 		return nil, convertLoginError(err)
 	}
 	token := state.SignToken(request.Name, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)

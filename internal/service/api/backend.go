@@ -45,6 +45,8 @@ type Options struct {
 	TokenTTL time.Duration
 	// CoreCount bounds the concurrency of large reads.
 	CoreCount int
+	// RequiresAuth refuses AuthDisable, because only passwords protect the client port.
+	RequiresAuth bool
 	// OutputBudget is the process's memory budget for responses and read views.
 	OutputBudget *budget.Budget
 }

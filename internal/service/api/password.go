@@ -8,7 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
@@ -17,47 +17,33 @@ import (
 )
 
 const (
-	maxQueuedHashes      = 4096
-	maxVerifiedPasswords = 1 << 16
+	maxCachedPasswords = 1 << 16
+	// repeatedFailureDelay replaces bcrypt's time for a known wrong password, so that a client's retry loop stays slow.
+	repeatedFailureDelay = 100 * time.Millisecond
 )
 
-// passwordHasher runs bcrypt, which takes tens of milliseconds, on a bounded share of the processors.
+// passwordHasher runs bcrypt, which takes tens of milliseconds, on a quarter of the cores.
 type passwordHasher struct {
-	slots       chan struct{}
-	queuedCount atomic.Int64
+	queue hashQueue
 
-	// verified holds a keyed digest of each (hash, password) pair that matched. etcd's client authenticates
-	// for every new stream, so a fleet that reconnects would otherwise wait minutes for bcrypt.
-	// A wrong password always pays for bcrypt. digestKey never leaves this process.
-	digestKey []byte
-	mutex     sync.Mutex
-	verified  map[[sha256.Size]byte]struct{}
+	// isMatchByDigest holds the outcome for a keyed digest of each (user, hash, password). etcd's client authenticates
+	// for every new stream, so a fleet that reconnects, or has an outdated password, would otherwise occupy bcrypt for minutes.
+	// Every new guess pays for bcrypt. digestKey never leaves this process.
+	isMatchByDigest map[[sha256.Size]byte]bool
+	digestKey       []byte
+	mutex           sync.Mutex
 }
 
 func newPasswordHasher(coreCount int) *passwordHasher {
 	return &passwordHasher{
-		slots:     make(chan struct{}, max(coreCount/4, 1)),
-		digestKey: []byte(rand.Text()),
-		verified:  map[[sha256.Size]byte]struct{}{},
-	}
-}
-
-func (h *passwordHasher) runLimited(ctx context.Context, work func() error) error {
-	defer h.queuedCount.Add(-1)
-	if h.queuedCount.Add(1) > maxQueuedHashes {
-		return rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	select {
-	case h.slots <- struct{}{}:
-		defer func() { <-h.slots }()
-		return work()
-	case <-ctx.Done():
-		return ctx.Err()
+		queue:           hashQueue{freeSlotCount: max(coreCount/4, 1)},
+		digestKey:       []byte(rand.Text()),
+		isMatchByDigest: map[[sha256.Size]byte]bool{},
 	}
 }
 
 func (h *passwordHasher) hashPassword(ctx context.Context, password string) (passwordHash []byte, err error) {
-	err = h.runLimited(ctx, func() (err error) {
+	err = h.queue.runInTurn(ctx, "", func() (err error) {
 		passwordHash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 		return err
 	})
@@ -68,41 +54,51 @@ func (h *passwordHasher) hashPassword(ctx context.Context, password string) (pas
 }
 
 // checkPassword returns nil if password matches. An empty passwordHash matches nothing.
-func (h *passwordHasher) checkPassword(ctx context.Context, passwordHash []byte, password string) error {
-	digest := h.computeDigest(passwordHash, password)
-	if h.isVerified(digest) {
+func (h *passwordHasher) checkPassword(ctx context.Context, user string, passwordHash []byte, password string) error {
+	digest := h.computeDigest([]byte(user), passwordHash, []byte(password))
+	if isMatch, isKnown := h.findOutcome(digest); isMatch {
 		return nil
+	} else if isKnown {
+		time.Sleep(repeatedFailureDelay)
+		return rpctypes.ErrGRPCAuthFailed
 	}
-	return h.runLimited(ctx, func() error {
-		if h.isVerified(digest) {
-			return nil
+	return h.queue.runInTurn(ctx, user, func() error {
+		isMatch, isKnown := h.findOutcome(digest)
+		if !isKnown {
+			if len(passwordHash) == 0 {
+				// The same work as a comparison, so that the response time does not reveal which users exist.
+				_, _ = bcrypt.GenerateFromPassword(nil, bcrypt.DefaultCost)
+			}
+			isMatch = bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) == nil
+			h.storeOutcome(digest, isMatch)
 		}
-		if len(passwordHash) == 0 {
-			// The same work as a comparison, so that the response time does not reveal which users exist.
-			_, _ = bcrypt.GenerateFromPassword(nil, bcrypt.DefaultCost)
-		}
-		if bcrypt.CompareHashAndPassword(passwordHash, []byte(password)) != nil {
+		if !isMatch {
 			return rpctypes.ErrGRPCAuthFailed
 		}
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if len(h.verified) == maxVerifiedPasswords {
-			clear(h.verified)
-		}
-		h.verified[digest] = struct{}{}
 		return nil
 	})
 }
 
-func (h *passwordHasher) computeDigest(passwordHash []byte, password string) [sha256.Size]byte {
+func (h *passwordHasher) computeDigest(parts ...[]byte) [sha256.Size]byte {
 	signer := hmac.New(sha256.New, h.digestKey)
-	signer.Write(append(append(binary.AppendUvarint(nil, uint64(len(passwordHash))), passwordHash...), password...))
+	for _, part := range parts {
+		signer.Write(append(binary.AppendUvarint(nil, uint64(len(part))), part...))
+	}
 	return [sha256.Size]byte(signer.Sum(nil))
 }
 
-func (h *passwordHasher) isVerified(digest [sha256.Size]byte) bool {
+func (h *passwordHasher) findOutcome(digest [sha256.Size]byte) (isMatch, isKnown bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	_, isVerified := h.verified[digest]
-	return isVerified
+	isMatch, isKnown = h.isMatchByDigest[digest]
+	return isMatch, isKnown
+}
+
+func (h *passwordHasher) storeOutcome(digest [sha256.Size]byte, isMatch bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.isMatchByDigest) == maxCachedPasswords {
+		clear(h.isMatchByDigest)
+	}
+	h.isMatchByDigest[digest] = isMatch
 }

@@ -26,6 +26,9 @@ type Security struct {
 	IsInsecure bool
 }
 
+// ErrExposed is the refusal of CheckExposure.
+var ErrExposed = errors.New("not a loopback address: it needs TLS with a trusted CA (see `quorate tls`), or --insecure")
+
 // CheckExposure refuses an address that other machines could use without a certificate.
 func (s Security) CheckExposure(address string) error {
 	host, _, err := net.SplitHostPort(address)
@@ -35,7 +38,7 @@ func (s Security) CheckExposure(address string) error {
 	if s.IsInsecure || s.TLS.TrustedCA != "" || IsLoopback(host) {
 		return nil
 	}
-	return fmt.Errorf("%s is not a loopback address: it needs TLS with a trusted CA (see `quorate tls`), or --insecure", address)
+	return fmt.Errorf("%s is %w", address, ErrExposed)
 }
 
 // BuildTLSConfig returns a client port's configuration, which reloads its files, or nil for plaintext.

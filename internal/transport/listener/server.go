@@ -38,6 +38,8 @@ type Options struct {
 	HTTPHandler http.Handler
 	// AllowedHosts is the argument of guardHTTP.
 	AllowedHosts []string
+	// CheckRemoteAccess, if set, returns the reason for refusing a new connection from another machine.
+	CheckRemoteAccess func() error
 	// HandshakeTimeout limits the TLS handshake, and the wait for the first bytes. The default is 20 s.
 	HandshakeTimeout time.Duration
 	// UseGRPCGo serves HTTP/2 with grpc-go, an independent implementation. It is off because
@@ -80,8 +82,8 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	}
 	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
-		Handler:           grpcbridge.NewHTTPHandler(s.acceptCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts)),
-		ConnContext:       describeConnection,
+		Handler:           applyRefusal(grpcbridge.NewHTTPHandler(s.acceptCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts))),
+		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
@@ -99,7 +101,10 @@ func NewServer(router *rpc.Router, options Options) *Server {
 }
 
 // describeConnection gives the requests of one HTTP connection a common rpc.CallInfo.
-func describeConnection(ctx context.Context, conn net.Conn) context.Context {
+func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.Context {
+	if err := s.checkAccess(conn); err != nil {
+		return context.WithValue(ctx, refusalKey{}, err)
+	}
 	var tlsState *tls.ConnectionState
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		tlsState = new(tlsConn.ConnectionState())
@@ -167,7 +172,7 @@ func (s *Server) dispatchSocket(socket net.Conn) error {
 	switch {
 	case err != nil:
 		return err
-	case !isGRPCOnly:
+	case !isGRPCOnly || s.checkAccess(socket) != nil:
 		return s.httpListener.deliverConnection(socket)
 	case s.options.UseGRPCGo:
 		return s.grpcGoListener.deliverConnection(grpcbridge.DescribeConn(socket, conn.TLSState))

@@ -149,6 +149,7 @@ func (c *connection) HandleError(batch *Batch, err error) {
 		c.removeStreamLocked(batch, s, streamError)
 	}
 	c.output.ClearBytes()
+	c.chargeOutputLocked()
 	c.writableWaiters, c.blockedStreamIDs = nil, nil
 	c.socket.Unregister()
 	if !c.isWriting {

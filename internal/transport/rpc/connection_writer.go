@@ -56,8 +56,12 @@ type writerState struct {
 
 	// blockedStreamIDs lists streams with pending bytes and an open window. It may name ended streams.
 	blockedStreamIDs []uint32
-	// pendingUnaryBytes is the sum of the pending bytes of unary calls.
-	pendingUnaryBytes int
+	// pendingBytes is the sum of the streams' pending bytes, and pendingUnaryBytes that of unary calls.
+	pendingBytes, pendingUnaryBytes int
+	// chargedBytes is the part of the server's output budget that the connection holds.
+	chargedBytes int
+	// progressBytes counts the message bytes that flow control has released since the server last reclaimed output.
+	progressBytes int
 	// writableWaiters lists streams that wait only for the connection's output to shrink.
 	writableWaiters []*stream
 
@@ -81,6 +85,7 @@ func (c *connection) appendDataLocked(s *stream, data []byte) int {
 	s.sendWindowBytes -= byteCount
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
+	c.progressBytes += byteCount
 	c.output.AppendData(s.id, data[:byteCount])
 	return byteCount
 }
@@ -218,6 +223,7 @@ func (c *connection) finishWriteLocked() {
 		c.releaseSocketLocked()
 		return
 	}
+	c.chargeOutputLocked()
 	backlogBytes := c.output.GetLength() + c.unsentBytes
 	// Only servers pause, because two paused peers would deadlock.
 	c.isReadPaused = c.isWriteBlocked && c.server != nil && backlogBytes+c.pendingUnaryBytes >= readPauseBytes

@@ -11,16 +11,15 @@ import (
 
 // The tests are external, because they also use the packages listener and grpcbridge, which import this one.
 const (
-	MessageHeaderBytes        = messageHeaderBytes
-	GRPCContentType           = grpcContentType
-	ServerStreamWindowBytes   = serverStreamWindowBytes
-	MaxDirectOutputBytes      = maxDirectOutputBytes
-	ServerResponseLimitFactor = serverResponseLimitFactor
-	BandwidthProbePayload     = bandwidthProbePayload
-	ProbeBulkBytes            = probeBulkBytes
-	MessageQueueLimitBytes    = messageQueueLimitBytes
-	WritablePendingBytes      = writablePendingBytes
-	MinVectoredBytes          = minVectoredBytes
+	MessageHeaderBytes      = messageHeaderBytes
+	GRPCContentType         = grpcContentType
+	ServerStreamWindowBytes = serverStreamWindowBytes
+	MaxDirectOutputBytes    = maxDirectOutputBytes
+	BandwidthProbePayload   = bandwidthProbePayload
+	ProbeBulkBytes          = probeBulkBytes
+	MessageQueueLimitBytes  = messageQueueLimitBytes
+	WritablePendingBytes    = writablePendingBytes
+	MinVectoredBytes        = minVectoredBytes
 )
 
 var (
@@ -38,7 +37,7 @@ type FuzzConnection = *connection
 func (c *connection) IsClosed() bool { return c.isClosed }
 
 func (c *connection) CheckReleased() error {
-	if c.streams.Count != 0 || c.pendingUnaryBytes != 0 || c.abandonedCallCount != 0 || c.bufferedInputBytes.Load() != 0 {
+	if c.streams.Count != 0 || c.pendingUnaryBytes != 0 || c.chargedBytes != 0 || c.abandonedCallCount != 0 || c.bufferedInputBytes.Load() != 0 {
 		return fmt.Errorf("closed connection has %d streams, %d pending bytes, %d abandoned calls and %d input bytes",
 			c.streams.Count, c.pendingUnaryBytes, c.abandonedCallCount, c.bufferedInputBytes.Load())
 	}

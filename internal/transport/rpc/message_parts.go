@@ -63,6 +63,7 @@ func (s *stream) SendPart(batch *Batch, followingBytes int, parts ...[]byte) {
 		s.appendBytesLocked(part, remainingBytes)
 	}
 	s.isInsideMessage = followingBytes > 0
+	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
 	c.scheduleFlushLocked(batch)
 }

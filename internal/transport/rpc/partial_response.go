@@ -58,7 +58,7 @@ func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
 	s.sendHeadersLocked()
 	s.drainSignal = drainSignal
 	s.pending.AppendBytes(part)
-	c.addPendingUnaryBytesLocked(len(part))
+	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
 	c.scheduleFlushLocked(batch)
 }

@@ -11,6 +11,7 @@ import (
 	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/listener"
@@ -211,7 +212,7 @@ func TestIncompleteRequestsAreBounded(t *testing.T) {
 }
 
 func TestResponsesWithoutWindowAreBounded(t *testing.T) {
-	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxQueuedResponseBytes: 100_000}})
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{OutputBudget: budget.New(200_000)}})
 	peer := server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0})
 	peer.writeFrames(encodeCall(1, "/test/Generate", encodeSize(100_000)), encodeCall(3, "/test/Generate", encodeSize(100_000)))
 	peer.requireStatus(codes.Unavailable)
@@ -219,9 +220,9 @@ func TestResponsesWithoutWindowAreBounded(t *testing.T) {
 
 func TestResponsesOfAllConnectionsAreBounded(t *testing.T) {
 	const responseBytes = 2 * MaxDirectOutputBytes
-	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxQueuedResponseBytes: responseBytes}})
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{OutputBudget: budget.New(2 * responseBytes)}})
 	var peer *rawPeer
-	for range ServerResponseLimitFactor + 1 {
+	for range 3 {
 		if peer != nil {
 			peer.waitForProcessing()
 		}
@@ -230,6 +231,20 @@ func TestResponsesOfAllConnectionsAreBounded(t *testing.T) {
 	}
 	peer.requireStatus(codes.Unavailable)
 	testutil.RequireNoError(t, receiveValue(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Generate"), encodeSize(100_000))).err)
+}
+
+func TestExhaustedOutputBudgetClosesStalledConnections(t *testing.T) {
+	const responseBytes = 1 << 20
+	outputBudget := budget.New(responseBytes)
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{OutputBudget: outputBudget}})
+	stalledPeer, idlePeer := server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0}), server.dialRaw(t)
+	stalledPeer.writeFrames(encodeHeadersFrame(1, "/test/Stream"))
+	runBatch(func(batch *Batch) { receiveValue(t, server.streams).stream.Send(batch, makePayload(responseBytes)) })
+	_, err := io.ReadAll(stalledPeer.socket)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the budget is released", func() bool { return outputBudget.GetReservedBytes() == 0 })
+	idlePeer.writeFrames(encodeCall(1, "/test/Echo", nil))
+	idlePeer.requireStatus(codes.OK)
 }
 
 func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {

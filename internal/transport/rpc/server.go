@@ -11,6 +11,7 @@ import (
 
 	h2 "golang.org/x/net/http2"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/admission"
 	"quorate/internal/transport/http2"
@@ -33,10 +34,8 @@ type ServerOptions struct {
 	// MaxBufferedRequestBytes limits the memory for incomplete requests of all connections;
 	// one connection may use half of it. The default is 512 MiB.
 	MaxBufferedRequestBytes int
-	// MaxQueuedResponseBytes limits the unary responses that one connection has not
-	// read. Past it, large responses are replaced by Unavailable. All connections
-	// together are limited to twice as much. The default is 256 MiB.
-	MaxQueuedResponseBytes int
+	// OutputBudget is charged with the output that sockets have not accepted. The default is a budget of its own.
+	OutputBudget *budget.Budget
 	// MaxControlFramesPerSecond limits one connection's frames that carry no request,
 	// such as PING, SETTINGS and RST_STREAM. The default is 100,000.
 	MaxControlFramesPerSecond int
@@ -53,7 +52,7 @@ func (o ServerOptions) ApplyDefaults() ServerOptions {
 	o.MaxMessageBytes = cmp.Or(o.MaxMessageBytes, 4<<20)
 	o.MaxConcurrentStreams = cmp.Or(o.MaxConcurrentStreams, 1<<16)
 	o.MaxBufferedRequestBytes = cmp.Or(o.MaxBufferedRequestBytes, 512<<20)
-	o.MaxQueuedResponseBytes = cmp.Or(o.MaxQueuedResponseBytes, 256<<20)
+	o.OutputBudget = cmp.Or(o.OutputBudget, budget.New(budget.DefaultLimitBytes))
 	o.MaxControlFramesPerSecond = cmp.Or(o.MaxControlFramesPerSecond, 100_000)
 	o.KeepaliveInterval = cmp.Or(o.KeepaliveInterval, 2*time.Minute)
 	o.KeepaliveTimeout = cmp.Or(o.KeepaliveTimeout, 20*time.Second)
@@ -63,17 +62,19 @@ func (o ServerOptions) ApplyDefaults() ServerOptions {
 
 // Server serves gRPC on the connections that a listener has accepted.
 type Server struct {
-	router                 *Router
-	pollers                *reactor.Group
-	logger                 *slog.Logger
-	limits                 connectionLimits
-	descriptorLimit        admission.DescriptorLimit
-	maxStreamCount         int
-	maxQueuedResponseBytes int
-	lastFailure            atomic.Pointer[encodedFailure]
-	queuedResponseBytes    atomic.Int64
-	_                      cacheline.Padding
-	bufferedInputBytes     atomic.Int64
+	router          *Router
+	pollers         *reactor.Group
+	logger          *slog.Logger
+	limits          connectionLimits
+	descriptorLimit admission.DescriptorLimit
+	maxStreamCount  int
+	outputBudget    *budget.Budget
+	lastFailure     atomic.Pointer[encodedFailure]
+	// chargedOutputBytes is the part of outputBudget that the connections hold.
+	chargedOutputBytes atomic.Int64
+	isReclaiming       atomic.Bool
+	_                  cacheline.Padding
+	bufferedInputBytes atomic.Int64
 
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}
@@ -96,10 +97,10 @@ func NewServer(router *Router, options ServerOptions) *Server {
 			keepaliveInterval:         options.KeepaliveInterval,
 			keepaliveTimeout:          options.KeepaliveTimeout,
 		},
-		descriptorLimit:        admission.ReadDescriptorLimit(),
-		maxStreamCount:         options.MaxConcurrentStreams,
-		maxQueuedResponseBytes: options.MaxQueuedResponseBytes,
-		connections:            make(map[*connection]struct{}),
+		descriptorLimit: admission.ReadDescriptorLimit(),
+		maxStreamCount:  options.MaxConcurrentStreams,
+		outputBudget:    options.OutputBudget,
+		connections:     make(map[*connection]struct{}),
 	}
 }
 
@@ -146,24 +147,27 @@ func (server *Server) removeConnection(c *connection) {
 	server.waitGroup.Done()
 }
 
+func (server *Server) updateConnections(updateLocked func(*connection)) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	for c := range server.connections {
+		c.mutex.Lock()
+		updateLocked(c)
+		c.mutex.Unlock()
+	}
+}
+
 // Shutdown sends GOAWAY and ends streaming calls with Unavailable. It waits for unary calls until ctx ends, and then closes all connections.
 func (server *Server) Shutdown(ctx context.Context) {
-	updateConnections := func(updateLocked func(*connection)) {
-		server.mutex.Lock()
-		defer server.mutex.Unlock()
-		server.isShuttingDown = true
-		for c := range server.connections {
-			c.mutex.Lock()
-			updateLocked(c)
-			c.mutex.Unlock()
-		}
-	}
-	updateConnections(func(c *connection) {
+	server.mutex.Lock()
+	server.isShuttingDown = true
+	server.mutex.Unlock()
+	server.updateConnections(func(c *connection) {
 		c.isShutdownRequested = true
 		c.notifyPollerLocked()
 	})
 	defer context.AfterFunc(ctx, func() {
-		updateConnections(func(c *connection) { c.requestCloseLocked(reactor.ErrClosedLocally) })
+		server.updateConnections(func(c *connection) { c.requestCloseLocked(reactor.ErrClosedLocally) })
 	})()
 	server.waitGroup.Wait()
 }

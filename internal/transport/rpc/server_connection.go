@@ -156,7 +156,7 @@ func (c *serverConnection) handleEndOfData(batch *Batch, s *stream, message []by
 func (c *serverConnection) handleGoAway(*Batch, uint32) {}
 
 func (c *serverConnection) handleClose(err error) {
-	if _, isViolation := errors.AsType[http2.ProtocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) {
+	if _, isViolation := errors.AsType[http2.ProtocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) || errors.Is(err, errOutputStalled) {
 		c.server.logger.Warn("client connection closed", "remoteAddress", c.remoteAddress, "error", err)
 	}
 	c.server.removeConnection(&c.connection)

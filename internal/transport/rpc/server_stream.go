@@ -11,14 +11,6 @@ import (
 	"quorate/internal/transport/reactor"
 )
 
-// maxUndroppableResponseBytes is the size up to which a response is queued even past
-// MaxQueuedResponseBytes: an error would be no smaller, and the stream limit bounds their number.
-const maxUndroppableResponseBytes = 512
-
-// serverResponseLimitFactor times MaxQueuedResponseBytes limits all connections together.
-// Past that, a connection that has read its earlier responses still receives small ones.
-const serverResponseLimitFactor = 2
-
 // Reply implements Call.
 func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil, message) }
 
@@ -49,7 +41,7 @@ func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 	if c == nil || !s.isDispatched {
 		panic("rpc: a unary call was completed twice")
 	}
-	isServerFull := c.server.queuedResponseBytes.Load() >= serverResponseLimitFactor*int64(c.server.maxQueuedResponseBytes)
+	isServerFull := c.server.isOutputFull()
 	_, responseBytes := encodeMessagePrefix(parts)
 	if isServerFull && responseBytes > maxDirectOutputBytes {
 		parts, err = nil, errResponseDropped
@@ -60,8 +52,7 @@ func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 	if !s.markCompletedLocked() {
 		return
 	}
-	isConnectionFull := c.pendingUnaryBytes >= c.server.maxQueuedResponseBytes || (isServerFull && c.pendingUnaryBytes > 0)
-	if isConnectionFull && responseBytes > maxUndroppableResponseBytes {
+	if s.shouldDropResponseLocked(responseBytes, isServerFull) {
 		err = errResponseDropped
 	}
 	if err == nil && s.canWriteVectoredLocked(responseBytes) {

@@ -62,8 +62,7 @@ func (s *stream) sendHeadersLocked() {
 func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) {
 	c := s.connection
 	s.sendHeadersLocked()
-	oldPendingBytes := s.pending.GetLength()
-	if oldPendingBytes == 0 && staged.GetLength() > 0 {
+	if s.pending.GetLength() == 0 && staged.GetLength() > 0 {
 		s.pending = staged
 	} else {
 		staged.ClearBytes()
@@ -74,9 +73,7 @@ func (s *stream) appendMessageLocked(staged reactor.ByteQueue, parts ...[]byte) 
 			s.appendBytesLocked(part, remainingBytes)
 		}
 	}
-	if s.isUnary {
-		c.addPendingUnaryBytesLocked(s.pending.GetLength() - oldPendingBytes)
-	}
+	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
 }
 
@@ -97,15 +94,20 @@ func (s *stream) consumePendingLocked(byteCount int) {
 	if s.drainSignal != nil && s.pending.GetLength() < writablePendingBytes {
 		s.drainSignal.NotifyWaiter()
 	}
-	if s.isUnary {
-		s.connection.addPendingUnaryBytesLocked(-byteCount)
-	}
+	s.updatePendingLocked()
 }
 
-func (c *connection) addPendingUnaryBytesLocked(delta int) {
-	if c.pendingUnaryBytes += delta; delta != 0 && c.server != nil {
-		c.server.queuedResponseBytes.Add(int64(delta))
+// updatePendingLocked follows every change of pending.
+func (s *stream) updatePendingLocked() {
+	c, delta := s.connection, s.pending.GetLength()-s.countedPendingBytes
+	if delta == 0 {
+		return
 	}
+	s.countedPendingBytes += delta
+	if c.pendingBytes += delta; s.isUnary {
+		c.pendingUnaryBytes += delta
+	}
+	c.chargeOutputLocked()
 }
 
 // IsWritable implements Sender. It is false for ever once the stream accepts no more messages.

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	maxQueuedHashes = 4096
+	// The attempt counts are cleared after attemptCountLifetime, or when there are maxAttemptCounts.
+	attemptCountLifetime = 10 * time.Minute
+	maxAttemptCounts     = 1 << 16
+)
+
+// attemptSource identifies the origin of password attempts by exactly one of its fields.
+type attemptSource struct {
+	connectionID uint64
+	host         string
+	userDigest   [sha256.Size]byte
+}
+
+// hashQueue runs bcrypt on a bounded number of cores. The next turn goes to the caller whose connection,
+// host and user name have the fewest failed or waiting attempts, so that wrong passwords do not delay correct ones.
+type hashQueue struct {
+	mutex         sync.Mutex
+	freeSlotCount int
+	// waiters is in arrival order.
+	waiters       []*hashWaiter
+	attemptCounts map[attemptSource]*int
+	clearTime     time.Duration
+}
+
+type hashWaiter struct {
+	attemptCounts [3]*int
+	// outcome receives nil with a slot, or the reason for an eviction.
+	outcome chan error
+}
+
+func (w *hashWaiter) addAttempts(delta int) {
+	for _, count := range w.attemptCounts {
+		*count += delta
+	}
+}
+
+func compareHashWaiters(first, second *hashWaiter) (difference int) {
+	for index, count := range first.attemptCounts {
+		difference += *count - *second.attemptCounts[index]
+	}
+	return difference
+}
+
+// runInTurn returns the result of work, or an error without running it. Any error counts as a failed attempt.
+func (q *hashQueue) runInTurn(ctx context.Context, user string, work func() error) (err error) {
+	waiter := q.enqueueWaiter(rpc.GetCallInfo(ctx), user)
+	defer context.AfterFunc(ctx, func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.removeWaiterLocked(waiter, ctx.Err())
+	})()
+	if err := <-waiter.outcome; err != nil {
+		return err
+	}
+	err = work()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err == nil {
+		waiter.addAttempts(-1)
+	}
+	if len(q.waiters) == 0 {
+		q.freeSlotCount++
+	} else {
+		q.removeWaiterLocked(slices.MinFunc(q.waiters, compareHashWaiters), nil)
+	}
+	return err
+}
+
+func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {
+	sources := []attemptSource{{connectionID: info.GetConnectionID()}, {host: info.GetRemoteHost()}, {userDigest: sha256.Sum256([]byte(user))}}
+	waiter := &hashWaiter{outcome: make(chan error, 1)}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if now := clock.ReadMonotonic(); now >= q.clearTime || len(q.attemptCounts) >= maxAttemptCounts {
+		q.attemptCounts, q.clearTime = map[attemptSource]*int{}, now+attemptCountLifetime
+	}
+	for index, source := range sources {
+		if q.attemptCounts[source] == nil {
+			q.attemptCounts[source] = new(int)
+		}
+		waiter.attemptCounts[index] = q.attemptCounts[source]
+	}
+	waiter.addAttempts(1)
+	if q.waiters = append(q.waiters, waiter); q.freeSlotCount > 0 {
+		q.freeSlotCount--
+		q.removeWaiterLocked(waiter, nil)
+	} else if len(q.waiters) > maxQueuedHashes {
+		q.removeWaiterLocked(slices.MaxFunc(q.waiters, compareHashWaiters), rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+	return waiter
+}
+
+// removeWaiterLocked does nothing if waiter already has an outcome.
+func (q *hashQueue) removeWaiterLocked(waiter *hashWaiter, outcome error) {
+	if index := slices.Index(q.waiters, waiter); index >= 0 {
+		q.waiters = slices.Delete(q.waiters, index, index+1)
+		waiter.outcome <- outcome
+	}
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/rpc"
+)
+
+func newAttemptContext(ctx context.Context, hostIndex int) context.Context {
+	return rpc.WithCallInfo(ctx, &rpc.CallDescription{Peer: rpc.NewPeer(&net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(hostIndex))}, nil)})
+}
+
+func TestCorrectLoginOvertakesWrongPasswords(t *testing.T) {
+	const wrongCount = 200
+	sharedConnection := newAttemptContext(t.Context(), 0)
+	for name, getWrongAttempt := range map[string]func(index int) (context.Context, string){
+		"another user":       func(int) (context.Context, string) { return newAttemptContext(t.Context(), 0), "root" },
+		"another host":       func(int) (context.Context, string) { return newAttemptContext(t.Context(), 1), "alice" },
+		"another connection": func(int) (context.Context, string) { return sharedConnection, "alice" },
+		"many user names":    func(index int) (context.Context, string) { return sharedConnection, strconv.Itoa(index) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			queue, started, released := &hashQueue{freeSlotCount: 1}, make(chan struct{}), make(chan struct{})
+			waitForWaiters := func(expectedCount int) {
+				testutil.WaitUntil(t, "the attempts are queued", func() bool {
+					queue.mutex.Lock()
+					defer queue.mutex.Unlock()
+					return len(queue.waiters) == expectedCount
+				})
+			}
+			var attempts sync.WaitGroup
+			hashCount := 0
+			for index := range wrongCount {
+				ctx, user := getWrongAttempt(index)
+				attempts.Go(func() {
+					_ = queue.runInTurn(ctx, user, func() error {
+						if hashCount++; hashCount == 1 {
+							close(started)
+						}
+						<-released
+						return rpctypes.ErrGRPCAuthFailed
+					})
+				})
+			}
+			<-started
+			waitForWaiters(wrongCount - 1)
+			precedingCount := 0
+			attempts.Go(func() {
+				_ = queue.runInTurn(newAttemptContext(t.Context(), 0), "alice", func() error {
+					precedingCount = hashCount
+					return nil
+				})
+			})
+			waitForWaiters(wrongCount)
+			close(released)
+			if attempts.Wait(); precedingCount != 1 || hashCount != wrongCount || queue.freeSlotCount != 1 {
+				t.Fatalf("%d of %d wrong attempts preceded the correct one and %d slots are free, expected 1 of %d and 1", precedingCount, hashCount, queue.freeSlotCount, wrongCount)
+			}
+		})
+	}
+}
+
+func TestRepeatedWrongPasswordNeedsNoHash(t *testing.T) {
+	hasher := newPasswordHasher(1)
+	passwordHash := testutil.RequireResult(hasher.hashPassword(t.Context(), "correct"))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, freeSlotCount := range []int{1, 0} {
+		hasher.queue.freeSlotCount = freeSlotCount
+		if err := hasher.checkPassword(ctx, "alice", passwordHash, "wrong"); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+			t.Fatalf("with %d free slots the error is %v, expected %v", freeSlotCount, err, rpctypes.ErrGRPCAuthFailed)
+		}
+	}
+	hasher.queue.freeSlotCount = 1
+	testutil.RequireNoError(t, hasher.checkPassword(ctx, "alice", passwordHash, "correct"))
+}
