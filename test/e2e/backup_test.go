@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -47,29 +48,43 @@ func killAll(c *cluster.Cluster) {
 func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 	t.Parallel()
 	source := cluster.Start(t, cluster.Options{})
-	ctx, load := newTestContext(t), startLoad(t, source)
-	lease, err := load.client.Grant(ctx, 600)
+	ctx, sourceClient, load := newTestContext(t), source.NewClient(), startLoad(t, source)
+	lease, err := sourceClient.Grant(ctx, 600)
 	testutil.RequireNoError(t, err)
-	savedRevision := putValue(t, load.client, "saved", "value", clientv3.WithLease(lease.ID))
-	savedCounter := load.counters[0].Load()
+	savedRevision := putValue(t, sourceClient, "saved", "value", clientv3.WithLease(lease.ID))
+	load.otherRevisions = []int64{savedRevision}
 	path := filepath.Join(t.TempDir(), "backup")
 	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path)
-	requireOutput(t, `"lease_count":3`, cluster.RunQuorate, "snapshot", "inspect", "--json", path)
 	if failures := load.finishLoad(source.Replicas); len(failures) > 0 {
 		t.Errorf("%d requests failed, expected none", len(failures))
 	}
-	highestToken := putValue(t, load.client, "later", "")
+	// The load never overwrites or deletes a ledger key.
+	var ledgerKey string
+	for _, change := range load.history.Changes {
+		if change.Revision < savedRevision && strings.Contains(change.Key, "/ledger/") {
+			ledgerKey = change.Key
+		}
+	}
+	// The number of the load's leases varies, so the count is checked in a backup without them.
+	for _, other := range testutil.RequireResult(sourceClient.Leases(ctx))(t).Leases {
+		if other.ID != lease.ID {
+			_, _ = sourceClient.Revoke(ctx, other.ID) // It may have expired.
+		}
+	}
+	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path+"-idle")
+	requireOutput(t, `"lease_count":1,`, cluster.RunQuorate, "snapshot", "inspect", "--json", path+"-idle")
+	highestToken := putValue(t, sourceClient, "later", "")
 	clusterIDs := []uint64{lease.ClusterId}
 	killAll(source)
 
 	for range 2 {
 		restored := startFromState(t, "snapshot", "restore", path)
 		client := restored.Replicas[0].NewClient()
-		response, err := client.Txn(ctx).Then(clientv3.OpGet("saved"), clientv3.OpGet(formatCounterKey(0)), clientv3.OpGet("later")).Commit()
+		response, err := client.Txn(ctx).Then(clientv3.OpGet("saved"), clientv3.OpGet(ledgerKey), clientv3.OpGet("later")).Commit()
 		testutil.RequireNoError(t, err)
-		saved, counter := response.Responses[0].GetResponseRange().Kvs[0], response.Responses[1].GetResponseRange().Kvs[0]
-		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || counter.Version < savedCounter || response.Responses[2].GetResponseRange().Count != 0 {
-			t.Fatalf("restored state is %v, expected that of revision %d with counter %d or later", response, savedRevision, savedCounter)
+		saved, ledgerCount := response.Responses[0].GetResponseRange().Kvs[0], response.Responses[1].GetResponseRange().Count
+		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || ledgerCount != 1 || response.Responses[2].GetResponseRange().Count != 0 {
+			t.Fatalf("restored state is %v, expected that of revision %d with the key %q", response, savedRevision, ledgerKey)
 		}
 		if slices.Contains(clusterIDs, response.Header.ClusterId) || response.Header.Revision <= highestToken {
 			t.Fatalf("header is %v, expected a new cluster ID and a revision above %d", response.Header, highestToken)

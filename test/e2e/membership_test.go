@@ -73,7 +73,7 @@ func TestGrowFromThreeToFiveUnderLoad(t *testing.T) {
 		fifth.Start()
 		requireOutput(t, "", c.RunQuorate, "member", "promote", fifth.PeerAddress)
 		waitForVoters(t, c, c.Replicas)
-		load.client.SetEndpoints(c.GetEndpoints()...)
+		load.SetEndpoints(c.GetEndpoints())
 		load.waitForProgress()
 
 		// Only five voters survive this.
@@ -97,7 +97,7 @@ func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
 			replacement.Start()
 			requireOutput(t, "", c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
 			waitForVoters(t, c, c.Replicas)
-			load.client.SetEndpoints(c.GetEndpoints()...)
+			load.SetEndpoints(c.GetEndpoints())
 			if isMachineDead {
 				// The old machine returns, unaware of its removal.
 				old.Start()

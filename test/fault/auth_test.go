@@ -42,7 +42,7 @@ func TestFaultsWithAuth(t *testing.T) {
 		for _, injectFault := range []faultFunc{(*harness).killAndRestart, (*harness).pauseAndResume, (*harness).partitionBothWays, (*harness).wipeDisks} {
 			injectFault(h, 2*electionTimeout, h.shuffleReplicas(0)[:2]...)
 		}
-		h.restartProxy()
+		h.restartProxies()
 		h.rebootMajority(0, h.Replicas...)
 	})
 }

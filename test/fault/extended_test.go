@@ -54,7 +54,7 @@ func TestExtendedAudit(t *testing.T) {
 		}
 		if *proxyProcessorCount > 1 {
 			h.proxy.Environment = append(h.proxy.Environment, fmt.Sprint("GOMAXPROCS=", *proxyProcessorCount))
-			h.restartProxy()
+			h.restartProxies()
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		a := &extendedAudit{harness: h, ctx: ctx, endpoints: []*cluster.Endpoint{h.proxy}, counts: map[string]int{}}

@@ -284,11 +284,13 @@ func (h *harness) removeAndAddMembers(duration time.Duration, targets ...*cluste
 	h.restoreCluster()
 }
 
-func (h *harness) restartProxy() {
-	h.logStep("restart the proxy")
-	h.proxy.Kill()
-	h.proxy.Start()
-	h.waitForWrites()
+func (h *harness) restartProxies() {
+	for _, proxy := range append([]*cluster.Endpoint{h.proxy}, h.rackProxies...) {
+		h.logStep("restart %s", proxy.Name)
+		proxy.Kill()
+		proxy.Start()
+		h.waitForWrites()
+	}
 }
 
 // killMajority kills three to five replicas. No replica may serve until they return.

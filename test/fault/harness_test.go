@@ -31,7 +31,7 @@ const (
 
 var readModes = []string{readIndexMode, leaseMode}
 
-// harness is five replicas and a proxy, under the recorded workload and the fleet load.
+// harness is five replicas, two rack proxies and a host proxy, under the recorded workload and the fleet load.
 type harness struct {
 	*cluster.Cluster
 	t        testing.TB
@@ -40,9 +40,11 @@ type harness struct {
 	random   *rand.Rand
 	network  *network
 	disks    map[*cluster.Replica]*disk
-	proxy    *cluster.Endpoint
-	fleet    *fleetLoad
-	recorder *audit.Recorder
+	// proxy is the host proxy, whose upstreams are rackProxies. Clients also use the first of those.
+	proxy       *cluster.Endpoint
+	rackProxies []*cluster.Endpoint
+	fleet       *fleetLoad
+	recorder    *audit.Recorder
 	// client is a stock client of all replicas, whose requests are not recorded.
 	client *clientv3.Client
 	// checkScenario, if set, makes a scenario's own checks of the history.
@@ -87,10 +89,12 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	}
 	h.StartAll()
 	h.client = h.NewClient()
-	h.proxy = h.StartProxy("--watch-stall-timeout", watchStallTimeout.String())
+	proxyFlags := []string{"--watch-stall-timeout", watchStallTimeout.String()}
+	h.rackProxies = []*cluster.Endpoint{h.StartProxy(proxyFlags...), h.StartProxy(proxyFlags...)}
+	h.proxy = h.StartProxyTo([]string{h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress}, proxyFlags...)
 	t.Cleanup(h.saveLogs)
-	fleetConnectionFlags := h.BuildClientFlags(append(h.GetEndpoints(), h.proxy.ClientAddress)...)
-	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: []string{h.proxy.ClientAddress}, TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
+	fleetConnectionFlags := h.BuildClientFlags(append(h.GetEndpoints(), h.listProxyAddresses()...)...)
+	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: h.listProxyAddresses(), TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
 	if options.useAuth {
 		config.Auth = h.enableAuth()
 		config.TLS = h.BuildTLSConfig(config.Auth.GuestUser)
@@ -118,7 +122,7 @@ func (h *harness) buildCommandPrefix(index int) []string {
 
 // saveLogs stores the processes' complete logs, which `go test -artifacts` keeps.
 func (h *harness) saveLogs() {
-	processes := []*cluster.Process{h.proxy.Process}
+	processes := []*cluster.Process{h.proxy.Process, h.rackProxies[0].Process, h.rackProxies[1].Process}
 	for _, replica := range h.Replicas {
 		processes = append(processes, replica.Process)
 	}
@@ -136,14 +140,24 @@ func (h *harness) logStep(format string, arguments ...any) {
 	h.t.Logf("%8.3fs (%s) %s", h.recorder.ReadClock().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
-// waitForWrites waits until each of replicas, and the proxy, has acknowledged several more writes.
+// listProxyAddresses returns the proxies that clients use: one of each tier.
+func (h *harness) listProxyAddresses() []string {
+	return []string{h.rackProxies[0].ClientAddress, h.proxy.ClientAddress}
+}
+
+// waitForWrites waits until each of replicas, and a proxy of each tier, has acknowledged several more writes.
 func (h *harness) waitForWrites(replicas ...*cluster.Replica) {
 	h.t.Helper()
-	const writeCount = 3
-	addresses := []string{h.proxy.ClientAddress}
+	addresses := h.listProxyAddresses()
 	for _, replica := range replicas {
 		addresses = append(addresses, replica.ClientAddress)
 	}
+	h.waitForWritesAt(addresses...)
+}
+
+func (h *harness) waitForWritesAt(addresses ...string) {
+	h.t.Helper()
+	const writeCount = 3
 	initialCounts := h.recorder.GetCounts()
 	for _, address := range addresses {
 		counter := audit.FormatWriteCounter(address)

@@ -28,7 +28,7 @@ func TestKillAllFive(t *testing.T) {
 			replica.Start()
 		}
 		h.waitForWrites(replicas[2:]...)
-		h.restartProxy()
+		h.restartProxies()
 	})
 }
 

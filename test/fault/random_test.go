@@ -35,7 +35,7 @@ func (h *harness) injectRandomFault() {
 	replicas := h.shuffleReplicas(max(0, h.random.IntN(2*replicaCount-2)-replicaCount+2))
 	switch draw := h.random.IntN(31); draw {
 	case 0:
-		h.restartProxy()
+		h.restartProxies()
 	case 1:
 		h.partitionWithBridge(duration, replicas)
 	case 2:

@@ -114,7 +114,8 @@ func findMismatches(writers []writer, history []change) (mismatches []string) {
 }
 
 func TestEveryChangeMatchesExactlyOneRequest(t *testing.T) {
-	options := cluster.Options{UseTLS: *useTLS, Environment: []string{"GOMAXPROCS=2"}}
+	// The reader of the history shares an overloaded process with the clients, so it can lag by the whole run.
+	options := cluster.Options{UseTLS: *useTLS, Flags: []string{"--history-size", "16GiB"}, Environment: []string{"GOMAXPROCS=2"}}
 	if *otherBuildPath != "" {
 		options.GetCommandPrefix = func(int) []string { return []string{"sh", "-c", `shift; exec "$0" "$@"`, *otherBuildPath} }
 	}
@@ -162,10 +163,14 @@ func TestEveryChangeMatchesExactlyOneRequest(t *testing.T) {
 			counts["retries"] += max(int(r.attemptCount)-1, 0)
 		}
 	}
-	t.Logf("%d changes over %d connections; calls: %v", len(history), load.connectionCount.Load(), counts)
 	if mismatches := findMismatches(writers, history); len(mismatches) > 0 {
-		t.Errorf("%d mismatches:\n%s", len(mismatches), strings.Join(mismatches[:min(len(mismatches), 20)], "\n"))
+		t.Fatalf("%d mismatches:\n%s", len(mismatches), strings.Join(mismatches[:min(len(mismatches), 20)], "\n"))
 	}
+	executedCounts := map[string]int{}
+	for _, c := range history {
+		executedCounts[outcomeNames[writers[c.writerIndex].requests[c.sequence].outcome]]++
+	}
+	t.Logf("%d changes over %d connections; calls: %v; executed: %v", len(history), load.connectionCount.Load(), counts, executedCounts)
 	if acknowledgedCount := counts[outcomeNames[acknowledged]]; acknowledgedCount == 0 || len(history) <= acknowledgedCount {
 		t.Errorf("%d of %d changes were acknowledged, expected both acknowledged and unacknowledged ones", acknowledgedCount, len(history))
 	}

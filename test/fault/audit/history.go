@@ -57,6 +57,8 @@ type Operation struct {
 	// ExpectedRevision is the modification revision that CompareAndSwap requires.
 	ExpectedRevision int64
 	Start, End       time.Duration
+	// IsStockCall is true if the stock client made the call, with its automatic retries.
+	IsStockCall bool
 	// IsAcknowledged is false after an error. A write may then still take effect, at any later time.
 	IsAcknowledged bool
 	// HasChanged is true if the response reports a change, which has the revision Revision.

@@ -37,6 +37,8 @@ type Config struct {
 	Auth *AuthConfig
 	// RequestInterval is the mean pause between the requests of one client.
 	RequestInterval time.Duration
+	// OperationTimeout, if set, replaces the timeout of 2 s for the reads and writes of registers.
+	OperationTimeout time.Duration
 }
 
 // endpoint is a stock client of one address, or of all replicas.
@@ -61,9 +63,10 @@ type Recorder struct {
 	stopWorkers, stopWatchers context.CancelFunc
 	workers, watchers         sync.WaitGroup
 
-	mutex   sync.Mutex
-	history History
-	counts  map[string]int
+	mutex           sync.Mutex
+	history         History
+	counts          map[string]int
+	writtenRevision int64
 	// failure is set if the history is incomplete through no fault of the service.
 	failure error
 }
@@ -175,6 +178,7 @@ func (r *Recorder) recordOperation(operation Operation, err error) {
 		case err != nil:
 			r.counts["errors"]++
 		case operation.HasChanged:
+			r.writtenRevision = max(r.writtenRevision, operation.Revision)
 			r.counts[WriteCounter]++
 			r.counts[FormatWriteCounter(operation.Endpoint)]++
 		case operation.Kind == Renew:
@@ -201,6 +205,31 @@ func (r *Recorder) incrementCount(name string) { r.updateHistory(func(*History) 
 func (r *Recorder) GetCounts() (counts map[string]int) {
 	r.updateHistory(func(*History) { counts = maps.Clone(r.counts) })
 	return counts
+}
+
+// Progress summarizes the history so far.
+type Progress struct {
+	WriteCount, AcquisitionCount int
+	// WrittenRevision is the highest revision of an acknowledged write, and WatchedRevision that of the last of History.Changes.
+	WrittenRevision, WatchedRevision int64
+}
+
+// GetProgress returns the current Progress.
+func (r *Recorder) GetProgress() (progress Progress) {
+	r.updateHistory(func(history *History) {
+		progress = Progress{WriteCount: r.counts[WriteCounter], AcquisitionCount: len(history.Acquisitions), WrittenRevision: r.writtenRevision}
+		if count := len(history.Changes); count > 0 {
+			progress.WatchedRevision = history.Changes[count-1].Revision
+		}
+	})
+	return progress
+}
+
+// SetEndpoints makes every replica's client balance over addresses instead, for a cluster whose members change.
+func (r *Recorder) SetEndpoints(addresses []string) {
+	for _, target := range append([]endpoint{r.balanced}, r.endpoints[:len(r.config.Replicas)]...) {
+		target.SetEndpoints(addresses...)
+	}
 }
 
 // CheckCoverage returns an error while some checker has had nothing to check.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -54,9 +55,9 @@ func (r *Recorder) runKeyClient(ctx context.Context, target endpoint) {
 }
 
 func (r *Recorder) executeOperation(target endpoint, operation Operation) Operation {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(r.config.OperationTimeout, requestTimeout))
 	defer cancel()
-	operation.Start = r.ReadClock()
+	operation.Start, operation.IsStockCall = r.ReadClock(), true
 	response, err := target.Do(ctx, buildRequest(&operation))
 	if err == nil {
 		decodeResponse(&operation, response)
