@@ -65,3 +65,13 @@ func TestTableShowsMedianAndRange(t *testing.T) {
 		t.Fatalf("table is\n%s", text)
 	}
 }
+
+func TestObjectiveAllowsThreeIdleEchoes(t *testing.T) {
+	for latency, expectedMissCount := range map[time.Duration]int{10 * time.Millisecond: 0, 12 * time.Millisecond: 1} {
+		result := buildResult(t, latency, 1, &Findings{})
+		result.Latencies[IdleEcho.String()] = buildResult(t, 2*time.Millisecond, 1, &Findings{}).Latencies[Read.String()]
+		if misses := result.findObjectiveMisses(); len(misses) != expectedMissCount {
+			t.Errorf("misses at %v are %q, expected %d", latency, misses, expectedMissCount)
+		}
+	}
+}
