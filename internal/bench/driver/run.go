@@ -213,7 +213,7 @@ func (r *Run) MeasureLoad(ctx context.Context, startLoad func(*Shard)) error {
 		r.Result.Timeline = append(r.Result.Timeline, interval)
 		r.Result.DurationSeconds = interval.EndSeconds
 	})
-	r.VisitShards(func(shard *Shard) { shard.IsLoading = false })
+	r.VisitShards(func(shard *Shard) { shard.IsLoading, shard.loadEndTime = false, shard.Now })
 	stopObservers()
 	r.Result.StealSeconds = procfs.ReadStealSeconds() - startStealSeconds
 	r.Result.Generators, r.Result.Proxies, r.Result.HostProxies = convertUsages(generator), convertUsages(proxies), convertUsages(hostProxies)

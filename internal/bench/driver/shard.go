@@ -37,6 +37,8 @@ type Shard struct {
 	keyBuffer []byte
 	// outstandingCount counts unanswered calls and the work added by AddOutstanding.
 	outstandingCount int
+	// loadEndTime is 0 until the measurement has ended.
+	loadEndTime time.Duration
 	// lastWriteTime throttles this shard's updates of the run's write gap.
 	lastWriteTime time.Duration
 	// sentTimes holds the scheduled times of the arrivals whose send lag is not yet recorded.
@@ -127,6 +129,10 @@ func (s *Shard) RecordLatency(kind report.Latency, startTime time.Duration, coun
 
 // RecordRequest counts a successful request of kind Read, Write, Lock or Renewal.
 func (s *Shard) RecordRequest(kind report.Latency, scheduledTime time.Duration) {
+	// Renewals continue during the final checks, on idle servers, and would lower the percentiles.
+	if s.loadEndTime != 0 && scheduledTime > s.loadEndTime {
+		return
+	}
 	s.recorder.Counters[report.Requests]++
 	s.RecordLatency(kind, scheduledTime, 1)
 	if kind == report.Lock || kind == report.Renewal {

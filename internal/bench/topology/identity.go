@@ -98,7 +98,11 @@ func (d *Deployment) createHostUsers(ctx context.Context) error {
 	}
 	defer client.Close()
 	auth := pb.NewAuthClient(client.ActiveConnection())
-	if err := enableAuth(ctx, auth); err != nil {
+	// A call that starts while auth is disabled has no user, and fails if another process enables auth before it applies.
+	if err = enableAuth(ctx, auth); errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		err = enableAuth(ctx, auth)
+	}
+	if err != nil {
 		return err
 	}
 	// All processes and runs derive one password, which is as secret as the CA's key. Its entropy makes a slow hash unnecessary.
