@@ -18,6 +18,7 @@ type followerState struct {
 	admissionIndex    uint64
 	isUnanimous       bool
 	hasLeaderResigned bool
+	reads             overlappedReads
 
 	// rejection, if its IsRejected is set, holds the fields of the next response.
 	rejection    Message
@@ -65,7 +66,7 @@ func (n *Node) handleAppend(m *Message) {
 	}
 	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
 	if m.Target == n.config.Incarnation {
-		n.confirmRead(m.ReadSequence, m.ReadIndex)
+		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
 		if m.AdmissionIndex != 0 && f.admissionIndex == 0 {
 			f.admissionIndex, f.isUnanimous = m.AdmissionIndex, m.IsUnanimous
@@ -143,4 +144,5 @@ func (n *Node) flushFollower() {
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
 	response.ReadSequence = summary.readSequence
 	n.queueMessage(response)
+	n.queryVoters()
 }

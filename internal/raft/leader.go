@@ -21,6 +21,9 @@ type leaderState struct {
 	// acceptedSequences holds the last accepted proposal of each incarnation.
 	acceptedSequences map[Incarnation]uint64
 
+	// applyProgressTime is when the apply stage was last seen not to be stalled.
+	applyProgressTime time.Duration
+
 	transferTarget   MemberID
 	transferDeadline time.Duration
 	hasSentTimeout   bool
@@ -42,7 +45,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	n.role, n.leaderID = roleLeader, n.config.ID
 	n.election.failedCampaignCount, n.election.waitReason = 0, ""
 	n.leader = leaderState{
-		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot,
+		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, applyProgressTime: n.now.Boot,
 		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{},
 	}
 	n.addMissingPeers()
@@ -77,6 +80,7 @@ func (n *Node) flushLeader() {
 	}
 	n.advanceCommitIndex()
 	n.raiseFloorFromLog()
+	n.transferIfApplyStalls()
 	n.advanceTransfer()
 	n.acceptOwnProposals()
 	n.serveReads()
@@ -109,13 +113,12 @@ func (n *Node) hasLostQuorum() bool {
 	})
 }
 
-// shouldStartRound keeps one round for reads in flight, so that batches grow with the round trip time.
 func (n *Node) shouldStartRound() bool {
 	l := &n.leader
 	if n.now.Boot-l.roundSendTime >= n.getHeartbeatInterval() {
 		return true
 	}
-	return l.isRoundNeeded && n.isRoundConfirmed(l.round, 0)
+	return l.isRoundNeeded && (n.now.Boot-l.roundSendTime >= minReadInterval || n.isRoundConfirmed(l.round, 0))
 }
 
 // resignLeadership steps down and tells the followers, which then need not wait for their election timeout.

@@ -29,6 +29,9 @@ const (
 	MessageResign
 	// MessageFloor tells a newly connected peer the Floor. Its Term is zero, so the first release ignores it.
 	MessageFloor
+	// MessageTermQuery asks a voter whether it is still in Term. It and its answer exist from cluster version 2.
+	MessageTermQuery
+	MessageTermAnswer
 )
 
 // Message is the unit of communication between nodes. The counters in appends and
@@ -68,6 +71,8 @@ type Message struct {
 	Promise time.Duration
 	// ReadSequence is a follower's latest read request, or the latest that the leader confirmed at ReadIndex.
 	ReadSequence, ReadIndex uint64
+	// OfferedSequence is a later request, which the follower may confirm at OfferedIndex by itself. It is zero before cluster version 2.
+	OfferedSequence, OfferedIndex uint64
 
 	// Proposals are forwarded entries; their Index is the proposal's sequence number.
 	Proposals        []Entry

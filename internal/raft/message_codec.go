@@ -9,12 +9,13 @@ import (
 
 // An encoded message is:
 //
-//	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals
+//	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals | offer
 //
 // Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
 // MessageAppendResponse has MatchIndex and Promise. The other types carry Floor.Index and Floor.Term
 // in their positions, where the first release ignores them.
 // An entry list is a count, then index, term, log time, type, length and data for each.
+// The offer is OfferedSequence and OfferedIndex, and is absent if the former is zero.
 // The transport supplies From and To.
 const (
 	messageFormatVersion = 1
@@ -75,7 +76,11 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 	} else {
 		buffer = binary.AppendUvarint(buffer, m.Floor.Term)
 	}
-	return appendEntries(appendEntries(buffer, m.Entries, appendData), m.Proposals, appendData)
+	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), m.Proposals, appendData)
+	if m.OfferedSequence != 0 {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, m.OfferedSequence), m.OfferedIndex)
+	}
+	return buffer
 }
 
 func appendEntries(buffer []byte, entries []Entry, appendData func(buffer, data []byte) []byte) []byte {
@@ -118,6 +123,10 @@ func (m *Message) Decode(encoded []byte) error {
 	}
 	m.Entries = decoder.readEntries(m.Entries)
 	m.Proposals = decoder.readEntries(m.Proposals)
+	if len(decoder.remaining) > 0 {
+		m.OfferedSequence, m.OfferedIndex = decoder.readNumber(), decoder.readNumber()
+		decoder.hasFailed = decoder.hasFailed || m.OfferedSequence == 0
+	}
 	if decoder.hasFailed || len(decoder.remaining) > 0 {
 		return errMalformedMessage
 	}

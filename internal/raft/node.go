@@ -136,6 +136,10 @@ func (n *Node) HandleMessage(m *Message) {
 		n.handleAppendResponse(m)
 	case MessageVoteResponse:
 		n.handleVoteResponse(m)
+	case MessageTermQuery:
+		n.handleTermQuery(m)
+	case MessageTermAnswer:
+		n.handleTermAnswer(m)
 	case MessageTimeoutNow:
 		n.handleTimeoutNow()
 	case MessageResign:

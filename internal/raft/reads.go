@@ -2,9 +2,15 @@ package raft
 
 import "time"
 
+// minReadInterval spaces a leader's rounds, and a follower's requests, while an earlier one is unanswered.
+// Batches then grow with the load, and a long round trip does not make reads wait for the previous one.
+const minReadInterval = 200 * time.Microsecond
+
 // readState numbers this node's own read requests. A confirmation of one request
 // covers all earlier ones, since they arrived before it.
 type readState struct {
+	isOverlapEnabled                  bool
+	requestTime                       time.Duration
 	requestedSequence                 uint64
 	confirmedSequence, confirmedIndex uint64
 }
@@ -23,10 +29,16 @@ type readQueue struct {
 	confirmedSequence, confirmedIndex uint64
 }
 
+// ShouldRequestReadIndex reports whether reads that have arrived should be requested now, or wait for more to join them.
+func (n *Node) ShouldRequestReadIndex() bool {
+	return n.role == roleLeader || n.reads.confirmedSequence == n.reads.requestedSequence || n.now.Boot-n.reads.requestTime >= minReadInterval
+}
+
 // RequestReadIndex requests a read index for the reads that have already arrived, and
 // returns the request's sequence number. The request stays open across leader changes.
 func (n *Node) RequestReadIndex() uint64 {
 	n.reads.requestedSequence++
+	n.reads.requestTime = n.now.Boot
 	return n.reads.requestedSequence
 }
 

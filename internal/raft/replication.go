@@ -31,8 +31,8 @@ type progress struct {
 	epoch                        uint64
 	isBacklogged, isApplyStalled bool
 
-	sentCommitIndex, sentRound, sentReadSequence uint64
-	round                                        uint64
+	sentCommitIndex, sentRound, sentReadSequence, sentOfferedSequence uint64
+	round                                                             uint64
 	// contactTime is the send time of the latest answered message. Unlike responseTime, the
 	// arrival time of the latest response, it stays old when responses wait in a socket during a pause.
 	contactTime, responseTime, leaseEndTime time.Duration
@@ -120,7 +120,7 @@ func (n *Node) replicateLog(peer *progress) {
 		n.sendAppend(peer, max(peer.sentIndex+1, n.log.findIndexWithinBytes(peer.sentIndex, min(windowBytes, maxMessageBytes))))
 	}
 	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence ||
-		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) {
+		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) || peer.sentOfferedSequence < n.findReadOffer(peer).sequence {
 		n.sendAppend(peer, peer.sentIndex)
 	}
 }
@@ -133,6 +133,8 @@ func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
 		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
 		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
 	}
+	offer := n.findReadOffer(peer)
+	m.OfferedSequence, m.OfferedIndex, peer.sentOfferedSequence = offer.sequence, offer.index, offer.sequence
 	if !peer.isVerified {
 		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
 	}

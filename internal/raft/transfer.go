@@ -35,6 +35,22 @@ func (n *Node) TransferLeadership(target MemberID) error {
 	return nil
 }
 
+// transferIfApplyStalls keeps a leader that alone cannot apply from stopping log time for the others.
+func (n *Node) transferIfApplyStalls() {
+	l := &n.leader
+	if l.transferTarget != 0 || !n.isStalledBefore(n.commitIndex) {
+		l.applyProgressTime = n.now.Boot
+	}
+	if n.now.Boot-l.applyProgressTime <= n.config.ElectionTimeout {
+		return
+	}
+	for _, peer := range l.peers {
+		if !peer.isApplyStalled && n.TransferLeadership(peer.id) == nil {
+			return
+		}
+	}
+}
+
 func (n *Node) advanceTransfer() {
 	l := &n.leader
 	if l.transferTarget == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 )
 
@@ -53,6 +54,9 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.proposer.takeArrivals()
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
+	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version2 {
+		c.node.EnableOverlappedReads()
+	}
 
 	for index := range c.inputs.frames {
 		c.handleFrame(&c.inputs.frames[index])

@@ -47,6 +47,7 @@ type pipeline struct {
 	appliedIndex atomic.Uint64
 	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
 	expiryDeadline atomic.Int64
+	appliedVersion atomic.Uint32
 	// barrierTime is the request time of the latest successful periodic read barrier.
 	barrierTime       atomic.Int64
 	appliedMembership atomic.Pointer[raft.Membership]

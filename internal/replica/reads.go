@@ -83,8 +83,7 @@ func (p *barrierProbe) CompleteRead(err error) {
 	}
 }
 
-// requestReadIndex assigns arrivals to a request that is not yet sent. Unless its steps are
-// paced, a follower keeps one request in flight, so its batches grow with the round trip time.
+// requestReadIndex assigns arrivals to a request that is not yet sent.
 func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
 	node, reads := c.node, &c.reads
 	for _, waiter := range arrivals {
@@ -93,7 +92,7 @@ func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.D
 	if len(reads.pending) == 0 || reads.pending[len(reads.pending)-1].position <= reads.lastSequence {
 		return
 	}
-	if confirmedSequence, _ := node.GetConfirmedRead(); confirmedSequence == reads.lastSequence || c.isLeader() || c.isPaced() {
+	if node.ShouldRequestReadIndex() {
 		reads.lastSequence = node.RequestReadIndex()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 // The names under which violations are reported.
@@ -23,6 +24,7 @@ const (
 	checkerSingleLeader    = "single leader"
 	checkerStateHash       = "state hash"
 	checkerLiveness        = "liveness"
+	checkerVersion         = "version"
 )
 
 // violation is the panic value that ends a run.
@@ -63,6 +65,11 @@ type checker struct {
 	membership   raft.Membership
 	// voterSets holds the voters of every applied membership.
 	voterSets [][]raft.MemberID
+	// floorMessage carries the highest floor that any node has sent.
+	floorMessage raft.Message
+	// version is the highest cluster version that any replica has applied.
+	version fsm.Version
+	logTime logTimeChecker
 	// minVoterCount is a lower bound of the voters of every membership so far, committed or not.
 	minVoterCount int
 	// acknowledgedIndexes holds the highest committed index that each node has reported as saved.
@@ -74,6 +81,7 @@ func newChecker(c *cluster) checker {
 		cluster: c, history: history{revisions: make([][]change, 2), keys: map[string][]change{}},
 		writes: map[string]*write{}, leases: map[int64]*leaseRecord{}, releasedTokens: map[int64]bool{},
 		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, minVoterCount: c.config.replicaCount,
+		floorMessage: raft.Message{Type: raft.MessageFloor},
 	}
 }
 
@@ -86,6 +94,15 @@ func (k *checker) registerWrite(w *write) {
 }
 
 func (k *checker) observeMessage(m *raft.Message) {
+	if m.Floor.Index > k.floorMessage.Floor.Index {
+		k.floorMessage.From, k.floorMessage.Floor = m.From, m.Floor
+	}
+	if m.Type >= raft.MessageTermQuery || m.OfferedSequence != 0 {
+		if k.version < fsm.Version2 {
+			reportViolation(checkerVersion, "%s was sent at cluster version %d", formatMessage(m), k.version)
+		}
+		k.cluster.counters["message of version 2"]++
+	}
 	if m.Type == raft.MessageAppend {
 		k.checkSingleLeader(m)
 	} else if m.Type == raft.MessageAppendResponse && m.IsVerified {
@@ -115,6 +132,7 @@ func (k *checker) checkSingleLeader(m *raft.Message) {
 // observeAppliedState requires that all replicas have the same state at the same index.
 func (k *checker) observeAppliedState(n *node) {
 	status, machine := n.replica.GetStatus(), n.replica.GetMachine()
+	k.version = max(k.version, machine.GetVersion())
 	actual := appliedState{machine.GetHash(), machine.GetStore().GetRevision(), machine.GetLogTime()}
 	if expected, isKnown := k.appliedStates[status.AppliedIndex]; !isKnown {
 		k.appliedStates[status.AppliedIndex] = actual
@@ -168,6 +186,9 @@ func (k *checker) checkCompletedOperations() {
 		k.cluster.counters["successful operation"]++
 		o.checkSuccess(o)
 		k.checkMajorityContact(o)
+		if o.readKey == "" {
+			k.checkLogTimeProgress(o)
+		}
 	}
 	k.completedOperations = k.completedOperations[:0]
 }

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/state/fsm"
 )
 
 // maxNodeCount bounds the members that ever exist in one run. Node i has member ID i+1.
-const maxNodeCount = 8
+const maxNodeCount = 10
 
 // clusterConfig holds the parameters that all replicas of a run share.
 type clusterConfig struct {
@@ -27,6 +29,9 @@ type clusterConfig struct {
 	// maxStepDelay and maxSyncDelay bound the time from a stage's signal to its step.
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool
+	initialVersion             fsm.Version
+	// schedules holds those between which each process switches. Without any, it keeps the initial one.
+	schedules []replica.Schedule
 }
 
 // cluster is one simulated run.
@@ -54,7 +59,9 @@ func newCluster(random *rand.Rand, config clusterConfig, trace io.Writer) *clust
 	c.checker = newChecker(c)
 	var membership raft.Membership
 	for index := range config.replicaCount {
-		membership = append(membership, describeMember(raft.MemberID(index+1)))
+		member := describeMember(raft.MemberID(index + 1))
+		member.InitialVersion = uint32(config.initialVersion)
+		membership = append(membership, member)
 	}
 	c.checker.recordMembership(membership)
 	for range membership {

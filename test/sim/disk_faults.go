@@ -22,14 +22,22 @@ func (f *faultInjector) isWithinFaultModel(target *node, removalCount int) bool 
 			emptyCount++
 		}
 	}
-	// The voters of an earlier membership that all lose their data cannot know that it was replaced.
-	for _, voterIDs := range f.checker.voterSets {
-		if !slices.ContainsFunc(voterIDs, func(id raft.MemberID) bool { return !f.getNode(id).hasLostData && f.getNode(id) != target }) {
-			return false
-		}
-	}
 	voterCount := f.checker.membership.CountVoters() - f.pendingRemovalCount - removalCount
 	return 2*lossCount < voterCount && 2*(lossCount+emptyCount) <= voterCount
+}
+
+// loseDisk keeps one case out of the run, which no protocol survives: every voter of an earlier membership
+// has lost what it knew of later ones, and none can reach a current member. They cannot tell that from a past partition.
+func (f *faultInjector) loseDisk(target *node, disk *vfs.Memory) {
+	target.swapDisk(disk)
+	isCurrent := func(id raft.MemberID) bool { return !f.getNode(id).hasLostData && f.checker.membership.IsVoter(id) }
+	for _, voterIDs := range f.checker.voterSets {
+		if slices.Contains(voterIDs, target.id) && !slices.ContainsFunc(voterIDs, isCurrent) {
+			target.reachesCurrentMember = true
+			f.counters["loss of an earlier membership"]++
+			return
+		}
+	}
 }
 
 func (f *faultInjector) saveDiskImage(target *node) {
@@ -43,7 +51,7 @@ func (f *faultInjector) saveDiskImage(target *node) {
 
 func (f *faultInjector) wipeDisk(target *node) {
 	if f.isWithinFaultModel(target, 0) {
-		target.swapDisk(vfs.NewMemory(f.deriveRandom()))
+		f.loseDisk(target, vfs.NewMemory(f.deriveRandom()))
 	}
 }
 
@@ -59,7 +67,7 @@ func (f *faultInjector) restoreDisk(target *node) {
 		}
 	}
 	if image != nil {
-		target.swapDisk(image)
+		f.loseDisk(target, image)
 	}
 }
 
@@ -79,7 +87,7 @@ func (f *faultInjector) damageDisk(target *node) {
 	if err != nil {
 		panic(err)
 	}
-	target.swapDisk(disk)
+	f.loseDisk(target, disk)
 }
 
 func (f *faultInjector) damageContent(content []byte) []byte {

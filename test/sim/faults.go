@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/replica"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/vfs"
 )
 
@@ -34,6 +35,7 @@ var faultKinds = []faultKind{
 	{"disk damage", (*faultInjector).damageDisk},
 	{"leadership transfer", (*faultInjector).transferLeadership},
 	{"membership change", (*faultInjector).changeMembership},
+	{"version switch", (*faultInjector).raiseVersion},
 }
 
 // faultInjector draws faults until endTime. Each run enables a random subset of the kinds,
@@ -50,12 +52,10 @@ type faultInjector struct {
 	pendingRemovalCount int
 }
 
-func startFaults(c *cluster, duration time.Duration) *faultInjector {
-	timeout := c.config.electionTimeout
-	f := &faultInjector{
-		cluster: c, endTime: c.now + duration,
-		maxInterval: drawElement(c.random, timeout/4, timeout, 3*timeout), maxDuration: drawElement(c.random, timeout/2, 2*timeout, 5*timeout),
-	}
+func (f *faultInjector) startFaults(duration time.Duration) {
+	c, timeout := f.cluster, f.config.electionTimeout
+	f.endTime = c.now + duration
+	f.maxInterval, f.maxDuration = drawElement(c.random, timeout/4, timeout, 3*timeout), drawElement(c.random, timeout/2, 2*timeout, 5*timeout)
 	for enabledShare := drawElement(c.random, 0.15, 0.4, 1); len(f.kinds) == 0; {
 		f.kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !c.drawChance(enabledShare) })
 	}
@@ -67,24 +67,29 @@ func startFaults(c *cluster, duration time.Duration) *faultInjector {
 	w.maxDelay, w.isOrdered = drawElement(c.random, time.Millisecond, timeout/100, timeout/20), c.drawChance(0.5)
 	w.lossRate, w.duplicationRate = drawElement(c.random, 0, 0, 0.01, 0.15), drawElement(c.random, 0, 0.05)
 	w.longDelayRate = drawElement(c.random, 0, 0.01, 0.1)
+	switch c.random.IntN(12) {
+	case 0:
+		w.minDelay = c.drawDuration(timeout * 4 / 10)
+	case 1:
+		c.config.maxSyncDelay = timeout
+	}
 	// Faults during elections and transfers are the most revealing, and too brief to hit by chance.
 	triggerRate := drawElement(c.random, 0, 0.05, 0.2)
 	w.intercept = func(m *raft.Message) linkAction {
-		if m.Type >= raft.MessageVote && c.drawChance(triggerRate) {
+		if m.Type >= raft.MessageVote && m.Type <= raft.MessageResign && c.drawChance(triggerRate) {
 			target := c.getNode(drawElement(c.random, m.From, m.To))
 			c.scheduleAfter(c.drawDuration(2*w.maxDelay), func() { f.injectFault(target) })
 		}
 		return actionDeliver
 	}
-	for _, n := range c.nodes {
-		f.superviseProcess(n)
-	}
 	f.scheduleFault()
-	return f
 }
 
 func (f *faultInjector) drawFaultDuration() time.Duration {
-	return min(f.drawDuration(drawElement(f.random, f.maxDuration/20, f.maxDuration)), max(f.endTime-f.now, 0))
+	if f.now >= f.endTime {
+		return 0
+	}
+	return min(f.drawDuration(drawElement(f.random, f.maxDuration/20, f.maxDuration)), f.endTime-f.now)
 }
 
 // superviseProcess restarts the process of n some time after each stop.
@@ -118,7 +123,7 @@ func (f *faultInjector) injectFault(target *node) {
 // stopFaults ends the faults that have no end of their own.
 func (f *faultInjector) stopFaults() {
 	w := &f.network
-	w.lossRate, w.duplicationRate, w.longDelayRate, w.intercept = 0, 0, 0, nil
+	w.lossRate, w.duplicationRate, w.longDelayRate, w.minDelay, w.intercept = 0, 0, 0, 0, nil
 	// With the smallest flow-control window, a slow disk or reordering leaves less capacity than the load needs.
 	w.isOrdered, f.config.maxSyncDelay = true, min(f.config.maxSyncDelay, f.config.electionTimeout/50)
 	w.healLinks()
@@ -203,6 +208,9 @@ func (f *faultInjector) stallStage(target *node) {
 	if target.isRunning() {
 		stage := drawElement(f.random, replica.StageStorage, replica.StageStorage, replica.StageApply, replica.StageSnapshot)
 		target.stalledUntil[stage] = f.now + f.drawFaultDuration()
+		if stage == replica.StageApply {
+			f.checker.logTime.exemptUntil = max(f.checker.logTime.exemptUntil, target.stalledUntil[stage])
+		}
 	}
 }
 
@@ -245,5 +253,16 @@ func (f *faultInjector) transferLeadership(target *node) {
 	if leader := f.findLeader(); leader != nil {
 		_ = leader.replica.StartTransfer(target.id) // An unhealthy target is refused.
 		leader.scheduleSignaledStages()
+	}
+}
+
+func (f *faultInjector) raiseVersion(target *node) {
+	if target.isRunning() && f.checker.version < fsm.NewestVersion {
+		_ = target.replica.Propose(fsm.BuildVersionCommand(fsm.NewestVersion), replica.PriorityNormal, changeWaiter(func(err error) {
+			if err == nil {
+				f.counters["committed version switch"]++
+			}
+		}))
+		target.scheduleSignaledStages()
 	}
 }

@@ -29,14 +29,26 @@ func (f *faultInjector) changeMembership(target *node) {
 	switch choice := f.random.IntN(10); {
 	case change.Kind == raft.ChangePromote:
 	case choice < 4 && len(f.nodes) < maxNodeCount:
-		joiner := f.addNode()
-		f.superviseProcess(joiner)
-		change = raft.MembershipChange{Kind: raft.ChangeAdd, Member: describeMember(joiner.id)}
+		change = raft.MembershipChange{Kind: raft.ChangeAdd, Member: f.addJoiner()}
 		change.Member.IsLearner = f.drawChance(0.7)
 	case choice < 9 && f.isWithinFaultModel(nil, 1):
-		change.Kind, target.isRemovalRequested = raft.ChangeRemove, true
+		change.Kind = raft.ChangeRemove
+	}
+	f.proposeChange(proposer, change)
+}
+
+func (f *faultInjector) addJoiner() raft.Member {
+	joiner := f.addNode()
+	f.superviseProcess(joiner)
+	return describeMember(joiner.id)
+}
+
+func (f *faultInjector) proposeChange(proposer *node, change raft.MembershipChange) {
+	target := f.getNode(change.Member.ID)
+	if change.Kind == raft.ChangeRemove {
+		target.isRemovalRequested = true
 		f.pendingRemovalCount++
-		f.checker.minVoterCount = min(f.checker.minVoterCount, membership.CountVoters()-f.pendingRemovalCount)
+		f.checker.minVoterCount = min(f.checker.minVoterCount, f.checker.membership.CountVoters()-f.pendingRemovalCount)
 	}
 	f.tracef("n%d proposes %+v", proposer.id, change)
 	_ = proposer.replica.ProposeChange(change, changeWaiter(func(err error) {

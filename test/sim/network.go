@@ -201,11 +201,13 @@ var messageTypeNames = map[raft.MessageType]string{
 	raft.MessageAppend: "append", raft.MessageAppendResponse: "append-response", raft.MessagePreVote: "pre-vote",
 	raft.MessagePreVoteResponse: "pre-vote-response", raft.MessageVote: "vote", raft.MessageVoteResponse: "vote-response",
 	raft.MessageSnapshot: "snapshot", raft.MessageTimeoutNow: "timeout-now", raft.MessageResign: "resign",
+	raft.MessageFloor: "floor", raft.MessageTermQuery: "term-query", raft.MessageTermAnswer: "term-answer",
 }
 
 func formatMessage(m *raft.Message) string {
 	return fmt.Sprintf("n%d>n%d %s term=%d incarnation=%x target=%x verified=%t rejected=%t position=%d/%d entries=%d commit=%d "+
-		"match=%d epoch=%d round=%d read=%d@%d admission=%d proposals=%d accepted=%d",
+		"match=%d epoch=%d round=%d read=%d@%d admission=%d proposals=%d accepted=%d offer=%d@%d floor=%d",
 		m.From, m.To, messageTypeNames[m.Type], m.Term, m.Incarnation[:2], m.Target[:2], m.IsVerified, m.IsRejected, m.Index, m.LogTerm,
-		len(m.Entries), m.Commit, m.MatchIndex, m.Epoch, m.Round, m.ReadSequence, m.ReadIndex, m.AdmissionIndex, len(m.Proposals), m.AcceptedSequence)
+		len(m.Entries), m.Commit, m.MatchIndex, m.Epoch, m.Round, m.ReadSequence, m.ReadIndex, m.AdmissionIndex, len(m.Proposals), m.AcceptedSequence,
+		m.OfferedSequence, m.OfferedIndex, m.Floor.Index)
 }

@@ -33,6 +33,8 @@ type node struct {
 	// hasLostData is set from the loss of synced data until the replica is verified again.
 	hasLostData bool
 	hasSavedLog bool
+	// reachesCurrentMember makes every start hear from a current member, until the lost data is recovered.
+	reachesCurrentMember bool
 	// isRetired means that the member was removed and never starts again.
 	isRetired          bool
 	isRemovalRequested bool
@@ -51,6 +53,7 @@ type node struct {
 type process struct {
 	replica      *replica.Replica
 	isDying      bool
+	schedule     replica.Schedule
 	pausedUntil  time.Duration
 	stalledUntil [replica.StageCount]time.Duration
 	isScheduled  [replica.StageCount]bool
@@ -144,6 +147,9 @@ func (n *node) startProcess() {
 	c.checker.checkWitness(n)
 	c.checker.observeAppliedState(n)
 	c.network.reportConnections(n)
+	if n.reachesCurrentMember = n.reachesCurrentMember && n.hasLostData; n.reachesCurrentMember {
+		opened.ReceiveFrame(c.checker.floorMessage.From, c.checker.floorMessage.AppendEncoded(nil))
+	}
 	n.scheduleTimer()
 	n.scheduleSignaledStages()
 }
@@ -227,22 +233,34 @@ func (n *node) scheduleInProcess(delay time.Duration, action func()) {
 func (n *node) scheduleTimer() {
 	n.scheduleInProcess(n.cluster.drawDuration(n.cluster.config.electionTimeout/15), func() {
 		n.scheduleTimer()
+		if c := n.cluster; len(c.config.schedules) > 0 && c.drawChance(0.2) {
+			n.schedule = drawElement(c.random, c.config.schedules...)
+			n.replica.SetSchedule(n.schedule)
+		}
 		n.runStage(replica.StageConsensus)
 	})
 }
 
 func (n *node) scheduleSignaledStages() {
 	for stage := range replica.StageCount {
-		if !n.isRunning() || n.isScheduled[stage] || !n.replica.TakeSignal(stage) {
-			continue
+		if n.isRunning() && !n.isScheduled[stage] && n.replica.TakeSignal(stage) {
+			n.scheduleStep(stage)
 		}
-		maxDelay := n.cluster.config.maxStepDelay
-		if stage == replica.StageStorage {
-			maxDelay = n.cluster.config.maxSyncDelay
-		}
-		n.isScheduled[stage] = true
-		n.scheduleStage(stage, n.cluster.drawDuration(maxDelay))
 	}
+}
+
+func (n *node) scheduleStep(stage replica.Stage) {
+	config := &n.cluster.config
+	maxDelay := config.maxStepDelay
+	switch {
+	case stage == replica.StageStorage:
+		maxDelay = config.maxSyncDelay
+	case stage == replica.StageConsensus && n.schedule == replica.SchedulePaced:
+		// The cycle is long enough to collect several inputs of the simulated load. Cycles without an input are skipped.
+		maxDelay = config.electionTimeout / 50
+	}
+	n.isScheduled[stage] = true
+	n.scheduleStage(stage, n.cluster.drawDuration(maxDelay))
 }
 
 func (n *node) scheduleStage(stage replica.Stage, delay time.Duration) {
@@ -260,6 +278,9 @@ func (n *node) runStage(stage replica.Stage) {
 	checker := &n.cluster.checker
 	n.replica.TakeSignal(stage)
 	err := n.replica.Step(stage)
+	if stage == replica.StageStorage && n.schedule == replica.SchedulePaced && !n.isScheduled[replica.StageConsensus] {
+		n.scheduleStep(replica.StageConsensus)
+	}
 	if stage == replica.StageApply {
 		checker.observeHistory(n)
 		if err == nil {

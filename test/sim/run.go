@@ -8,6 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/raft"
+	"quorate/internal/replica"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/vfs"
 )
 
@@ -20,7 +23,9 @@ const (
 func drawConfig(random *rand.Rand) clusterConfig {
 	timeout := drawElement(random, 500*time.Millisecond, time.Second, time.Second, 2*time.Second)
 	return clusterConfig{
-		replicaCount: drawElement(random, 1, 3, 3, 3, 3, 3, 5, 5, 5, 5), electionTimeout: timeout,
+		replicaCount: drawElement(random, 1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5), electionTimeout: timeout,
+		initialVersion: drawElement(random, fsm.Version1, fsm.NewestVersion),
+		schedules:      drawElement(random, nil, []replica.Schedule{replica.SchedulePaced}, []replica.Schedule{replica.ScheduleImmediate, replica.SchedulePaced}),
 		useLeaderLease: random.IntN(2) == 0, hasClockDrift: random.IntN(2) == 0,
 		historyBytes:     drawElement[int64](random, 0, 2000),
 		snapshotLogBytes: drawElement[int64](random, 0, 10*vfs.BlockBytes, 60*vfs.BlockBytes),
@@ -38,15 +43,30 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
 		duration := time.Duration(drawElement(random, 6, 12, 24)) * c.config.electionTimeout
-		faults := startFaults(c, duration)
+		faults := &faultInjector{cluster: c}
+		for _, n := range c.nodes {
+			faults.superviseProcess(n)
+		}
+		c.scheduleOperator()
+		// Random changes alone rarely leave an earlier membership whose voters are a minority of the current ones.
+		if c.drawChance(0.1) {
+			c.startProcesses()
+			faults.resizeCluster(drawElement(random, 1, 2))
+			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
+		}
+		faults.startFaults(duration)
 		for range 1 + random.IntN(3) {
-			(&worker{cluster: c, endTime: duration, maxInterval: c.config.electionTimeout / drawElement[time.Duration](random, 2, 10)}).scheduleRequest()
+			// Faults also hit an idle cluster.
+			endTime := c.now + drawElement(random, duration, duration, c.drawDuration(duration))
+			(&worker{cluster: c, endTime: endTime, maxInterval: c.config.electionTimeout / drawElement[time.Duration](random, 2, 10)}).scheduleRequest()
 		}
 		c.startProcesses()
-		c.scheduleOperator()
 		c.runFor(duration)
 		faults.stopFaults()
 		c.checkRecovery()
+		if c.drawChance(0.2) {
+			faults.checkIdleMajority()
+		}
 	})
 }
 
@@ -56,18 +76,22 @@ func (c *cluster) startProcesses() {
 	}
 }
 
-// checkRecovery requires that every member serves again, completes every request,
-// expires every lease and converges to the history.
-func (c *cluster) checkRecovery() {
+func (c *cluster) requireService(members *raft.Membership) {
 	var probes [maxNodeCount][2]*operation
-	c.requireOfMembers("serve a write and a read", func(n *node) bool {
+	c.requireOfMembers(members, "serve a write and a read", func(n *node) bool {
 		probe := &probes[n.id-1]
 		if probe[0] == nil || probe[0].replica != n.replica || probe[0].err != nil || probe[1].err != nil {
 			*probe = [2]*operation{n.submitWrite(&write{key: "probe"}), n.submitRead("probe")}
 		}
 		return probe[0].hasSucceeded() && probe[1].hasSucceeded()
 	})
-	c.requireOfMembers("complete its requests, expire its leases and converge", func(n *node) bool {
+}
+
+// checkRecovery requires that every member serves again, completes every request,
+// expires every lease and converges to the history.
+func (c *cluster) checkRecovery() {
+	c.requireService(&c.checker.membership)
+	c.requireOfMembers(&c.checker.membership, "complete its requests, expire its leases and converge", func(n *node) bool {
 		leaseCount, _ := n.replica.GetMachine().GetLeaseCounts()
 		isPending := func(o *operation) bool { return o.replica == n.replica && !o.isDone }
 		return leaseCount == 0 && n.replica.IsAvailable() && n.observedRevision == c.checker.history.getLastRevision() &&
@@ -78,11 +102,11 @@ func (c *cluster) checkRecovery() {
 	}
 }
 
-// requireOfMembers runs until isDone holds for all members at once.
-func (c *cluster) requireOfMembers(goal string, isDone func(*node) bool) {
+// requireOfMembers runs until isDone holds for all members at once. They may change meanwhile.
+func (c *cluster) requireOfMembers(members *raft.Membership, goal string, isDone func(*node) bool) {
 	for deadline := c.now + livenessTimeout; ; c.runFor(pollInterval) {
 		var pendingNames []string
-		for _, member := range c.checker.membership {
+		for _, member := range *members {
 			if n := c.getNode(member.ID); !n.isRunning() || !isDone(n) {
 				pendingNames = append(pendingNames, member.Name)
 			}

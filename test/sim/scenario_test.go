@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,10 +9,11 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 	"quorate/internal/storage/vfs"
 )
 
-// Each schedule runs with several seeds, which vary its timing, in both read modes.
+// Each schedule runs with several seeds, which vary its timing, in both read modes and at each cluster version.
 const scenarioSeedCount = 10
 
 // scenario scripts a cluster without random faults. All checkers stay active.
@@ -26,8 +28,10 @@ type scenario struct {
 // runScenario starts a cluster that its first node leads, runs script, ends all faults and requires recovery.
 func runScenario(t *testing.T, config clusterConfig, script func(s *scenario, nodes []*node)) {
 	config.electionTimeout, config.maxStepDelay, config.maxSyncDelay = time.Second, 100*time.Microsecond, time.Millisecond
+	fixedVersion := config.initialVersion
 	for seed := range uint64(2 * scenarioSeedCount) {
 		config.useLeaderLease = seed%2 == 1
+		config.initialVersion = cmp.Or(fixedVersion, fsm.Version1+fsm.Version(seed/2)%fsm.NewestVersion)
 		s := &scenario{cluster: newCluster(rand.New(rand.NewPCG(seed, 0)), config, getTraceWriter())}
 		s.network.isOrdered, s.network.intercept = true, s.interceptMessage
 		err := s.capturePanic(func() {

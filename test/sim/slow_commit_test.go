@@ -43,7 +43,7 @@ func TestLeaseExpiresThroughConstantTransfers(t *testing.T) {
 }
 
 func TestStalledApplyIsNotChargedToLeases(t *testing.T) {
-	for _, stalledIndexes := range [][]int{{0}, {1, 2}, {0, 1, 2}} {
+	for _, stalledIndexes := range [][]int{{0, 1}, {1, 2}, {0, 1, 2}} {
 		runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 			lease := s.grantLease(nodes[0], 2)
 			for _, index := range stalledIndexes {
@@ -62,5 +62,16 @@ func TestStalledApplyOfMinorityDelaysNoExpiry(t *testing.T) {
 		lease := s.grantLease(nodes[0], 2)
 		nodes[1].stalledUntil[replica.StageApply] = s.now + 10*time.Second
 		s.requireExpiryWithin(lease, lease.ttl+100*time.Millisecond)
+	})
+}
+
+func TestLeaderWithStalledApplyHandsOver(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		lease := s.grantLease(nodes[0], 2)
+		nodes[0].stalledUntil[replica.StageApply] = s.now + 10*time.Second
+		if s.runFor(lease.ttl + s.config.electionTimeout/2); lease.endTime != 0 {
+			reportViolation(checkerExpiry, "lease %d was charged for the time in which the leader answered no renewal", lease.id)
+		}
+		s.requireExpiryWithin(lease, s.config.electionTimeout)
 	})
 }
