@@ -108,6 +108,7 @@ func (p *Proxy) monitorAvailability(ctx context.Context) {
 		p.writeRoute.channel.FailWaiting(&batch)
 		p.keepAlives.failAll(&batch, p.getUnavailableError)
 		batch.Flush()
+		p.watches.Hub.CheckAvailability()
 	}
 }
 

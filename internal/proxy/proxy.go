@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/proxy/feed"
 	"quorate/internal/service/lock"
-	"quorate/internal/service/watch"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/reactor"
@@ -30,7 +30,7 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultHistoryBytes      = 4 << 20
+	DefaultHistoryBytes      = feed.DefaultHistoryBytes
 	DefaultRebalanceInterval = 10 * time.Second
 )
 
@@ -73,9 +73,7 @@ type Proxy struct {
 	methods    methodCache
 	keepAlives keepAliveStreams
 	locks      *lock.Service
-	hub        *watch.Hub
-	watches    *watchService
-	upstream   watchUpstream
+	watches    *feed.Client
 
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
@@ -89,7 +87,6 @@ type Proxy struct {
 // New returns a Proxy that handles every method of router. Calls make progress while Run is running.
 func New(router *rpc.Router, options Options) *Proxy {
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
-	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
@@ -142,12 +139,12 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 func (p *Proxy) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
+	defer p.watches.Hub.Stop()
 	p.refreshEndpoints(ctx)
 	for _, route := range p.readRoutes {
 		waitGroup.Go(func() { (&connectionManager{Proxy: p, route: route}).maintainLink(ctx) })
 	}
 	waitGroup.Go(func() { p.writeRoute.followLeader(ctx) })
-	waitGroup.Go(func() { p.runWatches(ctx) })
 	if p.identity != nil {
 		waitGroup.Go(func() { p.identity.maintainToken(ctx) })
 	}

@@ -109,7 +109,7 @@ func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), p.CheckReady)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(p.hub.BuildCollectors()...)
+	registry.MustRegister(p.watches.Hub.BuildCollectors()...)
 	registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "quorate_proxy_upstream_connections_total", Help: "Connections to replicas that the proxy has used."},
 		func() float64 { return float64(p.connectionCount.Load()) }))

@@ -29,7 +29,8 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 
 	api.RegisterKV(router, backend)
 	api.RegisterLease(router, backend)
-	watchHub := api.RegisterWatch(router, backend, watch.Options{
+	watchCtx, stopWatches := context.WithCancel(context.Background())
+	watchHub := api.RegisterWatch(watchCtx, router, backend, watch.Options{
 		StallTimeout:     s.config.WatchStallTimeout,
 		ProgressInterval: s.config.WatchProgressInterval,
 		Logger:           s.config.Logger,
@@ -50,8 +51,6 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	if s.config.EnablePprof {
 		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))
 	}
-	watchCtx, stopWatches := context.WithCancel(context.Background())
-	go watchHub.Run(watchCtx)
 	go s.serveTrustRequests(watchCtx)
 	return stopWatches
 }

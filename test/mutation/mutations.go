@@ -15,7 +15,7 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = slices.Concat(replicaMutations, sessionMutations)
+var mutations = slices.Concat(replicaMutations, sessionMutations, watchMutations)
 
 var replicaMutations = []mutation{
 	// Durability
@@ -194,7 +194,7 @@ var replicaMutations = []mutation{
 		selectSchedule("RestartedVoterKeepsItsPromise"),
 	},
 
-	// Leases, locks and watches
+	// Leases and locks
 	{
 		"leases expire by wall time", "internal/raft/log_time.go",
 		"return n.log.getLastEntry().LogTime + step*999/1000", "_ = step; return time.Duration(time.Now().UnixNano())",
@@ -214,10 +214,5 @@ var replicaMutations = []mutation{
 		"restore drops a lease's keys", "internal/state/fsm/image.go",
 		"m.attachRestoredKeys(target, keys)", "",
 		randomSeeds,
-	},
-	{
-		"catch-up drops an event", "internal/service/watch/feed.go",
-		"c.position = s.revision + 1", "c.position = s.revision + 2",
-		suite{packagePath: "./internal/service/watch"},
 	},
 }

@@ -104,7 +104,7 @@ func TestKilledProxyCostsOnlyReconnect(t *testing.T) {
 	}
 }
 
-func TestLaggingProxyEndsWatchesExplicitly(t *testing.T) {
+func TestStalledFeedIsEndedAndResumesWithoutGap(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--watch-stall-timeout", "1s"}})
 	proxy, client := c.StartProxy("--compression", "none"), c.NewClient()
@@ -117,7 +117,17 @@ func TestLaggingProxyEndsWatchesExplicitly(t *testing.T) {
 	}
 	waitForMetric(t, c, &c.Replicas[0].Endpoint, `quorate_watch_cut_offs_total{reason="resync"}`, 1)
 	proxy.Resume()
-	readUntilCanceled(t, stream, revision+1)
+	for endRevision := revision + 40; revision < endRevision; {
+		response := testutil.RequireResult(stream.Recv())(t)
+		if response.Canceled {
+			t.Fatalf("received %v, expected revision %d", response, revision+1)
+		}
+		for _, event := range response.Events {
+			if revision++; event.Kv.ModRevision != revision {
+				t.Fatalf("received revision %d, expected %d", event.Kv.ModRevision, revision)
+			}
+		}
+	}
 }
 
 func TestIdleWatchSurvivesCompactionAndFailover(t *testing.T) {

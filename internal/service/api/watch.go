@@ -1,109 +1,147 @@
 package api
 
 import (
-	"errors"
+	"context"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
-	"quorate/internal/replica"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// A replica's pacing; journal/watch-dispatch.md has the measurements.
-const (
-	// watchIntervalPerWatcher limits one group to 25,000 sends a second.
-	watchIntervalPerWatcher  = 40 * time.Microsecond
-	watchMaxInterval         = 25 * time.Millisecond
-	watchSweepTimePerWatcher = 2200 * time.Nanosecond
-	watchFlushDelay          = 18 * time.Millisecond
-)
+// watchAvailabilityInterval is the period at which an unavailable replica ends its watch streams.
+const watchAvailabilityInterval = 250 * time.Millisecond
 
-// RegisterWatch serves the Watch service. It sets the pacing
-// fields of options. The caller runs the returned Hub.
-func RegisterWatch(router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
-	options.IntervalPerWatcher, options.MaxInterval, options.FlushDelay = watchIntervalPerWatcher, watchMaxInterval, watchFlushDelay
-	options.SweepTimePerWatcher = watchSweepTimePerWatcher
+// RegisterWatch serves the Watch service and the feeds of proxies until ctx ends.
+func RegisterWatch(ctx context.Context, router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
 	service := &watchService{backend: b}
-	hub := watch.NewHub(service, options)
-	service.source = watch.NewStoreSource(hub, b.store)
-	b.replica.SubscribeApplied(service.source.NotifyApplied)
-	router.HandleStream(pb.Watch_Watch_FullMethodName, hub.AcceptStream)
-	return hub
+	options.Budget = b.options.OutputBudget
+	service.hub = watch.NewHub(service, options)
+	service.hub.Register(router)
+	b.replica.SubscribeApplied(service.notifyApplied)
+	go service.monitorAvailability(ctx)
+	return service.hub
 }
 
 // watchService is a replica's watch.Backend.
 type watchService struct {
 	backend *Backend
-	source  *watch.StoreSource
+	hub     *watch.Hub
+	// notified belongs to the apply stage.
+	notified watchedState
 }
 
-func (s *watchService) OpenSession(info rpc.CallInfo) (watch.Session, error) {
-	if err := s.backend.admitCall(info); err != nil {
-		return nil, err
-	}
-	session := &watchSession{watchService: s, info: info}
-	return session, session.CheckAvailability()
+type watchedState struct {
+	revision, compactRevision int64
+	authVersion               uint64
 }
 
-func (s *watchService) GetHeader() wire.Header       { return s.backend.getHeader(0) }
-func (s *watchService) IsAvailable() bool            { return s.backend.replica.IsAvailable() }
-func (s *watchService) GetPermissionVersion() uint64 { return s.backend.getAuthVersion() }
-
-type watchSession struct {
-	*watchService
-	info rpc.CallInfo
-	// identity is determined once, so an open stream outlives its token's expiry. Revocation still ends it.
-	identity auth.Identity
-}
-
-// Prepare takes the barrier unless neither the start revision nor the authorization depends on it.
-func (s *watchSession) Prepare(request *watch.Request, done func(error)) {
+func (s *watchService) notifyApplied() {
 	b := s.backend
-	if request.StartRevision != 0 && !b.machine.GetAuthState().IsEnabled && getToken(s.info) == "" {
-		done(nil)
-	} else if err := b.replica.RequestRead(watchBarrier(done)); err != nil {
-		watchBarrier(done).CompleteRead(err)
+	if current := (watchedState{b.store.GetRevision(), b.store.GetCompactRevision(), b.getAuthVersion()}); current != s.notified {
+		s.notified = current
+		s.hub.NotifyChange(nil)
 	}
 }
 
-type watchBarrier func(error)
-
-// CompleteRead reports every failure as Unavailable, the only code after which clients resume their watches.
-func (done watchBarrier) CompleteRead(err error) {
-	if errors.Is(err, replica.ErrOverloaded) {
-		err = replica.ErrTimeout
-	}
-	done(convertError(err))
-}
-
-func (s *watchSession) Authorize(key, end []byte) error {
-	if s.identity == (auth.Identity{}) {
-		identity, err := s.backend.confirmCaller(s.info)
-		if err != nil {
-			return err
+func (s *watchService) monitorAvailability(ctx context.Context) {
+	ticker := time.NewTicker(watchAvailabilityInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if !s.backend.replica.IsAvailable() {
+				s.hub.CheckAvailability()
+			}
+		case <-ctx.Done():
+			s.hub.Stop()
+			return
 		}
-		s.identity = identity
 	}
-	return s.backend.authorizeRead(s.identity, key, end)
 }
-
-func (s *watchSession) OpenSource(*watch.Request) (watch.Source, int64) { return s.source.Open() }
-func (*watchSession) RefreshSources(done func())                        { done() }
-func (*watchSession) Close()                                            {}
 
 // CheckAvailability uses "no leader" only on request, because etcd's Go client does not resume watches after it.
-func (s *watchSession) CheckAvailability() error {
+func (s *watchService) CheckAvailability(info rpc.CallInfo) error {
+	if err := s.backend.admitCall(info); err != nil {
+		return err
+	}
 	switch r := s.backend.replica; {
 	case r.IsAvailable():
 		return nil
-	case !r.HasLeader() && requiresLeader(s.info):
+	case !r.HasLeader() && requiresLeader(info):
 		return rpctypes.ErrGRPCNoLeader
 	default:
 		return rpctypes.ErrGRPCUnhealthy
 	}
 }
+
+func (s *watchService) GetHeader() wire.Header       { return s.backend.getHeader(0) }
+func (s *watchService) GetPermissionVersion() uint64 { return s.backend.getAuthVersion() }
+func (s *watchService) OpenReader() watch.Reader     { return s.hub.OpenStoreReader(s.backend.store) }
+
+func (*watchService) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) { done(batch) }
+
+func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
+	return &watchSession{backend: s.backend, info: info}
+}
+
+// OpenTokenSession has no TLS state, because a proxy does not lend its certificate.
+func (s *watchService) OpenTokenSession(token string) watch.Session {
+	return s.OpenSession(rpc.NewCallInfo(metadata.Pairs(rpctypes.TokenFieldNameGRPC, token), nil))
+}
+
+// watchSession is a watch.Session, and the watch.Grant of all its watches.
+type watchSession struct {
+	backend *Backend
+	// identity replaces info once it is determined, so an open stream outlives its token's expiry. Revocation still ends it.
+	info     rpc.CallInfo
+	identity auth.Identity
+}
+
+// RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
+func (s *watchSession) RequestGrant(batch *rpc.Batch, _ watch.Selector, needsBarrier bool, done func(*rpc.Batch, watch.Approval)) {
+	pending := pendingGrant{s, done}
+	if needsBarrier || s.info == nil || getToken(s.info) != "" || s.backend.machine.GetAuthState().IsEnabled {
+		s.backend.deferRead(batch, pending)
+	} else {
+		pending.runAfterBarrier(batch, nil)
+	}
+}
+
+type pendingGrant struct {
+	session *watchSession
+	done    func(*rpc.Batch, watch.Approval)
+}
+
+// runAfterBarrier reports every failure as Unavailable, the only code after which clients resume their watches.
+func (p pendingGrant) runAfterBarrier(batch *rpc.Batch, err error) {
+	if err != nil && status.Code(err) != codes.Unavailable {
+		err = rpctypes.ErrGRPCTimeout
+	}
+	store := p.session.backend.store
+	p.done(batch, watch.Approval{Err: err, Grant: p.session, CompactRevision: store.GetCompactRevision(), Revision: store.GetRevision()})
+}
+
+func (s *watchSession) CheckAccess(selector *watch.Selector) error {
+	if s.info != nil {
+		identity, err := s.backend.confirmCaller(s.info)
+		if err != nil {
+			return watch.RefusalError(err.Error())
+		}
+		if identity != (auth.Identity{}) {
+			s.info, s.identity = nil, identity
+		}
+	}
+	if err := s.backend.authorizeRead(s.identity, []byte(selector.Key), []byte(selector.End)); err != nil {
+		return watch.RefusalError(err.Error())
+	}
+	return nil
+}
+
+func (*watchSession) ReleaseGrant(*rpc.Batch) {}

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
 )
 
@@ -40,14 +41,14 @@ var marshaler = &runtime.JSONPb{
 
 // streamRequestTypes holds a request of each bidirectional method, by path.
 var streamRequestTypes = map[string]proto.Message{
-	"/v3/watch":           &etcdserverpb.WatchRequest{},
+	watchPath:             &etcdserverpb.WatchRequest{},
 	"/v3/lease/keepalive": &etcdserverpb.LeaseKeepAliveRequest{},
 }
 
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
-	api := &jsonAPI{conn: conn, mux: newAPIMux(conn)}
+	api := &jsonAPI{conn: conn, mux: newAPIMux(conn), watchChunkBudget: budget.New(watchChunkBudgetBytes)}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
@@ -88,8 +89,9 @@ func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
 
 // jsonAPI translates HTTP requests into calls of conn.
 type jsonAPI struct {
-	conn grpc.ClientConnInterface
-	mux  *runtime.ServeMux
+	conn             grpc.ClientConnInterface
+	mux              *runtime.ServeMux
+	watchChunkBudget *budget.Budget
 }
 
 // serveRequest serves request as if its URL had path.
@@ -128,6 +130,10 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 	}
 	request = request.Clone(ctx)
 	request.Body, request.URL.Path, request.URL.RawPath = bodyReader, path, ""
+	if path == watchPath && request.Method == http.MethodPost {
+		a.serveWatch(writer, request)
+		return
+	}
 	buffered := &messageWriter{ResponseWriter: writer}
 	a.mux.ServeHTTP(buffered, request)
 	// A write error means that the client has gone.

@@ -1,83 +1,97 @@
-// Package watch serves etcd's Watch streams from revision-ordered histories.
+// Package watch serves etcd's Watch streams, and the feeds of proxies, from a revision-ordered history.
+// A replica and a proxy run the same Hub over different Backends.
 //
-// A watcher is a cursor into a Source and owns no queue. Watchers whose cursors
-// are at the same position form a cohort, for which the history is read once and
-// matched through an index of ranges. Within a cohort, watchers of the same range
-// and options form a group, which shares one encoding. One goroutine, the Hub's,
-// owns all of this state.
+// Each poller has a shard, which owns the streams that the poller accepted. A watcher is a cursor and has no queue:
+//
+//   - A live watcher is at its shard's position. In each round the shard scans the new events once, matches them
+//     through an index of ranges, and encodes them once for each group of watchers with the same Selector.
+//   - A lagging watcher reads the pages of its own range until it has caught up. A watcher lags if it starts at an old
+//     revision, if its stream is full, or if the scan meets a gap: events that are too large or too many to buffer.
+//
+// A feed is the stream on which a proxy subscribes to ranges. It carries each matching event once.
 package watch
 
 import (
-	"errors"
-	"fmt"
+	"time"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/kv"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// Backend connects a Hub to a replica or to a proxy's upstream connection.
+// Backend connects a Hub to a replica or to a proxy's feed. Its methods are safe for concurrent use.
+// No method of the interfaces in this file may block.
 type Backend interface {
-	// OpenSession accepts or refuses a new stream. It runs on an I/O goroutine and must not block.
-	OpenSession(info rpc.CallInfo) (Session, error)
-	// GetHeader returns the response header; the Hub sets its revision.
+	// OpenSession returns the Session of a Watch stream's caller.
+	OpenSession(info rpc.CallInfo) Session
+	// OpenTokenSession returns the Session of a feed's subscriber, whose only credential is token.
+	OpenTokenSession(token string) Session
+	// CheckAvailability returns the error with which to refuse or end a stream, or nil.
+	CheckAvailability(info rpc.CallInfo) error
+	// GetHeader returns the response header. The Hub sets its revision.
 	GetHeader() wire.Header
-	// IsAvailable is polled. While it is false, the Hub calls Session.CheckAvailability for every stream.
-	IsAvailable() bool
-	// GetPermissionVersion changes whenever a permission may have been revoked.
-	// The Hub then repeats Session.Authorize before it delivers any later event.
+	// GetPermissionVersion changes whenever a Grant may have been revoked, before any later revision is readable.
 	GetPermissionVersion() uint64
+	// RefreshRevision calls done, from any goroutine, once the history has reached a revision that was current after the call.
+	RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch))
+	// OpenReader returns the history for one shard.
+	OpenReader() Reader
 }
 
-// Session is the Backend's state for one stream. Its methods run on the Hub's
-// goroutine and must not block. Callbacks may be called from any goroutine, once.
+// Session is one caller. Once it has had a Grant, it outlives the expiry of its token.
 type Session interface {
-	// Prepare does the asynchronous part of creating a watch, such as the read barrier.
-	// A RefusalError passed to done refuses the watch; any other error ends the stream.
-	Prepare(request *Request, done func(error))
-	// Authorize returns an error if the client may not read the range, in etcd's (key, end) convention.
-	Authorize(key, end []byte) error
-	// OpenSource returns the history for a prepared request, and a committed revision
-	// that is at least that of Prepare's barrier and at least Source.GetRevision.
-	OpenSource(request *Request) (source Source, currentRevision int64)
-	// RefreshSources calls done, on the Hub's goroutine, once the stream's sources have
-	// advanced to a revision that was current after the call. It may drop the request.
-	RefreshSources(done func())
-	// CheckAvailability returns the error with which to end the stream, or nil.
-	CheckAvailability() error
-	// Close is called once, after the stream's watchers were removed.
-	Close()
+	// RequestGrant calls done once, from any goroutine. Only the range and HasPrevious of selector matter.
+	RequestGrant(batch *rpc.Batch, selector Selector, needsBarrier bool, done func(*rpc.Batch, Approval))
 }
 
-// Source is a revision-ordered history. Its methods run on the Hub's goroutine,
-// and its owner calls Hub.AdvanceSource when it has grown.
-type Source interface {
-	// GetRevision returns the revision through which the history is complete. It never decreases.
-	GetRevision() int64
-	// ReadHistory visits the events from fromRevision in order, until visit returns false.
-	// It returns the revision through which it had visited all events otherwise, which
-	// is between fromRevision and toRevision. It fails with *CompactedError or ErrNotLoaded.
-	// It may omit the events of a range that filter rejects.
-	ReadHistory(fromRevision, toRevision int64, filter mvcc.RangeFilter, visit func(*mvcc.Event) bool) (throughRevision int64, err error)
-	// MarkDispatched reports that watchers that keep up no longer need revision or earlier ones.
-	MarkDispatched(revision int64)
-	// Close is called when the last watcher has left. OpenSource may return the Source again.
-	Close()
+// Approval is the result of Session.RequestGrant.
+type Approval struct {
+	// Err refuses the watch if it is a RefusalError, and otherwise ends the stream.
+	Err   error
+	Grant Grant
+	// Revision and CompactRevision are those of a replica, after the read barrier if one was requested.
+	Revision, CompactRevision int64
+	// FirstScanRevision is the revision from which Reader.ScanEvents covers the range.
+	FirstScanRevision int64
 }
 
-// ErrNotLoaded means that the Source is fetching the requested revisions, and calls Hub.AdvanceSource when it has them.
-var ErrNotLoaded = errors.New("history is not loaded yet")
-
-// CompactedError means that the history starts at Revision, above the requested revision.
-type CompactedError struct {
-	Revision int64
-}
-
-func (e *CompactedError) Error() string {
-	return fmt.Sprintf("history is compacted below revision %d", e.Revision)
+// Grant is the permission of one watch. The shard of that watch calls its methods.
+type Grant interface {
+	// CheckAccess returns an error, as in Approval.Err, unless the caller may read the range now.
+	CheckAccess(selector *Selector) error
+	ReleaseGrant(batch *rpc.Batch)
 }
 
 // RefusalError refuses one watch. Its text is the response's cancel_reason.
 type RefusalError string
 
 func (e RefusalError) Error() string { return string(e) }
+
+// Reader is one shard's access to the history. The Backend's owner calls Hub.NotifyChange when the history changes.
+type Reader interface {
+	// GetRevisions returns the revision through which the history is complete, which never decreases, and the compaction revision.
+	GetRevisions() (revision, compactRevision int64)
+	// IsReplaced reports whether the Backend now serves another cluster, for which the shard needs a new Reader.
+	IsReplaced() bool
+	// ScanEvents visits the events from fromRevision through toRevision in order, or reports gaps in place of some.
+	ScanEvents(fromRevision, toRevision int64, visitor Visitor)
+	// ReadPage returns the page, or nil. If isLoading is set, waiter receives the result later.
+	// Any other nil page means that the query must be repeated after a delay.
+	ReadPage(batch *rpc.Batch, query PageQuery, toRevision int64, waiter PageWaiter) (page *Page, isLoading bool)
+	// ReleaseHistory reports that the shard has scanned through revision. It returns the time of the next call, or 0.
+	ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration)
+	Close()
+}
+
+// Visitor receives the result of Reader.ScanEvents.
+type Visitor interface {
+	// VisitEvent returns false to end the scan before event. event is valid only during the call.
+	VisitEvent(event *kv.Event) bool
+	// VisitGap reports that the scan may omit events of the range.
+	VisitGap(key, end []byte)
+}
+
+// PageWaiter receives a page that was loading, or nil, from any goroutine.
+type PageWaiter interface {
+	ReceivePage(batch *rpc.Batch, page *Page)
+}

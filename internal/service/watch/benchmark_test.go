@@ -12,7 +12,7 @@ import (
 // discardingStream accepts everything and keeps nothing.
 type discardingStream struct{ *fakeStream }
 
-func (discardingStream) Send(*rpc.Batch, ...[]byte) {}
+func (discardingStream) SendPart(*rpc.Batch, int, ...[]byte) {}
 
 const benchmarkLockCount = 8000
 
@@ -22,11 +22,11 @@ func getLockKey(index int) string { return fmt.Sprintf("/fleet/locks/%05d", inde
 func (h *harness) openFleetStreams(streamCount int, getStartRevision func() int64) {
 	for index := range streamCount {
 		s := &fakeStream{harness: h}
-		s.receiver = h.hub.AcceptStream(nil, discardingStream{s})
+		s.receiver = h.hub.AcceptWatchStream(nil, discardingStream{s})
 		for _, prefix := range []string{fmt.Sprintf("/fleet/hosts/%04d", index/20), fmt.Sprintf("/fleet/pools/%03d", index/20%100), "/fleet/global"} {
-			s.createWatch(&Request{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), StartRevision: getStartRevision()})
+			s.createWatch(&createMessage{Key: []byte(prefix + "/"), RangeEnd: []byte(prefix + "0"), StartRevision: getStartRevision()})
 		}
-		s.createWatch(&Request{Key: []byte(getLockKey(rand.IntN(benchmarkLockCount))), StartRevision: getStartRevision()})
+		s.createWatch(&createMessage{Key: []byte(getLockKey(rand.IntN(benchmarkLockCount))), StartRevision: getStartRevision()})
 	}
 }
 
@@ -51,7 +51,7 @@ func BenchmarkDispatch(b *testing.B) {
 			for b.Loop() {
 				h.writeFleetEvents(20)
 				startTime := time.Now()
-				h.runRound(time.Millisecond)
+				h.advanceTime(bulkInterval)
 				elapsed += time.Since(startTime)
 			}
 			b.ReportMetric(float64(elapsed)/float64(20*b.N), "ns/event")

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"log/slog"
+	"slices"
+	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,73 +15,94 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// reporter is the part of testing.TB that rapid.T also has.
-type reporter interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
+type createMessage = pb.WatchCreateRequest
 
-// harness drives a Hub over a real store, on one goroutine and with simulated time. It is the Hub's Backend.
+// harness drives a Hub over a real store, on one goroutine and with simulated time.
+// It is the Hub's Backend and Scheduler, and its only Session, Grant and Executor.
 type harness struct {
-	t      reporter
+	t      testing.TB
 	store  *mvcc.Store
-	source *StoreSource
 	hub    *Hub
 	now    time.Duration
+	tasks  []rpc.Flusher
+	timers []fakeTimer
 
-	// barriers holds the Prepare callbacks while holdsBarriers is set.
+	// barriers holds the completions of RequestGrant while holdsBarriers is set.
 	holdsBarriers     bool
-	barriers          []func(error)
+	barriers          []func()
 	availabilityError error
 	permissionVersion uint64
 	forbiddenKey      string
 }
 
-func newHarness(t reporter, options Options) *harness {
+type fakeTimer struct {
+	fireTime time.Duration
+	task     rpc.Flusher
+}
+
+func newHarness(t testing.TB, options Options) *harness {
 	h := &harness{t: t, store: mvcc.New(), now: time.Second}
-	options.Logger = slog.New(slog.DiscardHandler)
+	options.Logger, options.Scheduler = slog.New(slog.DiscardHandler), h
 	h.hub = NewHub(h, options)
-	h.source = NewStoreSource(h.hub, h.store)
 	return h
 }
 
-func (h *harness) OpenSession(rpc.CallInfo) (Session, error) { return h, h.availabilityError }
-func (h *harness) GetHeader() wire.Header                    { return wire.Header{Revision: h.store.GetRevision()} }
-func (h *harness) IsAvailable() bool                         { return h.availabilityError == nil }
-func (h *harness) GetPermissionVersion() uint64              { return h.permissionVersion }
-func (h *harness) OpenSource(*Request) (Source, int64)       { return h.source.Open() }
-func (h *harness) RefreshSources(done func())                { done() }
-func (h *harness) CheckAvailability() error                  { return h.availabilityError }
-func (h *harness) Close()                                    {}
+func (h *harness) OpenSession(rpc.CallInfo) Session     { return h }
+func (h *harness) OpenTokenSession(string) Session      { return h }
+func (h *harness) GetHeader() wire.Header               { return wire.Header{} }
+func (h *harness) GetPermissionVersion() uint64         { return h.permissionVersion }
+func (h *harness) OpenReader() Reader                   { return h.hub.OpenStoreReader(h.store) }
+func (h *harness) CheckAvailability(rpc.CallInfo) error { return h.availabilityError }
+func (h *harness) ReleaseGrant(*rpc.Batch)              {}
+func (h *harness) GetTime() time.Duration               { return h.now }
+func (h *harness) GetExecutor(*rpc.Batch) Executor      { return h }
 
-func (h *harness) Prepare(_ *Request, done func(error)) {
+func (h *harness) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) { done(batch) }
+
+func (h *harness) PostTask(_ *rpc.Batch, task rpc.Flusher) { h.tasks = append(h.tasks, task) }
+
+func (h *harness) PostTaskAfter(delay time.Duration, task rpc.Flusher) {
+	h.timers = append(h.timers, fakeTimer{h.now + delay, task})
+}
+
+func (h *harness) RequestGrant(_ *rpc.Batch, _ Selector, _ bool, done func(*rpc.Batch, Approval)) {
+	approve := func() {
+		done(nil, Approval{Grant: h, Revision: h.store.GetRevision(), CompactRevision: h.store.GetCompactRevision()})
+	}
 	if h.holdsBarriers {
-		h.barriers = append(h.barriers, done)
+		h.barriers = append(h.barriers, approve)
 	} else {
-		done(nil)
+		approve()
 	}
 }
 
-func (h *harness) Authorize(key, _ []byte) error {
-	if string(key) == h.forbiddenKey {
-		return rpctypes.ErrGRPCPermissionDenied
+func (h *harness) CheckAccess(selector *Selector) error {
+	if selector.Key == h.forbiddenKey {
+		return RefusalError(rpctypes.ErrGRPCPermissionDenied.Error())
 	}
 	return nil
 }
 
-func (h *harness) runRound(elapsed time.Duration) {
+// advanceTime fires the timers that are due after elapsed, and runs turns until none is posted.
+func (h *harness) advanceTime(elapsed time.Duration) {
 	h.now += elapsed
-	tasks := h.hub.inbox
-	h.hub.inbox = nil
-	h.hub.runRound(h.now, tasks)
+	h.timers = slices.DeleteFunc(h.timers, func(timer fakeTimer) bool {
+		if timer.fireTime <= h.now {
+			h.PostTask(nil, timer.task)
+		}
+		return timer.fireTime <= h.now
+	})
+	var batch rpc.Batch
+	for ; len(h.tasks) > 0; h.tasks = h.tasks[1:] {
+		h.tasks[0].FlushBatch(&batch)
+		batch.Flush()
+	}
 }
 
-// runUntilIdle runs rounds until the Hub has nothing left to send.
+// runUntilIdle outwaits the pacing of rounds, and the retry of a page.
 func (h *harness) runUntilIdle() {
-	for isBusy := true; isBusy; {
-		h.runRound(25 * time.Millisecond)
-		isBusy = len(h.hub.inbox)+len(h.hub.activeFeeds)+len(h.hub.heldGroups)+len(h.hub.writer.deferred) > 0
-	}
+	h.advanceTime(bulkInterval)
+	h.advanceTime(bulkInterval)
 }
 
 func (h *harness) putKeys(value []byte, keys ...string) int64 {
@@ -87,7 +110,7 @@ func (h *harness) putKeys(value []byte, keys ...string) int64 {
 	for _, key := range keys {
 		transaction.Put([]byte(key), value, 0)
 	}
-	defer h.source.NotifyApplied()
+	defer h.hub.NotifyChange(nil)
 	return transaction.Commit()
 }
 
@@ -102,45 +125,41 @@ func (h *harness) compactStore(revision int64) {
 
 // fakeStream records what the Hub sends. Messages become visible when their batch is flushed.
 type fakeStream struct {
-	rpc.CallInfo
+	rpc.ServerStream
 	harness    *harness
 	receiver   rpc.Receiver
-	feedMode   string
 	isFull     bool
 	isPaused   bool
 	finishErr  error
+	incomplete []byte
 	unflushed  [][]byte
 	flushed    [][]byte
 	writeCount int
 }
 
-func (h *harness) openStream(feedMode string) *fakeStream {
-	s := &fakeStream{harness: h, feedMode: feedMode}
-	s.receiver = h.hub.AcceptStream(nil, s)
+func (h *harness) openStream() *fakeStream {
+	s := &fakeStream{harness: h}
+	s.receiver = h.hub.AcceptWatchStream(nil, s)
 	return s
 }
 
 func (s *fakeStream) GetConnectionID() uint64                      { return 1 }
-func (s *fakeStream) GetWritableBytes() int                        { return 0 }
-func (s *fakeStream) SendPart(*rpc.Batch, int, ...[]byte)          {}
-func (s *fakeStream) IsWritable() bool                             { return !s.isFull }
+func (s *fakeStream) GetMetadata(string) string                    { return "" }
 func (s *fakeStream) Finish(_ *rpc.Batch, err error)               { s.finishErr = err }
 func (s *fakeStream) SetReceivePaused(_ *rpc.Batch, isPaused bool) { s.isPaused = isPaused }
 
-func (s *fakeStream) GetMetadata(key string) string {
-	if key == wire.FeedMetadataKey {
-		return s.feedMode
+func (s *fakeStream) GetWritableBytes() int {
+	if s.isFull {
+		return 0
 	}
-	return ""
+	return 64 << 10
 }
 
-func (s *fakeStream) Send(batch *rpc.Batch, parts ...[]byte) {
-	var message []byte
-	for _, part := range parts {
-		message = append(message, part...)
+func (s *fakeStream) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
+	if s.incomplete = append(s.incomplete, slices.Concat(parts...)...); followingBytes == 0 {
+		s.unflushed, s.incomplete = append(s.unflushed, s.incomplete), nil
+		batch.Defer(s)
 	}
-	s.unflushed = append(s.unflushed, message)
-	batch.Defer(s)
 }
 
 func (s *fakeStream) FlushBatch(*rpc.Batch) {
@@ -164,7 +183,7 @@ func (s *fakeStream) sendRequest(request *pb.WatchRequest) {
 	s.receiver.HandleMessage(nil, message)
 }
 
-func (s *fakeStream) createWatch(request *Request) {
+func (s *fakeStream) createWatch(request *createMessage) {
 	s.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
 
@@ -176,20 +195,12 @@ func (s *fakeStream) requestProgress() {
 	s.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 }
 
-// takeResponses decodes the flushed messages with the generated code, after decompression.
+// takeResponses decodes the flushed messages with the generated code.
 func (s *fakeStream) takeResponses() []*pb.WatchResponse {
 	var responses []*pb.WatchResponse
 	for _, message := range s.flushed {
-		var outline wire.WatchResponse
-		err := outline.Decode(message)
-		if err == nil && len(outline.CompressedEvents) > 0 {
-			message, err = wire.AppendDecompressedEvents(outline.AppendPrefix(nil), outline.CompressedEvents)
-		}
 		response := &pb.WatchResponse{}
-		if err == nil {
-			err = proto.Unmarshal(message, response)
-		}
-		if err != nil {
+		if err := proto.Unmarshal(message, response); err != nil {
 			s.harness.t.Fatalf("decode response: %v", err)
 		}
 		responses = append(responses, response)

@@ -2,42 +2,43 @@ package watch
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/state/mvcc"
+	"quorate/internal/platform/budget"
 )
 
 // openWatch returns a stream with one created watch.
-func (h *harness) openWatch(request *Request) *fakeStream {
+func (h *harness) openWatch(request *createMessage) *fakeStream {
 	h.t.Helper()
-	s := h.openStream("")
+	s := h.openStream()
 	s.createWatch(request)
 	s.expectResponses(1)
 	return s
 }
 
 func TestCreateAssignsIDsAndRefusesInvalidRequests(t *testing.T) {
-	h := newHarness(t, Options{MaxWatchersPerStream: 3})
+	limits := GetDefaultLimits(budget.DefaultLimitBytes)
+	limits.WatchesPerConnection = 3
+	h := newHarness(t, Options{Limits: limits})
 	h.forbiddenKey = "secret"
-	s := h.openStream("")
+	s := h.openStream()
 	for _, test := range []struct {
-		request        *Request
+		request        *createMessage
 		expectedID     int64
 		expectedReason string
 	}{
-		{&Request{WatchId: 1}, 1, ""},
-		{&Request{}, 0, ""},
-		{&Request{WatchId: 1}, -1, string(errDuplicateWatchID)},
-		{&Request{Key: []byte("b"), RangeEnd: []byte("b")}, -1, string(errEmptyRange)},
-		{&Request{StartRevision: -1}, -1, rpctypes.ErrCompacted.Error()},
-		{&Request{Key: []byte("secret")}, -1, rpctypes.ErrGRPCPermissionDenied.Error()},
-		{&Request{}, 2, ""},
-		{&Request{}, -1, rpctypes.ErrGRPCRequestTooManyRequests.Error()},
+		{&createMessage{WatchId: 1}, 1, ""},
+		{&createMessage{}, 0, ""},
+		{&createMessage{WatchId: 1}, -1, string(errDuplicateWatchID)},
+		{&createMessage{Key: []byte("b"), RangeEnd: []byte("b")}, -1, string(errEmptyRange)},
+		{&createMessage{StartRevision: -1}, -1, rpctypes.ErrCompacted.Error()},
+		{&createMessage{Key: []byte("secret")}, -1, rpctypes.ErrGRPCPermissionDenied.Error()},
+		{&createMessage{}, 2, ""},
+		{&createMessage{}, -1, "etcdserver: too many requests: the limit of 3 watches per connection is reached"},
 	} {
 		s.createWatch(test.request)
 		response := s.expectResponses(1)[0]
@@ -55,11 +56,11 @@ func TestCreateAssignsIDsAndRefusesInvalidRequests(t *testing.T) {
 func TestWatchFromRevisionZeroStartsAfterBarrier(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.holdsBarriers = true
-	s := h.openStream("")
-	s.createWatch(&Request{Key: []byte("a")})
+	s := h.openStream()
+	s.createWatch(&createMessage{Key: []byte("a")})
 	s.expectResponses(0)
 	revision := h.putKeys(nil, "a")
-	h.barriers[0](nil)
+	h.barriers[0]()
 	if response := s.expectResponses(1)[0]; response.Header.Revision != revision {
 		t.Fatalf("received %v, expected revision %d", response, revision)
 	}
@@ -67,14 +68,14 @@ func TestWatchFromRevisionZeroStartsAfterBarrier(t *testing.T) {
 
 func TestCompactionAtCurrentRevisionKeepsLiveWatcher(t *testing.T) {
 	h := newHarness(t, Options{})
-	s := h.openWatch(&Request{Key: []byte("a")})
+	s := h.openWatch(&createMessage{Key: []byte("a")})
 	h.putKeys(nil, "a")
 	h.putKeys(nil, "a")
 	h.compactStore(h.putKeys(nil, "a"))
 	if response := s.expectResponses(1)[0]; len(response.Events) != 3 {
 		t.Fatalf("received %v, expected 3 events", response)
 	}
-	s.createWatch(&Request{Key: []byte("a"), StartRevision: 3})
+	s.createWatch(&createMessage{Key: []byte("a"), StartRevision: 3})
 	if response := s.expectResponses(2)[1]; !response.Canceled || response.CompactRevision != 4 {
 		t.Fatalf("received %v, expected compact_revision 4", response)
 	}
@@ -82,8 +83,8 @@ func TestCompactionAtCurrentRevisionKeepsLiveWatcher(t *testing.T) {
 
 func TestSnapshotInstallationCutsOffOnlyWatchersWithGap(t *testing.T) {
 	h, leader := newHarness(t, Options{}), newHarness(t, Options{})
-	behind := h.openWatch(&Request{Key: []byte("a")})
-	ahead := h.openWatch(&Request{Key: []byte("a"), StartRevision: 9})
+	behind := h.openWatch(&createMessage{Key: []byte("a")})
+	ahead := h.openWatch(&createMessage{Key: []byte("a"), StartRevision: 9})
 	for range 10 {
 		leader.putKeys(nil, "a")
 	}
@@ -91,7 +92,7 @@ func TestSnapshotInstallationCutsOffOnlyWatchersWithGap(t *testing.T) {
 	if err := h.store.Restore(leader.store.Capture().BuildImage(), nil); err != nil {
 		t.Fatal(err)
 	}
-	h.source.NotifyApplied()
+	h.hub.NotifyChange(nil)
 	if response := behind.expectResponses(1)[0]; response.CompactRevision != 8 {
 		t.Errorf("received %v, expected compact_revision 8", response)
 	}
@@ -102,14 +103,14 @@ func TestSnapshotInstallationCutsOffOnlyWatchersWithGap(t *testing.T) {
 
 func TestStalledStreamIsCutOffWithResync(t *testing.T) {
 	h := newHarness(t, Options{})
-	stalled, healthy := h.openWatch(&Request{Key: []byte("a")}), h.openWatch(&Request{Key: []byte("a")})
+	stalled, healthy := h.openWatch(&createMessage{Key: []byte("a")}), h.openWatch(&createMessage{Key: []byte("a")})
 	stalled.setFull(true)
 	h.putKeys(nil, "b")
 	firstRevision := h.putKeys(nil, "a")
 	healthy.expectResponses(1)
-	h.runRound(DefaultStallTimeout - time.Second)
+	h.advanceTime(DefaultStallTimeout - time.Second)
 	stalled.expectResponses(0)
-	h.runRound(time.Second)
+	h.advanceTime(time.Second)
 	if response := stalled.expectResponses(1)[0]; !response.Canceled || response.CompactRevision != firstRevision || !strings.Contains(response.CancelReason, "resync") {
 		t.Fatalf("received %v, expected a resync at revision %d", response, firstRevision)
 	}
@@ -117,32 +118,32 @@ func TestStalledStreamIsCutOffWithResync(t *testing.T) {
 
 func TestProgressRequestWaitsForLaggingWatcher(t *testing.T) {
 	h := newHarness(t, Options{})
-	s := h.openWatch(&Request{Key: []byte("idle")})
-	for range 3 * maxScanEvents {
+	s := h.openWatch(&createMessage{Key: []byte("idle")})
+	for range 10_000 {
 		h.putKeys(nil, "other")
 	}
 	revision := h.putKeys(nil, "a")
-	s.createWatch(&Request{Key: []byte("a"), StartRevision: 1})
-	h.runRound(0)
+	s.createWatch(&createMessage{Key: []byte("a"), StartRevision: 1})
+	h.advanceTime(0)
 	s.requestProgress()
 	responses := s.expectResponses(3)
 	if progress := responses[2]; len(responses[1].Events) != 1 || progress.WatchId != InvalidWatchID || progress.Header.Revision != revision {
 		t.Fatalf("received %v, expected an event and then progress at revision %d", responses, revision)
 	}
-	s.createWatch(&Request{StartRevision: revision + 2})
+	s.createWatch(&createMessage{StartRevision: revision + 2})
 	s.requestProgress()
 	s.expectResponses(1)
 }
 
 func TestProgressNoticeIsSentOnlyWhileIdle(t *testing.T) {
 	h := newHarness(t, Options{})
-	s := h.openWatch(&Request{Key: []byte("a"), ProgressNotify: true})
+	s := h.openWatch(&createMessage{Key: []byte("a"), ProgressNotify: true})
 	h.putKeys(nil, "a")
 	revision := h.putKeys(nil, "b")
 	s.expectResponses(1)
-	h.runRound(DefaultProgressInterval)
+	h.advanceTime(DefaultProgressInterval)
 	s.expectResponses(0)
-	h.runRound(DefaultProgressInterval)
+	h.advanceTime(DefaultProgressInterval)
 	if response := s.expectResponses(1)[0]; response.Header.Revision != revision || response.WatchId != 0 {
 		t.Fatalf("received %v, expected a notice at revision %d", response, revision)
 	}
@@ -150,9 +151,9 @@ func TestProgressNoticeIsSentOnlyWhileIdle(t *testing.T) {
 
 func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 	h := newHarness(t, Options{})
-	whole := h.openWatch(&Request{RangeEnd: []byte(unboundedEnd)})
-	fragmented := h.openWatch(&Request{RangeEnd: []byte(unboundedEnd), Fragment: true})
-	h.putKeys(make([]byte, maxFragmentBytes/3), "a", "b", "c", "d", "e")
+	whole := h.openWatch(&createMessage{RangeEnd: []byte(unboundedEnd)})
+	fragmented := h.openWatch(&createMessage{RangeEnd: []byte(unboundedEnd), Fragment: true})
+	h.putKeys(make([]byte, h.hub.options.Limits.FragmentBytes/3), "a", "b", "c", "d", "e")
 	if response := whole.expectResponses(1)[0]; len(response.Events) != 5 || response.Fragment {
 		t.Errorf("received %d events with fragment %v, expected 5 in one response", len(response.Events), response.Fragment)
 	}
@@ -172,10 +173,12 @@ func TestLargeRevisionIsFragmentedOnlyOnRequest(t *testing.T) {
 
 func TestUnavailableBackendEndsAndRefusesStreams(t *testing.T) {
 	h := newHarness(t, Options{})
-	s := h.openWatch(&Request{})
+	s := h.openWatch(&createMessage{})
 	h.availabilityError = rpctypes.ErrGRPCUnhealthy
-	h.runRound(DefaultCheckInterval)
-	for _, ended := range []*fakeStream{s, h.openStream("")} {
+	h.hub.CheckAvailability()
+	refused := h.openStream()
+	h.runUntilIdle()
+	for _, ended := range []*fakeStream{s, refused} {
 		if !errors.Is(ended.finishErr, h.availabilityError) {
 			t.Errorf("stream ended with %v, expected %v", ended.finishErr, h.availabilityError)
 		}
@@ -184,23 +187,23 @@ func TestUnavailableBackendEndsAndRefusesStreams(t *testing.T) {
 
 func TestRevokedPermissionEndsStreamBeforeLaterEvents(t *testing.T) {
 	h := newHarness(t, Options{})
-	revoked, permitted := h.openWatch(&Request{Key: []byte("a")}), h.openWatch(&Request{Key: []byte("b")})
+	revoked, permitted := h.openWatch(&createMessage{Key: []byte("a")}), h.openWatch(&createMessage{Key: []byte("b")})
 	h.forbiddenKey, h.permissionVersion = "a", 1
 	h.putKeys(nil, "a", "b")
 	permitted.expectResponses(1)
 	revoked.expectResponses(0)
-	if !errors.Is(revoked.finishErr, errPermissionsChanged) {
-		t.Fatalf("stream ended with %v, expected %v", revoked.finishErr, errPermissionsChanged)
+	if !errors.Is(revoked.finishErr, ErrPermissionsChanged) {
+		t.Fatalf("stream ended with %v, expected %v", revoked.finishErr, ErrPermissionsChanged)
 	}
 }
 
 func TestUnreadResponsesPauseRequests(t *testing.T) {
 	h := newHarness(t, Options{})
-	s := h.openStream("")
+	s := h.openStream()
 	s.setFull(true)
 	const requestCount = maxQueuedRequestBytes/requestOverheadBytes + 1
 	for range requestCount {
-		s.createWatch(&Request{})
+		s.createWatch(&createMessage{})
 	}
 	if s.expectResponses(0); !s.isPaused {
 		t.Fatal("stream is not paused")
@@ -211,95 +214,49 @@ func TestUnreadResponsesPauseRequests(t *testing.T) {
 	}
 }
 
-func TestFlushIsDeferredOnlyUnderLoad(t *testing.T) {
-	h := newHarness(t, Options{FlushDelay: 10 * time.Millisecond})
-	s := h.openWatch(&Request{Key: []byte("a")})
+func TestRoundsArePacedOnlyUnderLoad(t *testing.T) {
+	h := newHarness(t, Options{})
+	s := h.openWatch(&createMessage{Key: []byte("a")})
 	countWrites := func(interval time.Duration) int {
 		s.writeCount = 0
 		for range 5000 {
 			h.putKeys(nil, "a")
-			h.runRound(interval)
+			h.advanceTime(interval)
 		}
 		return s.writeCount
 	}
 	if writeCount := countWrites(time.Millisecond); writeCount != 5000 {
 		t.Errorf("5000 events at a low rate took %d writes, expected one each", writeCount)
 	}
-	if writeCount := countWrites(20 * time.Microsecond); writeCount > 4000 {
+	if writeCount := countWrites(100 * time.Microsecond); writeCount > 4000 {
 		t.Errorf("5000 events at a high rate took %d writes, expected fewer", writeCount)
 	}
-	s.expectResponses(10000)
-}
-
-// countingSource counts the events that the Hub reads.
-type countingSource struct {
-	Source
-	eventCount int
-}
-
-func (s *countingSource) ReadHistory(fromRevision, toRevision int64, filter mvcc.RangeFilter, visit func(*mvcc.Event) bool) (int64, error) {
-	return s.Source.ReadHistory(fromRevision, toRevision, filter, func(event *mvcc.Event) bool {
-		s.eventCount++
-		return visit(event)
-	})
-}
-
-type countingSession struct {
-	*harness
-	source countingSource
-}
-
-func (s *countingSession) OpenSource(*Request) (Source, int64) {
-	source, revision := s.harness.source.Open()
-	s.source.Source = source
-	return &s.source, revision
-}
-
-func TestCatchUpSharesOneScanBetweenRanges(t *testing.T) {
-	const keyCount, eventCount = 500, 10 * maxScanEvents
-	h := newHarness(t, Options{})
-	for index := range eventCount {
-		h.putKeys(nil, fmt.Sprint(index%keyCount))
-	}
-	session := &countingSession{harness: h}
-	s := h.openStream("")
-	s.receiver.(*stream).session = session
-	expectedCount := 0
-	for index := range keyCount {
-		skippedCount := index * 7919 % (eventCount / keyCount)
-		s.createWatch(&Request{Key: fmt.Append(nil, index), StartRevision: int64(2 + skippedCount*keyCount)})
-		expectedCount += (eventCount-index+keyCount-1)/keyCount - skippedCount
-	}
 	h.runUntilIdle()
-	receivedCount := 0
+	eventCount := 0
 	for _, response := range s.takeResponses() {
-		receivedCount += len(response.Events)
+		eventCount += len(response.Events)
 	}
-	if receivedCount != expectedCount {
-		t.Errorf("received %d events, expected %d", receivedCount, expectedCount)
-	}
-	if session.source.eventCount > 3*eventCount {
-		t.Errorf("read %d events for a history of %d", session.source.eventCount, eventCount)
+	if eventCount != 10000 {
+		t.Errorf("received %d events, expected 10000", eventCount)
 	}
 }
 
 func TestResyncRevisionIsNotBelowReportedProgress(t *testing.T) {
-	h := newHarness(t, Options{IntervalPerWatcher: time.Hour, MaxInterval: time.Hour})
-	s := h.openWatch(&Request{Key: []byte("a")})
+	h := newHarness(t, Options{})
+	s := h.openWatch(&createMessage{Key: []byte("a")})
 	h.putKeys(nil, "a")
-	h.runRound(0)
-	// The group holds the next event, which a progress request sends ahead to this watcher.
+	h.advanceTime(0)
 	h.putKeys(nil, "a")
 	h.putKeys(nil, "b")
 	s.requestProgress()
-	h.runRound(0)
+	h.advanceTime(0)
 	h.putKeys(nil, "b")
 	s.requestProgress()
-	h.runRound(0)
+	h.advanceTime(0)
 	s.setFull(true)
 	undeliveredRevision := h.putKeys(nil, "a")
-	h.runRound(time.Hour)
-	h.runRound(DefaultStallTimeout)
+	h.advanceTime(time.Hour)
+	h.advanceTime(DefaultStallTimeout)
 	responses := s.takeResponses()
 	if last := responses[len(responses)-1]; !last.Canceled || last.CompactRevision != undeliveredRevision {
 		t.Fatalf("received %v, expected a resync at revision %d", responses, undeliveredRevision)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"quorate/internal/kv"
 )
 
 // unboundedEnd is the range end that means "no upper bound". An empty end means one key.
@@ -32,23 +34,23 @@ func (x *rangeIndex) isEmpty() bool {
 }
 
 func (x *rangeIndex) insertGroup(inserted *group) {
-	if inserted.end != "" {
+	if inserted.End != "" {
 		x.root = x.root.insertGroup(inserted)
 		return
 	}
 	if x.groupsByKey == nil {
 		x.groupsByKey = map[string][]*group{}
 	}
-	x.groupsByKey[inserted.key] = append(x.groupsByKey[inserted.key], inserted)
+	x.groupsByKey[inserted.Key] = append(x.groupsByKey[inserted.Key], inserted)
 }
 
 func (x *rangeIndex) removeGroup(removed *group) {
-	if removed.end != "" {
+	if removed.End != "" {
 		x.root = x.root.removeGroup(removed)
-	} else if remaining := deleteGroup(x.groupsByKey[removed.key], removed); len(remaining) > 0 {
-		x.groupsByKey[removed.key] = remaining
+	} else if remaining := deleteGroup(x.groupsByKey[removed.Key], removed); len(remaining) > 0 {
+		x.groupsByKey[removed.Key] = remaining
 	} else {
-		delete(x.groupsByKey, removed.key)
+		delete(x.groupsByKey, removed.Key)
 	}
 }
 
@@ -57,25 +59,32 @@ func (x *rangeIndex) appendMatches(matches []*group, key []byte) []*group {
 	return x.root.appendMatches(append(matches, x.groupsByKey[string(key)]...), key)
 }
 
-// overlapsRange reports whether any group selects a key of the interval. It inspects every single-key group.
-func (x *rangeIndex) overlapsRange(key, end string) bool {
-	for n := x.root; n != nil; {
-		switch {
-		case isBelowEnd([]byte(n.key), end) && isBelowEnd([]byte(key), n.end):
-			return true
-		case n.left != nil && isBelowEnd([]byte(key), n.left.maxEnd):
-			// If the interval that ends there starts too late, so do all to its right.
-			n = n.left
-		default:
-			n = n.right
+// appendOverlaps appends the groups whose range overlaps the given one. For an interval it inspects every single-key group.
+func (x *rangeIndex) appendOverlaps(matches []*group, key, end []byte) []*group {
+	if len(end) == 0 {
+		return x.appendMatches(matches, key)
+	}
+	offset := len(matches)
+	for watchedKey, groups := range x.groupsByKey {
+		if kv.IsKeyInRange([]byte(watchedKey), key, end) {
+			matches = append(matches, groups...)
 		}
 	}
-	for watchedKey := range x.groupsByKey {
-		if watchedKey >= key && isBelowEnd([]byte(watchedKey), end) {
-			return true
+	// The order of a map is random, and a simulation must be repeatable.
+	slices.SortStableFunc(matches[offset:], func(left, right *group) int { return strings.Compare(left.Key, right.Key) })
+	return x.root.appendOverlaps(matches, key, end)
+}
+
+func (n *intervalNode) appendOverlaps(matches []*group, key, end []byte) []*group {
+	for ; n != nil && isBelowEnd(key, n.maxEnd); n = n.right {
+		if matches = n.left.appendOverlaps(matches, key, end); !isBelowEnd([]byte(n.key), string(end)) {
+			break
+		}
+		if isBelowEnd(key, n.end) {
+			matches = append(matches, n.groups...)
 		}
 	}
-	return false
+	return matches
 }
 
 func (n *intervalNode) appendMatches(matches []*group, key []byte) []*group {
@@ -95,7 +104,7 @@ func (n *intervalNode) appendMatches(matches []*group, key []byte) []*group {
 
 func (n *intervalNode) insertGroup(inserted *group) *intervalNode {
 	if n == nil {
-		return &intervalNode{key: inserted.key, end: inserted.end, maxEnd: inserted.end, priority: rand.Uint32(), groups: []*group{inserted}}
+		return &intervalNode{key: inserted.Key, end: inserted.End, maxEnd: inserted.End, priority: rand.Uint32(), groups: []*group{inserted}}
 	}
 	switch order := n.compareGroup(inserted); {
 	case order == 0:
@@ -148,7 +157,7 @@ func joinSubtrees(left, right *intervalNode) *intervalNode {
 
 // compareGroup is negative if other's interval sorts before the node's.
 func (n *intervalNode) compareGroup(other *group) int {
-	return cmp.Or(strings.Compare(other.key, n.key), strings.Compare(other.end, n.end))
+	return cmp.Or(strings.Compare(other.Key, n.key), strings.Compare(other.End, n.end))
 }
 
 func (n *intervalNode) updateMaxEnd() *intervalNode {

@@ -1,61 +1,90 @@
 package watch
 
 import (
-	"math"
+	"time"
 
+	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// requestProgress answers a progress request now, or once the stream's watchers have caught up.
-func (h *Hub) requestProgress(s *stream) {
-	var previous *feed
-	for _, w := range s.watchers {
-		if w.feed != previous {
-			previous = w.feed
-			w.feed.requestedRevision = w.feed.source.GetRevision()
-			h.advanceLiveCohort(w.feed)
-		}
-	}
-	if !h.answerProgress(s) {
-		h.progressStreams[s] = struct{}{}
+// progressState is the part of a shard that reports progress.
+type progressState struct {
+	// waitingStreams have a request that waits for the shard to leave waitPosition.
+	waitingStreams []*stream
+	waitPosition   int64
+
+	noticeWatcherCount int
+	// noticeTime is when the next periodic notices are due, or 0.
+	noticeTime    time.Duration
+	areNoticesDue bool
+}
+
+func (s *stream) waitForRound() {
+	if !s.isWaiting {
+		s.isWaiting, s.shard.waitingStreams = true, append(s.shard.waitingStreams, s)
 	}
 }
 
-// answerProgress sends one response for all watches of s, and returns false if it must be tried again.
+func (s *shard) answerWaitingStreams() {
+	if s.waitPosition == s.position {
+		return
+	}
+	waiting := s.waitingStreams
+	s.waitingStreams, s.waitPosition = nil, s.position
+	for _, open := range waiting {
+		open.isWaiting = false
+		open.answerRequests()
+	}
+}
+
+// answerProgress sends one response for all watches of s, if one is needed and all of them have caught up.
 // As in etcd, there is no answer for a stream without watches or with a watch that starts in the future.
-func (h *Hub) answerProgress(s *stream) bool {
-	if len(s.watchers) == 0 {
-		return true
+func (s *stream) answerProgress() {
+	if !s.needsProgress || s.backlog != nil {
+		return
 	}
-	revision := int64(math.MaxInt64)
+	position := s.shard.position
 	for _, w := range s.watchers {
-		if !w.isLive() || w.feed.getRevision() < w.feed.requestedRevision {
-			return false
+		// A client resumes every watch at the response's revision + 1, so none may be ahead of it.
+		if w.nextRevision > position {
+			if s.needsProgress = false; !w.hasFutureStart {
+				// The watch was created after the request, at a revision that the shard has not reached.
+				s.postRequest(s.shard.batch, &request{kind: progressRequest}, 0, nil)
+			}
+			return
 		}
-		revision = min(revision, w.feed.getRevision())
-	}
-	for _, w := range s.watchers {
-		if w.nextRevision > w.feed.source.GetRevision()+1 {
-			return true
-		}
-		// A client resumes every watch at revision+1, so none may be ahead of it.
-		if h.sendPendingEvents(w); !w.isLive() || w.nextRevision > revision+1 {
-			return false
+		if w.sendPendingEvents(); w.catchUp != nil {
+			return
 		}
 	}
-	h.sendControl(s, revision, wire.WatchResponse{WatchID: InvalidWatchID})
-	return true
+	if s.needsProgress = false; len(s.watchers) > 0 {
+		s.sendControl(position-1, wire.WatchResponse{WatchID: InvalidWatchID})
+	}
 }
 
-// sendProgressNotices refreshes the resume revision of idle watchers that asked for it.
-func (h *Hub) sendProgressNotices() {
-	for w := range h.notifiedWatchers {
-		revision := w.feed.getRevision()
-		if !w.hasRecentEvents && w.isLive() && w.getCursor() == revision+1 && h.checkWritable(w.stream) {
-			response := wire.WatchResponse{Header: h.header, WatchID: w.id}
-			response.Header.Revision = revision
-			h.sendResponse(w.stream, &response, nil, true)
+// sendProgressNotices periodically refreshes the resume revision of idle watchers that asked for it.
+func (s *shard) sendProgressNotices() {
+	switch {
+	case s.noticeWatcherCount == 0:
+		s.noticeTime = 0
+	case s.noticeTime == 0:
+		s.noticeTime = s.now + s.hub.options.ProgressInterval
+	case s.now >= s.noticeTime:
+		s.noticeTime = s.now + s.hub.options.ProgressInterval
+		s.hub.backend.RefreshRevision(s.batch, func(batch *rpc.Batch) {
+			s.postTask(batch, func() { s.areNoticesDue, s.nextRoundTime = true, 0 })
+		})
+	}
+	if !s.areNoticesDue {
+		return
+	}
+	s.areNoticesDue = false
+	for _, open := range s.streams {
+		for _, w := range open.watchers {
+			if w.needsNotices && !w.hasRecentEvents && w.catchUp == nil && w.getCursor() == s.position && open.getWritableBytes() > 0 {
+				open.sendControl(s.position-1, wire.WatchResponse{WatchID: w.id})
+			}
+			w.hasRecentEvents = false
 		}
-		w.hasRecentEvents = false
 	}
 }

@@ -1,9 +1,16 @@
 package watch
 
 import (
-	"bytes"
+	"errors"
+	"fmt"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/kv"
 )
 
 // Refusals with etcd's texts.
@@ -15,50 +22,116 @@ const (
 // CompactedReason is the cancel_reason of a watcher whose cursor has left the history.
 const CompactedReason = "etcdserver: mvcc: required revision has been compacted"
 
-// Request asks for a new watch.
-type Request = etcdserverpb.WatchCreateRequest
+// maxRangeBytes admits the prefix range of the longest key, and keeps a feed request below the 4 MiB limit of a message.
+const maxRangeBytes = 3 << 20
 
-// normalizeRequest replaces an empty key with the smallest key, and refuses a request that no state could accept.
-func normalizeRequest(request *Request) error {
-	if len(request.Key) == 0 {
-		request.Key = []byte{0}
+// Selector holds everything that determines the bytes of a watcher's events.
+type Selector struct {
+	// Key and End follow etcd's convention.
+	Key, End                                 string
+	ExcludesPut, ExcludesDelete, HasPrevious bool
+}
+
+// ExcludesType reports whether a filter drops event.
+func (s *Selector) ExcludesType(event *kv.Event) bool {
+	return (event.IsDelete && s.ExcludesDelete) || (!event.IsDelete && s.ExcludesPut)
+}
+
+// ContainsKey reports whether key lies in the range.
+func (s *Selector) ContainsKey(key []byte) bool {
+	if s.End == "" {
+		return string(key) == s.Key
 	}
-	if request.StartRevision < 0 {
-		return RefusalError(CompactedReason)
+	return string(key) >= s.Key && isBelowEnd(key, s.End)
+}
+
+// OverlapsRange reports whether some key lies in both ranges.
+func (s *Selector) OverlapsRange(key, end []byte) bool {
+	return s.ContainsKey(key) || kv.IsKeyInRange([]byte(s.Key), key, end)
+}
+
+// normalizeRange replaces an empty key with the smallest key, and refuses a range that no state could accept.
+func (s *Selector) normalizeRange() error {
+	if s.Key == "" {
+		s.Key = "\x00"
 	}
-	if end := request.RangeEnd; len(end) > 0 && string(end) != unboundedEnd && bytes.Compare(request.Key, end) >= 0 {
+	if size := len(s.Key) + len(s.End); size > maxRangeBytes {
+		return RefusalError(fmt.Sprintf("quorate: key and range_end have %d bytes, above the watch range limit of %d", size, maxRangeBytes))
+	}
+	if s.End != "" && s.End != unboundedEnd && s.Key >= s.End {
 		return errEmptyRange
 	}
 	return nil
 }
 
-// selector holds everything that determines the bytes of a watcher's events.
-type selector struct {
-	key, end       string
-	excludesPut    bool
-	excludesDelete bool
-	hasPrevious    bool
-	feedMode       feedMode
-}
-
-func newSelector(request *Request, mode feedMode) selector {
-	result := selector{key: string(request.Key), end: string(request.RangeEnd), hasPrevious: request.PrevKv, feedMode: mode}
-	for _, filter := range request.Filters {
-		switch filter {
-		case etcdserverpb.WatchCreateRequest_NOPUT:
-			result.excludesPut = true
-		case etcdserverpb.WatchCreateRequest_NODELETE:
-			result.excludesDelete = true
-		}
-	}
-	return result
-}
-
-// feedMode is the value of a stream's wire.FeedMetadataKey.
-type feedMode uint8
+type requestKind uint8
 
 const (
-	feedNone feedMode = iota
-	feedPlain
-	feedCompressed
+	ignoredRequest requestKind = iota
+	createRequest
+	cancelRequest
+	progressRequest
 )
+
+// request is a WatchRequest, or its counterpart on a feed.
+type request struct {
+	kind requestKind
+	// id is the watch ID or the subscription ID.
+	id            int64
+	selector      Selector
+	startRevision int64
+	// token and session identify the subscriber of a feed.
+	token   string
+	session Session
+
+	allowsFragments, needsNotices, needsBarrier, isKnownCaller bool
+
+	// size is the request's share of stream.queuedBytes.
+	size int
+	// A request is answered once isPrepared is set and the shard has reached minPosition.
+	isPrepared  bool
+	minPosition int64
+	approval    Approval
+}
+
+func decodeWatchRequest(message []byte) (*request, error) {
+	var decoded etcdserverpb.WatchRequest
+	if err := proto.Unmarshal(message, &decoded); err != nil {
+		return nil, status.Errorf(codes.Internal, "decode WatchRequest: %v", err)
+	}
+	switch union := decoded.RequestUnion.(type) {
+	case *etcdserverpb.WatchRequest_CreateRequest:
+		return convertCreateRequest(union.CreateRequest), nil
+	case *etcdserverpb.WatchRequest_CancelRequest:
+		return &request{kind: cancelRequest, id: union.CancelRequest.GetWatchId()}, nil
+	case *etcdserverpb.WatchRequest_ProgressRequest:
+		return &request{kind: progressRequest}, nil
+	default:
+		return &request{}, nil
+	}
+}
+
+func convertCreateRequest(create *etcdserverpb.WatchCreateRequest) *request {
+	r := &request{
+		kind: createRequest, id: create.WatchId, startRevision: create.StartRevision,
+		selector:        Selector{Key: string(create.Key), End: string(create.RangeEnd), HasPrevious: create.PrevKv},
+		allowsFragments: create.Fragment, needsNotices: create.ProgressNotify, needsBarrier: create.StartRevision == 0,
+	}
+	for _, filter := range create.Filters {
+		switch filter {
+		case etcdserverpb.WatchCreateRequest_NOPUT:
+			r.selector.ExcludesPut = true
+		case etcdserverpb.WatchCreateRequest_NODELETE:
+			r.selector.ExcludesDelete = true
+		}
+	}
+	if r.approval.Err = r.selector.normalizeRange(); r.startRevision < 0 {
+		r.approval.Err = RefusalError(CompactedReason)
+	}
+	return r
+}
+
+// isCredentialRefusal reports whether a new token could prevent err.
+func isCredentialRefusal(err error) bool {
+	return errors.Is(err, RefusalError(rpctypes.ErrGRPCInvalidAuthToken.Error())) || errors.Is(err, RefusalError(rpctypes.ErrGRPCUserEmpty.Error()))
+}

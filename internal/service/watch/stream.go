@@ -2,15 +2,10 @@ package watch
 
 import (
 	"errors"
-	"math"
-	"sync/atomic"
-	"time"
+	"slices"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -18,274 +13,363 @@ import (
 
 const (
 	// maxQueuedRequestBytes of unanswered requests withhold a stream's flow-control credit.
-	maxQueuedRequestBytes = 1 << 20
+	maxQueuedRequestBytes = 256 << 10
+	// A stream that sends past that limit is ended if its shard has queued maxShardRequestBytes.
+	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
 )
 
-// stream is one Watch call. Except for its Receiver methods and queuedBytes, it belongs to the Hub's goroutine.
+var errRequestQueueFull = status.Errorf(codes.ResourceExhausted, "quorate: the limit of %d bytes of unanswered watch requests is reached", maxShardRequestBytes)
+
+// stream is a Watch call or a feed. Except for its rpc.Receiver methods, it belongs to its shard's turns.
 type stream struct {
-	hub                *Hub
-	transport          rpc.ServerStream
-	session            Session
-	feedMode           feedMode
-	isLatencySensitive bool
+	transport rpc.ServerStream
+	// backlog is nil unless the stream reads pages.
+	backlog *backlog
+	shard   *shard
+	// Exactly one of session and feed is set.
+	session Session
+	feed    *feed
 
-	watchers    map[int64]*watcher
-	nextWatchID int64
+	// watchers is sorted by ID. It is empty on a feed.
+	watchers      []*watcher
+	spareWatchers []watcher
+	nextWatchID   int64
 	// requests are answered in order, because clients match created responses by order.
-	requests    []*queuedRequest
-	queuedBytes atomic.Int64
-	isPaused    bool
-	isClosed    bool
-	// blockedWatchers are in no group and wait for HandleWritable, since blockTime.
-	blockedWatchers map[*watcher]struct{}
-	blockTime       time.Duration
+	requests    queue[*request]
+	queuedBytes int
+	// shardIndex is the index in shard.streams.
+	shardIndex int32
+
+	isPaused, isClosed bool
+	// isWaiting reports whether the stream is in progressState.waitingStreams.
+	isWaiting bool
+	// isDelayTracked reports whether it is in delayState.delayedStreams.
+	isDelayTracked  bool
+	hasLateWatchers bool
+	needsProgress   bool
+	wasAuthorized   bool
+	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
+	isVersion1Proxy bool
 }
 
-type queuedRequest struct {
-	message etcdserverpb.WatchRequest
-	size    int64
-	isReady bool
-	err     error
+// AcceptWatchStream is the rpc.StreamHandler of the Watch method.
+func (h *Hub) AcceptWatchStream(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+	isVersion1Proxy := transport.GetMetadata(wire.Version1ProxyMetadataKey) != ""
+	return h.addStream(batch, &stream{transport: transport, session: h.backend.OpenSession(transport), isVersion1Proxy: isVersion1Proxy})
 }
 
-// AcceptStream is the rpc.StreamHandler of the Watch method.
-func (h *Hub) AcceptStream(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
-	s := &stream{hub: h, transport: transport, watchers: map[int64]*watcher{}}
-	switch transport.GetMetadata(wire.FeedMetadataKey) {
-	case wire.FeedPlain:
-		s.feedMode = feedPlain
-	case wire.FeedCompressed:
-		s.feedMode = feedCompressed
-	}
-	s.isLatencySensitive = transport.GetMetadata(LowLatencyMetadataKey) == "true"
-	var err error
-	if s.session, err = h.backend.OpenSession(transport); err == nil && !h.Post(func() { h.addStream(s) }) {
-		err = rpctypes.ErrGRPCStopped
-	}
-	if err != nil {
-		s.isClosed = true
-		transport.Finish(batch, err)
-	}
+func (h *Hub) addStream(batch *rpc.Batch, s *stream) *stream {
+	owner := h.findShard(h.options.Scheduler.GetExecutor(batch), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
+	s.shard = owner
+	owner.postTask(batch, func() {
+		if owner.reader == nil {
+			owner.openReader()
+		}
+		s.shardIndex, owner.streams = int32(len(owner.streams)), append(owner.streams, s)
+		owner.statistics.streamCount.Add(1)
+		if err := h.checkStream(s.transport); err != nil {
+			s.finishStream(err)
+		}
+	})
 	return s
 }
 
+// postTask runs task in a turn, unless the stream has ended by then.
+func (s *stream) postTask(batch *rpc.Batch, task func()) {
+	s.shard.postTask(batch, func() {
+		if !s.isClosed {
+			task()
+		}
+	})
+}
+
 func (s *stream) HandleMessage(batch *rpc.Batch, message []byte) {
-	request := &queuedRequest{size: int64(len(message)) + requestOverheadBytes}
-	if err := proto.Unmarshal(message, &request.message); err != nil {
-		s.transport.Finish(batch, status.Errorf(codes.Internal, "decode WatchRequest: %v", err))
+	if s.feed != nil {
+		s.feed.handleMessage(batch, message)
 		return
 	}
-	s.queuedBytes.Add(request.size)
-	s.hub.Post(func() { s.hub.enqueueRequest(s, request) })
+	r, err := decodeWatchRequest(message)
+	s.postRequest(batch, r, len(message), err)
+}
+
+// postRequest enqueues r, or ends the stream if err is not nil.
+func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err error) {
+	s.postTask(batch, func() {
+		if err == nil && s.queuedBytes > maxQueuedRequestBytes && s.shard.queuedRequestBytes > maxShardRequestBytes {
+			err = errRequestQueueFull
+		}
+		if err != nil {
+			s.finishStream(err)
+			return
+		}
+		r.size = encodedBytes + requestOverheadBytes
+		s.addQueuedBytes(r.size)
+		s.requests.pushBack(r)
+		s.prepareRequest(r)
+		s.answerRequests()
+	})
 }
 
 // HandleHalfClose keeps the watches, as etcd does.
 func (s *stream) HandleHalfClose(*rpc.Batch) {}
 
-func (s *stream) HandleWritable(*rpc.Batch) {
-	s.hub.Post(func() { s.hub.resumeStream(s) })
-}
+func (s *stream) HandleWritable(batch *rpc.Batch) { s.postTask(batch, s.resumeStream) }
 
-func (s *stream) HandleClose(*rpc.Batch, error) {
-	s.hub.Post(func() { s.hub.removeStream(s) })
-}
+func (s *stream) HandleClose(batch *rpc.Batch, _ error) { s.postTask(batch, s.removeStream) }
 
-func (s *stream) isBlocked(w *watcher) bool {
-	_, isBlocked := s.blockedWatchers[w]
-	return isBlocked
-}
-
-func (s *stream) blockWatcher(w *watcher) {
-	if len(s.blockedWatchers) == 0 {
-		s.blockedWatchers, s.blockTime = map[*watcher]struct{}{}, s.hub.now
-		s.hub.blockedStreams[s] = struct{}{}
+func (s *stream) resumeStream() {
+	if s.feed != nil {
+		s.feed.scheduleFlush()
 	}
-	s.blockedWatchers[w] = struct{}{}
+	s.answerRequests()
+	s.scheduleBacklog()
 }
 
-// checkWritable flushes before it returns false, because the connection may be full of the Hub's own unflushed responses.
-func (h *Hub) checkWritable(s *stream) bool {
-	if s.transport.IsWritable() {
-		return true
+// getWritableBytes returns 0 if no response may start now. resumeStream follows once one may.
+func (s *stream) getWritableBytes() int {
+	if s.getTransfer() != nil {
+		return 0
 	}
-	h.writer.flushBatches(math.MaxInt64)
-	return s.transport.IsWritable()
+	return s.transport.GetWritableBytes()
 }
 
-func (h *Hub) addStream(s *stream) {
-	h.streams[s] = struct{}{}
-	h.statistics.streamCount.Add(1)
-	if s.isLatencySensitive {
-		h.lowLatencyStreamCount++
-	}
-}
-
-func (h *Hub) resumeStream(s *stream) {
-	for w := range s.blockedWatchers {
-		h.attachWatcher(w)
-	}
-	s.blockedWatchers = nil
-	delete(h.blockedStreams, s)
-	h.answerRequests(s)
+func (s *stream) addQueuedBytes(byteCount int) {
+	s.queuedBytes += byteCount
+	s.shard.queuedRequestBytes += byteCount
 }
 
 // finishStream ends the call with err, after the responses that were already sent.
-func (h *Hub) finishStream(s *stream, err error) {
-	s.transport.Finish(h.writer.getBatch(h.now, 0, false), err)
-	h.removeStream(s)
+func (s *stream) finishStream(err error) {
+	s.transport.Finish(s.shard.batch, err)
+	s.removeStream()
 }
 
-func (h *Hub) removeStream(s *stream) {
-	if s.isClosed {
-		return
+// removeStream moves the shard's last stream to the index of s.
+func (s *stream) removeStream() {
+	owner := s.shard
+	s.isClosed = true
+	for _, r := range s.requests {
+		r.releaseGrant(owner.batch)
 	}
-	s.isClosed, s.requests = true, nil
-	for _, w := range s.watchers {
-		h.removeWatcher(w)
+	if t := s.getTransfer(); t != nil {
+		owner.releasePage(t.page)
 	}
-	delete(h.streams, s)
-	delete(h.blockedStreams, s)
-	delete(h.progressStreams, s)
-	h.statistics.streamCount.Add(-1)
-	if s.isLatencySensitive {
-		h.lowLatencyStreamCount--
+	for _, w := range slices.Backward(s.watchers) {
+		w.removeWatcher()
 	}
-	s.session.Close()
+	if s.feed != nil {
+		s.feed.closeFeed()
+	}
+	s.addQueuedBytes(-s.queuedBytes)
+	s.requests, s.backlog = nil, nil
+	lastIndex := len(owner.streams) - 1
+	moved := owner.streams[lastIndex]
+	owner.streams[s.shardIndex], moved.shardIndex = moved, s.shardIndex
+	owner.streams[lastIndex] = nil
+	owner.streams = owner.streams[:lastIndex]
+	owner.statistics.streamCount.Add(-1)
 }
 
-func (h *Hub) enqueueRequest(s *stream, request *queuedRequest) {
-	if s.isClosed {
-		return
+func (r *request) releaseGrant(batch *rpc.Batch) {
+	if r.approval.Grant != nil {
+		r.approval.Grant.ReleaseGrant(batch)
 	}
-	s.requests = append(s.requests, request)
-	create := request.message.GetCreateRequest()
-	if create != nil {
-		request.err = normalizeRequest(create)
-	}
-	if request.isReady = create == nil || request.err != nil; !request.isReady {
-		s.session.Prepare(create, func(err error) {
-			h.Post(func() {
-				request.isReady, request.err = true, err
-				h.answerRequests(s)
+}
+
+// prepareRequest starts the asynchronous part of r.
+func (s *stream) prepareRequest(r *request) {
+	owner := s.shard
+	switch {
+	case r.kind == createRequest && r.approval.Err == nil:
+		if r.session = s.session; s.feed != nil {
+			r.session = s.feed.findSession(r)
+		}
+		r.session.RequestGrant(owner.batch, r.selector, r.needsBarrier, func(batch *rpc.Batch, approval Approval) {
+			owner.postTask(batch, func() { s.receiveApproval(r, approval) })
+		})
+	case r.kind == progressRequest:
+		owner.hub.backend.RefreshRevision(owner.batch, func(batch *rpc.Batch) {
+			s.postTask(batch, func() {
+				s.requireCurrentRevision(r)
+				s.answerRequests()
 			})
 		})
+	case r.kind == cancelRequest && s.feed == nil:
+		// The client receives every event that was committed before it canceled, if it was keeping up.
+		s.requireCurrentRevision(r)
+	default:
+		r.isPrepared = true
 	}
-	h.answerRequests(s)
 }
 
-func (h *Hub) answerRequests(s *stream) {
-	for len(s.requests) > 0 && s.requests[0].isReady && h.checkWritable(s) {
-		request := s.requests[0]
-		s.requests[0] = nil
-		s.requests = s.requests[1:]
-		s.queuedBytes.Add(-request.size)
-		switch union := request.message.RequestUnion.(type) {
-		case *etcdserverpb.WatchRequest_CreateRequest:
-			h.answerCreate(s, union.CreateRequest, request.err)
-		case *etcdserverpb.WatchRequest_CancelRequest:
-			h.answerCancel(s, union.CancelRequest.GetWatchId())
-		case *etcdserverpb.WatchRequest_ProgressRequest:
-			s.session.RefreshSources(func() { h.requestProgress(s) })
+func (s *stream) requireCurrentRevision(r *request) {
+	revision, _ := s.shard.reader.GetRevisions()
+	r.isPrepared, r.minPosition = true, revision+1
+}
+
+func (s *stream) receiveApproval(r *request, approval Approval) {
+	if !s.isClosed {
+		// The approval may come from a cluster that has replaced the reader's.
+		s.shard.checkPermissions()
+	}
+	r.isPrepared, r.approval, r.minPosition = true, approval, approval.FirstScanRevision
+	if s.isClosed {
+		r.releaseGrant(s.shard.batch)
+		return
+	}
+	if s.omitsFirstPrevious(r) {
+		r.minPosition = max(r.minPosition, r.startRevision+1)
+	}
+	if r.minPosition > s.shard.position && r.checkAccess() != nil {
+		// The shard may never reach a revision of a former cluster.
+		r.minPosition = 0
+	}
+	s.answerRequests()
+}
+
+// omitsFirstPrevious reports whether r starts at the compaction revision. The values that its events replaced are older
+// than the compaction, so etcd omits them, and Kubernetes' storage tests expect that. An open watch never loses them.
+func (s *stream) omitsFirstPrevious(r *request) bool {
+	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision && !s.isVersion1Proxy
+}
+
+func (s *stream) answerRequests() {
+	for len(s.requests) > 0 && s.requests[0].isPrepared && s.getWritableBytes() > 0 {
+		if s.requests[0].minPosition > s.shard.position {
+			s.shard.nextRoundTime = 0
+			s.waitForRound()
+			break
+		}
+		r := s.requests.popFront()
+		s.addQueuedBytes(-r.size)
+		switch {
+		case s.feed != nil:
+			s.feed.answerRequest(r)
+		case r.kind == createRequest:
+			s.answerCreate(r)
+		case r.kind == cancelRequest:
+			s.answerCancel(r.id)
+		case r.kind == progressRequest:
+			s.needsProgress = true
+			s.answerProgress()
 		}
 	}
-	if shouldPause := s.queuedBytes.Load() > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
+	s.answerProgress()
+	if shouldPause := s.queuedBytes > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
 		s.isPaused = shouldPause
-		s.transport.SetReceivePaused(h.writer.getBatch(h.now, 0, false), shouldPause)
+		s.transport.SetReceivePaused(s.shard.batch, shouldPause)
 	}
 }
 
-func (h *Hub) answerCreate(s *stream, request *Request, err error) {
-	if refusal := RefusalError(""); err != nil && !errors.As(err, &refusal) {
-		h.finishStream(s, err)
-		return
+// checkAccess returns the error of a prepared create request.
+func (r *request) checkAccess() error {
+	if r.approval.Err != nil {
+		return r.approval.Err
+	}
+	return r.approval.Grant.CheckAccess(&r.selector)
+}
+
+func (s *stream) answerCreate(r *request) {
+	err := r.checkAccess()
+	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
+		err = errDuplicateWatchID
 	}
 	if err == nil {
-		err = s.session.Authorize(request.Key, request.RangeEnd)
+		err = s.shard.hub.limiter.acquireWatches(s, getWatchWeight(&r.selector, ""))
 	}
-	switch {
-	case err != nil:
-	case request.WatchId != 0 && s.watchers[request.WatchId] != nil:
-		err = errDuplicateWatchID
-	case len(s.watchers) >= h.options.MaxWatchersPerStream:
-		err = rpctypes.ErrGRPCRequestTooManyRequests
+	if err == nil {
+		s.addWatcher(r)
+		return
+	}
+	r.releaseGrant(s.shard.batch)
+	switch _, isRefusal := errors.AsType[RefusalError](err); {
+	case !isRefusal:
+		s.finishStream(err)
+	case s.wasAuthorized && isCredentialRefusal(err):
+		// A stream's metadata cannot change, so the client must open another one with a new token.
+		s.finishStream(ErrPermissionsChanged)
 	default:
-		h.addWatcher(s, request)
-		return
+		revision, _ := s.shard.reader.GetRevisions()
+		s.sendControl(revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
 	}
-	h.sendControl(s, h.backend.GetHeader().Revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
 }
 
-func (h *Hub) addWatcher(s *stream, request *Request) {
-	source, currentRevision := s.session.OpenSource(request)
-	f := h.feeds[source]
-	if f == nil {
-		f = &feed{source: source, live: newCohort(source.GetRevision() + 1)}
-		h.feeds[source] = f
-	}
-	w := &watcher{
-		selector:        newSelector(request, s.feedMode),
-		stream:          s,
-		feed:            f,
-		id:              request.WatchId,
-		nextRevision:    request.StartRevision,
-		allowsFragments: request.Fragment,
-	}
+func (s *stream) addWatcher(r *request) {
+	owner, w := s.shard, s.newWatcher(r.selector)
+	revision, _ := owner.reader.GetRevisions()
+	revision = max(revision, r.approval.Revision)
+	w.grant, w.id, w.nextRevision = r.approval.Grant, r.id, r.startRevision
+	w.allowsFragments, w.needsNotices, w.hasFutureStart = r.allowsFragments, r.needsNotices, r.startRevision > revision+1
 	if w.nextRevision == 0 {
-		w.nextRevision = currentRevision + 1
+		w.nextRevision = revision + 1
 	}
-	if w.id == 0 {
-		for s.watchers[s.nextWatchID] != nil {
-			s.nextWatchID++
-		}
+	for isTaken := r.id == 0; isTaken; s.nextWatchID++ {
 		w.id = s.nextWatchID
-		s.nextWatchID++
+		_, isTaken = s.findWatcher(w.id)
 	}
-	s.watchers[w.id] = w
-	f.watcherCount++
-	h.statistics.watcherCount.Add(1)
-	if request.ProgressNotify {
-		h.notifiedWatchers[w] = struct{}{}
+	if s.watchers == nil {
+		s.watchers = make([]*watcher, 0, watchersPerAllocation)
 	}
-	h.sendControl(s, currentRevision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
-	h.attachWatcher(w)
-	h.activeFeeds[f] = struct{}{}
+	index, _ := s.findWatcher(w.id)
+	s.watchers, s.wasAuthorized = slices.Insert(s.watchers, index, w), true
+	if w.needsNotices {
+		owner.noticeWatcherCount++
+	}
+	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
+	if w.nextRevision >= owner.position {
+		w.joinLiveWatchers()
+	} else {
+		w.startCatchUp(owner.now)
+		w.catchUp.omitsPrevious = s.omitsFirstPrevious(r)
+	}
+	if w.nextRevision < r.approval.CompactRevision {
+		owner.statistics.compactedCount.Add(1)
+		w.cutOffWatcher(r.approval.CompactRevision, CompactedReason)
+	}
 }
 
-func (h *Hub) answerCancel(s *stream, watchID int64) {
-	w := s.watchers[watchID]
-	if w == nil {
+func (s *stream) answerCancel(watchID int64) {
+	index, isFound := s.findWatcher(watchID)
+	if !isFound {
 		return
 	}
-	// The client receives every event that was committed before it canceled, if it was keeping up.
-	h.advanceLiveCohort(w.feed)
-	if s.isClosed {
-		return
-	}
-	h.sendPendingEvents(w)
-	h.sendControl(s, w.feed.getRevision(), wire.WatchResponse{WatchID: watchID, IsCanceled: true})
-	h.removeWatcher(w)
+	w := s.watchers[index]
+	w.sendPendingEvents()
+	s.sendControl(s.shard.position-1, wire.WatchResponse{WatchID: watchID, IsCanceled: true})
+	w.removeWatcher()
 }
 
-// cutOffWatcher ends w in the only form that etcd's Go client reports to the
-// application. It ignores flow control: there is at most one such response per watcher.
-func (h *Hub) cutOffWatcher(w *watcher, compactRevision int64, reason string) {
-	h.sendControl(w.stream, 0, wire.WatchResponse{WatchID: w.id, IsCanceled: true, CompactRevision: compactRevision, CancelReason: reason})
-	h.removeWatcher(w)
+// sendControl sends a response without events, at revision.
+func (s *stream) sendControl(revision int64, response wire.WatchResponse) {
+	s.sendResponse(revision, &response, nil, 0)
 }
 
-func (h *Hub) removeWatcher(w *watcher) {
-	w.leaveGroup()
-	delete(w.stream.watchers, w.id)
-	delete(w.stream.blockedWatchers, w)
-	delete(h.notifiedWatchers, w)
-	h.statistics.watcherCount.Add(-1)
-	if w.feed.watcherCount--; w.feed.watcherCount == 0 {
-		delete(h.feeds, w.feed.source)
-		delete(h.activeFeeds, w.feed)
-		w.feed.source.Close()
+// sendResponse sends response with events, and leaves it incomplete if followingBytes is not 0.
+func (s *stream) sendResponse(revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
+	owner := s.shard
+	response.Header = owner.header
+	response.Header.Revision = revision
+	owner.parts[0], owner.parts[1] = response.AppendPrefix(owner.parts[0][:0]), events
+	s.transport.SendPart(owner.batch, followingBytes, owner.parts[:]...)
+	owner.parts[1] = nil
+	owner.remainingCost -= 1 + len(events)/bytesPerCostUnit
+	owner.statistics.responseCount.Add(1)
+}
+
+// sendParts continues a message with as much of data as the transport accepts, and returns that byte count.
+func (s *stream) sendParts(data []byte, followingBytes int) (sentBytes int) {
+	for sentBytes < len(data) {
+		part := data[sentBytes:]
+		if part = part[:min(len(part), s.transport.GetWritableBytes())]; len(part) == 0 {
+			break
+		}
+		sentBytes += len(part)
+		s.transport.SendPart(s.shard.batch, len(data)-sentBytes+followingBytes, part)
 	}
+	s.shard.remainingCost -= 1 + sentBytes/bytesPerCostUnit
+	return sentBytes
 }

@@ -1,0 +1,323 @@
+// Package feed is a proxy's watch.Backend. All watches of the proxy share one upstream stream, the feed, which
+// carries each event once. A replica authorizes every watch, and reports a revocation ahead of later events.
+//
+// The updates of the feed form a short log, which the shards of the Hub scan. A watcher that needs more
+// fetches pages of its range. After a failover the Client subscribes again at the current revision, and
+// records the revisions that it missed as a gap, so every range resumes through the same fetches.
+package feed
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// DefaultHistoryBytes is the default of Options.HistoryBytes.
+const DefaultHistoryBytes = 4 << 20
+
+// The delay before another attempt to open the feed doubles within these bounds.
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+var errUpstreamTooOld = status.Error(codes.FailedPrecondition, "quorate proxy: the upstream runs an older release that cannot serve this proxy's watches; upgrade replicas first, then rack proxies")
+
+// Upstream is the rest of the proxy. Its methods are safe for concurrent use, never block, and never call the Client.
+type Upstream interface {
+	// OpenStream returns nil if no upstream is available. It does not call receiver.
+	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
+	// GetToken returns the current token of a caller.
+	GetToken(info rpc.CallInfo) string
+	// CheckAvailability is that of watch.Backend.
+	CheckAvailability(info rpc.CallInfo) error
+}
+
+// Options configures a Client. A zero field selects its default.
+type Options struct {
+	// HistoryBytes bounds the log of recent events, and separately the cache of fetched pages.
+	HistoryBytes        int
+	DisablesCompression bool
+	Watch               watch.Options
+}
+
+// Client owns a proxy's feed, which is open only while there are watches. It has no goroutine and no periodic timer.
+type Client struct {
+	// Hub serves the proxy's Watch streams, and the feeds of proxies below it.
+	Hub *watch.Hub
+
+	upstream          Upstream
+	options           Options
+	method            *rpc.Method
+	permissionVersion atomic.Uint64
+	header            atomic.Pointer[wire.Header]
+
+	// mutex guards the remaining fields. The Hub's callbacks only post tasks, so they are called under it.
+	mutex sync.Mutex
+	// connection is nil while the feed is closed.
+	connection *connection
+	retryDelay time.Duration
+	// isRetryScheduled is set while the timer of the next attempt runs.
+	isRetryScheduled bool
+	buffer           []byte
+
+	subscriptionState
+	fetchState
+	log eventLog
+	// knownRevision is the highest revision that the cluster has reported.
+	knownRevision int64
+	// generation counts the replacements of the cluster.
+	generation int
+	// sentRefreshes wait for the FeedRefresh in flight, and nextRefreshes for the one after it.
+	sentRefreshes, nextRefreshes []func(*rpc.Batch)
+}
+
+// New returns a Client without watches.
+func New(upstream Upstream, options Options) *Client {
+	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
+	options.Watch.SetDefaults()
+	c := &Client{upstream: upstream, options: options, method: rpc.NewMethod(wire.FeedMethod, wire.FeedCompressionKey, wire.FeedCompressionZstd)}
+	if options.DisablesCompression {
+		c.method = rpc.NewMethod(wire.FeedMethod)
+	}
+	c.header.Store(&wire.Header{})
+	c.subscriptionsByKey, c.subscriptionsByID = map[subscriptionKey]*subscription{}, map[int64]*subscription{}
+	c.ranges, c.fetchesByQuery = map[watch.Selector]*watchedRange{}, map[watch.PageQuery]*fetch{}
+	c.pages.MaxBytes = options.HistoryBytes
+	c.Hub = watch.NewHub(c, options.Watch)
+	return c
+}
+
+// CheckAvailability implements watch.Backend.
+func (c *Client) CheckAvailability(info rpc.CallInfo) error {
+	return c.upstream.CheckAvailability(info)
+}
+
+// GetHeader implements watch.Backend.
+func (c *Client) GetHeader() wire.Header { return *c.header.Load() }
+
+// GetPermissionVersion implements watch.Backend.
+func (c *Client) GetPermissionVersion() uint64 { return c.permissionVersion.Load() }
+
+// RefreshRevision implements watch.Backend.
+func (c *Client) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isIdle() {
+		done(batch)
+		return
+	}
+	c.nextRefreshes = append(c.nextRefreshes, done)
+	c.sendRefresh(batch)
+}
+
+func (c *Client) sendRefresh(batch *rpc.Batch) {
+	if c.connection != nil && len(c.sentRefreshes) == 0 && len(c.nextRefreshes) > 0 {
+		c.sentRefreshes, c.nextRefreshes = c.nextRefreshes, nil
+		c.sendRequest(batch, &wire.FeedRequest{Kind: wire.FeedRefresh})
+	}
+}
+
+func completeRefreshes(batch *rpc.Batch, refreshes *[]func(*rpc.Batch)) {
+	for _, done := range *refreshes {
+		done(batch)
+	}
+	*refreshes = nil
+}
+
+// Reconnect resumes all watches on a new stream of the Upstream.
+func (c *Client) Reconnect(batch *rpc.Batch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeFeed(batch)
+	c.openFeed(batch)
+}
+
+// connection is one attempt of the feed, and its rpc.Receiver.
+type connection struct {
+	client    *Client
+	transport rpc.ClientStream
+	// resumeCount is the number of unanswered requests among those that opened the connection.
+	// Until it is 0, the log does not advance and nothing is fetched: no event precedes its authorization.
+	resumeCount   int
+	hasSubscribed bool
+}
+
+// openFeed does nothing if the feed is open or not needed.
+func (c *Client) openFeed(batch *rpc.Batch) {
+	if c.connection != nil || c.isIdle() {
+		return
+	}
+	opened := &connection{client: c}
+	if opened.transport = c.upstream.OpenStream(batch, c.method, opened); opened.transport == nil {
+		c.scheduleRetry()
+		return
+	}
+	c.connection = opened
+	c.resubscribeGrants(batch)
+	opened.resumeCount = len(c.sentSubscribes)
+	// An upstream proxy may be behind this one, and would not advance without an event.
+	c.nextRefreshes = append(c.nextRefreshes, func(*rpc.Batch) {})
+	c.sendRefresh(batch)
+}
+
+func (c *Client) closeFeed(batch *rpc.Batch) {
+	if c.connection == nil {
+		return
+	}
+	c.connection.transport.Cancel(batch)
+	c.connection = nil
+	c.sentRefreshes, c.nextRefreshes = nil, append(c.sentRefreshes, c.nextRefreshes...)
+	c.forgetSubscriptions()
+	c.requeueFetches()
+}
+
+// closeIdleFeed closes the feed if no watch needs it.
+func (c *Client) closeIdleFeed(batch *rpc.Batch) {
+	if c.isIdle() {
+		c.closeFeed(batch)
+		completeRefreshes(batch, &c.nextRefreshes)
+		c.dropFetches(batch)
+		c.log.evictBlocks(0)
+	}
+}
+
+func (c *Client) scheduleRetry() {
+	if !c.isRetryScheduled {
+		c.isRetryScheduled, c.retryDelay = true, min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
+		c.options.Watch.Scheduler.GetExecutor(&rpc.Batch{}).PostTaskAfter(c.retryDelay, (*retryTimer)(c))
+	}
+}
+
+// retryTimer is a Client as the task of a timer.
+type retryTimer Client
+
+func (t *retryTimer) FlushBatch(batch *rpc.Batch) {
+	c := (*Client)(t)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRetryScheduled = false
+	c.openFeed(batch)
+}
+
+func (c *Client) sendRequest(batch *rpc.Batch, request *wire.FeedRequest) {
+	message := request.Append(c.buffer[:0])
+	if c.connection.transport.Send(batch, message); len(message) <= largeRequestBytes {
+		c.buffer = message
+	}
+}
+
+func (*connection) HandleHalfClose(*rpc.Batch) {}
+func (*connection) HandleWritable(*rpc.Batch)  {}
+
+func (n *connection) HandleClose(batch *rpc.Batch, err error) {
+	c := n.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection != n {
+		return
+	}
+	c.closeFeed(batch)
+	if status.Code(err) == codes.Unimplemented {
+		err = errUpstreamTooOld
+		c.failPendingGrants(batch, err)
+	}
+	if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
+		c.options.Watch.Logger.Warn("feed ended", "error", err)
+	}
+	c.scheduleRetry()
+	c.closeIdleFeed(batch)
+}
+
+func (n *connection) HandleMessage(batch *rpc.Batch, message []byte) {
+	var response wire.FeedResponse
+	if err := response.Decode(message); err != nil {
+		n.HandleClose(batch, err)
+		return
+	}
+	c := n.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.connection != n:
+	case response.Page.FetchID != 0:
+		c.receivePage(batch, &response)
+	default:
+		c.receiveUpdate(batch, &response)
+	}
+}
+
+func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
+	if c.isFromAnotherCluster(update) {
+		c.replaceCluster(batch)
+		return
+	}
+	if c.hasRefusedOldToken(update) {
+		c.closeFeed(batch)
+		c.scheduleRetry()
+		return
+	}
+	revision := update.Header.Revision
+	if update.Header.Revision = 0; update.Header != c.GetHeader() {
+		c.header.Store(new(update.Header))
+	}
+	c.knownRevision = max(c.knownRevision, revision)
+	wasResuming := c.connection.resumeCount > 0
+	for _, id := range update.RevokedIDs {
+		if revoked := c.subscriptionsByID[id]; revoked != nil {
+			c.revokeSubscription(batch, revoked)
+		}
+	}
+	for _, reply := range update.Replies[:min(len(update.Replies), len(c.sentSubscribes))] {
+		c.receiveReply(batch, reply, max(revision, c.log.revision)+1)
+	}
+	if c.connection.resumeCount == 0 {
+		if wasResuming {
+			c.retryDelay, update.Events, update.Gaps = 0, nil, []wire.FeedGap{wire.AllKeysGap}
+			c.sendFetches(batch)
+		}
+		c.log.appendBlock(revision, update)
+		c.log.evictBlocks(c.options.HistoryBytes)
+		c.Hub.NotifyChange(batch)
+	}
+	if update.IsRefreshed {
+		completeRefreshes(batch, &c.sentRefreshes)
+		c.sendRefresh(batch)
+	}
+	c.closeIdleFeed(batch)
+}
+
+// isFromAnotherCluster also compares revisions, because a cluster that is started again with the same flags has the same ID.
+func (c *Client) isFromAnotherCluster(update *wire.FeedResponse) bool {
+	for index, reply := range update.Replies {
+		if index < len(c.sentSubscribes) && reply.Revision != 0 && reply.Revision < c.sentSubscribes[index].minRevision {
+			return true
+		}
+	}
+	knownID := c.GetHeader().ClusterID
+	return knownID != 0 && update.Header.ClusterID != 0 && update.Header.ClusterID != knownID
+}
+
+// replaceCluster forgets everything about the former cluster, which cuts off all watchers.
+func (c *Client) replaceCluster(batch *rpc.Batch) {
+	c.closeFeed(batch)
+	c.dropFetches(batch)
+	for _, g := range c.listActiveGrants() {
+		c.revokeGrant(batch, g)
+	}
+	c.log, c.knownRevision = eventLog{}, 0
+	c.header.Store(&wire.Header{})
+	c.generation++
+	c.permissionVersion.Add(1)
+	c.Hub.NotifyChange(batch)
+	c.openFeed(batch)
+	c.closeIdleFeed(batch)
+}

@@ -1,0 +1,333 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// largeRequestBytes is the size above which subscribe requests are sent one at a time, so that they delay no other.
+const largeRequestBytes = 16 << 10
+
+// session implements watch.Session.
+type session struct {
+	client *Client
+	// info is nil for the subscriber of a feed, whose token is fixed.
+	info  rpc.CallInfo
+	token string
+	// wasAuthorized is guarded by Client.mutex.
+	wasAuthorized bool
+}
+
+// OpenSession implements watch.Backend.
+func (c *Client) OpenSession(info rpc.CallInfo) watch.Session { return &session{client: c, info: info} }
+
+// OpenTokenSession implements watch.Backend.
+func (c *Client) OpenTokenSession(token string) watch.Session {
+	return &session{client: c, token: token}
+}
+
+func (s *session) getToken() string {
+	if s.info == nil {
+		return s.token
+	}
+	return s.client.upstream.GetToken(s.info)
+}
+
+// subscriptionState is the part of a Client that authorizes watches.
+type subscriptionState struct {
+	// ranges has an element for each range with an active grant.
+	ranges map[watch.Selector]*watchedRange
+	// The subscriptions and sentSubscribes belong to the current connection.
+	subscriptionsByKey map[subscriptionKey]*subscription
+	subscriptionsByID  map[int64]*subscription
+	// sentSubscribes is in the order of the requests, which is that of the replies.
+	sentSubscribes []sentSubscribe
+	// unsentRequests wait for a connection, or for the reply that clears isLargeRequestSent.
+	unsentRequests     []*grantRequest
+	isLargeRequestSent bool
+	// pendingCount counts the unanswered calls of RequestGrant.
+	pendingCount int
+	lastID       int64
+}
+
+// watchedRange is a range that the feed covers.
+type watchedRange struct {
+	selector watch.Selector
+	// id orders the ranges by creation.
+	id int64
+	// From firstRevision on, the log has each event of the range or a gap in its place.
+	firstRevision int64
+	grants        []*grant
+}
+
+// grant implements watch.Grant. It is active from its approval until it is revoked or released.
+type grant struct {
+	session      *session
+	watchedRange *watchedRange
+	// subscription is nil while the feed is closed.
+	subscription *subscription
+	rangeIndex   int32
+	isInactive   atomic.Bool
+}
+
+type subscriptionKey struct {
+	selector watch.Selector
+	token    string
+}
+
+// subscription is shared by the grants with one range and token.
+type subscription struct {
+	subscriptionKey
+	id int64
+	// referenceCount counts the active grants and the unanswered requests.
+	referenceCount int
+	// isRemoved means that the upstream no longer has the subscription, or was told to remove it.
+	isRemoved bool
+}
+
+// grantRequest is an unanswered call of RequestGrant.
+type grantRequest struct {
+	session      *session
+	selector     watch.Selector
+	needsBarrier bool
+	done         func(*rpc.Batch, watch.Approval)
+}
+
+func (r *grantRequest) isLarge() bool {
+	return len(r.selector.Key)+len(r.selector.End) > largeRequestBytes
+}
+
+// sentSubscribe either belongs to request, or resumes subscription on a new connection.
+type sentSubscribe struct {
+	subscription *subscription
+	request      *grantRequest
+	// minRevision is Client.knownRevision at the time of a request with a barrier, which cannot return less.
+	minRevision int64
+}
+
+func (c *Client) isIdle() bool { return len(c.ranges)+c.pendingCount == 0 }
+
+// RequestGrant always asks the upstream, because only a replica knows whether the token is still valid.
+func (s *session) RequestGrant(batch *rpc.Batch, selector watch.Selector, needsBarrier bool, done func(*rpc.Batch, watch.Approval)) {
+	selector.ExcludesPut, selector.ExcludesDelete = false, false
+	c := s.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pendingCount++
+	c.sendGrantRequest(batch, &grantRequest{s, selector, needsBarrier, done})
+	if !c.isRetryScheduled {
+		c.openFeed(batch)
+	}
+}
+
+func (c *Client) sendGrantRequest(batch *rpc.Batch, request *grantRequest) {
+	if c.connection == nil || (request.isLarge() && c.isLargeRequestSent) {
+		c.unsentRequests = append(c.unsentRequests, request)
+		return
+	}
+	c.isLargeRequestSent = c.isLargeRequestSent || request.isLarge()
+	c.sendSubscribe(batch, c.acquireSubscription(subscriptionKey{request.selector, request.session.getToken()}), request)
+}
+
+func (c *Client) sendUnsentRequests(batch *rpc.Batch) {
+	requests := c.unsentRequests
+	c.unsentRequests, c.isLargeRequestSent = nil, false
+	for _, request := range requests {
+		c.sendGrantRequest(batch, request)
+	}
+}
+
+// sendSubscribe takes over one reference to sent.
+func (c *Client) sendSubscribe(batch *rpc.Batch, sent *subscription, request *grantRequest) {
+	message := wire.FeedRequest{
+		Kind: wire.FeedSubscribe, SubscriptionID: sent.id, Token: sent.token,
+		Key: sent.selector.Key, End: sent.selector.End, HasPrevious: sent.selector.HasPrevious,
+		// The first reply of a connection reveals a cluster that was replaced.
+		NeedsBarrier:  !c.connection.hasSubscribed || (request != nil && request.needsBarrier),
+		IsKnownCaller: request != nil && request.session.wasAuthorized,
+	}
+	record := sentSubscribe{subscription: sent, request: request}
+	if message.NeedsBarrier {
+		record.minRevision = c.knownRevision
+	}
+	c.sentSubscribes, c.connection.hasSubscribed = append(c.sentSubscribes, record), true
+	c.sendRequest(batch, &message)
+}
+
+func (c *Client) acquireSubscription(key subscriptionKey) *subscription {
+	found := c.subscriptionsByKey[key]
+	if found == nil {
+		c.lastID++
+		found = &subscription{subscriptionKey: key, id: c.lastID}
+		c.subscriptionsByKey[key], c.subscriptionsByID[found.id] = found, found
+	}
+	found.referenceCount++
+	return found
+}
+
+func (c *Client) releaseSubscription(batch *rpc.Batch, released *subscription) {
+	if released.referenceCount--; released.referenceCount == 0 {
+		c.removeSubscription(batch, released)
+	}
+}
+
+func (c *Client) removeSubscription(batch *rpc.Batch, removed *subscription) {
+	if !removed.isRemoved {
+		removed.isRemoved = true
+		delete(c.subscriptionsByKey, removed.subscriptionKey)
+		delete(c.subscriptionsByID, removed.id)
+		c.sendRequest(batch, &wire.FeedRequest{Kind: wire.FeedUnsubscribe, SubscriptionID: removed.id})
+	}
+}
+
+// listGrants returns the active grants of owner.
+func (c *Client) listGrants(owner *subscription) []*grant {
+	watched := c.ranges[owner.selector]
+	if watched == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(watched.grants), func(g *grant) bool { return g.subscription != owner })
+}
+
+// listActiveGrants returns them in a repeatable order.
+func (c *Client) listActiveGrants() (grants []*grant) {
+	for _, watched := range c.ranges {
+		grants = append(grants, watched.grants...)
+	}
+	slices.SortFunc(grants, func(left, right *grant) int {
+		return cmp.Or(cmp.Compare(left.watchedRange.id, right.watchedRange.id), cmp.Compare(left.rangeIndex, right.rangeIndex))
+	})
+	return grants
+}
+
+// forgetSubscriptions follows the end of a connection.
+func (c *Client) forgetSubscriptions() {
+	for _, sent := range c.sentSubscribes {
+		if sent.request != nil {
+			c.unsentRequests = append(c.unsentRequests, sent.request)
+		}
+	}
+	for _, g := range c.listActiveGrants() {
+		g.subscription = nil
+	}
+	c.sentSubscribes = nil
+	clear(c.subscriptionsByKey)
+	clear(c.subscriptionsByID)
+}
+
+// resubscribeGrants has a new connection authorize every grant again, with its caller's current token.
+func (c *Client) resubscribeGrants(batch *rpc.Batch) {
+	for _, g := range c.listActiveGrants() {
+		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
+		if g.subscription.referenceCount == 1 {
+			g.subscription.referenceCount++
+			c.sendSubscribe(batch, g.subscription, nil)
+		}
+	}
+	c.sendUnsentRequests(batch)
+}
+
+// hasRefusedOldToken reports whether update ends a grant whose caller has received another token since.
+func (c *Client) hasRefusedOldToken(update *wire.FeedResponse) bool {
+	return slices.ContainsFunc(update.RevokedIDs, func(id int64) bool {
+		revoked := c.subscriptionsByID[id]
+		return revoked != nil && slices.ContainsFunc(c.listGrants(revoked), func(g *grant) bool { return g.session.getToken() != revoked.token })
+	})
+}
+
+func (c *Client) revokeSubscription(batch *rpc.Batch, revoked *subscription) {
+	for _, g := range c.listGrants(revoked) {
+		c.revokeGrant(batch, g)
+	}
+	c.removeSubscription(batch, revoked)
+	c.permissionVersion.Add(1)
+	c.Hub.NotifyChange(batch)
+}
+
+// receiveReply handles the reply to the oldest subscribe request. The feed covers an accepted range from firstRevision on.
+func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevision int64) {
+	sent := c.sentSubscribes[0]
+	c.sentSubscribes[0] = sentSubscribe{}
+	c.sentSubscribes, c.connection.resumeCount = c.sentSubscribes[1:], max(c.connection.resumeCount-1, 0)
+	c.knownRevision = max(c.knownRevision, reply.Revision)
+	request := sent.request
+	if request != nil && request.isLarge() {
+		c.sendUnsentRequests(batch)
+	}
+	switch {
+	case request == nil:
+		if reply.Refusal != "" {
+			c.revokeSubscription(batch, sent.subscription)
+		}
+	case reply.Refusal != "":
+		c.pendingCount--
+		request.done(batch, watch.Approval{Err: watch.RefusalError(reply.Refusal), Revision: reply.Revision})
+	case sent.subscription.isRemoved:
+		// The revocation may be older or newer than this approval.
+		c.sendGrantRequest(batch, request)
+	default:
+		c.pendingCount--
+		g := c.addGrant(request.session, sent.subscription, firstRevision)
+		request.done(batch, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
+	}
+	c.releaseSubscription(batch, sent.subscription)
+}
+
+func (c *Client) failPendingGrants(batch *rpc.Batch, err error) {
+	for _, request := range c.unsentRequests {
+		request.done(batch, watch.Approval{Err: err})
+	}
+	c.unsentRequests, c.pendingCount = nil, 0
+}
+
+func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision int64) *grant {
+	watched := c.ranges[accepted.selector]
+	if watched == nil {
+		c.lastID++
+		watched = &watchedRange{selector: accepted.selector, id: c.lastID, firstRevision: firstRevision}
+		c.ranges[accepted.selector] = watched
+	}
+	caller.wasAuthorized = true
+	accepted.referenceCount++
+	g := &grant{session: caller, watchedRange: watched, subscription: accepted, rangeIndex: int32(len(watched.grants))}
+	watched.grants = append(watched.grants, g)
+	return g
+}
+
+// revokeGrant makes g inactive.
+func (c *Client) revokeGrant(batch *rpc.Batch, g *grant) {
+	if g.isInactive.Swap(true) {
+		return
+	}
+	watched := g.watchedRange
+	lastIndex := len(watched.grants) - 1
+	moved := watched.grants[lastIndex]
+	watched.grants[g.rangeIndex], moved.rangeIndex = moved, g.rangeIndex
+	watched.grants[lastIndex] = nil
+	if watched.grants = watched.grants[:lastIndex]; lastIndex == 0 {
+		delete(c.ranges, watched.selector)
+	}
+	if g.subscription != nil {
+		c.releaseSubscription(batch, g.subscription)
+	}
+}
+
+func (g *grant) CheckAccess(*watch.Selector) error {
+	if g.isInactive.Load() {
+		return watch.ErrPermissionsChanged
+	}
+	return nil
+}
+
+func (g *grant) ReleaseGrant(batch *rpc.Batch) {
+	c := g.session.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.revokeGrant(batch, g)
+	c.closeIdleFeed(batch)
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// transcoder converts gRPC messages that arrive in parts to the JSON of marshaler, without holding a whole message.
+// It requires what this process's encoders guarantee: known fields, in the order of their numbers, without zero values.
+type transcoder struct {
+	receivePart func(part *[]byte) error
+	output      io.Writer
+	// part is the unread remainder of the last part, and offset counts the bytes that were read.
+	part   []byte
+	offset int
+	// err is the first error of receivePart. Reads return zeros afterwards.
+	err error
+}
+
+// copyBytes passes the next byteCount bytes to target, whose errors are the caller's to find.
+func (t *transcoder) copyBytes(target io.Writer, byteCount int) {
+	for byteCount > 0 && t.fillPart() {
+		length := min(len(t.part), byteCount)
+		_, _ = target.Write(t.part[:length])
+		t.part, t.offset, byteCount = t.part[length:], t.offset+length, byteCount-length
+	}
+}
+
+func (t *transcoder) fillPart() bool {
+	for len(t.part) == 0 && t.err == nil {
+		t.err = t.receivePart(&t.part)
+	}
+	return t.err == nil
+}
+
+func (t *transcoder) ReadByte() (next byte, err error) {
+	if t.fillPart() {
+		next, t.part, t.offset = t.part[0], t.part[1:], t.offset+1
+	}
+	return next, t.err
+}
+
+func (t *transcoder) readVarint() uint64 {
+	value, _ := binary.ReadUvarint(t)
+	return value
+}
+
+func (t *transcoder) writeText(texts ...string) {
+	_, _ = io.WriteString(t.output, strings.Join(texts, ""))
+}
+
+// convertResponse converts one message that starts with gRPC's prefix.
+func (t *transcoder) convertResponse(descriptor protoreflect.MessageDescriptor) {
+	var prefix [5]byte
+	for index := range prefix {
+		prefix[index], _ = t.ReadByte()
+	}
+	t.convertMessage(descriptor, int(binary.BigEndian.Uint32(prefix[1:])))
+}
+
+func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, byteCount int) {
+	t.writeText("{")
+	var previous protoreflect.FieldDescriptor
+	listEnd, separator := "", ""
+	for endOffset := t.offset + byteCount; t.offset < endOffset; separator = "," {
+		number, _ := protowire.DecodeTag(t.readVarint())
+		field, value := descriptor.Fields().ByNumber(number), t.readVarint()
+		switch {
+		case t.err != nil:
+			return
+		case field == previous:
+			t.writeText(separator)
+		case field.IsList():
+			t.writeText(listEnd, separator, `"`, field.TextName(), `":[`)
+			listEnd = "]"
+		default:
+			t.writeText(listEnd, separator, `"`, field.TextName(), `":`)
+			listEnd = ""
+		}
+		t.convertValue(field, value)
+		previous = field
+	}
+	t.writeText(listEnd, "}")
+}
+
+// convertValue takes the field's varint, which is its value or its length.
+func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint64) {
+	switch field.Kind() {
+	case protoreflect.BoolKind:
+		t.writeText("true")
+	case protoreflect.EnumKind:
+		t.writeText(`"`, string(field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)).Name()), `"`)
+	case protoreflect.Int64Kind:
+		t.writeText(`"`, strconv.FormatInt(int64(value), 10), `"`)
+	case protoreflect.Uint64Kind:
+		t.writeText(`"`, strconv.FormatUint(value, 10), `"`)
+	case protoreflect.MessageKind:
+		t.convertMessage(field.Message(), int(value))
+	case protoreflect.BytesKind:
+		t.writeText(`"`)
+		encoder := base64.NewEncoder(base64.StdEncoding, t.output)
+		t.copyBytes(encoder, int(value))
+		encoder.Close()
+		t.writeText(`"`)
+	case protoreflect.StringKind:
+		var text strings.Builder
+		t.copyBytes(&text, int(value))
+		// Marshaling a string cannot fail.
+		quoted, _ := json.Marshal(text.String())
+		t.writeText(string(quoted))
+	default:
+		panic(fmt.Sprintf("convert field %s to JSON: kind %v is not supported", field.FullName(), field.Kind()))
+	}
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/platform/budget"
+	"quorate/internal/transport/grpcbridge"
+)
+
+const (
+	watchPath = "/v3/watch"
+	// A chunk above unreservedChunkBytes draws on watchChunkBudgetBytes, which all streams share.
+	unreservedChunkBytes  = 16 << 10
+	watchChunkBudgetBytes = 64 << 20
+)
+
+// serveWatch replaces the generated handler, which holds three copies of each response for a client that does not read.
+func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancel(grpcbridge.WithResponseParts(request.Context()))
+	defer cancel()
+	var stream grpc.ClientStream
+	ctx, err := runtime.AnnotateContext(ctx, a.mux, request, etcdserverpb.Watch_Watch_FullMethodName)
+	if err == nil {
+		stream, err = a.conn.NewStream(ctx, &etcdserverpb.Watch_ServiceDesc.Streams[0], etcdserverpb.Watch_Watch_FullMethodName)
+	}
+	output := &chunkWriter{writer: writer, budget: a.watchChunkBudget}
+	defer output.releaseChunk()
+	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
+	if err == nil {
+		go forwardWatchRequests(request.Body, stream)
+		err = forwardWatchResponses(stream, output)
+	}
+	if errors.Is(err, io.EOF) {
+		return
+	}
+	if output.isInsideDocument {
+		// A truncated document must not look like the end of the response.
+		panic(http.ErrAbortHandler)
+	}
+	if output.releaseChunk(); !output.hasWritten {
+		writer.WriteHeader(runtime.HTTPStatusFromCode(status.Code(err)))
+	}
+	if document, err := marshaler.Marshal(map[string]proto.Message{"error": status.Convert(err).Proto()}); err == nil {
+		// A write error means that the client has gone.
+		_, _ = writer.Write(append(document, '\n'))
+	}
+}
+
+// forwardWatchRequests stops at the first invalid request, as the generated handler does.
+func forwardWatchRequests(body io.Reader, stream grpc.ClientStream) {
+	decoder := marshaler.NewDecoder(body)
+	for request := new(etcdserverpb.WatchRequest); decoder.Decode(request) == nil && stream.SendMsg(request) == nil; {
+		request.Reset()
+	}
+	// The response stream reports the call's status.
+	_ = stream.CloseSend()
+}
+
+func forwardWatchResponses(stream grpc.ClientStream, output *chunkWriter) error {
+	converter := transcoder{receivePart: func(part *[]byte) error { return stream.RecvMsg(part) }, output: output}
+	descriptor := (*etcdserverpb.WatchResponse)(nil).ProtoReflect().Descriptor()
+	for output.err == nil {
+		output.writeString(`{"result":`)
+		if converter.convertResponse(descriptor); converter.err != nil {
+			return converter.err
+		}
+		output.writeString("}\n")
+		output.writeChunk(false)
+	}
+	return output.err
+}
+
+// chunkWriter makes each document one HTTP chunk, as messageWriter does, unless its budget is exhausted.
+type chunkWriter struct {
+	writer                       http.ResponseWriter
+	budget                       *budget.Budget
+	chunk                        []byte
+	reservedBytes                int
+	hasWritten, isInsideDocument bool
+	err                          error
+}
+
+func (w *chunkWriter) Write(data []byte) (int, error) {
+	if len(w.chunk) >= unreservedChunkBytes+w.reservedBytes {
+		if w.budget.TryReserve(len(w.chunk)) {
+			w.reservedBytes += len(w.chunk)
+			w.chunk = slices.Grow(w.chunk, len(w.chunk)+unreservedChunkBytes)
+		} else {
+			w.writeChunk(true)
+		}
+	}
+	w.chunk = append(w.chunk, data...)
+	return len(data), nil
+}
+
+func (w *chunkWriter) writeString(text string) { _, _ = w.Write([]byte(text)) }
+
+func (w *chunkWriter) writeChunk(isInsideDocument bool) {
+	if _, w.err = w.writer.Write(w.chunk); w.err == nil {
+		w.err = http.NewResponseController(w.writer).Flush()
+	}
+	w.hasWritten, w.isInsideDocument = true, isInsideDocument
+	w.releaseChunk()
+}
+
+func (w *chunkWriter) releaseChunk() {
+	if w.chunk = w.chunk[:0]; w.reservedBytes > 0 {
+		w.budget.Release(w.reservedBytes)
+		w.chunk, w.reservedBytes = nil, 0
+	}
+}

@@ -1,0 +1,269 @@
+package watch
+
+import (
+	"time"
+
+	"quorate/internal/kv"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// maxLoadsPerStream keeps one Watch stream from filling a proxy's queue of fetches.
+	maxLoadsPerStream = 32
+	// retryInterval is the delay before a page that was not readable is requested again.
+	retryInterval = 2 * time.Millisecond
+	// pageReadCost is the fixed part of a page's cost.
+	pageReadCost = 4
+)
+
+// catchUpState is the part of a shard that serves lagging watchers and the fetches of feeds.
+type catchUpState struct {
+	// readyStreams take turns, one page each.
+	readyStreams queue[*stream]
+	// retriedReads are repeated at retryTime.
+	retriedReads []*pageRead
+	retryTime    time.Duration
+	delayState
+}
+
+// backlog holds the page reads of one stream.
+type backlog struct {
+	// queuedReads and loadedReads may include ended reads.
+	queuedReads, loadedReads queue[*pageRead]
+	// readCount counts the reads that have not ended, and waitCount those that are loading or wait for a retry.
+	readCount, waitCount int
+	// transfer, if not nil, excludes all other responses.
+	transfer *transfer
+	// isReady reports whether the stream is in catchUpState.readyStreams.
+	isReady bool
+}
+
+// pageRead is the catch-up of one watcher, or one fetch of a feed. It implements PageWaiter.
+type pageRead struct {
+	stream *stream
+	// Exactly one of watcher and fetch is set.
+	watcher *watcher
+	fetch   *wire.FeedRequest
+	// page is the loaded result of the last query. It is dropped if the stream cannot take it at once.
+	page *Page
+	// startTime is the watcher's creation, before which it cannot be late. It is 0 for a watcher that has been live.
+	startTime time.Duration
+
+	isWaiting, hasEnded bool
+	// omitsPrevious applies to the watcher's start revision only.
+	omitsPrevious bool
+	// isLate marks a watcher that is cut off when the stream's transfer has ended.
+	isLate bool
+}
+
+func (w *watcher) startCatchUp(startTime time.Duration) {
+	w.catchUp = &pageRead{stream: w.stream, watcher: w, startTime: startTime}
+	w.catchUp.startRead()
+}
+
+func (r *pageRead) startRead() {
+	s := r.stream
+	if s.backlog == nil {
+		s.backlog = &backlog{}
+		s.trackDelay()
+	}
+	s.backlog.readCount++
+	s.backlog.queuedReads.pushBack(r)
+	s.scheduleBacklog()
+}
+
+func (r *pageRead) endRead() {
+	s := r.stream
+	if r.isWaiting {
+		s.backlog.waitCount--
+		s.scheduleBacklog()
+	}
+	r.hasEnded, r.page = true, nil
+	if s.backlog.readCount--; s.backlog.readCount > 0 {
+		return
+	}
+	if s.backlog = nil; s.needsProgress {
+		s.postTask(s.shard.batch, s.answerProgress)
+	}
+}
+
+func (s *stream) scheduleBacklog() {
+	if s.backlog != nil && !s.backlog.isReady {
+		s.backlog.isReady = true
+		s.shard.readyStreams.pushBack(s)
+	}
+}
+
+// ReceivePage implements PageWaiter.
+func (r *pageRead) ReceivePage(batch *rpc.Batch, page *Page) {
+	r.stream.shard.postTask(batch, func() { r.resumeRead(page) })
+}
+
+// resumeRead ends the wait of r. A nil page repeats the query.
+func (r *pageRead) resumeRead(page *Page) {
+	if r.hasEnded || r.stream.isClosed {
+		return
+	}
+	b := r.stream.backlog
+	r.isWaiting, r.page = false, page
+	if b.waitCount--; b.transfer == nil || b.transfer.read != r {
+		b.loadedReads.pushBack(r)
+	}
+	r.stream.scheduleBacklog()
+}
+
+// readPage returns nil if r must wait for resumeRead. The page may extend beyond toRevision.
+func (r *pageRead) readPage(query PageQuery, toRevision int64) *Page {
+	owner, page, isLoading := r.stream.shard, r.page, false
+	if r.page = nil; page == nil && query.From.Revision <= toRevision {
+		page, isLoading = owner.reader.ReadPage(owner.batch, query, toRevision, r)
+	}
+	if owner.remainingCost -= pageReadCost; page != nil {
+		owner.remainingCost -= page.Cost / eventsPerCostUnit
+		if page.IsTransient {
+			owner.remainingCost -= len(page.Events) / bytesPerCostUnit
+		}
+		return page
+	}
+	if isLoading {
+		r.startWaiting()
+	} else {
+		r.waitForRetry()
+	}
+	return nil
+}
+
+func (r *pageRead) startWaiting() {
+	r.isWaiting = true
+	r.stream.backlog.waitCount++
+}
+
+func (r *pageRead) waitForRetry() {
+	owner := r.stream.shard
+	r.startWaiting()
+	if owner.retriedReads = append(owner.retriedReads, r); owner.retryTime == 0 {
+		owner.retryTime = owner.now + retryInterval
+	}
+}
+
+func (s *shard) advanceLaggingStreams() {
+	if s.retryTime != 0 && s.now >= s.retryTime {
+		for _, r := range s.retriedReads {
+			r.resumeRead(nil)
+		}
+		s.retriedReads, s.retryTime = nil, 0
+	}
+	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.readyStreams) > 0; s.remainingCost-- {
+		if ready := s.readyStreams.popFront(); ready.backlog != nil && ready.backlog.isReady {
+			if ready.backlog.isReady = false; ready.advanceBacklog() {
+				ready.scheduleBacklog()
+			} else if ready.backlog != nil {
+				ready.backlog.dropLoadedPages()
+			}
+		}
+	}
+}
+
+func (b *backlog) dropLoadedPages() {
+	for _, r := range b.loadedReads {
+		r.page = nil
+		b.queuedReads.pushBack(r)
+	}
+	b.loadedReads = nil
+}
+
+// advanceBacklog handles at most one page. It returns false if the stream must wait for its transport or for a page.
+func (s *stream) advanceBacklog() bool {
+	b, maxLoadCount := s.backlog, maxLoadsPerStream
+	if b.transfer != nil {
+		return b.transfer.advanceTransfer()
+	}
+	if s.feed != nil {
+		if maxLoadCount = wire.MaxFeedFetchCount; !s.feed.flushFeed() {
+			return false
+		}
+	}
+	writableBytes := s.transport.GetWritableBytes()
+	var r *pageRead
+	switch {
+	case writableBytes == 0:
+		return false
+	case len(b.loadedReads) > 0:
+		r = b.loadedReads.popFront()
+	case len(b.queuedReads) > 0 && b.waitCount < maxLoadCount:
+		r = b.queuedReads.popFront()
+	default:
+		return false
+	}
+	if r.fetch != nil {
+		s.feed.answerFetch(r)
+	} else if !r.hasEnded {
+		r.advanceWatcher(writableBytes)
+	}
+	return true
+}
+
+// buildQuery returns the watcher's query at a position, and the last revision that it may deliver.
+func (r *pageRead) buildQuery(from kv.Position) (query PageQuery, toRevision int64) {
+	query, toRevision = PageQuery{Selector: r.watcher.group.Selector, From: from}, r.stream.shard.position-1
+	if r.omitsPrevious {
+		query.HasPrevious, toRevision = false, r.watcher.nextRevision
+	}
+	return query, toRevision
+}
+
+// advanceWatcher sends the whole revisions of one page that fit in writableBytes, or starts a transfer of the first one.
+func (r *pageRead) advanceWatcher(writableBytes int) {
+	s, w := r.stream, r.watcher
+	if w.nextRevision >= s.shard.position {
+		r.completeStep(w.nextRevision)
+		return
+	}
+	query, toRevision := r.buildQuery(kv.Position{Revision: w.nextRevision})
+	page := r.readPage(query, toRevision)
+	switch {
+	case page == nil:
+	case page.CompactRevision != 0:
+		s.shard.statistics.compactedCount.Add(1)
+		w.cutOffWatcher(page.CompactRevision, CompactedReason)
+	case page.Next.EventIndex > 0:
+		s.backlog.transfer = &transfer{read: r, position: query.From, response: eventPrefix{next: query.From}}
+	default:
+		maxBytes := max(writableBytes, s.shard.limits.OverrunBytes)
+		prefix := page.findPrefix(toRevision, maxBytes)
+		if prefix.byteCount > maxBytes {
+			s.backlog.transfer = &transfer{read: r, position: query.From, response: prefix, isMeasured: true}
+			s.backlog.transfer.sendPage(page)
+			return
+		}
+		if prefix.eventCount > 0 {
+			r.sendEvents(prefix, page.Events[:prefix.byteCount])
+		}
+		r.completeStep(prefix.next.Revision)
+	}
+}
+
+// sendEvents starts the response that prefix describes, with the first bytes of its events.
+func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
+	s := r.stream
+	// etcd reports the current revision during catch-up.
+	revision := s.shard.position - 1
+	if s.isVersion1Proxy {
+		revision = prefix.next.Revision - 1
+	}
+	s.sendResponse(revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
+	s.shard.statistics.eventCount.Add(uint64(prefix.eventCount))
+	r.watcher.hasRecentEvents = true
+}
+
+// completeStep moves the watcher's cursor, and makes the watcher live or queues its next read.
+func (r *pageRead) completeStep(nextRevision int64) {
+	w := r.watcher
+	if w.nextRevision, r.omitsPrevious = nextRevision, false; nextRevision < r.stream.shard.position || r.isLate {
+		r.stream.backlog.queuedReads.pushBack(r)
+		return
+	}
+	r.endRead()
+	w.joinLiveWatchers()
+}

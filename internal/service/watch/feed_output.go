@@ -1,0 +1,251 @@
+package watch
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// An update with more than maxGapCount gaps, or with one of more than maxGapBytes, reports all keys instead.
+	maxGapCount = 16
+	maxGapBytes = 1 << 10
+	// fullShardStallTimeout replaces the stall timeout for feeds while their shard holds Limits.HeldBytes.
+	fullShardStallTimeout = time.Second
+)
+
+// errFeedStalled makes the proxy resume on a new feed, so its watchers miss nothing that the history still has.
+var errFeedStalled = status.Error(codes.Unavailable, "quorate: the feed has stopped accepting data")
+
+// feedState is the part of a shard that sends to feeds.
+type feedState struct {
+	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.
+	dirtyFeeds     queue[*feed]
+	roundFeedCount int
+	// compressed is the encoding of uncompressed. Feeds with the same ranges share that work.
+	uncompressed, compressed []byte
+	// message is the buffer of the update that is being sent.
+	message []byte
+}
+
+// feedOutput is the sending half of a feed.
+type feedOutput struct {
+	// lastEventNumber is the scanState.eventNumber of the last event in update.
+	lastEventNumber uint64
+	// blockTime is when the transport stopped accepting the feed's data, or 0.
+	blockTime time.Duration
+	// hasUpdate reports whether update must be sent, and isDirty whether the feed is in feedState.dirtyFeeds.
+	hasUpdate, isDirty bool
+	eventCount         int
+	// update collects the content of the next message.
+	update wire.FeedResponse
+	// heldEventBytes of update.Events are counted in shard.heldBytes.
+	heldEventBytes int
+	// unsent is the remainder of an incomplete message. It lies in unsentPage, which the shard holds.
+	unsent     []byte
+	unsentPage *Page
+}
+
+func (f *feed) markDirty() {
+	f.hasUpdate = true
+	f.scheduleFlush()
+}
+
+func (f *feed) markBlocked() {
+	f.blockTime = f.stream.shard.now
+	f.stream.trackDelay()
+}
+
+func (f *feed) scheduleFlush() {
+	if !f.isDirty {
+		f.isDirty = true
+		f.stream.shard.dirtyFeeds.pushBack(f)
+	}
+}
+
+func (s *shard) addFeedEvent(g *group, event *kv.Event) {
+	encoding := s.encodeEvent(event, g.HasPrevious)
+	s.pacer.deliveryCount += len(g.liveWatchers)
+	for _, w := range g.liveWatchers {
+		f := w.stream.feed
+		if f.lastEventNumber == s.eventNumber {
+			continue
+		}
+		if f.lastEventNumber = s.eventNumber; f.appendEvent(encoding) {
+			f.eventCount++
+			f.markDirty()
+		} else {
+			f.addGap(event.Key, nil)
+		}
+	}
+}
+
+// appendEvent returns false if encoding is nil or exceeds a limit. A blocked feed does not shorten the scan.
+func (f *feed) appendEvent(encoding []byte) bool {
+	owner, events := f.stream.shard, &f.update.Events
+	if f.blockTime == 0 {
+		return owner.appendToRound(events, encoding)
+	}
+	if encoding == nil || len(*events)+len(encoding) > owner.limits.BufferBytes || owner.heldBytes >= owner.limits.HeldBytes {
+		return false
+	}
+	*events = append(*events, encoding...)
+	f.holdEvents(len(*events))
+	return true
+}
+
+func (f *feed) holdEvents(byteCount int) {
+	f.stream.shard.heldBytes += byteCount - f.heldEventBytes
+	f.heldEventBytes = byteCount
+}
+
+func (f *feed) addGap(key, end []byte) {
+	f.markDirty()
+	gaps := f.update.Gaps
+	containsGap := func(key, end []byte) bool {
+		return slices.ContainsFunc(gaps, func(gap wire.FeedGap) bool { return bytes.Equal(gap.Key, key) && bytes.Equal(gap.End, end) })
+	}
+	switch {
+	case containsGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) || containsGap(key, end):
+	case len(gaps) == maxGapCount || len(key)+len(end) > maxGapBytes:
+		f.update.Gaps = []wire.FeedGap{wire.AllKeysGap}
+	default:
+		f.update.Gaps = append(f.update.Gaps, wire.FeedGap{Key: bytes.Clone(key), End: bytes.Clone(end)})
+	}
+}
+
+// reportCompaction moves the revision of idle feeds past the compaction, so that they can still resume elsewhere.
+func (s *shard) reportCompaction() {
+	for _, open := range s.streams {
+		if open.feed != nil {
+			open.feed.markDirty()
+		}
+	}
+}
+
+func (s *shard) flushFeeds() {
+	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
+		f := s.dirtyFeeds.popFront()
+		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed {
+			f.flushFeed()
+		}
+	}
+	if s.isRoundComplete() {
+		s.roundBytes = 0
+	}
+}
+
+// flushFeed sends the incomplete message and the update, and reports whether the transport accepted both.
+func (f *feed) flushFeed() bool {
+	s, owner := f.stream, f.stream.shard
+	if f.unsent != nil {
+		if f.unsent = f.unsent[s.sendParts(f.unsent, 0):]; len(f.unsent) > 0 {
+			return false
+		}
+		owner.releasePage(f.unsentPage)
+		f.unsent, f.unsentPage, f.blockTime = nil, nil, 0
+	}
+	if !f.hasUpdate {
+		return true
+	}
+	if s.transport.GetWritableBytes() == 0 {
+		if f.holdEvents(len(f.update.Events)); f.blockTime == 0 {
+			f.markBlocked()
+		}
+		return false
+	}
+	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
+	f.update.Header.Revision = owner.position - 1
+	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
+	owner.statistics.eventCount.Add(uint64(f.eventCount))
+	f.resetUpdate()
+	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
+}
+
+// encodeEvents returns the smaller encoding of the update's events that the proxy accepts.
+func (f *feed) encodeEvents() []byte {
+	const compressedBytesPerCostUnit = 128
+	owner, events := f.stream.shard, f.update.Events
+	if !wire.IsCompressible(events) || f.stream.transport.GetMetadata(wire.FeedCompressionKey) != wire.FeedCompressionZstd {
+		return events
+	}
+	if !bytes.Equal(events, owner.uncompressed) {
+		owner.uncompressed = append(owner.uncompressed[:0], events...)
+		owner.compressed = wire.AppendCompressedEvents(owner.compressed[:0], events)
+		owner.remainingCost -= len(events) / compressedBytesPerCostUnit
+	}
+	if len(owner.compressed) < len(events) {
+		return owner.compressed
+	}
+	return events
+}
+
+func (f *feed) resetUpdate() {
+	f.holdEvents(0)
+	f.stream.shard.buffers.returnBuffer(f.update.Events)
+	f.update, f.hasUpdate, f.eventCount = wire.FeedResponse{}, false, 0
+}
+
+// sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.
+func (f *feed) sendPage(page *Page, byteCount int) bool {
+	owner := f.stream.shard
+	owner.statistics.responseCount.Add(1)
+	sentBytes := f.stream.sendParts(page.Events[:byteCount], 0)
+	if f.blockTime = 0; sentBytes < byteCount {
+		f.markBlocked()
+		f.unsentPage = owner.holdPage(page)
+		f.unsent = f.unsentPage.Events[sentBytes:byteCount]
+	}
+	return f.unsent == nil
+}
+
+// answerFetch requires a flushed feed, so that revocations precede the page.
+func (f *feed) answerFetch(r *pageRead) {
+	s, owner, fetch := f.stream, f.stream.shard, r.fetch
+	response, page, byteCount := wire.FeedResponse{Page: wire.FeedPage{FetchID: fetch.FetchID}}, &Page{}, 0
+	if subscription, isFound := f.subscriptions[fetch.SubscriptionID]; isFound && fetch.From.Revision < owner.position {
+		query := PageQuery{Selector: subscription.watcher.group.Selector, From: fetch.From, IsMeasurement: fetch.IsMeasurement}
+		query.ExcludesPut, query.ExcludesDelete, query.HasPrevious = fetch.ExcludesPut, fetch.ExcludesDelete, query.HasPrevious && fetch.HasPrevious
+		if page = r.readPage(query, owner.position-1); page == nil {
+			return
+		}
+		prefix := page.findPrefix(owner.position-1, math.MaxInt)
+		if byteCount = prefix.byteCount; owner.heldBytes >= owner.limits.HeldBytes && owner.heldPages[page] == 0 && byteCount > s.transport.GetWritableBytes() {
+			r.waitForRetry()
+			return
+		}
+		response.Page.Next, response.Page.EventCount, response.Page.CompactRevision = prefix.next, prefix.eventCount, page.CompactRevision
+		if fetch.IsMeasurement {
+			response.Page.MeasuredBytes = page.ByteCount
+		} else {
+			owner.statistics.eventCount.Add(uint64(prefix.eventCount))
+		}
+	}
+	owner.message = response.AppendPrefix(owner.message[:0])
+	s.transport.SendPart(owner.batch, byteCount, owner.message)
+	f.sendPage(page, byteCount)
+	r.endRead()
+}
+
+func (f *feed) checkDelay(report *lagReport) {
+	if f.blockTime == 0 {
+		return
+	}
+	owner := f.stream.shard
+	delay, timeout := owner.now-f.blockTime, owner.hub.options.StallTimeout
+	if owner.heldBytes >= owner.limits.HeldBytes {
+		timeout = min(timeout, fullShardStallTimeout)
+	}
+	if report.maxDelay = max(report.maxDelay, delay); delay >= timeout {
+		owner.hub.options.Logger.Warn("ending a stalled feed", "connection", f.stream.transport.GetConnectionID(), "delay", delay)
+		owner.statistics.resyncCount.Add(1)
+		f.stream.finishStream(errFeedStalled)
+	}
+}

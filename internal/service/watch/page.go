@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"quorate/internal/kv"
+	"quorate/internal/transport/wire"
+)
+
+// PageQuery identifies a Page.
+type PageQuery struct {
+	Selector
+	From kv.Position
+	// IsMeasurement asks for the size of at most one fragment of From's revision, without the events.
+	IsMeasurement bool
+}
+
+// Page holds the encoded events of a Selector from the query's position up to Next. It has either
+// whole revisions or a part of the first one. A Page that is not transient is immutable.
+type Page struct {
+	// Events is a sequence of WatchResponse.events fields.
+	Events                []byte
+	ByteCount, EventCount int
+	Next                  kv.Position
+	// CompactRevision, if not 0, is above the query's revision, and no other field is set.
+	CompactRevision int64
+	// Cost is the number of events that were inspected for a transient page.
+	Cost int
+	// IsTransient means that the page is valid only until the Reader's next call.
+	IsTransient bool
+}
+
+// eventPrefix describes the start of a sequence of encoded events.
+type eventPrefix struct {
+	byteCount, eventCount int
+	// next is the position of the first event after it.
+	next kv.Position
+}
+
+// findPrefix returns the revisions of p through toRevision that fit in maxBytes, and at least the first of them.
+func (p *Page) findPrefix(toRevision int64, maxBytes int) eventPrefix {
+	whole := eventPrefix{len(p.Events), p.EventCount, p.Next}
+	if whole.next.Revision <= toRevision+1 && whole.byteCount <= maxBytes {
+		return whole
+	}
+	var accepted, candidate eventPrefix
+	for reader := wire.NewEventReader(p.Events); ; candidate.byteCount, candidate.eventCount = reader.GetOffset(), candidate.eventCount+1 {
+		hasEvent, revision := reader.Next(), p.Next.Revision
+		if hasEvent {
+			if revision = reader.Event.ModRevision; revision == candidate.next.Revision {
+				continue
+			}
+		}
+		if candidate.byteCount > maxBytes && accepted.eventCount > 0 {
+			return accepted
+		}
+		candidate.next.Revision = min(revision, toRevision+1)
+		if accepted = candidate; !hasEvent || revision > toRevision {
+			return accepted
+		}
+	}
+}
+
+// PageCache evicts the oldest pages above MaxBytes. It is not safe for concurrent use.
+type PageCache struct {
+	MaxBytes int
+
+	pages     map[PageQuery]*Page
+	queries   queue[PageQuery]
+	usedBytes int
+}
+
+// GetPage returns nil if query is not cached.
+func (c *PageCache) GetPage(query PageQuery) *Page { return c.pages[query] }
+
+// AddPage requires that query is not cached and that page is not transient.
+func (c *PageCache) AddPage(query PageQuery, page *Page) {
+	if c.pages == nil {
+		c.pages = map[PageQuery]*Page{}
+	}
+	c.pages[query] = page
+	c.queries.pushBack(query)
+	for c.usedBytes += c.getEntryBytes(query); c.usedBytes > c.MaxBytes; {
+		oldest := c.queries.popFront()
+		c.usedBytes -= c.getEntryBytes(oldest)
+		delete(c.pages, oldest)
+	}
+}
+
+func (c *PageCache) getEntryBytes(query PageQuery) int {
+	const overheadBytes = 256
+	return overheadBytes + len(query.Key) + len(query.End) + len(c.pages[query].Events)
+}

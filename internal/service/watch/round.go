@@ -1,0 +1,281 @@
+package watch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/kv"
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// liveState is the part of a shard that serves live watchers. A round is one scan of
+// new events followed by all sends that result from it, and may take several turns.
+type liveState struct {
+	// position is the next revision to scan.
+	position int64
+	// endPosition, compactRevision and changeCount are the state of the history at the start of the last round.
+	endPosition, compactRevision int64
+	changeCount                  uint64
+	nextRoundTime, releaseTime   time.Duration
+	pacer                        roundPacer
+	// skipsScan is set when the scan itself is late by the stall timeout. The next round is then one
+	// gap, after which catch-up cuts off the watchers of busy ranges and the others are live again.
+	skipsScan bool
+
+	groups map[groupKey]*group
+	index  rangeIndex
+
+	// deliveries from nextDeliveryIndex on are not completely sent.
+	deliveries        []delivery
+	nextDeliveryIndex int
+	// roundBytes is the size of the round's events in all deliveries and feeds.
+	roundBytes int
+	buffers    bufferPool
+	parts      [2][]byte
+
+	scanState
+}
+
+// delivery holds one group's events of the current round.
+type delivery struct {
+	group                       *group
+	events                      []byte
+	eventCount                  int
+	firstRevision, lastRevision int64
+	// The group's live watchers from index remainingCount on need none of the events.
+	remainingCount int
+}
+
+// scanState is valid during Reader.ScanEvents.
+type scanState struct {
+	scanRevision        int64
+	remainingEventCount int
+	// isScanFull makes the scan stop at the next revision, and isScanStopped reports that it did.
+	isScanFull, isScanStopped bool
+	// eventNumber identifies the current event among all that the shard has scanned.
+	eventNumber uint64
+	matches     []*group
+	// encodings holds the current event without and with its previous value. An empty one is not encoded yet.
+	encodings [2][]byte
+}
+
+func (s *shard) isRoundComplete() bool { return len(s.deliveries) == 0 && s.roundFeedCount == 0 }
+
+func (s *shard) isRoundDue() bool {
+	hasChanged := s.now >= s.nextRoundTime && s.changeCount != s.hub.changeCount.Load()
+	return s.isRoundComplete() && (hasChanged || s.position < s.endPosition || (s.releaseTime != 0 && s.now >= s.releaseTime))
+}
+
+// startRound scans a bounded number of whole revisions.
+func (s *shard) startRound() {
+	s.changeCount = s.hub.changeCount.Load()
+	previousCompactRevision := s.compactRevision
+	revision, compactRevision := s.reader.GetRevisions()
+	s.endPosition, s.compactRevision = revision+1, compactRevision
+	s.checkPermissions()
+
+	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = 0, s.limits.TurnCost*eventsPerCostUnit, false, false
+	if s.roundBytes = 0; s.skipsScan {
+		s.skipsScan = false
+		s.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
+	} else if s.position < s.endPosition && !s.index.isEmpty() {
+		s.reader.ScanEvents(s.position, s.endPosition-1, s)
+	}
+	if s.position = s.endPosition; s.isScanStopped {
+		s.position = s.scanRevision
+	}
+	if s.compactRevision >= s.position {
+		s.compactRevision = previousCompactRevision
+	} else if s.compactRevision != previousCompactRevision {
+		s.reportCompaction()
+	}
+	s.roundFeedCount = len(s.dirtyFeeds)
+	s.releaseTime = s.reader.ReleaseHistory(s.now, s.position-1)
+	if s.isPaced {
+		s.nextRoundTime = s.now + s.pacer.getRoundInterval(s.now)
+	}
+}
+
+// VisitEvent implements Visitor.
+func (s *shard) VisitEvent(event *kv.Event) bool {
+	if event.ModRevision != s.scanRevision {
+		s.scanRevision = event.ModRevision
+		if s.isScanStopped = s.isScanFull || s.remainingEventCount <= 0; s.isScanStopped {
+			return false
+		}
+	}
+	s.remainingEventCount--
+	if s.matches = s.index.appendMatches(s.matches[:0], event.Key); len(s.matches) == 0 {
+		return true
+	}
+	s.eventNumber++
+	s.encodings[0], s.encodings[1] = s.encodings[0][:0], s.encodings[1][:0]
+	// A feed takes an event from its first matching range, and needs the previous value if any of them does.
+	for _, hasPrevious := range [...]bool{true, false} {
+		for _, g := range s.matches {
+			switch {
+			case g.HasPrevious != hasPrevious || g.ExcludesType(event):
+			case g.isForFeeds:
+				s.addFeedEvent(g, event)
+			default:
+				s.addGroupEvent(g, event)
+			}
+		}
+	}
+	return true
+}
+
+// encodeEvent returns nil if event exceeds Limits.BufferBytes.
+func (s *shard) encodeEvent(event *kv.Event, hasPrevious bool) []byte {
+	encoding := &s.encodings[0]
+	if hasPrevious {
+		encoding = &s.encodings[1]
+	}
+	if len(*encoding) == 0 {
+		if wire.GetEventSize(event, hasPrevious) > s.limits.BufferBytes {
+			return nil
+		}
+		*encoding = wire.AppendEvent(*encoding, event, hasPrevious)
+	}
+	return *encoding
+}
+
+// appendToRound appends encoding to the buffer of a delivery or a feed, unless it is nil or exceeds a limit.
+func (s *shard) appendToRound(buffer *[]byte, encoding []byte) bool {
+	const fullDivisor = 4
+	if encoding == nil || len(*buffer)+len(encoding) > s.limits.BufferBytes || s.roundBytes+len(encoding) > s.limits.RoundBytes {
+		return false
+	}
+	if *buffer == nil {
+		*buffer = s.buffers.takeBuffer()
+	}
+	*buffer, s.roundBytes = append(*buffer, encoding...), s.roundBytes+len(encoding)
+	if len(*buffer) >= s.limits.BufferBytes/fullDivisor || s.roundBytes >= s.limits.RoundBytes/fullDivisor {
+		s.isScanFull = true
+	}
+	return true
+}
+
+func (s *shard) addGroupEvent(g *group, event *kv.Event) {
+	if g.deliveryNumber == 0 {
+		s.deliveries = append(s.deliveries, delivery{group: g, firstRevision: event.ModRevision, remainingCount: math.MaxInt})
+		g.deliveryNumber = int32(len(s.deliveries))
+	}
+	d := &s.deliveries[g.deliveryNumber-1]
+	d.eventCount, d.lastRevision = d.eventCount+1, event.ModRevision
+	s.pacer.deliveryCount += len(g.liveWatchers)
+	if !s.appendToRound(&d.events, s.encodeEvent(event, g.HasPrevious)) {
+		g.moveToCatchUp()
+	}
+}
+
+// VisitGap implements Visitor.
+func (s *shard) VisitGap(key, end []byte) {
+	for _, g := range s.index.appendOverlaps(nil, key, end) {
+		if !g.isForFeeds {
+			g.moveToCatchUp()
+			continue
+		}
+		for _, w := range g.liveWatchers {
+			w.stream.feed.addGap(key, end)
+		}
+	}
+}
+
+func (g *group) moveToCatchUp() {
+	for _, w := range slices.Backward(g.liveWatchers) {
+		w.moveToCatchUp()
+	}
+}
+
+func (w *watcher) moveToCatchUp() {
+	w.nextRevision = w.getCursor()
+	w.leaveLiveWatchers()
+	w.startCatchUp(0)
+}
+
+// sendDeliveries continues the round. It serves a group's watchers in descending
+// order, because a watcher that leaves the group is replaced by the last one.
+func (s *shard) sendDeliveries() {
+	for s.remainingCost = s.limits.TurnCost; s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
+		d := &s.deliveries[s.nextDeliveryIndex]
+		for d.remainingCount = min(d.remainingCount, len(d.group.liveWatchers)); d.remainingCount > 0; {
+			if s.remainingCost <= 0 {
+				return
+			}
+			watchers := d.group.liveWatchers[max(d.remainingCount-cacheline.GroupLength, 0):d.remainingCount]
+			d.remainingCount -= len(watchers)
+			prefetchWatchers(watchers)
+			for _, w := range slices.Backward(watchers) {
+				w.sendDelivery(d)
+			}
+		}
+		d.group.deliveryNumber = 0
+		s.buffers.returnBuffer(d.events)
+		*d = delivery{}
+	}
+	s.deliveries, s.nextDeliveryIndex = s.deliveries[:0], 0
+}
+
+// prefetchWatchers follows each pointer for all watchers before the next one, so that the cache misses overlap.
+func prefetchWatchers(watchers []*watcher) {
+	for _, w := range watchers {
+		cacheline.PrefetchValue(w)
+	}
+	for _, w := range watchers {
+		cacheline.PrefetchValue(&w.stream.transport)
+	}
+	for _, w := range watchers {
+		rpc.Prefetch(w.stream.transport)
+	}
+}
+
+// sendPendingEvents sends a live watcher its events of the current round, ahead of its group.
+func (w *watcher) sendPendingEvents() {
+	if number := w.group.deliveryNumber; number != 0 && w.catchUp == nil {
+		w.sendDelivery(&w.stream.shard.deliveries[number-1])
+	}
+}
+
+func (w *watcher) sendDelivery(d *delivery) {
+	if w.nextRevision > d.lastRevision {
+		return
+	}
+	s, owner := w.stream, w.stream.shard
+	if writableBytes := s.getWritableBytes(); writableBytes == 0 || len(d.events) > max(writableBytes, owner.limits.OverrunBytes) {
+		w.moveToCatchUp()
+		return
+	}
+	var skipped eventPrefix
+	if w.nextRevision > d.firstRevision {
+		skipped = (&Page{Events: d.events, Next: kv.Position{Revision: owner.position}}).findPrefix(w.nextRevision-1, math.MaxInt)
+	}
+	s.sendResponse(d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
+	owner.statistics.eventCount.Add(uint64(d.eventCount - skipped.eventCount))
+	w.nextRevision, w.hasRecentEvents = owner.position, true
+}
+
+// bufferPool recycles the event buffers of rounds.
+type bufferPool struct {
+	buffers   [][]byte
+	freeBytes int
+}
+
+// takeBuffer returns nil if the pool is empty.
+func (p *bufferPool) takeBuffer() (buffer []byte) {
+	if lastIndex := len(p.buffers) - 1; lastIndex >= 0 {
+		buffer, p.buffers[lastIndex] = p.buffers[lastIndex], nil
+		p.buffers, p.freeBytes = p.buffers[:lastIndex], p.freeBytes-cap(buffer)
+	}
+	return buffer
+}
+
+func (p *bufferPool) returnBuffer(buffer []byte) {
+	const maxFreeBytes = 4 << 20
+	if buffer != nil && p.freeBytes+cap(buffer) <= maxFreeBytes {
+		p.buffers, p.freeBytes = append(p.buffers, buffer[:0]), p.freeBytes+cap(buffer)
+	}
+}

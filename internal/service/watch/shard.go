@@ -1,0 +1,238 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// reservationStepBytes is the granularity with which a shard charges the budget.
+const reservationStepBytes = 256 << 10
+
+// ErrPermissionsChanged is retried by clients: each watch is then authorized again, and only the forbidden ones fail.
+var ErrPermissionsChanged = status.Error(codes.Unavailable, "quorate: permissions changed; create the watches again")
+
+const replacedReason = "quorate: resync required: the cluster was replaced"
+
+// shard serves the streams of one Executor. It works in turns of bounded cost, one at a time.
+type shard struct {
+	hub      *Hub
+	limits   *Limits
+	executor Executor
+	isPaced  bool
+
+	// isListening asks Hub.NotifyChange for a turn.
+	isListening atomic.Bool
+	inboxMutex  sync.Mutex
+	// inbox is bounded by the flow control of the streams.
+	inbox []func()
+	// isScheduled is set from the posting of a turn until a turn ends without remaining work.
+	isScheduled bool
+	_           cacheline.Padding
+	statistics  shardStatistics
+
+	// The remaining fields belong to the running turn.
+
+	batch      *rpc.Batch
+	now        time.Duration
+	header     wire.Header
+	spareInbox []func()
+	// remainingCost is the part of Limits.TurnCost that the current kind of work has not used.
+	remainingCost int
+	// timerTimes lists the running timers, the earliest last.
+	timerTimes []time.Duration
+
+	streams []*stream
+	// reader is nil while there is no stream.
+	reader            Reader
+	permissionVersion uint64
+
+	liveState
+	catchUpState
+	progressState
+	feedState
+
+	// queuedRequestBytes is the sum of the streams' queuedBytes.
+	queuedRequestBytes int
+	// heldBytes are kept for streams that are full. heldPages counts the references to the pages among them.
+	heldBytes     int
+	heldPages     map[*Page]int
+	reservedBytes int
+}
+
+// postTask schedules a turn that runs task, if it is not nil, after the tasks posted earlier. batch may be nil.
+func (s *shard) postTask(batch *rpc.Batch, task func()) {
+	s.inboxMutex.Lock()
+	wasScheduled := s.isScheduled
+	s.inbox, s.isScheduled = append(s.inbox, task), true
+	s.inboxMutex.Unlock()
+	if !wasScheduled {
+		s.executor.PostTask(batch, s)
+	}
+}
+
+// FlushBatch runs one turn.
+func (s *shard) FlushBatch(batch *rpc.Batch) {
+	s.inboxMutex.Lock()
+	tasks := s.inbox
+	s.inbox = s.spareInbox
+	s.inboxMutex.Unlock()
+
+	s.batch, s.now, s.header = batch, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
+	for _, task := range tasks {
+		if task != nil {
+			task()
+		}
+	}
+	clear(tasks)
+	hasMoreWork := len(s.streams) > 0 && s.serveStreams()
+	if len(s.streams) == 0 && s.reader != nil {
+		s.reader.Close()
+		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
+		s.statistics.lagReport.Store(nil)
+	}
+	s.updateReservation()
+	s.batch, s.spareInbox = nil, tasks[:0]
+
+	s.inboxMutex.Lock()
+	hasMoreWork = hasMoreWork || len(s.inbox) > 0
+	s.isScheduled = hasMoreWork
+	s.inboxMutex.Unlock()
+	if hasMoreWork {
+		// Without a batch, the poller reads its sockets before the next turn.
+		s.executor.PostTask(nil, s)
+	}
+}
+
+// serveStreams reports whether work remains that needs no event and no timer.
+func (s *shard) serveStreams() (hasMoreWork bool) {
+	if s.isRoundDue() {
+		s.startRound()
+	}
+	s.sendDeliveries()
+	s.answerWaitingStreams()
+	s.flushFeeds()
+	s.advanceLaggingStreams()
+	s.checkDelays()
+	s.sendProgressNotices()
+	if s.now >= s.nextRoundTime {
+		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
+		s.isListening.Store(true)
+	}
+	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyStreams) > 0 {
+		return true
+	}
+	var wakeTime time.Duration
+	for _, dueTime := range [...]time.Duration{s.nextRoundTime, s.releaseTime, s.retryTime, s.delayCheckTime, s.noticeTime} {
+		if dueTime > s.now {
+			wakeTime = min(cmp.Or(wakeTime, dueTime), dueTime)
+		}
+	}
+	s.startTimer(wakeTime)
+	return false
+}
+
+// shardTimer is a shard as the task of a timer.
+type shardTimer shard
+
+func (t *shardTimer) FlushBatch(batch *rpc.Batch) { (*shard)(t).postTask(batch, nil) }
+
+// startTimer ensures a turn by wakeTime, unless that is 0.
+func (s *shard) startTimer(wakeTime time.Duration) {
+	s.timerTimes = slices.DeleteFunc(s.timerTimes, func(fireTime time.Duration) bool { return fireTime <= s.now })
+	if wakeTime != 0 && (len(s.timerTimes) == 0 || wakeTime < s.timerTimes[len(s.timerTimes)-1]) {
+		s.timerTimes = append(s.timerTimes, wakeTime)
+		s.executor.PostTaskAfter(wakeTime-s.now, (*shardTimer)(s))
+	}
+}
+
+func (s *shard) openReader() {
+	s.changeCount, s.reader = s.hub.changeCount.Load(), s.hub.backend.OpenReader()
+	revision, compactRevision := s.reader.GetRevisions()
+	s.position, s.endPosition, s.compactRevision = revision+1, revision+1, compactRevision
+}
+
+// checkPermissions ends the watches whose Grant was revoked. A revocation precedes the
+// events after it, so a call protects all revisions that were readable before the call.
+func (s *shard) checkPermissions() {
+	version := s.hub.backend.GetPermissionVersion()
+	if version == s.permissionVersion {
+		return
+	}
+	s.permissionVersion = version
+	if s.reader.IsReplaced() {
+		s.replaceReader()
+	}
+	for _, open := range slices.Backward(s.streams) {
+		if open.feed != nil {
+			open.feed.revokeSubscriptions()
+		} else if slices.ContainsFunc(open.watchers, func(w *watcher) bool { return w.grant.CheckAccess(&w.group.Selector) != nil }) {
+			open.finishStream(ErrPermissionsChanged)
+		}
+	}
+}
+
+// replaceReader cuts off all watchers, because revisions of a former cluster mean nothing in its replacement.
+func (s *shard) replaceReader() {
+	for _, open := range slices.Backward(s.streams) {
+		if open.feed != nil || open.getTransfer() != nil {
+			open.finishStream(status.Error(codes.Unavailable, replacedReason))
+		}
+		for _, w := range slices.Backward(open.watchers) {
+			s.statistics.resyncCount.Add(1)
+			w.cutOffWatcher(w.getCursor(), replacedReason)
+		}
+		for _, r := range open.requests {
+			r.minPosition = 0
+		}
+	}
+	s.reader.Close()
+	s.openReader()
+	s.revisionSamples = nil
+}
+
+// holdPage returns page, or a copy if it is transient, and counts it in heldBytes until releasePage.
+func (s *shard) holdPage(page *Page) *Page {
+	if page.IsTransient {
+		page = page.clonePage()
+	}
+	if s.heldPages == nil {
+		s.heldPages = map[*Page]int{}
+	}
+	if s.heldPages[page]++; s.heldPages[page] == 1 {
+		s.heldBytes += len(page.Events)
+	}
+	return page
+}
+
+// releasePage accepts nil.
+func (s *shard) releasePage(page *Page) {
+	if page == nil {
+		return
+	}
+	if s.heldPages[page]--; s.heldPages[page] == 0 {
+		s.heldBytes -= len(page.Events)
+		delete(s.heldPages, page)
+	}
+}
+
+// updateReservation cannot fail, because Limits bounds both terms to a share of the budget.
+func (s *shard) updateReservation() {
+	requiredBytes := (s.heldBytes + s.roundBytes) / reservationStepBytes * reservationStepBytes
+	if requiredBytes > s.reservedBytes {
+		s.hub.options.Budget.ForceReserve(requiredBytes - s.reservedBytes)
+	} else if requiredBytes < s.reservedBytes {
+		s.hub.options.Budget.Release(s.reservedBytes - requiredBytes)
+	}
+	s.reservedBytes = requiredBytes
+	s.statistics.heldBytes.Store(int64(s.heldBytes))
+}

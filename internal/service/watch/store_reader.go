@@ -1,0 +1,168 @@
+package watch
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"quorate/internal/kv"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// Compacted history stays readable for one to two retentionIntervals, so that a compaction at the current
+	// revision cuts off no watcher that keeps up. It is released earlier if the store has grown by maxRetentionBytes.
+	retentionInterval = time.Second
+	maxRetentionBytes = 128 << 20
+	// A page is cached if it has minCachedPageBytes or costs minCachedPageCost.
+	minCachedPageBytes  = 32 << 10
+	minCachedPageCost   = 512
+	storePageCacheBytes = 4 << 20
+)
+
+// storeReader is the Reader of a replica.
+type storeReader struct {
+	store  *mvcc.Store
+	limits *Limits
+	// All reads use view. nextView replaces it at rotationTime.
+	view, nextView retainedView
+	rotationTime   time.Duration
+
+	history mvcc.HistoryReader
+	cache   PageCache
+	page    Page
+}
+
+type retainedView struct {
+	*mvcc.View
+	// compactRevision and allocatedBytes are the store's at the time of opening.
+	compactRevision, allocatedBytes int64
+}
+
+// OpenStoreReader implements Backend.OpenReader for a replica.
+func (h *Hub) OpenStoreReader(store *mvcc.Store) Reader {
+	r := &storeReader{store: store, limits: &h.options.Limits, cache: PageCache{MaxBytes: storePageCacheBytes}}
+	r.view, _ = r.openView(0)
+	r.nextView, _ = r.openView(0)
+	return r
+}
+
+// openView cannot fail for revision 0, the current one.
+func (r *storeReader) openView(revision int64) (opened retainedView, err error) {
+	opened = retainedView{compactRevision: r.store.GetCompactRevision(), allocatedBytes: r.store.GetSizes().AllocatedBytes}
+	opened.View, err = r.store.OpenView(revision)
+	return opened, err
+}
+
+// rotateViews does nothing if revision is compacted, so that the scan can still pass it.
+func (r *storeReader) rotateViews(revision int64) {
+	if opened, err := r.openView(revision); err == nil {
+		r.view.Close()
+		r.view, r.nextView = r.nextView, opened
+	}
+}
+
+// resetViews releases all compacted history, and follows a snapshot installation.
+func (r *storeReader) resetViews() {
+	r.rotateViews(0)
+	r.rotateViews(0)
+}
+
+func (r *storeReader) GetRevisions() (revision, compactRevision int64) {
+	compactRevision = r.store.GetCompactRevision()
+	return r.store.GetRevision(), compactRevision
+}
+
+func (*storeReader) IsReplaced() bool { return false }
+
+func (r *storeReader) ScanEvents(fromRevision, toRevision int64, visitor Visitor) {
+	skipDeletion := func(key, end []byte) bool {
+		visitor.VisitGap(key, end)
+		return false
+	}
+	if r.view.ReadHistory(fromRevision, toRevision, skipDeletion, visitor.VisitEvent) != nil {
+		r.resetViews()
+		visitor.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
+	}
+}
+
+func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration) {
+	compactRevision := r.store.GetCompactRevision()
+	if r.view.compactRevision != compactRevision && r.store.GetSizes().AllocatedBytes > r.view.allocatedBytes+maxRetentionBytes {
+		r.resetViews()
+	} else if now >= r.rotationTime {
+		r.rotationTime = now + retentionInterval
+		r.rotateViews(revision)
+	}
+	if r.view.compactRevision == compactRevision {
+		return 0
+	}
+	return r.rotationTime
+}
+
+func (r *storeReader) ReadPage(_ *rpc.Batch, query PageQuery, toRevision int64, _ PageWaiter) (page *Page, isLoading bool) {
+	if page = r.cache.GetPage(query); page != nil {
+		return page, false
+	}
+	switch err := r.buildPage(&query, toRevision); {
+	case errors.Is(err, mvcc.ErrDeletionPending):
+		return nil, false
+	case err != nil && query.From.Revision < r.store.GetCompactRevision():
+		return &Page{CompactRevision: r.store.GetCompactRevision()}, false
+	case err != nil:
+		r.resetViews()
+		return nil, false
+	}
+	if len(r.page.Events) >= minCachedPageBytes || r.page.Cost >= minCachedPageCost {
+		r.cache.AddPage(query, r.page.clonePage())
+	}
+	return &r.page, false
+}
+
+func (p *Page) clonePage() *Page {
+	return &Page{Events: bytes.Clone(p.Events), ByteCount: p.ByteCount, EventCount: p.EventCount, Next: p.Next}
+}
+
+// buildPage replaces r.page.
+func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
+	page, maxBytes := &r.page, r.limits.PageBytes
+	*page = Page{Events: page.Events[:0], IsTransient: true}
+	if query.IsMeasurement {
+		maxBytes = r.limits.FragmentBytes
+	}
+	if query.IsMeasurement || query.From.EventIndex > 0 {
+		toRevision = query.From.Revision
+	}
+	// complete is the part of the page before its last revision.
+	var complete eventPrefix
+	next, err := r.history.ReadRange(r.view.View, []byte(query.Key), []byte(query.End), query.From, toRevision, func(event *kv.Event) bool {
+		if query.ExcludesType(event) {
+			return true
+		}
+		if event.ModRevision != complete.next.Revision {
+			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
+		}
+		size := wire.GetEventSize(event, query.HasPrevious)
+		if page.EventCount > 0 && page.ByteCount+size > maxBytes {
+			return false
+		}
+		if page.ByteCount, page.EventCount = page.ByteCount+size, page.EventCount+1; !query.IsMeasurement {
+			page.Events = wire.AppendEvent(page.Events, event, query.HasPrevious)
+		}
+		return true
+	})
+	if next.Revision > query.From.Revision {
+		if next.EventIndex = 0; next == complete.next {
+			page.Events, page.ByteCount, page.EventCount = page.Events[:complete.byteCount], complete.byteCount, complete.eventCount
+		}
+	}
+	page.Next, page.Cost = next, r.history.Cost
+	return err
+}
+
+func (r *storeReader) Close() {
+	r.view.Close()
+	r.nextView.Close()
+}

@@ -1,0 +1,140 @@
+package watch
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv"
+)
+
+// maxResponseBytes leaves room for the other fields in the largest message that a gRPC client accepts.
+const maxResponseBytes = math.MaxInt32 - 1<<10
+
+// errTransferCompacted makes clients create their watches again. The incomplete one is then reported as compacted.
+var errTransferCompacted = status.Error(codes.Unavailable, "quorate: a revision was compacted before the watch stream had accepted all its events")
+
+// transfer sends one revision that exceeds a page or the stream's window: as one response, or as fragments.
+// It is a cursor inside that revision, so a stream that stops reading needs no memory for the remainder.
+//
+// A message starts with its length, so a response is first measured and then sent.
+type transfer struct {
+	read *pageRead
+	// response describes the measured part of the current response. Sending reduces its byteCount.
+	response eventPrefix
+	// The next byte to send lies skippedBytes after the start of the page at position.
+	position     kv.Position
+	skippedBytes int
+	// page is the page at position, if the shard holds it. That protects it from compaction.
+	page *Page
+
+	isMeasured, hasSentPrefix, hasSentFragment bool
+}
+
+func (s *stream) getTransfer() *transfer {
+	if s.backlog == nil {
+		return nil
+	}
+	return s.backlog.transfer
+}
+
+// advanceTransfer is stream.advanceBacklog during a transfer.
+func (t *transfer) advanceTransfer() bool {
+	r := t.read
+	if r.isWaiting || r.stream.transport.GetWritableBytes() == 0 {
+		r.page = nil
+		return false
+	}
+	page := t.page
+	if page == nil {
+		query, toRevision := r.buildQuery(t.position)
+		if !t.isMeasured {
+			query.From, query.IsMeasurement = t.response.next, true
+		}
+		page = r.readPage(query, toRevision)
+	}
+	switch {
+	case page == nil:
+	case page.CompactRevision != 0:
+		r.stream.shard.statistics.compactedCount.Add(1)
+		t.abortTransfer(page.CompactRevision, CompactedReason)
+	case t.isMeasured:
+		t.sendPage(page)
+	default:
+		t.addMeasurement(page)
+	}
+	return true
+}
+
+func (t *transfer) addMeasurement(page *Page) {
+	w, response := t.read.watcher, &t.response
+	owner := w.stream.shard
+	if w.allowsFragments && response.eventCount > 0 && page.EventCount > 0 && response.byteCount+page.ByteCount > owner.limits.FragmentBytes {
+		t.isMeasured = true
+		return
+	}
+	*response = eventPrefix{response.byteCount + page.ByteCount, response.eventCount + page.EventCount, page.Next}
+	switch t.isMeasured = page.Next.EventIndex == 0; {
+	case response.byteCount > maxResponseBytes:
+		owner.statistics.resyncCount.Add(1)
+		t.abortTransfer(w.nextRevision, fmt.Sprintf("quorate: resync required: the events of revision %d exceed the response limit of %d bytes; set fragment", w.nextRevision, maxResponseBytes))
+	case t.isMeasured && response.eventCount == 0:
+		t.completeTransfer()
+	}
+}
+
+// sendPage sends what the transport accepts of page, which starts at t.position. Pages of
+// one position may differ in length, but the shorter one is a prefix of the longer one.
+func (t *transfer) sendPage(page *Page) {
+	s, response := t.read.stream, &t.response
+	if !t.hasSentPrefix {
+		t.hasSentPrefix = true
+		t.read.sendEvents(*response, nil)
+	}
+	data := page.Events[min(t.skippedBytes, len(page.Events)):]
+	data = data[:min(len(data), response.byteCount)]
+	sentBytes := s.sendParts(data, response.byteCount-len(data))
+	t.skippedBytes, response.byteCount = t.skippedBytes+sentBytes, response.byteCount-sentBytes
+	owner := s.shard
+	if sentBytes < len(data) {
+		// The other half of the limit is for feeds, which cannot drop their pages.
+		if t.page == nil && (owner.heldPages[page] > 0 || owner.heldBytes+len(page.Events) <= owner.limits.HeldBytes/2) {
+			t.page = owner.holdPage(page)
+		}
+		return
+	}
+	owner.releasePage(t.page)
+	switch t.page = nil; {
+	case response.byteCount > 0:
+		t.position, t.skippedBytes = page.Next, t.skippedBytes-len(page.Events)
+	case response.next.EventIndex > 0:
+		*t = transfer{read: t.read, position: response.next, response: eventPrefix{next: response.next}, hasSentFragment: true}
+	default:
+		t.completeTransfer()
+	}
+}
+
+func (t *transfer) completeTransfer() {
+	s := t.read.stream
+	s.backlog.transfer = nil
+	t.read.completeStep(t.response.next.Revision)
+	s.resumeAfterTransfer()
+}
+
+func (t *transfer) abortTransfer(compactRevision int64, reason string) {
+	s := t.read.stream
+	if t.hasSentPrefix || t.hasSentFragment {
+		s.finishStream(errTransferCompacted)
+		return
+	}
+	s.backlog.transfer = nil
+	t.read.watcher.cutOffWatcher(compactRevision, reason)
+	s.resumeAfterTransfer()
+}
+
+func (s *stream) resumeAfterTransfer() {
+	s.cutOffLateWatchers()
+	s.resumeStream()
+}

@@ -1,0 +1,143 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/transport/wire"
+)
+
+// watchersPerAllocation reduces the objects that the garbage collector marks: a worker's watchers are one.
+const watchersPerAllocation = 4
+
+// watcher is one watch of a Watch stream, or one distinct range of a feed.
+type watcher struct {
+	stream *stream
+	// group is nil once the watcher is removed.
+	group *group
+	grant Grant
+	// catchUp is nil while the watcher is live, and so in group.liveWatchers at groupIndex.
+	catchUp *pageRead
+	id      int64
+	// nextRevision is a lower bound of the next revision to deliver; see getCursor.
+	// It is not advanced while nothing matches, so idle watchers cost nothing per revision.
+	nextRevision int64
+	groupIndex   int32
+
+	allowsFragments, needsNotices bool
+	// hasFutureStart means that the start revision was above the next revision at creation.
+	hasFutureStart bool
+	// hasRecentEvents suppresses the next periodic progress notice.
+	hasRecentEvents bool
+}
+
+type groupKey struct {
+	Selector
+	isForFeeds bool
+}
+
+// group is the set of a shard's watchers that receive the same bytes. It is in the index while it has live watchers.
+type group struct {
+	groupKey
+	liveWatchers []*watcher
+	// watcherCount includes the lagging watchers.
+	watcherCount int32
+	// deliveryNumber is 1 + the group's index in liveState.deliveries, or 0.
+	deliveryNumber int32
+}
+
+// newWatcher returns a watcher that is neither live nor lagging yet.
+func (s *stream) newWatcher(selector Selector) *watcher {
+	key, owner := groupKey{selector, s.feed != nil}, s.shard
+	g := owner.groups[key]
+	if g == nil {
+		if g = (&group{groupKey: key}); owner.groups == nil {
+			owner.groups = map[groupKey]*group{}
+		}
+		owner.groups[key] = g
+	}
+	g.watcherCount++
+	owner.statistics.watcherCount.Add(1)
+	if len(s.spareWatchers) == 0 {
+		s.spareWatchers = make([]watcher, watchersPerAllocation)
+	}
+	w := &s.spareWatchers[0]
+	s.spareWatchers = s.spareWatchers[1:]
+	w.stream, w.group = s, g
+	return w
+}
+
+// getCursor returns the lowest revision that may have an undelivered event for w.
+func (w *watcher) getCursor() int64 {
+	if w.catchUp != nil {
+		return w.nextRevision
+	}
+	owner := w.stream.shard
+	if number := w.group.deliveryNumber; number != 0 && w.nextRevision <= owner.deliveries[number-1].lastRevision {
+		return max(w.nextRevision, owner.deliveries[number-1].firstRevision)
+	}
+	return max(w.nextRevision, owner.position)
+}
+
+// joinLiveWatchers requires that w has all its events below the shard's position.
+func (w *watcher) joinLiveWatchers() {
+	g := w.group
+	if len(g.liveWatchers) == 0 {
+		w.stream.shard.index.insertGroup(g)
+	}
+	w.catchUp, w.groupIndex = nil, int32(len(g.liveWatchers))
+	g.liveWatchers = append(g.liveWatchers, w)
+}
+
+// leaveLiveWatchers moves the group's last live watcher to the index of w.
+func (w *watcher) leaveLiveWatchers() {
+	g := w.group
+	lastIndex := len(g.liveWatchers) - 1
+	moved := g.liveWatchers[lastIndex]
+	g.liveWatchers[w.groupIndex], moved.groupIndex = moved, w.groupIndex
+	g.liveWatchers[lastIndex] = nil
+	if g.liveWatchers = g.liveWatchers[:lastIndex]; lastIndex == 0 {
+		w.stream.shard.index.removeGroup(g)
+	}
+}
+
+// leaveGroup undoes newWatcher.
+func (w *watcher) leaveGroup() {
+	owner := w.stream.shard
+	if w.catchUp == nil {
+		w.leaveLiveWatchers()
+	}
+	if w.group.watcherCount--; w.group.watcherCount == 0 {
+		delete(owner.groups, w.group.groupKey)
+	}
+	owner.statistics.watcherCount.Add(-1)
+	w.group, w.grant, w.catchUp = nil, nil, nil
+}
+
+// findWatcher returns the index in s.watchers at which id is or belongs.
+func (s *stream) findWatcher(id int64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.watchers, id, func(w *watcher, id int64) int { return cmp.Compare(w.id, id) })
+}
+
+// removeWatcher removes a watcher of a Watch stream.
+func (w *watcher) removeWatcher() {
+	s := w.stream
+	index, _ := s.findWatcher(w.id)
+	s.watchers = slices.Delete(s.watchers, index, index+1)
+	if w.catchUp != nil {
+		w.catchUp.endRead()
+	}
+	if w.needsNotices {
+		s.shard.noticeWatcherCount--
+	}
+	s.shard.hub.limiter.releaseWatches(s, getWatchWeight(&w.group.Selector, ""))
+	w.grant.ReleaseGrant(s.shard.batch)
+	w.leaveGroup()
+}
+
+// cutOffWatcher ends w in the only form that etcd's Go client reports to the application. It requires
+// that the stream has no transfer, and ignores flow control: there is at most one such response per watcher.
+func (w *watcher) cutOffWatcher(compactRevision int64, reason string) {
+	w.stream.sendControl(0, wire.WatchResponse{WatchID: w.id, IsCanceled: true, CompactRevision: compactRevision, CancelReason: reason})
+	w.removeWatcher()
+}

@@ -1,0 +1,82 @@
+package main
+
+var watchSeeds = suite{packagePath: "./test/watchsim"}
+
+// watchMutations break the rules of the watch engine and of a proxy's feed.
+var watchMutations = []mutation{
+	{
+		"stopped scan skips a revision", "internal/service/watch/round.go",
+		"s.position = s.scanRevision\n", "s.position = s.scanRevision + 1\n",
+		watchSeeds,
+	},
+	{
+		"scan ignores a revocation", "internal/service/watch/round.go",
+		"\ts.checkPermissions()\n", "",
+		watchSeeds,
+	},
+	{
+		"scan extends past its permission check", "internal/service/watch/round.go",
+		"\ts.checkPermissions()\n", "\ts.checkPermissions()\n\trevision, _ = s.reader.GetRevisions()\n\ts.endPosition = revision + 1\n",
+		watchSeeds,
+	},
+	{
+		"feed omits a previous value that one range needs", "internal/service/watch/round.go",
+		"[...]bool{true, false}", "[...]bool{false, true}",
+		watchSeeds,
+	},
+	{
+		"progress overtakes pending events", "internal/service/watch/progress.go",
+		"if w.sendPendingEvents(); w.catchUp != nil", "if w.catchUp != nil",
+		watchSeeds,
+	},
+	{
+		"page ends inside a later revision", "internal/service/watch/store_reader.go",
+		"next == complete.next {", "false {",
+		watchSeeds,
+	},
+	{
+		"response interrupts a transfer", "internal/service/watch/stream.go",
+		"if s.getTransfer() != nil {", "if false {",
+		watchSeeds,
+	},
+	{
+		"catch-up keeps omitting previous values", "internal/service/watch/catch_up.go",
+		"w.nextRevision, r.omitsPrevious = nextRevision, false;", "w.nextRevision = nextRevision;",
+		watchSeeds,
+	},
+	{
+		"feed drops an event without a gap", "internal/service/watch/feed_output.go",
+		"f.addGap(event.Key, nil)", "f.markDirty()",
+		watchSeeds,
+	},
+	{
+		"feed accepts an expired token for a new stream", "internal/service/watch/feed.go",
+		"isKnown && r.isKnownCaller", "isKnown",
+		watchSeeds,
+	},
+	{
+		"proxy records no gap for a failover", "internal/proxy/feed/client.go",
+		"[]wire.FeedGap{wire.AllKeysGap}", "nil",
+		watchSeeds,
+	},
+	{
+		"proxy keeps a watch that its new replica refuses", "internal/proxy/feed/grant.go",
+		"if reply.Refusal != \"\" {", "if false {",
+		watchSeeds,
+	},
+	{
+		"watcher is live before the feed covers its range", "internal/proxy/feed/grant.go",
+		"FirstScanRevision: g.watchedRange.firstRevision", "FirstScanRevision: 0",
+		watchSeeds,
+	},
+	{
+		"proxy reads its log before the subscription", "internal/proxy/feed/log.go",
+		" && query.From.Revision >= watched.firstRevision", "",
+		watchSeeds,
+	},
+	{
+		"proxy reads its log across a gap", "internal/proxy/feed/log.go",
+		"return query.OverlapsRange(gap.Key, gap.End)", "return query.ContainsKey(gap.Key)",
+		watchSeeds,
+	},
+}

@@ -1,0 +1,63 @@
+package watch
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func TestWatchSurvivesAuthEnableTokenExpiryAndRackRestart(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--auth-token-ttl", "2s"}})
+	rack := c.StartProxy()
+	host := c.StartProxyTo([]string{rack.ClientAddress})
+	admin, ctx := c.NewClient(), newContext(t)
+	testutil.RequireResult(admin.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(admin.UserGrantRole(ctx, "root", "root"))(t)
+	logIn := func(address string) *clientv3.Client {
+		config := c.BuildClientConfig(address)
+		config.Username, config.Password = "root", "password"
+		client := testutil.RequireResult(clientv3.New(config))(t)
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	client := logIn(host.ClientAddress)
+	open, anonymous := startFollower(t, client, 2), openRawWatch(t, c, host, &pb.WatchCreateRequest{Key: []byte(loadPrefix)})
+	waitForMetric(t, c, &c.Replicas[0].Endpoint, "quorate_watchers", 2)
+
+	testutil.RequireResult(admin.AuthEnable(ctx))(t)
+	writer := logIn(c.Replicas[0].ClientAddress)
+	open.waitForRevision(t, putKey(t, writer, loadPrefix, ""))
+	if response, err := anonymous.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("an anonymous stream received %v and error %v, expected Unavailable", response, err)
+	}
+
+	laterToken := testutil.RequireResult(admin.Authenticate(ctx, "root", "password"))(t).Token
+	// Writes advance log time. Polling with the token would extend it.
+	for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(20 * time.Millisecond) {
+		putKey(t, writer, loadPrefix, "")
+	}
+	_, err := pb.NewKVClient(admin.ActiveConnection()).Range(metadata.AppendToOutgoingContext(ctx, "token", laterToken), &pb.RangeRequest{Key: []byte("a")})
+	if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Fatalf("a token that is newer than the stream's gave %v, expected its expiry", err)
+	}
+	later := startFollower(t, client, 2)
+	for range 2 {
+		revision := putKey(t, writer, loadPrefix, "")
+		open.waitForRevision(t, revision)
+		later.waitForRevision(t, revision)
+		rack.Kill()
+		rack.Start()
+		host.WaitUntilReady()
+	}
+}
