@@ -106,7 +106,17 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	third.WaitForLog("supports cluster version 1, expected 2")
+	first.WaitForLog("supports cluster version 1, expected 2")
+	cluster.WaitUntil(t, "the previous release waits", func() error {
+		err := third.CheckReady()
+		if err == nil {
+			t.Fatal("the previous release serves a cluster of version 2")
+		}
+		if strings.Contains(err.Error(), "not ready") {
+			return nil
+		}
+		return err
+	})
 	proxy.Stop()
 	proxy.CommandPrefix = nil
 	proxy.Start()
