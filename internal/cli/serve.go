@@ -53,7 +53,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenClient, "listen-client", "127.0.0.1:"+netaddr.DefaultClientPort, "address for gRPC and HTTP clients")
 	flags.StringVar(&config.ListenPeer, "listen-peer", defaultPeerAddress, "address for other replicas")
 	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
-	addWitnessFlag(flags, &config.WitnessDirectory)
+	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "silence of the leader after which an election starts")
@@ -80,8 +80,4 @@ func addMemberFlags(flags *pflag.FlagSet, name, dataDirectory *string, cluster *
 	flags.StringVar(name, "name", defaultMemberName, "name of this member")
 	flags.StringVar(dataDirectory, "data-dir", defaultDataDirectory, "data directory of this member")
 	flags.StringSliceVar(cluster, "cluster", nil, "`NAME=HOST:PEERPORT,...` of the members, this one included (default: only this one)")
-}
-
-func addWitnessFlag(flags *pflag.FlagSet, witnessDirectory *string) {
-	flags.StringVar(witnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // maxPromise bounds every vote promise. It is a constant so that a restarted
-// node can outwait a promise that it made under any configuration.
+// node can wait for the end of a promise that it made under any configuration.
 const maxPromise = time.Second
 
 // ballot is one voter's response to a campaign.

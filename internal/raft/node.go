@@ -43,7 +43,7 @@ type RecoveredState struct {
 	Membership Membership
 	Entries    []Entry
 	Floor      Floor
-	// IsVerified means that the witness vouches for the disk.
+	// IsVerified means that the witness matches the disk.
 	IsVerified bool
 }
 

@@ -70,7 +70,7 @@ func (s *periodicSave) supersedeSave(index uint64) {
 }
 
 // limitGrowth couples the log to one attempt at the save that began at start, until growthLimit is cleared.
-// It returns the attempt's snapshot.Draft.ExchangeProgress.
+// It returns the attempt's snapshot.PendingSave.ExchangeProgress.
 func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) func(completedShare float64) (dueShare float64) {
 	unitBytes := max(snapshotLogBytes, minSaveUnitBytes)
 	endBytes := unitBytes * saveGrowthPercent / 100

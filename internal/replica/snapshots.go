@@ -39,7 +39,7 @@ type snapshotStage struct {
 	log       *wal.Log
 	snapshots *snapshot.Store
 	// unsaved waits until the WAL has reached its index, so that the WAL always continues a saved snapshot.
-	unsaved *snapshot.Draft
+	unsaved *snapshot.PendingSave
 	// startVolume is the log's volume at the capture of unsaved.
 	startVolume logVolume
 }
@@ -80,7 +80,7 @@ func (s *snapshotStage) stepSnapshot() error {
 		if task.header != nil {
 			s.startSnapshotTransfer(task.header, task.state.buildSnapshot())
 		} else {
-			s.unsaved, s.startVolume = snapshot.NewDraft(task.state.buildSnapshot()), s.periodicSave.getLogVolume()
+			s.unsaved, s.startVolume = snapshot.NewPendingSave(task.state.buildSnapshot()), s.periodicSave.getLogVolume()
 		}
 	}
 	clear(tasks)
@@ -94,7 +94,7 @@ func (s *snapshotStage) stepSnapshot() error {
 	unsaved.ExchangeProgress = s.periodicSave.limitGrowth(s.startVolume, s.config.SnapshotLogBytes)
 	defer s.periodicSave.growthLimit.Store(nil)
 	startTime := clock.ReadMonotonic()
-	if err := s.snapshots.SaveDraft(ctx, unsaved, s.periodicSave.getReplayTime); err != nil {
+	if err := s.snapshots.CompleteSave(ctx, unsaved, s.periodicSave.getReplayTime); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}

@@ -61,7 +61,7 @@ func (s *server) loadIdentity(directory *datadir.Directory) error {
 }
 
 // discoverIdentity asks the peers. If that takes long, the log and the client port say why.
-func (s *server) discoverIdentity(ctx context.Context, _ *datadir.Directory) (raft.Identity, error) {
+func (s *server) discoverIdentity(ctx context.Context) (raft.Identity, error) {
 	var waitReason atomic.Pointer[error]
 	var waitServer *listener.Server
 	waitLog, startTime := rate.Sometimes{Interval: waitLogInterval}, clock.ReadMonotonic()

@@ -106,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	defer s.pollers.Close()
 	identity := s.peerOptions.Identity
 	if identity.ClusterID == 0 {
-		if identity, err = s.discoverIdentity(ctx, directory); errors.Is(err, context.Canceled) {
+		if identity, err = s.discoverIdentity(ctx); errors.Is(err, context.Canceled) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("discover identity: %w", err)

@@ -85,7 +85,7 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 						if load.mebibytesPerSecond > 0 {
 							getReplayTime = getConstantReplayTime
 						}
-						if err := store.SaveDraft(ctx, NewDraft(makeLargeSnapshot(32<<20)), getReplayTime); ctx.Err() == nil && err != nil {
+						if err := store.CompleteSave(ctx, NewPendingSave(makeLargeSnapshot(32<<20)), getReplayTime); ctx.Err() == nil && err != nil {
 							b.Error(err)
 						}
 					}

@@ -13,10 +13,10 @@ import (
 	"quorate/internal/storage/vfs"
 )
 
-// Draft is a snapshot that is being saved. It drops each chunk once that is on disk, because
+// PendingSave is a snapshot that is being saved. It drops each chunk once that is on disk, because
 // a save takes seconds and would otherwise keep alive all that the store frees meanwhile.
-type Draft struct {
-	// ExchangeProgress, if set, receives the completed share of a paced call of SaveDraft, and
+type PendingSave struct {
+	// ExchangeProgress, if set, receives the completed share of a paced call of CompleteSave, and
 	// returns the share that is due. A save that is behind is not paced.
 	ExchangeProgress func(completedShare float64) (dueShare float64)
 
@@ -26,32 +26,32 @@ type Draft struct {
 	blobs [][]byte
 }
 
-// NewDraft returns a draft that refers to the chunks of snapshot, but not to snapshot itself.
-func NewDraft(snapshot *Snapshot) *Draft {
+// NewPendingSave returns a pending save that refers to the chunks of snapshot, but not to snapshot itself.
+func NewPendingSave(snapshot *Snapshot) *PendingSave {
 	blobs := snapshot.listBlobs()
-	return &Draft{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs}
+	return &PendingSave{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs}
 }
 
 // GetIndex returns the log index of the snapshot.
-func (d *Draft) GetIndex() uint64 { return d.manifest.Position.Index }
+func (d *PendingSave) GetIndex() uint64 { return d.manifest.Position.Index }
 
-// Save is SaveDraft without pacing, for a snapshot that the caller retains.
+// Save is CompleteSave without pacing, for a snapshot that the caller retains.
 func (s *Store) Save(ctx context.Context, snapshot *Snapshot) error {
-	return s.SaveDraft(ctx, NewDraft(snapshot), nil)
+	return s.CompleteSave(ctx, NewPendingSave(snapshot), nil)
 }
 
-// SaveDraft durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
+// CompleteSave durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
 // If getReplayTime, the running total of the log's replay time, is not nil, it paces its I/O so that the WAL's syncs stay fast.
 // After an error, the store holds
-// the old or the new snapshot; after the end of ctx, another call resumes the draft. A snapshot
+// the old or the new snapshot; after the end of ctx, another call resumes the pending save. A snapshot
 // below the saved index is ignored, because the log that follows it may have been released.
-func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func() time.Duration) error {
+func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, getReplayTime func() time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if draft.GetIndex() < s.savedIndex {
+	if pending.GetIndex() < s.savedIndex {
 		return nil
 	}
-	manifest, blobs := draft.manifest, draft.blobs
+	manifest, blobs := pending.manifest, pending.blobs
 	previousFileNumber := s.lastFileNumber
 	var newIndexes []int
 	var newBytes, maxBlobBytes int
@@ -59,12 +59,12 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 		if manifest.Blobs[index].Length == 0 {
 			continue
 		}
-		if saved, isSaved := s.savedChunks[draft.keys[index]]; isSaved {
+		if saved, isSaved := s.savedChunks[pending.keys[index]]; isSaved {
 			manifest.Blobs[index], blobs[index] = saved, nil
 			continue
 		}
 		if blob == nil {
-			return fmt.Errorf("blob %d of the draft at index %d is neither in memory nor on disk", index, draft.GetIndex())
+			return fmt.Errorf("blob %d of the pending save at index %d is neither in memory nor on disk", index, pending.GetIndex())
 		}
 		s.lastFileNumber++
 		manifest.Blobs[index].FileNumber = s.lastFileNumber
@@ -73,7 +73,7 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 
 	obsoleteCount := max(len(s.savedChunks)+len(newIndexes)-len(blobs), 0)
 	schedule := s.newSchedule(int64(newBytes+obsoleteCount*removalCostBytes), getReplayTime)
-	schedule.exchangeProgress = draft.ExchangeProgress
+	schedule.exchangeProgress = pending.ExchangeProgress
 	var buffers [parallelFileCount][]byte
 	err := schedule.runFileTasks(len(newIndexes), func(worker, task int) error {
 		if buffers[worker] == nil {
@@ -97,7 +97,7 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
 		for _, index := range newIndexes {
 			if blobs[index] == nil {
-				s.savedChunks[draft.keys[index]] = manifest.Blobs[index]
+				s.savedChunks[pending.keys[index]] = manifest.Blobs[index]
 			}
 		}
 		return err
@@ -111,7 +111,7 @@ func (s *Store) SaveDraft(ctx context.Context, draft *Draft, getReplayTime func(
 	if err := vfs.ReplaceFile(s.fileSystem, filepath.Join(s.directory, manifestName), encodeHeader(manifestMagic, manifest)); err != nil {
 		return err
 	}
-	s.recordSavedSnapshot(manifest, draft.keys)
+	s.recordSavedSnapshot(manifest, pending.keys)
 
 	isReferenced := make(map[uint64]bool, len(blobs))
 	for _, blob := range manifest.Blobs {

@@ -89,7 +89,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 			next := makeSnapshot(random, index, random.IntN(10000), random.IntN(2))
 			chunks = append(slices.Clone(chunks[random.IntN(len(chunks)+1):]), next.Image.Chunks...)
 			next.Image.Chunks, candidates = chunks, append(candidates, next)
-			if err := store.SaveDraft(t.Context(), NewDraft(next), getConstantReplayTime); err == nil {
+			if err := store.CompleteSave(t.Context(), NewPendingSave(next), getConstantReplayTime); err == nil {
 				candidates = []*Snapshot{next}
 			} else if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
@@ -149,13 +149,13 @@ func TestInterruptedSavesMakeProgress(t *testing.T) {
 	}
 }
 
-func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
+func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 	newSnapshot := func() *Snapshot { return makeSnapshot(rand.New(rand.NewPCG(1, 0)), 2, 5000, 5000, 5000) }
 	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
 	store, source := openStore(t, memory, testDirectory), newSnapshot()
 	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: Image{Chunks: source.Image.Chunks[2:]}}
 	testutil.RequireNoError(t, store.Save(t.Context(), previous))
-	draft := NewDraft(source)
+	pending := NewPendingSave(source)
 
 	// The save is canceled during its second sync, after the metadata and the first chunk.
 	ctx, cancel := context.WithCancel(t.Context())
@@ -169,16 +169,16 @@ func TestDraftReleasesSavedChunksAndResumes(t *testing.T) {
 		}
 		return nil
 	})
-	if err := store.SaveDraft(ctx, draft, getConstantReplayTime); !errors.Is(err, context.Canceled) {
-		t.Fatalf("SaveDraft returned %v, expected %v", err, context.Canceled)
+	if err := store.CompleteSave(ctx, pending, getConstantReplayTime); !errors.Is(err, context.Canceled) {
+		t.Fatalf("CompleteSave returned %v, expected %v", err, context.Canceled)
 	}
 	runtime.GC()
 	for index, expected := range []bool{false, true, false} {
-		if isAlive := draft.keys[1+index].firstByte.Value() != nil; isAlive != expected {
+		if isAlive := pending.keys[1+index].firstByte.Value() != nil; isAlive != expected {
 			t.Fatalf("chunk %d is alive: %t, expected %t", index, isAlive, expected)
 		}
 	}
-	testutil.RequireNoError(t, store.SaveDraft(t.Context(), draft, getConstantReplayTime))
+	testutil.RequireNoError(t, store.CompleteSave(t.Context(), pending, getConstantReplayTime))
 	memory.Crash()
 	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), newSnapshot()) {
 		t.Fatal("resumed snapshot differs after loading")
@@ -341,7 +341,7 @@ func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
 	for index := range uint64(2) {
 		replayTime.Store(0)
 		expected := makeSnapshot(random, index, slices.Repeat([]int{100_000}, chunkCount)...)
-		testutil.RequireNoError(t, store.SaveDraft(t.Context(), NewDraft(expected), getReplayTime))
+		testutil.RequireNoError(t, store.CompleteSave(t.Context(), NewPendingSave(expected), getReplayTime))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
 			t.Fatalf("snapshot %d differs after loading", index)
 		}

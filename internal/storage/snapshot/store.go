@@ -157,7 +157,7 @@ func (s *Store) recordSavedSnapshot(manifest *description, keys []chunkKey) {
 	}
 }
 
-// Discard renames the saved snapshot's files to NAME.damaged, which leaves the store empty.
+// Discard renames the saved snapshot's files to NAME.N.damaged, which leaves the store empty.
 func (s *Store) Discard() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
