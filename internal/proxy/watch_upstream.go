@@ -4,6 +4,7 @@ import (
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // watchUpstream implements feed.Upstream.
@@ -20,6 +21,8 @@ func (u watchUpstream) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver
 }
 
 func (u watchUpstream) GetToken(info rpc.CallInfo) string { return u.proxy.getToken(info) }
+
+func (u watchUpstream) GetHeader() wire.Header { return u.proxy.status.Load().Header }
 
 func (u watchUpstream) CheckAvailability(info rpc.CallInfo) error {
 	return u.proxy.checkAvailability(requiresLeader(info))

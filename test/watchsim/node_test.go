@@ -172,4 +172,5 @@ func (p *proxy) GetToken(info rpc.CallInfo) string {
 	return p.hostToken
 }
 
+func (*proxy) GetHeader() wire.Header               { return wire.Header{ClusterID: 1} }
 func (*proxy) CheckAvailability(rpc.CallInfo) error { return nil }

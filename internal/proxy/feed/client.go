@@ -37,7 +37,8 @@ type Upstream interface {
 	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 	// GetToken returns the current token of a caller.
 	GetToken(info rpc.CallInfo) string
-	// CheckAvailability is that of watch.Backend.
+	// GetHeader and CheckAvailability are those of watch.Backend.
+	GetHeader() wire.Header
 	CheckAvailability(info rpc.CallInfo) error
 }
 
@@ -58,7 +59,6 @@ type Client struct {
 	options           Options
 	method            *rpc.Method
 	permissionVersion atomic.Uint64
-	header            atomic.Pointer[wire.Header]
 
 	// mutex guards the remaining fields. The Hub's callbacks only post tasks, so they are called under it.
 	mutex sync.Mutex
@@ -72,8 +72,9 @@ type Client struct {
 	subscriptionState
 	fetchState
 	log eventLog
-	// knownRevision is the highest revision that the cluster has reported.
+	// knownRevision is the highest revision that the cluster clusterID has reported.
 	knownRevision int64
+	clusterID     uint64
 	// generation counts the replacements of the cluster.
 	generation int
 	// sentRefreshes wait for the FeedRefresh in flight, and nextRefreshes for the one after it.
@@ -88,7 +89,6 @@ func New(upstream Upstream, options Options) *Client {
 	if options.DisablesCompression {
 		c.method = rpc.NewMethod(wire.FeedMethod)
 	}
-	c.header.Store(&wire.Header{})
 	c.subscriptionsByKey, c.subscriptionsByID = map[subscriptionKey]*subscription{}, map[int64]*subscription{}
 	c.ranges, c.fetchesByQuery = map[watch.Selector]*watchedRange{}, map[watch.PageQuery]*fetch{}
 	c.pages.MaxBytes = options.HistoryBytes
@@ -102,7 +102,7 @@ func (c *Client) CheckAvailability(info rpc.CallInfo) error {
 }
 
 // GetHeader implements watch.Backend.
-func (c *Client) GetHeader() wire.Header { return *c.header.Load() }
+func (c *Client) GetHeader() wire.Header { return c.upstream.GetHeader() }
 
 // GetPermissionVersion implements watch.Backend.
 func (c *Client) GetPermissionVersion() uint64 { return c.permissionVersion.Load() }
@@ -266,10 +266,7 @@ func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
 		return
 	}
 	revision := update.Header.Revision
-	if update.Header.Revision = 0; update.Header != c.GetHeader() {
-		c.header.Store(new(update.Header))
-	}
-	c.knownRevision = max(c.knownRevision, revision)
+	c.clusterID, c.knownRevision = cmp.Or(update.Header.ClusterID, c.clusterID), max(c.knownRevision, revision)
 	wasResuming := c.connection.resumeCount > 0
 	for _, id := range update.RevokedIDs {
 		if revoked := c.subscriptionsByID[id]; revoked != nil {
@@ -302,8 +299,7 @@ func (c *Client) isFromAnotherCluster(update *wire.FeedResponse) bool {
 			return true
 		}
 	}
-	knownID := c.GetHeader().ClusterID
-	return knownID != 0 && update.Header.ClusterID != 0 && update.Header.ClusterID != knownID
+	return c.clusterID != 0 && update.Header.ClusterID != 0 && update.Header.ClusterID != c.clusterID
 }
 
 // replaceCluster forgets everything about the former cluster, which cuts off all watchers.
@@ -313,8 +309,7 @@ func (c *Client) replaceCluster(batch *rpc.Batch) {
 	for _, g := range c.listActiveGrants() {
 		c.revokeGrant(batch, g)
 	}
-	c.log, c.knownRevision = eventLog{}, 0
-	c.header.Store(&wire.Header{})
+	c.log, c.clusterID, c.knownRevision = eventLog{}, 0, 0
 	c.generation++
 	c.permissionVersion.Add(1)
 	c.Hub.NotifyChange(batch)

@@ -294,7 +294,7 @@ func (s *stream) answerCreate(r *request) {
 		s.finishStream(ErrPermissionsChanged)
 	default:
 		revision, _ := s.shard.reader.GetRevisions()
-		s.sendControl(revision, wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
+		s.sendControl(max(revision, r.approval.Revision), wire.WatchResponse{WatchID: InvalidWatchID, IsCreated: true, IsCanceled: true, CancelReason: err.Error()})
 	}
 }
 

@@ -68,7 +68,7 @@ func (r *HistoryReader) ReadRange(view *View, key, end []byte, from kv.Position,
 	}
 	firstSequence := view.epoch.firstSequence
 	endSequence := s.findSequenceAfter(toRevision, firstSequence)
-	sequence := min(s.findSequenceAfter(from.Revision-1, firstSequence)+uint64(from.EventIndex), endSequence)
+	sequence := min(s.findRevisionStart(from.Revision, firstSequence, endSequence)+uint64(from.EventIndex), endSequence)
 	*r = HistoryReader{state: s, key: key, end: end, firstSequence: firstSequence, sequence: sequence, visit: visit, chainHeads: r.chainHeads, matches: r.matches}
 	if deletion := deletions.findOverlap(sequence, endSequence); deletion != nil {
 		if r.readInterval(deletion.firstSequence); r.sequence >= deletion.firstSequence {
@@ -82,7 +82,26 @@ func (r *HistoryReader) ReadRange(view *View, key, end []byte, from kv.Position,
 		return kv.Position{Revision: toRevision + 1}, nil
 	}
 	revision := s.getEventRevision(r.sequence)
-	return kv.Position{Revision: revision, EventIndex: int64(r.sequence - s.findSequenceAfter(revision-1, firstSequence))}, nil
+	return kv.Position{Revision: revision, EventIndex: int64(r.sequence - s.findRevisionStart(revision, firstSequence, r.sequence))}, nil
+}
+
+// findRevisionStart returns the first sequence in [low, high) whose revision is at least revision, or high. Most revisions
+// have one event, so the difference of revisions predicts the distance, and few probes miss the cache.
+func (s *state) findRevisionStart(revision int64, low, high uint64) uint64 {
+	const maxPredictionCount = 12
+	for probe, probeCount := high-1, 0; low < high; probeCount++ {
+		if probeCount >= maxPredictionCount {
+			probe = low + (high-low)/2
+		}
+		if distance := s.getEventRevision(probe) - revision; distance >= 0 {
+			high = probe
+			probe -= min(uint64(distance)+1, high-low)
+		} else {
+			low = probe + 1
+			probe += min(uint64(-distance), high-low)
+		}
+	}
+	return low
 }
 
 func (d *rangeDeletion) overlapsRange(key, end []byte) bool {

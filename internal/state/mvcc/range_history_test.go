@@ -10,7 +10,7 @@ import (
 )
 
 // readWholeRange continues ReadRange through toRevision, and stops each call after maxEventsPerCall events.
-func readWholeRange(t *testing.T, store *Store, key, end string, fromRevision, toRevision int64, maxEventsPerCall int) (events []Event, cost int) {
+func readWholeRange(t testing.TB, store *Store, key, end string, fromRevision, toRevision int64, maxEventsPerCall int) (events []Event, cost int) {
 	t.Helper()
 	view, err := store.OpenView(0)
 	checkError(t, "OpenView", err, nil)
@@ -115,4 +115,48 @@ func TestReadRangeCostFollowsMatchingEvents(t *testing.T) {
 			t.Errorf("range %q to %q: read %d events at cost %d, expected 1 at no more than %d", test.key, test.end, len(events), cost, test.maxCost)
 		}
 	}
+}
+
+// BenchmarkReadRange reads one range from a million revisions behind. "scan" is the whole history.
+func BenchmarkReadRange(b *testing.B) {
+	const lockCount, recordCount = 8000, 100_000
+	random, store := rand.New(rand.NewPCG(1, 2)), New()
+	putKey := func(prefix string, index int) {
+		transaction := store.Begin()
+		transaction.Put(fmt.Appendf(nil, "%s%06d", prefix, index), make([]byte, 16), 0)
+		transaction.Commit()
+	}
+	for index := range recordCount {
+		putKey("record/", index)
+	}
+	fromRevision := store.GetRevision() + 1
+	for index := range 1_000_000 {
+		if putKey("lock/", random.IntN(lockCount)); index%10_000 == 0 {
+			putKey("record/", random.IntN(recordCount))
+		}
+	}
+	b.Run("scan", func(b *testing.B) {
+		for b.Loop() {
+			checkError(b, "ReadHistory", store.ReadHistory(fromRevision, store.GetRevision(), nil, func(*Event) bool { return true }), nil)
+		}
+	})
+	for _, test := range []struct{ name, key, end string }{
+		{"idle-key", "record/000001", ""},
+		{"125-events-of-one-key", "lock/000001", ""},
+		{"100-events-of-100000-keys", "record/", "record0"},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			for range sparseScansPerSort {
+				readWholeRange(b, store, test.key, test.end, fromRevision, store.GetRevision(), 1000)
+			}
+			for b.Loop() {
+				readWholeRange(b, store, test.key, test.end, fromRevision, store.GetRevision(), 1000)
+			}
+		})
+	}
+	b.Run("sort-one-block", func(b *testing.B) {
+		for b.Loop() {
+			store.state.Load().sortBlock(uint64(100+random.IntN(100)) * blockLength)
+		}
+	})
 }
