@@ -28,6 +28,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, catch-up, coalescing and cut-offs |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |

@@ -1,0 +1,31 @@
+# Exactly-once writes through a proxy
+
+**Problem.** A proxy could not send a write twice, so a leader kill at peak failed 2,171 writes. A write that waited on a frozen
+replica took its lock after the client had retried elsewhere and released it, 20 of 20 times.
+
+**Decision.** The first proxy numbers its writes in a replicated session, and apply executes only the next number.
+docs/proxy.md has the rules. `test/sessionsim` runs the production `Session` against two state machines: 10,000 seeds
+(1.2 million writes) pass, and each of nine mutations fails within the default 300. The Raft core, the replica's batch handler
+and the rack proxy are not in that simulation; `test/proxy` and the fault suite cover them with real processes.
+
+## Options
+
+These were decided by reasoning or by the simulation, not by timing both.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A replica or rack refuses a copy (token, quota, overload) | Answer with the refusal. It says nothing if an earlier copy ran, and it leaves a gap that blocks every other worker of the host | Propose the refusal under the write's number. Apply returns the stored outcome for a duplicate, and the refusal otherwise |
+| A write whose token needs a barrier | Let later writes pass: each hits the gap and is sent again | Later numbered writes of that stream wait for the same barrier. A first version took one barrier per waiting write, so under steady load the queue would never have drained |
+| Sessions per proxy | One per core, with no shared lock. A worker that reconnects can land on another core, and its old write could then pass its new one | One. Writes are an eighth of the requests |
+| Outcomes | Rebuild them from the history. A failed compare leaves no history, and compaction removes the rest | Every replica builds the response, without its header. Outcomes are a cache outside the state hash, so their limits need no cluster version |
+| Whose reads wait for a canceled write | That connection's. A client that reconnects to learn the outcome is missed | All linearizable reads of the proxy, for at most one write's latency |
+| Who registers | The proxy's certificate. It may name no user | The credentials of the first write |
+| No session available | Fail the write. One client could then fill the table and block new proxies | Send each write once, as before |
+| A large response | Send it in the write stream, where it delays locks and needs its whole size in each proxy | The replica parks it under a ticket, and the proxy streams it in a call of its own |
+
+## What went wrong
+
+- The first version failed all pending writes when any repeated copy met an ended session. The simulation flagged an unknown outcome
+  for a write that had started after its session ended. Each write now gets its own verdict: if its only copy was refused, its number was never reached, so it and all later writes start over.
+- With writes on the leader and reads on a follower, a serializable read stopped seeing the client's own write. The differential
+  test against etcd caught it. The proxy now repeats such a read with a barrier. Taking the barrier in advance would have blocked serializable reads without a quorum.
