@@ -7,11 +7,14 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 |---|---|---|
 | Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
 | | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
+| | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
 | | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
 | | [faults](faults.md) | What real processes under faults showed |
 | Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
+| | [witness-binding](witness-binding.md) | Keeping a second or restored witness from accepting an old disk |
+| | [import](import.md) | Copying etcd with its auth; tokens after a restore |
 | | [snapshots](snapshots.md) | Incremental files and pacing |
 | | [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |

@@ -2,9 +2,9 @@ package raft
 
 // Identity names a replica and its cluster. It is part of the disk and peer formats.
 type Identity struct {
-	ClusterID uint64        `json:"clusterID"`
+	ClusterID uint64   `json:"clusterID"`
 	MemberID  MemberID `json:"memberID"`
-	Name      string        `json:"name"`
+	Name      string   `json:"name"`
 	// Membership is a committed membership. The replica uses it until its log holds one.
 	Membership Membership `json:"membership"`
 	// Floor is the highest that a peer reported during discovery. The first release ignores it.

@@ -52,10 +52,10 @@ func sendTrustRequest(dataDirectory string) error {
 		return fmt.Errorf("the process that has locked %s accepts no request; it may be loading its data: %w", dataDirectory, err)
 	}
 	defer conn.Close()
-	deadlineErr := conn.SetDeadline(time.Now().Add(trustTimeout))
+	defer time.AfterFunc(trustTimeout, func() { conn.Close() }).Stop()
 	_, writeErr := io.WriteString(conn, trustRequest)
 	response, readErr := io.ReadAll(conn)
-	if err := cmp.Or(deadlineErr, writeErr, readErr); err != nil || string(response) == trustResponse {
+	if err := cmp.Or(writeErr, readErr); err != nil || string(response) == trustResponse {
 		return err
 	}
 	return fmt.Errorf("the replica refuses: %s", response)

@@ -43,7 +43,7 @@ func describeState(t *testing.T, c *cluster.Cluster) string {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
 	keys, digest := testutil.RequireResult(root.Get(ctx, "", clientv3.WithPrefix()))(t), sha256.New()
 	for _, stored := range keys.Kvs {
-		fmt.Fprintln(digest, stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Version, stored.Lease)
+		fmt.Fprintf(digest, "%d %d %d %d %d %d\n", stored.Key, stored.Value, stored.CreateRevision, stored.ModRevision, stored.Version, stored.Lease)
 	}
 	lines := []string{fmt.Sprintf("%d keys with digest %x", keys.Count, digest.Sum(nil))}
 	leases := testutil.RequireResult(root.Leases(ctx))(t).Leases
@@ -67,7 +67,7 @@ func describeHistory(t *testing.T, c *cluster.Cluster) string {
 	for response := range root.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(1)) {
 		testutil.RequireNoError(t, response.Err())
 		for _, event := range response.Events {
-			fmt.Fprintln(digest, event.Type, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision)
+			fmt.Fprintf(digest, "%v %d %d %d\n", event.Type, event.Kv.Key, event.Kv.Value, event.Kv.ModRevision)
 		}
 		if eventCount += len(response.Events); response.Events[len(response.Events)-1].Kv.ModRevision >= revision {
 			break

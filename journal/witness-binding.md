@@ -1,0 +1,43 @@
+# One witness per member
+
+## Problem
+
+The witness was named after the absolute path of the data directory. A replica that ran once through a symlink
+therefore had a second witness, and the first stayed valid for the disk as it was before that run. After that older
+copy was restored, it and a lagging replica elected a leader, and an acknowledged write was gone.
+
+The general case is a run of the member that its witness does not see: another path, another `--witness-dir` or user,
+another data directory. A second case is a witness that is rolled back together with the data.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Resolve symlinks | Leaves bind mounts, renames and copies |
+| Name the witness after the member ID | Covers every path, but not a second witness directory. `237f258` would not find it, so an upgrade or a rollback with one member down would stop the cluster, and each release would leave the other a stale witness |
+| Bind it to a file's change time | Detects every file copy, but a recursive `chown` at each start, as Kubernetes' `fsGroup` does, would invalidate it too |
+| Bind it to the mount ID | A container gets a new mount at each start, and `zfs rollback` keeps the mount |
+| Let it expire | A longer stop would cost the witness, and every new run would have to wait for that time |
+| Keep the file, and add a pointer and a binding (chosen) | See below |
+
+The data directory holds a pointer file with the witness's path. The witness directory holds a binding, named after the
+member, with the witness's name and the pointer file's inode number and birth time. A start that finds any mismatch removes
+the witness, removes the binding in the directory that the pointer names and in the default one, and writes both files anew.
+A file copy has another inode, and a volume snapshot has the earlier run's pointer, so neither matches. An ordinary restart
+writes neither file, so a crash during the start cannot cost the witness.
+
+A volume snapshot keeps inodes, so a witness on a disk can be rolled back with the data. The witness directory must
+now be on tmpfs. The test harness and `quorate dev` had both kept it beside the data.
+
+## What remains
+
+A member runs on machine A, then on machine B, and then again on A, which has not rebooted, with the very files that it
+left there or a volume snapshot of them. B cannot reach A's tmpfs. A and a replica that was down throughout then hold exactly
+the state of a history in which B never ran, and in that history they must serve. Containers with separate tmpfs mounts are such machines.
+
+## trust-disk
+
+It derived the witness's path from its own flags, and wrote a file that nobody read if they differed from the replica's.
+It now follows the pointer file, and refuses another user. For a running replica, a request file in the data directory was
+rejected: a volume snapshot taken during the recovery would hold the request, and trust the disk again after a rollback.
+The replica listens on a Unix socket beside its witness instead.
