@@ -27,6 +27,7 @@ var checkers = []struct {
 	{"watch-completeness", checkWatchCompleteness},
 	{"lock-exclusion", checkLockExclusion},
 	{"fencing", checkFencing},
+	{"orphaned-locks", checkOrphanedLocks},
 	{"early-expiry", checkEarlyExpiry},
 	{"late-expiry", checkLateExpiry},
 	{"live-leases", checkLiveLeases},

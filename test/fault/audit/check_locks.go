@@ -5,8 +5,10 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // getGuardedKey returns the key to which a lock's holders write their tokens.
@@ -66,6 +68,40 @@ func checkFencing(history *History, _ keyChanges, report reportFunc) {
 			report("%+v was written after its lock was lost; the contenders' tokens were %v", *write, contenders)
 		}
 	})
+}
+
+// checkOrphanedLocks checks that every held lock is known to its holder: a round's key outlasts the round by at most
+// expiryTolerance. Only time in which the same worker completed further rounds counts, because a deletion needs the cluster.
+func checkOrphanedLocks(history *History, changes keyChanges, report reportFunc) {
+	roundsByValue, successesByWorker := map[string]LockRound{}, map[string][]LockRound{}
+	for _, round := range history.LockRounds {
+		if roundsByValue[round.Value] = round; round.Token != 0 {
+			successesByWorker[round.Worker] = append(successesByWorker[round.Worker], round)
+		}
+	}
+	for _, versions := range changes {
+		for index, change := range versions {
+			round, isRoundKey := roundsByValue[change.Value]
+			if !isRoundKey {
+				continue
+			}
+			endRevision := history.FinalRevision
+			if index+1 < len(versions) {
+				endRevision = versions[index+1].Revision
+			}
+			successes := successesByWorker[round.Worker]
+			first := sort.Search(len(successes), func(index int) bool {
+				return successes[index].Token > change.Revision && successes[index].End > round.End
+			})
+			var availableTime time.Duration
+			for next := first + 1; next < len(successes) && successes[next].Token < endRevision; next++ {
+				availableTime += min(successes[next].End-successes[next-1].End, maxAvailableGap)
+			}
+			if availableTime > expiryTolerance {
+				report("%+v existed until revision %d, for %v of available time after its round %+v", *change, endRevision, availableTime, round)
+			}
+		}
+	}
 }
 
 // visitGuardedWrites replays the changes, and passes each guarded write with the ascending create revisions of its lock's keys.

@@ -62,6 +62,14 @@ func addWrites(history *History, count int, latency time.Duration) {
 	}
 }
 
+// addLockRounds adds a failed round whose key is that of change, and 3 s of successful ones from revision 10 on.
+func addLockRounds(history *History, change Change) {
+	history.LockRounds = []LockRound{{Value: change.Value}}
+	for index := range 30 {
+		history.LockRounds = append(history.LockRounds, LockRound{Value: "later", Token: int64(10 + index), End: time.Duration(1+index) * maxAvailableGap})
+	}
+}
+
 func listFailedCheckers(history *History) (names []string) {
 	for _, violation := range CheckHistory(history) {
 		names = append(names, violation.Checker)
@@ -77,6 +85,9 @@ func TestValidHistoriesPass(t *testing.T) {
 	history.Operations[1] = Operation{Kind: CompareAndSwap, Key: "r", Value: "2", ExpectedRevision: 2, Start: 0, End: 1}
 	if violations := CheckHistory(history); len(violations) > 0 {
 		t.Errorf("write that took effect after its timeout: %v", violations)
+	}
+	if addLockRounds(history, history.Changes[0]); slices.Contains(listFailedCheckers(history), "orphaned-locks") {
+		t.Error("a key that ended before the later rounds was reported as an orphan")
 	}
 	addWrites(history, 50, second)
 	if slices.Contains(listFailedCheckers(history), "late-expiry") {
@@ -116,6 +127,7 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"lock-exclusion", "overlap in time", func(h *History) { h.Acquisitions[1].HoldStart = 11 * second }},
 		{"lock-exclusion", "waiter acts as the holder", func(h *History) { h.Changes[6].Value = "6" }},
 		{"lock-exclusion", "token without a key", func(h *History) { h.Acquisitions[1].Token = 7 }},
+		{"orphaned-locks", "key of a failed call", func(h *History) { addLockRounds(h, h.Changes[1]) }},
 		{"fencing", "token does not grow", func(h *History) { h.Acquisitions[1].Token = 5 }},
 		{"fencing", "write after the loss", func(h *History) { h.Changes[8].Value = "5" }},
 		{"fencing", "store accepts an ex-holder", func(h *History) { h.Acquisitions[0].StaleWrite.IsAcceptedByStore = true }},

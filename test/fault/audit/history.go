@@ -26,6 +26,7 @@ type History struct {
 	Watches      []Watch
 	Leases       []Lease
 	Acquisitions []Acquisition
+	LockRounds   []LockRound
 	Isolations   []Isolation
 	Grants       []Grant
 	// Denials describes the requests with valid credentials that were refused for their credentials.
@@ -142,6 +143,14 @@ type Acquisition struct {
 	HoldStart, HoldEnd time.Duration
 	// StaleWrite is set if the holder paused until it had a successor, and then wrote.
 	StaleWrite *StaleWrite
+}
+
+// LockRound is one attempt to take a lock and release it. From End on, its worker knows of no lock whose key has Value.
+type LockRound struct {
+	Worker, Value string
+	// Token is 0 if the worker was told that it failed.
+	Token int64
+	End   time.Duration
 }
 
 // StaleWrite is the outcome of an ex-holder's writes.

@@ -15,6 +15,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+
+	"quorate/client"
 )
 
 const (
@@ -55,6 +57,8 @@ type Recorder struct {
 	// endpoints has one entry for each replica and then each proxy.
 	endpoints []endpoint
 	balanced  endpoint
+	// libraries has a client of all replicas, and one of each proxy.
+	libraries []*client.Client
 	// With auth, accessEndpoints is endpoints without a token, and rootEndpoints has root's client of each replica.
 	accessEndpoints, rootEndpoints []endpoint
 	guestToken                     string
@@ -86,6 +90,7 @@ func StartRecorder(config Config) (*Recorder, error) {
 	r.startKeyWorkers(workerContext)
 	r.startLeaseWorkers(workerContext)
 	r.startLockWorkers(workerContext)
+	r.startRoundWorkers(workerContext)
 	if config.Auth != nil {
 		r.startAccessWorkers(workerContext)
 	}
@@ -122,6 +127,9 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 			return 0, err
 		}
 	}
+	if err := r.connectLibraries(); err != nil {
+		return 0, err
+	}
 	err = retryRequest("read the initial revision", func(ctx context.Context) error {
 		response, err := r.balanced.Get(ctx, r.prefix)
 		if err == nil {
@@ -130,6 +138,21 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 		return err
 	})
 	return revision, err
+}
+
+func (r *Recorder) connectLibraries() error {
+	config := client.Config{TLS: r.config.TLS, TTL: shortTTL}
+	if auth := r.config.Auth; auth != nil {
+		config.Username, config.Password = auth.User, auth.Password
+	}
+	for _, config.Endpoints = range slices.AppendSeq([][]string{r.config.Replicas}, slices.Chunk(r.config.Proxies, 1)) {
+		library, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		r.libraries = append(r.libraries, library)
+	}
+	return nil
 }
 
 func dialEndpoint(name string, config clientv3.Config) (endpoint, error) {
@@ -234,7 +257,10 @@ func (r *Recorder) SetEndpoints(addresses []string) {
 
 // CheckCoverage returns an error while some checker has had nothing to check.
 func (r *Recorder) CheckCoverage() error {
-	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter}
+	required := []string{WriteCounter, "reads", "renewals", "deliveries", staleWriteCounter, expiryCounter, libraryRoundCounter, failedLockCallCounter}
+	if len(r.config.Proxies) > 0 {
+		required = append(required, proxiedRoundCounter)
+	}
 	for _, style := range lockStyles {
 		required = append(required, string(style))
 	}
@@ -316,6 +342,9 @@ func (r *Recorder) readState(target endpoint, revision int64) (map[string]KeySta
 func (r *Recorder) Close() {
 	r.stopWorkers()
 	r.stopWatchers()
+	for _, library := range r.libraries {
+		library.Close()
+	}
 	for _, target := range slices.Concat(r.endpoints, r.accessEndpoints, r.rootEndpoints, []endpoint{r.balanced}) {
 		if target.Client != nil {
 			target.Close()

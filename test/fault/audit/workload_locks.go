@@ -23,9 +23,10 @@ const (
 	ClientMutex     LockStyle = "concurrency.Mutex"
 	LockService     LockStyle = "Lock service"
 	ElectionService LockStyle = "Election service"
+	Library         LockStyle = "package client"
 )
 
-var lockStyles = []LockStyle{TryLock, ClientMutex, LockService, ElectionService}
+var lockStyles = []LockStyle{TryLock, ClientMutex, LockService, ElectionService, Library}
 
 const (
 	acquisitionsPerLease = 10
@@ -69,6 +70,14 @@ func (r *Recorder) startLockWorkers(ctx context.Context) {
 	for _, shouldPause := range []bool{false, true} {
 		for index, styles := range [][]LockStyle{{TryLock, TryLock}, {ClientMutex, LockService, ElectionService}} {
 			lock, resource := fmt.Sprintf("%s%s%d-%t/", r.prefix, sparsePrefix, index, shouldPause), &guardedResource{}
+			if styles[0] != TryLock && !shouldPause {
+				worker := &lockWorker{recorder: r, style: Library, lock: lock, resource: resource}
+				r.workers.Go(func() {
+					for r.pauseClient(ctx) {
+						worker.holdLibraryLock(ctx)
+					}
+				})
+			}
 			for _, style := range styles {
 				worker := &lockWorker{recorder: r, style: style, lock: lock, resource: resource, shouldPause: shouldPause}
 				r.workers.Go(func() {
@@ -124,6 +133,28 @@ func (w *lockWorker) contendWithNewLease(ctx context.Context) {
 		_, err := w.target.Revoke(ctx, clientv3.LeaseID(w.owner.record.ID))
 		return err
 	})
+}
+
+func (w *lockWorker) holdLibraryLock(ctx context.Context) {
+	r := w.recorder
+	waitCtx, cancel := context.WithTimeout(ctx, acquisitionTimeout)
+	defer cancel()
+	lock, err := r.libraries[rand.IntN(len(r.libraries))].Lock(waitCtx, w.getLockName())
+	if err != nil {
+		return
+	}
+	defer lock.Unlock()
+	r.incrementCount(string(w.style))
+	acquisition := Acquisition{Lock: w.lock, Key: lock.Key, Style: w.style, Token: lock.Token, HoldStart: r.ReadClock()}
+	w.resource.writeWithToken(acquisition.Token)
+	// The checkers find the write among the changes, if it took effect.
+	_, _ = w.writeGuardedKey(&acquisition)
+	r.pauseClient(ctx)
+	// The lock's context is all that entitles the worker to act.
+	if now := r.ReadClock(); lock.Context().Err() == nil {
+		acquisition.HoldEnd = now
+	}
+	r.updateHistory(func(history *History) { history.Acquisitions = append(history.Acquisitions, acquisition) })
 }
 
 func sendWithTimeout(send func(context.Context) error) error {
