@@ -127,6 +127,10 @@ func (f *forwardedCall) finishCall(batch *rpc.Batch, response *batchrpc.Response
 
 type forwardedWrite struct{ forwardedCall }
 
+func (w *forwardedWrite) AwaitsOutcome() bool {
+	return w.call.GetMetadata(wire.AwaitOutcomeMetadataKey) != ""
+}
+
 func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
 	if response.Form != batchrpc.FormSeparate {
 		if response.Form == batchrpc.FormMessage {

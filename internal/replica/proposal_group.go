@@ -47,6 +47,8 @@ type ProposalGroup struct {
 	isChargedToClients bool
 	// deadline is zero until the consensus stage has seen the group.
 	deadline time.Duration
+	// awaitsOutcome exempts the group from its deadline while it is proposed.
+	awaitsOutcome bool
 	// entryIndex is that of the committed entry that holds the commands.
 	entryIndex uint64
 }
@@ -77,6 +79,9 @@ func (g *ProposalGroup) isLarge() bool { return g.commands[0].encodedBytes >= mi
 func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
 	g.commands = append(g.commands, g.extendPayload(client, priority, appendCommand(g.payload, false, parts...)))
 }
+
+// AwaitOutcome keeps the group from timing out while it may still take effect.
+func (g *ProposalGroup) AwaitOutcome() { g.awaitsOutcome = true }
 
 // SetApplyCost sets the estimated work of the command that was added last.
 func (g *ProposalGroup) SetApplyCost(cost fsm.Cost) {

@@ -110,7 +110,7 @@ func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (grou
 	payload := first.payload
 	for _, g := range groups[1:] {
 		if first.entryType != raft.EntryCommands || g.entryType != raft.EntryCommands ||
-			g.deadline != first.deadline || len(payload)+len(g.payload) > maxProposalBytes {
+			g.deadline != first.deadline || g.awaitsOutcome != first.awaitsOutcome || len(payload)+len(g.payload) > maxProposalBytes {
 			break
 		}
 		if next.groupCount == 1 {
@@ -182,7 +182,7 @@ func (p *proposer) failTimedOut(now time.Duration) {
 		pending := &p.proposals[index]
 		groups := remaining[:pending.groupCount]
 		remaining = remaining[pending.groupCount:]
-		if pending.deadline > now {
+		if pending.deadline > now || len(groups) > 0 && groups[0].awaitsOutcome {
 			p.proposed = append(p.proposed, groups...)
 			continue
 		}

@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -79,6 +80,32 @@ func TestCallsThatTimedOutOnPausedReplicaHaveNoEffect(t *testing.T) {
 			t.Fatal("the delayed call deleted the key of its retry")
 		}
 	}
+}
+
+func TestCallThatFailedWithoutQuorumLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	leader := c.WaitForLeader()
+	clients := []*clientv3.Client{leader.NewClient(), c.StartProxy().NewClient()}
+	leaseIDs, followers := []int64{grantLease(t, clients[0]), grantLease(t, clients[1])}, c.ListReplicasExcept(leader)
+	for _, follower := range followers {
+		follower.Pause()
+	}
+	var calls sync.WaitGroup
+	for index, client := range clients {
+		calls.Go(func() {
+			if _, err := callLock(t.Context(), client, fmt.Sprint("job", index), leaseIDs[index]); status.Code(err) != codes.Unavailable {
+				t.Errorf("error without a quorum is %v, expected Unavailable", err)
+			}
+		})
+	}
+	calls.Wait()
+	// The followers now read the calls' entries from their sockets, so those commit.
+	for _, follower := range followers {
+		follower.Resume()
+	}
+	c.WaitUntilReady()
+	cluster.WaitForKeyCount(t, clients[0], "job", 0)
 }
 
 // tryLock takes the lock in the form of npm's etcd3 and the Python libraries.

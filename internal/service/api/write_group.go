@@ -8,6 +8,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // commandWaiter is work that waits for the outcome of a command.
@@ -82,6 +83,9 @@ func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
 		g.proposingBatch = batch
 		if openGroup := reactor.GetBatchState[*writeGroup](batch); *openGroup == g {
 			*openGroup = nil
+		}
+		if write, isUnary := g.waiters[0].(*pendingWrite); isUnary && len(g.waiters) == 1 && write.call.GetMetadata(wire.AwaitOutcomeMetadataKey) != "" {
+			g.commands.AwaitOutcome()
 		}
 		if g.backend.replica.ProposeGroup(&g.commands, g) {
 			return

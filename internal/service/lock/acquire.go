@@ -6,16 +6,23 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/wire"
 )
 
 const (
 	retryInterval = 100 * time.Millisecond
+	// writeTimeout fails a call whose write is not answered, as when there is no quorum.
+	writeTimeout = 6 * time.Second
+	// maxWithdrawalWait is how long a call's error waits for the deletion of its key, which continues afterwards.
+	maxWithdrawalWait = time.Second
 	// reclaimDelay paces the writes of waiting calls that share a key.
 	reclaimDelay = 200 * time.Millisecond
 	// maxConfirmationAge bounds the time from the start of the read that found a waiter's key to the
@@ -32,6 +39,7 @@ type contender struct {
 	name       layout.Name
 	key, value []byte
 	leaseID    int64
+	failCall   context.CancelCauseFunc
 	// createRevision is the position in the queue and the fencing token.
 	createRevision int64
 	// header is that of this call's last write to key, or nil before the first.
@@ -50,21 +58,35 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	case !s.admitCall():
 		return nil, rpctypes.ErrGRPCStopped
 	}
-	defer s.calls.Done()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.shutdownCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
 	defer s.keepTokenAlive(ctx, cancel).Stop()
 
-	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID}
-	err := s.contendForLock(ctx, c)
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
+	result := make(chan error, 1)
+	go func() {
+		defer s.calls.Done()
+		if err := s.contendForLock(ctx, c); err != nil {
+			cancel(err)
+		}
+		err := context.Cause(ctx)
+		if err != nil {
+			s.withdrawKey(context.WithoutCancel(ctx), c)
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return c, err
+	case <-ctx.Done():
 	}
-	if err != nil {
-		s.withdrawKey(ctx, c)
+	select {
+	case err := <-result:
+		return c, err
+	case <-time.After(maxWithdrawalWait):
+		return nil, context.Cause(ctx)
 	}
-	return c, err
 }
 
 func (s *Service) contendForLock(ctx context.Context, c *contender) error {
@@ -86,12 +108,13 @@ func (s *Service) contendForLock(ctx context.Context, c *contender) error {
 	return err
 }
 
-// writeKey ignores a cancellation once it has begun, because only the response says what to withdraw.
+// writeKey waits for the response even after the call has failed, because only the response says what to withdraw.
 func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	response, err := s.kv.Txn(context.WithoutCancel(ctx), request)
+	defer time.AfterFunc(writeTimeout, func() { c.failCall(rpctypes.ErrGRPCTimeout) }).Stop()
+	response, err := s.kv.Txn(metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), wire.AwaitOutcomeMetadataKey, "true"), request)
 	if err == nil && response.Succeeded {
 		c.header = response.Header
 	}
@@ -137,7 +160,11 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 		return false, err
 	}
 	// A predecessor that exists after the write also existed at the write.
-	predecessor, _, err := c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
+	var predecessor *mvccpb.KeyValue
+	err = s.retryUntilStopped(func() (err error) {
+		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
+		return err
+	})
 	if c.mayBeGranted = predecessor == nil; err != nil || predecessor != nil {
 		return false, err
 	}

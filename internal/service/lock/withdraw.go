@@ -18,8 +18,6 @@ import (
 const (
 	// sharedKeyDelay is the time in which another waiting call can adopt a shared key before it is deleted.
 	sharedKeyDelay = 4 * reclaimDelay
-	// maxWithdrawalWait is how long a call's error waits for the deletion, which continues afterwards.
-	maxWithdrawalWait = time.Second
 	// firstTokenRenewalDelay exempts short calls from token renewals.
 	firstTokenRenewalDelay = 250 * time.Millisecond
 )
@@ -29,31 +27,31 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 	if c.header == nil || c.mayBeGranted {
 		return
 	}
-	ctx = context.WithoutCancel(ctx)
-	waitCtx, stopWaiting := context.WithTimeout(ctx, maxWithdrawalWait)
-	s.calls.Go(func() {
-		defer stopWaiting()
-		if c.header.Revision != c.createRevision {
-			sleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
-		}
-		// A lease does not expire while the cluster has no quorum, so the attempts have no deadline either.
-		for !s.tryDeleteKey(ctx, c) && sleepUnlessDone(s.stoppedCtx, retryInterval) {
-		}
-	})
-	<-waitCtx.Done()
-}
-
-// tryDeleteKey returns false if another attempt may have a different outcome.
-func (s *Service) tryDeleteKey(ctx context.Context, c *contender) (isFinal bool) {
+	if c.header.Revision != c.createRevision {
+		sleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
+	}
 	request := &etcdserverpb.TxnRequest{
 		Compare: compareModRevision(c.key, c.header.Revision),
 		Success: []*etcdserverpb.RequestOp{newDeleteOperation(c.key)},
 	}
-	_, err := s.kv.Txn(ctx, request)
-	if err != nil && !isTransient(err) && s.issueCleanupToken != nil {
-		_, err = s.kv.Txn(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken()), request)
+	deleteKey := func() error {
+		_, err := s.kv.Txn(ctx, request)
+		return err
 	}
-	return !isTransient(err)
+	if s.retryUntilStopped(deleteKey) != nil && s.issueCleanupToken != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken())
+		// After an error, the key stays until its lease ends.
+		_ = s.retryUntilStopped(deleteKey)
+	}
+}
+
+// retryUntilStopped has no deadline, because a lease does not expire either while the cluster has no quorum.
+func (s *Service) retryUntilStopped(send func() error) error {
+	for {
+		if err := send(); !isTransient(err) || !sleepUnlessDone(s.stoppedCtx, retryInterval) {
+			return err
+		}
+	}
 }
 
 func isTransient(err error) bool {

@@ -73,6 +73,11 @@ type WriteHandler interface {
 	HandleResponse(batch *rpc.Batch, response *Response)
 }
 
+// outcomeAwaiter is a WriteHandler that can exempt its write from FailCalls.
+type outcomeAwaiter interface {
+	AwaitsOutcome() bool
+}
+
 // Write is a write of a Session. It is settled once no copy of it can take effect, or, if it is unnumbered, once it is answered.
 type Write struct {
 	session    *Session
@@ -143,6 +148,9 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 	var handlers []WriteHandler
 	s.mutex.Lock()
 	for _, write := range s.writes.getItems() {
+		if awaiter, canAwait := write.handler.(outcomeAwaiter); canAwait && awaiter.AwaitsOutcome() {
+			continue
+		}
 		if write.handler != nil {
 			write.Cancel()
 			handlers, write.handler = append(handlers, write.handler), nil

@@ -12,3 +12,6 @@ const (
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
 )
+
+// AwaitOutcomeMetadataKey marks a write that must not time out once it may have been proposed, because its caller has to undo it.
+const AwaitOutcomeMetadataKey = "quorate-await-outcome"
