@@ -54,7 +54,13 @@ func runWithEarlierMemberships(t *testing.T, script func(s *scenario, formerVote
 }
 
 func TestWipedVotersDoNotReviveEarlierMembership(t *testing.T) {
+	t.Run("peers send a floor", func(t *testing.T) { checkWipedVoters(t, false) })
+	t.Run("peers run the first release", func(t *testing.T) { checkWipedVoters(t, true) })
+}
+
+func checkWipedVoters(t *testing.T, omitsFloor bool) {
 	runWithEarlierMemberships(t, func(s *scenario, formerVoters []*node) {
+		s.network.omitsFloor = func(*raft.Message) bool { return omitsFloor }
 		var prefixIndex uint64
 		leader := s.shrinkAndRegrow(len(formerVoters), func() { prefixIndex = s.checker.appliedIndex })
 		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index >= prefixIndex })
@@ -177,4 +183,24 @@ func TestPromotedVoterCountsAfterIdleClusterRestarts(t *testing.T) {
 			s.commitWrites(candidate, 1)
 		})
 	}
+}
+
+// The candidate missed its removal, and the other two founders lose their disks.
+func TestWipedVotersRefuseCandidateOfEarlierMembership(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		removed := nodes[2]
+		removed.killProcess()
+		leader := s.shrinkAndRegrow(2, func() {})
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
+		for _, n := range nodes[:2] {
+			n.restartWithDisk(s.newEmptyDisk())
+		}
+		s.runFor(2 * time.Second)
+		leader.killProcess()
+		s.network.isolateNodes(actionDrop, nodes...)
+		// A candidate of the first release ignores the floor that the voters send.
+		s.network.omitsFloor = func(m *raft.Message) bool { return m.To == removed.id }
+		removed.startProcess()
+		s.requireNoElection(removed)
+	})
 }

@@ -45,6 +45,8 @@ type network struct {
 	links [maxNodeCount][maxNodeCount]linkAction
 	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
 	intercept func(*raft.Message) linkAction
+	// omitsFloor, if set, selects the messages whose sender or recipient acts as the first release, which has no floor.
+	omitsFloor func(*raft.Message) bool
 
 	held          []*envelope
 	deliveryTimes [maxNodeCount][maxNodeCount]time.Duration
@@ -83,6 +85,10 @@ func (w *network) sendEnvelope(e *envelope) bool {
 	}
 	m.From, m.To = e.from.id, e.to.id
 	c.checker.observeMessage(m)
+	if w.omitsFloor != nil && w.omitsFloor(m) {
+		m.Floor = raft.Floor{}
+		e.frame = m.AppendEncoded(nil)
+	}
 	e.from.contactTimes[m.From-1] = c.now
 	e.contactTimes = e.from.contactTimes
 

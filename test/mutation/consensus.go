@@ -1,0 +1,102 @@
+package main
+
+var exhaustiveSearch = suite{packagePath: "./internal/raft", testPattern: "^TestExhaustiveSearch$"}
+
+// consensusMutations break the floor, the restart hold, log time and overlapped reads.
+var consensusMutations = []mutation{
+	{
+		"earlier membership decides an election", "internal/raft/floor.go",
+		"return lastIndex < max(f.Index, f.CommitIndex) || lastTerm < f.Term", "return false",
+		exhaustiveSearch,
+	},
+	{
+		"floor is not saved", "internal/raft/storage.go",
+		"write.Floor, s.isFloorDirty = n.floor, false", "s.isFloorDirty = false",
+		selectSchedule("WipedVotersDoNotReviveEarlierMembership"),
+	},
+	{
+		"floor is not sent to a new connection", "internal/raft/replication.go",
+		"n.queueMessage(Message{Type: MessageFloor, To: id})", "",
+		selectSchedule("OldDisksLearnFloorFromAnyCurrentMember"),
+	},
+	{
+		"candidate below the floor receives a vote", "internal/raft/election.go",
+		"isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)", "",
+		selectSchedule("WipedVotersRefuseCandidateOfEarlierMembership"),
+	},
+	{
+		"removal is believed on old evidence", "internal/transport/peer/handshake.go",
+		"remote.AppliedIndex <= local.AppliedIndex || ", "",
+		suite{packagePath: "./internal/transport/peer", testPattern: "^TestRemovalIsBelievedOnlyOnNewerEvidence$"},
+	},
+	{
+		"restart forgets that a promotion committed", "internal/raft/floor.go",
+		"n.commitIndex = n.floor.Index", "",
+		exhaustiveSearch,
+	},
+	{
+		"sole voter skips the restart hold", "internal/raft/election.go",
+		"committed := n.log.getMembershipAt(n.commitIndex);", "committed := n.log.getMembership();",
+		exhaustiveSearch,
+	},
+	{
+		"rebooted voter skips the restart hold", "internal/raft/election.go",
+		"&& candidateLastIndex > 0", "&& n.isVerified",
+		exhaustiveSearch,
+	},
+	{
+		"log time stops on a slow network", "internal/raft/log_time.go",
+		"peer.isApplyStalled && n.isResponsive(peer)", "n.now.Boot-peer.contactTime > n.config.ElectionTimeout/2",
+		selectSchedule("SlowNetworkElectsExpiresAndRepairs"),
+	},
+	{
+		"distant follower gets no snapshot", "internal/raft/leader.go",
+		"n.now.Boot-peer.responseTime <", "n.now.Boot-peer.contactTime <",
+		selectSchedule("SlowNetworkElectsExpiresAndRepairs"),
+	},
+	{
+		"log time restarts with each term", "internal/raft/leader.go",
+		"n.markVerified()", "n.markVerified(); n.lastEntryTime = n.now.Raw",
+		selectSchedule("LeaseExpiresThroughConstantTransfers"),
+	},
+	{
+		"new leader charges time that was charged", "internal/raft/follower.go",
+		"n.log.appendEntry(entry)\n\tn.lastEntryTime = n.now.Raw", "n.log.appendEntry(entry)",
+		selectSchedule("LeaseExpiresThroughConstantTransfers"),
+	},
+	{
+		"stalled apply is charged to leases", "internal/raft/log_time.go",
+		"max(n.appliedIndex, n.log.baseIndex)", "n.commitIndex",
+		selectSchedule("StalledApplyIsNotChargedToLeases"),
+	},
+	{
+		"offered read needs no majority", "internal/raft/overlapped_reads.go",
+		"return id == n.config.ID ||", "return true ||",
+		selectSchedule("UnverifiedTermAnswerDoesNotConfirmRead"),
+	},
+	{
+		"term answer confirms a later read", "internal/raft/overlapped_reads.go",
+		" && answer.sequence >= offer.sequence", "",
+		selectSchedule("DelayedTermAnswerDoesNotConfirmLaterRead"),
+	},
+	{
+		"term answer confirms another incarnation's read", "internal/raft/overlapped_reads.go",
+		" || m.Target != n.config.Incarnation", "",
+		selectSchedule("DelayedTermAnswerDoesNotConfirmLaterRead"),
+	},
+	{
+		"unverified voter confirms a read", "internal/raft/overlapped_reads.go",
+		"!m.IsVerified || ", "",
+		selectSchedule("UnverifiedTermAnswerDoesNotConfirmRead"),
+	},
+	{
+		"follower keeps asking a frozen voter", "internal/raft/overlapped_reads.go",
+		"o.rotation+1,", "o.rotation+0,",
+		selectSchedule("FollowerReadTakesOneRoundTrip"),
+	},
+	{
+		"reads overlap at cluster version 1", "internal/replica/consensus.go",
+		"c.appliedVersion.Load()) >= fsm.Version2", "c.appliedVersion.Load()) >= fsm.Version1",
+		randomSeeds,
+	},
+}
