@@ -90,7 +90,11 @@ func (n *Node) flushLeader() {
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
 	for _, peer := range l.peers {
-		n.replicateLog(peer)
+		if messageCount := len(n.messages); !n.deferUntil(peer.pacer.getSendTime()) {
+			if n.replicateLog(peer); len(n.messages) > messageCount {
+				peer.pacer.recordSend(n.now.Boot)
+			}
+		}
 	}
 	if membership := n.log.getMembership(); n.commitIndex >= n.log.getMembershipIndex() {
 		l.peers = slices.DeleteFunc(l.peers, func(peer *progress) bool {
@@ -118,7 +122,7 @@ func (n *Node) shouldStartRound() bool {
 	if n.now.Boot-l.roundSendTime >= n.getHeartbeatInterval() {
 		return true
 	}
-	return l.isRoundNeeded && (n.now.Boot-l.roundSendTime >= minReadInterval || n.isRoundConfirmed(l.round, 0))
+	return l.isRoundNeeded && (n.isRoundConfirmed(l.round, 0) || !n.deferUntil(l.roundSendTime+minReadInterval))
 }
 
 // resignLeadership steps down and tells the followers, which then need not wait for their election timeout.

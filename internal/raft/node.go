@@ -82,7 +82,9 @@ type Node struct {
 	proposals proposalState
 	reads     readState
 
-	messages []Message
+	// flushTime is when the earliest deferred message may be sent.
+	flushTime time.Duration
+	messages  []Message
 	// entryBuffer backs the Entries of messages.
 	entryBuffer []Entry
 }

@@ -31,7 +31,7 @@ type readQueue struct {
 
 // ShouldRequestReadIndex reports whether reads that have arrived should be requested now, or wait for more to join them.
 func (n *Node) ShouldRequestReadIndex() bool {
-	return n.role == roleLeader || n.reads.confirmedSequence == n.reads.requestedSequence || n.now.Boot-n.reads.requestTime >= minReadInterval
+	return n.role == roleLeader || n.reads.confirmedSequence == n.reads.requestedSequence || !n.deferUntil(n.reads.requestTime+minReadInterval)
 }
 
 // RequestReadIndex requests a read index for the reads that have already arrived, and
@@ -48,6 +48,10 @@ func (n *Node) GetConfirmedRead() (sequence, index uint64) {
 }
 
 func (n *Node) confirmRead(sequence, index uint64) {
+	if f := &n.follower; f.timedSequence != 0 && sequence >= f.timedSequence {
+		f.timedSequence = 0
+		f.pacer.recordRoundTrip(n.now.Boot - f.timedRequestTime)
+	}
 	if sequence > n.reads.confirmedSequence {
 		n.reads.confirmedSequence, n.reads.confirmedIndex = sequence, index
 	}

@@ -39,6 +39,7 @@ type progress struct {
 	// isDown is true from ReportPeerDown until the next response.
 	isDown bool
 	reads  readQueue
+	pacer  sendPacer
 
 	snapshot snapshotTransfer
 }
@@ -78,7 +79,11 @@ func (n *Node) handleAppendResponse(m *Message) {
 	// A response that was sent while unverified carries no promise or confirmation, however late it arrives.
 	if m.IsVerified {
 		peer.isVerified = true
-		peer.round = max(peer.round, m.Round)
+		// Only a new round is answered at once.
+		if m.Round > peer.round {
+			peer.round = m.Round
+			peer.pacer.recordRoundTrip(n.now.Boot - m.SendTime)
+		}
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
 	} else if peer.admissionIndex == 0 && !peer.isVerified {

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/raft"
@@ -18,8 +19,10 @@ const minBackgroundBytes = 128 << 10
 // consensusStage owns the Raft node.
 type consensusStage struct {
 	*pipeline
+	// flushDelay is the latest result of raft.Node.GetFlushDelay.
+	flushDelay atomic.Int64
 
-	// mutex guards all other fields.
+	// mutex guards all later fields.
 	mutex    sync.Mutex
 	node     *raft.Node
 	inputs   inputs
@@ -73,6 +76,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.node.AdvanceLogTime(time.Duration(expiryDeadline), appliedIndex)
 	}
 	c.node.Flush()
+	c.flushDelay.Store(int64(c.node.GetFlushDelay()))
 
 	c.publishMembership()
 	c.sendMessages()
@@ -91,7 +95,9 @@ func (c *consensusStage) reportSaved() {
 	case c.isPaced() && c.isLeader():
 	case c.mutex.TryLock():
 		defer c.mutex.Unlock()
-		c.advanceConsensusLocked()
+		if c.advanceConsensusLocked(); c.flushDelay.Load() != 0 {
+			c.signalStage(StageConsensus)
+		}
 	default:
 		// The holder is usually the consensus loop, preempted by this one. Waiting for it would cost several wake-ups.
 		c.signals[StageConsensus].Interrupt()

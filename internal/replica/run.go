@@ -94,6 +94,9 @@ func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
 		case signal.PrepareWait():
 			timeout = timerResolution
 		}
+		if delay := r.GetConsensusDelay(); delay != 0 {
+			timeout = min(timeout, delay)
+		}
 		poller.Poll(timeout)
 		signal.Take()
 	}

@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // Schedule tells the stages how their driver steps StageConsensus. It affects latency and CPU, never results.
 type Schedule uint32
 
@@ -23,3 +25,8 @@ func (r *Replica) SetSchedule(schedule Schedule) {
 func (p *pipeline) getSchedule() Schedule { return Schedule(p.schedule.Load()) }
 
 func (p *pipeline) isPaced() bool { return p.getSchedule() == SchedulePaced }
+
+// GetConsensusDelay returns the time after which the driver must step StageConsensus even without a signal, or zero.
+func (r *Replica) GetConsensusDelay() time.Duration {
+	return time.Duration(r.consensus.flushDelay.Load())
+}

@@ -51,12 +51,13 @@ type node struct {
 
 // process is the state that ends with a replica's process.
 type process struct {
-	replica      *replica.Replica
-	isDying      bool
-	schedule     replica.Schedule
-	pausedUntil  time.Duration
-	stalledUntil [replica.StageCount]time.Duration
-	isScheduled  [replica.StageCount]bool
+	replica       *replica.Replica
+	isDying       bool
+	schedule      replica.Schedule
+	hasFlushTimer bool
+	pausedUntil   time.Duration
+	stalledUntil  [replica.StageCount]time.Duration
+	isScheduled   [replica.StageCount]bool
 	// observedRevision is the last revision that the checker has read from this replica.
 	observedRevision int64
 }
@@ -280,6 +281,13 @@ func (n *node) runStage(stage replica.Stage) {
 	err := n.replica.Step(stage)
 	if stage == replica.StageStorage && n.schedule == replica.SchedulePaced && !n.isScheduled[replica.StageConsensus] {
 		n.scheduleStep(replica.StageConsensus)
+	}
+	if delay := n.replica.GetConsensusDelay(); stage == replica.StageConsensus && delay != 0 && !n.hasFlushTimer {
+		n.hasFlushTimer = true
+		n.scheduleInProcess(delay+n.cluster.drawDuration(n.cluster.config.maxStepDelay), func() {
+			n.hasFlushTimer = false
+			n.runStage(stage)
+		})
 	}
 	if stage == replica.StageApply {
 		checker.observeHistory(n)
