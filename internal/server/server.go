@@ -220,9 +220,9 @@ func (s *server) serveClients(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// startPollers leaves a quarter of the cores to consensus, storage and apply.
+// startPollers leaves a quarter of the cores to the replica's loops, and at most one each.
 func (s *server) startPollers(ctx context.Context) (err error) {
-	pollerCount := max(s.coreCount*3/4, 1)
+	pollerCount := max(s.coreCount*3/4, s.coreCount-replica.LoopCount, 1)
 	s.threads = eventloop.NewThreads(ctx, eventloop.ThreadOptions{
 		CoreCount: s.coreCount, PollerCount: pollerCount, ServiceLoopCount: replica.LoopCount, IsPinned: s.config.PinThreads && pollerCount > 1,
 	})

@@ -114,16 +114,16 @@ func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
 	var batch Batch
 	for timeout := NoDeadline; !g.isClosing.Load(); {
 		hasMoreWork := p.handleEvents(&batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
-		loop.YieldIfDue(p.now)
 		p.isPaced, p.eventCount, timeout = pacer.RecordEvents(p.now, p.eventCount), 0, 0
 		if !p.isPaced {
-			if p.lowPriorityBatch.Flush(); p.prepareWait(hasMoreWork) {
-				timeout = NoDeadline
-			}
-			continue
+			p.lowPriorityBatch.Flush()
 		}
 		p.lowPriorityBatch.flushOldest(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor))
-		if !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
+		g.balanceLoad(p, clock.ReadMonotonic())
+		loop.YieldIfDue(p.now)
+		if !p.isPaced && p.prepareWait(hasMoreWork) {
+			timeout = NoDeadline
+		} else if p.isPaced && !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
 			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
 		}
 	}

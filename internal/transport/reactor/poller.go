@@ -58,6 +58,7 @@ type Poller struct {
 	// interrupts counts the interruptions in progress, which Close waits for.
 	interrupts sync.WaitGroup
 	_          cacheline.Padding
+	load       loadMeter
 
 	// The polling goroutine owns the remaining fields.
 	now time.Duration

@@ -4,32 +4,17 @@ import (
 	"bytes"
 	"io"
 	"net"
-	"os"
 	"slices"
 	"testing"
 
 	h2 "golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"golang.org/x/sys/unix"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
 	. "quorate/internal/transport/rpc"
 )
-
-// newSocketPair returns the two ends of a Unix stream socket.
-func newSocketPair(t *testing.T) (sockets [2]net.Conn) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	testutil.RequireNoError(t, err)
-	for index, descriptor := range descriptors {
-		file := os.NewFile(uintptr(descriptor), "socket")
-		sockets[index], err = net.FileConn(file)
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, file.Close())
-	}
-	return sockets
-}
 
 // feedConnection parses input in chunks, closes c, and checks that c wrote only valid frames.
 func feedConnection(t *testing.T, c FuzzConnection, poller *reactor.Poller, remote net.Conn, input []byte, chunkBytes uint8) {
@@ -76,7 +61,7 @@ func FuzzServerInput(f *testing.F) {
 	}
 	router.HandleStream("/test/Stream", testutil.RequireResult(service.router.FindRoute("/test/Stream"))(f).StreamHandler)
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint8) {
-		sockets, poller := newSocketPair(t), testutil.RequireResult(reactor.NewPoller())(t)
+		sockets, poller := testutil.NewSocketPair(t), testutil.RequireResult(reactor.NewPoller())(t)
 		server := NewServer(router, ServerOptions{MaxMessageBytes: 1 << 16, MaxConcurrentStreams: 4})
 		feedConnection(t, testutil.RequireResult(server.ServeFuzzConnection(sockets[0], poller))(t), poller, sockets[1], input, chunkBytes)
 		for len(service.streams) > 0 {
@@ -97,7 +82,7 @@ func FuzzClientInput(f *testing.F) {
 		f.Add(slices.Concat(headers, data, data, encodeResetFrame(streamID), encodeFrame(h2.FrameGoAway, 0, 0, make([]byte, 8))), uint8(255))
 	}
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint8) {
-		sockets, poller := newSocketPair(t), testutil.RequireResult(reactor.NewPoller())(t)
+		sockets, poller := testutil.NewSocketPair(t), testutil.RequireResult(reactor.NewPoller())(t)
 		conn, err := NewClientConn(t.Context(), sockets[0], "localhost", ClientOptions{Poller: poller, MaxMessageBytes: 1 << 16})
 		testutil.RequireNoError(t, err)
 		completionCount := 0

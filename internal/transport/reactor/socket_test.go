@@ -1,0 +1,159 @@
+package reactor
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/testutil"
+)
+
+// recordingHandler checks that its input is the sequence of buildInput.
+type recordingHandler struct {
+	t         *testing.T
+	socket    Socket
+	remote    net.Conn
+	byteCount int
+	// shardIndex is that of the latest input.
+	shardIndex int
+	err        error
+}
+
+func buildInput(offset, byteCount int) []byte {
+	input := make([]byte, byteCount)
+	for index := range input {
+		input[index] = byte((offset + index) % 251)
+	}
+	return input
+}
+
+// HandleInput consumes records of ten bytes.
+func (h *recordingHandler) HandleInput(batch *Batch, input []byte) ([]byte, error) {
+	if !bytes.Equal(input, buildInput(h.byteCount, len(input))) {
+		h.t.Errorf("input at offset %d differs from what was sent", h.byteCount)
+	}
+	consumedBytes := len(input) / 10 * 10
+	h.byteCount, h.shardIndex = h.byteCount+consumedBytes, batch.GetShardIndex()
+	return input[consumedBytes:], nil
+}
+
+func (*recordingHandler) HandleWritable() bool              { return false }
+func (*recordingHandler) HandleNotification(*Batch)         {}
+func (*recordingHandler) HandleTimer(*Batch, time.Duration) {}
+
+func (h *recordingHandler) HandleError(_ *Batch, err error) {
+	h.err = err
+	h.socket.Unregister()
+	h.socket.Close()
+}
+
+func (h *recordingHandler) sendInput(offset, byteCount int) {
+	testutil.RequireResult(h.remote.Write(buildInput(offset, byteCount)))(h.t)
+}
+
+func newTestPoller(t *testing.T) *Poller {
+	poller := testutil.RequireResult(NewPoller())(t)
+	t.Cleanup(poller.Close)
+	return poller
+}
+
+func connectHandler(t *testing.T, poller *Poller) *recordingHandler {
+	sockets := testutil.NewSocketPair(t)
+	handler := &recordingHandler{t: t, remote: sockets[1], socket: Socket{IsMovable: true}}
+	testutil.RequireNoError(t, handler.socket.Attach(&Conn{Conn: sockets[0]}, poller, handler))
+	handler.socket.Notify()
+	poller.Poll(new(Batch), 0)
+	return handler
+}
+
+func TestLightSocketOvertakesBackloggedOnes(t *testing.T) {
+	const heavyCount, heavyBytes = 50, maxReadBytes + 8
+	poller := newTestPoller(t)
+	light := connectHandler(t, poller)
+	var heavyHandlers []*recordingHandler
+	for range heavyCount {
+		heavyHandlers = append(heavyHandlers, connectHandler(t, poller))
+	}
+	for _, heavy := range heavyHandlers {
+		heavy.sendInput(0, heavyBytes)
+	}
+	for slices.ContainsFunc(heavyHandlers, func(heavy *recordingHandler) bool { return heavy.byteCount == 0 }) {
+		poller.Poll(new(Batch), 0)
+	}
+	for index := range 10 {
+		light.sendInput(10*index, 10)
+		if poller.Poll(new(Batch), 0); light.byteCount != 10*(index+1) {
+			t.Fatalf("request %d of the light socket waits behind %d ready sockets", index, len(poller.readySlots))
+		}
+	}
+	for range heavyCount {
+		poller.Poll(new(Batch), 0)
+	}
+	for index, heavy := range heavyHandlers {
+		if heavy.byteCount != heavyBytes {
+			t.Fatalf("heavy socket %d received %d bytes, expected %d", index, heavy.byteCount, heavyBytes)
+		}
+	}
+}
+
+func TestEndOfInputFollowsInputOfTheSameEvent(t *testing.T) {
+	poller := newTestPoller(t)
+	handler := connectHandler(t, poller)
+	handler.sendInput(0, 10)
+	testutil.RequireNoError(t, handler.remote.Close())
+	if poller.Poll(new(Batch), 0); handler.byteCount != 10 || !errors.Is(handler.err, io.EOF) {
+		t.Fatalf("handler received %d bytes and the error %v, expected 10 and io.EOF", handler.byteCount, handler.err)
+	}
+}
+
+func TestBusyPollerGivesSocketsToIdleOne(t *testing.T) {
+	busy, idle := newTestPoller(t), newTestPoller(t)
+	idle.index = 1
+	group := &Group{pollers: []*Poller{busy, idle}}
+	handlers := []*recordingHandler{connectHandler(t, busy), connectHandler(t, busy), connectHandler(t, busy), connectHandler(t, busy)}
+	// Each interval ends inside a record, so unconsumed input moves too.
+	for intervalIndex := range 3 {
+		for _, handler := range handlers {
+			handler.sendInput(1004*intervalIndex, 1004)
+		}
+		for _, poller := range []*Poller{busy, idle, idle} {
+			poller.Poll(new(Batch), 0)
+		}
+		if intervalIndex < 2 {
+			busy.now = time.Duration(intervalIndex) * balanceInterval
+			group.balanceLoad(busy, busy.now+balanceInterval)
+		}
+	}
+	movedCount := 0
+	for index, handler := range handlers {
+		if movedCount += handler.shardIndex; handler.byteCount != 3010 {
+			t.Errorf("socket %d received %d bytes, expected 3010", index, handler.byteCount)
+		}
+	}
+	if movedCount != 2 {
+		t.Errorf("%d of 4 equal sockets moved, expected 2", movedCount)
+	}
+}
+
+func TestPriorityQueueAgreesWithSorting(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var queue priorityQueue[int64]
+	var expected []int64
+	for range 5000 {
+		if key := random.Int64N(100); len(expected) == 0 || random.IntN(5) < 3 {
+			queue.pushEntry(key, key)
+			expected = append(expected, key)
+			continue
+		}
+		slices.Sort(expected)
+		if entry := queue.popEntry(); entry.key != expected[0] || entry.value != expected[0] {
+			t.Fatalf("entry is %v, expected the key and value %d", entry, expected[0])
+		}
+		expected = expected[1:]
+	}
+}
