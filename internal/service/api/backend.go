@@ -65,9 +65,8 @@ type Backend struct {
 	// observeBatched is the argument of ObserveBatchedRequests.
 	observeBatched BatchObserver
 
-	_ cacheline.Padding
-	// pendingReadBytes is the memory of the unary requests that wait for a barrier or a poller.
-	pendingReadBytes atomic.Int64
+	_            cacheline.Padding
+	pendingReads readLimit
 	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
 	authChanges      *semaphore.Weighted
 	largeReads       readAdmission

@@ -42,6 +42,8 @@ type batchedCommand struct {
 	batchedRequest
 	owner     *batchStream
 	startTime time.Duration
+	// reservation is set while the command is held.
+	reservation readReservation
 }
 
 var batchedCommandPool = sync.Pool{New: func() any { return new(batchedCommand) }}
@@ -54,7 +56,8 @@ func (s *batchStream) startCommand(batch *rpc.Batch, request *batchedRequest, st
 	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(batch, false) {
 		return
 	}
-	if !s.backend.reserveRead(c.Body) {
+	var isReserved bool
+	if c.reservation, isReserved = s.backend.pendingReads.reserveRead(batch, c.Caller, c.Body); !isReserved {
 		c.failCopy(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
@@ -74,7 +77,7 @@ func (s *batchStream) runAfterBarrier(batch *rpc.Batch, err error) {
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
 	for index, c := range held.commands {
-		body := c.Body
+		reservation := c.reservation
 		if err != nil {
 			c.failCopy(batch, err)
 		} else if !c.tryPropose(batch, index < held.coveredCount) {
@@ -82,7 +85,7 @@ func (s *batchStream) runAfterBarrier(batch *rpc.Batch, err error) {
 			s.requestBarrierLocked(batch)
 			return
 		}
-		s.backend.releaseRead(body)
+		s.backend.pendingReads.releaseReservation(reservation)
 	}
 	held.commands = nil
 }

@@ -25,9 +25,10 @@ const (
 
 // readList holds the reads of one batch message, which share a barrier.
 type readList struct {
-	owner     *batchStream
-	startTime time.Duration
-	reads     []batchedRequest
+	owner       *batchStream
+	startTime   time.Duration
+	reads       []batchedRequest
+	reservation readReservation
 	// keyHashes has the hash of each read's key, for prefetching.
 	keyHashes []mvcc.KeyHash
 	// bodies backs the bodies of reads.
@@ -90,7 +91,9 @@ func (l *readList) getMemoryBytes() int64 {
 
 // requestBarrier answers the copied reads after a barrier, and then releases the list.
 func (l *readList) requestBarrier(batch *rpc.Batch) {
-	if b := l.owner.backend; b.pendingReadBytes.Add(l.getMemoryBytes()) > maxPendingReadBytes || len(l.reads) == 0 {
+	b := l.owner.backend
+	var isReserved bool
+	if l.reservation, isReserved = b.pendingReads.reserveBytes(batch, l.owner.stream.Transport, l.getMemoryBytes()); !isReserved || len(l.reads) == 0 {
 		l.runAfterBarrier(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 	} else {
 		b.deferRead(batch, l)
@@ -112,7 +115,7 @@ func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
 			l.answerReads(batch, reads)
 		}
 	}
-	b.pendingReadBytes.Add(-l.getMemoryBytes())
+	b.pendingReads.releaseReservation(l.reservation)
 	clear(l.reads)
 	*l = readList{reads: l.reads[:0], keyHashes: l.keyHashes[:0], bodies: l.bodies[:0]}
 	readListPool.Put(l)

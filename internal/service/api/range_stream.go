@@ -44,13 +44,14 @@ func (s *rangeStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		return
 	}
 	s.hasRequest = true
-	if !s.backend.reserveRead(message) {
+	reservation, isReserved := s.backend.pendingReads.reserveRead(batch, s.stream, message)
+	if !isReserved {
 		s.stream.Finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	message = slices.Clone(message)
 	go func() {
-		defer s.backend.releaseRead(message)
+		defer s.backend.pendingReads.releaseReservation(reservation)
 		var batch rpc.Batch
 		s.stream.Finish(&batch, s.serveRange(&batch, message))
 		batch.Flush()

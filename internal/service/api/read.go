@@ -3,20 +3,12 @@ package api
 import (
 	"sync"
 
-	"quorate/internal/state/mvcc"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
-)
-
-const (
-	// maxPendingReadBytes admits about 120,000 small reads.
-	maxPendingReadBytes = 128 << 20
-	// readOverheadBytes estimates the memory of a pending read besides its request, transport included.
-	readOverheadBytes = 1 << 10
 )
 
 // inlineBudget is the work that a read may do on a poller, about 100 µs.
@@ -33,27 +25,15 @@ const (
 	readLeases
 )
 
-// reserveRead counts request toward maxPendingReadBytes and reports whether it fits.
-func (b *Backend) reserveRead(request []byte) bool {
-	if b.pendingReadBytes.Add(int64(len(request))+readOverheadBytes) > maxPendingReadBytes {
-		b.releaseRead(request)
-		return false
-	}
-	return true
-}
-
-func (b *Backend) releaseRead(request []byte) {
-	b.pendingReadBytes.Add(-int64(len(request)) - readOverheadBytes)
-}
-
 // pendingRead is a unary call that only reads.
 type pendingRead struct {
 	backend *Backend
 	call    rpc.Call
 	// request is a copy of the validated message. It is decoded again when it runs, which
 	// costs less than keeping the decoded form of every pending transaction.
-	request []byte
-	kind    readKind
+	request     []byte
+	kind        readKind
+	reservation readReservation
 	// keyHash is that of a point read's key, or 0. It serves only to prefetch.
 	keyHash mvcc.KeyHash
 	options fsm.QueryOptions
@@ -72,13 +52,14 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 		call.Fail(batch, err)
 		return
 	}
-	if !b.reserveRead(request) {
+	reservation, isReserved := b.pendingReads.reserveRead(batch, call, request)
+	if !isReserved {
 		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	read := pendingReadPool.Get().(*pendingRead)
 	read.backend, read.call, read.kind, read.request = b, call, kind, append(read.request, request...)
-	read.keyHash = keyHash
+	read.keyHash, read.reservation = keyHash, reservation
 	if isSerializable {
 		if _, err := b.identifyCaller(call); err == nil {
 			read.runAfterBarrier(batch, nil)
@@ -97,7 +78,7 @@ func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 		r.finishRead(batch, nil, err)
 	} else if r.kind > readTxn || !r.tryInlineRead(batch) {
 		r.options.ValueReference = nil
-		r.backend.releaseRead(r.request)
+		r.backend.pendingReads.releaseReservation(r.reservation)
 		r.backend.startLargeRead(batch, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
 	}
 }
@@ -152,7 +133,7 @@ func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
 	} else {
 		completeCall(batch, r.call, response, err)
 	}
-	r.backend.releaseRead(r.request)
+	r.backend.pendingReads.releaseReservation(r.reservation)
 	r.recycleRead()
 }
 

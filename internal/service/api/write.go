@@ -36,13 +36,12 @@ func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, write fsm.Write) {
 		return
 	}
 	identity, err := b.identifyCaller(call)
-	switch {
-	case err == nil:
+	if err == nil {
 		b.proposeWrite(batch, call, identity, write)
-	case b.reserveRead(write.Request):
+	} else if reservation, isReserved := b.pendingReads.reserveRead(batch, call, write.Request); isReserved {
 		write.Request = slices.Clone(write.Request)
-		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, write: write})
-	default:
+		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, write: write, reservation: reservation})
+	} else {
 		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 }
@@ -94,13 +93,14 @@ func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {
 // unidentifiedWrite waits for a barrier, because the local auth state did not accept its caller.
 // Unauthenticated requests therefore never reach the log.
 type unidentifiedWrite struct {
-	backend *Backend
-	call    rpc.Call
-	write   fsm.Write
+	backend     *Backend
+	call        rpc.Call
+	write       fsm.Write
+	reservation readReservation
 }
 
 func (w *unidentifiedWrite) runAfterBarrier(batch *rpc.Batch, err error) {
-	w.backend.releaseRead(w.write.Request)
+	w.backend.pendingReads.releaseReservation(w.reservation)
 	var identity auth.Identity
 	if err == nil {
 		identity, err = w.backend.confirmCaller(w.call)
