@@ -105,6 +105,8 @@ func (p *pipe) readPart(batch *rpc.Batch) {
 	}
 }
 
+func (p *pipe) getReadBytes() int { return p.responseBytes - p.unreadBytes }
+
 func (p *pipe) setStalled(isStalled bool) {
 	if p.isStalled = isStalled; !isStalled {
 		for range len(p.parts) + 1 {

@@ -134,7 +134,10 @@ func TestWatcherThatKeepsReadingIsCutOffWhenLate(t *testing.T) {
 			}
 			w.runFor(time.Second)
 			maxDelay, slow.pipe.isStalled = max(maxDelay, target.hub.GetStatistics().MaxDelay), false
-			slow.pipe.readPart(nil)
+			for oldBytes := slow.pipe.getReadBytes(); late.end == nil && slow.pipe.getReadBytes() < oldBytes+2000; {
+				slow.pipe.readPart(nil)
+				w.runTasks(1)
+			}
 		}
 		late.expectEnd(t, "resync")
 		if idle.expectOpen(t, 0); late.eventCount < 30 || w.now < startTime+watch.DefaultStallTimeout || maxDelay < watch.DefaultStallTimeout-2*time.Second {

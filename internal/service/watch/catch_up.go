@@ -13,6 +13,8 @@ const (
 	maxLoadsPerStream = 32
 	// retryInterval is the delay before a page that was not readable is requested again.
 	retryInterval = 2 * time.Millisecond
+	// A response of several revisions may have heldResponseFactor times the bytes that its stream accepts at once.
+	heldResponseFactor = 4
 	// pageReadCost is the fixed part of a page's cost.
 	pageReadCost = 4
 )
@@ -213,7 +215,7 @@ func (r *pageRead) buildQuery(from kv.Position) (query PageQuery, toRevision int
 	return query, toRevision
 }
 
-// advanceWatcher sends the whole revisions of one page that fit in writableBytes, or starts a transfer of the first one.
+// advanceWatcher sends the whole revisions of one page that fit in writableBytes, or starts a transfer.
 func (r *pageRead) advanceWatcher(writableBytes int) {
 	s, w := r.stream, r.watcher
 	if w.nextRevision >= s.shard.position {
@@ -231,7 +233,12 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 		s.backlog.transfer = &transfer{read: r, position: query.From, response: eventPrefix{next: query.From}}
 	default:
 		maxBytes := max(writableBytes, s.shard.limits.OverrunBytes)
-		prefix := page.findPrefix(toRevision, maxBytes)
+		responseBytes := maxBytes
+		if s.shard.canHoldPage(page) {
+			// No compaction can truncate a response whose page is held.
+			responseBytes *= heldResponseFactor
+		}
+		prefix := page.findPrefix(toRevision, responseBytes)
 		if prefix.byteCount > maxBytes {
 			s.backlog.transfer = &transfer{read: r, position: query.From, response: prefix, isMeasured: true}
 			s.backlog.transfer.sendPage(page)

@@ -72,6 +72,7 @@ func (f *feed) scheduleFlush() {
 
 func (s *shard) addFeedEvent(g *group, event *kv.Event) {
 	encoding := s.encodeEvent(event, g.HasPrevious)
+	s.pacer.servesFeeds = true
 	s.pacer.deliveryCount += len(g.liveWatchers)
 	for _, w := range g.liveWatchers {
 		f := w.stream.feed

@@ -57,6 +57,9 @@ type Hub struct {
 	// changeCount counts the calls of NotifyChange.
 	changeCount atomic.Uint64
 
+	// storePages is shared by the readers of OpenStoreReader.
+	storePages PageCache
+
 	// shards is copied on write, under shardMutex.
 	shards     atomic.Pointer[[]*shard]
 	shardMutex sync.Mutex
@@ -67,6 +70,7 @@ func NewHub(backend Backend, options Options) *Hub {
 	options.SetDefaults()
 	h := &Hub{backend: backend, options: options}
 	h.limiter.limits, h.limiter.countByConnection = &h.options.Limits, map[uint64]int{}
+	h.storePages.MaxBytes = options.Limits.HeldBytes
 	h.shards.Store(&[]*shard{})
 	return h
 }

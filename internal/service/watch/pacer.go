@@ -10,6 +10,8 @@ const (
 	// Above it, each delivery per second adds intervalPerRate, up to busyInterval.
 	intervalPerRate = time.Microsecond
 	busyInterval    = 10 * time.Millisecond
+	// The interval grows feedIntervalFactor times as fast while feeds are served, because each packet then carries more.
+	feedIntervalFactor = 4
 	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
 	bulkIntervalPerRate = 100 * time.Nanosecond
 	bulkInterval        = 25 * time.Millisecond
@@ -22,6 +24,7 @@ type roundPacer struct {
 	// deliveryCount counts each event once for each watcher or feed, in the current window.
 	deliveryCount      int
 	rate, previousRate int64
+	servesFeeds        bool
 }
 
 func (p *roundPacer) getRoundInterval(now time.Duration) time.Duration {
@@ -33,5 +36,9 @@ func (p *roundPacer) getRoundInterval(now time.Duration) time.Duration {
 	if rate <= maxUnpacedRate {
 		return 0
 	}
-	return max(min(time.Duration(rate-maxUnpacedRate)*intervalPerRate, busyInterval), min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
+	interval := time.Duration(rate-maxUnpacedRate) * intervalPerRate
+	if p.servesFeeds {
+		interval *= feedIntervalFactor
+	}
+	return max(min(interval, busyInterval), min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
 }

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"sync"
+
 	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
@@ -22,7 +24,7 @@ type Page struct {
 	Next                  kv.Position
 	// CompactRevision, if not 0, is above the query's revision, and no other field is set.
 	CompactRevision int64
-	// Cost is the number of events that were inspected for a transient page.
+	// Cost is the number of events that were inspected for this result of Reader.ReadPage.
 	Cost int
 	// IsTransient means that the page is valid only until the Reader's next call.
 	IsTransient bool
@@ -59,20 +61,30 @@ func (p *Page) findPrefix(toRevision int64, maxBytes int) eventPrefix {
 	}
 }
 
-// PageCache evicts the oldest pages above MaxBytes. It is not safe for concurrent use.
+// PageCache evicts the oldest pages above MaxBytes. It is safe for concurrent use.
 type PageCache struct {
 	MaxBytes int
 
+	mutex     sync.Mutex
 	pages     map[PageQuery]*Page
 	queries   queue[PageQuery]
 	usedBytes int
 }
 
 // GetPage returns nil if query is not cached.
-func (c *PageCache) GetPage(query PageQuery) *Page { return c.pages[query] }
+func (c *PageCache) GetPage(query PageQuery) *Page {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pages[query]
+}
 
-// AddPage requires that query is not cached and that page is not transient.
+// AddPage requires that page is not transient.
 func (c *PageCache) AddPage(query PageQuery, page *Page) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pages[query] != nil {
+		return
+	}
 	if c.pages == nil {
 		c.pages = map[PageQuery]*Page{}
 	}

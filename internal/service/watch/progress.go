@@ -7,11 +7,13 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// progressState is the part of a shard that reports progress.
+// progressState is the part of a shard that resumes requests and reports progress.
 type progressState struct {
 	// waitingStreams have a request that waits for the shard to leave waitPosition.
 	waitingStreams []*stream
 	waitPosition   int64
+	// deferredStreams have a request for which an earlier turn had no cost left.
+	deferredStreams queue[*stream]
 
 	noticeWatcherCount int
 	// noticeTime is when the next periodic notices are due, or 0.
@@ -25,14 +27,24 @@ func (s *stream) waitForRound() {
 	}
 }
 
-func (s *shard) answerWaitingStreams() {
-	if s.waitPosition == s.position {
-		return
+func (s *stream) waitForTurn() {
+	if !s.isDeferred {
+		s.isDeferred = true
+		s.shard.deferredStreams.pushBack(s)
 	}
-	waiting := s.waitingStreams
-	s.waitingStreams, s.waitPosition = nil, s.position
-	for _, open := range waiting {
-		open.isWaiting = false
+}
+
+func (s *shard) answerWaitingStreams() {
+	if s.waitPosition != s.position {
+		for _, open := range s.waitingStreams {
+			open.isWaiting = false
+			open.waitForTurn()
+		}
+		s.waitingStreams, s.waitPosition = nil, s.position
+	}
+	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.deferredStreams) > 0; s.remainingCost-- {
+		open := s.deferredStreams.popFront()
+		open.isDeferred = false
 		open.answerRequests()
 	}
 }
@@ -44,6 +56,7 @@ func (s *stream) answerProgress() {
 		return
 	}
 	position := s.shard.position
+	s.shard.remainingCost -= len(s.watchers) / eventsPerCostUnit
 	for _, w := range s.watchers {
 		// A client resumes every watch at the response's revision + 1, so none may be ahead of it.
 		if w.nextRevision > position {

@@ -145,7 +145,7 @@ func (s *shard) encodeEvent(event *kv.Event, hasPrevious bool) []byte {
 
 // appendToRound appends encoding to the buffer of a delivery or a feed, unless it is nil or exceeds a limit.
 func (s *shard) appendToRound(buffer *[]byte, encoding []byte) bool {
-	const fullDivisor = 4
+	const fullDivisor = 8
 	if encoding == nil || len(*buffer)+len(encoding) > s.limits.BufferBytes || s.roundBytes+len(encoding) > s.limits.RoundBytes {
 		return false
 	}

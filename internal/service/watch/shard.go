@@ -88,6 +88,7 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	s.inboxMutex.Unlock()
 
 	s.batch, s.now, s.header = batch, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
+	s.remainingCost = s.limits.TurnCost
 	for _, task := range tasks {
 		if task != nil {
 			task()
@@ -128,7 +129,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
 	}
-	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyStreams) > 0 {
+	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyStreams)+len(s.deferredStreams) > 0 {
 		return true
 	}
 	var wakeTime time.Duration
@@ -198,6 +199,11 @@ func (s *shard) replaceReader() {
 	s.reader.Close()
 	s.openReader()
 	s.revisionSamples = nil
+}
+
+// canHoldPage applies to Watch streams. The other half of the limit is for feeds, which cannot drop their pages.
+func (s *shard) canHoldPage(page *Page) bool {
+	return s.heldPages[page] > 0 || s.heldBytes+len(page.Events) <= s.limits.HeldBytes/2
 }
 
 // holdPage returns page, or a copy if it is transient, and counts it in heldBytes until releasePage.

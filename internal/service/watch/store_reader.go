@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"errors"
+	"math/bits"
 	"time"
 
 	"quorate/internal/kv"
@@ -16,10 +17,9 @@ const (
 	// revision cuts off no watcher that keeps up. It is released earlier if the store has grown by maxRetentionBytes.
 	retentionInterval = time.Second
 	maxRetentionBytes = 128 << 20
-	// A page is cached if it has minCachedPageBytes or costs minCachedPageCost.
-	minCachedPageBytes  = 32 << 10
-	minCachedPageCost   = 512
-	storePageCacheBytes = 4 << 20
+	// A page is cached if it fills 1/minCachedPageDivisor of Limits.PageBytes or costs minCachedPageCost.
+	minCachedPageDivisor = 8
+	minCachedPageCost    = 512
 )
 
 // storeReader is the Reader of a replica.
@@ -31,7 +31,7 @@ type storeReader struct {
 	rotationTime   time.Duration
 
 	history mvcc.HistoryReader
-	cache   PageCache
+	cache   *PageCache
 	page    Page
 }
 
@@ -43,7 +43,7 @@ type retainedView struct {
 
 // OpenStoreReader implements Backend.OpenReader for a replica.
 func (h *Hub) OpenStoreReader(store *mvcc.Store) Reader {
-	r := &storeReader{store: store, limits: &h.options.Limits, cache: PageCache{MaxBytes: storePageCacheBytes}}
+	r := &storeReader{store: store, limits: &h.options.Limits, cache: &h.storePages}
 	r.view, _ = r.openView(0)
 	r.nextView, _ = r.openView(0)
 	return r
@@ -115,10 +115,13 @@ func (r *storeReader) ReadPage(_ *rpc.Batch, query PageQuery, toRevision int64, 
 		r.resetViews()
 		return nil, false
 	}
-	if len(r.page.Events) >= minCachedPageBytes || r.page.Cost >= minCachedPageCost {
-		r.cache.AddPage(query, r.page.clonePage())
+	if len(r.page.Events) < r.limits.PageBytes/minCachedPageDivisor && r.page.Cost < minCachedPageCost {
+		return &r.page, false
 	}
-	return &r.page, false
+	page = r.page.clonePage()
+	r.cache.AddPage(query, new(*page))
+	page.Cost = r.page.Cost
+	return page, false
 }
 
 func (p *Page) clonePage() *Page {
@@ -137,12 +140,19 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 	}
 	// complete is the part of the page before its last revision.
 	var complete eventPrefix
+	var endRevision int64
 	next, err := r.history.ReadRange(r.view.View, []byte(query.Key), []byte(query.End), query.From, toRevision, func(event *kv.Event) bool {
 		if query.ExcludesType(event) {
 			return true
 		}
 		if event.ModRevision != complete.next.Revision {
 			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
+			if endRevision == 0 && page.ByteCount >= maxBytes/2 {
+				endRevision = alignRevision(query.From.Revision, event.ModRevision)
+			}
+			if endRevision != 0 && event.ModRevision >= endRevision {
+				return false
+			}
 		}
 		size := wire.GetEventSize(event, query.HasPrevious)
 		if page.EventCount > 0 && page.ByteCount+size > maxBytes {
@@ -160,6 +170,13 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 	}
 	page.Next, page.Cost = next, r.history.Cost
 	return err
+}
+
+// alignRevision rounds revision up to a multiple of the highest power of 2 in its distance from fromRevision.
+// Pages that end there make watchers with different cursors meet, after which they share cached pages.
+func alignRevision(fromRevision, revision int64) int64 {
+	unit := int64(1) << (bits.Len64(uint64(revision-fromRevision)) - 1)
+	return (revision + unit - 1) / unit * unit
 }
 
 func (r *storeReader) Close() {

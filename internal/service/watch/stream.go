@@ -18,6 +18,8 @@ const (
 	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
+	// requestCost is the share of Limits.TurnCost for answering one request.
+	requestCost = 4
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
 )
@@ -45,8 +47,8 @@ type stream struct {
 	shardIndex int32
 
 	isPaused, isClosed bool
-	// isWaiting reports whether the stream is in progressState.waitingStreams.
-	isWaiting bool
+	// isWaiting and isDeferred report whether the stream is in progressState.waitingStreams and deferredStreams.
+	isWaiting, isDeferred bool
 	// isDelayTracked reports whether it is in delayState.delayedStreams.
 	isDelayTracked  bool
 	hasLateWatchers bool
@@ -244,6 +246,11 @@ func (s *stream) answerRequests() {
 			s.waitForRound()
 			break
 		}
+		if s.shard.remainingCost <= 0 {
+			s.waitForTurn()
+			break
+		}
+		s.shard.remainingCost -= requestCost
 		r := s.requests.popFront()
 		s.addQueuedBytes(-r.size)
 		switch {

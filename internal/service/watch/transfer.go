@@ -16,8 +16,8 @@ const maxResponseBytes = math.MaxInt32 - 1<<10
 // errTransferCompacted makes clients create their watches again. The incomplete one is then reported as compacted.
 var errTransferCompacted = status.Error(codes.Unavailable, "quorate: a revision was compacted before the watch stream had accepted all its events")
 
-// transfer sends one revision that exceeds a page or the stream's window: as one response, or as fragments.
-// It is a cursor inside that revision, so a stream that stops reading needs no memory for the remainder.
+// transfer sends a response that exceeds the stream's window, or a revision that exceeds a page, whole or as
+// fragments. It is a cursor into their bytes, so a stream that stops reading needs no memory for the remainder.
 //
 // A message starts with its length, so a response is first measured and then sent.
 type transfer struct {
@@ -99,8 +99,7 @@ func (t *transfer) sendPage(page *Page) {
 	t.skippedBytes, response.byteCount = t.skippedBytes+sentBytes, response.byteCount-sentBytes
 	owner := s.shard
 	if sentBytes < len(data) {
-		// The other half of the limit is for feeds, which cannot drop their pages.
-		if t.page == nil && (owner.heldPages[page] > 0 || owner.heldBytes+len(page.Events) <= owner.limits.HeldBytes/2) {
+		if t.page == nil && owner.canHoldPage(page) {
 			t.page = owner.holdPage(page)
 		}
 		return

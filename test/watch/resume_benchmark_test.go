@@ -1,0 +1,172 @@
+package watch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor/reactortest"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+	"quorate/test/cluster"
+)
+
+// resumeHistory writes a fleet's changes, one per revision, and records the revisions of each watched prefix.
+type resumeHistory struct {
+	b         *testing.B
+	mutex     sync.Mutex
+	revisions map[string][]int64
+	slots     chan struct{}
+}
+
+type resumePut struct {
+	history *resumeHistory
+	prefix  string
+}
+
+func (p resumePut) HandleResponse(_ *rpc.Batch, response []byte, err error) {
+	h := p.history
+	header, _ := wire.DecodeResponseHeader(response)
+	if err != nil {
+		h.b.Errorf("put under %s: %v", p.prefix, err)
+	}
+	h.mutex.Lock()
+	h.revisions[p.prefix] = append(h.revisions[p.prefix], header.Revision)
+	h.mutex.Unlock()
+	<-h.slots
+}
+
+// listWatchedPrefixes returns a worker's lock, host, pool and global prefix.
+func listWatchedPrefixes(host int) []string {
+	return []string{fmt.Sprintf("lock/%04d/", rand.IntN(8000)), fmt.Sprintf("host/%04d/", host), fmt.Sprintf("pool/%03d/", host/30), "global/"}
+}
+
+func (h *resumeHistory) writeChanges(conn *rpc.ClientConn, changeCount int) {
+	method := rpc.NewMethod(pb.KV_Put_FullMethodName)
+	var batch rpc.Batch
+	for index := range changeCount {
+		class, _ := slices.BinarySearch([]int{17_999, 19_899, 19_999}, rand.IntN(20_001))
+		prefix := listWatchedPrefixes(rand.IntN(3000))[class]
+		request := wire.AppendBytes(wire.AppendBytes(nil, 1, fmt.Append(nil, prefix, min(class, 1)*rand.IntN(10))), 2, make([]byte, 32))
+		h.slots <- struct{}{}
+		if conn.Call(&batch, method, request, resumePut{h, prefix}); index%100 == 99 {
+			batch.Flush()
+		}
+	}
+	for range cap(h.slots) {
+		h.slots <- struct{}{}
+	}
+	for _, revisions := range h.revisions {
+		slices.Sort(revisions)
+	}
+}
+
+// resumeCounter receives all streams of one connection, and counts their events down to 0.
+type resumeCounter struct {
+	remainingCount atomic.Int64
+	done           chan struct{}
+}
+
+func (c *resumeCounter) HandleMessage(_ *rpc.Batch, message []byte) {
+	var eventCount int64
+	for reader := wire.NewReader(message); reader.Next(); {
+		if reader.Tag == 11<<3|wire.BytesType {
+			eventCount++
+		}
+	}
+	if eventCount > 0 && c.remainingCount.Add(-eventCount) == 0 {
+		close(c.done)
+	}
+}
+
+func (*resumeCounter) HandleHalfClose(*rpc.Batch)    {}
+func (*resumeCounter) HandleWritable(*rpc.Batch)     {}
+func (*resumeCounter) HandleClose(*rpc.Batch, error) {}
+
+// BenchmarkResumeStreams measures how long 30,000 streams of four watches take to catch up from a million revisions
+// behind on five replicas, and the latency of another client's puts meanwhile. It uses mutual TLS, with auth on.
+func BenchmarkResumeStreams(b *testing.B) {
+	const hostCount, streamsPerHost, pollerCount = 1500, 20, 6
+	c := cluster.Start(b, cluster.Options{ReplicaCount: 5, UseTLS: true})
+	client := c.NewClient()
+	testutil.RequireResult(client.UserAdd(b.Context(), "root", "password"))(b)
+	testutil.RequireResult(client.UserGrantRole(b.Context(), "root", "root"))(b)
+	testutil.RequireResult(client.AuthEnable(b.Context()))(b)
+	var conns []*rpc.ClientConn
+	for range pollerCount {
+		options := rpc.ClientOptions{TLSConfig: c.BuildTLSConfig("root"), Poller: reactortest.StartGroup(b).SelectPoller()}
+		for index := range hostCount / pollerCount {
+			conns = append(conns, testutil.RequireResult(rpc.Dial(b.Context(), c.Replicas[index%len(c.Replicas)].ClientAddress, options))(b))
+		}
+	}
+	history := &resumeHistory{b: b, revisions: map[string][]int64{}, slots: make(chan struct{}, 1000)}
+	history.writeChanges(conns[0], 1_020_000)
+	method := rpc.NewMethod(pb.Watch_Watch_FullMethodName)
+	var putLatencies []time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		var hosts, writer sync.WaitGroup
+		start, streams, eventCount := make(chan struct{}), make([]rpc.ClientStream, hostCount*streamsPerHost), int64(0)
+		for host, conn := range conns {
+			counter := &resumeCounter{done: make(chan struct{})}
+			var requests [streamsPerHost][][]byte
+			for index := range requests {
+				for _, prefix := range listWatchedPrefixes(host) {
+					create := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + "~"), StartRevision: 1 + rand.Int64N(20_000)}
+					skippedCount, _ := slices.BinarySearch(history.revisions[prefix], create.StartRevision)
+					counter.remainingCount.Add(int64(len(history.revisions[prefix]) - skippedCount))
+					request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+					requests[index] = append(requests[index], testutil.RequireResult(proto.Marshal(request))(b))
+				}
+			}
+			eventCount += counter.remainingCount.Load()
+			hosts.Go(func() {
+				<-start
+				var batch rpc.Batch
+				for index := range requests {
+					streams[host*streamsPerHost+index] = conn.OpenStream(&batch, method, counter)
+					for _, request := range requests[index] {
+						streams[host*streamsPerHost+index].Send(&batch, request)
+					}
+				}
+				batch.Flush()
+				<-counter.done
+			})
+		}
+		var isDone atomic.Bool
+		writer.Go(func() {
+			for <-start; !isDone.Load(); time.Sleep(time.Millisecond) {
+				startTime := time.Now()
+				if _, err := client.Put(b.Context(), "other", ""); err != nil {
+					b.Error(err)
+				}
+				putLatencies = append(putLatencies, time.Since(startTime))
+			}
+		})
+		b.StartTimer()
+		close(start)
+		hosts.Wait()
+		b.StopTimer()
+		isDone.Store(true)
+		writer.Wait()
+		var batch rpc.Batch
+		for _, stream := range streams {
+			stream.Cancel(&batch)
+		}
+		batch.Flush()
+		b.ReportMetric(float64(eventCount), "deliveries")
+		b.StartTimer()
+	}
+	slices.Sort(putLatencies)
+	b.ReportMetric(putLatencies[len(putLatencies)/2].Seconds()*1000, "put-p50-ms")
+	b.ReportMetric(putLatencies[len(putLatencies)*99/100].Seconds()*1000, "put-p99-ms")
+	b.ReportMetric(putLatencies[len(putLatencies)-1].Seconds()*1000, "put-max-ms")
+}
