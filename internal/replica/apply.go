@@ -50,6 +50,7 @@ type applyStage struct {
 	// ownGroups holds the committed groups of this replica. Those before nextGroupIndex are completed.
 	ownGroups      []*ProposalGroup
 	nextGroupIndex int
+	decompressed   payloadBuffer
 	// laterEntries follow the entry that is being applied. The next prefetchedCount commands have been prefetched.
 	laterEntries    []raft.Entry
 	prefetchedCount int
@@ -174,7 +175,7 @@ func (a *applyStage) failOwnGroups() {
 }
 
 func (a *applyStage) applyCommands(entry *raft.Entry) (err error) {
-	_, payload := raft.DecodeProposal(entry)
+	payload := a.decompressed.readCommands(entry)
 	store := a.machine.GetStore()
 	payloadBytes, previousWrittenBytes := int64(len(payload)), store.GetWrittenBytes()
 	for len(payload) > 0 && err == nil {
@@ -227,7 +228,9 @@ func (a *applyStage) prefetchCommands(payload []byte) {
 			continue
 		}
 		if entries[0].Type == raft.EntryCommands {
-			_, payload = raft.DecodeProposal(&entries[0])
+			if _, payload = raft.DecodeProposal(&entries[0]); isCompressed(payload) {
+				break
+			}
 		}
 		entries = entries[1:]
 	}

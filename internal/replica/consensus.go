@@ -59,6 +59,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.node.SetTime(raft.Time(now))
 	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version2 {
 		c.node.EnableOverlappedReads()
+		c.proposer.mayCompress = true
 	}
 
 	for index := range c.inputs.frames {

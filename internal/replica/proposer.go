@@ -35,10 +35,14 @@ type proposer struct {
 	proposed           []*ProposalGroup
 	largeInflightBytes int
 
+	// mayCompress is set from cluster version 2.
+	mayCompress bool
+
 	// Scratch space of proposeWaiting.
 	ready          []*ProposalGroup
 	delayedClients map[ClientKey]struct{}
 	payload        []byte
+	compressed     payloadBuffer
 }
 
 func newProposer(admission *admissionQueue) *proposer {
@@ -120,6 +124,10 @@ func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (grou
 		payload = p.payload
 		next.groupCount++
 		next.largeBytes += g.countLargeBytes()
+	}
+	// Large values would occupy the consensus stage for milliseconds, and are often compressed already.
+	if p.mayCompress && first.entryType == raft.EntryCommands && next.largeBytes == 0 {
+		payload = p.compressed.compressPayload(payload)
 	}
 	next.id = node.Propose(first.entryType, payload)
 	p.proposals, p.proposed = append(p.proposals, next), append(p.proposed, groups[:next.groupCount]...)

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"quorate/internal/raft"
+)
+
+// From cluster version 2, a proposal's payload may be compressedMarker followed by an S2 block of its commands.
+// The proposer compresses it once, and the leader's link, every WAL and every retained log share the gain.
+const (
+	// compressedMarker starts no command: it would be an empty hash report.
+	compressedMarker = 1
+	// minCompressedBytes is the size below which a payload fits one packet and one WAL block anyway.
+	minCompressedBytes = 1 << 10
+)
+
+func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] == compressedMarker }
+
+// payloadBuffer backs the result of each of its methods until the next call.
+type payloadBuffer []byte
+
+// compressPayload returns commands itself unless compression saves an eighth.
+func (b *payloadBuffer) compressPayload(commands []byte) []byte {
+	if len(commands) < minCompressedBytes {
+		return commands
+	}
+	*b = slices.Grow(append((*b)[:0], compressedMarker), s2.MaxEncodedLen(len(commands)))
+	block := s2.Encode((*b)[1:cap(*b)], commands)
+	if len(block) > len(commands)-len(commands)/8 {
+		return commands
+	}
+	return (*b)[:1+len(block)]
+}
+
+// readCommands returns the commands of an entry of type raft.EntryCommands.
+func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
+	_, payload := raft.DecodeProposal(entry)
+	if !isCompressed(payload) {
+		return payload
+	}
+	var err error
+	if *b, err = s2.Decode((*b)[:cap(*b)], payload[1:]); err != nil {
+		panic(fmt.Sprintf("decompress entry %d: %v", entry.Index, err))
+	}
+	return *b
+}

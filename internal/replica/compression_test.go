@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/testutil"
+	"quorate/internal/transport/wire"
+)
+
+func TestProposalsAreCompressedFromVersion2(t *testing.T) {
+	const leaseID, groupCount = 7, 8
+	var walBytes [3]int64
+	for version := 1; version <= 2; version++ {
+		config := newTestConfig()
+		if version == 1 {
+			config.InitialMembership[0].InitialVersion = 0
+		}
+		r := startReplica(t, config)
+		proposeRequest := func(kind fsm.Kind, request []byte) {
+			testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, kind, auth.Identity{}, request), PriorityNormal, nil))
+		}
+		proposeRequest(fsm.KindLeaseGrant, wire.AppendInt(wire.AppendInt(nil, wire.GrantTTLField, 1000), wire.GrantIDField, leaseID))
+		for groupIndex := range groupCount {
+			g := newTestGroup()
+			for index := range maxGroupCommands {
+				key := fmt.Appendf(nil, "a/prefix/that/all/keys/share/%d/%d", groupIndex, index)
+				g.AddCommand(1, PriorityNormal, encodePut(t, &pb.PutRequest{Key: key, Value: key, Lease: leaseID * int64(index%2)}))
+			}
+			r.proposeGroup(g)
+			r.stepUntilIdle()
+		}
+		// The lease must not refer to the buffer into which later entries were decompressed.
+		proposeRequest(fsm.KindLeaseRevoke, wire.AppendInt(nil, wire.LeaseIDField, leaseID))
+		r.stepUntilIdle()
+		expectedHash := r.GetMachine().GetHash()
+		walBytes[version] = r.storage.log.GetAppendedBytes()
+		testutil.RequireNoError(t, r.Close())
+
+		offline := fsm.New()
+		testutil.RequireNoError(t, offline.Restore(testutil.RequireResult(ReadDataDirectory(config.FS, config.DataDirectory))(t)))
+		for _, machine := range []*fsm.Machine{offline, startReplica(t, config).GetMachine()} {
+			if hash, keyCount := machine.GetHash(), machine.GetStore().GetSizes().KeyCount; hash != expectedHash || keyCount != groupCount*maxGroupCommands/2 {
+				t.Fatalf("replay at version %d gives hash %x and %d keys, expected %x and the keys without a lease", version, hash, keyCount, expectedHash)
+			}
+		}
+	}
+	if walBytes[2] > walBytes[1]/2 {
+		t.Fatalf("WAL has %d bytes at version 2, expected at most half of the %d at version 1", walBytes[2], walBytes[1])
+	}
+}
