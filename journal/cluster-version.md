@@ -37,3 +37,17 @@ A wrong guess: the rolling test waited for `237f258` to log why it was refused. 
 it accepts the others' dials before they check its hello. The reason is in their logs.
 
 Building `237f258` with `-trimpath` recompiled every dependency, and took about 45 s on a busy machine. Without it the build shares their cache.
+
+## The fleet through an upgrade
+
+`fleet --scale 1` (60,000 leases, 2 GB) connected directly to five replicas of `237f258`, with mutual TLS and a user without the
+root role. Each replica was stopped and restarted with the new build, and then the upgrade was finalized. The replicas and the
+generator shared 14 cores, and the generator fell up to 24 s behind its schedule, starting before the first restart.
+So these runs show correctness under overload, and say nothing about latency.
+
+| New build | Generator shards | Requests/s | Stop to ready | Longest write gap | Violations | Lost leases | Refused | Unprocessed at a closing connection |
+|---|---|---|---|---|---|---|---|---|
+| `2e8a64b` | 5 | 219,000 | 3-5 s | 18 ms | 0 | 0 | 73 | 11,611 |
+| `14f9029` | 8 | 281,000 | 6-7 s | 34 ms | 0 | 0 | 378,977 | 45,150 |
+
+No replica reported a differing state hash.
