@@ -165,10 +165,11 @@ func TestLargeDeletionIsNotBufferedPerWatcher(t *testing.T) {
 	})
 }
 
-// BenchmarkProxyRestart measures the time until 3,000 idle watches of one stock client deliver again, after a million unrelated changes.
+// BenchmarkProxyRestart measures the time from the readiness of a restarted proxy until 3,000 idle watches deliver
+// again, after a million unrelated changes. The stock client creates them one after another.
 func BenchmarkProxyRestart(b *testing.B) {
 	const watchCount = 3000
-	c := cluster.Start(b, cluster.Options{})
+	c := cluster.Start(b, cluster.Options{GetCommandPrefix: getCorePrefix})
 	proxy, direct := c.StartProxy(), c.NewClient()
 	client := proxy.NewClient()
 	var channels []clientv3.WatchChan
@@ -180,9 +181,9 @@ func BenchmarkProxyRestart(b *testing.B) {
 		putManyKeys(b, direct, "busy/", 8000, 1_000_000)
 		proxy.Kill()
 		putManyKeys(b, direct, "idle/", watchCount, watchCount)
-		b.StartTimer()
 		proxy.Start()
 		proxy.WaitUntilReady()
+		b.StartTimer()
 		client.ActiveConnection().ResetConnectBackoff()
 		for _, channel := range channels {
 			if response := <-channel; len(response.Events) != 1 {

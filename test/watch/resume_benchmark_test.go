@@ -1,9 +1,11 @@
 package watch
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,15 @@ import (
 	"quorate/internal/transport/wire"
 	"quorate/test/cluster"
 )
+
+var replicaCores = flag.String("replica-cores", "", "cores of each replica in the benchmarks, such as 0-2,3-5,6-8,9-11,12-14")
+
+func getCorePrefix(index int) []string {
+	if *replicaCores == "" {
+		return nil
+	}
+	return []string{"taskset", "-c", strings.Split(*replicaCores, ",")[index]}
+}
 
 // resumeHistory writes a fleet's changes, one per revision, and records the revisions of each watched prefix.
 type resumeHistory struct {
@@ -95,7 +106,7 @@ func (*resumeCounter) HandleClose(*rpc.Batch, error) {}
 // behind on five replicas, and the latency of another client's puts meanwhile. It uses mutual TLS, with auth on.
 func BenchmarkResumeStreams(b *testing.B) {
 	const hostCount, streamsPerHost, pollerCount = 1500, 20, 6
-	c := cluster.Start(b, cluster.Options{ReplicaCount: 5, UseTLS: true})
+	c := cluster.Start(b, cluster.Options{ReplicaCount: 5, UseTLS: true, GetCommandPrefix: getCorePrefix})
 	client := c.NewClient()
 	testutil.RequireResult(client.UserAdd(b.Context(), "root", "password"))(b)
 	testutil.RequireResult(client.UserGrantRole(b.Context(), "root", "root"))(b)
