@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,6 +32,17 @@ func serveUntilDone(ctx context.Context, address string, serve func(net.Listener
 	return nil
 }
 
+// serveEcho is serveUntilDone, with this machine's clock on the UDP port of address.
+func serveEcho(ctx context.Context, address string, serve func(net.Listener) error) error {
+	connection, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	go echo.ServeClock(connection, time.Now)
+	return serveUntilDone(ctx, address, serve)
+}
+
 func newEchoServerCommand() *cobra.Command {
 	var address string
 	var useGoroutines bool
@@ -38,11 +50,11 @@ func newEchoServerCommand() *cobra.Command {
 		Use: "echo-server", Short: "Serve the echo workload", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if useGoroutines {
-				return serveUntilDone(command.Context(), address, echo.ServeGoroutines)
+				return serveEcho(command.Context(), address, echo.ServeGoroutines)
 			}
 			loopCount := runtime.GOMAXPROCS(0)
 			runtime.GOMAXPROCS(loopCount + spareProcessorCount)
-			return serveUntilDone(command.Context(), address, func(listener net.Listener) error { return echo.ServeEpoll(listener, loopCount) })
+			return serveEcho(command.Context(), address, func(listener net.Listener) error { return echo.ServeEpoll(listener, loopCount) })
 		},
 	}
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:2379", "address to listen on")
@@ -136,6 +148,6 @@ func (m *replicaMachine) runReplica(ctx context.Context) error {
 	}
 	outcomes := make(chan error, 2)
 	go func() { outcomes <- workspace.Processes[0].DescribeExit() }()
-	go func() { outcomes <- serveUntilDone(ctx, m.getAddress(m.index, 2), echo.ServeGoroutines) }()
+	go func() { outcomes <- serveEcho(ctx, m.getAddress(m.index, 2), echo.ServeGoroutines) }()
 	return <-outcomes
 }

@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/bench/broadcast"
 	"quorate/internal/bench/driver"
+	"quorate/internal/bench/echo"
 	"quorate/internal/bench/fleet"
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/single"
@@ -119,6 +120,14 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 func (f *runFlags) runInTopology(command *cobra.Command, options driver.Options, workload driver.Workload) (result *report.Result, err error) {
 	ctx, config := command.Context(), f.topology
 	if len(f.echoEndpoints) > 0 {
+		offset, err := echo.MeasureClockOffset(f.echoEndpoints[0])
+		if err != nil {
+			return nil, err
+		}
+		driver.AdjustWallClock(offset)
+		if options.Progress != nil {
+			fmt.Fprintf(options.Progress, "the clock of %s is %v ahead of this machine's\n", f.echoEndpoints[0], offset)
+		}
 		if options.IdleEcho, err = measureIdleEcho(ctx, f.echoEndpoints, uint64(f.ProcessIndex)); err != nil {
 			return nil, err
 		}

@@ -35,6 +35,11 @@ func (s *Shard) CheckValue(keyValue *codec.KeyValue) (scheduledTime time.Duratio
 // originUnixNanoseconds is the wall time at which the monotonic clock read zero.
 var originUnixNanoseconds = time.Now().UnixNano() - int64(clock.ReadMonotonic())
 
+// AdjustWallClock adds offset to the times that values carry. No workload may be running.
+func AdjustWallClock(offset time.Duration) {
+	originUnixNanoseconds += int64(offset)
+}
+
 // AppendValue appends a self-verifying value that carries scheduledTime to other processes.
 func AppendValue(buffer, key []byte, size int, scheduledTime time.Duration) []byte {
 	return codec.AppendValue(buffer, key, size, originUnixNanoseconds+int64(scheduledTime))
