@@ -3,6 +3,7 @@ package batchrpc
 import (
 	"sync"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -47,6 +48,7 @@ type channelStream struct {
 	// pending[index] has the ID firstID+index, and is nil once it is answered.
 	pending queue[Exchange]
 	firstID uint64
+	pacer   pacer
 
 	// These fields belong to the goroutine that receives messages.
 	decoder  responseState
@@ -87,12 +89,25 @@ func (c *Channel) sendLocked(batch *rpc.Batch, exchange Exchange) {
 func (c *Channel) FlushBatch(batch *rpc.Batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFlushScheduled = false; c.current != nil {
-		c.current.sendMessageLocked(batch)
+	s := c.current
+	if c.isFlushScheduled = s != nil && s.isHeld(); c.isFlushScheduled {
+		batch.GetExecutor().PostAt(s.pacer.dueTime, c)
+	} else if s != nil {
+		s.sendMessageLocked(batch)
 	}
 }
 
+// isHeld reports whether the unsent requests must wait. They never do while all others are answered.
+func (s *channelStream) isHeld() bool {
+	unsentCount := s.encoder.requestCount
+	return unsentCount > 0 && len(s.pending.getItems()) > unsentCount && clock.ReadMonotonic() < s.pacer.dueTime
+}
+
 func (s *channelStream) sendMessageLocked(batch *rpc.Batch) {
+	if s.encoder.requestCount == 0 {
+		return
+	}
+	s.pacer.recordMessage(clock.ReadMonotonic(), s.firstID+uint64(len(s.pending.getItems()))-1)
 	s.encoder.message, s.encoder.requestCount = sendMessage(batch, s.transport, s.encoder.message), 0
 }
 
@@ -151,6 +166,8 @@ func (s *channelStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	s.channel.mutex.Lock()
 	if err := s.matchResponsesLocked(message); err != nil {
 		s.transport.Cancel(batch)
+	} else if s.channel.isFlushScheduled && !s.isHeld() {
+		s.sendMessageLocked(batch)
 	}
 	s.channel.counters.Finished += uint64(len(s.answered))
 	s.channel.mutex.Unlock()
@@ -166,10 +183,13 @@ func (s *channelStream) matchResponsesLocked(message []byte) error {
 	for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
 		response, err := s.decoder.readResponse(&scanner)
 		pending, index := s.pending.getItems(), s.decoder.requestID-s.firstID
-		if err != nil || index >= uint64(len(pending)) || pending[index] == nil {
+		if err != nil || index >= uint64(len(pending)-s.encoder.requestCount) || pending[index] == nil {
 			return errMalformed
 		}
 		s.answered, pending[index] = append(s.answered, answeredExchange{pending[index], response}), nil
+		if s.pacer.isSampled(s.decoder.requestID) {
+			s.pacer.finishSample(clock.ReadMonotonic())
+		}
 	}
 	s.firstID += uint64(s.pending.removePrefix(func(exchange Exchange) bool { return exchange == nil }))
 	return nil
