@@ -26,7 +26,7 @@ var directRoutes = map[string]directRoute{
 
 // serveDirectly answers a plain request of directRoutes. For any other, including one with an
 // invalid body or with gRPC metadata in its headers, it does nothing and returns false.
-func (a *jsonAPI) serveDirectly(ctx context.Context, writer http.ResponseWriter, request *http.Request, path string, body []byte) bool {
+func (a *jsonAPI) serveDirectly(ctx context.Context, writer *messageWriter, request *http.Request, path string, body []byte) bool {
 	route, hasRoute := directRoutes[path]
 	if !hasRoute || request.Method != http.MethodPost {
 		return false

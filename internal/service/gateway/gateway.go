@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -47,8 +48,12 @@ var streamRequestTypes = map[string]proto.Message{
 
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
-func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, checkReady ReadinessCheck) {
-	api := &jsonAPI{conn: conn, mux: newAPIMux(conn), watchChunkBudget: budget.New(watchChunkBudgetBytes)}
+func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, checkReady ReadinessCheck) {
+	dataConn := transcodingConn{conn, outputBudget}
+	api := &jsonAPI{
+		conn: dataConn, mux: newAPIMux(conn, dataConn), watchChunkBudget: budget.New(watchChunkBudgetBytes),
+		bodyBudget: budget.New(outputBudget.GetLimitBytes() / 2),
+	}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
@@ -66,16 +71,18 @@ func GetCallInfo(request *http.Request) rpc.CallInfo {
 	if authorization := request.Header.Get("Authorization"); authorization != "" {
 		credentials = metadata.Pairs("authorization", authorization)
 	}
-	return rpc.NewCallInfo(credentials, request.TLS)
+	description := rpc.CopyCallInfo(rpc.GetCallInfo(request.Context()))
+	description.Metadata = credentials
+	return description
 }
 
-func newAPIMux(conn grpc.ClientConnInterface) *runtime.ServeMux {
+func newAPIMux(conn, dataConn grpc.ClientConnInterface) *runtime.ServeMux {
 	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler))
 	ctx := context.Background()
 	if err := errors.Join(
-		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(conn)),
+		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(dataConn)),
 		etcdgateway.RegisterWatchHandlerClient(ctx, mux, etcdserverpb.NewWatchClient(conn)),
-		etcdgateway.RegisterLeaseHandlerClient(ctx, mux, etcdserverpb.NewLeaseClient(conn)),
+		etcdgateway.RegisterLeaseHandlerClient(ctx, mux, etcdserverpb.NewLeaseClient(dataConn)),
 		etcdgateway.RegisterClusterHandlerClient(ctx, mux, etcdserverpb.NewClusterClient(conn)),
 		etcdgateway.RegisterMaintenanceHandlerClient(ctx, mux, etcdserverpb.NewMaintenanceClient(conn)),
 		etcdgateway.RegisterAuthHandlerClient(ctx, mux, etcdserverpb.NewAuthClient(conn)),
@@ -92,11 +99,14 @@ type jsonAPI struct {
 	conn             grpc.ClientConnInterface
 	mux              *runtime.ServeMux
 	watchChunkBudget *budget.Budget
+	// bodyBudget bounds the memory of large requests.
+	bodyBudget *budget.Budget
 }
 
 // serveRequest serves request as if its URL had path.
 func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request, path string) {
-	ctx := rpc.WithCallInfo(request.Context(), GetCallInfo(request))
+	buffered := &messageWriter{ResponseWriter: writer}
+	ctx := context.WithValue(rpc.WithCallInfo(request.Context(), GetCallInfo(request)), writerKey{}, buffered)
 	bodyReader := http.MaxBytesReader(writer, request.Body, maxBodyBytes)
 	streamRequest, isBidirectional := streamRequestTypes[path]
 	if isBidirectional && request.ContentLength < 0 {
@@ -108,7 +118,10 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 	} else {
 		// net/http discards an unread body at the first response, and detects a
 		// client that has gone only after the body has been read.
-		body, err := io.ReadAll(bodyReader)
+		body, reservedBytes, err := a.readBody(writer, request, bodyReader)
+		if reservedBytes > 0 {
+			defer a.bodyBudget.Release(reservedBytes)
+		}
 		if err != nil {
 			statusCode := http.StatusBadRequest
 			if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -123,7 +136,8 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 				return
 			}
 		}
-		if a.serveDirectly(ctx, writer, request, path, body) {
+		if a.serveDirectly(ctx, buffered, request, path, body) {
+			buffered.finishResponse()
 			return
 		}
 		bodyReader = io.NopCloser(bytes.NewReader(body))
@@ -134,10 +148,27 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 		a.serveWatch(writer, request)
 		return
 	}
-	buffered := &messageWriter{ResponseWriter: writer}
 	a.mux.ServeHTTP(buffered, request)
-	// A write error means that the client has gone.
-	_ = buffered.writeMessage()
+	buffered.finishResponse()
+}
+
+// readBody waits for room in bodyBudget before it reads more than a small body. The caller releases reservedBytes.
+func (a *jsonAPI) readBody(writer http.ResponseWriter, request *http.Request, reader io.Reader) (body []byte, reservedBytes int, err error) {
+	const maxSmallBodyBytes, memoryPerBodyByte = 32 << 10, 16
+	if body, err = io.ReadAll(io.LimitReader(reader, maxSmallBodyBytes)); len(body) < maxSmallBodyBytes {
+		return body, 0, err
+	}
+	// An unknown length is -1.
+	bodyBytes := int(min(uint64(request.ContentLength), maxBodyBytes))
+	reservedBytes = min(bodyBytes*memoryPerBodyByte, a.bodyBudget.GetLimitBytes())
+	if err := a.bodyBudget.Reserve(request.Context(), reservedBytes); err != nil {
+		return nil, 0, err
+	}
+	controller := http.NewResponseController(writer)
+	if err = controller.SetReadDeadline(computeTransferDeadline(bodyBytes)); err == nil {
+		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), reader))
+	}
+	return body, reservedBytes, errors.Join(err, controller.SetReadDeadline(time.Time{}))
 }
 
 // checkStreamBody decodes every request in body. The generated handlers only stop reading at
@@ -158,6 +189,18 @@ func checkStreamBody(body []byte, requestType proto.Message) error {
 type messageWriter struct {
 	http.ResponseWriter
 	message []byte
+	// isBypassed means that a large response was written to ResponseWriter, and isTruncated that it is incomplete.
+	isBypassed, isTruncated bool
+}
+
+func (w *messageWriter) finishResponse() {
+	if w.isTruncated {
+		panic(http.ErrAbortHandler)
+	}
+	if !w.isBypassed {
+		// A write error means that the client has gone.
+		_ = w.writeMessage()
+	}
 }
 
 func (w *messageWriter) Write(data []byte) (int, error) {

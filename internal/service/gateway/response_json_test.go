@@ -3,9 +3,14 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"quorate/internal/testutil"
@@ -54,6 +59,32 @@ func TestAppendResponseEqualsProtoJSON(t *testing.T) {
 			if !bytes.Equal(actual, expected.Bytes()) {
 				t.Fatalf("response of %s is %s, expected %s", path, actual, expected.Bytes())
 			}
+		}
+	}
+}
+
+func TestTranscodedUnaryResponsesEqualProtoJSON(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	responses := []proto.Message{
+		&etcdserverpb.LeaseTimeToLiveResponse{TTL: -1, Keys: [][]byte{make([]byte, 10_000), {1}}},
+		&etcdserverpb.LeaseLeasesResponse{Leases: []*etcdserverpb.LeaseStatus{{ID: 1}, {ID: 2}}},
+	}
+	for _, path := range slices.Sorted(maps.Keys(directRoutes)) {
+		for range 500 {
+			response := directRoutes[path].response.ProtoReflect().New()
+			fillMessage(random, response)
+			responses = append(responses, response.Interface())
+		}
+	}
+	for _, response := range responses {
+		message := testutil.RequireResult(proto.Marshal(response))(t)
+		var actual, expected bytes.Buffer
+		converter := transcoder{part: message, output: &actual}
+		converter.convertMessage(response.ProtoReflect().Descriptor(), len(message))
+		reference := testutil.RequireResult(marshaler.Marshal(response))(t)
+		testutil.RequireNoError(t, errors.Join(converter.err, json.Compact(&expected, reference)))
+		if actual.String() != expected.String() {
+			t.Fatalf("JSON is %s, expected %s", &actual, &expected)
 		}
 	}
 }

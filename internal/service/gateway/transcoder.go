@@ -14,7 +14,7 @@ import (
 )
 
 // transcoder converts gRPC messages that arrive in parts to the JSON of marshaler, without holding a whole message.
-// It requires what this process's encoders guarantee: known fields, in the order of their numbers, without zero values.
+// It requires what this process's encoders guarantee: known fields, each list in one piece, and no zero values.
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
@@ -22,7 +22,8 @@ type transcoder struct {
 	part   []byte
 	offset int
 	// err is the first error of receivePart. Reads return zeros afterwards.
-	err error
+	err     error
+	scratch []byte
 }
 
 // copyBytes passes the next byteCount bytes to target, whose errors are the caller's to find.
@@ -32,6 +33,19 @@ func (t *transcoder) copyBytes(target io.Writer, byteCount int) {
 		_, _ = target.Write(t.part[:length])
 		t.part, t.offset, byteCount = t.part[length:], t.offset+length, byteCount-length
 	}
+}
+
+func (t *transcoder) copyAsBase64(byteCount int) {
+	const maxScratchInputBytes = 1 << 10
+	if byteCount > min(len(t.part), maxScratchInputBytes) {
+		encoder := base64.NewEncoder(base64.StdEncoding, t.output)
+		defer encoder.Close()
+		t.copyBytes(encoder, byteCount)
+		return
+	}
+	t.scratch = base64.StdEncoding.AppendEncode(t.scratch[:0], t.part[:byteCount])
+	_, _ = t.output.Write(t.scratch)
+	t.copyBytes(io.Discard, byteCount)
 }
 
 func (t *transcoder) fillPart() bool {
@@ -54,7 +68,11 @@ func (t *transcoder) readVarint() uint64 {
 }
 
 func (t *transcoder) writeText(texts ...string) {
-	_, _ = io.WriteString(t.output, strings.Join(texts, ""))
+	t.scratch = t.scratch[:0]
+	for _, text := range texts {
+		t.scratch = append(t.scratch, text...)
+	}
+	_, _ = t.output.Write(t.scratch)
 }
 
 // convertResponse converts one message that starts with gRPC's prefix.
@@ -106,9 +124,7 @@ func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint
 		t.convertMessage(field.Message(), int(value))
 	case protoreflect.BytesKind:
 		t.writeText(`"`)
-		encoder := base64.NewEncoder(base64.StdEncoding, t.output)
-		t.copyBytes(encoder, int(value))
-		encoder.Close()
+		t.copyAsBase64(int(value))
 		t.writeText(`"`)
 	case protoreflect.StringKind:
 		var text strings.Builder

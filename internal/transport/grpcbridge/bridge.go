@@ -36,6 +36,8 @@ type bridgedCall struct {
 	// receiverMutex serializes the receiver's callbacks and guards isClosed.
 	receiverMutex sync.Mutex
 	isClosed      bool
+	// rawResponse, if not nil, takes the place of the receiver in a unary call.
+	rawResponse RawResponse
 
 	mutex sync.Mutex
 	// canceler is nil once the call is complete.
@@ -51,6 +53,9 @@ type bridgedCall struct {
 func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, description *rpc.CallDescription, transport blockingTransport) error {
 	call := &bridgedCall{CallDescription: description, ctx: ctx}
 	call.responses = rpc.NewMessageQueue(func(_ *rpc.Batch, isFull bool) { call.isFull.Store(isFull) })
+	if local, isLocal := transport.(*localUnaryTransport); isLocal {
+		call.rawResponse, _ = local.response.(RawResponse)
+	}
 	if target.UnaryHandler != nil {
 		return call.serveUnary(target.UnaryHandler, transport)
 	}
@@ -98,6 +103,9 @@ func (c *bridgedCall) serveUnary(handler rpc.UnaryHandler, transport blockingTra
 	case <-c.ctx.Done():
 	}
 	err = c.forwardResponses(transport, nil)
+	c.receiverMutex.Lock()
+	c.isClosed = true
+	c.receiverMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.canceler != nil {
@@ -207,10 +215,19 @@ func (c *bridgedCall) GetRemainingTime() (time.Duration, bool) {
 	return time.Until(deadline), hasDeadline //nolint:forbidigo // The deadline has a monotonic reading.
 }
 
-// ReplyInParts assembles the message, because a bridged transport takes only whole ones.
+// ReplyInParts assembles the message, unless a RawResponse takes its parts.
 func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
 	var batch rpc.Batch
 	defer batch.Flush()
+	if c.rawResponse != nil {
+		err := context.Canceled
+		if c.receiverMutex.Lock(); !c.isClosed {
+			err = c.rawResponse.ReceiveParts(response)
+		}
+		c.receiverMutex.Unlock()
+		c.Finish(&batch, err)
+		return
+	}
 	message := make([]byte, 0, response.TotalBytes)
 	var err error
 	for err == nil && len(message) < response.TotalBytes {

@@ -51,6 +51,12 @@ func (l localConn) Invoke(ctx context.Context, method string, request, response 
 	return serveBridgedCall(ctx, context.Background(), target, description, transport)
 }
 
+// RawResponse, passed to Invoke in place of a message, receives the encoded response through one of its methods. They may block.
+type RawResponse interface {
+	ReceiveMessage(message []byte) error
+	ReceiveParts(response rpc.PartialResponse) error
+}
+
 type localUnaryTransport struct {
 	request       []byte
 	isRequestRead bool
@@ -66,6 +72,9 @@ func (t *localUnaryTransport) receiveRequest() ([]byte, error) {
 }
 
 func (t *localUnaryTransport) sendResponse(message []byte) error {
+	if raw, isRaw := t.response.(RawResponse); isRaw {
+		return raw.ReceiveMessage(message)
+	}
 	return rpc.UnmarshalMessage(message, t.response)
 }
 

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/platform/budget"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// maxDecodedResponseBytes is the size above which a response is transcoded as its client reads it.
+	maxDecodedResponseBytes = 32 << 10
+	// A client must send a large request, and read a large response, at a minimum rate.
+	baseTransferTimeout       = 30 * time.Second
+	minTransferBytesPerSecond = 1 << 20
+)
+
+var errResponseDropped = status.Error(codes.ResourceExhausted, "quorate: the request was executed, but its response exceeds the output memory limit")
+
+// writerKey is the context key of a call's *messageWriter.
+type writerKey struct{}
+
+// transcodingConn writes large responses directly to the messageWriter of their call, so that no handler decodes them.
+type transcodingConn struct {
+	grpc.ClientConnInterface
+	outputBudget *budget.Budget
+}
+
+func (c transcodingConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{c.outputBudget, ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
+}
+
+// unaryReceiver implements grpcbridge.RawResponse.
+type unaryReceiver struct {
+	outputBudget *budget.Budget
+	writer       *messageWriter
+	response     proto.Message
+}
+
+func (r *unaryReceiver) ReceiveMessage(message []byte) error {
+	if len(message) <= maxDecodedResponseBytes {
+		return proto.Unmarshal(message, r.response)
+	}
+	if !r.outputBudget.TryReserve(len(message)) {
+		return errResponseDropped
+	}
+	defer r.outputBudget.Release(len(message))
+	return r.writeResponse(&transcoder{part: message, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}, len(message))
+}
+
+func (r *unaryReceiver) ReceiveParts(response rpc.PartialResponse) error {
+	var buffer []byte
+	return r.writeResponse(&transcoder{receivePart: func(part *[]byte) error {
+		return response.WritePart(func(data []byte) {
+			buffer = append(buffer[:0], data...)
+			*part = buffer
+		})
+	}}, response.TotalBytes)
+}
+
+// writeResponse relies on net/http to cancel the call after a write error.
+func (r *unaryReceiver) writeResponse(t *transcoder, byteCount int) error {
+	writer := r.writer.ResponseWriter
+	writer.Header().Set("Content-Type", marshaler.ContentType(r.response))
+	controller, output := http.NewResponseController(writer), bufio.NewWriterSize(writer, maxDecodedResponseBytes)
+	t.output, t.err = output, controller.SetWriteDeadline(computeTransferDeadline(byteCount))
+	if t.convertMessage(r.response.ProtoReflect().Descriptor(), byteCount); t.err == nil {
+		t.err = cmp.Or(output.Flush(), controller.SetWriteDeadline(time.Time{}))
+	}
+	r.writer.isBypassed, r.writer.isTruncated = true, t.err != nil
+	return t.err
+}
+
+func computeTransferDeadline(byteCount int) time.Time {
+	return time.Now().Add(baseTransferTimeout + time.Duration(byteCount/minTransferBytesPerSecond)*time.Second) //nolint:forbidigo // The deadline has a monotonic reading.
+}
