@@ -99,6 +99,6 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 		}
 		return rpc.NewRefusingHandler(api.ErrUnverified)
 	})
-	gateway.Register(mux, grpcbridge.NewLocalConn(router), getReason)
+	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, getReason)
 	return s.newClientServer(router, mux, nil)
 }

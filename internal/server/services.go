@@ -23,6 +23,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
 		CoreCount:       s.coreCount,
+		OutputBudget:    s.outputBudget,
 	})
 	localConn := grpcbridge.NewLocalConn(router)
 	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
@@ -43,7 +44,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	gateway.RegisterHealth(router, checkReady)
 
-	gateway.Register(mux, localConn, checkReady)
+	gateway.Register(mux, localConn, s.outputBudget, checkReady)
 	monitor.Register(router, mux, monitor.Sources{
 		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
 		IsConnected: s.transport.IsConnected, QuotaBytes: s.config.QuotaBytes,

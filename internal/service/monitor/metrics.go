@@ -102,6 +102,7 @@ func (m *monitor) collectStore(w metricWriter) {
 	w.writeGauge("leases", "Live leases in the cluster.", float64(leaseCount), nil)
 	w.writeCounter("leases_expired_total", "Lease expiries in the cluster that this process has applied.", expiredCount, nil)
 	w.writeCounter("lease_renewals_total", "Lease renewals that this replica has proposed.", m.Backend.GetRenewalCount(), nil)
+	w.writeCounter("large_read_time_slices_total", "Time slices of about 1 ms that large reads have used.", m.Backend.GetTimeSliceCount(), nil)
 }
 
 func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
