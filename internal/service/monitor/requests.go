@@ -108,7 +108,9 @@ func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
 
 func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
 	c.statistics.latencyShards[c.GetConnectionID()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
-	c.releaseCall().ReplyInParts(response)
+	// The handler uses the call while it writes the parts.
+	c.Call.ReplyInParts(response)
+	c.releaseCall()
 }
 
 func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
