@@ -36,9 +36,11 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
+| | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
+| | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
