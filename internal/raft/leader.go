@@ -113,7 +113,7 @@ func (n *Node) hasLostQuorum() bool {
 	minContactTime := n.now.Boot - n.config.ElectionTimeout
 	return n.leader.electionTime < minContactTime && !n.hasQuorumWhere(func(id MemberID) bool {
 		peer := n.leader.findPeer(id)
-		return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.contactTime >= minContactTime)
+		return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.responseTime >= minContactTime)
 	})
 }
 

@@ -33,8 +33,8 @@ type progress struct {
 
 	sentCommitIndex, sentRound, sentReadSequence, sentOfferedSequence uint64
 	round                                                             uint64
-	// contactTime is the send time of the latest answered message. Unlike responseTime, the
-	// arrival time of the latest response, it stays old when responses wait in a socket during a pause.
+	// contactTime is the send time of the latest answered message. responseTime is when that answer
+	// arrived, so it stays recent while messages flow in both directions, however long they take.
 	contactTime, responseTime, leaseEndTime time.Duration
 	// isDown is true from ReportPeerDown until the next response.
 	isDown bool
@@ -90,7 +90,10 @@ func (n *Node) handleAppendResponse(m *Message) {
 		n.appendOwnEntry(EntryTick, nil)
 		peer.admissionIndex = n.log.lastIndex
 	}
-	peer.contactTime, peer.responseTime, peer.isDown = max(peer.contactTime, m.SendTime), n.now.Boot, false
+	if m.SendTime > peer.contactTime {
+		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
+	}
+	peer.isDown = false
 	peer.isBacklogged, peer.isApplyStalled = m.IsBacklogged, m.IsApplyStalled
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {

@@ -26,6 +26,17 @@ func TestSlowNetworkElectsExpiresAndRepairs(t *testing.T) {
 	}
 }
 
+func TestCongestedLinksDoNotDeposeLeader(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		for ; s.network.minDelay < s.config.electionTimeout; s.runFor(time.Second) {
+			s.network.minDelay += s.config.electionTimeout / 4
+		}
+		s.requireNever("the leader resigned", func() bool { return !nodes[0].isLeader() })
+		s.requireExpiryWithin(s.grantLease(nodes[0], 2), 10*time.Second)
+		s.network.minDelay = 0
+	})
+}
+
 func TestLeaseExpiresThroughConstantTransfers(t *testing.T) {
 	for _, interval := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond} {
 		runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
