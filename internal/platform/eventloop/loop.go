@@ -26,10 +26,13 @@ type Loop struct {
 	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
 	ownsThread  atomic.Bool
 	turnEndTime time.Duration
+	// turnStartCPUTime is the CPU time of the thread when the loop locked it.
+	turnStartCPUTime time.Duration
 }
 
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
+	l.turnStartCPUTime = readThreadCPUTime()
 	if threadID := unix.Gettid(); threadID != l.threadID || !l.ownsThread.Load() {
 		l.threads.assignThread(l, threadID)
 	}
@@ -44,6 +47,7 @@ func (l *Loop) YieldIfDue(now time.Duration) {
 	}
 	l.turnEndTime = now + turnDuration
 	if l.cores != nil {
+		l.threads.recordUsage(now, readThreadCPUTime()-l.turnStartCPUTime)
 		// A locked goroutine would be handed back by a second thread.
 		runtime.UnlockOSThread()
 		defer l.lockThread()

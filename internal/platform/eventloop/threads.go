@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -43,10 +45,16 @@ type Threads struct {
 	cores []int
 	// nice is the value of the threads without a loop.
 	nice int32
+	// spareCore has enough idle time to become sharedCore, or is noCore.
+	spareCore         atomic.Int64
+	unrecordedCPUTime atomic.Int64
 
 	mutex sync.Mutex
 	// owners maps the ID of each bound thread to its loop.
-	owners map[int]*Loop
+	owners  map[int]*Loop
+	packing packingPolicy
+	// sharedCore is the core of all loops, or noCore.
+	sharedCore int
 }
 
 // NewThreads sets GOMAXPROCS so that each loop has a processor besides those of the other goroutines.
@@ -69,7 +77,9 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	// The division starts at a random core, so that replicas that share cores spread out.
 	start := rand.IntN(len(cores))
 	t.cores, t.nice = slices.Concat(cores[start:], cores[:start]), attributes.Nice
-	go t.configureOtherThreads(ctx)
+	t.sharedCore = noCore
+	t.spareCore.Store(noCore)
+	go t.monitorThreads(ctx)
 	return t
 }
 
@@ -115,14 +125,17 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 		configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
 	}
 	t.owners[threadID], loop.threadID = loop, threadID
-	configureThread(threadID, loop.cores, shortTimeSlice, t.nice-niceDecrement)
+	configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
 }
 
-// configureOtherThreads handles the threads without a loop until ctx ends.
+// monitorThreads configures the threads without a loop, and selects spareCore, until ctx ends.
 // It polls, because the runtime does not report a new thread.
-func (t *Threads) configureOtherThreads(ctx context.Context) {
+func (t *Threads) monitorThreads(ctx context.Context) {
+	const interval = time.Second
+	var coreTimes procfs.Stat
 	isConfigured := map[int]bool{}
 	for {
+		coreTimes = t.selectSpareCore(coreTimes, interval)
 		tasks, _ := os.ReadDir("/proc/self/task")
 		for _, task := range tasks {
 			if threadID, err := strconv.Atoi(task.Name()); err == nil && !isConfigured[threadID] {
@@ -133,7 +146,7 @@ func (t *Threads) configureOtherThreads(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Second):
+		case <-time.After(interval):
 		}
 	}
 }
@@ -148,11 +161,7 @@ func (t *Threads) configureOtherThread(threadID int) {
 
 // configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.
 func configureThread(threadID int, cores []int, slice time.Duration, nice int32) {
-	var set unix.CPUSet
-	for _, core := range cores {
-		set.Set(core)
-	}
-	_ = unix.SchedSetaffinity(threadID, &set)
+	setAffinity(threadID, cores)
 	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
 		attributes.Runtime = uint64(slice)
 		// Threads that this one creates start with the defaults.
@@ -160,4 +169,12 @@ func configureThread(threadID int, cores []int, slice time.Duration, nice int32)
 		_ = unix.SchedSetAttr(threadID, attributes, 0)
 	}
 	_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, int(nice))
+}
+
+func setAffinity(threadID int, cores []int) {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	_ = unix.SchedSetaffinity(threadID, &set)
 }

@@ -70,3 +70,44 @@ func TestHeaderDecoderAgreesThroughEvictions(t *testing.T) {
 	}
 	compareHeaderDecoders(t, blocks...)
 }
+
+// BenchmarkDecodeBlock decodes the blocks of many connections in turn. As with grpc-go, each call has another grpc-timeout.
+func BenchmarkDecodeBlock(b *testing.B) {
+	const connectionCount, blockCount = 4096, 4096
+	encodeBlock := newBlockEncoder()
+	var blocks [][]byte
+	for index := range blockCount {
+		blocks = append(blocks, encodeBlock("token", strings.Repeat("t", 80), time.Second-time.Duration(index)*time.Microsecond))
+	}
+	var list HeaderList
+	for name, newDecoder := range map[string]func() func([]byte) error{
+		"own": func() func([]byte) error {
+			decoder := headerDecoder{capacityBytes: HeaderTableBytes}
+			return func(block []byte) error { return decoder.decodeBlock(block, &list) }
+		},
+		"hpack": func() func([]byte) error {
+			var field HeaderField
+			decoder := hpack.NewDecoder(HeaderTableBytes, func(decoded hpack.HeaderField) {
+				field.Kind, field.IsMalformed = ClassifyHeader(decoded.Name), !isValidField(decoded.Name, decoded.Value)
+			})
+			return func(block []byte) error {
+				_, err := decoder.Write(block)
+				return err
+			}
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			decoders := make([]func([]byte) error, connectionCount)
+			for index := 0; b.Loop(); index++ {
+				blockIndex := index / connectionCount % blockCount
+				if blockIndex == 0 {
+					decoders[index%connectionCount] = newDecoder()
+				}
+				if err := decoders[index%connectionCount](blocks[blockIndex]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package eventloop
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// Under light load all loops share one core. Waking a loop on another, idle core takes an inter-processor
+// interrupt and that core's exit from its sleep state, which cost more than the request (journal/light-load.md).
+const (
+	packingInterval = 25 * time.Millisecond
+	// The loops spread after one interval in which they used more than maxPackedUsage of the core.
+	maxPackedUsage = 0.9
+	// They share one again when their average usage, in cores, is below minSpreadUsage.
+	// The average restarts at initialSpreadUsage, which makes them stay apart for several intervals.
+	minSpreadUsage     = 1.0
+	initialSpreadUsage = 2.0
+	usageWeight        = 0.1
+	// The loops leave a shared core that is idle for less than minKeptIdleShare, for one with minSelectedIdleShare.
+	minKeptIdleShare     = 0.2
+	minSelectedIdleShare = 0.6
+	noCore               = -1
+)
+
+// packingPolicy decides whether the loops share a core.
+type packingPolicy struct {
+	startTime    time.Duration
+	cpuTime      time.Duration
+	averageUsage float64
+	isPacked     bool
+}
+
+func (p *packingPolicy) recordUsage(now, cpuTime time.Duration) {
+	p.cpuTime += cpuTime
+	if now-p.startTime < packingInterval {
+		return
+	}
+	usage := float64(p.cpuTime) / float64(now-p.startTime)
+	p.startTime, p.cpuTime = now, 0
+	if p.averageUsage += usageWeight * (usage - p.averageUsage); p.isPacked && usage > maxPackedUsage {
+		p.averageUsage = initialSpreadUsage
+	}
+	p.isPacked = p.averageUsage < minSpreadUsage && usage <= minSpreadUsage
+}
+
+// recordUsage counts the CPU time of one loop's turn, and moves the loops if the policy or spareCore has changed.
+func (t *Threads) recordUsage(now, cpuTime time.Duration) {
+	t.unrecordedCPUTime.Add(int64(cpuTime))
+	// A loop that waited for the mutex would be handed back through another thread.
+	if !t.mutex.TryLock() {
+		return
+	}
+	defer t.mutex.Unlock()
+	t.packing.recordUsage(now, time.Duration(t.unrecordedCPUTime.Swap(0)))
+	sharedCore := noCore
+	if t.packing.isPacked {
+		sharedCore = int(t.spareCore.Load())
+	}
+	if sharedCore != t.sharedCore {
+		t.sharedCore = sharedCore
+		for threadID, loop := range t.owners {
+			setAffinity(threadID, t.getCoresLocked(loop))
+		}
+	}
+}
+
+func (t *Threads) getCoresLocked(loop *Loop) []int {
+	if t.sharedCore == noCore {
+		return loop.cores
+	}
+	return []int{t.sharedCore}
+}
+
+// selectSpareCore sets spareCore by the cores' idle time since previous, and returns the next value of previous.
+func (t *Threads) selectSpareCore(previous procfs.Stat, interval time.Duration) (current procfs.Stat) {
+	// After an error no core appears idle, so the loops stay apart.
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		current, _ = fileSystem.Stat()
+	}
+	getIdleShare := func(core int) float64 {
+		return (current.CPU[int64(core)].Idle + current.CPU[int64(core)].Iowait - previous.CPU[int64(core)].Idle - previous.CPU[int64(core)].Iowait) / interval.Seconds()
+	}
+	if previous.CPU == nil || getIdleShare(int(t.spareCore.Load())) >= minKeptIdleShare {
+		return current
+	}
+	selected := noCore
+	if candidates := slices.DeleteFunc(slices.Clone(t.cores), func(core int) bool { return getIdleShare(core) < minSelectedIdleShare }); len(candidates) > 0 {
+		selected = candidates[rand.IntN(len(candidates))]
+	}
+	t.spareCore.Store(int64(selected))
+	return current
+}
+
+func readThreadCPUTime() time.Duration {
+	var timespec unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &timespec) //nolint:forbidigo // This clock measures work, not time, and cannot fail.
+	return time.Duration(timespec.Nano())
+}

@@ -1,0 +1,32 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLoopsShareCoreOnlyUnderLightLoad(t *testing.T) {
+	var policy packingPolicy
+	var now time.Duration
+	for index, step := range []struct {
+		usage         float64
+		intervalCount int
+		isPacked      bool
+	}{
+		{0.5, 1, true},
+		{0.85, 100, true},
+		// A saturated core spreads the loops at once, and a short lull does not pack them.
+		{0.95, 1, false},
+		{0.5, 5, false},
+		{1.3, 100, false},
+		{0.7, 10, true},
+	} {
+		for range step.intervalCount {
+			now += packingInterval
+			policy.recordUsage(now, time.Duration(step.usage*float64(packingInterval)))
+		}
+		if policy.isPacked != step.isPacked {
+			t.Fatalf("step %d: isPacked is %t, expected %+v", index, policy.isPacked, step)
+		}
+	}
+}
