@@ -60,7 +60,7 @@ func (p *pipe) GetWritableBytes() int {
 func (p *pipe) IsWritable() bool                       { return p.GetWritableBytes() > 0 }
 func (p *pipe) Send(batch *rpc.Batch, parts ...[]byte) { p.SendPart(batch, 0, parts...) }
 
-func (p *pipe) SendPart(_ *rpc.Batch, followingBytes int, parts ...[]byte) {
+func (p *pipe) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
 	data := bytes.Join(parts, nil)
 	if p.followingBytes != 0 && p.followingBytes != len(data)+followingBytes {
 		p.world.reportViolation("framing", "a part has %d + %d bytes, expected %d", len(data), followingBytes, p.followingBytes)
@@ -70,8 +70,11 @@ func (p *pipe) SendPart(_ *rpc.Batch, followingBytes int, parts ...[]byte) {
 	}
 	p.parts, p.unreadBytes = append(p.parts, messagePart{data, followingBytes == 0}), p.unreadBytes+len(data)
 	p.maxUnreadBytes, p.responseBytes = max(p.maxUnreadBytes, p.unreadBytes), p.responseBytes+len(data)
-	p.clientExecutor.postFunc(p.readPart)
+	batch.Defer(p)
 }
+
+// FlushBatch makes one part readable.
+func (p *pipe) FlushBatch(*rpc.Batch) { p.clientExecutor.postFunc(p.readPart) }
 
 func (p *pipe) Finish(_ *rpc.Batch, err error) {
 	if p.finishError == nil {

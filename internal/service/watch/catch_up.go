@@ -259,7 +259,7 @@ func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 	if s.isVersion1Proxy {
 		revision = prefix.next.Revision - 1
 	}
-	s.sendResponse(revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
+	s.sendResponse(s.shard.batch, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
 	s.shard.statistics.eventCount.Add(uint64(prefix.eventCount))
 	r.watcher.hasRecentEvents = true
 }

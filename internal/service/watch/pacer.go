@@ -8,16 +8,21 @@ const (
 	// Up to maxUnpacedRate deliveries per second, a round starts as soon as there is a change.
 	maxUnpacedRate = 2000
 	// Above it, each delivery per second adds intervalPerRate, up to busyInterval.
-	intervalPerRate = time.Microsecond
-	busyInterval    = 10 * time.Millisecond
-	// The interval grows feedIntervalFactor times as fast while feeds are served, because each packet then carries more.
-	feedIntervalFactor = 4
+	intervalPerRate = 250 * time.Nanosecond
+	busyInterval    = 2 * time.Millisecond
+	// A round costs each feed a packet, so a shard that serves feeds pauses longer.
+	feedIntervalPerRate = 4 * time.Microsecond
+	busyFeedInterval    = 10 * time.Millisecond
 	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
 	bulkIntervalPerRate = 100 * time.Nanosecond
 	bulkInterval        = 25 * time.Millisecond
+	// Above maxUndelayedRate, each delivery per second adds flushDelayPerRate to delayedFlusher.flushDelay.
+	maxUndelayedRate  = 5000
+	flushDelayPerRate = 2 * time.Microsecond
+	maxFlushDelay     = 16 * time.Millisecond
 )
 
-// roundPacer derives the interval between rounds from the rate of deliveries. It uses
+// roundPacer measures the rate of deliveries. It uses
 // the lower rate of the last two windows, so that one event for many watchers delays no other.
 type roundPacer struct {
 	windowStartTime time.Duration
@@ -27,18 +32,25 @@ type roundPacer struct {
 	servesFeeds        bool
 }
 
-func (p *roundPacer) getRoundInterval(now time.Duration) time.Duration {
+func (p *roundPacer) measureRate(now time.Duration) int64 {
 	if elapsed := now - p.windowStartTime; elapsed >= pacingWindow {
 		p.previousRate, p.rate = p.rate, int64(p.deliveryCount)*int64(time.Second)/int64(elapsed)
 		p.windowStartTime, p.deliveryCount = now, 0
 	}
-	rate := min(p.rate, p.previousRate)
+	return min(p.rate, p.previousRate)
+}
+
+func getRoundInterval(rate int64, servesFeeds bool) time.Duration {
 	if rate <= maxUnpacedRate {
 		return 0
 	}
-	interval := time.Duration(rate-maxUnpacedRate) * intervalPerRate
-	if p.servesFeeds {
-		interval *= feedIntervalFactor
+	interval := min(time.Duration(rate-maxUnpacedRate)*intervalPerRate, busyInterval)
+	if servesFeeds {
+		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyFeedInterval)
 	}
-	return max(min(interval, busyInterval), min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
+	return max(interval, min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
+}
+
+func getFlushDelay(rate int64) time.Duration {
+	return min(time.Duration(max(rate-maxUndelayedRate, 0))*flushDelayPerRate, maxFlushDelay)
 }

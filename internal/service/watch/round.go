@@ -95,7 +95,8 @@ func (s *shard) startRound() {
 	s.roundFeedCount = len(s.dirtyFeeds)
 	s.releaseTime = s.reader.ReleaseHistory(s.now, s.position-1)
 	if s.isPaced {
-		s.nextRoundTime = s.now + s.pacer.getRoundInterval(s.now)
+		rate := s.pacer.measureRate(s.now)
+		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, s.pacer.servesFeeds), getFlushDelay(rate)
 	}
 }
 
@@ -253,7 +254,7 @@ func (w *watcher) sendDelivery(d *delivery) {
 	if w.nextRevision > d.firstRevision {
 		skipped = (&Page{Events: d.events, Next: kv.Position{Revision: owner.position}}).findPrefix(w.nextRevision-1, math.MaxInt)
 	}
-	s.sendResponse(d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
+	s.sendResponse(owner.selectLiveBatch(len(d.events)), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
 	owner.statistics.eventCount.Add(uint64(d.eventCount - skipped.eventCount))
 	w.nextRevision, w.hasRecentEvents = owner.position, true
 }

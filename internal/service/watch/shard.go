@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ type shard struct {
 	catchUpState
 	progressState
 	feedState
+	delayedFlusher
 
 	// queuedRequestBytes is the sum of the streams' queuedBytes.
 	queuedRequestBytes int
@@ -98,6 +100,7 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	hasMoreWork := len(s.streams) > 0 && s.serveStreams()
 	if len(s.streams) == 0 && s.reader != nil {
 		s.reader.Close()
+		s.flushDelayedBatches(math.MaxInt64, math.MaxInt)
 		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
 		s.statistics.lagReport.Store(nil)
 	}
@@ -125,6 +128,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.advanceLaggingStreams()
 	s.checkDelays()
 	s.sendProgressNotices()
+	flushTime := s.flushDelayedBatches(s.now, s.limits.TurnCost)
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
@@ -132,8 +136,11 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyStreams)+len(s.deferredStreams) > 0 {
 		return true
 	}
+	if flushTime != 0 && flushTime <= s.now {
+		return true
+	}
 	var wakeTime time.Duration
-	for _, dueTime := range [...]time.Duration{s.nextRoundTime, s.releaseTime, s.retryTime, s.delayCheckTime, s.noticeTime} {
+	for _, dueTime := range [...]time.Duration{s.nextRoundTime, s.releaseTime, s.retryTime, s.delayCheckTime, s.noticeTime, flushTime} {
 		if dueTime > s.now {
 			wakeTime = min(cmp.Or(wakeTime, dueTime), dueTime)
 		}

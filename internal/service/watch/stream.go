@@ -352,16 +352,16 @@ func (s *stream) answerCancel(watchID int64) {
 
 // sendControl sends a response without events, at revision.
 func (s *stream) sendControl(revision int64, response wire.WatchResponse) {
-	s.sendResponse(revision, &response, nil, 0)
+	s.sendResponse(s.shard.batch, revision, &response, nil, 0)
 }
 
 // sendResponse sends response with events, and leaves it incomplete if followingBytes is not 0.
-func (s *stream) sendResponse(revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
+func (s *stream) sendResponse(batch *rpc.Batch, revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
 	owner := s.shard
 	response.Header = owner.header
 	response.Header.Revision = revision
 	owner.parts[0], owner.parts[1] = response.AppendPrefix(owner.parts[0][:0]), events
-	s.transport.SendPart(owner.batch, followingBytes, owner.parts[:]...)
+	s.transport.SendPart(batch, followingBytes, owner.parts[:]...)
 	owner.parts[1] = nil
 	owner.remainingCost -= 1 + len(events)/bytesPerCostUnit
 	owner.statistics.responseCount.Add(1)
