@@ -1,68 +1,92 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"quorate/internal/service/lock"
+	"quorate/internal/transport/wire"
 )
 
 type lockJSON struct {
-	Name         string         `json:"name"`
-	IsQueued     bool           `json:"queued"`
-	FencingToken int64          `json:"fencing_token"`
-	Holder       keyValueJSON   `json:"holder"`
-	Waiters      []keyValueJSON `json:"waiters"`
+	Name                string         `json:"name"`
+	IsQueued            bool           `json:"queued"`
+	FencingToken        int64          `json:"fencing_token"`
+	RemainingTTLSeconds int64          `json:"remaining_ttl_seconds"`
+	Holder              keyValueJSON   `json:"holder"`
+	Waiters             []keyValueJSON `json:"waiters"`
+}
+
+// lockListing is the locks under a prefix at one revision.
+type lockListing struct {
+	states           []lock.State
+	remainingSeconds map[int64]int64
 }
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "locks [PREFIX]",
-		Short: "List held locks with their holders, fencing tokens and waiters",
-		Long: "List held locks with their holders, fencing tokens and waiters.\n" +
-			"A key with a lease that is not in a lock's queue is listed as kind \"key\", the form of a try-lock.\n" +
-			"The command reads every key under PREFIX, so give one on a large store.",
+		Short: "List held locks with their owners, fencing tokens, remaining TTLs and waiters",
+		Long: "List held locks with their owners, fencing tokens, remaining TTLs and waiters.\n" +
+			"A key with a lease that is not in a lock's queue is listed as kind \"key\", the form of a try-lock.",
 		Args: requireArguments(0, 1),
 	}
 	options := addConnectionFlags(command)
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		query := rangeQuery{isPrefix: true}
+		var prefix string
 		if len(arguments) > 0 {
-			query.key = arguments[0]
+			prefix = arguments[0]
 		}
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			var leasedKeys []*mvccpb.KeyValue
-			if _, err := options.scanRange(command.Context(), client, query, func(keyValue *mvccpb.KeyValue) {
-				if keyValue.Lease != 0 {
-					leasedKeys = append(leasedKeys, keyValue)
-				}
-			}); err != nil {
+			ctx, cancel := options.newRequestContext(command.Context())
+			defer cancel()
+			listing, err := fetchLocks(ctx, client, prefix)
+			if err != nil {
 				return err
 			}
 			if options.isJSON {
-				return printJSON(command.OutOrStdout(), convertLocks(lock.GroupKeys(leasedKeys)))
+				return printJSON(command.OutOrStdout(), listing.convertToJSON())
 			}
-			return printLockTable(command.OutOrStdout(), lock.GroupKeys(leasedKeys))
+			return listing.printTable(command.OutOrStdout())
 		})
 	}
 	return command
 }
 
-func convertLocks(states []lock.State) []lockJSON {
-	converted := make([]lockJSON, len(states))
-	for index, state := range states {
+func fetchLocks(ctx context.Context, client *clientv3.Client, prefix string) (lockListing, error) {
+	request := &etcdserverpb.RangeRequest{Key: []byte(max(prefix, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))}
+	var response etcdserverpb.RangeResponse
+	err := client.ActiveConnection().Invoke(ctx, wire.ListLeasedKeysMethod, request, &response, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return lockListing{}, err
+	}
+	remainingSeconds, err := wire.DecodeRemainingTTLs(response.ProtoReflect().GetUnknown())
+	return lockListing{states: lock.GroupKeys(response.Kvs), remainingSeconds: remainingSeconds}, err
+}
+
+func (l lockListing) convertToJSON() []lockJSON {
+	converted := make([]lockJSON, len(l.states))
+	for index, state := range l.states {
 		converted[index] = lockJSON{
-			Name:         quoteUnprintable(state.Name),
-			IsQueued:     state.IsQueued,
-			FencingToken: state.Holder.CreateRevision,
-			Holder:       convertKeyValue(state.Holder, true),
-			Waiters:      []keyValueJSON{},
+			Name:                quoteUnprintable(state.Name),
+			IsQueued:            state.IsQueued,
+			FencingToken:        state.Holder.CreateRevision,
+			RemainingTTLSeconds: l.remainingSeconds[state.Holder.Lease],
+			Holder:              convertKeyValue(state.Holder, true),
+			Waiters:             []keyValueJSON{},
 		}
 		for _, waiter := range state.Waiters {
 			converted[index].Waiters = append(converted[index].Waiters, convertKeyValue(waiter, true))
@@ -71,16 +95,23 @@ func convertLocks(states []lock.State) []lockJSON {
 	return converted
 }
 
-func printLockTable(output io.Writer, states []lock.State) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tVALUE")
-	for _, state := range states {
+func (l lockListing) printTable(output io.Writer) error {
+	buffered := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tTTL\tOWNER")
+	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue) {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%ds\t%.60s\n", quoteUnprintable(name), kind, key.CreateRevision,
+			formatLease(key.Lease), waiterCount, l.remainingSeconds[key.Lease], quoteUnprintable(key.Value))
+	}
+	for _, state := range l.states {
 		kind := "key"
 		if state.IsQueued {
 			kind = "queue"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%.60s\n", quoteUnprintable(state.Name), kind, state.Holder.CreateRevision,
-			formatLease(state.Holder.Lease), len(state.Waiters), quoteUnprintable(state.Holder.Value))
+		printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder)
+		for _, waiter := range state.Waiters {
+			printRow(state.Name, "waiter", "-", waiter)
+		}
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), buffered.Flush())
 }

@@ -119,7 +119,8 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, startCommand(t, c, "lock", "job", "--wait-timeout", "100ms", "--", "echo", "ran"), 75, `quorate: "job" was not acquired.*`)
 	waiter := startCommand(t, c, "lock", "job", "--", "sh", "-c", "echo acquired; sleep 600")
 	cluster.WaitForKeyCount(t, client, "job/", 2)
-	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +.* pid `+strconv.Itoa(holder.GetPID()))
+	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +\ds +\S+ pid `+strconv.Itoa(holder.GetPID())+
+		`\njob +waiter +\d+ +\w+ +- +\ds +\S+ pid `+strconv.Itoa(waiter.GetPID()))
 
 	c.WaitForLeader().Kill()
 	c.WaitUntilReady()
@@ -155,6 +156,31 @@ func TestLockCommandIsKilledBeforeNextHolderStarts(t *testing.T) {
 	expectExit(t, holder, 76, "started\nquorate: lock lost.*no lease renewal.*")
 	if lines := string(testutil.RequireResult(os.ReadFile(output))(t)); !strings.HasSuffix(lines, "first\nsecond\n") {
 		t.Fatalf("output ends with %q, expected no write of the first holder after the second", lines[max(0, len(lines)-100):])
+	}
+}
+
+func TestLocksCommandListsOnlyLeasedKeysOfPrefix(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	client := c.NewClient()
+	// The response exceeds the size at which it is sent in parts.
+	const leaseCount, keysPerLease = 100, 50
+	for leaseIndex := range leaseCount {
+		withLease := clientv3.WithLease(clientv3.LeaseID(grantLease(t, client)))
+		puts := []clientv3.Op{clientv3.OpPut(fmt.Sprint("jobs/data", leaseIndex), ""), clientv3.OpPut(fmt.Sprint("other", leaseIndex), "", withLease)}
+		for keyIndex := range keysPerLease {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("jobs/%d-%d", leaseIndex, keyIndex), strings.Repeat("o", 2000), withLease))
+		}
+		testutil.RequireResult(client.Txn(t.Context()).Then(puts...).Commit())(t)
+	}
+	enableAuth(t, client)
+	expectExit(t, startCommand(t, c, "locks", "--user", "worker:worker"), 1, ".*permission denied.*")
+	for _, endpoint := range []string{c.GetEndpoints()[0], c.StartProxy().ClientAddress} {
+		output := testutil.RequireResult(cluster.RunQuorate("locks", "jobs/", "--user", "worker:worker", "--endpoints", endpoint, "--timeout", cluster.Timeout.String()))(t)
+		rowCount := len(regexp.MustCompile(`(?m)^jobs/\d+-\d+ +key +\d+ +\w+ +0 +5\d\ds +o{60}$`).FindAllString(output, -1))
+		if lineCount := strings.Count(strings.TrimSpace(output), "\n"); rowCount != leaseCount*keysPerLease || lineCount != rowCount {
+			t.Errorf("%d of %d rows from %s are the locks, expected %d", rowCount, lineCount, endpoint, leaseCount*keysPerLease)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 func RegisterLease(router *rpc.Router, backend *Backend) {
 	router.HandleUnary(pb.Lease_LeaseTimeToLive_FullMethodName, backend.buildLeaseQueryHandler(readTimeToLive))
 	router.HandleUnary(pb.Lease_LeaseLeases_FullMethodName, backend.buildLeaseQueryHandler(readLeases))
+	router.HandleUnary(wire.ListLeasedKeysMethod, backend.buildLeaseQueryHandler(readLeasedKeys))
 	router.HandleUnary(pb.Lease_LeaseGrant_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseGrant))
 	router.HandleUnary(pb.Lease_LeaseRevoke_FullMethodName, backend.buildWriteHandler(fsm.KindLeaseRevoke))
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, newKeepAliveMonitor(backend).acceptStream)

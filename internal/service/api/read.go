@@ -23,6 +23,7 @@ const (
 	// The lease queries may wait for apply, so they never run on a poller.
 	readTimeToLive
 	readLeases
+	readLeasedKeys
 )
 
 // pendingRead is a unary call that only reads.
@@ -98,10 +99,13 @@ func (r *pendingRead) tryInlineRead(batch *rpc.Batch) (isFinished bool) {
 func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
 	r.options.Budget = budget
 	switch r.kind {
-	case readRange:
+	case readRange, readLeasedKeys:
 		var request wire.RangeRequest
 		if err := request.Decode(r.request); err != nil {
 			return nil, err
+		}
+		if r.kind == readLeasedKeys {
+			return query.ReadLeasedKeys(&r.options, &request)
 		}
 		return query.ReadRange(&r.options, &request)
 	case readTxn:

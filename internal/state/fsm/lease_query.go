@@ -3,12 +3,14 @@ package fsm
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/wire"
@@ -19,6 +21,13 @@ type leaseReading struct {
 	logTime time.Duration
 	records []lease.Record
 	keys    [][]byte
+	// keyValues refers to the memory of the view.
+	keyValues []kv.KeyValue
+}
+
+func (r *leaseReading) getRemainingSeconds(record lease.Record) int64 {
+	// Some time has passed since the last entry, so a whole number of seconds is an overestimate.
+	return max(int64((record.Deadline-r.logTime-1)/time.Second), 0)
 }
 
 // readLeaseTable runs read between two commands. Only one reader at a time competes with apply for leaseMutex.
@@ -62,8 +71,7 @@ func (q *Query) ReadTimeToLive(options *QueryOptions, id int64, includesKeys boo
 	e.appendHeader(view.GetRevision())
 	remainingSeconds, grantedSeconds := int64(-1), int64(0)
 	for _, record := range q.leases.records {
-		// Some time has passed since the last entry, so a whole number of seconds is an overestimate.
-		remainingSeconds, grantedSeconds = max(int64((record.Deadline-q.leases.logTime-1)/time.Second), 0), record.TTLSeconds
+		remainingSeconds, grantedSeconds = q.leases.getRemainingSeconds(record), record.TTLSeconds
 	}
 	e.response = wire.AppendInt(wire.AppendInt(wire.AppendInt(e.response, idField, id), remainingField, remainingSeconds), grantedField, grantedSeconds)
 	for _, key := range q.leases.keys {
@@ -93,16 +101,10 @@ func (e *executor) visitReadableKeys(view *mvcc.View, keyIDs []mvcc.KeyID, visit
 func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 	const leasesField, idField = 2, 1
 	e := &q.executor
-	var table *lease.Table
-	snapshot, leaseCount := slices.Values([]*lease.Lease{}), 0
-	view, err := q.beginLeaseRead(options, func(current *lease.Table) {
-		table, snapshot, leaseCount = current, current.TakeSnapshot(), current.GetCount()
-	})
-	// Apply copies each page of the snapshot that it modifies.
-	if e.heldBytes = leaseCount * int(unsafe.Sizeof(lease.Record{})+unsafe.Sizeof(lease.Lease{})); err != nil || !e.reserveMemory(0) {
+	view, table, snapshot, err := q.beginLeaseScan(options)
+	if err != nil || !e.reserveMemory(0) {
 		return e.finishRead(err)
 	}
-	q.leases.records = slices.Grow(q.leases.records, leaseCount)
 	canReadAllKeys := e.user.CanRead([]byte{0}, []byte{0})
 	for target := range snapshot {
 		if q.leases.records = append(q.leases.records, target.Record); !canReadAllKeys && e.err == nil {
@@ -119,6 +121,60 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 		}
 	}
 	return e.finishRead(nil)
+}
+
+// ReadLeasedKeys returns the response of wire.ListLeasedKeysMethod. It visits
+// only keys that have a lease, and may wait for the command that is being applied.
+func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
+	e := &q.executor
+	view, table, snapshot, err := q.beginLeaseScan(options)
+	if err == nil && !e.user.CanRead(request.Key, request.End) {
+		err = rpctypes.ErrGRPCPermissionDenied
+	}
+	if err != nil || !e.reserveMemory(0) {
+		return e.finishRead(err)
+	}
+	for target := range snapshot {
+		previousCount := len(q.leases.keyValues)
+		for _, id := range e.machine.copyLeaseKeys(table, target) {
+			keyValue, isFound := view.GetByID(id)
+			if !e.checkSource(view) || !e.chargeCost(1) || !e.reserveMemory(0) {
+				return e.finishRead(nil)
+			}
+			if isFound && keyValue.Lease == target.ID && kv.IsKeyInRange(keyValue.Key, request.Key, request.End) {
+				q.leases.keyValues = append(q.leases.keyValues, keyValue)
+				e.heldBytes += int(unsafe.Sizeof(keyValue))
+			}
+		}
+		if len(q.leases.keyValues) > previousCount {
+			q.leases.records = append(q.leases.records, target.Record)
+		}
+	}
+	e.appendHeader(view.GetRevision())
+	for index := 0; index < len(q.leases.keyValues) && e.chargeCost(0); index++ {
+		e.appendKeyValue(wire.RangeKeyValuesField, &q.leases.keyValues[index])
+	}
+	for _, record := range q.leases.records {
+		if e.chargeCost(0) && e.reserveResponse(0) {
+			remaining := wire.AppendInt(make([]byte, 0, 32), wire.GrantTTLField, q.leases.getRemainingSeconds(record))
+			e.response = wire.AppendBytes(e.response, wire.RemainingTTLField, wire.AppendInt(remaining, wire.GrantIDField, record.ID))
+		}
+	}
+	return e.finishRead(nil)
+}
+
+// beginLeaseScan is beginLeaseRead for all leases. The snapshot is empty in a second pass.
+func (q *Query) beginLeaseScan(options *QueryOptions) (view *mvcc.View, table *lease.Table, snapshot iter.Seq[*lease.Lease], err error) {
+	snapshot, leaseCount := slices.Values([]*lease.Lease{}), 0
+	view, err = q.beginLeaseRead(options, func(current *lease.Table) {
+		table, snapshot, leaseCount = current, current.TakeSnapshot(), current.GetCount()
+	})
+	// Apply copies each page of the snapshot that it modifies.
+	q.executor.heldBytes = leaseCount * int(unsafe.Sizeof(lease.Record{})+unsafe.Sizeof(lease.Lease{}))
+	if err == nil && q.executor.reserveMemory(0) {
+		q.leases.records = slices.Grow(q.leases.records, leaseCount)
+	}
+	return view, table, snapshot, err
 }
 
 // copyLeaseKeys returns the keys of a lease in a snapshot of table. Those that the snapshot does not hold are the current ones.

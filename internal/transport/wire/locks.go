@@ -5,13 +5,31 @@ const (
 	// RenewTokenMethod takes an empty request and counts as a use of the call's auth token. It returns
 	// a google.protobuf.Duration: the token's remaining lifetime, or zero if the call depends on no token.
 	RenewTokenMethod = "/quorate.v1.Auth/RenewToken"
-	// ListLeasedKeysMethod takes a RangeRequest with key, range_end and limit.
-	// It returns a RangeResponse with only those keys that have a lease.
+	// ListLeasedKeysMethod takes a RangeRequest with key and range_end. It returns a RangeResponse with those
+	// keys that have a lease, in no particular order, and with RemainingTTLField for each of their leases.
 	ListLeasedKeysMethod = "/quorate.v1.Locks/ListLeasedKeys"
 	// BreakLockMethod takes a LeaderKey with a lock's name and its holder's token. It deletes the holder's key, logs that,
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
 )
+
+// RemainingTTLField holds a lease's ID and remaining seconds, encoded like a LeaseGrantRequest.
+const RemainingTTLField = 15
+
+// DecodeRemainingTTLs returns the seconds in each RemainingTTLField of message, by lease ID.
+func DecodeRemainingTTLs(message []byte) (map[int64]int64, error) {
+	remainingSeconds, reader := map[int64]int64{}, NewReader(message)
+	for reader.Next() {
+		if reader.Tag == RemainingTTLField<<3|BytesType {
+			id, seconds, err := DecodeGrant(reader.Bytes)
+			if err != nil {
+				return nil, err
+			}
+			remainingSeconds[id] = seconds
+		}
+	}
+	return remainingSeconds, reader.GetError()
+}
 
 // AwaitOutcomeMetadataKey marks a write that must not time out once it may have been proposed, because its caller has to undo it.
 const AwaitOutcomeMetadataKey = "quorate-await-outcome"
