@@ -8,7 +8,7 @@ const (
 	// sendBurstCount lets the messages of a single request pass without a delay.
 	sendBurstCount = 4
 	// A shorter interval than minSendInterval is not worth a timer, and a longer one than maxSendInterval saves few packets.
-	minSendInterval, maxSendInterval = 150 * time.Microsecond, 2 * time.Millisecond
+	minSendInterval, maxSendInterval = 250 * time.Microsecond, 2 * time.Millisecond
 )
 
 // sendPacer is a token bucket for the flushes that send to one peer.

@@ -113,7 +113,8 @@ func (s *searchState) restartProcess(m *searchMachine) {
 
 // copyFrom shares the unused capacity of source's append-only slices, so source must not change while s is in use.
 func (s *searchState) copyFrom(source *searchState) {
-	machines, messages, blocks := append(s.machines[:0], source.machines...), s.messages[:0], s.blocks
+	s.machines = append(s.machines[:0], source.machines...)
+	machines, messages, blocks := s.machines, s.messages[:0], s.blocks
 	if blocks == nil {
 		blocks = new([maxSearchNodes][logBlockLength]logSlot)
 	}

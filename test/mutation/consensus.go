@@ -31,8 +31,13 @@ var consensusMutations = []mutation{
 	},
 	{
 		"restart forgets that a promotion committed", "internal/raft/floor.go",
-		"n.commitIndex = n.floor.Index", "",
+		"n.storage.markDirty()", "",
 		exhaustiveSearch,
+	},
+	{
+		"voter's floor does not commit a promotion", "internal/raft/floor.go",
+		"n.commitIndex = n.floor.Index", "",
+		selectSchedule("PromotedVoterCountsAfterIdleClusterRestarts"),
 	},
 	{
 		"sole voter skips the restart hold", "internal/raft/election.go",

@@ -187,11 +187,11 @@ func TestPromotedVoterCountsAfterIdleClusterRestarts(t *testing.T) {
 
 // The candidate missed its removal, and the other two founders lose their disks.
 func TestWipedVotersRefuseCandidateOfEarlierMembership(t *testing.T) {
-	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+	runScenario(t, clusterConfig{replicaCount: 3, maxInflightBytes: 1}, func(s *scenario, nodes []*node) {
 		removed := nodes[2]
 		removed.killProcess()
 		leader := s.shrinkAndRegrow(2, func() {})
-		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 })
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index > 0 })
 		for _, n := range nodes[:2] {
 			n.restartWithDisk(s.newEmptyDisk())
 		}

@@ -144,6 +144,7 @@ func TestWipedVoterIgnoresDelayedVoteRequest(t *testing.T) {
 		s.commitWrites(leader, 1)
 		leader.killProcess()
 		wiped.restartWithDisk(s.newEmptyDisk())
+		s.runFor(1100 * time.Millisecond) // The restart hold ends.
 		s.network.releaseHeld()
 		s.requireNoElection(candidate)
 	})
@@ -178,6 +179,7 @@ func TestEmptyVoterIsNotVerifiedBeforeItHasLog(t *testing.T) {
 		s.network.healLinks()
 		s.electLeader(leader)
 		s.runFor(500 * time.Millisecond) // Heartbeats announce the unanimous election.
+		s.requireNever("the verification of an empty voter", wiped.replica.IsVerified)
 		s.requireLaggingNodeNotElected(leader)
 	})
 }

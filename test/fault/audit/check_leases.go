@@ -12,6 +12,8 @@ const (
 	expiryTolerance = 2 * time.Second
 	// maxAvailableGap bounds both the latency and the spacing of writes that show that the cluster is available.
 	maxAvailableGap = 100 * time.Millisecond
+	// maxSlowWriteCredit is the most available time that a slower write shows.
+	maxSlowWriteCredit = 200 * time.Millisecond
 )
 
 // findEndTime returns the earliest time at which a client knew that the lease had ended.
@@ -33,16 +35,31 @@ func checkEarlyExpiry(history *History, changes keyChanges, report reportFunc) {
 	}
 }
 
-// checkLateExpiry checks that no lease outlived its TTL by more than expiryTolerance. Downtime is not charged to
-// a lease, so only time in which writes committed promptly counts. A slow machine therefore cannot fail the check.
-func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
+// listAvailabilityWrites returns, by start time, the prompt writes and each slow one that began after the previous
+// slow one ended. Writes that waited through the same outage show only one commit.
+func listAvailabilityWrites(history *History) (selected []*Operation) {
 	var writes []*Operation
 	for index := range history.Operations {
-		if operation := &history.Operations[index]; operation.HasChanged && operation.End-operation.Start <= maxAvailableGap {
+		if operation := &history.Operations[index]; operation.HasChanged {
 			writes = append(writes, operation)
 		}
 	}
 	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+	var slowWriteEnd time.Duration
+	for _, write := range writes {
+		if write.End-write.Start <= maxAvailableGap {
+			selected = append(selected, write)
+		} else if write.Start >= slowWriteEnd {
+			selected, slowWriteEnd = append(selected, write), write.End
+		}
+	}
+	return selected
+}
+
+// checkLateExpiry checks that no lease outlived its TTL by more than expiryTolerance. Downtime is not charged to
+// a lease, so only time in which writes committed counts. A slow machine therefore cannot fail the check.
+func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
+	writes := listAvailabilityWrites(history)
 	for _, lease := range history.Leases {
 		if lease.HasUnknownRenewal || changes[lease.Key] == nil {
 			continue
@@ -54,7 +71,8 @@ func checkLateExpiry(history *History, changes keyChanges, report reportFunc) {
 		first, _ := slices.BinarySearchFunc(writes, lease.RenewalEnd, func(write *Operation, target time.Duration) int { return cmp.Compare(write.Start, target) })
 		var availableTime time.Duration
 		for index := first + 1; index < len(writes) && writes[index].Revision < endRevision; index++ {
-			availableTime += min(writes[index].Start-writes[index-1].Start, maxAvailableGap)
+			previous := writes[index-1]
+			availableTime += min(writes[index].Start-previous.Start, max(previous.End-previous.Start, maxAvailableGap), maxSlowWriteCredit)
 		}
 		maxLifetime := lease.TTL
 		if lease.IsProxied {

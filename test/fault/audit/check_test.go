@@ -91,7 +91,7 @@ func TestValidHistoriesPass(t *testing.T) {
 	}
 	addWrites(history, 50, second)
 	if slices.Contains(listFailedCheckers(history), "late-expiry") {
-		t.Error("time with slow writes was charged to a lease")
+		t.Error("overlapping slow writes were each charged to a lease")
 	}
 }
 
@@ -135,6 +135,12 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"early-expiry", "early deletion", func(h *History) { h.Changes[7].ReceiveTime = 12*second - 1 }},
 		{"early-expiry", "early refusal of a renewal", func(h *History) { h.Leases[0].NotFoundTime = 11 * second }},
 		{"late-expiry", "late deletion", func(h *History) { addWrites(h, 50, time.Millisecond) }},
+		{"late-expiry", "late deletion with slow commits", func(h *History) {
+			for index := range 30 {
+				start := time.Duration(10+index) * second
+				h.Operations = append(h.Operations, Operation{Kind: Put, Start: start, End: start + second, HasChanged: true, Revision: int64(8 + index)})
+			}
+		}},
 		{"late-expiry", "late deletion behind a proxy", func(h *History) { h.Leases[0].IsProxied = true; addWrites(h, 70, time.Millisecond) }},
 		{"live-leases", "lost lease", func(h *History) { h.Leases[0].IsLive, h.Leases[0].StopTime = true, 20*second }},
 		{"minority-refusal", "read without a lease", func(h *History) { h.Isolations[0].ReadGrace = 0 }},
