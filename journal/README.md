@@ -6,11 +6,15 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Area | Entry | Question |
 |---|---|---|
 | Consensus | [recovery](recovery.md) | How a replica with an old or empty disk rejoins |
+| | [membership-floor](membership-floor.md) | Keeping an earlier membership from deciding an election or a removal |
+| | [slow-commits](slow-commits.md) | Log time, repair and elections on a slow network; a stalled apply stage |
 | | [cluster-identity](cluster-identity.md) | How one command starts, joins and restarts; removal; the revision after a restore |
 | | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
 | | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
+| | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
+| | [exhaustive-search](exhaustive-search.md) | What the tests excluded, and a search over the Raft core |
 | | [faults](faults.md) | What real processes under faults showed |
 | Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
 | | [witness-binding](witness-binding.md) | Keeping a second or restored witness from accepting an old disk |

@@ -29,6 +29,7 @@ the index is applied, and 0.19 ms until its poller runs.
 
 - **Followers ask each other.** A follower could ask the leader for the index and one other follower for its term in
   parallel, and save a round trip. It needs traffic between all pairs, and each message is a wake-up.
+  It was [built later](follower-round-trips.md).
 - **Quorum leases**, where followers read locally. Every write would wait for the slowest holder.
 
 ## The lease
