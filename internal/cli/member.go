@@ -92,10 +92,14 @@ func replaceMember(ctx context.Context, admin *memberAdmin, old *pb.Member, argu
 	if err == nil && !old.IsLearner {
 		err = admin.promoteWhenReady(ctx, added)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = admin.removeMember(ctx, old)
 	}
-	return admin.removeMember(ctx, old)
+	// The replacement of a learner need not have started.
+	if err == nil && !old.IsLearner {
+		admin.waitForName(ctx, added.ID)
+	}
+	return err
 }
 
 func runMemberAction(command *cobra.Command, options *connectionOptions, action memberAction, arguments []string) error {

@@ -210,3 +210,15 @@ func (a *memberAdmin) removeMember(ctx context.Context, member *pb.Member) error
 		return nil
 	}
 }
+
+// waitForName waits up to --timeout until a running member has published its name, so that the next command can use it.
+// It gives up at an error, because the preceding removal may have stopped the only endpoint.
+func (a *memberAdmin) waitForName(ctx context.Context, id uint64) {
+	ctx, cancel := a.options.newRequestContext(ctx)
+	defer cancel()
+	for {
+		if member, err := a.findMember(ctx, formatID(id)); err != nil || member.Name != "" || !sleepUnlessDone(ctx, memberPollInterval) {
+			return
+		}
+	}
+}

@@ -67,7 +67,7 @@ func newProxyCommand() *cobra.Command {
 		defaultCoreCount = runtime.GOMAXPROCS(0)
 	}
 	flags.IntVar(&config.CoreCount, "cores", defaultCoreCount, "number of cores to use; raise it for a rack proxy")
-	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
+	addListenerFlags(flags, &config.Security, &config.AllowedHosts, &config.ListenHealth)
 	addChoiceFlag(flags, &compression, "compression", "compression of the events that replicas send", "zstd", "none")
 	flags.Var(&historyBytes, "history-size", "recent events kept for watches that lag or resume")
 	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between comparisons of the upstream's load with that of another")

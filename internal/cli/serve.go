@@ -65,7 +65,7 @@ func newServeCommand() *cobra.Command {
 	flags.DurationVar(&config.TokenTTL, "auth-token-ttl", api.DefaultTokenTTL, "lifetime of the tokens that Authenticate issues")
 	addChoiceFlag(flags, &transport, "transport", "gRPC server; grpc-go is slower and serves to isolate transport problems", "native", "grpc-go")
 
-	addListenerFlags(flags, &config.Security, &config.AllowedHosts)
+	addListenerFlags(flags, &config.Security, &config.AllowedHosts, &config.ListenHealth)
 	flags.StringVar(&config.PeerTLS.Certificate, "peer-cert-file", "", "TLS certificate for connections between replicas")
 	flags.StringVar(&config.PeerTLS.Key, "peer-key-file", "", "key of --peer-cert-file")
 	flags.StringVar(&config.PeerTLS.TrustedCA, "peer-trusted-ca-file", "", "CA of the other replicas' peer certificates")

@@ -42,7 +42,8 @@ func (f *logFlags) buildLogger() *slog.Logger {
 }
 
 // addListenerFlags adds the flags that protect a client port.
-func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowedHosts *[]string) {
+func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowedHosts *[]string, healthAddress *string) {
+	flags.StringVar(healthAddress, "listen-health", "", "further address that serves only /livez, /readyz, /health and /metrics, without TLS")
 	flags.StringVar(&security.TLS.Certificate, "cert-file", "", "TLS certificate of the client port")
 	flags.StringVar(&security.TLS.Key, "key-file", "", "key of --cert-file")
 	flags.StringVar(&security.TLS.TrustedCA, "trusted-ca-file", "", "require client certificates that this CA signed")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
 	"quorate/internal/state/fsm"
@@ -33,12 +35,20 @@ func newProgressPrinter(command *cobra.Command, label string, format func(int64)
 }
 
 func newSnapshotSaveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "save FILE", Short: "Save a backup of a running cluster", Args: requireArguments(1, 1)}
+	command := &cobra.Command{Use: "save FILE|-", Short: "Save a backup of a running cluster; - is the standard output", Args: requireArguments(1, 1)}
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
 			maintenance := pb.NewMaintenanceClient(client.ActiveConnection())
-			size, err := backup.SaveFile(command.Context(), maintenance, arguments[0], newProgressPrinter(command, "saving", formatBytes))
+			reportProgress := newProgressPrinter(command, "saving", formatBytes)
+			if arguments[0] == "-" {
+				if options.isJSON || term.IsTerminal(int(os.Stdout.Fd())) {
+					return errors.New("FILE is -, so the standard output receives the binary backup: redirect it, and omit --json")
+				}
+				_, err := backup.DownloadBackup(command.Context(), maintenance, command.OutOrStdout(), reportProgress)
+				return err
+			}
+			size, err := backup.SaveFile(command.Context(), maintenance, arguments[0], reportProgress)
 			if err != nil {
 				return err
 			}

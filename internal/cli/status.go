@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -16,12 +17,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/api"
+	"quorate/internal/service/health"
 )
 
 const (
-	// exitDegraded means that a majority is healthy but a member is not.
-	exitDegraded exitCodeError = 2
-	exitNoQuorum exitCodeError = 1
+	exitDegraded    exitCodeError = 2
+	exitUnavailable exitCodeError = 1
 )
 
 type memberStatus struct {
@@ -41,24 +42,29 @@ type memberStatus struct {
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the state of every member",
-		Long: "Show the state of every member, and what a waiting cluster is waiting for.\n\n" +
-			"The exit code is 0 if all members are healthy, 2 if only a majority of the voters is, and otherwise 1.",
+		Short: "Show the cluster's health and the state of every member",
+		Long: "Show the cluster's health, the state of every member, and the action for each problem.\n\n" +
+			"The exit code is 0 if the cluster is healthy, 2 if it is degraded, and otherwise 1.",
 		Args: cobra.NoArgs,
 	}
 	options := addConnectionFlags(command)
+	isVerdictOnly := command.Flags().Bool("verdict", false, "print only the verdict on the cluster, without the members")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
 			statuses, err := collectStatuses(command.Context(), &memberAdmin{options: options, client: client})
 			if err != nil {
 				return err
 			}
-			if options.isJSON {
+			verdict := evaluateStatuses(statuses)
+			switch {
+			case *isVerdictOnly && options.isJSON:
+				err = printJSON(command.OutOrStdout(), verdict)
+			case options.isJSON:
 				err = printJSON(command.OutOrStdout(), statuses)
-			} else {
+			case !*isVerdictOnly:
 				err = printStatuses(command.OutOrStdout(), statuses)
 			}
-			return cmp.Or(err, reportHealth(command, statuses))
+			return cmp.Or(err, reportVerdict(command, verdict, options.isJSON))
 		})
 	}
 	return command
@@ -129,25 +135,39 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 	return table.Flush()
 }
 
-func reportHealth(command *cobra.Command, statuses []memberStatus) error {
-	var voterCount, healthyVoterCount, problemCount int
-	for _, row := range statuses {
-		isHealthy := len(row.Problems) == 0
-		if !isHealthy {
-			problemCount++
+// evaluateStatuses leaves the quota alarm out of a member's problem, because the verdict derives it from the sizes.
+func evaluateStatuses(statuses []memberStatus) health.Verdict {
+	members := make([]health.Member, len(statuses))
+	for index, row := range statuses {
+		members[index] = health.Member{Name: cmp.Or(row.Name, row.ID), IsLearner: row.Role != roleVoter, IsReachable: row.IsReachable}
+		if row.IsReachable {
+			problems := slices.DeleteFunc(slices.Clone(row.Problems), func(problem string) bool { return strings.HasSuffix(problem, pb.AlarmType_NOSPACE.String()) })
+			members[index].Report = health.Report{Problem: strings.Join(problems, "; "), DataBytes: row.DataBytes, QuotaBytes: row.QuotaBytes, Certificates: row.Certificates}
 		}
-		if row.Role == roleVoter {
-			if voterCount++; isHealthy {
-				healthyVoterCount++
-			}
+		if len(row.Problems) == 0 {
+			statuses[index].Problems = members[index].ListProblems()
 		}
 	}
+	return health.EvaluateMembers(members)
+}
+
+func formatVerdict(verdict health.Verdict) string {
+	lines := []string{fmt.Sprintf("%s: %s", verdict.State, verdict.Summary)}
+	for _, problem := range verdict.Problems {
+		lines = append(lines, "  "+problem.Description, "    action: "+problem.Action)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// reportVerdict prints a verdict other than healthy as the command's failure.
+func reportVerdict(command *cobra.Command, verdict health.Verdict, isJSON bool) error {
 	switch {
-	case problemCount == 0:
-		return nil
-	case 2*healthyVoterCount > voterCount:
-		return reportFailure(command, exitDegraded, "degraded: %d of %d members have a problem", problemCount, len(statuses))
-	default:
-		return reportFailure(command, exitNoQuorum, "only %d of %d voters are healthy", healthyVoterCount, voterCount)
+	case verdict.State == health.Degraded:
+		return reportFailure(command, exitDegraded, "%s", formatVerdict(verdict))
+	case verdict.State == health.Unavailable:
+		return reportFailure(command, exitUnavailable, "%s", formatVerdict(verdict))
+	case !isJSON:
+		fmt.Fprintln(command.OutOrStdout(), formatVerdict(verdict))
 	}
+	return nil
 }

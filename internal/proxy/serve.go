@@ -27,6 +27,7 @@ type Config struct {
 	Options
 	// Listen is HOST:PORT or unix:PATH.
 	Listen       string
+	ListenHealth string
 	Security     listener.Security
 	AllowedHosts []string
 	EnablePprof  bool
@@ -41,6 +42,11 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("client TLS: %w", err)
 	}
+	healthServer, err := listener.StartHealthServer(config.ListenHealth)
+	if err != nil {
+		return err
+	}
+	defer healthServer.Close()
 	clientListener, err := config.Security.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -74,6 +80,7 @@ func Serve(ctx context.Context, config Config) error {
 	p.identity.waitForFirstToken(ctx)
 	serveErrors := make(chan error, 1)
 	waitGroup.Go(func() { serveErrors <- server.Serve(clientListener) })
+	healthServer.SetHandler(handler)
 	config.Logger.Info("serving clients", "address", config.Listen)
 	select {
 	case err = <-serveErrors:

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/service/health"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/netaddr"
@@ -30,6 +32,7 @@ type Config struct {
 
 	ListenClient    string
 	ListenPeer      string
+	ListenHealth    string
 	AdvertiseClient string
 	// Cluster holds NAME=HOST:PORT entries. If it is empty, the replica is its own cluster.
 	Cluster []string
@@ -87,6 +90,20 @@ func (c *Config) validateFlags() error {
 // requiresAuth reports whether only passwords protect the client port from other machines.
 func (c *Config) requiresAuth() bool {
 	return c.Security.TLS.IsEnabled() && errors.Is(c.Security.CheckExposure(c.ListenClient), listener.ErrExposed)
+}
+
+// listCertificates reads the TLS files, as the next handshake will.
+func (c *Config) listCertificates() (described []health.Certificate) {
+	client, clientCA := c.Security.TLS.ReadExpiringCertificates()
+	ownPeer, peerCA := c.PeerTLS.ReadExpiringCertificates()
+	flags := []string{"--cert-file", "--trusted-ca-file", "--peer-cert-file", "--peer-trusted-ca-file"}
+	now := time.Now() //nolint:forbidigo // TLS compares a certificate's validity with the wall time.
+	for index, certificate := range []*x509.Certificate{client, clientCA, ownPeer, peerCA} {
+		if certificate != nil {
+			described = append(described, health.DescribeCertificate(flags[index], certificate.NotBefore, certificate.NotAfter, now))
+		}
+	}
+	return described
 }
 
 func isInsideDirectory(path, directory string) bool {

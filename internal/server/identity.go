@@ -21,6 +21,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
+	"quorate/internal/service/monitor"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/transport/grpcbridge"
@@ -100,5 +101,6 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 		return rpc.NewRefusingHandler(api.ErrUnverified)
 	})
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, getReason)
+	monitor.RegisterWaitingUI(mux, getReason)
 	return s.newClientServer(router, mux, nil)
 }

@@ -47,6 +47,7 @@ type server struct {
 	threads      *eventloop.Threads
 	pollers      *reactor.Group
 	reservation  memory.Reservation
+	healthServer *listener.HealthServer
 	transport    *peer.Transport
 	replica      *replica.Replica
 	// syncLatency exists before the replica that reports to it.
@@ -79,6 +80,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := s.loadIdentity(directory); err != nil {
 		return err
 	}
+	if s.healthServer, err = listener.StartHealthServer(config.ListenHealth); err != nil {
+		return err
+	}
+	defer s.healthServer.Close()
 	peerListener, err := net.Listen("tcp", config.ListenPeer)
 	if err != nil {
 		return fmt.Errorf("--listen-peer: %w", err)
@@ -165,6 +170,7 @@ func (s *server) listenForClients() (net.Listener, error) {
 }
 
 func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRemoteAccess func() error) *listener.Server {
+	s.healthServer.SetHandler(mux)
 	return listener.NewServer(router, listener.Options{
 		ServerOptions:     rpc.ServerOptions{Pollers: s.pollers, OutputBudget: s.outputBudget, Logger: s.config.Logger},
 		TLSConfig:         s.clientTLS,

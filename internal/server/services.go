@@ -22,6 +22,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		QuotaBytes:      s.config.QuotaBytes,
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
+		RequiresAuth:    s.config.requiresAuth(),
 		CoreCount:       s.coreCount,
 		OutputBudget:    s.outputBudget,
 	})
@@ -38,7 +39,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	})
 	api.RegisterAuth(router, backend)
 	api.RegisterMaintenance(router, backend)
-	api.RegisterVersion(router, backend, s.transport.CollectPromises)
+	api.RegisterVersion(router, backend, s.transport.CollectPromises, s.config.listCertificates)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	s.locks = lock.Register(router, localConn, backend.IssueRootToken)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
@@ -47,7 +48,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	gateway.Register(mux, localConn, s.outputBudget, checkReady)
 	monitor.Register(router, mux, monitor.Sources{
 		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
-		IsConnected: s.transport.IsConnected, QuotaBytes: s.config.QuotaBytes,
+		Peers: s.transport, LocalConn: localConn, ListCertificates: s.config.listCertificates, QuotaBytes: s.config.QuotaBytes,
 	})
 	if s.config.EnablePprof {
 		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))

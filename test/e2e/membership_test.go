@@ -95,7 +95,7 @@ func TestReplaceLeaderMachineUnderLoad(t *testing.T) {
 			}
 			replacement := c.AddReplica(old.Name)
 			replacement.Start()
-			requireOutput(t, "", c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
+			requireOutput(t, "\n"+old.Name+" ", c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
 			waitForVoters(t, c, c.Replicas)
 			load.SetEndpoints(c.GetEndpoints())
 			if isMachineDead {

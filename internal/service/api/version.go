@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/platform/version"
 	"quorate/internal/raft"
+	"quorate/internal/service/health"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
 )
@@ -28,11 +29,13 @@ const (
 	FinalizeUpgrade VersionMethod = "Finalize"
 )
 
-// VersionInfo describes a replica's release and its applied cluster version.
+// VersionInfo describes a replica's release, its applied cluster version and its TLS files.
 type VersionInfo struct {
 	Release          string      `json:"release,omitempty"`
 	ClusterVersion   fsm.Version `json:"cluster_version,omitempty"`
 	SupportedVersion fsm.Version `json:"supported_version,omitempty"`
+
+	Certificates []health.Certificate `json:"certificates,omitempty"`
 }
 
 // CallVersionService is the client of RegisterVersion.
@@ -48,14 +51,14 @@ func CallVersionService(ctx context.Context, conn grpc.ClientConnInterface, meth
 type PromiseCollector func(membership raft.Membership, version uint32) error
 
 // RegisterVersion adds the version service to router.
-func RegisterVersion(router *rpc.Router, backend *Backend, collectPromises PromiseCollector) {
+func RegisterVersion(router *rpc.Router, backend *Backend, collectPromises PromiseCollector, listCertificates func() []health.Certificate) {
 	router.RegisterService(&grpc.ServiceDesc{ServiceName: versionServiceName, Methods: []grpc.MethodDesc{
-		backend.buildVersionMethod(DescribeVersion, backend.authorizeDiagnosticCall),
-		backend.buildVersionMethod(FinalizeUpgrade, func(ctx context.Context) error { return backend.finalizeUpgrade(ctx, collectPromises) }),
+		backend.buildVersionMethod(DescribeVersion, listCertificates, backend.authorizeDiagnosticCall),
+		backend.buildVersionMethod(FinalizeUpgrade, listCertificates, func(ctx context.Context) error { return backend.finalizeUpgrade(ctx, collectPromises) }),
 	}}, nil)
 }
 
-func (b *Backend) buildVersionMethod(method VersionMethod, run func(context.Context) error) grpc.MethodDesc {
+func (b *Backend) buildVersionMethod(method VersionMethod, listCertificates func() []health.Certificate, run func(context.Context) error) grpc.MethodDesc {
 	handler := func(_ any, ctx context.Context, decodeRequest func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		if err := decodeRequest(&emptypb.Empty{}); err != nil {
 			return nil, err
@@ -63,7 +66,7 @@ func (b *Backend) buildVersionMethod(method VersionMethod, run func(context.Cont
 		if err := run(ctx); err != nil {
 			return nil, err
 		}
-		encoded, err := json.Marshal(VersionInfo{version.GetRelease(), b.machine.GetVersion(), fsm.NewestVersion})
+		encoded, err := json.Marshal(VersionInfo{version.GetRelease(), b.machine.GetVersion(), fsm.NewestVersion, listCertificates()})
 		return wrapperspb.Bytes(encoded), err
 	}
 	return grpc.MethodDesc{MethodName: string(method), Handler: handler}

@@ -1,12 +1,11 @@
 package monitor
 
 import (
-	"strconv"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 
 	"quorate/internal/platform/version"
+	"quorate/internal/service/health"
 )
 
 // metricWriter sends metrics whose descriptions are built for each scrape.
@@ -40,6 +39,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	m.collectConsensus(metrics)
 	m.collectRequests(metrics)
 	m.collectStore(metrics)
+	m.collectHealth(metrics)
 }
 
 func (m *monitor) collectConsensus(w metricWriter) {
@@ -54,15 +54,18 @@ func (m *monitor) collectConsensus(w metricWriter) {
 	w.writeGauge("raft_term", "Current Raft term.", float64(status.Term), nil)
 	w.writeGauge("raft_commit_index", "Highest log index known to be committed.", float64(status.CommitIndex), nil)
 	w.writeGauge("raft_applied_index", "Highest applied log index.", float64(status.AppliedIndex), nil)
-	for _, member := range m.listMembers(&status) {
-		if member.IsSelf {
+	for _, member := range status.Membership {
+		if member.ID == status.MemberID {
 			continue
 		}
-		labels := prometheus.Labels{"peer": member.Name, "peer_id": member.ID}
-		w.writeFlag("peer_connected", "Whether the replica has a connection to the peer.", member.IsConnected, labels)
-		if member.LagEntries != nil {
-			w.writeFlag("peer_healthy", "Whether the peer is verified and answers. Only the leader reports it.", *member.IsHealthy, labels)
-			w.writeGauge("peer_lag_entries", "Committed entries that the peer has not saved. Only the leader reports it.", float64(*member.LagEntries), labels)
+		labels := prometheus.Labels{"peer": member.Name, "peer_id": formatID(uint64(member.ID))}
+		w.writeFlag("peer_connected", "Whether the replica has a connection to the peer.", m.Peers.IsConnected(member.ID), labels)
+		for _, peer := range status.Peers {
+			if peer.ID == member.ID {
+				lagEntries := status.CommitIndex - min(peer.MatchIndex, status.CommitIndex)
+				w.writeFlag("peer_healthy", "Whether the peer is verified and answers. Only the leader reports it.", peer.IsHealthy && peer.IsVerified, labels)
+				w.writeGauge("peer_lag_entries", "Committed entries that the peer has not saved. Only the leader reports it.", float64(lagEntries), labels)
+			}
 		}
 	}
 	syncLatency := m.getSyncLatency()
@@ -95,7 +98,7 @@ func (m *monitor) collectStore(w metricWriter) {
 	w.writeGauge("revision", "Current revision.", float64(store.GetRevision()), nil)
 	w.writeGauge("compact_revision", "Oldest revision in the history.", float64(store.GetCompactRevision()), nil)
 	w.writeGauge("keys", "Keys at the current revision.", float64(sizes.KeyCount), nil)
-	w.writeGauge("store_live_bytes", "Size of the current keys and values, which the quota limits.", float64(sizes.LiveBytes), nil)
+	w.writeGauge("store_live_bytes", "Size of the current keys, values and leases, which the quota limits.", float64(machine.GetDataBytes()), nil)
 	w.writeGauge("store_quota_bytes", "Size above which puts are refused.", float64(m.QuotaBytes), nil)
 	w.writeGauge("store_history_bytes", "Memory that the history holds.", float64(sizes.HistoryBytes), nil)
 	w.writeGauge("store_allocated_bytes", "All memory that the store references.", float64(sizes.AllocatedBytes), nil)
@@ -105,4 +108,13 @@ func (m *monitor) collectStore(w metricWriter) {
 	w.writeCounter("large_read_time_slices_total", "Time slices of about 1 ms that large reads have used.", m.Backend.GetTimeSliceCount(), nil)
 }
 
-func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
+func (m *monitor) collectHealth(w metricWriter) {
+	verdict := m.getClusterView().Verdict
+	for _, state := range []health.State{health.Healthy, health.Degraded, health.Unavailable} {
+		w.writeFlag("cluster_health", "The verdict on the cluster, as seen from this replica.", verdict.State == state, prometheus.Labels{"state": string(state)})
+	}
+	w.writeGauge("cluster_failure_tolerance", "Further voters that may fail or reboot.", float64(verdict.FailureTolerance), nil)
+	for _, certificate := range m.ListCertificates() {
+		w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which a TLS file expires.", float64(certificate.NotAfter.Unix()), prometheus.Labels{"flag": certificate.Flag})
+	}
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ func TestVerifyTrailerRefusesTruncatedDownload(t *testing.T) {
 		t.Fatal(err)
 	}
 	for size := range stream.Len() + 1 {
-		err := verifyTrailer(bytes.NewReader(stream.Bytes()), int64(size))
+		verifier := newTrailerVerifier()
+		for part := range slices.Chunk(stream.Bytes()[:size], 7) {
+			verifier.addBytes(part)
+		}
+		err := verifier.verifyTrailer()
 		if errors.Is(err, snapshot.ErrDamaged) != (size < stream.Len()) {
 			t.Fatalf("%d of %d bytes gave the error %v", size, stream.Len(), err)
 		}

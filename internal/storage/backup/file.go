@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 	"path/filepath"
@@ -37,7 +38,7 @@ func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, rep
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	size, err := downloadBackup(ctx, client, file, reportProgress)
+	size, err := DownloadBackup(ctx, client, file, reportProgress)
 	if err != nil {
 		return 0, err
 	}
@@ -50,18 +51,18 @@ func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, rep
 	return size, vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
-// downloadBackup also verifies the SHA-256 trailer, which etcd's snapshots have too.
-func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output *os.File, reportProgress ProgressFunc) (size int64, err error) {
+// DownloadBackup writes a backup to output. It also verifies the SHA-256 trailer, which etcd's snapshots have too.
+func DownloadBackup(ctx context.Context, client pb.MaintenanceClient, output io.Writer, reportProgress ProgressFunc) (size int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := client.Snapshot(ctx, &pb.SnapshotRequest{})
 	if err != nil {
 		return 0, err
 	}
-	for {
+	for verifier := newTrailerVerifier(); ; {
 		response, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return size, verifyTrailer(output, size)
+			return size, verifier.verifyTrailer()
 		}
 		if err != nil {
 			return 0, err
@@ -69,22 +70,33 @@ func downloadBackup(ctx context.Context, client pb.MaintenanceClient, output *os
 		if _, err := output.Write(response.Blob); err != nil {
 			return 0, err
 		}
+		verifier.addBytes(response.Blob)
 		size += int64(len(response.Blob))
 		reportProgress(size, size+int64(response.RemainingBytes))
 	}
 }
 
-// verifyTrailer checks the SHA-256 that ends a backup, without holding the backup in memory.
-func verifyTrailer(file io.ReaderAt, size int64) error {
-	reader, digest := io.NewSectionReader(file, 0, size), sha256.New()
-	if _, err := io.CopyN(digest, reader, max(size-sha256.Size, 0)); err != nil {
-		return err
+// trailerVerifier checks the SHA-256 that ends a backup, without holding the backup in memory.
+type trailerVerifier struct {
+	digest hash.Hash
+	// trailer holds the last bytes written, which digest has not seen.
+	trailer []byte
+}
+
+func newTrailerVerifier() *trailerVerifier { return &trailerVerifier{digest: sha256.New()} }
+
+func (v *trailerVerifier) addBytes(data []byte) {
+	v.trailer = append(v.trailer, data...)
+	hashedCount := max(len(v.trailer)-sha256.Size, 0)
+	v.digest.Write(v.trailer[:hashedCount])
+	v.trailer = append(v.trailer[:0], v.trailer[hashedCount:]...)
+}
+
+func (v *trailerVerifier) verifyTrailer() error {
+	if sum := v.digest.Sum(nil); !bytes.Equal(v.trailer, sum) {
+		return fmt.Errorf("%w: SHA-256 is %x, expected %x", snapshot.ErrDamaged, sum, v.trailer)
 	}
-	trailer, err := io.ReadAll(reader)
-	if err == nil && !bytes.Equal(trailer, digest.Sum(nil)) {
-		return fmt.Errorf("%w: SHA-256 is %x, expected %x", snapshot.ErrDamaged, digest.Sum(nil), trailer)
-	}
-	return err
+	return nil
 }
 
 type progressReader struct {

@@ -90,7 +90,7 @@ func (i Importer) loadSnapshot(ctx context.Context) (*fsm.Machine, error) {
 	}
 	defer file.Close()
 	removeErr := os.Remove(file.Name())
-	_, err = downloadBackup(ctx, pb.NewMaintenanceClient(i.Client.ActiveConnection()), file, i.ReportProgress)
+	_, err = DownloadBackup(ctx, pb.NewMaintenanceClient(i.Client.ActiveConnection()), file, i.ReportProgress)
 	if err := errors.Join(removeErr, err); err != nil {
 		return nil, err
 	}

@@ -28,9 +28,13 @@ const (
 	purposeDiscovery purpose = "discovery"
 	// purposeConfirmation is a discovery whose response follows a read barrier.
 	purposeConfirmation purpose = "confirmation"
+	// purposeReport is a discovery whose response has a Report.
+	purposeReport purpose = "report"
 )
 
-func (p purpose) isQuery() bool { return p == purposeDiscovery || p == purposeConfirmation }
+func (p purpose) isQuery() bool {
+	return p == purposeDiscovery || p == purposeConfirmation || p == purposeReport
+}
 
 // hello describes its sender.
 type hello struct {
@@ -57,6 +61,8 @@ type hello struct {
 	IsConfirmed       bool   `json:"isConfirmed,omitempty"`
 	Refusal           string `json:"refusal,omitempty"`
 	IsReceiverRemoved bool   `json:"isReceiverRemoved,omitempty"`
+	// Report is opaque to the transport.
+	Report json.RawMessage `json:"report,omitempty"`
 }
 
 func writeHello(stream io.Writer, message hello) error {
@@ -187,6 +193,9 @@ func (t *Transport) acceptPeer(c *connection) (err error) {
 	refusal := t.adoptPromise(c.remote)
 	local := t.buildHello()
 	local.IsConfirmed = isConfirmed
+	if buildReport := t.buildReport.Load(); buildReport != nil && c.remote.Purpose == purposeReport {
+		local.Report = (*buildReport)()
+	}
 	if !c.remote.Purpose.isQuery() {
 		refusal = errors.Join(t.checkRequest(c.remote), refusal)
 	}

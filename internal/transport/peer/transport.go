@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
@@ -74,6 +75,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
 	receivers  receiverSet
+	// buildReport is the argument of SetReportSource.
+	buildReport atomic.Pointer[func() json.RawMessage]
 
 	// links is replaced under mutex and never modified, so that Send takes no shared lock.
 	links atomic.Pointer[map[raft.MemberID]*link]

@@ -1,21 +1,25 @@
-import { WINDOW_SECONDS, drawChart } from './chart.js';
-import { createElement, formatCompact, formatInteger } from './dom.js';
+import { createChart } from './chart.js';
+import { createElement, formatCompact, formatInteger, getElement, updateChildren } from './dom.js';
+import { measureLatencies, measureRates } from './measure.js';
 
 const STATE_INTERVAL_MS = 1000;
 const LOCKS_INTERVAL_MS = 2000;
+const AGE_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
+const STALE_AGE_MS = 3000;
 // etcd's API answers a request without a user with 400.
 const LOGIN_STATUS_CODES = [400, 401, 403];
-const WRITE_METHODS = ['Put', 'DeleteRange', 'Txn', 'LeaseGrant', 'LeaseRevoke'];
+const CLASS_BY_STATE = { healthy: 'good', degraded: 'warning', unavailable: 'bad' };
 
 // The token is kept in memory only, so a reload signs out.
 let token = '';
-let previousState = null;
-let intervals = [];
+let verdict = null;
+let refreshTime = 0;
 
-const getElement = (id) => document.getElementById(id);
+const addRateSample = createChart(getElement('rate-chart'), measureRates);
+const addLatencySample = createChart(getElement('latency-chart'), measureLatencies);
 const createCell = (className, ...children) => createElement('td', { class: className }, ...children);
-const sumCounts = (counts) => counts.reduce((sum, count) => sum + count, 0);
+const showContent = (id, ...nodes) => updateChildren(getElement(id), ...nodes);
 
 async function fetchJSON(path, options = {}) {
   const headers = token ? { Authorization: token } : {};
@@ -24,13 +28,15 @@ async function fetchJSON(path, options = {}) {
   return response.json();
 }
 
-function showStatus(text, isGood) {
-  Object.assign(getElement('status'), { textContent: text, className: isGood ? 'good' : 'bad' });
+function showTable(id, rows) {
+  showContent(id, ...rows.map((cells) => createElement('tr', {}, ...cells)));
 }
 
-function showTable(id, rows, note) {
-  getElement(id).replaceChildren(...rows.map((cells) => createElement('tr', {}, ...cells)));
-  getElement(`${id}-note`).textContent = note;
+// The rows of these tables come and go, so a table is not updated while a part of it is selected.
+function showChangingTable(id, rows, totalCount) {
+  const isSelected = !getSelection().isCollapsed && getSelection().containsNode(getElement(id), true);
+  if (!isSelected) showTable(id, rows);
+  showContent(`${id}-note`, isSelected ? 'Not updated while text is selected.' : describeRowCount(rows.length, totalCount));
 }
 
 function describeRowCount(shownCount, totalCount) {
@@ -38,60 +44,19 @@ function describeRowCount(shownCount, totalCount) {
   return shownCount < totalCount ? `Showing ${shownCount} of ${formatInteger(totalCount)}.` : '';
 }
 
-// Returns the quantile in milliseconds, interpolated within its bucket, or null without samples.
-function estimateQuantile(counts, firstBucketSeconds, quantile) {
-  let rank = quantile * sumCounts(counts);
-  for (const [index, count] of counts.entries()) {
-    if (count > 0 && rank <= count) {
-      const upperBound = 1000 * firstBucketSeconds * 2 ** index;
-      const lowerBound = index === 0 ? 0 : upperBound / 2;
-      return lowerBound + ((upperBound - lowerBound) * rank) / count;
-    }
-    rank -= count;
-  }
-  return null;
-}
-
-function measureInterval(before, after) {
-  const seconds = after.uptimeSeconds - before.uptimeSeconds;
-  const getCounts = (names) => after.latencies.fsync.map((_, index) =>
-    sumCounts(names.map((name) => after.latencies[name][index] - before.latencies[name][index])));
-  const getRate = (field) => (after[field] - before[field]) / seconds;
-  const getQuantile = (counts, quantile) => estimateQuantile(counts, after.firstBucketSeconds, quantile);
-  const [reads, writes, syncs] = [['Range'], WRITE_METHODS, ['fsync']].map(getCounts);
-  return {
-    time: after.uptimeSeconds,
-    rates: {
-      Reads: sumCounts(reads) / seconds,
-      Writes: sumCounts(writes) / seconds,
-      Renewals: getRate('renewalCount'),
-      'Watch events': getRate('eventCount'),
-      Errors: getRate('failureCount'),
-    },
-    latencies: {
-      'Read p99': getQuantile(reads, 0.99),
-      'Write p99': getQuantile(writes, 0.99),
-      'Write p50': getQuantile(writes, 0.5),
-      'fsync p99': getQuantile(syncs, 0.99),
-    },
-  };
-}
-
-function showCharts(state) {
-  if (previousState === null || state.uptimeSeconds <= previousState.uptimeSeconds) {
-    // The replica has restarted, or this is the first state.
-    intervals = [];
-  } else {
-    intervals = [...intervals, measureInterval(previousState, state)].filter(({ time }) => state.uptimeSeconds - time <= WINDOW_SECONDS);
-    drawChart(getElement('rate-chart'), intervals.map(({ time, rates }) => ({ time, values: rates })));
-    drawChart(getElement('latency-chart'), intervals.map(({ time, latencies }) => ({ time, values: latencies })));
-  }
-  previousState = state;
+function showVerdict() {
+  if (verdict === null) return;
+  const ageMs = performance.now() - refreshTime;
+  const isStale = document.body.classList.toggle('stale', ageMs > STALE_AGE_MS);
+  getElement('health').className = isStale ? '' : CLASS_BY_STATE[verdict.state];
+  showContent('status', isStale ? 'unknown' : verdict.state);
+  showContent('status-summary', isStale ? `This replica does not answer: open another one's page. The data is ${Math.floor(ageMs / 1000)} s old.` : verdict.summary);
+  showContent('problems', ...verdict.problems.map(({ description, action }) =>
+    createElement('li', {}, createElement('b', {}, description), createElement('div', {}, `Action: ${action}`))));
 }
 
 function showSummary(state) {
   const figures = {
-    Leader: state.members.find((member) => member.isLeader)?.name ?? 'none',
     Term: formatInteger(state.term),
     Revision: formatInteger(state.revision),
     Keys: formatInteger(state.keyCount),
@@ -99,75 +64,96 @@ function showSummary(state) {
     Leases: formatInteger(state.leaseCount),
     'Watchers here': formatInteger(state.watcherCount),
   };
-  getElement('summary').replaceChildren(...Object.entries(figures).map(([name, value]) =>
+  showContent('summary', ...Object.entries(figures).map(([name, value]) =>
     createElement('div', {}, createElement('dt', {}, name), createElement('dd', {}, value))));
 }
 
 function createMemberStateCell(member) {
-  if (member.isSelf) return createCell('', 'this replica');
-  if (!member.isConnected) return createCell('bad', 'unreachable');
-  if (member.isHealthy === null) return createCell('good', 'connected');
-  return member.isHealthy ? createCell('good', 'healthy') : createCell('bad', 'not responding or catching up');
+  if (!member.isReachable) return createCell('bad', 'unreachable');
+  if (member.problem) return createCell('bad', 'not serving');
+  if (member.dataBytes > member.quotaBytes) return createCell('bad', 'over the quota');
+  return member.details ? createCell('good', 'serving') : createCell('', 'connected');
 }
 
-function showMembers(members) {
+function showCluster({ members }) {
   const self = members.find((member) => member.isSelf);
-  getElement('replica-name').textContent = self?.name ?? '';
+  const highestIndex = Math.max(...members.map((member) => member.details?.appliedIndex ?? 0));
+  getElement('cluster').hidden = members.length === 0;
+  getElement('login-unavailable').hidden = !self?.problem;
+  showContent('replica-name', self?.name ?? '');
   showTable('members', members.map((member) => [
     createCell('', member.name),
     createCell('', member.isLeader ? createElement('b', {}, 'leader') : member.isLearner ? 'learner' : 'follower'),
     createMemberStateCell(member),
     createCell('code', createElement('a', { href: `//${member.clientAddress}/ui/` }, member.clientAddress)),
     createCell('code', member.id),
-    createCell('number', member.lagEntries === null ? '–' : formatInteger(member.lagEntries)),
-  ]), self?.isLeader ? '' : 'The page of the leader shows the lag of each replica.');
+    createCell('number', member.details ? formatInteger(highestIndex - member.details.appliedIndex) : '–'),
+  ]));
+  if (self?.details) addRateSample(self.details.uptimeSeconds, members);
 }
 
 function showWatchers(state) {
-  showTable('watchers', state.laggingWatchers.map((watcher) => [
-    createCell('code', watcher.key),
-    createCell('code', watcher.end),
+  showChangingTable('watchers', state.laggingWatchers.map((watcher) => [
+    createCell('code key', watcher.key),
+    createCell('code key', watcher.end),
     watcher.isStalled ? createCell('bad', 'stalled') : createCell('', 'catching up'),
     createCell('number', watcher.connectionID),
     createCell('number', formatInteger(watcher.revisionCount)),
-  ]), describeRowCount(state.laggingWatchers.length, state.laggingCount));
+  ]), state.laggingCount);
 }
 
-async function refreshState() {
-  let state;
+async function refreshDashboard() {
+  const hasToken = token !== '';
   try {
-    state = await fetchJSON('state');
+    const state = await fetchJSON('state');
+    getElement('login').hidden = true;
+    showContent('version', state.version);
+    showSummary(state);
+    addLatencySample(state.uptimeSeconds, state);
+    showWatchers(state);
   } catch (error) {
-    const needsLogin = LOGIN_STATUS_CODES.includes(error.statusCode);
-    getElement('login').hidden = !needsLogin;
-    getElement('dashboard').hidden ||= needsLogin;
-    showStatus(needsLogin ? error.message : `No answer from the replica, the data is out of date: ${error.message}`, false);
-    return;
+    if (!LOGIN_STATUS_CODES.includes(error.statusCode)) throw error;
+    getElement('login').hidden = false;
+    showContent('login-refusal', hasToken ? error.message : '');
   }
-  getElement('login').hidden = true;
-  getElement('dashboard').hidden = false;
-  showStatus(state.problem ? `Not serving: ${state.problem}` : `Serving, version ${state.version}`, !state.problem);
-  showSummary(state);
-  showCharts(state);
-  showMembers(state.members);
-  showWatchers(state);
+  getElement('dashboard').hidden = !getElement('login').hidden;
+}
+
+async function refreshPage() {
+  try {
+    const cluster = await fetchJSON('cluster');
+    showCluster(cluster);
+    if (cluster.members.length > 0) await refreshDashboard();
+    else getElement('dashboard').hidden = getElement('login').hidden = true;
+    [verdict, refreshTime] = [cluster.verdict, performance.now()];
+    showVerdict();
+  } catch (error) {
+    // showVerdict marks the page as stale unless a later refresh succeeds.
+    console.warn(error);
+  }
+}
+
+function createWaitersCell({ waiters, waiterCount }) {
+  const lines = waiters.map((waiter) => waiter.value || `lease ${waiter.lease}`);
+  if (waiterCount > waiters.length) lines.push(`and ${formatInteger(waiterCount - waiters.length)} more`);
+  return createCell('code key', ...lines.map((line) => createElement('div', {}, line)));
 }
 
 async function refreshLocks() {
   if (getElement('dashboard').hidden) return;
   try {
     const result = await fetchJSON(`locks?prefix=${encodeURIComponent(getElement('lock-prefix').value)}`);
-    const partialNote = result.isPartial ? ` Only the first ${formatInteger(result.maxKeyCount)} keys were read: enter a longer prefix.` : '';
-    showTable('locks', result.locks.map((lock) => [
-      createCell('code', lock.name),
+    showChangingTable('locks', result.locks.map((lock) => [
+      createCell('code key', lock.name),
       createCell('', lock.isQueued ? 'queue' : 'key'),
-      createCell('code', lock.lease),
-      createCell('code', lock.value),
+      createCell('code key', lock.holder.value),
+      createCell('code', lock.holder.lease),
       createCell('number', lock.fencingToken),
-      createCell('number', formatInteger(lock.waiterCount)),
-    ]), describeRowCount(result.locks.length, result.lockCount) + partialNote);
+      createWaitersCell(lock),
+    ]), result.lockCount);
   } catch (error) {
-    showTable('locks', [], `The locks cannot be read: ${error.message}`);
+    showTable('locks', []);
+    showContent('locks-note', `The locks cannot be read: ${error.message}`);
   }
 }
 
@@ -192,5 +178,6 @@ async function repeatRefresh(refresh, intervalMs) {
 }
 
 getElement('login').addEventListener('submit', submitLogin);
-repeatRefresh(refreshState, STATE_INTERVAL_MS);
+setInterval(showVerdict, AGE_INTERVAL_MS);
+repeatRefresh(refreshPage, STATE_INTERVAL_MS);
 repeatRefresh(refreshLocks, LOCKS_INTERVAL_MS);

@@ -1,6 +1,6 @@
-import { createElement, createSVGElement, formatCompact } from './dom.js';
+import { createElement, createSVGElement, formatCompact, updateChildren } from './dom.js';
 
-export const WINDOW_SECONDS = 120;
+const WINDOW_SECONDS = 120;
 const MIN_WINDOW_SECONDS = 20;
 const WIDTH = 580;
 const HEIGHT = 190;
@@ -15,7 +15,7 @@ function roundAxisMaximum(value) {
 }
 
 // Draws points of the form {time, values: {seriesName: number | null}}. A null value is a gap.
-export function drawChart(container, points) {
+function drawChart(container, points) {
   const latest = points.at(-1);
   const windowSeconds = Math.max(MIN_WINDOW_SECONDS, latest.time - points[0].time);
   const maximum = roundAxisMaximum(Math.max(...points.flatMap((point) => Object.values(point.values))));
@@ -44,5 +44,21 @@ export function drawChart(container, points) {
     svg.append(createSVGElement('path', { class: series, d: commands.join('') }));
     legend.append(createElement('li', { class: series }, `${name} `, createElement('b', {}, latestValue === null ? '–' : formatCompact(latestValue))));
   });
-  container.replaceChildren(svg, legend);
+  updateChildren(container, svg, legend);
+}
+
+// Returns a function that takes cumulative samples, and draws the values that measureInterval derives from consecutive ones.
+export function createChart(container, measureInterval) {
+  let previous = null;
+  let points = [];
+  return (time, sample) => {
+    if (previous === null || time < previous.time) {
+      // The replica has restarted, or this is the first sample.
+      points = [];
+    } else if (time > previous.time) {
+      points = [...points, { time, values: measureInterval(previous.sample, sample) }].filter((point) => time - point.time <= WINDOW_SECONDS);
+      drawChart(container, points);
+    }
+    previous = { time, sample };
+  };
 }

@@ -1,0 +1,32 @@
+package certs
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"slices"
+)
+
+// ReadExpiringCertificates returns the certificate of the chain that expires first, and the trusted CA that expires
+// last, because a bundle keeps an old CA during a rotation. Either is nil if its file holds no certificate.
+func (f Files) ReadExpiringCertificates() (own, trustedCA *x509.Certificate) {
+	if chain := readCertificatesByExpiry(f.Certificate); len(chain) > 0 {
+		own = chain[0]
+	}
+	if authorities := readCertificatesByExpiry(f.TrustedCA); len(authorities) > 0 {
+		trustedCA = authorities[len(authorities)-1]
+	}
+	return own, trustedCA
+}
+
+func readCertificatesByExpiry(path string) (certificates []*x509.Certificate) {
+	// A Store logs a file that is unreadable or invalid.
+	content, _ := os.ReadFile(path)
+	for block, remaining := pem.Decode(content); block != nil; block, remaining = pem.Decode(remaining) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	slices.SortFunc(certificates, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+	return certificates
+}
