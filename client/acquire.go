@@ -42,8 +42,11 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 		l.ctx, l.cancel = context.WithCancelCause(session.ctx)
 		err = l.runAttempt(ctx, value, shouldWait)
 		// However the lock ends, its keys are deleted and its lease is no longer renewed for it.
-		released := make(chan error, 1)
-		context.AfterFunc(l.ctx, func() { released <- l.Unlock() })
+		released := make(chan struct{})
+		context.AfterFunc(l.ctx, func() {
+			defer close(released)
+			l.Unlock()
+		})
 		if err == nil {
 			return l, nil
 		}

@@ -37,6 +37,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
+| | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
+| | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |

@@ -141,7 +141,7 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 }
 
 func (r *Recorder) connectLibraries() error {
-	config := client.Config{TLS: r.config.TLS, TTL: shortTTL}
+	config := client.Config{TLS: r.config.TLS, TTL: liveTTL}
 	if auth := r.config.Auth; auth != nil {
 		config.Username, config.Password = auth.User, auth.Password
 	}
