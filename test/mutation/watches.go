@@ -75,8 +75,8 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"proxy reads its log across a gap", "internal/proxy/feed/log.go",
-		"return query.OverlapsRange(gap.Key, gap.End)", "return query.ContainsKey(gap.Key)",
+		"proxy reads its log across a gap", "internal/proxy/feed/block.go",
+		"return selector.OverlapsRange(gap.Key, gap.End)", "return selector.ContainsKey(gap.Key)",
 		watchSeeds,
 	},
 }

@@ -74,7 +74,11 @@ func (p *pipe) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
 }
 
 // FlushBatch makes one part readable.
-func (p *pipe) FlushBatch(*rpc.Batch) { p.clientExecutor.postFunc(p.readPart) }
+func (p *pipe) FlushBatch(*rpc.Batch) {
+	if !p.isStalled {
+		p.clientExecutor.postFunc(p.readPart)
+	}
+}
 
 func (p *pipe) Finish(_ *rpc.Batch, err error) {
 	if p.finishError == nil {

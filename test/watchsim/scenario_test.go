@@ -260,6 +260,39 @@ func TestProxyResumesAllRangesTogether(t *testing.T) {
 	}
 }
 
+// Catch-up that decodes the whole log for each watcher falls further behind in this test, although the live traffic is light.
+func TestLaggingWatchersOfBusyProxyBecomeLiveAgain(t *testing.T) {
+	const watchCount, eventsPerRound, tasksPerRound = 2000, 200, 40
+	w := newWorld(t, 1, watch.Limits{})
+	r := w.addReplica()
+	p := w.addProxy(0, r.node)
+	keys := listKeys("lock/", watchCount)
+	c := w.openClient(p.node, "", 1<<30)
+	c.createWatch(&pb.WatchCreateRequest{Key: []byte("busy"), Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}})
+	for _, key := range keys {
+		c.createWatch(&pb.WatchCreateRequest{Key: []byte(key)})
+	}
+	w.settleWork()
+	c.pipe.windowBytes = 0
+	w.putKeys(1, keys...)
+	w.settleWork()
+	for round := range 100 {
+		if round == 30 {
+			c.pipe.windowBytes, c.pipe.isStalled = 1<<30, true
+			c.pipe.server.HandleWritable(nil)
+		}
+		for range eventsPerRound {
+			w.putKeys(1, "busy")
+		}
+		r.applyEntries(eventsPerRound)
+		w.advanceTime(10 * time.Millisecond)
+		w.runTasks(tasksPerRound)
+	}
+	if statistics := p.hub.GetStatistics(); statistics.LaggingCount > 0 || statistics.EventCount != watchCount {
+		t.Errorf("%d watchers lag after %d deliveries, expected none after %d", statistics.LaggingCount, statistics.EventCount, watchCount)
+	}
+}
+
 func TestIdleWatchSurvivesCompactionBeforeFailover(t *testing.T) {
 	w := newWorld(t, 1, watch.Limits{})
 	rack := w.addProxy(0, w.addReplica().node)

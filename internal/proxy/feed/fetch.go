@@ -8,12 +8,21 @@ import (
 	"quorate/internal/transport/wire"
 )
 
+// maxBulkFetchCount bounds the full pages that precede the fetch of another watcher.
+const maxBulkFetchCount = 16
+
 // fetchState is the part of a Client that reads pages from the upstream.
 type fetchState struct {
 	pages watch.PageCache
 	// fetchesByQuery lets watchers at the same position share a fetch.
-	fetchesByQuery             map[watch.PageQuery]*fetch
-	unsentFetches, sentFetches []*fetch
+	fetchesByQuery            map[watch.PageQuery]*fetch
+	sentFetches               []*fetch
+	smallFetches, bulkFetches fetchQueue
+}
+
+type fetchQueue struct {
+	unsent    []*fetch
+	sentCount int
 }
 
 type fetch struct {
@@ -40,24 +49,39 @@ func (c *Client) fetchPage(batch *rpc.Batch, query watch.PageQuery, waiter watch
 	}
 	c.lastID++
 	created := &fetch{query: query, id: c.lastID, waiters: []watch.PageWaiter{waiter}}
-	c.fetchesByQuery[query], c.unsentFetches = created, append(c.unsentFetches, created)
+	q := c.selectQueue(created)
+	c.fetchesByQuery[query], q.unsent = created, append(q.unsent, created)
 	c.sendFetches(batch)
 	return nil, true
 }
 
+func (c *Client) selectQueue(f *fetch) *fetchQueue {
+	if f.query.IsBulk {
+		return &c.bulkFetches
+	}
+	return &c.smallFetches
+}
+
 func (c *Client) sendFetches(batch *rpc.Batch) {
-	for c.connection != nil && c.connection.resumeCount == 0 && len(c.unsentFetches) > 0 && len(c.sentFetches) < wire.MaxFeedFetchCount {
-		next := c.unsentFetches[0]
-		c.unsentFetches[0] = nil
-		c.unsentFetches = c.unsentFetches[1:]
+	if c.connection != nil && c.connection.resumeCount == 0 {
+		c.sendQueue(batch, &c.smallFetches, wire.MaxFeedFetchCount-maxBulkFetchCount)
+		c.sendQueue(batch, &c.bulkFetches, maxBulkFetchCount)
+	}
+}
+
+func (c *Client) sendQueue(batch *rpc.Batch, q *fetchQueue, maxSentCount int) {
+	for len(q.unsent) > 0 && q.sentCount < maxSentCount {
+		next := q.unsent[0]
+		q.unsent[0] = nil
+		q.unsent = q.unsent[1:]
 		query, watched := &next.query, c.findRange(next.query.Selector)
 		if watched == nil {
 			c.completeFetch(batch, next, nil)
 			continue
 		}
-		c.sentFetches = append(c.sentFetches, next)
+		c.sentFetches, q.sentCount = append(c.sentFetches, next), q.sentCount+1
 		c.sendRequest(batch, &wire.FeedRequest{
-			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From,
+			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From, IsBulk: query.IsBulk,
 			ExcludesPut: query.ExcludesPut, ExcludesDelete: query.ExcludesDelete, HasPrevious: query.HasPrevious, IsMeasurement: query.IsMeasurement,
 		})
 	}
@@ -70,7 +94,10 @@ func (c *Client) receivePage(batch *rpc.Batch, response *wire.FeedResponse) {
 		return
 	}
 	answered := c.sentFetches[index]
-	c.sentFetches = slices.Delete(c.sentFetches, index, index+1)
+	// Most pages arrive in order.
+	c.sentFetches[index], c.sentFetches[0] = c.sentFetches[0], nil
+	c.sentFetches = c.sentFetches[1:]
+	c.selectQueue(answered).sentCount--
 	var page *watch.Page
 	if received.CompactRevision != 0 {
 		page = &watch.Page{CompactRevision: received.CompactRevision}
@@ -91,13 +118,17 @@ func (c *Client) completeFetch(batch *rpc.Batch, completed *fetch, page *watch.P
 
 // requeueFetches follows the end of a connection.
 func (c *Client) requeueFetches() {
-	c.sentFetches, c.unsentFetches = nil, append(c.sentFetches, c.unsentFetches...)
+	for _, sent := range c.sentFetches {
+		q := c.selectQueue(sent)
+		q.unsent, q.sentCount = append(q.unsent, sent), 0
+	}
+	c.sentFetches = nil
 }
 
 // dropFetches requires a closed feed. It also empties the cache.
 func (c *Client) dropFetches(batch *rpc.Batch) {
-	for _, dropped := range c.unsentFetches {
+	for _, dropped := range slices.Concat(c.smallFetches.unsent, c.bulkFetches.unsent) {
 		c.completeFetch(batch, dropped, nil)
 	}
-	c.unsentFetches, c.pages = nil, watch.PageCache{MaxBytes: c.pages.MaxBytes}
+	c.smallFetches.unsent, c.bulkFetches.unsent, c.pages = nil, nil, watch.PageCache{MaxBytes: c.pages.MaxBytes}
 }

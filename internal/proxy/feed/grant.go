@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -196,12 +197,9 @@ func (c *Client) listGrants(owner *subscription) []*grant {
 
 // listActiveGrants returns them in a repeatable order.
 func (c *Client) listActiveGrants() (grants []*grant) {
-	for _, watched := range c.ranges {
+	for _, watched := range slices.SortedFunc(maps.Values(c.ranges), func(left, right *watchedRange) int { return cmp.Compare(left.id, right.id) }) {
 		grants = append(grants, watched.grants...)
 	}
-	slices.SortFunc(grants, func(left, right *grant) int {
-		return cmp.Or(cmp.Compare(left.watchedRange.id, right.watchedRange.id), cmp.Compare(left.rangeIndex, right.rangeIndex))
-	})
 	return grants
 }
 

@@ -2,50 +2,32 @@ package feed
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
-	"quorate/internal/kv"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
 const (
-	// blockOverheadBytes is charged per block, and per gap, in addition to its content.
-	blockOverheadBytes = 96
-	// A page is fetched, although the log has its events, if less than 1/denseMatchDivisor of the log matches.
-	denseMatchDivisor = 8
+	// blockSearchCost is the share of watch.Page.Cost for the search of one block.
+	blockSearchCost = 2
+	// A page is fetched, although the log has its events, if maxSearchedBlockCount blocks have fewer events than that.
+	maxSearchedBlockCount = 512
 )
-
-// block is one update of the feed. It is immutable.
-type block struct {
-	firstRevision, lastRevision int64
-	// events may start below firstRevision, if they come from an upstream that was behind the log.
-	events []byte
-	gaps   []wire.FeedGap
-}
-
-func (b *block) getSize() int {
-	size := blockOverheadBytes + cap(b.events)
-	for _, gap := range b.gaps {
-		size += blockOverheadBytes + len(gap.Key) + len(gap.End)
-	}
-	return size
-}
 
 // eventLog holds the recent updates. Its blocks cover consecutive revisions that end at revision.
 type eventLog struct {
 	// No element is overwritten, so readers use a copy of the slice without the mutex.
-	blocks                    []block
+	blocks                    []*block
 	revision, compactRevision int64
 	usedBytes                 int
 }
 
 func (l *eventLog) appendBlock(revision int64, update *wire.FeedResponse) {
 	if l.compactRevision = max(l.compactRevision, update.CompactRevision); revision > l.revision {
-		added := block{firstRevision: l.revision + 1, lastRevision: revision, events: update.Events, gaps: update.Gaps}
+		added := &block{firstRevision: l.revision + 1, lastRevision: revision, events: update.Events, gaps: update.Gaps}
 		l.blocks, l.revision, l.usedBytes = append(l.blocks, added), revision, l.usedBytes+added.getSize()
 	}
 }
@@ -58,12 +40,12 @@ func (l *eventLog) evictBlocks(maxBytes int) {
 	for ; l.usedBytes > maxBytes-maxBytes/4; l.blocks = l.blocks[1:] {
 		l.usedBytes -= l.blocks[0].getSize()
 	}
-	l.blocks = append([]block(nil), l.blocks...)
+	l.blocks = append([]*block(nil), l.blocks...)
 }
 
 // listBlocks returns the blocks that end at fromRevision or later, and whether they reach back to it.
-func (l *eventLog) listBlocks(fromRevision int64) (blocks []block, isComplete bool) {
-	index, _ := slices.BinarySearchFunc(l.blocks, fromRevision, func(b block, revision int64) int { return cmp.Compare(b.lastRevision, revision) })
+func (l *eventLog) listBlocks(fromRevision int64) (blocks []*block, isComplete bool) {
+	index, _ := slices.BinarySearchFunc(l.blocks, fromRevision, func(b *block, revision int64) int { return cmp.Compare(b.lastRevision, revision) })
 	return l.blocks[index:], index < len(l.blocks) && l.blocks[index].firstRevision <= fromRevision
 }
 
@@ -74,6 +56,7 @@ type logReader struct {
 	generation                int
 	revision, compactRevision int64
 	events                    wire.EventReader
+	offsets                   []uint32
 	page                      watch.Page
 }
 
@@ -117,25 +100,10 @@ func (r *logReader) ScanEvents(fromRevision, toRevision int64, visitor watch.Vis
 		for _, gap := range blocks[index].gaps {
 			visitor.VisitGap(gap.Key, gap.End)
 		}
-		if !r.visitBlock(&blocks[index], fromRevision, toRevision, visitor.VisitEvent) {
+		if !blocks[index].visitEvents(&r.events, fromRevision, toRevision, visitor.VisitEvent) {
 			return
 		}
 	}
-}
-
-// visitBlock returns false if visit did.
-func (r *logReader) visitBlock(b *block, fromRevision, toRevision int64, visit func(*kv.Event) bool) bool {
-	fromRevision = max(fromRevision, b.firstRevision)
-	for r.events = wire.NewEventReader(b.events); r.events.Next() && r.events.Event.ModRevision <= toRevision; {
-		if r.events.Event.ModRevision >= fromRevision && !visit(&r.events.Event) {
-			return false
-		}
-	}
-	// Skipping the block would be a silent gap. After a restart, clients resume by revision.
-	if err := r.events.GetError(); err != nil {
-		panic(fmt.Sprintf("decode the feed's events through revision %d: %v", b.lastRevision, err))
-	}
-	return true
 }
 
 func (r *logReader) ReadPage(batch *rpc.Batch, query watch.PageQuery, toRevision int64, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
@@ -158,25 +126,27 @@ func (r *logReader) ReadPage(batch *rpc.Batch, query watch.PageQuery, toRevision
 }
 
 // buildPage replaces r.page with events of blocks, and reports whether that is better than a fetch.
-func (r *logReader) buildPage(query *watch.PageQuery, blocks []block, toRevision int64) bool {
-	page, scannedBytes := &r.page, 0
+func (r *logReader) buildPage(query *watch.PageQuery, blocks []*block, toRevision int64) bool {
+	page, maxBytes := &r.page, r.client.options.Watch.Limits.PageBytes/2
 	*page = watch.Page{Events: page.Events[:0], Next: query.From, IsTransient: true}
-	for index := 0; page.Next.Revision <= toRevision; index++ {
-		b := &blocks[index]
-		if scannedBytes >= r.client.options.Watch.Limits.PageBytes/2 {
-			return page.EventCount*denseMatchDivisor >= page.Cost
+	for index := 0; page.Next.Revision <= toRevision && len(page.Events) < maxBytes; index++ {
+		b := blocks[index]
+		if index == maxSearchedBlockCount {
+			return page.EventCount >= maxSearchedBlockCount
 		}
-		if slices.ContainsFunc(b.gaps, func(gap wire.FeedGap) bool { return query.OverlapsRange(gap.Key, gap.End) }) {
+		if b.hasGap(&query.Selector) {
 			return index > 0
 		}
-		r.visitBlock(b, query.From.Revision, toRevision, func(event *kv.Event) bool {
-			if page.Cost++; query.ContainsKey(event.Key) && !query.ExcludesType(event) {
+		r.offsets = b.findEventOffsets(r.offsets, &query.Selector)
+		for _, offset := range r.offsets {
+			r.events = wire.NewEventReader(b.events[offset:])
+			event := &r.events.Event
+			if r.events.Next() && event.ModRevision >= page.Next.Revision && event.ModRevision <= toRevision && !query.ExcludesType(event) {
 				page.Events = wire.AppendEvent(page.Events, event, query.HasPrevious)
 				page.ByteCount, page.EventCount = len(page.Events), page.EventCount+1
 			}
-			return true
-		})
-		page.Next.Revision, scannedBytes = min(b.lastRevision, toRevision)+1, scannedBytes+b.getSize()
+		}
+		page.Next.Revision, page.Cost = min(b.lastRevision, toRevision)+1, page.Cost+blockSearchCost+len(r.offsets)
 	}
 	return true
 }

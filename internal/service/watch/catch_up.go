@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxLoadsPerStream keeps one Watch stream from filling a proxy's queue of fetches.
+	// maxLoadsPerStream and maxLoadsPerFeed keep one client from filling a proxy's queue of fetches.
 	maxLoadsPerStream = 32
+	maxLoadsPerFeed   = 256
 	// retryInterval is the delay before a page that was not readable is requested again.
 	retryInterval = 2 * time.Millisecond
 	// A response of several revisions may have heldResponseFactor times the bytes that its stream accepts at once.
@@ -52,7 +53,7 @@ type pageRead struct {
 	// startTime is the watcher's creation, before which it cannot be late. It is 0 for a watcher that has been live.
 	startTime time.Duration
 
-	isWaiting, hasEnded bool
+	isWaiting, hasEnded, isBulk bool
 	// omitsPrevious applies to the watcher's start revision only.
 	omitsPrevious bool
 	// isLate marks a watcher that is cut off when the stream's transfer has ended.
@@ -182,7 +183,7 @@ func (s *stream) advanceBacklog() bool {
 		return b.transfer.advanceTransfer()
 	}
 	if s.feed != nil {
-		if maxLoadCount = wire.MaxFeedFetchCount; !s.feed.flushFeed() {
+		if maxLoadCount = maxLoadsPerFeed; !s.feed.flushFeed() {
 			return false
 		}
 	}
@@ -208,7 +209,7 @@ func (s *stream) advanceBacklog() bool {
 
 // buildQuery returns the watcher's query at a position, and the last revision that it may deliver.
 func (r *pageRead) buildQuery(from kv.Position) (query PageQuery, toRevision int64) {
-	query, toRevision = PageQuery{Selector: r.watcher.group.Selector, From: from}, r.stream.shard.position-1
+	query, toRevision = PageQuery{Selector: r.watcher.group.Selector, From: from, IsBulk: r.isBulk}, r.stream.shard.position-1
 	if r.omitsPrevious {
 		query.HasPrevious, toRevision = false, r.watcher.nextRevision
 	}
@@ -229,9 +230,13 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 	case page.CompactRevision != 0:
 		s.shard.statistics.compactedCount.Add(1)
 		w.cutOffWatcher(page.CompactRevision, CompactedReason)
+	case page.Next.EventIndex > 0 && !r.isBulk:
+		r.isBulk = true
+		s.backlog.queuedReads.pushBack(r)
 	case page.Next.EventIndex > 0:
 		s.backlog.transfer = &transfer{read: r, position: query.From, response: eventPrefix{next: query.From}}
 	default:
+		r.isBulk = r.isBulk || len(page.Events) >= s.shard.limits.PageBytes/smallPageDivisor/2
 		maxBytes := max(writableBytes, s.shard.limits.OverrunBytes)
 		responseBytes := maxBytes
 		if s.shard.canHoldPage(page) {

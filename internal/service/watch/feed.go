@@ -75,9 +75,13 @@ func (f *feed) handleMessage(batch *rpc.Batch, message []byte) {
 }
 
 func (f *feed) startFetch(fetch *wire.FeedRequest) {
-	if s := f.stream; s.backlog != nil && s.backlog.readCount >= wire.MaxFeedFetchCount {
+	switch s := f.stream; {
+	case s.backlog != nil && s.backlog.readCount >= wire.MaxFeedFetchCount:
 		s.finishStream(errTooManyFetches)
-	} else {
+	case s.isRequestQueueFull():
+		s.finishStream(errRequestQueueFull)
+	default:
+		s.addQueuedBytes(requestOverheadBytes)
 		(&pageRead{stream: s, fetch: fetch}).startRead()
 	}
 }

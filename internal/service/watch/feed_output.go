@@ -212,7 +212,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	s, owner, fetch := f.stream, f.stream.shard, r.fetch
 	response, page, byteCount := wire.FeedResponse{Page: wire.FeedPage{FetchID: fetch.FetchID}}, &Page{}, 0
 	if subscription, isFound := f.subscriptions[fetch.SubscriptionID]; isFound && fetch.From.Revision < owner.position {
-		query := PageQuery{Selector: subscription.watcher.group.Selector, From: fetch.From, IsMeasurement: fetch.IsMeasurement}
+		query := PageQuery{Selector: subscription.watcher.group.Selector, From: fetch.From, IsMeasurement: fetch.IsMeasurement, IsBulk: fetch.IsBulk}
 		query.ExcludesPut, query.ExcludesDelete, query.HasPrevious = fetch.ExcludesPut, fetch.ExcludesDelete, query.HasPrevious && fetch.HasPrevious
 		if page = r.readPage(query, owner.position-1); page == nil {
 			return
@@ -233,6 +233,9 @@ func (f *feed) answerFetch(r *pageRead) {
 	s.transport.SendPart(owner.batch, byteCount, owner.message)
 	f.sendPage(page, byteCount)
 	r.endRead()
+	if s.addQueuedBytes(-requestOverheadBytes); s.isPaused {
+		s.answerRequests()
+	}
 }
 
 func (f *feed) checkDelay(report *lagReport) {

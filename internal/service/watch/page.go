@@ -7,12 +7,17 @@ import (
 	"quorate/internal/transport/wire"
 )
 
+// smallPageDivisor divides Limits.PageBytes for a query without IsBulk.
+const smallPageDivisor = 16
+
 // PageQuery identifies a Page.
 type PageQuery struct {
 	Selector
 	From kv.Position
 	// IsMeasurement asks for the size of at most one fragment of From's revision, without the events.
 	IsMeasurement bool
+	// IsBulk marks a watcher with much to read. It gets full pages, and yields to the others in a proxy's queue of fetches.
+	IsBulk bool
 }
 
 // Page holds the encoded events of a Selector from the query's position up to Next. It has either

@@ -134,6 +134,8 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 	*page = Page{Events: page.Events[:0], IsTransient: true}
 	if query.IsMeasurement {
 		maxBytes = r.limits.FragmentBytes
+	} else if !query.IsBulk {
+		maxBytes /= smallPageDivisor
 	}
 	if query.IsMeasurement || query.From.EventIndex > 0 {
 		toRevision = query.From.Revision
@@ -147,7 +149,7 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 		}
 		if event.ModRevision != complete.next.Revision {
 			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
-			if endRevision == 0 && page.ByteCount >= maxBytes/2 {
+			if endRevision == 0 && query.IsBulk && page.ByteCount >= maxBytes/2 {
 				endRevision = alignRevision(query.From.Revision, event.ModRevision)
 			}
 			if endRevision != 0 && event.ModRevision >= endRevision {

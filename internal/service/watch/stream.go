@@ -101,7 +101,7 @@ func (s *stream) HandleMessage(batch *rpc.Batch, message []byte) {
 // postRequest enqueues r, or ends the stream if err is not nil.
 func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err error) {
 	s.postTask(batch, func() {
-		if err == nil && s.queuedBytes > maxQueuedRequestBytes && s.shard.queuedRequestBytes > maxShardRequestBytes {
+		if err == nil && s.isRequestQueueFull() {
 			err = errRequestQueueFull
 		}
 		if err != nil {
@@ -137,6 +137,10 @@ func (s *stream) getWritableBytes() int {
 		return 0
 	}
 	return s.transport.GetWritableBytes()
+}
+
+func (s *stream) isRequestQueueFull() bool {
+	return s.queuedBytes > maxQueuedRequestBytes && s.shard.queuedRequestBytes > maxShardRequestBytes
 }
 
 func (s *stream) addQueuedBytes(byteCount int) {

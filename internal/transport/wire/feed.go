@@ -25,7 +25,7 @@ const (
 	FeedCompressionKey  = "quorate-feed-compression"
 	FeedCompressionZstd = "zstd"
 	// MaxFeedFetchCount bounds the unanswered fetches of a feed.
-	MaxFeedFetchCount = 256
+	MaxFeedFetchCount = 4096
 )
 
 const (
@@ -59,9 +59,9 @@ type FeedRequest struct {
 	// IsKnownCaller accepts an expired Token if it has other subscriptions on the feed.
 	IsKnownCaller bool
 
-	FetchID                                    int64
-	From                                       kv.Position
-	ExcludesPut, ExcludesDelete, IsMeasurement bool
+	FetchID                                            int64
+	From                                               kv.Position
+	ExcludesPut, ExcludesDelete, IsMeasurement, IsBulk bool
 }
 
 // Append appends the encoding of r.
@@ -70,7 +70,8 @@ func (r *FeedRequest) Append(buffer []byte) []byte {
 	buffer = AppendBytes(AppendBytes(AppendBytes(buffer, 4, []byte(r.Token)), 5, []byte(r.Key)), 6, []byte(r.End))
 	buffer = AppendBool(AppendBool(buffer, 7, r.NeedsBarrier), 8, r.IsKnownCaller)
 	buffer = AppendInt(AppendInt(AppendInt(buffer, 9, r.FetchID), 10, r.From.Revision), 11, r.From.EventIndex)
-	return AppendBool(AppendBool(AppendBool(buffer, 12, r.ExcludesPut), 13, r.ExcludesDelete), 14, r.IsMeasurement)
+	buffer = AppendBool(AppendBool(buffer, 12, r.ExcludesPut), 13, r.ExcludesDelete)
+	return AppendBool(AppendBool(buffer, 14, r.IsMeasurement), 15, r.IsBulk)
 }
 
 // flatMessage holds the last value of each field with a number below 16.
@@ -102,7 +103,7 @@ func (r *FeedRequest) Decode(message []byte) error {
 		Token: string(m.strings[4]), Key: string(m.strings[5]), End: string(m.strings[6]),
 		NeedsBarrier: m.integers[7] != 0, IsKnownCaller: m.integers[8] != 0,
 		FetchID: m.integers[9], From: kv.Position{Revision: m.integers[10], EventIndex: m.integers[11]},
-		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0,
+		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0, IsBulk: m.integers[15] != 0,
 	}
 	if r.Kind == FeedFetch && (r.FetchID == 0 || r.From.Revision <= 0 || r.From.EventIndex < 0) {
 		return ErrMalformed

@@ -1,0 +1,86 @@
+package feed
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"quorate/internal/kv"
+	"quorate/internal/service/watch"
+	"quorate/internal/transport/wire"
+)
+
+// blockOverheadBytes is charged per block, and per gap, in addition to its content.
+const blockOverheadBytes = 128
+
+// block is one update of the feed. Except for its index, it is immutable.
+type block struct {
+	firstRevision, lastRevision int64
+	// events may start below firstRevision, if they come from an upstream that was behind the log.
+	events []byte
+	gaps   []wire.FeedGap
+
+	// index is sorted by key. The first lagging watcher builds it, so that no other decodes the whole block.
+	index     []indexEntry
+	indexOnce sync.Once
+}
+
+// indexEntry locates one event and its key in block.events.
+type indexEntry struct{ eventOffset, keyOffset, keyEnd uint32 }
+
+func (b *block) getSize() int {
+	size := blockOverheadBytes + cap(b.events)
+	for _, gap := range b.gaps {
+		size += blockOverheadBytes + len(gap.Key) + len(gap.End)
+	}
+	return size
+}
+
+func (b *block) hasGap(selector *watch.Selector) bool {
+	return slices.ContainsFunc(b.gaps, func(gap wire.FeedGap) bool { return selector.OverlapsRange(gap.Key, gap.End) })
+}
+
+// visitEvents visits the events from fromRevision through toRevision, and returns false if visit did.
+func (b *block) visitEvents(reader *wire.EventReader, fromRevision, toRevision int64, visit func(*kv.Event) bool) bool {
+	fromRevision = max(fromRevision, b.firstRevision)
+	for *reader = wire.NewEventReader(b.events); reader.Next() && reader.Event.ModRevision <= toRevision; {
+		if reader.Event.ModRevision >= fromRevision && !visit(&reader.Event) {
+			return false
+		}
+	}
+	b.checkDecoding(reader)
+	return true
+}
+
+// checkDecoding panics, because skipping the block would be a silent gap. After a restart, clients resume by revision.
+func (b *block) checkDecoding(reader *wire.EventReader) {
+	if err := reader.GetError(); err != nil {
+		panic(fmt.Sprintf("decode the feed's events through revision %d: %v", b.lastRevision, err))
+	}
+}
+
+func (b *block) getKey(entry indexEntry) []byte { return b.events[entry.keyOffset:entry.keyEnd] }
+
+func (b *block) buildIndex() {
+	reader := wire.NewEventReader(b.events)
+	for offset := 0; reader.Next(); offset = reader.GetOffset() {
+		// Any occurrence of the key's bytes serves for comparisons.
+		keyOffset := offset + bytes.Index(b.events[offset:], reader.Event.Key)
+		b.index = append(b.index, indexEntry{uint32(offset), uint32(keyOffset), uint32(keyOffset + len(reader.Event.Key))})
+	}
+	b.checkDecoding(&reader)
+	slices.SortFunc(b.index, func(left, right indexEntry) int { return bytes.Compare(b.getKey(left), b.getKey(right)) })
+}
+
+// findEventOffsets replaces offsets with those of the events in the selector's range, in order.
+func (b *block) findEventOffsets(offsets []uint32, selector *watch.Selector) []uint32 {
+	b.indexOnce.Do(b.buildIndex)
+	index := sort.Search(len(b.index), func(i int) bool { return string(b.getKey(b.index[i])) >= selector.Key })
+	for offsets = offsets[:0]; index < len(b.index) && selector.ContainsKey(b.getKey(b.index[index])); index++ {
+		offsets = append(offsets, b.index[index].eventOffset)
+	}
+	slices.Sort(offsets)
+	return offsets
+}
