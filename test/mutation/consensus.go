@@ -60,6 +60,11 @@ var consensusMutations = []mutation{
 		selectSchedule("SlowNetworkElectsExpiresAndRepairs"),
 	},
 	{
+		"pre-vote retry discards slow responses", "internal/raft/election.go",
+		"if !isRepetition {", "if true || !isRepetition {",
+		selectSchedule("SlowNetworkElectsExpiresAndRepairs"),
+	},
+	{
 		"log time restarts with each term", "internal/raft/leader.go",
 		"n.markVerified()", "n.markVerified(); n.lastEntryTime = n.now.Raw",
 		selectSchedule("LeaseExpiresThroughConstantTransfers"),
@@ -93,6 +98,16 @@ var consensusMutations = []mutation{
 		"unverified voter confirms a read", "internal/raft/overlapped_reads.go",
 		"!m.IsVerified || ", "",
 		selectSchedule("UnverifiedTermAnswerDoesNotConfirmRead"),
+	},
+	{
+		"read is offered under other voters", "internal/raft/overlapped_reads.go",
+		"n.commitIndex) < n.log.getMembershipIndex()", "n.commitIndex) < 0",
+		suite{packagePath: "./internal/raft", testPattern: "^TestOfferedReadCountsOnlyLeadersVoters$"},
+	},
+	{
+		"offered read is confirmed by later voters", "internal/raft/overlapped_reads.go",
+		"n.log.getMembershipIndex() <= offer.index && ", "",
+		suite{packagePath: "./internal/raft", testPattern: "^TestOfferedReadCountsOnlyLeadersVoters$"},
 	},
 	{
 		"follower keeps asking a frozen voter", "internal/raft/overlapped_reads.go",
