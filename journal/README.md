@@ -33,7 +33,9 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
-| | [watch-dispatch](watch-dispatch.md) | Cursors, catch-up, coalescing and cut-offs |
+| | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
+| | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
+| | [watch-memory](watch-memory.md) | Large events for streams that do not read |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |

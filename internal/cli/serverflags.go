@@ -52,7 +52,7 @@ func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowed
 }
 
 func addWatchFlags(flags *pflag.FlagSet, stallTimeout, progressInterval *time.Duration) {
-	flags.DurationVar(stallTimeout, "watch-stall-timeout", watch.DefaultStallTimeout, "time after which a watch stream that accepts nothing is cut off")
+	flags.DurationVar(stallTimeout, "watch-stall-timeout", watch.DefaultStallTimeout, "delay at which a watch that is behind is cut off")
 	flags.DurationVar(progressInterval, "watch-progress-interval", watch.DefaultProgressInterval, "period of progress notices for idle watches that ask for them")
 }
 

@@ -1,0 +1,30 @@
+# Memory for slow watchers
+
+Each stream used to get its own copy of a response, and each range its own list of a revision's events. 10,000 unread streams and one 1 MiB put took a replica past 6 GiB.
+
+## Options
+
+**References to shared encodings** in the transport were the plan. They bound watchers × size, but not ranges × size, and a stalled stream
+pins its encoding for 30 s. They were not built.
+
+**A cursor inside the response** needs no memory at all. The transport reports how many bytes a stream can take, and accepts a message in parts.
+The cursor is (revision, index of the event in that revision, bytes already sent), which means the same on every replica, so a proxy can fail over
+in the middle of a response. A gRPC message starts with its length, so a revision above one page is first measured and then sent. Pages and measurements are cached.
+
+Its weakness is a compaction in the middle of a response, which can only end the stream. Two things make that rare. A stream keeps a
+reference to its current page while its poller holds under 8 MiB of them, and compacted history stays readable for one to two seconds.
+
+**JSON** had three more copies per stream in the generated gateway. A budget for whole responses would let unread streams starve a reading one, so
+the gateway now converts protobuf to JSON as the parts arrive. etcd3gw parses each HTTP chunk as one document, so a response is still collected
+into one chunk while 64 MiB allow it.
+
+## Results
+
+Peak resident MiB before and after the event, from `go test ./test/watch -run 'Unread|LargeDeletion' -v`, one run each, in plaintext. The new replica runs with
+`GOGC=100`. With its default collector setting, garbage took it to 675 MiB in the second row.
+
+| | Replica, old | Replica, new | Proxy, old | Proxy, new |
+|---|---|---|---|---|
+| 1,000 unread streams, one 1 MiB put | 39 → 1,051 | 40 → 53 | 24 → 971 | 24 → 28 |
+| 40 unread JSON streams, one 8 MiB revision | 71 → 1,775 | 85 → 351 | 25 → 2,018 | 25 → 213 |
+| 100,000 deleted keys, 300 unread `fragment` watchers, one reading `prev_kv` | 225 → 1,220 | 224 → 244 | 24 → 604 | 23 → 31 |
