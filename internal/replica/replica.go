@@ -8,6 +8,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
@@ -41,6 +42,8 @@ type Replica struct {
 	storage   *storageStage
 	apply     *applyStage
 	steps     [StageCount]func() error
+	// isApplyBusy selects the cores of the loops of Run.
+	isApplyBusy atomic.Bool
 }
 
 // newReplica connects the stages. The caller restores their state.

@@ -21,6 +21,8 @@ const (
 	pacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
+	// busyApplyCommandsPerSecond is the load from which apply gets a core of its own.
+	busyApplyCommandsPerSecond = 160_000
 )
 
 // Poller is the receiving side of a Transport.
@@ -44,6 +46,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 			}
 			for r.Step(stage) == nil {
 				loop.YieldIfDue(clock.ReadMonotonic())
+				loop.SetPlacement(r.selectPlacement(stage))
 				r.signals[stage].Wait()
 				if stage == StageStorage {
 					_ = r.waitUntil(r.lifetime, r.periodicSave.mayLogGrow) // Step reports the end of the lifetime.
@@ -76,10 +79,16 @@ func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}
+	applyLoad := eventloop.Pacer{MinEventsPerSecond: busyApplyCommandsPerSecond}
 	for r.Step(StageConsensus) == nil {
 		now := clock.ReadMonotonic()
 		loop.YieldIfDue(now)
-		isPaced := pacer.RecordEvents(now, int(r.commandCount.Swap(0)))
+		commandCount := int(r.commandCount.Swap(0))
+		if isBusy := applyLoad.RecordEvents(now, commandCount); isBusy != r.isApplyBusy.Load() {
+			r.isApplyBusy.Store(isBusy)
+		}
+		loop.SetPlacement(r.selectPlacement(StageConsensus))
+		isPaced := pacer.RecordEvents(now, commandCount)
 		schedule := ScheduleImmediate
 		if isPaced {
 			schedule = SchedulePaced
@@ -100,6 +109,16 @@ func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
 		poller.Poll(timeout)
 		signal.Take()
 	}
+}
+
+func (r *Replica) selectPlacement(stage Stage) eventloop.Placement {
+	switch {
+	case !r.isApplyBusy.Load():
+		return eventloop.OnServiceCores
+	case stage == StageApply:
+		return eventloop.OnExclusiveCore
+	}
+	return eventloop.OffExclusiveCore
 }
 
 // Close fails all pending requests and closes the files. No Step may be running. Run calls it.

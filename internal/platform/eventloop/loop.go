@@ -20,9 +20,10 @@ func yieldLocally()
 // Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
 type Loop struct {
 	// cores is nil if the loop is not bound. Otherwise the goroutine is locked to the thread threadID.
-	cores    []int
-	threads  *Threads
-	threadID int
+	cores     []int
+	threads   *Threads
+	threadID  int
+	placement Placement
 	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
 	ownsThread  atomic.Bool
 	turnEndTime time.Duration

@@ -107,6 +107,40 @@ func (t *Threads) BindService() *Loop {
 	return t.bindLoop(t.cores[t.pollerCount:])
 }
 
+// Placement selects the cores of a service loop.
+type Placement uint8
+
+const (
+	// OnServiceCores is the initial placement.
+	OnServiceCores Placement = iota
+	// OnExclusiveCore is for the one loop that needs a whole core.
+	OnExclusiveCore
+	// OffExclusiveCore is for the other loops meanwhile. They use the pollers' cores if no service core remains.
+	OffExclusiveCore
+)
+
+// SetPlacement moves a loop from BindService. Only its goroutine may call it.
+func (l *Loop) SetPlacement(placement Placement) {
+	if l.cores == nil || placement == l.placement {
+		return
+	}
+	t := l.threads
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch last := len(t.cores) - 1; {
+	case placement == OnServiceCores:
+		l.cores = t.cores[t.pollerCount:]
+	case placement == OnExclusiveCore:
+		l.cores = t.cores[last:]
+	case t.pollerCount < last:
+		l.cores = t.cores[t.pollerCount:last]
+	default:
+		l.cores = t.cores[:last]
+	}
+	l.placement = placement
+	setAffinity(l.threadID, t.getCoresLocked(l))
+}
+
 func (t *Threads) bindLoop(cores []int) *Loop {
 	loop := &Loop{threads: t, cores: cores}
 	loop.lockThread()
