@@ -204,27 +204,29 @@ func (a *applyStage) applyGroup(payload []byte, group *ProposalGroup) (remainder
 
 // applyFirstCommand builds no response if result is nil.
 func (a *applyStage) applyFirstCommand(payload []byte, result *fsm.Result) (remainder []byte, _ error) {
+	next, remainder := cutCommand(payload)
+	if next.isHashReport {
+		return remainder, a.checkHashReport(next.data)
+	}
 	if a.prefetchedCount == 0 {
 		a.prefetchCommands(payload)
 	}
 	a.prefetchedCount--
 	a.unpublishedCount++
-	next, remainder := cutCommand(payload)
-	if next.isHashReport {
-		return remainder, a.checkHashReport(next.data)
-	}
 	a.machine.Apply(next.data, result)
 	return remainder, nil
 }
 
-// prefetchCommands prefetches from payload, which is not empty, and from the later entries of the task.
+// prefetchCommands prefetches from payload, which starts with a command of the state machine, and from the later entries of the task.
 func (a *applyStage) prefetchCommands(payload []byte) {
 	commands := make([][]byte, 0, cacheline.GroupLength)
 	for entries := a.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
 		if len(payload) > 0 {
 			var next command
 			next, payload = cutCommand(payload)
-			commands = append(commands, next.data)
+			if !next.isHashReport {
+				commands = append(commands, next.data)
+			}
 			continue
 		}
 		if entries[0].Type == raft.EntryCommands {

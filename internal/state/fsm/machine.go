@@ -77,11 +77,12 @@ type Machine struct {
 	totalCost Cost
 
 	// Scratch space of the command being applied.
-	executor executor
-	callerID uint32
-	keyIDs   []mvcc.KeyID
-	txn      wire.TxnRequest
-	outcome  []byte
+	executor   executor
+	prefetched prefetchedTxns
+	callerID   uint32
+	keyIDs     []mvcc.KeyID
+	txn        wire.TxnRequest
+	outcome    []byte
 }
 
 // New returns an empty machine.
@@ -136,6 +137,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 
 // Apply executes a command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
+	m.prefetched.advanceCommand()
 	if number, inner := cutWriteNumber(command); number.SessionID != 0 {
 		m.applyNumberedWrite(number, inner, result)
 	} else {

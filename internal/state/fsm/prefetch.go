@@ -6,12 +6,44 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// Prefetch starts to load the first key and lease that each of the next commands
-// names, so that their cache misses overlap. It takes up to cacheline.GroupLength commands, and changes no state.
+// maxPrefetchedTxnBytes bounds the memory of the decoded transactions.
+const maxPrefetchedTxnBytes = 4 << 10
+
+// decodedTxn is the result of decoding message, which is nil if there is no result.
+type decodedTxn struct {
+	message []byte
+	request wire.TxnRequest
+}
+
+// prefetchedTxns passes the transactions that Prefetch has decoded to Apply. It has one element per command.
+type prefetchedTxns struct {
+	elements [cacheline.GroupLength]decodedTxn
+	// current belongs to the command that is being applied, or is nil. remaining belongs to the next ones.
+	current   *decodedTxn
+	remaining []decodedTxn
+}
+
+func (p *prefetchedTxns) advanceCommand() {
+	if p.current = nil; len(p.remaining) > 0 {
+		p.current, p.remaining = &p.remaining[0], p.remaining[1:]
+	}
+}
+
+// findRequest returns the decoded form of the current command's message, or nil.
+func (p *prefetchedTxns) findRequest(message []byte) *wire.TxnRequest {
+	if p.current == nil || len(message) == 0 || len(message) != len(p.current.message) || &message[0] != &p.current.message[0] {
+		return nil
+	}
+	return &p.current.request
+}
+
+// Prefetch decodes up to cacheline.GroupLength commands, and starts to load the first key and lease that each names, so that
+// their cache misses overlap. It changes no replicated state. The next calls of Apply must be for these commands, unmodified.
 func (m *Machine) Prefetch(commands [][]byte) {
 	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, cacheline.GroupLength), make([]int64, 0, cacheline.GroupLength)
-	for _, command := range commands {
-		key, leaseID := peekCommand(command)
+	m.prefetched.remaining = m.prefetched.elements[:len(commands)]
+	for index, command := range commands {
+		key, leaseID := peekCommand(command, &m.prefetched.elements[index])
 		if len(key) > 0 {
 			keyHashes = append(keyHashes, mvcc.HashKey(key))
 		}
@@ -24,12 +56,12 @@ func (m *Machine) Prefetch(commands [][]byte) {
 			cacheline.PrefetchValue(target)
 		}
 	}
-	m.store.PrefetchKeys(keyHashes)
+	m.store.PrefetchWrites(keyHashes)
 }
 
 // peekCommand returns zero values for what command lacks, also if it is malformed.
-func peekCommand(command []byte) (key []byte, leaseID int64) {
-	const keyField, putLeaseField, txnSuccessField, operationPutField, operationDeleteField = 1, 3, 2, 2, 3
+func peekCommand(command []byte, decoded *decodedTxn) (key []byte, leaseID int64) {
+	decoded.message = nil
 	if _, command = cutWriteNumber(command); len(command) == 0 {
 		return nil, 0
 	}
@@ -37,28 +69,31 @@ func peekCommand(command []byte) (key []byte, leaseID int64) {
 	switch Kind(command[0]) { //nolint:exhaustive // The other kinds are rare.
 	case KindLeaseRenew:
 		leaseID, _ = wire.DecodeInt(request, wire.LeaseIDField)
-		return nil, leaseID
-	case KindDelete:
-		return findBytes(request, keyField), 0
-	case KindTxn:
-		operation := findBytes(request, txnSuccessField)
-		if request = findBytes(operation, operationPutField); request == nil {
-			return findBytes(findBytes(operation, operationDeleteField), keyField), 0
-		}
-		fallthrough
 	case KindPut:
-		leaseID, _ = wire.DecodeInt(request, putLeaseField)
-		return findBytes(request, keyField), leaseID
+		var put wire.PutRequest
+		_ = put.Decode(request)
+		return put.Key, put.Lease
+	case KindDelete:
+		var deletion wire.DeleteRequest
+		_ = deletion.Decode(request)
+		return deletion.Key, 0
+	case KindTxn:
+		// A regular transaction decodes alike at every cluster version.
+		if len(request) <= maxPrefetchedTxnBytes && decoded.request.Decode(request) == nil && !decoded.request.IsIrregular {
+			decoded.message = request
+			return peekOperations(decoded.request.Success)
+		}
 	}
-	return nil, 0
+	return nil, leaseID
 }
 
-// findBytes returns the first length-delimited field of message with the given number, or nil.
-func findBytes(message []byte, number uint64) []byte {
-	for reader := wire.NewReader(message); reader.Next(); {
-		if reader.Tag == number<<3|wire.BytesType {
-			return reader.Bytes
-		}
+func peekOperations(operations []wire.Operation) (key []byte, leaseID int64) {
+	switch {
+	case len(operations) == 0:
+	case operations[0].Kind == wire.OperationPut:
+		return operations[0].Put.Key, operations[0].Put.Lease
+	case operations[0].Kind == wire.OperationDelete:
+		return operations[0].Delete.Key, 0
 	}
-	return nil
+	return nil, 0
 }

@@ -9,16 +9,20 @@ import (
 )
 
 func (m *Machine) applyTxn(message []byte) error {
-	decode := m.txn.Decode
-	if m.GetVersion() == Version1 {
-		decode = m.txn.DecodeVersion1
-	}
-	if err := decode(message); err != nil {
-		return err
+	request := m.prefetched.findRequest(message)
+	if request == nil {
+		request = &m.txn
+		decode := request.Decode
+		if m.GetVersion() == Version1 {
+			decode = request.DecodeVersion1
+		}
+		if err := decode(message); err != nil {
+			return err
+		}
 	}
 	e := &m.executor
 	e.transaction = m.store.Begin()
-	err := e.runTxn(e.transaction, &m.txn)
+	err := e.runTxn(e.transaction, request)
 	e.transaction.Commit()
 	return err
 }

@@ -66,6 +66,7 @@ func (s *state) findRecordKey(ref recordRef, keyHash uint64) (KeyID, *keyEntry) 
 	})
 }
 
+// findEntry reads no entry if isMatch is nil, and returns the first one whose tag matches.
 func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (KeyID, *keyEntry) {
 	directory := s.hashShards[getShardIndex(keyHash)].Load()
 	if directory == nil {
@@ -79,7 +80,7 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (Ke
 			return 0, nil
 		}
 		if id := KeyID(slot); uint32(slot>>32) == tag && id != 0 {
-			if entry := s.getEntry(id); isMatch(entry.getHead()) {
+			if entry := s.getEntry(id); isMatch == nil || isMatch(entry.getHead()) {
 				return id, entry
 			}
 		}

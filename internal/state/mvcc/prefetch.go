@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"math/bits"
+
 	"quorate/internal/platform/cacheline"
 )
 
@@ -66,11 +68,57 @@ func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	readerCount.Add(-1)
 }
 
-func (s *state) prefetchHashes(keyHashes []KeyHash) {
-	var heads [cacheline.GroupLength]recordRef
+// entryGroup has nil for a key that was not found.
+type entryGroup [cacheline.GroupLength]*keyEntry
+
+// prefetchHashes returns each hash's first candidate entry.
+func (s *state) prefetchHashes(keyHashes []KeyHash) (entries entryGroup) {
 	s.prefetchHashSlots(keyHashes)
 	for i, keyHash := range keyHashes {
-		s.findEntry(keyHash, func(head recordRef) bool { heads[i] = head; return true })
+		if _, entries[i] = s.findEntry(keyHash, nil); entries[i] != nil {
+			cacheline.PrefetchValue(entries[i])
+		}
+	}
+	var heads [cacheline.GroupLength]recordRef
+	for i, entry := range entries[:len(keyHashes)] {
+		if entry != nil {
+			heads[i] = entry.getHead()
+		}
 	}
 	s.prefetchValues(heads[:len(keyHashes)])
+	return entries
+}
+
+// PrefetchWrites is the writer's PrefetchKeys for up to cacheline.GroupLength keys. It also loads the earlier
+// events that linkEvent will read. Each depends on the one before, so it follows the keys' chains in lockstep.
+func (s *Store) PrefetchWrites(keyHashes []KeyHash) {
+	type chainCursor struct {
+		sequence       uint64
+		remainingCount int
+		event          *event
+	}
+	current := s.state.Load()
+	cursors := make([]chainCursor, 0, cacheline.GroupLength)
+	visitEvent := func(sequence uint64, remainingCount int) {
+		if remainingCount > 0 && sequence >= current.history.firstSequence {
+			e := current.getEvent(sequence)
+			cacheline.PrefetchValue(&e.skipDistance)
+			cursors = append(cursors, chainCursor{sequence, remainingCount - 1, e})
+		}
+	}
+	for _, entry := range current.prefetchHashes(keyHashes) {
+		if entry != nil {
+			lastEvent := entry.lastEvent.Load()
+			visitEvent(lastEvent>>chainDepthBits, bits.TrailingZeros16(uint16(lastEvent)+1))
+		}
+	}
+	for len(cursors) > 0 {
+		previous := cursors
+		cursors = cursors[:0]
+		for _, cursor := range previous {
+			if cursor.remainingCount > 0 && cursor.event.skipDistance != 0 {
+				visitEvent(cursor.sequence-uint64(cursor.event.skipDistance), cursor.remainingCount)
+			}
+		}
+	}
 }
