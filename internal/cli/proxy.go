@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -59,6 +60,13 @@ func newProxyCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:"+netaddr.DefaultClientPort, "address for gRPC and HTTP clients: HOST:PORT or unix:PATH")
+	flags.Func("socket-mode", "octal `mode` of the Unix socket, such as 660 (default: follows the umask)", func(text string) error {
+		mode, err := strconv.ParseUint(text, 8, 9)
+		if config.SocketMode = os.FileMode(mode); err != nil || mode == 0 {
+			return errors.New("expected an octal number from 1 to 777")
+		}
+		return nil
+	})
 	connection.addTransportFlags(flags, "")
 	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")
 	// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.

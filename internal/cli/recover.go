@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -14,12 +15,13 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "trust-disk",
 		Short: "Declare that a waiting or stopped replica's disk is current",
 		Long: "Declare that a waiting or stopped replica's disk is current.\n\n" +
-			"After a reboot, a replica cannot tell whether its disk was rolled back. If a majority rebooted\n" +
-			"and a member stays down, the cluster waits. Run this on enough replicas to form a majority, as the\n" +
-			"user that runs them. Trusting a disk that came from a backup or a VM snapshot can lose acknowledged writes.",
+			"After a reboot, a replica cannot tell whether its disk was rolled back. While a voter is down, and the\n" +
+			"running voters that have not rebooted are no majority, the cluster waits. Run this on enough replicas\n" +
+			"to complete a majority, as the user that runs them.\n" +
+			"Trusting a disk that came from a backup or a VM snapshot can lose acknowledged writes.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := server.TrustDisk(dataDirectory); err != nil {
+			if err := server.TrustDisk(dataDirectory, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s is trusted until the next reboot\n", dataDirectory)

@@ -65,7 +65,7 @@ func newRootCommand() *cobra.Command {
 		newLockCommand(), newLocksCommand(), newElectCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
-		newStatusCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
+		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
 		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(),
 	)
 	return root

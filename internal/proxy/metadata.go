@@ -62,10 +62,10 @@ type methodCache struct {
 
 // getMethod returns the upstream method for a call to path, with token and the call's other metadata.
 func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*rpc.Method, error) {
-	pairs := []string{wire.ProxiedMetadataKey, "true", separateMetadataKey, "true", rpctypes.TokenFieldNameGRPC, token}
+	pairs := []string{wire.ProxiedMetadataKey, "true", separateMetadataKey, "true", rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info)}
 	info.VisitMetadata(func(key, value string) {
 		switch key {
-		case wire.ProxiedMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:
+		case wire.ProxiedMetadataKey, wire.OriginMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:
 		default:
 			pairs = append(pairs, key, value)
 		}

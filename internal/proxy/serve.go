@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,7 +27,9 @@ import (
 type Config struct {
 	Options
 	// Listen is HOST:PORT or unix:PATH.
-	Listen       string
+	Listen string
+	// SocketMode is that of a Unix socket. Zero leaves it to the umask.
+	SocketMode   os.FileMode
 	ListenHealth string
 	Security     listener.Security
 	AllowedHosts []string
@@ -47,6 +50,10 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	}
 	defer healthServer.Close()
+	if config.SocketMode != 0 {
+		// A proxy creates no other file, and a later chmod would leave the socket open for a moment.
+		syscall.Umask(int(os.ModePerm &^ config.SocketMode))
+	}
 	clientListener, err := config.Security.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"quorate/internal/platform/clock"
@@ -132,6 +133,7 @@ func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Snapshot, erro
 	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
 	select {
 	case state := <-captured:
+		state.capture.RemoveCredentials([]byte(rand.Text()))
 		return state.buildSnapshot(), nil
 	case <-r.lifetime.Done():
 		return nil, ErrStopped

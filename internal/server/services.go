@@ -23,6 +23,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		ElectionTimeout: s.config.ElectionTimeout,
 		TokenTTL:        s.config.TokenTTL,
 		RequiresAuth:    s.config.requiresAuth(),
+		Logger:          s.config.Logger,
 		CoreCount:       s.coreCount,
 		OutputBudget:    s.outputBudget,
 	})

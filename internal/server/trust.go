@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"time"
@@ -26,7 +27,8 @@ const (
 )
 
 // TrustDisk declares that the data directory of a stopped or waiting replica is current.
-func TrustDisk(dataDirectory string) error {
+// A waiting replica writes the audit line itself; for a stopped one, logger receives it.
+func TrustDisk(dataDirectory string, logger *slog.Logger) error {
 	directory, err := datadir.Open(dataDirectory)
 	if errors.Is(err, vfs.ErrLocked) {
 		return sendTrustRequest(dataDirectory)
@@ -39,7 +41,15 @@ func TrustDisk(dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return replica.TrustDisk(vfs.OS, dataDirectory, witness)
+	if err = replica.TrustDisk(vfs.OS, dataDirectory, witness); err == nil {
+		logDiskTrust(logger, dataDirectory)
+	}
+	return err
+}
+
+// logDiskTrust names this process's user as the caller, because TrustDisk refuses every other.
+func logDiskTrust(logger *slog.Logger, dataDirectory string) {
+	logger.Warn("audit", "action", "recover.trustDisk", "uid", os.Geteuid(), "dataDirectory", dataDirectory)
 }
 
 func sendTrustRequest(dataDirectory string) error {
@@ -106,6 +116,6 @@ func (s *server) handleTrustRequest(conn net.Conn) {
 		fmt.Fprint(conn, err)
 		return
 	}
-	s.config.Logger.Warn("the operator declared that the disk is current")
+	logDiskTrust(s.config.Logger, s.config.DataDirectory)
 	fmt.Fprint(conn, trustResponse)
 }

@@ -34,7 +34,9 @@ type authService struct {
 
 // proposeChange commits change with the hash of password, if that is not nil, and returns the response header.
 // It refuses a caller without the root role before any costly work. Apply checks the role again.
-func (s *authService) proposeChange(ctx context.Context, change auth.Change, password *string) (*pb.ResponseHeader, error) {
+func (s *authService) proposeChange(ctx context.Context, change auth.Change, password *string) (_ *pb.ResponseHeader, err error) {
+	logOutcome := s.backend.beginAudit(ctx, "auth."+string(change.Operation), describeChange(change)...)
+	defer func() { logOutcome(err) }()
 	caller, err := s.backend.confirmRoot(ctx)
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)

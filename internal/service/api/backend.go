@@ -4,6 +4,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
+	"quorate/internal/service/usage"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
@@ -49,6 +51,8 @@ type Options struct {
 	RequiresAuth bool
 	// OutputBudget is the process's memory budget for responses and read views.
 	OutputBudget *budget.Budget
+	// Logger receives the audit lines.
+	Logger *slog.Logger
 }
 
 // Backend is the state that all services share.
@@ -64,6 +68,7 @@ type Backend struct {
 	queries sync.Pool
 	// observeBatched is the argument of ObserveBatchedRequests.
 	observeBatched BatchObserver
+	sampler        *usage.Sampler
 
 	_            cacheline.Padding
 	pendingReads readLimit
@@ -74,6 +79,7 @@ type Backend struct {
 	rangeStreamCount atomic.Int64
 	timeSliceCount   atomic.Uint64
 	renewalCount     atomic.Uint64
+	refusalLimiters  [refusalClassCount]logLimiter
 }
 
 // NewBackend returns a Backend on r.
@@ -82,6 +88,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 	options.ElectionTimeout = cmp.Or(options.ElectionTimeout, time.Second)
 	options.TokenTTL = cmp.Or(options.TokenTTL, DefaultTokenTTL)
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r.GetMachine().GetStore().SetViewBudget(options.OutputBudget)
 	replicaStatus := r.GetStatus()
 	backend := &Backend{
@@ -95,6 +102,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		largeReads:  readAdmission{bytesByClient: map[uint64]int{}},
 		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1), tasksByClient: map[uint64][]func(){}},
 	}
+	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
 	return backend
 }

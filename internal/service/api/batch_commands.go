@@ -119,6 +119,9 @@ func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
 	case err != nil:
 		c.failCopy(batch, err)
 	default:
+		if c.Kind == batchrpc.KindRenew {
+			b.renewalCount.Add(1)
+		}
 		b.deferRequest(batch, client, c, identity, write)
 	}
 	return true
@@ -182,7 +185,7 @@ func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
 		c.failCopy(batch, convertError(err))
 	default:
-		b.observeBatched(batch, c.Kind, 0, err)
+		c.owner.observeFailure(batch, &c.batchedRequest, err)
 		c.finishCommand(batch, batchrpc.NewErrorResponse(err))
 	}
 }

@@ -136,6 +136,7 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 		switch err { //nolint:errorlint // errors.Is compares status messages by reflection
 		case nil:
 			l.remainingResponseBytes -= len(response.Body)
+			b.sampleResponse(read.Caller, read.Kind, read.Body, response.Body)
 			b.observeBatched(batch, read.Kind, latency, nil)
 			s.stream.Respond(batch, read.id, response)
 		case fsm.ErrOverBudget:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -112,6 +113,7 @@ func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests 
 	reads := s.newReadList(startTime)
 	for index := range requests {
 		request := batchedRequest{requests[index], firstID + uint64(index)}
+		s.backend.sampleRequest(request.Caller, request.Kind, request.Body)
 		if request.Kind == batchrpc.KindRange || request.Kind == batchrpc.KindReadTxn {
 			reads.addRead(batch, &request)
 		} else {
@@ -121,9 +123,14 @@ func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests 
 	reads.requestBarrier(batch)
 }
 
+func (s *batchStream) observeFailure(batch *rpc.Batch, request *batchedRequest, err error) {
+	s.backend.observeBatched(batch, request.Kind, 0, err)
+	s.backend.LogRefusal(request.Caller, s.stream.Transport.GetRemoteHost(), cmp.Or(request.Kind.GetMethod(), batchrpc.ExchangeMethod), err)
+}
+
 // failRequest answers with err, or with FormRetry if another attempt or another replica may succeed.
 func (s *batchStream) failRequest(batch *rpc.Batch, request *batchedRequest, err error) {
-	s.backend.observeBatched(batch, request.Kind, 0, err)
+	s.observeFailure(batch, request, err)
 	if slices.Contains([]error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped}, err) {
 		s.stream.Respond(batch, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
 	} else {

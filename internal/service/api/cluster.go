@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/url"
+	"strconv"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -42,9 +45,19 @@ var etcdChangeErrors = map[raft.ChangeError]error{
 	raft.ErrLearnerNotReady: rpctypes.ErrGRPCLearnerNotReady,
 }
 
+var actionsByChangeKind = map[raft.ChangeKind]string{
+	raft.ChangeAdd: "member.add", raft.ChangePromote: "member.promote", raft.ChangeUpdate: "member.update", raft.ChangeRemove: "member.remove",
+}
+
+func describeMemberID(id raft.MemberID) slog.Attr {
+	return slog.String("member", strconv.FormatUint(uint64(id), 16))
+}
+
 // changeMembership authorizes and commits one change. peerURLs applies to additions and updates.
-func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) ([]*pb.Member, error) {
-	_, err := s.backend.confirmRoot(ctx)
+func (s *clusterService) changeMembership(ctx context.Context, kind raft.ChangeKind, member raft.Member, peerURLs []string) (_ []*pb.Member, err error) {
+	logOutcome := s.backend.beginAudit(ctx, actionsByChangeKind[kind], describeMemberID(member.ID), slog.String("peerURLs", truncateText(strings.Join(peerURLs, ","))))
+	defer func() { logOutcome(err) }()
+	_, err = s.backend.confirmRoot(ctx)
 	if err == nil && (kind == raft.ChangeAdd || kind == raft.ChangeUpdate) {
 		member.PeerAddress, err = parsePeerURLs(peerURLs)
 	}

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -85,6 +86,7 @@ func (s *keepAliveStream) runAfterBarrier(batch *rpc.Batch, err error) {
 
 // HandleMessage implements rpc.Receiver.
 func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
+	s.backend.sampleRequest(s.stream, batchrpc.KindRenew, message)
 	id, err := wire.DecodeInt(message, wire.LeaseIDField)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

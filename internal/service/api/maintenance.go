@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// backupRole permits Snapshot and nothing else.
+	backupRole = "quorate-backup"
 	// snapshotMessageBytes stays below every gRPC client's default limit.
 	snapshotMessageBytes = 256 << 10
 	// maxConcurrentBackups bounds the slabs that slow backup clients keep from the garbage collector.
@@ -27,8 +29,10 @@ const (
 	deletionPollInterval = 10 * time.Millisecond
 )
 
-// RegisterMaintenance adds etcd's Maintenance service to router.
+// RegisterMaintenance adds etcd's Maintenance service and the usage methods to router.
 func RegisterMaintenance(router *rpc.Router, backend *Backend) {
+	MeasureTrafficMethod.RegisterHandler(router, backend.measureTraffic)
+	MeasureStorageMethod.RegisterHandler(router, backend.measureStorage)
 	pb.RegisterMaintenanceServer(router, &maintenanceService{backend: backend, backupSlots: make(chan struct{}, maxConcurrentBackups)})
 }
 
@@ -175,7 +179,9 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 	return response, err
 }
 
-func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (_ *pb.MoveLeaderResponse, err error) {
+	logOutcome := s.backend.beginAudit(ctx, "member.moveLeader", describeMemberID(raft.MemberID(request.TargetID)))
+	defer func() { logOutcome(err) }()
 	if _, err := s.backend.confirmRoot(ctx); err != nil {
 		return nil, err
 	}
@@ -190,9 +196,13 @@ func (s *maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLea
 }
 
 // Snapshot streams a backup file that holds every write acknowledged before the call.
-func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	if _, err := s.backend.confirmRoot(stream.Context()); err != nil {
+func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) (err error) {
+	logOutcome := s.backend.beginAudit(stream.Context(), "snapshot.save")
+	defer func() { logOutcome(err) }()
+	if caller, err := s.backend.confirmCall(stream.Context()); err != nil {
 		return err
+	} else if !caller.user.IsRoot() && !caller.user.HasRole(backupRole) {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	select {
 	case s.backupSlots <- struct{}{}:

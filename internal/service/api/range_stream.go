@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -44,6 +45,7 @@ func (s *rangeStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		return
 	}
 	s.hasRequest = true
+	s.backend.sampleRequest(s.stream, batchrpc.KindRange, message)
 	reservation, isReserved := s.backend.pendingReads.reserveRead(batch, s.stream, message)
 	if !isReserved {
 		s.stream.Finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
@@ -108,7 +110,7 @@ func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {
-		if isLast, err := s.sendChunk(batch, read, &options, cursor); isLast || err != nil {
+		if isLast, err := s.sendChunk(batch, message, read, &options, cursor); isLast || err != nil {
 			return err
 		}
 		batch.Flush()
@@ -128,7 +130,7 @@ func (s *rangeStream) waitUntilWritable() bool {
 }
 
 // sendChunk reserves the memory that the chunk occupies until the client reads it.
-func (s *rangeStream) sendChunk(batch *rpc.Batch, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
+func (s *rangeStream) sendChunk(batch *rpc.Batch, request []byte, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
 	s.backend.readCores.waitForCore(read.client)
 	err = read.runQuery(func(query *fsm.Query) error {
 		var chunk []byte
@@ -136,6 +138,7 @@ func (s *rangeStream) sendChunk(batch *rpc.Batch, read *largeRead, options *fsm.
 			return err
 		}
 		if err = read.ReserveMemory(len(chunk) / responsePartBytes * responsePartBytes); err == nil {
+			s.backend.sampleResponse(s.stream, batchrpc.KindRange, request, chunk)
 			s.stream.Send(batch, chunk)
 		}
 		return err

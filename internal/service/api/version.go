@@ -73,7 +73,9 @@ func (b *Backend) buildVersionMethod(method VersionMethod, listCertificates func
 }
 
 // finalizeUpgrade may overlap a membership change: a new member adopts the promise before it receives any entry.
-func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCollector) error {
+func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCollector) (err error) {
+	logOutcome := b.beginAudit(ctx, "upgrade.finalize")
+	defer func() { logOutcome(err) }()
 	if _, err := b.confirmRoot(ctx); err != nil {
 		return err
 	}
@@ -83,6 +85,6 @@ func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCo
 	if err := collectPromises(b.replica.GetStatus().Membership, uint32(fsm.NewestVersion)); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	_, err := b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))
+	_, err = b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))
 	return convertError(err)
 }

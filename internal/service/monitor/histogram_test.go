@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/service/usage"
 	"quorate/internal/transport/rpc"
 )
 
@@ -30,7 +31,7 @@ func (discardedCall) Fail(*rpc.Batch, error)             {}
 
 // BenchmarkMeasuredCall reports the cost that monitoring adds to a request.
 func BenchmarkMeasuredCall(b *testing.B) {
-	handler := new(methodStatistics).wrapHandler(func(batch *rpc.Batch, call rpc.Call, _ []byte) { call.Reply(batch, nil) })
+	handler := (&methodStatistics{sampler: new(usage.Sampler)}).wrapHandler(func(batch *rpc.Batch, call rpc.Call, _ []byte) { call.Reply(batch, nil) })
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
 		var call rpc.Call = discardedCall{rpc.NewCallInfo(nil, nil)}

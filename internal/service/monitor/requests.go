@@ -10,8 +10,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/api"
+	"quorate/internal/service/usage"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -25,6 +27,11 @@ const (
 // methodStatistics measures the calls of one unary method, from the handler's start to its response.
 type methodStatistics struct {
 	name string
+	// kind is zero unless a batch can carry the method.
+	kind    batchrpc.Kind
+	backend *api.Backend
+	sampler *usage.Sampler
+	_       cacheline.Padding
 	// latencyShards count the successful calls.
 	latencyShards [shardCount]Histogram
 	failureCounts [codeCount]atomic.Uint64
@@ -38,10 +45,15 @@ func (m *methodStatistics) getLatency() (sum distribution) {
 }
 
 // measureMethods wraps router's raw unary handlers: those of the KV service, and lease grants and revocations.
-func measureMethods(router *rpc.Router) []*methodStatistics {
+func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistics {
 	var methods []*methodStatistics
 	router.WrapUnaryHandlers(func(method string, handler rpc.UnaryHandler) rpc.UnaryHandler {
-		statistics := &methodStatistics{name: path.Base(method)}
+		statistics := &methodStatistics{name: path.Base(method), backend: backend, sampler: backend.GetSampler()}
+		for kind := range batchrpc.KindNoOp {
+			if kind.GetMethod() == method {
+				statistics.kind = kind
+			}
+		}
 		methods = append(methods, statistics)
 		return statistics.wrapHandler(handler)
 	})
@@ -79,7 +91,12 @@ func (m *methodStatistics) recordFailure(err error) {
 func (m *methodStatistics) wrapHandler(handler rpc.UnaryHandler) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
 		measured := measuredCallPool.Get().(*measuredCall)
-		*measured = measuredCall{Call: call, statistics: m, startTime: clock.ReadMonotonic()}
+		*measured = measuredCall{Call: call, statistics: m, startTime: clock.ReadMonotonic(), key: measured.key[:0]}
+		if measured.isSampled = m.sampler.IsActive(); measured.isSampled {
+			key := api.FindRequestKey(m.kind, request)
+			measured.key = append(measured.key, key[:min(len(key), usage.MaxKeyBytes)]...)
+			m.sampler.RecordMessage(call, usage.Message{Key: key, RequestCount: 1, ByteCount: len(request)})
+		}
 		handler(batch, measured, request)
 	}
 }
@@ -89,16 +106,29 @@ type measuredCall struct {
 	rpc.Call
 	statistics *methodStatistics
 	startTime  time.Duration
+	// key is the start of the request's key if isSampled.
+	key       []byte
+	isSampled bool
 }
 
 var measuredCallPool = sync.Pool{New: func() any { return new(measuredCall) }}
 
 func (c *measuredCall) Reply(batch *rpc.Batch, message []byte) {
+	c.sampleResponse(len(message))
 	c.recordSuccess(batch).Reply(batch, message)
 }
 
 func (c *measuredCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+	for _, part := range parts {
+		c.sampleResponse(len(part))
+	}
 	c.recordSuccess(batch).ReplyVectored(batch, parts)
+}
+
+func (c *measuredCall) sampleResponse(byteCount int) {
+	if c.isSampled {
+		c.statistics.sampler.RecordMessage(c.Call, usage.Message{Key: c.key, ByteCount: byteCount})
+	}
 }
 
 func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
@@ -107,6 +137,7 @@ func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
 }
 
 func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
+	c.sampleResponse(response.TotalBytes)
 	c.statistics.latencyShards[c.GetConnectionID()%shardCount].Observe(clock.ReadMonotonic() - c.startTime)
 	// The handler uses the call while it writes the parts.
 	c.Call.ReplyInParts(response)
@@ -115,6 +146,7 @@ func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
 
 func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
 	c.statistics.recordFailure(err)
+	c.statistics.backend.LogRefusal(c.Call, c.GetRemoteHost(), c.statistics.name, err)
 	c.releaseCall().Fail(batch, err)
 }
 

@@ -90,6 +90,11 @@ type state struct {
 // liveKeyOverheadBytes approximates the record header and index memory of a key.
 const liveKeyOverheadBytes = 64
 
+// GetLiveBytes returns the share of kv in Sizes.LiveBytes.
+func GetLiveBytes(kv *KeyValue) int64 {
+	return int64(len(kv.Key) + len(kv.Value) + liveKeyOverheadBytes)
+}
+
 // totals are sums over the current versions of all keys, and so independent of the write order.
 type totals struct {
 	hash                uint64
@@ -128,7 +133,7 @@ func (t *totals) addValue(record []byte, kv *KeyValue, sign int64) {
 	} else {
 		t.hash += uint64(sign) * t.hashLargeRecord(record, sign)
 	}
-	t.liveBytes += sign * int64(len(kv.Key)+len(kv.Value)+liveKeyOverheadBytes)
+	t.liveBytes += sign * GetLiveBytes(kv)
 	t.keyCount += sign
 }
 

@@ -9,7 +9,7 @@ import (
 // Caller is the origin of a request. A stream carries it once, and then names it by a handle. It is an rpc.CallInfo.
 type Caller struct {
 	Token string
-	// Host names the machine of the client, as the first proxy reports it.
+	// Host names the machine of the client, as the first proxy reports it. The receiver applies wire.ResolveOriginHost.
 	Host string
 	// ClientID distinguishes the clients of the sender, so that overload refuses the heaviest one first.
 	// The receiver makes it unique among its connections.

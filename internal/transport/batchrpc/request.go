@@ -126,6 +126,7 @@ func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 
 type requestDecoder struct {
 	connectionID uint64
+	senderHost   string
 	callers      []*Caller
 	tableBytes   int
 }
@@ -164,7 +165,7 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 	if handle == 0 {
 		d.callers, d.tableBytes = nil, 0
 	}
-	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes())}
+	caller := &Caller{Token: string(scanner.ReadBytes()), Host: wire.ResolveOriginHost(string(scanner.ReadBytes()), d.senderHost)}
 	caller.ClientID = d.connectionID<<32 | scanner.ReadVarint()&math.MaxUint32
 	caller.RequiresLeader, caller.RequiresBarrier = scanner.ReadVarint() != 0, scanner.ReadVarint() != 0
 	if handle != uint64(len(d.callers)) {

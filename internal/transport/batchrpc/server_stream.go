@@ -35,7 +35,7 @@ type ServerStream struct {
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
 func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
 	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
-		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID()}}
+		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
 		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s

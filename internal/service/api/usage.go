@@ -1,0 +1,152 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv"
+	"quorate/internal/service/usage"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// MeasureTrafficMethod reports this replica's requests. It needs the root role, because it names every user.
+	MeasureTrafficMethod rpc.JSONMethod[UsageRequest, usage.TrafficReport] = "/quorate.v1.Usage/MeasureTraffic"
+	// MeasureStorageMethod reports the keys under a prefix, which the caller must be permitted to read.
+	MeasureStorageMethod rpc.JSONMethod[UsageRequest, usage.StorageReport] = "/quorate.v1.Usage/MeasureStorage"
+
+	minUsageDuration = 10 * time.Millisecond
+	maxUsageDuration = time.Minute
+)
+
+// UsageRequest asks for the requests, or the growth, of the next Duration.
+type UsageRequest struct {
+	usage.Grouping
+	Duration time.Duration `json:"duration"`
+}
+
+// Validate returns an InvalidArgument error for values outside their limits.
+func (r UsageRequest) Validate() error {
+	if r.Duration < minUsageDuration || r.Duration > maxUsageDuration {
+		return status.Errorf(codes.InvalidArgument, "duration is %v, expected %v to %v", r.Duration, minUsageDuration, maxUsageDuration)
+	}
+	if err := r.Grouping.Validate(); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
+}
+
+// FindRequestKey returns the key of a request of the given kind, the first one for a transaction, or nil.
+func FindRequestKey(kind batchrpc.Kind, request []byte) []byte {
+	switch kind {
+	case batchrpc.KindRange, batchrpc.KindPut, batchrpc.KindDelete:
+		return wire.FindKey(request)
+	case batchrpc.KindTxn, batchrpc.KindReadTxn:
+		return wire.FindFirstTxnKey(request)
+	}
+	return nil
+}
+
+// GetSampler returns the source of MeasureTrafficMethod. The Backend records batches and streams, but not unary calls.
+func (b *Backend) GetSampler() *usage.Sampler { return b.sampler }
+
+func (b *Backend) sampleRequest(info rpc.CallInfo, kind batchrpc.Kind, request []byte) {
+	if b.sampler.IsActive() {
+		b.sampler.RecordMessage(info, usage.Message{Key: FindRequestKey(kind, request), RequestCount: 1, ByteCount: len(request)})
+	}
+}
+
+func (b *Backend) sampleResponse(info rpc.CallInfo, kind batchrpc.Kind, request, response []byte) {
+	if b.sampler.IsActive() {
+		b.sampler.RecordMessage(info, usage.Message{Key: FindRequestKey(kind, request), ByteCount: len(response)})
+	}
+}
+
+func (b *Backend) measureTraffic(ctx context.Context, request UsageRequest) (usage.TrafficReport, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	if _, err := b.confirmRoot(ctx); err != nil {
+		return nil, err
+	}
+	return b.sampler.MeasureTraffic(ctx, request.Grouping, request.Duration)
+}
+
+func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (report usage.StorageReport, err error) {
+	if err := request.Validate(); err != nil {
+		return report, err
+	}
+	key, end := []byte(max(string(request.Prefix), "\x00")), []byte(clientv3.GetPrefixRangeEnd(string(request.Prefix)))
+	if caller, err := b.confirmCall(ctx); err != nil {
+		return report, err
+	} else if !caller.user.CanRead(key, end) {
+		return report, rpctypes.ErrGRPCPermissionDenied
+	}
+	firstRevision := b.store.GetRevision() + 1
+	select {
+	case <-time.After(request.Duration):
+	case <-ctx.Done():
+		return report, ctx.Err()
+	}
+	scan := storageScan{largeRead: b.newLargeRead(rpc.GetCallInfo(ctx), func() bool { return ctx.Err() != nil }), table: usage.NewStorageTable(request.Grouping)}
+	defer scan.releaseMemory()
+	if err := scan.ReserveMemory(usage.StorageTableBytes); err != nil {
+		return report, err
+	}
+	lastRevision := b.store.GetRevision()
+	b.readCores.waitForCore(scan.client)
+	defer b.readCores.releaseCore()
+	scan.addEvents(firstRevision, lastRevision)
+	for key != nil && scan.err == nil {
+		key = scan.addKeys(key, end)
+	}
+	return scan.table.BuildReport(), convertError(scan.err)
+}
+
+// storageScan fills a table in the time slices of a large read.
+type storageScan struct {
+	*largeRead
+	table *usage.StorageTable
+	err   error
+}
+
+func (s *storageScan) addEvents(firstRevision, lastRevision int64) {
+	var eventCount int
+	if err := s.backend.store.ReadHistory(firstRevision, lastRevision, nil, func(event *kv.Event) bool {
+		s.table.AddEvent(event)
+		if eventCount++; eventCount%timeSliceCost == 0 {
+			s.err = s.YieldCore()
+		}
+		return s.err == nil
+	}); err != nil {
+		s.err = err
+	}
+}
+
+// addKeys reads one time slice from a view of its own, so that a long scan retains no history. It returns the first unread key, or nil.
+func (s *storageScan) addKeys(key, end []byte) (nextKey []byte) {
+	view, err := s.backend.store.OpenView(0)
+	if s.err = err; err != nil {
+		return nil
+	}
+	var keyCount int
+	view.Scan(key, end, func(keyValue kv.KeyValue) bool {
+		if keyCount++; keyCount > timeSliceCost {
+			nextKey = slices.Clone(keyValue.Key)
+		} else {
+			s.table.AddKey(&keyValue)
+		}
+		return nextKey == nil
+	})
+	view.Close()
+	s.err = s.YieldCore()
+	return nextKey
+}
