@@ -46,6 +46,24 @@ But a replica that wakes from a pause then reports success for a lease whose rev
 even saw the release (`TestLaggingReplicaDoesNotGrantLostLock`). The compromise limits that to short pauses. It gains 0.7 ms per
 hand-over, which matters only to a lock that is held for no time, so the confirmation stays and the target is missed in these runs.
 
+## Overlapping the confirmation
+
+When a hand-over makes a waiter the next in the queue, it now starts its confirming read at once, while the new holder works and
+releases. If it becomes the holder within 25 ms of starting that read, it needs no other. After a pause or a longer hold it reads again,
+so `TestLaggingReplicaDoesNotGrantLostLock` still holds. Unlike the compromise above, this needs nothing but `Range`, so it also works in a proxy.
+
+`quorate-bench run-local --topology direct -- lock + put --clients 1`, with mutual TLS and auth, five replicas on ten cores of a
+machine whose other cores were busy, runs of 1 to 3 s alternated. One client's puts per second are the rate of one commit per hand-over.
+
+| Build | Hand-overs/s | Sequential puts/s |
+|---|---|---|
+| `237f258`, three runs | 618, 616, 613 | 821-919 |
+| **Overlapped**, three runs | 801, 743, 659 | 713-1,030 |
+| Earlier and busier: one build with the overlap disabled, two runs | 409, 455 | 677-704 |
+| The same build with it | 625, 653 | 586-723 |
+
+By itself the overlap gained 48%. By the medians of the three runs, a hand-over takes 1.17 commits instead of 1.37.
+
 ## Wrong guesses
 
 - **The disk limits the rate.** With the data on tmpfs it rose only from about 350 to 500. The chain of about 30 goroutine and
