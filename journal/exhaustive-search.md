@@ -35,3 +35,6 @@ past a later step; the simulator does that.
 The default depth takes about 10 CPU-seconds, and finds all three bugs when their fixes are reverted. Each further step costs 30 to 50 times as much.
 
 Its first liveness violation was its own: a copied node shared its outgoing message buffer with the original.
+
+The log time checker was wrong at first too. It demanded log time for the downtime of a single replica that rebooted every 60 ms,
+which the guarantees forbid charging. It now counts only time in which the leader's process ran.

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxWriteCredit is the log time that one commit must be able to add, however long it takes.
@@ -24,7 +27,9 @@ func (k *checker) checkLogTimeProgress(o *operation) {
 	}
 	logTime := k.appliedStates[k.appliedIndex].logTime
 	if o.sendTime > l.exemptUntil {
-		l.deficit += min(now-l.acknowledgementTime, maxWriteCredit) / 2
+		// No clock spans a restart of the leader, and downtime must not be charged.
+		startTime := max(l.acknowledgementTime, cmp.Or(k.cluster.findLeader(), o.node).startTime)
+		l.deficit += min(now-startTime, maxWriteCredit) / 2
 	}
 	l.deficit = max(l.deficit-(logTime-l.logTime), 0)
 	l.acknowledgementTime, l.logTime = now, logTime

@@ -55,6 +55,7 @@ type process struct {
 	isDying       bool
 	schedule      replica.Schedule
 	hasFlushTimer bool
+	startTime     time.Duration
 	pausedUntil   time.Duration
 	stalledUntil  [replica.StageCount]time.Duration
 	isScheduled   [replica.StageCount]bool
@@ -144,7 +145,7 @@ func (n *node) startProcess() {
 		n.handleFatalError(err)
 		return
 	}
-	n.replica = opened
+	n.replica, n.startTime = opened, c.now
 	c.checker.checkWitness(n)
 	c.checker.observeAppliedState(n)
 	c.network.reportConnections(n)
