@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,7 +27,7 @@ func ServeRelay(listener net.Listener, endpoints []string) error {
 	var mutex sync.Mutex
 	peers := map[int]int{}
 	loop.Go(func() {
-		runLoop(ctx, poller, func(socket int, buffer []byte) {
+		runIdleLoop(ctx, poller, func(socket int, buffer []byte) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			peer, isKnown := peers[socket]
@@ -55,4 +57,27 @@ func ServeRelay(listener net.Listener, endpoints []string) error {
 			return err
 		}
 	}
+}
+
+// runIdleLoop is runLoop for a process that is mostly idle. It waits in the runtime's network poller, because each
+// return from a blocking system call would wake the runtime's monitor thread, which costs more than the copy.
+func runIdleLoop(ctx context.Context, poller int, handleReadable func(socket int, buffer []byte)) {
+	_ = unix.SetNonblock(poller, true) // It fails only for a closed descriptor.
+	file := os.NewFile(uintptr(poller), "epoll")
+	context.AfterFunc(ctx, func() { _ = file.Close() })
+	rawConn, _ := file.SyscallConn() // It fails only for a nil file.
+	events, buffer := make([]unix.EpollEvent, 256), make([]byte, receiveBufferBytes)
+	// Read returns when the file is closed.
+	_ = rawConn.Read(func(descriptor uintptr) (isDone bool) {
+		for ctx.Err() == nil {
+			eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+			if errno != 0 || eventCount == 0 {
+				break
+			}
+			for _, event := range events[:eventCount] {
+				handleReadable(int(event.Fd), buffer)
+			}
+		}
+		return false
+	})
 }

@@ -51,7 +51,7 @@ func (l localConn) Invoke(ctx context.Context, method string, request, response 
 	return serveBridgedCall(ctx, context.Background(), target, description, transport)
 }
 
-// RawResponse, passed to Invoke in place of a message, receives the encoded response through one of its methods. They may block.
+// RawResponse is passed to Invoke in place of a message, and receives the encoded response through one of its methods. They may block.
 type RawResponse interface {
 	ReceiveMessage(message []byte) error
 	ReceiveParts(response rpc.PartialResponse) error

@@ -103,10 +103,11 @@ const (
 	minPacedInterval  = 150 * time.Microsecond
 	maxPacedInterval  = 400 * time.Microsecond
 	eventsPerInterval = 3
-	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, and at
-	// least minLowPriorityWrites. So a burst of read responses delays neither the requests nor the responses of writes.
+	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, within
+	// these bounds. So a burst of read responses delays neither the requests nor the responses of writes.
 	lowPriorityDivisor   = 4
 	minLowPriorityWrites = 6
+	maxLowPriorityWrites = 2 * maxTurnsPerPoll
 )
 
 func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
@@ -118,7 +119,7 @@ func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
 		if !p.isPaced {
 			p.lowPriorityBatch.Flush()
 		}
-		p.lowPriorityBatch.flushOldest(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor))
+		p.lowPriorityBatch.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
 		g.balanceLoad(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {

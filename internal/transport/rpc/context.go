@@ -69,6 +69,7 @@ func CopyCallInfo(info CallInfo) *CallDescription {
 	return description
 }
 
+// GetMetadata implements CallInfo.
 func (d *CallDescription) GetMetadata(key string) string {
 	if values := d.Metadata[key]; len(values) > 0 {
 		return values[0]
@@ -76,8 +77,10 @@ func (d *CallDescription) GetMetadata(key string) string {
 	return ""
 }
 
+// HasMetadata implements CallInfo.
 func (d *CallDescription) HasMetadata(key string) bool { return len(d.Metadata[key]) > 0 }
 
+// VisitMetadata implements CallInfo.
 func (d *CallDescription) VisitMetadata(visit func(key, value string)) {
 	for key, values := range d.Metadata {
 		if http2.ClassifyHeader(key) != http2.HeaderMetadata {

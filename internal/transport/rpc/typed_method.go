@@ -10,7 +10,7 @@ import (
 // RegisterMethod adds a unary method that has protobuf messages but no generated service.
 // It runs like a generated handler.
 func RegisterMethod[Request, Response any](router *Router, method string, handler func(context.Context, *Request) (*Response, error)) {
-	handleCall := func(_ any, ctx context.Context, decodeRequest func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // grpc.MethodHandler fixes the order.
+	handleCall := func(_ any, ctx context.Context, decodeRequest func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		request := new(Request)
 		if err := decodeRequest(request); err != nil {
 			return nil, err
