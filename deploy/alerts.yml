@@ -20,6 +20,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is cut off, catching up or has a stalled disk."
+      - alert: QuorateNoFailureTolerance
+        expr: max by (job) (quorate_cluster_failure_tolerance) == 0 and on (job) quorate_peer_healthy == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure or reboot stops {{ $labels.job }}. `quorate status` gives the next action."
+      - alert: QuorateClusterDegraded
+        expr: max by (job) (quorate_cluster_health{state="healthy"}) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has a lasting problem, such as a certificate near its expiry. `quorate status` gives the next action."
       - alert: QuorateFrequentElections
         expr: max by (job) (increase(quorate_leader_changes_total[15m])) > 4
         labels: {severity: warning}

@@ -1,12 +1,18 @@
 package compat
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
@@ -26,23 +32,71 @@ func TestPrometheusAcceptsMetricsAndAlertRules(t *testing.T) {
 	}
 }
 
+func TestPrometheusAnswersEveryDashboardQuery(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{UseTLS: true})
+	var targets []string
+	for _, replica := range c.Replicas {
+		address := replica.Host + ":12381"
+		replica.Arguments, targets = append(replica.Arguments, "--listen-health", address), append(targets, address)
+	}
+	c.StartAll()
+	directory, address := t.TempDir(), c.Replicas[0].Host+":19090"
+	config := fmt.Sprintf("scrape_configs: [{job_name: quorate, scrape_interval: 1s, static_configs: [{targets: ['%s']}]}]", strings.Join(targets, "', '"))
+	cluster.StartProgram(t, "prometheus", "prometheus", "--web.listen-address="+address, "--storage.tsdb.path="+directory,
+		"--config.file="+writeFile(t, filepath.Join(directory, "config.yml"), config))
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	testutil.RequireNoError(t, json.Unmarshal(testutil.RequireResult(os.ReadFile("../../deploy/grafana-dashboard.json"))(t), &dashboard))
+	var queryCount int
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			query := strings.NewReplacer("$job", "quorate", "$__rate_interval", "1m").Replace(target.Expr)
+			cluster.WaitUntil(t, query+" has a result", func() error {
+				output, err := runProgram("promtool", "query", "instant", "http://"+address, query)
+				if err == nil && !strings.Contains(output, "=>") {
+					return errors.New("the result is empty")
+				}
+				return err
+			})
+			queryCount++
+		}
+	}
+	if queryCount == 0 {
+		t.Error("the dashboard has no query")
+	}
+}
+
 // TestPageInChromium stores a screenshot at the path in UI_SCREENSHOT, if that is set.
 func TestPageInChromium(t *testing.T) {
 	// The stalled watcher must not be cut off before the browser has started.
 	c := startCluster(t, "--watch-stall-timeout=10m")
 	leader := c.WaitForLeader()
-	c.ListReplicasExcept(leader)[0].Kill()
+	followers := c.ListReplicasExcept(leader)
+	followers[0].Kill()
+	joining := c.AddReplica("n6")
+	joining.Start()
 	client := leader.NewClient()
+	// These keys precede those of the locks.
+	for group := range 400 {
+		var puts []clientv3.Op
+		for index := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("data/", group, "/", index), ""))
+		}
+		testutil.RequireResult(client.Txn(t.Context()).Then(puts...).Commit())(t)
+	}
 	startCommand := func(arguments ...string) *cluster.Process {
 		process := cluster.NewProcess(t, arguments[0], append(arguments, c.BuildClientFlags(leader.ClientAddress)...)...)
 		process.Start()
 		return process
 	}
 	const markup = "<img src=x onerror=alert(1)>"
-	for _, name := range []string{"jobs/" + markup, "scheduler", "scheduler", "scheduler"} {
-		startCommand("elect", name, "<b>host-1</b>")
+	for index, name := range []string{"jobs/" + markup, "scheduler", "scheduler", "scheduler"} {
+		startCommand("elect", name, fmt.Sprintf("<b>host-%d</b>", index))
+		cluster.WaitForKeyCount(t, client, name+"/", int64(max(index, 1)))
 	}
-	cluster.WaitForKeyCount(t, client, "", 4)
+	waiterKey := testutil.RequireResult(client.Get(t.Context(), "scheduler/", clientv3.WithLastCreate()...))(t).Kvs[0].Key
 
 	// A paused watcher stalls once the values have filled its buffers.
 	watcher := startCommand("watch", "--prefix", "config/"+markup, "--after-revision", "1")
@@ -57,5 +111,6 @@ func TestPageInChromium(t *testing.T) {
 	for range 40 {
 		putValue("config/"+markup, 1<<20)
 	}
-	requireSuccess(t, "node", "testdata/node/ui_test.js", leader.GetURL(""), leader.Name, markup)
+	requireSuccess(t, "node", "testdata/node/ui_test.js", leader.GetURL(""), leader.Name, markup, followers[1].GetURL(""), string(waiterKey),
+		joining.GetURL(""), fmt.Sprint(leader.GetPID()), fmt.Sprint(followers[1].GetPID()), fmt.Sprint(followers[2].GetPID()))
 }

@@ -26,3 +26,18 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="QuorateMassLeaseExpiry"}', value: 1}
+  - name: the last tolerated failure is critical, and a lasting problem is a warning
+    interval: 1m
+    input_series:
+      - {series: 'quorate_cluster_failure_tolerance{job="quorate",instance="n1"}', values: 1x19 0x5}
+      - {series: 'quorate_peer_healthy{job="quorate",instance="n1",peer="n2"}', values: 0x25}
+      - {series: 'quorate_cluster_health{job="quorate",instance="n1",state="healthy"}', values: 0x25}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname!="QuorateReplicaLagging"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="QuorateClusterDegraded"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 24m
+        exp_samples:
+          - {labels: '{alertname="QuorateNoFailureTolerance"}', value: 1}

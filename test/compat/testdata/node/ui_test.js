@@ -1,21 +1,22 @@
-// Usage: node ui_test.js LEADER_URL LEADER_NAME MARKUP
+// Usage: node ui_test.js LEADER_URL LEADER_NAME MARKUP FOLLOWER_URL WAITER_KEY JOINING_URL LEADER_PID FOLLOWER_PID FOLLOWER_PID
 // The cluster has one dead replica, and MARKUP is part of a lock's name and of a stalled watcher's key.
 const assert = require('node:assert/strict');
-const { execFileSync } = require('node:child_process');
 const { test } = require('node:test');
-const { chromium } = require('playwright-core');
+const { openPage } = require('./page.js');
 
-const [baseURL, leaderName, markup] = process.argv.slice(2);
+const [baseURL, leaderName, markup, followerURL, waiterKey, joiningURL, ...processIDs] = process.argv.slice(2);
+const [leaderPID, ...followerPIDs] = processIDs.map(Number);
 const key = Buffer.from('load').toString('base64');
 
-async function callAPI(path, request) {
-  const response = await fetch(`${baseURL}/v3/${path}`, { method: 'POST', body: JSON.stringify(request) });
+// Reads go to another replica than the page's, whose rates cover the cluster.
+async function callAPI(path, request, url = followerURL) {
+  const response = await fetch(`${url}/v3/${path}`, { method: 'POST', body: JSON.stringify(request) });
   assert.equal(response.status, 200, await response.text());
 }
 
 async function runLoad(signal) {
   while (!signal.aborted) {
-    await Promise.all([callAPI('kv/put', { key }), callAPI('kv/range', { key }), callAPI('kv/range', { key })]);
+    await Promise.all([callAPI('kv/put', { key }, baseURL), callAPI('kv/range', { key }), callAPI('kv/range', { key })]);
   }
 }
 
@@ -26,14 +27,7 @@ async function submitLogin(page, user, password) {
 }
 
 test('the page shows the cluster and requires the root role', async (context) => {
-  const executablePath = execFileSync('sh', ['-c', 'command -v chromium'], { encoding: 'utf8' }).trim();
-  const browser = await chromium.launch({ executablePath, args: ['--disable-quic'] });
-  context.after(() => browser.close());
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
-  const errors = [];
-  page.on('pageerror', (error) => errors.push(error.message));
-  page.on('console', (message) => message.text().includes('Content Security Policy') && errors.push(message.text()));
-  const waitForText = (selector, text) => page.locator(selector).filter({ hasText: text }).first().waitFor();
+  const { page, waitForText } = await openPage(context);
 
   const stopLoad = new AbortController();
   context.after(() => stopLoad.abort());
@@ -45,7 +39,7 @@ test('the page shows the cluster and requires the root role', async (context) =>
   await waitForText('#members tr', 'unreachable');
   assert.equal(await page.locator('#members tr').count(), 5);
   await waitForText('#locks tr', markup);
-  await waitForText('#locks tr', /^schedulerqueue.*<b>host-1<\/b>\d+2$/);
+  await waitForText('#locks tr', /^schedulerqueue<b>host-1<\/b>.*<b>host-2<\/b><b>host-3<\/b>$/);
   assert.equal(await page.locator('img, #locks b').count(), 0);
   await waitForText('#rate-chart li', /Reads [1-9]/);
   await waitForText('#latency-chart li', /Write p99 \d/);
@@ -57,8 +51,30 @@ test('the page shows the cluster and requires the root role', async (context) =>
   stopLoad.abort();
   await load;
 
+  await waitForText('#health.warning', /degraded.*tolerates 1 more failure/s);
+
+  const waitForRefreshes = async () => {
+    for (let count = 0; count < 2; count++) await page.waitForResponse(/ui\/locks/);
+  };
+  await page.locator('#members a').first().focus();
+  await waitForRefreshes();
+  assert.equal(await page.evaluate(() => document.activeElement.tagName), 'A');
+  for (const cell of [page.locator('#members td').nth(4), page.locator('#locks td').nth(3)]) {
+    await cell.selectText();
+    await waitForRefreshes();
+    assert.equal(await page.evaluate(() => getSelection().toString()), await cell.textContent());
+  }
+  await page.evaluate(() => getSelection().removeAllRanges());
+
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  assert.ok((await page.locator('#members tr').first().boundingBox()).height < 40, 'a row of the members wraps');
+  if (process.env.UI_SCREENSHOT) await page.screenshot({ path: `${process.env.UI_SCREENSHOT}.phone.png`, fullPage: true });
+
   await page.getByLabel('Key prefix').fill('jobs/');
   await page.locator('#locks tr', { hasText: 'scheduler' }).waitFor({ state: 'detached' });
+  await page.getByLabel('Key prefix').fill(waiterKey);
+  await waitForText('#locks tr', /^schedulerqueue<b>host-1/);
 
   for (const name of ['root', 'worker']) {
     await callAPI('auth/role/add', { name });
@@ -70,8 +86,33 @@ test('the page shows the cluster and requires the root role', async (context) =>
   await submitLogin(page, 'root', 'wrong');
   await waitForText('#login-error', 'wrong');
   await submitLogin(page, 'worker', 'worker');
-  await waitForText('#status', 'permission denied');
+  await waitForText('#login-refusal', 'permission denied');
   await submitLogin(page, 'root', 'root');
   await page.locator('#dashboard').waitFor();
-  assert.deepEqual(errors, []);
+});
+
+test('the page of a frozen replica shows the age of its data', async (context) => {
+  const { page, waitForText } = await openPage(context);
+  const getRowColor = () => page.locator('#members .good').first().evaluate((cell) => getComputedStyle(cell).color);
+  await page.goto(`${baseURL}/ui`);
+  const servingColor = await getRowColor();
+  process.kill(leaderPID, 'SIGSTOP');
+  await waitForText('#health', /unknown.*The data is [4-9] s old/s);
+  assert.notEqual(await getRowColor(), servingColor);
+  process.kill(leaderPID, 'SIGCONT');
+  await waitForText('#health', /degraded.*tolerates 1 more failure/s);
+});
+
+test('the page names the action without a quorum or a login', async (context) => {
+  const { page, waitForText } = await openPage(context);
+  await page.goto(`${baseURL}/ui`);
+  process.kill(followerPIDs[0], 'SIGKILL');
+  await waitForText('#health.warning', 'tolerates no further failure');
+  await page.locator('#login-unavailable').waitFor({ state: 'hidden' });
+  process.kill(followerPIDs[1], 'SIGKILL');
+  await waitForText('#health.bad', /unavailable.*only [0-2] of 5 voters/s);
+  await waitForText('#problems li', /unreachableAction: start the replica/);
+  await page.locator('#login-unavailable').waitFor();
+  await page.goto(`${joiningURL}/ui`);
+  await waitForText('#health.bad', /is waiting to join a cluster.*quorate member add/s);
 });

@@ -1,0 +1,65 @@
+# One proxy per node. A worker mounts the node's /run/quorate, and needs the supplemental group 65532.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: quorate-host-proxy, namespace: quorate}
+spec:
+  selector:
+    matchLabels: {app.kubernetes.io/name: quorate-host-proxy}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 5%}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: quorate-host-proxy}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsUser: 65532
+        runAsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      initContainers:
+        - name: set-owner
+          image: busybox:1.37
+          command: [chown, "65532:65532", /run/quorate]
+          securityContext:
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL], add: [CHOWN]}
+          volumeMounts:
+            - {name: socket, mountPath: /run/quorate}
+      containers:
+        - name: proxy
+          image: quorate
+          args:
+            - proxy
+            - --listen=unix:/run/quorate/socket
+            - --socket-mode=660
+            - --lend-identity
+            - --listen-health=:2381
+            - --endpoints=quorate.quorate.svc:2379
+            - --cacert=/run/certificates/ca.crt
+            - --cert=/run/certificates/worker-client.crt
+            - --key=/run/certificates/worker-client.key
+          ports:
+            - {name: health, containerPort: 2381}
+          livenessProbe:
+            httpGet: {path: /livez, port: 2381}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: 2381}
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: 100m, memory: 128Mi}
+          securityContext:
+            runAsNonRoot: true
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: socket, mountPath: /run/quorate}
+            - {name: certificates, mountPath: /run/certificates, readOnly: true}
+      volumes:
+        - name: socket
+          hostPath: {path: /run/quorate, type: DirectoryOrCreate}
+        - name: certificates
+          secret: {secretName: quorate-worker}

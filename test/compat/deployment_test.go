@@ -1,0 +1,165 @@
+package compat
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+type workloadSpec struct {
+	Replicas int
+	Template struct{ Spec podSpec }
+}
+
+// applyManifests returns the objects of deploy/kubernetes by kind, as a real kube-apiserver has validated and stored them.
+func applyManifests(t *testing.T) map[string]workloadSpec {
+	flags := startAPIServer(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}))
+	cluster.WaitUntil(t, "the namespace exists", func() error {
+		_, err := runProgram("kubectl", slices.Concat(flags, []string{"create", "namespace", "quorate"})...)
+		return err
+	})
+	output := requireSuccess(t, "kubectl", slices.Concat(flags, []string{"apply", "--validate=strict", "--kustomize=../../deploy/kubernetes", "--output=json"})...)
+	var list struct {
+		Items []struct {
+			Kind string
+			Spec workloadSpec
+		}
+	}
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &list))
+	specsByKind := map[string]workloadSpec{}
+	for _, item := range list.Items {
+		specsByKind[item.Kind] = item.Spec
+	}
+	return specsByKind
+}
+
+func requireCommand(t *testing.T, prefix []string, arguments ...string) string {
+	t.Helper()
+	output, err := cluster.BuildCommand(t.Context(), prefix, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("quorate %q: %v\n%s", arguments, err, output)
+	}
+	return string(output)
+}
+
+func TestManifestsSurvivePodDeletionsAndReboots(t *testing.T) {
+	t.Parallel()
+	specs, r := applyManifests(t), newPodRunner(t)
+	requireCommand(t, nil, "tls", "--output-dir", r.certificateDirectory, "--replica", "replica=*."+serviceHost+","+serviceHost, "--client", "root", "--client", "worker")
+	requireSuccess(t, "chmod", "-R", "a+rX", r.certificateDirectory)
+	var nodes []*node
+	getName := func(index int) string { return fmt.Sprint("quorate-", index) }
+	startReplica := func(index int) { r.startPod(getName(index), specs["StatefulSet"].Template.Spec, nodes[index]) }
+	for index := range specs["StatefulSet"].Replicas {
+		nodes = append(nodes, r.newNode())
+		startReplica(index)
+	}
+	r.startPod("proxy", specs["DaemonSet"].Template.Spec, nodes[0])
+	r.waitUntilReady()
+	const socketFlag = "--endpoints=unix:/run/quorate/socket"
+	workerPrefix := r.buildPrefix(r.addNamespace(),
+		buildContainerScript(formatMount(filepath.Join(nodes[0].memoryDirectory, "socket"), "/run/quorate"), "--reuid 1000 --regid 1000 --groups 65532"))
+	requireCommand(t, workerPrefix, "put", "key", "value", socketFlag)
+
+	// All pods are deleted, and only three return, at new addresses. They serve because their witnesses have survived.
+	for index := range nodes {
+		r.deletePod(getName(index))
+	}
+	for index := range 3 {
+		startReplica(index)
+	}
+	r.waitUntilReady()
+
+	// One of their nodes reboots, so the cluster waits for the operator's `kubectl exec`.
+	r.deletePod(getName(1))
+	nodes[1].memoryDirectory = testutil.MakeMemoryDirectory(t)
+	startReplica(1)
+	waiting := r.pods[getName(1)]
+	waiting.WaitForLog("only 2 of 5 voters are known to have current disks")
+	testutil.RequireNoError(t, r.runProbe(waiting, waiting.spec.Containers[0].LivenessProbe))
+	requireCommand(t, waiting.CommandPrefix, "recover", "trust-disk", "--data-dir=/var/lib/quorate/data")
+	waiting.WaitForLog("msg=audit action=recover.trustDisk uid=65532")
+	r.waitUntilReady()
+	startReplica(3)
+	startReplica(4)
+	r.waitUntilReady()
+	if output := requireCommand(t, workerPrefix, "get", "key", socketFlag); strings.TrimSpace(output) != "value" {
+		t.Errorf("key is %q, expected value", output)
+	}
+
+	requireOriginBehindTwoProxies(t, r)
+	commandLine := []string{"node", "testdata/node/ui_partition_test.js", r.certificateDirectory, "https://quorate-0." + serviceHost + ":2379"}
+	for index := range nodes {
+		commandLine = append(commandLine, r.pods[getName(index)].link)
+	}
+	testutil.RequireResult(r.runClientProgram(commandLine...))(t)
+}
+
+// requireOriginBehindTwoProxies runs a worker and a host proxy on loopback in one pod's network, and a rack proxy in the clients'.
+func requireOriginBehindTwoProxies(t *testing.T, r *podRunner) {
+	rootFlags := []string{
+		"--endpoints", serviceHost + ":2379", "--cacert", r.certificateDirectory + "/ca.crt",
+		"--cert", r.certificateDirectory + "/root-client.crt", "--key", r.certificateDirectory + "/root-client.key",
+	}
+	host := r.pods["proxy"]
+	rackPrefix, hostPrefix := r.buildPrefix(r.clientNamespace, `exec "$@"`), r.buildPrefix(host.namespace, `exec "$@"`)
+	startProxy := func(prefix []string, flags ...string) {
+		process := cluster.NewProcess(t, "proxy", append([]string{"proxy"}, flags...)...)
+		process.CommandPrefix = prefix
+		process.Start()
+		process.WaitForLog("serving clients")
+	}
+	startProxy(rackPrefix, append([]string{"--listen", "10.0.0.254:2379", "--insecure"}, rootFlags...)...)
+	startProxy(hostPrefix, "--endpoints", "10.0.0.254:2379")
+	requireCommand(t, hostPrefix, "get", "key")
+
+	var isStopped atomic.Bool
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer isStopped.Store(true)
+	load.Go(func() {
+		for !isStopped.Load() {
+			_ = cluster.BuildCommand(t.Context(), hostPrefix, "get", "key").Run()
+		}
+	})
+	if output := requireCommand(t, rackPrefix, append([]string{"top", "key", "--json"}, rootFlags...)...); !strings.Contains(output, `"host":[{"name":"`+host.address+`"`) {
+		t.Errorf("top gave %s, expected the host %s", output, host.address)
+	}
+	requireCommand(t, hostPrefix, "snapshot", "save", "-")
+	var logs strings.Builder
+	for _, p := range r.pods {
+		logs.WriteString(p.ReadLog())
+	}
+	if expected := `action=snapshot.save user="" host=` + host.address + " via=10.0.0.254"; !strings.Contains(logs.String(), expected) {
+		t.Errorf("no log has %q", expected)
+	}
+}
+
+func TestBackupUnitKeepsTheNewestBackups(t *testing.T) {
+	t.Parallel()
+	c, directory := cluster.Start(t, cluster.Options{ReplicaCount: 1}), t.TempDir()
+	for day := range 24 {
+		writeFile(t, fmt.Sprintf("%s/200001%02dT000000Z.quorate", directory, day+1), "")
+	}
+	script := []string{fmt.Sprintf(`cd %s; ln -s "$0" quorate; export PATH=$PWD:$PATH QUORATE_ENDPOINTS=%s`, directory, c.GetEndpoints()[0])}
+	unit := testutil.RequireResult(os.ReadFile("../../deploy/quorate-backup.service"))(t)
+	for _, match := range regexp.MustCompile(`(?m)^ExecStart=(.*)`).FindAllStringSubmatch(string(unit), -1) {
+		script = append(script, strings.NewReplacer("$$", "$", "%%", "%").Replace(match[1]))
+	}
+	requireCommand(t, []string{"sh", "-ec", strings.Join(script, "\n")})
+	paths := testutil.RequireResult(filepath.Glob(directory + "/*.quorate"))(t)
+	if len(paths) != 24 || filepath.Base(paths[0]) != "20000102T000000Z.quorate" {
+		t.Fatalf("backups are %q, expected the newest 24", paths)
+	}
+	requireCommand(t, nil, "snapshot", "inspect", paths[23])
+}
