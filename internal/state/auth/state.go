@@ -131,6 +131,11 @@ func (s *State) GetHash() uint64 {
 	return s.hash
 }
 
+// IsCredentialCurrent reports whether an Identity.CredentialVersion of user has not been revoked.
+func (s *State) IsCredentialCurrent(user *User, credentialVersion uint64) bool {
+	return credentialVersion == 0 || credentialVersion >= max(user.PasswordVersion, s.EnableVersion)
+}
+
 // ResolveUser returns the user whose permissions apply to identity, or etcd's error.
 func (s *State) ResolveUser(identity Identity) (*User, error) {
 	if !s.IsEnabled {
@@ -144,7 +149,7 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 		if user == nil {
 			return nil, rpctypes.ErrGRPCPermissionDenied
 		}
-	} else if user == nil || identity.CredentialVersion < max(user.PasswordVersion, s.EnableVersion) {
+	} else if user == nil || !s.IsCredentialCurrent(user, identity.CredentialVersion) {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return user, nil

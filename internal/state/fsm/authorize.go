@@ -1,9 +1,6 @@
 package fsm
 
 import (
-	"math"
-
-	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/transport/wire"
 )
@@ -65,27 +62,4 @@ func (m *Machine) canWriteLease(target *lease.Lease) bool {
 	}
 	target.AuthorizedWriter = m.callerID
 	return true
-}
-
-// callerNumbering gives the users of the current auth state IDs, which leases can hold in place of pointers.
-type callerNumbering struct {
-	state  *auth.State
-	ids    map[*auth.User]uint32
-	lastID uint32
-}
-
-// getCallerID returns an ID that no other user or auth state has had, or 0.
-func (n *callerNumbering) getCallerID(state *auth.State, user *auth.User) uint32 {
-	if user.IsRoot() {
-		return 0
-	}
-	if state != n.state {
-		n.state, n.ids = state, map[*auth.User]uint32{}
-	}
-	id := n.ids[user]
-	if id == 0 && n.lastID < math.MaxUint32 {
-		n.lastID++
-		id, n.ids[user] = n.lastID, n.lastID
-	}
-	return id
 }

@@ -65,7 +65,7 @@ type Machine struct {
 	// exactLeases holds leases that have no key of the pending deletions up to exactLeasesSequence.
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
-	callers             callerNumbering
+	callers             callerTable
 	debts               workDebts
 
 	sessions        *session.Table
@@ -188,11 +188,11 @@ func (m *Machine) executeCommand(command []byte) error {
 	if kind == KindRefusal {
 		return wire.DecodeStatus(request)
 	}
-	user, err := m.GetAuthState().ResolveUser(auth.Identity{Name: string(name), CredentialVersion: credentialVersion})
+	user, callerID, err := m.callers.resolveCaller(m.GetAuthState(), name, credentialVersion)
 	if err != nil {
 		return err
 	}
-	m.executor.user, m.callerID = user, m.callers.getCallerID(m.GetAuthState(), user)
+	m.executor.user, m.callerID = user, callerID
 	switch kind {
 	case KindPut, KindTxn:
 		return m.applyLimitedWrite(kind, MaxWriteCost, request)

@@ -37,13 +37,21 @@ func (p *prefetchedTxns) findRequest(message []byte) *wire.TxnRequest {
 	return &p.current.request
 }
 
-// Prefetch decodes up to cacheline.GroupLength commands, and starts to load the first key and lease that each names, so that
+// Prefetch decodes up to cacheline.GroupLength commands, and starts to load the user, first key and lease of each, so that
 // their cache misses overlap. It changes no replicated state. The next calls of Apply must be for these commands, unmodified.
 func (m *Machine) Prefetch(commands [][]byte) {
 	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, cacheline.GroupLength), make([]int64, 0, cacheline.GroupLength)
+	callers := make([]prefetchedCaller, 0, cacheline.GroupLength)
 	m.prefetched.remaining = m.prefetched.elements[:len(commands)]
 	for index, command := range commands {
-		key, leaseID := peekCommand(command, &m.prefetched.elements[index])
+		decoded := &m.prefetched.elements[index]
+		decoded.message = nil
+		if _, command = cutWriteNumber(command); len(command) == 0 {
+			continue
+		}
+		name, _, request, _ := decodeCaller(command[1:])
+		key, leaseID := peekRequest(Kind(command[0]), request, decoded)
+		callers = m.callers.prefetchSlot(callers, name, len(key) > 0)
 		if len(key) > 0 {
 			keyHashes = append(keyHashes, mvcc.HashKey(key))
 		}
@@ -51,22 +59,14 @@ func (m *Machine) Prefetch(commands [][]byte) {
 			leaseIDs = append(leaseIDs, leaseID)
 		}
 	}
-	for _, id := range leaseIDs {
-		if target := m.leases.Find(id); target != nil {
-			cacheline.PrefetchValue(target)
-		}
-	}
+	m.callers.prefetchUsers(callers)
+	m.leases.PrefetchLeases(leaseIDs)
 	m.store.PrefetchWrites(keyHashes)
 }
 
-// peekCommand returns zero values for what command lacks, also if it is malformed.
-func peekCommand(command []byte, decoded *decodedTxn) (key []byte, leaseID int64) {
-	decoded.message = nil
-	if _, command = cutWriteNumber(command); len(command) == 0 {
-		return nil, 0
-	}
-	_, _, request, _ := decodeCaller(command[1:])
-	switch Kind(command[0]) { //nolint:exhaustive // The other kinds are rare.
+// peekRequest returns zero values for what request lacks.
+func peekRequest(kind Kind, request []byte, decoded *decodedTxn) (key []byte, leaseID int64) {
+	switch kind { //nolint:exhaustive // The other kinds are rare.
 	case KindLeaseRenew:
 		leaseID, _ = wire.DecodeInt(request, wire.LeaseIDField)
 	case KindPut:

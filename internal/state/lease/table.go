@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/state/slotindex"
 )
 
 // Table holds all leases. A *Lease is valid until that lease is removed or TakeSnapshot is called.
@@ -16,7 +17,7 @@ type Table struct {
 	// A free slot has ID 0.
 	slots       pagedArray[Lease]
 	freeSlots   pagedArray[uint32]
-	slotIndexes map[int64]uint32
+	slotIndexes *slotindex.Index
 
 	// queues is indexed by the bit length of the TTL, and usedQueues has a bit for each nonempty one.
 	queues         [64]expiryQueue
@@ -33,7 +34,7 @@ type Table struct {
 
 // NewTable returns an empty table. getKey resolves the ID of an attached key.
 func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
-	table := &Table{slotIndexes: map[int64]uint32{}, keySets: map[int64]*keySet{}, getKey: getKey}
+	table := &Table{slotIndexes: slotindex.New(), keySets: map[int64]*keySet{}, getKey: getKey}
 	for index := range table.queues {
 		table.queues[index].positions = &table.queuePositions
 	}
@@ -58,7 +59,7 @@ func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
 
 // Find returns the lease with the given id, or nil.
 func (t *Table) Find(id int64) *Lease {
-	if slotIndex, isFound := t.slotIndexes[id]; isFound {
+	if slotIndex, isFound := t.slotIndexes.Find(uint64(id)); isFound {
 		return t.slots.getWritableElement(slotIndex)
 	}
 	return nil
@@ -66,16 +67,21 @@ func (t *Table) Find(id int64) *Lease {
 
 // Peek is Find for a caller that does not modify the lease. It writes nothing, so it may run concurrently with itself.
 func (t *Table) Peek(id int64) *Lease {
-	if slotIndex, isFound := t.slotIndexes[id]; isFound {
+	if slotIndex, isFound := t.slotIndexes.Find(uint64(id)); isFound {
 		return t.slots.getElement(slotIndex)
 	}
 	return nil
 }
 
-// PrefetchLease starts to load the lease with the given id. It may run concurrently with Peek and TakeSnapshot.
-func (t *Table) PrefetchLease(id int64) {
-	if target := t.Peek(id); target != nil {
-		cacheline.PrefetchValue(target)
+// PrefetchLeases starts to load the leases with the given ids. It may run concurrently with Peek and TakeSnapshot.
+func (t *Table) PrefetchLeases(ids []int64) {
+	for _, id := range ids {
+		t.slotIndexes.Prefetch(uint64(id))
+	}
+	for _, id := range ids {
+		if target := t.Peek(id); target != nil {
+			cacheline.PrefetchValue(target)
+		}
 	}
 }
 
@@ -92,7 +98,8 @@ func (t *Table) insertRecord(record Record) {
 		t.freeSlots.appendElement(t.slots.appendElement(Lease{}))
 	}
 	slotIndex := t.freeSlots.removeLast()
-	*t.slots.getWritableElement(slotIndex), t.slotIndexes[record.ID] = Lease{Record: record}, slotIndex
+	*t.slots.getWritableElement(slotIndex) = Lease{Record: record}
+	t.slotIndexes.Insert(uint64(record.ID), slotIndex)
 	t.queues[record.getQueueIndex()].pushEntry(queueEntry{deadline: record.Deadline, id: record.ID, slotIndex: slotIndex})
 	t.usedQueues |= 1 << record.getQueueIndex()
 	t.hash ^= record.computeHash()
@@ -107,11 +114,12 @@ func (t *Table) Renew(lease *Lease, logTime time.Duration) {
 
 // Remove deletes lease and its list of keys.
 func (t *Table) Remove(lease *Lease) {
-	slotIndex, queue := t.slotIndexes[lease.ID], &t.queues[lease.getQueueIndex()]
+	slotIndex, _ := t.slotIndexes.Find(uint64(lease.ID))
+	queue := &t.queues[lease.getQueueIndex()]
 	if queue.removeEntry(slotIndex); queue.entries.length == 0 {
 		t.usedQueues &^= 1 << lease.getQueueIndex()
 	}
-	delete(t.slotIndexes, lease.ID)
+	t.slotIndexes.Remove(uint64(lease.ID))
 	delete(t.keySets, lease.ID)
 	t.freeSlots.appendElement(slotIndex)
 	t.hash ^= lease.computeHash()
@@ -156,7 +164,7 @@ func (t *Table) GetEarliestDeadline() (deadline time.Duration, hasLeases bool) {
 }
 
 // GetCount returns the number of leases.
-func (t *Table) GetCount() int { return len(t.slotIndexes) }
+func (t *Table) GetCount() int { return int(t.slots.length - t.freeSlots.length) }
 
 // GetHash returns a hash of all records.
 func (t *Table) GetHash() uint64 { return t.hash }
