@@ -141,12 +141,21 @@ func (p *Proxy) refreshEndpoints(ctx context.Context) {
 	}
 }
 
-// listEndpoints returns the endpoints in random order, without that of excluded, which may be nil.
+// listEndpoints returns the endpoints without that of excluded, which may be nil. Those that the fewest routes
+// use come first, in random order, so that selectReadRoute has a choice.
 func (p *Proxy) listEndpoints(excluded *link) []endpoint {
 	endpoints := slices.DeleteFunc(slices.Clone(*p.endpoints.Load()), func(candidate endpoint) bool {
 		return excluded != nil && candidate.address == excluded.endpoint.address
 	})
+	routeCounts := map[string]int{}
+	for _, route := range p.readRoutes {
+		if l := route.acquireLink(); l != nil {
+			routeCounts[l.endpoint.address]++
+			l.releaseReference()
+		}
+	}
 	shuffleEndpoints(endpoints)
+	slices.SortStableFunc(endpoints, func(left, right endpoint) int { return routeCounts[left.address] - routeCounts[right.address] })
 	return endpoints
 }
 

@@ -154,10 +154,6 @@ func (p *Proxy) Run(ctx context.Context) {
 // getPrimaryRoute returns the route whose link also carries watches and relayed calls.
 func (p *Proxy) getPrimaryRoute() *readRoute { return p.readRoutes[0] }
 
-func (p *Proxy) selectReadRoute(batch *rpc.Batch) *readRoute {
-	return p.readRoutes[batch.GetShardIndex()%len(p.readRoutes)]
-}
-
 func (p *Proxy) followPrimaryLink() {
 	p.writeRoute.selectLink()
 	p.moveWatches()

@@ -59,6 +59,26 @@ type readRoute struct {
 	link  *link
 }
 
+// selectReadRoute returns the route of batch's poller, unless another one is over twice as fast. A replica that
+// pauses or lags then delays only the requests that it already has, and no request is duplicated.
+func (p *Proxy) selectReadRoute(batch *rpc.Batch) *readRoute {
+	const minGain = 2 * time.Millisecond
+	selected := p.readRoutes[batch.GetShardIndex()%len(p.readRoutes)]
+	if len(p.readRoutes) == 1 {
+		return selected
+	}
+	now := clock.ReadMonotonic()
+	ownLatency, isMeasuring := selected.channel.EstimateLatency(now)
+	if limit := (ownLatency - minGain) / 2; isMeasuring && limit > 0 {
+		for _, route := range p.readRoutes {
+			if latency, _ := route.channel.EstimateLatency(now); latency < limit {
+				selected, limit = route, latency
+			}
+		}
+	}
+	return selected
+}
+
 func (r *readRoute) recordProgress() {
 	if !r.hasProgress.Load() {
 		r.hasProgress.Store(true)
@@ -115,6 +135,10 @@ type connectionManager struct {
 func (m *connectionManager) maintainLink(ctx context.Context) {
 	defer m.stopSearch()
 	defer m.route.replaceLink(nil)
+	// Routes start in turn, so that each avoids the upstreams of the earlier ones.
+	for m.connectionCount.Load() < uint64(m.route.pollerIndex) && ctx.Err() == nil {
+		sleepFor(ctx, sampleInterval)
+	}
 	for ctx.Err() == nil {
 		m.isSuspect = true
 		m.startSearch(ctx)
@@ -253,9 +277,9 @@ func (m *connectionManager) switchLink(ctx context.Context, next, failed *link) 
 	m.stopSearch()
 	m.options.Logger.Info("using replica", "endpoint", next.endpoint.address, "poller", m.route.pollerIndex, "previousWasUnresponsive", failed != nil)
 	m.current, m.isSuspect = next, false
-	m.connectionCount.Add(1)
 	m.recordStatus(ctx, m.route, next.status.Load())
 	m.route.replaceLink(next)
+	m.connectionCount.Add(1)
 	if m.route == m.getPrimaryRoute() {
 		m.followPrimaryLink()
 	}

@@ -2,6 +2,8 @@ package batchrpc
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
@@ -29,7 +31,7 @@ var exchangeMethod = rpc.NewMethod(ExchangeMethod)
 type Channel struct {
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex   sync.Mutex
-	current *channelStream
+	current atomic.Pointer[channelStream]
 	// waiting is empty while current is set.
 	waiting          []Exchange
 	isFlushScheduled bool
@@ -69,7 +71,7 @@ func (c *Channel) Send(batch *rpc.Batch, exchange Exchange) {
 }
 
 func (c *Channel) sendLocked(batch *rpc.Batch, exchange Exchange) {
-	s := c.current
+	s := c.current.Load()
 	if s == nil {
 		c.waiting = append(c.waiting, exchange)
 		return
@@ -89,7 +91,7 @@ func (c *Channel) sendLocked(batch *rpc.Batch, exchange Exchange) {
 func (c *Channel) FlushBatch(batch *rpc.Batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s := c.current
+	s := c.current.Load()
 	if c.isFlushScheduled = s != nil && s.isHeld(); c.isFlushScheduled {
 		batch.GetExecutor().PostAt(s.pacer.dueTime, c)
 	} else if s != nil {
@@ -116,8 +118,9 @@ func (c *Channel) Connect(batch *rpc.Batch, upstream Upstream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.disconnectLocked(batch)
-	c.current = &channelStream{channel: c}
-	c.current.transport = upstream.OpenStream(batch, exchangeMethod, c.current)
+	s := &channelStream{channel: c}
+	s.transport = upstream.OpenStream(batch, exchangeMethod, s)
+	c.current.Store(s)
 	for _, exchange := range c.waiting {
 		c.sendLocked(batch, exchange)
 	}
@@ -132,8 +135,7 @@ func (c *Channel) Disconnect(batch *rpc.Batch) {
 }
 
 func (c *Channel) disconnectLocked(batch *rpc.Batch) {
-	if previous := c.current; previous != nil {
-		c.current = nil
+	if previous := c.current.Swap(nil); previous != nil {
 		previous.sendMessageLocked(batch)
 		previous.transport.CloseSend(batch)
 	}
@@ -153,6 +155,18 @@ func failExchanges(batch *rpc.Batch, exchanges []Exchange) {
 	for _, exchange := range exchanges {
 		exchange.HandleResponse(batch, &Response{Form: FormRetry})
 	}
+}
+
+// disconnectedLatency is the estimate of a Channel without an upstream.
+const disconnectedLatency = time.Hour
+
+// EstimateLatency returns the time that a request would take now. Unless isMeasuring, only
+// a further request can change the estimate. It takes no lock.
+func (c *Channel) EstimateLatency(now time.Duration) (latency time.Duration, isMeasuring bool) {
+	if s := c.current.Load(); s != nil {
+		return s.pacer.estimateLatency(now)
+	}
+	return disconnectedLatency, true
 }
 
 // GetCounters returns the totals since the Channel's creation.
@@ -203,9 +217,7 @@ func (s *channelStream) HandleClose(batch *rpc.Batch, _ error) {
 	c := s.channel
 	var writes []Exchange
 	c.mutex.Lock()
-	if c.current == s {
-		c.current = nil
-	}
+	c.current.CompareAndSwap(s, nil)
 	for _, exchange := range s.pending.getItems() {
 		switch {
 		case exchange == nil:
