@@ -51,7 +51,7 @@ var streamRequestTypes = map[string]proto.Message{
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, checkReady ReadinessCheck) {
 	dataConn := transcodingConn{conn, outputBudget}
 	api := &jsonAPI{
-		conn: dataConn, mux: newAPIMux(conn, dataConn), watchChunkBudget: budget.New(watchChunkBudgetBytes),
+		conn: dataConn, mux: newAPIMux(conn, dataConn), watchChunkBudget: budget.New(outputBudget.GetLimitBytes() / watchChunkBudgetDivisor),
 		bodyBudget: budget.New(outputBudget.GetLimitBytes() / 2),
 	}
 	for _, prefix := range apiPrefixes {

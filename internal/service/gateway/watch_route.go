@@ -19,9 +19,9 @@ import (
 
 const (
 	watchPath = "/v3/watch"
-	// A chunk above unreservedChunkBytes draws on watchChunkBudgetBytes, which all streams share.
-	unreservedChunkBytes  = 16 << 10
-	watchChunkBudgetBytes = 64 << 20
+	// A chunk above unreservedChunkBytes draws on a budget of 1/watchChunkBudgetDivisor of the output budget's limit.
+	unreservedChunkBytes    = 16 << 10
+	watchChunkBudgetDivisor = 8
 )
 
 // serveWatch replaces the generated handler, which holds three copies of each response for a client that does not read.

@@ -157,7 +157,7 @@ func (s *shard) advanceLaggingStreams() {
 		}
 		s.retriedReads, s.retryTime = nil, 0
 	}
-	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.readyStreams) > 0; s.remainingCost-- {
+	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.readyStreams) > 0; s.remainingCost-- {
 		if ready := s.readyStreams.popFront(); ready.backlog != nil && ready.backlog.isReady {
 			if ready.backlog.isReady = false; ready.advanceBacklog() {
 				ready.scheduleBacklog()

@@ -132,7 +132,7 @@ func (s *shard) reportCompaction() {
 }
 
 func (s *shard) flushFeeds() {
-	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
+	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
 		f := s.dirtyFeeds.popFront()
 		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed {
 			f.flushFeed()

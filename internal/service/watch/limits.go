@@ -17,7 +17,7 @@ type Limits struct {
 	HeldBytes int
 	// OverrunBytes is the size up to which a response is queued whole although it exceeds the stream's window.
 	OverrunBytes int
-	// TurnCost bounds each kind of work between two polls of the sockets. Its unit is one small send, about 0.5 µs.
+	// TurnCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
 	TurnCost int
 	// A watch counts once, and once more for each watchUnitBytes of its range and token.
 	WatchesPerConnection, WatchesPerProxy, WatchesPerProcess int

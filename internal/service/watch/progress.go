@@ -42,7 +42,7 @@ func (s *shard) answerWaitingStreams() {
 		}
 		s.waitingStreams, s.waitPosition = nil, s.position
 	}
-	for s.remainingCost = s.limits.TurnCost; s.remainingCost > 0 && len(s.deferredStreams) > 0; s.remainingCost-- {
+	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.deferredStreams) > 0; s.remainingCost-- {
 		open := s.deferredStreams.popFront()
 		open.isDeferred = false
 		open.answerRequests()

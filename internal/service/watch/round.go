@@ -77,7 +77,7 @@ func (s *shard) startRound() {
 	s.endPosition, s.compactRevision = revision+1, compactRevision
 	s.checkPermissions()
 
-	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = 0, s.limits.TurnCost*eventsPerCostUnit, false, false
+	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = 0, s.turnCost*eventsPerCostUnit, false, false
 	if s.roundBytes = 0; s.skipsScan {
 		s.skipsScan = false
 		s.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
@@ -201,7 +201,7 @@ func (w *watcher) moveToCatchUp() {
 // sendDeliveries continues the round. It serves a group's watchers in descending
 // order, because a watcher that leaves the group is replaced by the last one.
 func (s *shard) sendDeliveries() {
-	for s.remainingCost = s.limits.TurnCost; s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
+	for s.remainingCost = s.turnCost; s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
 		d := &s.deliveries[s.nextDeliveryIndex]
 		for d.remainingCount = min(d.remainingCount, len(d.group.liveWatchers)); d.remainingCount > 0; {
 			if s.remainingCost <= 0 {

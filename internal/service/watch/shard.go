@@ -47,8 +47,10 @@ type shard struct {
 	now        time.Duration
 	header     wire.Header
 	spareInbox []func()
-	// remainingCost is the part of Limits.TurnCost that the current kind of work has not used.
-	remainingCost int
+	// remainingCost is the part of turnCost that the current kind of work has not used.
+	turnCost, remainingCost int
+	// yieldTime is when the previous turn ended, if it left work. Otherwise it is 0.
+	yieldTime time.Duration
 	// timerTimes lists the running timers, the earliest last.
 	timerTimes []time.Duration
 
@@ -90,7 +92,8 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	s.inboxMutex.Unlock()
 
 	s.batch, s.now, s.header = batch, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
-	s.remainingCost = s.limits.TurnCost
+	s.turnCost = s.getTurnCost()
+	s.remainingCost, s.yieldTime = s.turnCost, 0
 	for _, task := range tasks {
 		if task != nil {
 			task()
@@ -104,7 +107,9 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
 		s.statistics.lagReport.Store(nil)
 	}
-	s.updateReservation()
+	if s.updateReservation(); hasMoreWork {
+		s.yieldTime = s.hub.options.Scheduler.GetTime()
+	}
 	s.batch, s.spareInbox = nil, tasks[:0]
 
 	s.inboxMutex.Lock()
@@ -115,6 +120,16 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 		// Without a batch, the poller reads its sockets before the next turn.
 		s.executor.PostTask(nil, s)
 	}
+}
+
+// getTurnCost lets a shard that is behind work for about as long as the poller's other work took since its last turn.
+// With a fixed cost, the share of the watches would shrink as the poller's load grows.
+func (s *shard) getTurnCost() int {
+	const timePerCostUnit, maxCostFactor = time.Microsecond, 32
+	if s.yieldTime == 0 {
+		return s.limits.TurnCost
+	}
+	return min(max(int((s.now-s.yieldTime)/timePerCostUnit), s.limits.TurnCost), maxCostFactor*s.limits.TurnCost)
 }
 
 // serveStreams reports whether work remains that needs no event and no timer.
