@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -37,22 +38,36 @@ func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
 // confirmCaller returns the caller's identity or etcd's error. A refusal is final only after a barrier.
 // A token takes precedence over the common name of a client certificate, which no proxy or gateway lends to its clients.
 func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
+	resolution, err := b.resolveCaller(info)
+	return resolution.Identity, err
+}
+
+// resolveCaller is confirmCaller with the user. A proxy's caller keeps the result until the auth state changes.
+func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, err error) {
 	state := b.machine.GetAuthState()
-	var identity auth.Identity
 	if !state.IsEnabled {
-		return identity, nil
+		return resolution, nil
+	}
+	caller, isBatched := info.(*batchrpc.Caller)
+	if isBatched {
+		if cached := caller.GetResolution(); cached != nil && cached.StateVersion == state.Version && b.useToken(cached.Claims) > 0 {
+			return *cached, nil
+		}
 	}
 	if token := getToken(info); token != "" {
 		claims, isValid := b.tokens.VerifyToken(state, token)
 		if !isValid || b.useToken(claims) <= 0 {
-			return identity, rpctypes.ErrGRPCInvalidAuthToken
+			return resolution, rpctypes.ErrGRPCInvalidAuthToken
 		}
-		identity = claims.Identity
+		resolution.Claims = claims
 	} else if tlsState := info.GetTLSState(); tlsState != nil && len(tlsState.VerifiedChains) > 0 && !wire.IsRelayedCall(info) {
-		identity.Name = tlsState.VerifiedChains[0][0].Subject.CommonName
+		resolution.Identity.Name = tlsState.VerifiedChains[0][0].Subject.CommonName
 	}
-	_, err := state.ResolveUser(identity)
-	return identity, err
+	resolution.StateVersion = state.Version
+	if resolution.User, err = state.ResolveUser(resolution.Identity); err == nil && isBatched {
+		caller.SetResolution(new(resolution))
+	}
+	return resolution, err
 }
 
 func getToken(info rpc.CallInfo) string {

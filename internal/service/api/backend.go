@@ -73,13 +73,13 @@ type Backend struct {
 	_            cacheline.Padding
 	pendingReads readLimit
 	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
-	authChanges      *semaphore.Weighted
-	largeReads       readAdmission
-	readCores        coreQueue
-	rangeStreamCount atomic.Int64
-	timeSliceCount   atomic.Uint64
-	renewalCount     atomic.Uint64
-	refusalLimiters  [refusalClassCount]logLimiter
+	authChanges                        *semaphore.Weighted
+	largeReadRequests, largeReadMemory clientAccounts
+	readCores                          coreQueue
+	rangeStreamCount                   atomic.Int64
+	timeSliceCount                     atomic.Uint64
+	renewalCount                       atomic.Uint64
+	refusalLimiters                    [refusalClassCount]logLimiter
 }
 
 // NewBackend returns a Backend on r.
@@ -99,7 +99,6 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		clusterID:   replicaStatus.ClusterID,
 		memberID:    uint64(replicaStatus.MemberID),
 		authChanges: semaphore.NewWeighted(maxPendingAuthChanges),
-		largeReads:  readAdmission{bytesByClient: map[uint64]int{}},
 		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1), tasksByClient: map[uint64][]func(){}},
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}

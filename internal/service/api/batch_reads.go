@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/batchrpc"
@@ -125,13 +124,16 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 	s, b := l.owner, l.owner.backend
 	query := b.queries.Get().(*fsm.Query)
 	defer b.releaseQuery(query)
+	query.PinRevision()
+	options := fsm.QueryOptions{Header: b.getQueryHeader(), Budget: inlineBudget, OmitsHeader: true}
 	latency := clock.ReadMonotonic() - l.startTime
 	for index := range reads {
 		read := &reads[index]
 		var response batchrpc.Response
-		identity, err := b.confirmCaller(read.Caller)
+		caller, err := b.resolveCaller(read.Caller)
 		if err == nil {
-			response, err = l.evaluateRead(query, identity, read)
+			options.SetCaller(caller)
+			response, err = l.evaluateRead(query, &options, read)
 		}
 		switch err { //nolint:errorlint // errors.Is compares status messages by reflection
 		case nil:
@@ -147,21 +149,20 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 	}
 }
 
-func (l *readList) evaluateRead(query *fsm.Query, identity auth.Identity, read *batchedRequest) (batchrpc.Response, error) {
-	options := fsm.QueryOptions{Identity: identity, Budget: inlineBudget, OmitsHeader: true}
-	options.Budget.ResponseBytes = min(options.Budget.ResponseBytes, max(l.remainingResponseBytes, maxSmallResponseBytes))
-	header := l.owner.backend.getQueryHeader()
+func (l *readList) evaluateRead(query *fsm.Query, options *fsm.QueryOptions, read *batchedRequest) (batchrpc.Response, error) {
+	options.Budget.ResponseBytes = min(inlineBudget.ResponseBytes, max(l.remainingResponseBytes, maxSmallResponseBytes))
+	header := options.Header
 	if read.Kind == batchrpc.KindRange {
 		var request wire.RangeRequest
 		_ = request.Decode(read.Body) // addRead has validated it.
-		message, err := query.ReadRange(&options, &request)
+		message, err := query.ReadRange(options, &request)
 		header.Revision = query.GetRevision()
 		return batchrpc.NewRangeResponse(header, message, len(request.End) == 0), err
 	}
 	txn := txnPool.Get().(*wire.TxnRequest)
 	defer txnPool.Put(txn)
 	_ = txn.Decode(read.Body) // addRead has validated it.
-	message, err := query.ReadTxn(&options, txn)
+	message, err := query.ReadTxn(options, txn)
 	header.Revision = query.GetRevision()
 	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: message}, err
 }

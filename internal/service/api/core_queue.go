@@ -1,8 +1,11 @@
 package api
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
-// coreQueue shares a number of cores among clients in round-robin order, and among one client's tasks in arrival order.
+// coreQueue shares a number of cores among clients in round-robin order.
 type coreQueue struct {
 	mutex         sync.Mutex
 	freeCoreCount int
@@ -12,7 +15,8 @@ type coreQueue struct {
 }
 
 // requestCore calls start, which must not block, once a core is assigned. Its task must then call releaseCore.
-func (q *coreQueue) requestCore(client uint64, start func()) {
+// At most maxPosition earlier tasks of client precede it.
+func (q *coreQueue) requestCore(client uint64, maxPosition int, start func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCoreCount > 0 {
@@ -20,16 +24,11 @@ func (q *coreQueue) requestCore(client uint64, start func()) {
 		start()
 		return
 	}
-	if len(q.tasksByClient[client]) == 0 {
+	tasks := q.tasksByClient[client]
+	if len(tasks) == 0 {
 		q.clients = append(q.clients, client)
 	}
-	q.tasksByClient[client] = append(q.tasksByClient[client], start)
-}
-
-func (q *coreQueue) waitForCore(client uint64) {
-	assigned := make(chan struct{})
-	q.requestCore(client, func() { close(assigned) })
-	<-assigned
+	q.tasksByClient[client] = slices.Insert(tasks, min(len(tasks), maxPosition), start)
 }
 
 func (q *coreQueue) releaseCore() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -26,6 +27,9 @@ const (
 	responsePartBytes = 192 << 10
 	// pausedReadBytes estimates the stack and state of a read between its time slices.
 	pausedReadBytes = 16 << 10
+	// maxLargeRequestBytes bounds the requests of large reads. As much again remains for clients within maxLightClientBytes.
+	maxLargeRequestBytes = 128 << 20
+	maxLightClientBytes  = 64 << 10
 
 	// A response in parts retains history, so its client must read it at a minimum rate.
 	baseTransferTimeout       = 30 * time.Second
@@ -38,6 +42,7 @@ type largeRead struct {
 	client        uint64
 	isAbandoned   func() bool
 	reservedBytes int
+	sliceCount    int
 }
 
 func (b *Backend) newLargeRead(info rpc.CallInfo, isAbandoned func() bool) *largeRead {
@@ -54,24 +59,37 @@ func (r *largeRead) YieldCore() error {
 	return r.runWithoutCore(runtime.Gosched)
 }
 
+// waitForCore lets the first time slices of a read overtake most of its client's queued reads,
+// so that those do not all start, and hold memory, before any has ended.
+func (r *largeRead) waitForCore() {
+	const maxPreferredSliceCount, preferredPosition = 64, 4
+	assigned, maxPosition := make(chan struct{}), math.MaxInt
+	if r.sliceCount++; r.sliceCount <= maxPreferredSliceCount {
+		maxPosition = preferredPosition
+	}
+	r.backend.readCores.requestCore(r.client, maxPosition, func() { close(assigned) })
+	<-assigned
+}
+
 func (r *largeRead) runWithoutCore(wait func()) error {
 	r.backend.readCores.releaseCore()
 	wait()
-	if r.backend.readCores.waitForCore(r.client); r.isAbandoned() {
+	if r.waitForCore(); r.isAbandoned() {
 		return context.Canceled
 	}
 	return nil
 }
 
-// ReserveMemory implements fsm.Scheduler. The more a read needs, the more it must leave for others: from an eighth to a half.
+// ReserveMemory implements fsm.Scheduler. The more a client holds, the more it must leave for others: from an eighth to a half.
 func (r *largeRead) ReserveMemory(totalBytes int) error {
 	output := r.backend.options.OutputBudget
 	addedBytes, limitBytes := totalBytes+pausedReadBytes-r.reservedBytes, output.GetLimitBytes()
 	if addedBytes <= 0 {
 		return nil
 	}
-	headroomBytes := min(limitBytes/8+256*totalBytes, limitBytes/2)
+	headroomBytes := min(limitBytes/8+16*r.backend.largeReadMemory.addBytes(r.client, addedBytes).clientBytes, limitBytes/2)
 	if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
+		r.backend.largeReadMemory.addBytes(r.client, -addedBytes)
 		return &outputLimitError{totalBytes, limitBytes}
 	}
 	r.reservedBytes += addedBytes
@@ -80,6 +98,7 @@ func (r *largeRead) ReserveMemory(totalBytes int) error {
 
 func (r *largeRead) releaseMemory() {
 	r.backend.options.OutputBudget.Release(r.reservedBytes)
+	r.backend.largeReadMemory.addBytes(r.client, -r.reservedBytes)
 	r.reservedBytes = 0
 }
 
@@ -104,47 +123,45 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 	return run(query)
 }
 
-// readAdmission bounds the memory of the requests of large reads.
-type readAdmission struct {
+// clientAccounts counts bytes by client.
+type clientAccounts struct {
 	mutex         sync.Mutex
 	totalBytes    int
 	bytesByClient map[uint64]int
 }
 
-// addBytes reports whether it added byteCount, as it always does if that is negative.
-// Above maxPendingReadBytes, as much again remains for the clients that hold little.
-func (a *readAdmission) addBytes(client uint64, byteCount int) bool {
-	const maxLightClientBytes = 64 << 10
+type accountBalance struct{ clientBytes, totalBytes int }
+
+func (a *clientAccounts) addBytes(client uint64, byteCount int) accountBalance {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	clientBytes, limitBytes := a.bytesByClient[client]+byteCount, maxPendingReadBytes
-	if clientBytes <= maxLightClientBytes {
-		limitBytes *= 2
-	}
-	if byteCount > 0 && a.totalBytes+byteCount > limitBytes {
-		return false
+	if a.bytesByClient == nil {
+		a.bytesByClient = map[uint64]int{}
 	}
 	a.totalBytes += byteCount
-	if a.bytesByClient[client] = clientBytes; clientBytes == 0 {
+	if a.bytesByClient[client] += byteCount; a.bytesByClient[client] == 0 {
 		delete(a.bytesByClient, client)
 	}
-	return true
+	return accountBalance{a.bytesByClient[client], a.totalBytes}
 }
 
 // startLargeRead answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
 func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
 	r := b.newLargeRead(call, call.IsAbandoned)
-	if requestBytes += readOverheadBytes; !b.largeReads.addBytes(r.client, requestBytes) {
+	requestBytes += readOverheadBytes
+	if held := b.largeReadRequests.addBytes(r.client, requestBytes); held.totalBytes > 2*maxLargeRequestBytes ||
+		(held.totalBytes > maxLargeRequestBytes && held.clientBytes > maxLightClientBytes) {
+		b.largeReadRequests.addBytes(r.client, -requestBytes)
 		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
-	b.readCores.requestCore(r.client, func() {
+	b.readCores.requestCore(r.client, math.MaxInt, func() {
 		go func() {
 			var batch rpc.Batch
 			defer batch.Flush()
 			defer r.releaseMemory()
-			defer b.largeReads.addBytes(r.client, -requestBytes)
+			defer b.largeReadRequests.addBytes(r.client, -requestBytes)
 			finish(&batch, r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) }))
 		}()
 	})

@@ -170,7 +170,7 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 	response := &pb.HashKVResponse{CompactRevision: s.backend.store.GetCompactRevision()}
 	read := s.backend.newLargeRead(rpc.GetCallInfo(ctx), func() bool { return ctx.Err() != nil })
 	defer read.releaseMemory()
-	s.backend.readCores.waitForCore(read.client)
+	read.waitForCore()
 	err := read.runQuery(func(query *fsm.Query) (err error) {
 		response.Hash, response.HashRevision, err = query.HashKeys(max(request.Revision, 0), read.buildBudget(maxBufferedResponseBytes))
 		return err

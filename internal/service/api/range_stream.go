@@ -131,7 +131,7 @@ func (s *rangeStream) waitUntilWritable() bool {
 
 // sendChunk reserves the memory that the chunk occupies until the client reads it.
 func (s *rangeStream) sendChunk(batch *rpc.Batch, request []byte, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
-	s.backend.readCores.waitForCore(read.client)
+	read.waitForCore()
 	err = read.runQuery(func(query *fsm.Query) error {
 		var chunk []byte
 		if chunk, isLast, err = query.ReadChunk(options, cursor, responsePartBytes); err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
@@ -72,7 +73,9 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 
 func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 	if err == nil {
-		r.options.Identity, err = r.backend.confirmCaller(r.call)
+		var caller auth.Resolution
+		caller, err = r.backend.resolveCaller(r.call)
+		r.options.SetCaller(caller)
 	}
 	r.options.Header = r.backend.getQueryHeader()
 	if err != nil {

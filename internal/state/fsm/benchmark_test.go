@@ -102,6 +102,36 @@ func (m *testMachine) generateCommands(workload string) (commands [][]byte) {
 	return commands
 }
 
+// BenchmarkPointRead reads keys with auth while apply writes other keys as fast as it can.
+func BenchmarkPointRead(b *testing.B) {
+	m := buildFleetMachine(b, fleetLeaseCount, true)
+	commands, state := m.generateCommands("puts"), m.GetAuthState()
+	requests := make([]wire.RangeRequest, fleetLockCount)
+	for index := range requests {
+		requests[index].Key = fmt.Append(nil, "a/workers/", 1+index*7919%fleetLeaseCount)
+	}
+	go func() {
+		for index := 0; b.Context().Err() == nil; index++ {
+			m.Apply(commands[index%len(commands)], nil)
+		}
+	}()
+	for _, isGrouped := range []bool{false, true} {
+		b.Run(fmt.Sprint("grouped=", isGrouped), func(b *testing.B) {
+			query, options := m.NewQuery(), &QueryOptions{Identity: m.caller, Budget: UnlimitedBudget, OmitsHeader: true}
+			for index := 0; b.Loop(); index++ {
+				if isGrouped && index%64 == 0 {
+					options.SetCaller(auth.Resolution{Claims: auth.Claims{Identity: m.caller}, User: state.Users[m.caller.Name], StateVersion: state.Version})
+					query.ReleaseResponse()
+					query.PinRevision()
+				}
+				if _, err := query.ReadRange(options, &requests[index%len(requests)]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 func BenchmarkCapture(b *testing.B) {
 	m := buildFleetMachine(b, fleetLeaseCount, false)
 	for b.Loop() {

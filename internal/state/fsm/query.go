@@ -21,6 +21,7 @@ import (
 type Query struct {
 	executor executor
 	leases   leaseReading
+	latest   mvcc.PointReader
 }
 
 // QueryOptions holds what a read needs besides its request.
@@ -31,9 +32,22 @@ type QueryOptions struct {
 	Budget   Budget
 	// ValueReference, if set, lets ReadRange omit the large value of a single key from its response.
 	ValueReference *ValueReference
+
+	// user is that of Identity at authVersion, or nil.
+	user        *auth.User
+	authVersion uint64
 	// OmitsHeader leaves the outermost header out of the response. Query.GetRevision then returns its revision.
 	OmitsHeader bool
 }
+
+// SetCaller sets Identity, and saves the read a lookup of its user.
+func (o *QueryOptions) SetCaller(caller auth.Resolution) {
+	o.Identity, o.user, o.authVersion = caller.Identity, caller.User, caller.StateVersion
+}
+
+// PinRevision makes reads of single keys use the current revision until ReleaseResponse, which must follow
+// without blocking. They then share no cache line that apply writes, except those of their own keys.
+func (q *Query) PinRevision() { q.latest = q.executor.machine.store.OpenPointReader() }
 
 // minReferencedValueBytes is the size from which a copy costs more than a reference.
 const minReferencedValueBytes = 16 << 10
@@ -56,7 +70,10 @@ func (m *Machine) NewQuery() *Query {
 func (e *executor) beginRead(options *QueryOptions) (err error) {
 	e.beginRequest(true, options.Budget)
 	e.header, e.omitsHeader = options.Header, options.OmitsHeader
-	e.user, err = e.machine.GetAuthState().ResolveUser(options.Identity)
+	state := e.machine.GetAuthState()
+	if e.user = options.user; e.user == nil || options.authVersion != state.Version {
+		e.user, err = state.ResolveUser(options.Identity)
+	}
 	return err
 }
 
@@ -105,13 +122,19 @@ func (e *executor) finishRead(err error) ([]byte, error) {
 func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
 	if len(request.End) == 0 && request.Revision <= 0 {
-		keyValue, isFound, revision := e.machine.store.GetLatest(request.Key)
+		var keyValue kv.KeyValue
+		revision := q.latest.GetRevision()
+		if revision != 0 {
+			q.latest.ReadKey(request.Key, &keyValue)
+		} else {
+			keyValue, _, revision = e.machine.store.GetLatest(request.Key)
+		}
 		if err := e.beginRangeRead(options, request); err != nil {
 			return nil, err
 		}
 		e.appendHeader(revision)
 		e.valueReference = options.ValueReference
-		e.appendSingleKey(request, &keyValue, isFound)
+		e.appendSingleKey(request, &keyValue, keyValue.Version != 0)
 		e.valueReference = nil
 		return e.finishRead(nil)
 	}
@@ -172,6 +195,7 @@ func (q *Query) HashKeys(revision int64, budget Budget) (hash uint32, hashedRevi
 
 // ReleaseResponse lets the memory of a large response be collected. The response becomes invalid.
 func (q *Query) ReleaseResponse() {
+	q.latest.Close()
 	q.executor.closeViews()
 	q.executor.stream, q.leases = nil, leaseReading{}
 	q.executor.beginRequest(false, Budget{})

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+
+	"quorate/internal/platform/cacheline"
 )
 
 // KeyID identifies a key that exists or has a retained event. Both indexes store key IDs,
@@ -32,6 +34,7 @@ func (e *keyEntry) getLastSequence() uint64 { return e.lastEvent.Load() >> chain
 // keyTable maps key IDs to entries. It keeps the size of the highest key count so far.
 type keyTable struct {
 	chunks  pagedTable[[keyChunkLength]keyEntry]
+	_       cacheline.Padding
 	freeIDs keyIDPool
 	// growthMutex guards chunkCount and the growth of chunks among the workers of Restore.
 	growthMutex sync.Mutex

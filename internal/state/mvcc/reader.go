@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
 )
@@ -36,23 +37,52 @@ func (r *reader) chargeSlots(slotCount int) bool {
 
 // GetLatest returns the version of key at the current revision, and that revision.
 func (s *Store) GetLatest(key []byte) (kv KeyValue, found bool, revision int64) {
+	points := s.OpenPointReader()
+	defer points.Close()
+	points.ReadKey(key, &kv)
+	return kv, kv.Version != 0, points.revision
+}
+
+// PointReader reads single keys at one revision. It delays all reclamation, so its user must not block before Close.
+type PointReader struct {
+	state       *state
+	pinned      *epoch
+	readerCount *atomic.Int64
+	revision    int64
+}
+
+// OpenPointReader returns a reader of the current revision.
+func (s *Store) OpenPointReader() PointReader {
 	current := s.state.Load()
 	pinned, readerCount := current.pinEpoch()
-	revision = current.revision.Load()
-	if slices.ContainsFunc(current.getPendingDeletions(), func(d *pendingDeletion) bool { return d.bounds.containsKey(key) }) {
-		committed := reader{state: current, endSequence: current.findSequenceAfter(revision, pinned.firstSequence)}
-		kv, _ = committed.Get(key)
-	} else if _, entry := current.findKey(key, HashKey(key)); entry != nil {
+	return PointReader{current, pinned, readerCount, current.revision.Load()}
+}
+
+// GetRevision returns 0 unless p is open.
+func (p *PointReader) GetRevision() int64 { return p.revision }
+
+// Close does nothing unless p is open.
+func (p *PointReader) Close() {
+	if p.revision != 0 {
+		p.readerCount.Add(-1)
+		*p = PointReader{}
+	}
+}
+
+// ReadKey stores the version of key in kv, which must be zero and stays so if the key does not exist.
+func (p *PointReader) ReadKey(key []byte, kv *KeyValue) {
+	s := p.state
+	if slices.ContainsFunc(s.getPendingDeletions(), func(d *pendingDeletion) bool { return d.bounds.containsKey(key) }) {
+		committed := reader{state: s, endSequence: s.findSequenceAfter(p.revision, p.pinned.firstSequence)}
+		*kv, _ = committed.Get(key)
+	} else if _, entry := s.findKey(key, HashKey(key)); entry != nil {
 		ref := entry.getHead()
-		if current.readRecord(ref, &kv); kv.ModRevision > revision || ref.isTombstone() {
-			if kv.ModRevision > revision {
-				ref = current.resolveEntry(entry, current.findSequenceAfter(revision, pinned.firstSequence))
-			}
-			current.readValue(ref, &kv)
+		if s.readRecord(ref, kv); kv.ModRevision > p.revision {
+			s.readValue(s.resolveEntry(entry, s.findSequenceAfter(p.revision, p.pinned.firstSequence)), kv)
+		} else if ref.isTombstone() {
+			*kv = KeyValue{}
 		}
 	}
-	readerCount.Add(-1)
-	return kv, kv.Version != 0, revision
 }
 
 // readValue is readRecord, except that it clears kv and returns nil if ref is not a value.

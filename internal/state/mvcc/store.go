@@ -61,9 +61,13 @@ type state struct {
 	epoch      atomic.Pointer[epoch]
 	hashShards [hashShardCount]atomic.Pointer[hashDirectory]
 	root       atomic.Pointer[node]
-	keys       keyTable
-	slabs      slabSet
-	history    history
+	// Each of these three starts with fields that readers load, and ends with fields that the writer changes.
+	keys    keyTable
+	_       cacheline.Padding
+	slabs   slabSet
+	_       cacheline.Padding
+	history history
+	_       cacheline.Padding
 
 	// A deletion joins pendingDeletions before its revision is committed, and leaves after its last tombstone.
 	pendingDeletions atomic.Pointer[deletionList]

@@ -2,8 +2,12 @@ package batchrpc
 
 import (
 	"crypto/tls"
+	"sync/atomic"
+	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/state/auth"
 )
 
 // Caller is the origin of a request. A stream carries it once, and then names it by a handle. It is an rpc.CallInfo.
@@ -17,6 +21,18 @@ type Caller struct {
 	RequiresLeader bool
 	// RequiresBarrier makes serializable reads linearizable.
 	RequiresBarrier bool
+	// resolution is a *auth.Resolution. An atomic.Pointer could not be copied, as senders do with a Caller.
+	resolution unsafe.Pointer
+}
+
+// GetResolution returns the argument of the last SetResolution, or nil. Both are safe for concurrent use.
+func (c *Caller) GetResolution() *auth.Resolution {
+	return (*auth.Resolution)(atomic.LoadPointer(&c.resolution))
+}
+
+// SetResolution lets a replica cache the result of verifying Token.
+func (c *Caller) SetResolution(resolution *auth.Resolution) {
+	atomic.StorePointer(&c.resolution, unsafe.Pointer(resolution))
 }
 
 func (c *Caller) getTableBytes() int { return len(c.Token) + len(c.Host) + callerOverheadBytes }
