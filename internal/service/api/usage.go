@@ -102,7 +102,7 @@ func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (rep
 		return report, err
 	}
 	lastRevision := b.store.GetRevision()
-	b.readCores.waitForCore(scan.client)
+	scan.waitForCore()
 	defer b.readCores.releaseCore()
 	scan.addEvents(firstRevision, lastRevision)
 	for key != nil && scan.err == nil {

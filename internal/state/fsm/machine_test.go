@@ -188,6 +188,10 @@ func TestReplicasAgree(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	first, second := newTestMachine(t), newTestMachine(t)
 	for step := range 30000 {
+		if step == 15000 {
+			first.RaiseVersion(Version2)
+			second.RaiseVersion(Version2)
+		}
 		command := first.buildCommand(generateWrite(random))
 		if random.IntN(10) == 0 {
 			command[1+random.IntN(len(command)-1)] = byte(random.Uint32())

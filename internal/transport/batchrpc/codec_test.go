@@ -37,7 +37,7 @@ func FuzzRequests(f *testing.F) {
 			return
 		}
 		actual := testutil.RequireResult(new(requestDecoder).decodeMessage(nil, encodeRequests(new(requestEncoder), expected...)))(t)
-		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty(), cmp.AllowUnexported(Caller{})); difference != "" {
 			t.Fatal(difference)
 		}
 	})
