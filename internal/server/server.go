@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	if err := s.loadIdentity(directory); err != nil {
+	if err := cmp.Or(checkDivergenceMarker(config.DataDirectory), s.loadIdentity(directory)); err != nil {
 		return err
 	}
 	if s.healthServer, err = listener.StartHealthServer(config.ListenHealth); err != nil {
@@ -121,7 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	go memory.PrefaultHeap(ctx, s.reservation, s.getUnusedHistoryBytes)
-	return s.serveClients(ctx)
+	return recordDivergence(config.DataDirectory, s.serveClients(ctx))
 }
 
 func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {

@@ -52,6 +52,9 @@ func TestDivergedReplicaExitsAndIsRebuilt(t *testing.T) {
 	})
 	diverged.WaitForLog(replica.ErrDiverged.Error())
 	requireNoRestartExit(t, diverged)
+	diverged.Start()
+	requireNoRestartExit(t, diverged)
+	diverged.WaitForLog("records the failure of an earlier run")
 	for _, other := range others {
 		other.WaitUntilReady()
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -132,4 +133,19 @@ func TestBackupRoleSavesToStandardOutputAndCannotBecomeRoot(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	requireTokenRefused(t, c, machine.GetAuthState().SignToken("root", machine.GetLogTime()+time.Hour))
 	requireFailure(t, "permission denied", c.RunQuorate, "put", "key", "value", "--user", "alice:"+alicePassword)
+}
+
+func TestAuthStaysEnabledWhereOnlyPasswordsProtectThePort(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
+	replica := c.Replicas[0]
+	reservation := testutil.RequireResult(net.Listen("tcp", ":0"))(t)
+	port := fmt.Sprint(":", reservation.Addr().(*net.TCPAddr).Port)
+	testutil.RequireNoError(t, reservation.Close())
+	replica.ClientAddress = replica.Host + port
+	replica.Arguments = append(replica.Arguments, "--listen-client", port, "--trusted-ca-file=")
+	c.StartAll()
+	enableAuth(t, c)
+	_, err := newUserClient(t, c.BuildClientConfig(), "root", rootPassword).AuthDisable(t.Context())
+	requireError(t, err, "only passwords protect")
 }

@@ -171,8 +171,7 @@ func inspectMember(member Member) (findings []finding) {
 	}
 	switch {
 	case !member.IsReachable:
-		addFinding(findingUnreachable, "unreachable", "start the replica, even with an empty disk, or repair its network; "+
-			"if its machine is lost and a quorum serves, run `quorate member replace`")
+		addFinding(findingUnreachable, "unreachable", "start the replica or repair its network; if its machine is lost and a quorum serves, run `quorate member replace`")
 	case member.Problem != "":
 		addFinding(findingNotServing, member.Problem, "start and connect every member; if the replica still waits, see Recover in docs/operations.md")
 	case member.ConnectionError != "":
