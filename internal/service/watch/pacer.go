@@ -19,7 +19,7 @@ const (
 	// Above maxUndelayedRate, each delivery per second adds flushDelayPerRate to delayedFlusher.flushDelay.
 	maxUndelayedRate  = 5000
 	flushDelayPerRate = 2 * time.Microsecond
-	maxFlushDelay     = 16 * time.Millisecond
+	maxFlushDelay     = 12 * time.Millisecond
 )
 
 // roundPacer measures the rate of deliveries. It uses
