@@ -85,6 +85,9 @@ func (g *ProposalGroup) AwaitOutcome() { g.awaitsOutcome = true }
 
 // SetApplyCost sets the estimated work of the command that was added last.
 func (g *ProposalGroup) SetApplyCost(cost fsm.Cost) {
+	// Few commands that take milliseconds may wait, because their time varies and every other write waits behind them.
+	const minLongCost, longCostSurcharge = 4096, 4
+	cost += longCostSurcharge * max(cost-minLongCost, 0)
 	last := &g.commands[len(g.commands)-1]
 	g.costs[last.priority] -= last.getCost()
 	last.applyCost = int32(min(cost, capacities[last.priority]/bytesPerApplyCost))

@@ -176,11 +176,11 @@ func (c *batchedCommand) failCopy(batch *rpc.Batch, err error) {
 
 func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	b := c.owner.backend
-	switch err := result.Err; err { //nolint:errorlint // These errors are never wrapped.
+	switch err := result.Err; err {
 	case nil:
 		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
 		c.finishCommand(batch, c.buildResponse(result))
-	case fsm.ErrUnknownSession:
+	case fsm.ErrUnknownSession: //nolint:errorlint // These errors are never wrapped.
 		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
 		c.failCopy(batch, convertError(err))

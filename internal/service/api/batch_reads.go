@@ -135,13 +135,13 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 			options.SetCaller(caller)
 			response, err = l.evaluateRead(query, &options, read)
 		}
-		switch err { //nolint:errorlint // errors.Is compares status messages by reflection
+		switch err {
 		case nil:
 			l.remainingResponseBytes -= len(response.Body)
 			b.sampleResponse(read.Caller, read.Kind, read.Body, response.Body)
 			b.observeBatched(batch, read.Kind, latency, nil)
 			s.stream.Respond(batch, read.id, response)
-		case fsm.ErrOverBudget:
+		case fsm.ErrOverBudget: //nolint:errorlint // errors.Is compares status messages by reflection
 			s.stream.Respond(batch, read.id, batchrpc.Response{Form: batchrpc.FormSeparate})
 		default:
 			s.failRequest(batch, read, err)

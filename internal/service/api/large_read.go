@@ -87,8 +87,11 @@ func (r *largeRead) ReserveMemory(totalBytes int) error {
 	if addedBytes <= 0 {
 		return nil
 	}
-	headroomBytes := min(limitBytes/8+16*r.backend.largeReadMemory.addBytes(r.client, addedBytes).clientBytes, limitBytes/2)
-	if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
+	clientBytes := r.backend.largeReadMemory.addBytes(r.client, addedBytes).clientBytes
+	headroomBytes := min(limitBytes/8+16*clientBytes, limitBytes/2)
+	if clientBytes <= maxLightClientBytes {
+		output.ForceReserve(addedBytes)
+	} else if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
 		r.backend.largeReadMemory.addBytes(r.client, -addedBytes)
 		return &outputLimitError{totalBytes, limitBytes}
 	}

@@ -8,9 +8,9 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// A write reads at most this much for its response on the apply goroutine, about 20 µs.
+// A write reads at most this much for its response on the apply goroutine, about 5 µs.
 const (
-	maxInlineKeyCount = 128
+	maxInlineKeyCount = 64
 	maxInlineBytes    = 8 << 10
 )
 

@@ -54,7 +54,7 @@ func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, e
 		return Write{KindTxn, message, Cost(request.ElementCount) * operationCost / 2}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{KindTxn, message, maxInlineKeyCount/2 + e.estimateTxn(request)})
+	return m.finishEstimate(e, Write{KindTxn, message, e.estimateTxn(request)})
 }
 
 // PrepareRevoke is PreparePut for a LeaseRevokeRequest.

@@ -63,7 +63,7 @@ func (q *Query) ReadTimeToLive(options *QueryOptions, id int64, includesKeys boo
 			}
 		}
 	})
-	if e.heldBytes = len(keyIDs) * int(unsafe.Sizeof([]byte{})); err != nil || !e.reserveMemory(0) {
+	if e.heldBytes = len(keyIDs) * int(unsafe.Sizeof([]byte{})); err != nil || (len(keyIDs) > maxInlineKeyCount && !e.reserveMemory(0)) {
 		return e.finishRead(err)
 	}
 	e.visitReadableKeys(view, keyIDs, func(key []byte) { q.leases.keys = append(q.leases.keys, key) })

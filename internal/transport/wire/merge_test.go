@@ -137,7 +137,7 @@ func FuzzEvent(f *testing.F) {
 		var expected mvccpb.Event
 		var actual kv.Event
 		err, expectedErr = decodeEvent(data, &actual), proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, &expected)
-		if (err == nil) != (expectedErr == nil) || (err == nil && !(isKeyValueEqual(actual.KeyValue, expected.Kv) && isKeyValueEqual(actual.Previous, expected.PrevKv))) {
+		if (err == nil) != (expectedErr == nil) || (err == nil && (!isKeyValueEqual(actual.KeyValue, expected.Kv) || !isKeyValueEqual(actual.Previous, expected.PrevKv))) {
 			t.Fatalf("event is %v with error %v, expected %v with error %v", actual, err, &expected, expectedErr)
 		}
 	})
