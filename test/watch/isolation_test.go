@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,8 +21,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/wire"
 	"quorate/test/cluster"
 )
 
@@ -83,13 +86,21 @@ func putManyKeys(t testing.TB, client *clientv3.Client, prefix string, keyCount,
 	}
 }
 
+// receiveEvents expects eventCount events in one response or its fragments. It does not decode them.
 func receiveEvents(t *testing.T, stream pb.Watch_WatchClient, eventCount int) {
-	for eventCount > 0 {
-		response, err := stream.Recv()
-		if eventCount -= len(response.GetEvents()); err != nil || response.Canceled || response.Fragment != (eventCount > 0) || eventCount < 0 {
-			t.Errorf("%d events are missing after a response with the reason %q and error %v", eventCount, response.GetCancelReason(), err)
-			return
+	const fragmentTag, eventTag = 7<<3 | wire.VarintType, 11<<3 | wire.BytesType
+	var err error
+	for isFragment := true; isFragment; {
+		var response emptypb.Empty
+		err, isFragment = stream.RecvMsg(&response), false
+		for reader := wire.NewReader(response.ProtoReflect().GetUnknown()); reader.Next(); {
+			if isFragment = isFragment || reader.Tag == fragmentTag; reader.Tag == eventTag {
+				eventCount--
+			}
 		}
+	}
+	if err != nil || eventCount != 0 {
+		t.Errorf("%d events are missing after the last fragment, with error %v", eventCount, err)
 	}
 }
 
@@ -151,15 +162,20 @@ func TestLargeDeletionIsNotBufferedPerWatcher(t *testing.T) {
 		testutil.RequireResult(client.Delete(newContext(t), "d/", clientv3.WithPrefix()))(t)
 		var readers sync.WaitGroup
 		readers.Go(func() { receiveEvents(t, unread[0], keyCount) })
-		// One response at a time bounds the memory of this process.
-		var maxDelay time.Duration
 		for _, stream := range reading {
 			readers.Go(func() { receiveEvents(t, stream, keyCount) })
+		}
+		var isDone atomic.Bool
+		go func() {
+			readers.Wait()
+			isDone.Store(true)
+		}()
+		var maxDelay time.Duration
+		for ; !isDone.Load(); time.Sleep(10 * time.Millisecond) {
 			startTime := time.Now()
 			putKey(t, client, "a", "")
 			receiveEvents(t, unrelated, 1)
 			maxDelay = max(maxDelay, time.Since(startTime))
-			readers.Wait()
 		}
 		t.Logf("the longest put and delivery of an unrelated key took %v", maxDelay)
 	})

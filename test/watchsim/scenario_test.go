@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/watch"
@@ -151,7 +153,7 @@ func TestOversizedRequestAffectsNoOtherClient(t *testing.T) {
 		earlier := w.openClient(target, "user", defaultWindowBytes).createWatch(newPrefixRequest("a"))
 		c := w.openClient(target, "user", defaultWindowBytes)
 		oversized := c.createWatch(&pb.WatchCreateRequest{Key: make([]byte, 4<<20-12)})
-		largest := c.createWatch(&pb.WatchCreateRequest{Key: make([]byte, 3<<20)})
+		largest := w.openClient(target, strings.Repeat("t", 1<<20), defaultWindowBytes).createWatch(&pb.WatchCreateRequest{Key: make([]byte, 3<<20)})
 		w.settleWork()
 		later := w.openClient(target, "user", defaultWindowBytes).createWatch(newPrefixRequest("a"))
 		w.settleWork()
@@ -185,6 +187,21 @@ func TestOpenStreamOutlivesTokenButNotRevocation(t *testing.T) {
 			t.Errorf("the streams ended with %v and %v, expected only the first to end", c.closeError, other.closeError)
 		}
 	})
+}
+
+func TestUpstreamWithoutFeedMethodIsNamedInError(t *testing.T) {
+	w := newWorld(t, 1, watch.Limits{})
+	r := w.addReplica()
+	p := w.addProxy(0, r.node)
+	c := w.openClient(p.node, "", defaultWindowBytes)
+	r.isPaused, c.pipe.isStalled = true, true
+	w.putKeys(1, "a")
+	c.createWatch(newPrefixRequest("a"))
+	w.settleWork()
+	p.feedPipe.closePipe(status.Error(codes.Unimplemented, "unknown service"))
+	if w.settleWork(); !strings.Contains(fmt.Sprint(c.pipe.finishError), "upgrade replicas first") {
+		t.Errorf("the stream ended with %v, expected the advice to upgrade", c.pipe.finishError)
+	}
 }
 
 func TestIdleWatchesNeedNoTimer(t *testing.T) {

@@ -85,6 +85,8 @@ type Client struct {
 func New(upstream Upstream, options Options) *Client {
 	options.HistoryBytes = cmp.Or(options.HistoryBytes, DefaultHistoryBytes)
 	options.Watch.SetDefaults()
+	// One downstream proxy must not use all subscriptions that the upstream allows this one.
+	options.Watch.Limits.WatchesPerProxy /= 2
 	c := &Client{upstream: upstream, options: options, method: rpc.NewMethod(wire.FeedMethod, wire.FeedCompressionKey, wire.FeedCompressionZstd)}
 	if options.DisablesCompression {
 		c.method = rpc.NewMethod(wire.FeedMethod)

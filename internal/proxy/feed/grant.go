@@ -14,6 +14,9 @@ import (
 // largeRequestBytes is the size above which subscribe requests are sent one at a time, so that they delay no other.
 const largeRequestBytes = 16 << 10
 
+// maxTokenBytes truncates a token, which is invalid at that length, so that no request exceeds the upstream's message limit.
+const maxTokenBytes = 64 << 10
+
 // session implements watch.Session.
 type session struct {
 	client *Client
@@ -33,10 +36,11 @@ func (c *Client) OpenTokenSession(token string) watch.Session {
 }
 
 func (s *session) getToken() string {
-	if s.info == nil {
-		return s.token
+	token := s.token
+	if s.info != nil {
+		token = s.client.upstream.GetToken(s.info)
 	}
-	return s.client.upstream.GetToken(s.info)
+	return token[:min(len(token), maxTokenBytes)]
 }
 
 // subscriptionState is the part of a Client that authorizes watches.
