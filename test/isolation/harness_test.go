@@ -30,6 +30,7 @@ var (
 	replicaCount   = flag.Int("replicas", 3, "number of replicas")
 	loadDuration   = flag.Duration("duration", 500*time.Millisecond, "time for which each heavy load starts requests")
 	memoryLimitMiB = flag.Int("memory-mib", 2048, "--memory-limit of each replica")
+	dueLeaseCount  = flag.Int("due-leases", 2000, "number of leases that are due together")
 	seed           = flag.Uint64("seed", 1, "seed of the random requests")
 )
 

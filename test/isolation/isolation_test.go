@@ -201,3 +201,21 @@ func TestLeasesCountTowardQuota(t *testing.T) {
 		t.Fatalf("%d leases were granted, expected at most %d", count, maxLeaseCount)
 	}
 }
+
+func TestMassExpiry(t *testing.T) {
+	const grantTime = 25 * time.Microsecond
+	h := startHarness(t)
+	client, dueTime := h.lightClients[0], time.Now().Add(2*time.Second+time.Duration(*dueLeaseCount)*grantTime)
+	h.runCounted(t, *dueLeaseCount, 1024, func(client *clientv3.Client, _ int) error {
+		_, err := client.Grant(t.Context(), int64(time.Until(dueTime)/time.Second))
+		return err
+	})
+	time.Sleep(time.Until(dueTime) - 2*time.Second)
+	h.runBesideLightClients(t, "unrelated lease", func(t *testing.T) {
+		startTime := time.Now()
+		lease := testutil.RequireResult(client.Grant(t.Context(), 2))(t)
+		testutil.RequireResult(client.Put(t.Context(), "unrelated", "", clientv3.WithLease(lease.ID)))(t)
+		cluster.WaitForKeyCount(t, client, "unrelated", 0)
+		t.Logf("the lease expired %v late", time.Since(startTime)-2*time.Second)
+	})
+}
