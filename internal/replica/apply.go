@@ -37,6 +37,8 @@ type applyStage struct {
 	subscribers     atomic.Pointer[[]func()]
 
 	position raft.Position
+	// captureWaiters wait for the pending deletions, which a capture would otherwise complete in one step.
+	captureWaiters []func(*capturedState)
 	// unpublishedBytes is measured like logVolume.appliedBytes.
 	unpublishedBytes int64
 	unpublishedCount int64
@@ -89,6 +91,12 @@ func (a *applyStage) stepApply() error {
 	if reclaimMemory() {
 		a.signalStage(StageApply)
 	}
+	if !a.machine.GetStore().HasPendingDeletion() {
+		for _, useCapture := range a.captureWaiters {
+			useCapture(a.captureState())
+		}
+		a.captureWaiters = nil
+	}
 	return nil
 }
 
@@ -97,7 +105,7 @@ func (a *applyStage) runApplyTask(task *applyTask) error {
 	case task.snapshot != nil:
 		return a.restoreMachine(task.snapshot)
 	case task.useCapture != nil:
-		task.useCapture(a.captureState())
+		a.captureWaiters = append(a.captureWaiters, task.useCapture)
 	case task.entries == nil:
 		a.proposeCompaction()
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -26,7 +25,6 @@ const (
 	snapshotMessageBytes = 256 << 10
 	// maxConcurrentBackups bounds the slabs that slow backup clients keep from the garbage collector.
 	maxConcurrentBackups = 2
-	deletionPollInterval = 10 * time.Millisecond
 )
 
 // RegisterMaintenance adds etcd's Maintenance service and the usage methods to router.
@@ -209,14 +207,6 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 		defer func() { <-s.backupSlots }()
 	default:
 		return rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	// A capture would complete the pending deletions on the apply goroutine, in one step.
-	for s.backend.store.HasPendingDeletion() {
-		select {
-		case <-time.After(deletionPollInterval):
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		}
 	}
 	captured, err := s.backend.replica.CaptureSnapshot(stream.Context())
 	if err != nil {
