@@ -15,6 +15,8 @@ const (
 	blockSearchCost = 2
 	// A page is fetched, although the log has its events, if maxSearchedBlockCount blocks have fewer events than that.
 	maxSearchedBlockCount = 512
+	// maxBlockCount keeps the log of a nearly idle proxy, whose blocks have one event each, far below its byte limit.
+	maxBlockCount = 2048
 )
 
 // eventLog holds the recent updates. Its blocks cover consecutive revisions that end at revision.
@@ -32,12 +34,12 @@ func (l *eventLog) appendBlock(revision int64, update *wire.FeedResponse) {
 	}
 }
 
-// evictBlocks frees a quarter more than maxBytes requires, because it copies the remaining blocks.
+// evictBlocks frees a quarter more than its limits require, because it copies the remaining blocks.
 func (l *eventLog) evictBlocks(maxBytes int) {
-	if l.usedBytes <= maxBytes {
+	if l.usedBytes <= maxBytes && len(l.blocks) <= maxBlockCount {
 		return
 	}
-	for ; l.usedBytes > maxBytes-maxBytes/4; l.blocks = l.blocks[1:] {
+	for ; l.usedBytes > maxBytes-maxBytes/4 || len(l.blocks) > maxBlockCount-maxBlockCount/4; l.blocks = l.blocks[1:] {
 		l.usedBytes -= l.blocks[0].getSize()
 	}
 	l.blocks = append([]*block(nil), l.blocks...)

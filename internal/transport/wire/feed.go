@@ -30,7 +30,7 @@ const (
 
 const (
 	compressedEventsField = 12
-	minCompressibleBytes  = 1 << 10
+	minCompressibleBytes  = 2 << 10
 	maxCompressibleBytes  = 4 << 20
 )
 
