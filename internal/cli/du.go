@@ -57,6 +57,7 @@ type storageRowJSON struct {
 	KeyCount             int64  `json:"key_count"`
 	Bytes                int64  `json:"bytes"`
 	GrowthBytesPerSecond int64  `json:"growth_bytes_per_second"`
+	IsEstimated          bool   `json:"estimated"`
 }
 
 type storageJSON struct {
@@ -71,6 +72,7 @@ func newDiskUsageCommand() *cobra.Command {
 		Args:  requireArguments(0, 1),
 	}
 	options := addUsageFlags(command, time.Second, "bytes", "growth")
+	command.Flags().BoolVar(&options.request.IsExact, "exact", false, "read every key even of a large store, whose sizes are otherwise estimated (~)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := options.completeRequest(arguments); err != nil {
 			return err
@@ -93,7 +95,7 @@ func newDiskUsageCommand() *cobra.Command {
 
 func (o *usageOptions) convertStorageReport(report usage.StorageReport) storageJSON {
 	convertRow := func(row usage.StorageRow) storageRowJSON {
-		return storageRowJSON{quoteUnprintable(row.Prefix), row.KeyCount, row.Bytes, int64(float64(row.GrowthBytes) / o.request.Duration.Seconds())}
+		return storageRowJSON{quoteUnprintable(row.Prefix), row.KeyCount, row.Bytes, int64(float64(row.GrowthBytes) / o.request.Duration.Seconds()), row.IsEstimated}
 	}
 	rows := make([]storageRowJSON, len(report.Rows))
 	for index, row := range report.Rows {
@@ -117,7 +119,11 @@ func (s storageJSON) printTable(output io.Writer) error {
 		if row.GrowthBytesPerSecond < 0 {
 			growth = "-" + formatBytes(-row.GrowthBytesPerSecond)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", cmp.Or(row.Prefix, "(none)"), row.KeyCount, formatBytes(row.Bytes), growth)
+		size := formatBytes(row.Bytes)
+		if row.IsEstimated {
+			size = "~" + size
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", cmp.Or(row.Prefix, "(none)"), row.KeyCount, size, growth)
 	}
 	return table.Flush()
 }

@@ -25,12 +25,16 @@ const (
 
 	minUsageDuration = 10 * time.Millisecond
 	maxUsageDuration = time.Minute
+	// maxExactKeyCount keys take about as long as the samples of 8 million. See journal/operator-tools.md.
+	maxExactKeyCount = 500_000
 )
 
 // UsageRequest asks for the requests, or the growth, of the next Duration.
 type UsageRequest struct {
 	usage.Grouping
 	Duration time.Duration `json:"duration"`
+	// IsExact makes MeasureStorageMethod read every key, even if there are over maxExactKeyCount.
+	IsExact bool `json:"isExact"`
 }
 
 // Validate returns an InvalidArgument error for values outside their limits.
@@ -97,6 +101,7 @@ func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (rep
 		return report, ctx.Err()
 	}
 	scan := storageScan{largeRead: b.newLargeRead(rpc.GetCallInfo(ctx), func() bool { return ctx.Err() != nil }), table: usage.NewStorageTable(request.Grouping)}
+	scan.usesSamples = !request.IsExact && b.countKeys(key, end) > maxExactKeyCount
 	defer scan.releaseMemory()
 	if err := scan.ReserveMemory(usage.StorageTableBytes); err != nil {
 		return report, err
@@ -111,11 +116,22 @@ func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (rep
 	return scan.table.BuildReport(), convertError(scan.err)
 }
 
+// countKeys returns 0 if no view can be opened, which the scan then reports.
+func (b *Backend) countKeys(key, end []byte) int64 {
+	view, err := b.store.OpenView(0)
+	if err != nil {
+		return 0
+	}
+	defer view.Close()
+	return view.Count(key, end)
+}
+
 // storageScan fills a table in the time slices of a large read.
 type storageScan struct {
 	*largeRead
-	table *usage.StorageTable
-	err   error
+	table       *usage.StorageTable
+	usesSamples bool
+	err         error
 }
 
 func (s *storageScan) addEvents(firstRevision, lastRevision int64) {
@@ -138,6 +154,12 @@ func (s *storageScan) addKeys(key, end []byte) (nextKey []byte) {
 		return nil
 	}
 	var keyCount int
+	if s.usesSamples {
+		view.SetSummarizer(func(samples []kv.KeyValue, summarizedCount int64) bool {
+			keyCount += len(samples)
+			return keyCount <= timeSliceCost && s.table.AddSamples(samples, summarizedCount)
+		})
+	}
 	view.Scan(key, end, func(keyValue kv.KeyValue) bool {
 		if keyCount++; keyCount > timeSliceCost {
 			nextKey = slices.Clone(keyValue.Key)

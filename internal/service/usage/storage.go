@@ -23,6 +23,8 @@ type StorageRow struct {
 	KeyCount    int64  `json:"keyCount"`
 	Bytes       int64  `json:"bytes"`
 	GrowthBytes int64  `json:"growthBytes"`
+	// IsEstimated means that samples stand for some of the keys.
+	IsEstimated bool `json:"isEstimated"`
 }
 
 // StorageReport holds the largest and the fastest growing prefixes. Total also covers the omitted ones.
@@ -67,6 +69,23 @@ func (t *StorageTable) AddKey(keyValue *kv.KeyValue) {
 	}
 }
 
+// AddSamples is an mvcc.Summarizer. It accepts a run whose samples all have one prefix.
+func (t *StorageTable) AddSamples(samples []kv.KeyValue, keyCount int64) bool {
+	prefix, sampledBytes := t.grouping.findPrefix(samples[0].Key), int64(0)
+	for index := range samples {
+		if !bytes.Equal(t.grouping.findPrefix(samples[index].Key), prefix) {
+			return false
+		}
+		sampledBytes += mvcc.GetLiveBytes(&samples[index])
+	}
+	for _, row := range [...]*StorageRow{t.findRow(samples[0].Key), &t.total} {
+		row.KeyCount += keyCount
+		row.Bytes += sampledBytes * keyCount / int64(len(samples))
+		row.IsEstimated = true
+	}
+	return true
+}
+
 func (t *StorageTable) findRow(key []byte) *StorageRow {
 	prefix := t.grouping.findPrefix(key)
 	if t.lastRow != nil && bytes.Equal(prefix, t.lastRow.Prefix) {
@@ -82,7 +101,7 @@ func (t *StorageTable) findRow(key []byte) *StorageRow {
 	return t.lastRow
 }
 
-// dropSmallRows keeps the ancestors of currentPrefix. Only they can receive further keys, so every reported size is exact.
+// dropSmallRows keeps the ancestors of currentPrefix. Only they can receive further keys, so no reported row lacks any.
 func (t *StorageTable) dropSmallRows(currentPrefix string) {
 	isSelected := selectLargest(t.rowsByPrefix,
 		func(row *StorageRow) float64 { return float64(row.Bytes) }, func(row *StorageRow) float64 { return math.Abs(float64(row.GrowthBytes)) })

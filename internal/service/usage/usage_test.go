@@ -3,11 +3,14 @@ package usage
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"quorate/internal/kv"
+	"quorate/internal/state/mvcc"
+	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -66,13 +69,52 @@ func TestStorageTableStaysExactWithManyPrefixes(t *testing.T) {
 	}
 	table.AddKey(&kv.KeyValue{Key: []byte("a/z"), Value: make([]byte, 1000)})
 	report := table.BuildReport()
-	for _, expected := range []StorageRow{{[]byte("a/"), 2, 1134, 0}, {[]byte("a/1/"), 1, 69, 69}} {
+	for _, expected := range []StorageRow{{[]byte("a/"), 2, 1134, 0, false}, {[]byte("a/1/"), 1, 69, 69, false}} {
 		if !slices.ContainsFunc(report.Rows, func(row StorageRow) bool { return fmt.Sprint(row) == fmt.Sprint(expected) }) {
 			t.Errorf("the report lacks the row %+v", expected)
 		}
 	}
 	if report.Total.KeyCount != prefixCount+3 {
 		t.Errorf("total is %+v, expected %d keys", report.Total, prefixCount+3)
+	}
+}
+
+func TestSamplesGiveExactKeyCountsAndCloseSizes(t *testing.T) {
+	store, random := mvcc.New(), rand.New(rand.NewPCG(1, 2))
+	transaction := store.Begin()
+	for prefixIndex, keyCount := range []int{30_000, 3, 20_000} {
+		for index := range keyCount {
+			transaction.Put(fmt.Appendf(nil, "%d/%d", prefixIndex, index), make([]byte, random.IntN(200)), 0)
+		}
+	}
+	transaction.Commit()
+	view := testutil.RequireResult(store.OpenView(0))(t)
+	defer view.Close()
+	// The view must not count this key.
+	transaction = store.Begin()
+	transaction.Put([]byte("0/15000-later"), nil, 0)
+	transaction.Commit()
+
+	grouping := Grouping{Depth: 1, Separator: '/'}
+	exact, sampled := NewStorageTable(grouping), NewStorageTable(grouping)
+	fillTable := func(table *StorageTable) (visitCount int) {
+		view.Scan([]byte("0/12"), []byte("2/8"), func(keyValue kv.KeyValue) bool {
+			table.AddKey(&keyValue)
+			visitCount++
+			return true
+		})
+		return visitCount
+	}
+	keyCount := fillTable(exact)
+	view.SetSummarizer(sampled.AddSamples)
+	if visitCount := fillTable(sampled); visitCount > keyCount/20 {
+		t.Errorf("the scan visited %d of %d keys", visitCount, keyCount)
+	}
+	for prefix, expected := range exact.rowsByPrefix {
+		actual := sampled.rowsByPrefix[prefix]
+		if actual.KeyCount != expected.KeyCount || math.Abs(float64(actual.Bytes)/float64(expected.Bytes)-1) > 0.05 || actual.IsEstimated != (prefix != "1/") {
+			t.Errorf("row is %+v, expected about %+v", actual, expected)
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ type reader struct {
 	minSequence uint64
 	// meter may be nil.
 	meter Meter
+	// summary may be nil.
+	summary *summaryState
 	// keyCounts, if not nil, caches the results of countNode for whole nodes.
 	keyCounts map[*node]int64
 }
@@ -151,6 +153,9 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 		return n.branch.Load().visitChildren(bounds, func(child *node, childBounds keyRange) bool {
 			return r.scanNode(child, childBounds, visit)
 		})
+	}
+	if r.summary != nil && r.trySummarizeLeaf(n, bounds) {
+		return true
 	}
 	var kv KeyValue
 	var buffer [cacheline.GroupLength]recordRef
