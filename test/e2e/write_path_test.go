@@ -20,13 +20,21 @@ import (
 
 func TestWriteCanceledDuringPauseIsNotExecuted(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{})
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "5s"}})
 	follower := c.ListReplicasExcept(c.WaitForLeader())[0]
 	client := follower.NewClient()
+	// The kernel enlarges the receive buffer for these.
+	for range 4 {
+		putValue(t, client, "large", strings.Repeat("x", 1<<20))
+	}
 	putValue(t, client, "lock", "free")
 	follower.Pause()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
+	// These requests come between the write and its cancellation, and exceed what a poller usually reads between two flushes.
+	for range 8 {
+		time.AfterFunc(200*time.Millisecond, func() { _, _ = client.Put(ctx, "large", strings.Repeat("x", 36<<10)) })
+	}
 	_, err := client.Put(ctx, "lock", "held")
 	requireError(t, err, "deadline exceeded")
 	// grpc-go writes its RST_STREAM after the call has returned, and reports nothing when it has.

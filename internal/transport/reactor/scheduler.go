@@ -16,6 +16,10 @@ const (
 	// maxTurnsPerPoll and maxBytesPerPoll bound the work between two flushes.
 	maxTurnsPerPoll = 64
 	maxBytesPerPoll = 2 * maxReadBytes
+	// Input that has waited for minPauseDuration, as in a paused process, can hold a request and its cancellation.
+	// One turn reads up to maxPausedReadBytes of it, so that the flush does not start such a request.
+	minPauseDuration   = 100 * time.Millisecond
+	maxPausedReadBytes = 1 << 20
 )
 
 type scheduler struct {
@@ -28,6 +32,8 @@ type scheduler struct {
 }
 
 type readyState struct {
+	// drainTime is that of the last turn, or 0 if it left input unread.
+	drainTime time.Duration
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its turn.
 	readyEvents uint32
 	// markedBytes is the unread part of the input that the kernel held at markTime.
@@ -59,7 +65,7 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
 			p.inputDelay = max(slot.lastDelay, p.now-slot.markTime)
-			byteCount, remainingEvents := socket.handleEvents(p, batch, slot.readyEvents)
+			byteCount, remainingEvents := p.runTurn(batch, slot)
 			totalBytes += byteCount
 			p.eventCount++
 			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount)
@@ -85,4 +91,19 @@ func (s *Socket) getTurnCost(byteCount int) int64 {
 		return turnCostBytes
 	}
 	return int64(turnCostBytes + byteCount)
+}
+
+func (p *Poller) runTurn(batch *Batch, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
+	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
+	slot.drainTime = 0
+	for remainingEvents = slot.readyEvents; ; {
+		var readBytes int
+		readBytes, remainingEvents = slot.socket.handleEvents(p, batch, remainingEvents)
+		if byteCount += readBytes; remainingEvents == 0 {
+			slot.drainTime = p.now
+		}
+		if !mayHaveWaited || remainingEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
+			return byteCount, remainingEvents
+		}
+	}
 }
