@@ -134,7 +134,7 @@ func (w *forwardedWrite) AwaitsOutcome() bool {
 func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
 	if response.Form != batchrpc.FormSeparate {
 		if response.Form == batchrpc.FormMessage {
-			w.proxy.writeRevision.Store(response.Header.Revision)
+			w.proxy.raiseWriteRevision(response.Header.Revision)
 		}
 		w.finishCall(batch, response, nil)
 		return
@@ -144,6 +144,13 @@ func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Res
 		defer w.releaseCall()
 		w.proxy.forwardSeparately(w.call, batchrpc.FetchMethod, ticket)
 	}()
+}
+
+// raiseWriteRevision accepts responses in any order, because those of a former link can follow those of the next.
+func (p *Proxy) raiseWriteRevision(revision int64) {
+	for previous := p.writeRevision.Load(); previous < revision && !p.writeRevision.CompareAndSwap(previous, revision); {
+		previous = p.writeRevision.Load()
+	}
 }
 
 type forwardedRead struct {

@@ -3,9 +3,16 @@ package proxy
 import (
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
+
+// maxMergedRequestBytes admits every request and caller that a proxy sends. A message
+// above the upstream's limit would end the stream that all clients share, at every attempt.
+const maxMergedRequestBytes = wire.MaxRequestBytes + 2*maxMetadataBytes
 
 // downstreamProxy merges the batches of another proxy into this one's. It decodes no request or response.
 type downstreamProxy struct {
@@ -58,6 +65,10 @@ func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, reque
 // admitRequest returns the budget in which it has reserved request, or answers it and returns nil. A refused write
 // that has a number goes on as a no-op: an earlier copy may have been executed, and later writes wait for its number.
 func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *batchrpc.Request) *callBudget {
+	if len(request.Body)+len(request.Caller.Token)+len(request.Caller.Host) > maxMergedRequestBytes {
+		d.stream.Respond(batch, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
+		return nil
+	}
 	p := d.proxy
 	budget := &p.calls
 	if request.Kind == batchrpc.KindRenew {
@@ -81,7 +92,11 @@ func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *bat
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
 func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
-	m.downstream.stream.Respond(batch, m.id, *response)
+	if kind := m.request.Kind; kind == batchrpc.KindRange || kind == batchrpc.KindReadTxn {
+		m.downstream.stream.RespondToRead(batch, m.id, *response)
+	} else {
+		m.downstream.stream.Respond(batch, m.id, *response)
+	}
 	m.budget.releaseCall(m.caller.ClientID, len(m.request.Body))
 	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
 		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"strconv"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,7 +20,7 @@ const (
 	maxCachedMethods = 1024
 	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
 	maxMetadataBytes = 32 << 10
-	// separateMetadataKey tells an upstream proxy to pass the call on as it is.
+	// separateMetadataKey tells an upstream proxy to pass the call on as it is. Its value is that of getWorkerBucket.
 	separateMetadataKey = "quorate-separate"
 )
 
@@ -62,7 +63,10 @@ type methodCache struct {
 
 // getMethod returns the upstream method for a call to path, with token and the call's other metadata.
 func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*rpc.Method, error) {
-	pairs := []string{wire.ProxiedMetadataKey, "true", separateMetadataKey, "true", rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info)}
+	pairs := []string{
+		wire.ProxiedMetadataKey, "true", separateMetadataKey, strconv.FormatUint(getWorkerBucket(info), 10),
+		rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info),
+	}
 	info.VisitMetadata(func(key, value string) {
 		switch key {
 		case wire.ProxiedMetadataKey, wire.OriginMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:

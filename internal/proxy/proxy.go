@@ -77,8 +77,9 @@ type Proxy struct {
 
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
-	separateCalls                  clientSlots
-	// writeRevision is that of the last acknowledged write.
+	separateCalls                  *separateCallSlots
+	relayCounts                    [clientBucketCount]atomic.Int32
+	// writeRevision is the highest revision of an acknowledged write.
 	writeRevision                 atomic.Int64
 	load                          batchrpc.LoadMeter
 	connectionCount, refusalCount atomic.Uint64
@@ -90,7 +91,7 @@ func New(router *rpc.Router, options Options) *Proxy {
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
-	p := &Proxy{options: options}
+	p := &Proxy{options: options, separateCalls: newSeparateCallSlots(options.OutputBudget.GetLimitBytes())}
 	p.initializeState()
 	for index := range options.CoreCount {
 		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index})

@@ -4,14 +4,25 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
 )
+
+// maxRelaysPerWorker keeps one worker from using all streams of a link.
+const maxRelaysPerWorker = 256
+
+var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the limit of %d relayed streams per connection is reached", maxRelaysPerWorker)
 
 // relay copies the messages of any call in both directions, with flow control and cancellation.
 // It is the Receiver of the client's side; relayResponses is that of the replica's.
 type relay struct {
 	downstream rpc.ServerStream
+	// openCount counts the relays of the same worker.
+	openCount *atomic.Int32
 
 	mutex sync.Mutex
 	// upstream is nil until there is a link. Until then, requests holds the client's messages.
@@ -22,8 +33,11 @@ type relay struct {
 
 func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
-		r := &relay{downstream: downstream}
+		r := &relay{downstream: downstream, openCount: &p.relayCounts[getWorkerBucket(downstream)]}
 		method, err := p.methods.getMethod(path, downstream, p.getToken(downstream))
+		if r.openCount.Add(1) > maxRelaysPerWorker {
+			err = errRelayCount
+		}
 		if err != nil {
 			downstream.Finish(batch, err)
 			return r
@@ -92,6 +106,7 @@ func (r *relay) HandleWritable(batch *rpc.Batch) {
 }
 
 func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
+	r.openCount.Add(-1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed = true; r.upstream != nil {

@@ -22,10 +22,8 @@ const (
 	// maxAttempts bounds how often a separate call is sent.
 	maxAttempts = 3
 	// separateCallBytes is the memory of a separate call whose client does not read.
-	separateCallBytes = 3 * streamWindowBytes
-	// maxSeparateCallsPerClient keeps one client from holding the whole output budget. Further calls wait.
-	maxSeparateCallsPerClient = 16
-	messagePrefixBytes        = 5
+	separateCallBytes  = 3 * streamWindowBytes
+	messagePrefixBytes = 5
 	// A client must read a large response at a minimum rate.
 	baseTransferTimeout       = 30 * time.Second
 	minTransferBytesPerSecond = 4 << 20
@@ -45,25 +43,6 @@ var isRepeatableByMethod = map[string]bool{
 }
 
 var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the upstream's response is incomplete")
-
-// clientSlots limits the separate calls of each client. The zero value is ready for use.
-type clientSlots struct {
-	mutex sync.Mutex
-	slots map[uint64]chan struct{}
-}
-
-func (c *clientSlots) getSemaphore(clientID uint64) chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.slots == nil {
-		c.slots = map[uint64]chan struct{}{}
-	}
-	bucket := clientID % clientBucketCount
-	if c.slots[bucket] == nil {
-		c.slots[bucket] = make(chan struct{}, maxSeparateCallsPerClient)
-	}
-	return c.slots[bucket]
-}
 
 type cancelFunc func()
 
@@ -101,13 +80,11 @@ func (p *Proxy) forwardSeparately(call rpc.Call, path string, request []byte) {
 
 // runSeparateCall completes call unless it returns an error.
 func (p *Proxy) runSeparateCall(ctx context.Context, batch *rpc.Batch, call rpc.Call, path string, request []byte) error {
-	semaphore := p.separateCalls.getSemaphore(call.GetConnectionID())
-	select {
-	case semaphore <- struct{}{}:
-		defer func() { <-semaphore }()
-	case <-ctx.Done():
-		return ctx.Err()
+	releaseSlots, err := p.separateCalls.acquireSlots(ctx, call)
+	if err != nil {
+		return err
 	}
+	defer releaseSlots()
 	if err := p.options.OutputBudget.Reserve(ctx, separateCallBytes); err != nil {
 		return err
 	}

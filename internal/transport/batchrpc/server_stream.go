@@ -30,6 +30,8 @@ type ServerStream struct {
 	message                                  []byte
 	unansweredCount                          int
 	isFlushScheduled, isHalfClosed, isPaused bool
+	// backlogBytes were queued since the transport was last seen to be writable.
+	backlogBytes int
 }
 
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
@@ -46,8 +48,25 @@ func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) 
 func (s *ServerStream) Respond(batch *rpc.Batch, requestID uint64, response Response) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.respondLocked(batch, requestID, &response)
+}
+
+// RespondToRead is Respond, but replaces a large response with FormSeparate while the client is far behind.
+// Flow control alone bounds only the bytes of the requests.
+func (s *ServerStream) RespondToRead(batch *rpc.Batch, requestID uint64, response Response) {
+	const maxBacklogBytes, maxSmallBodyBytes = 4 << 20, 2 << 10
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.backlogBytes > maxBacklogBytes && len(response.Body) > maxSmallBodyBytes {
+		response = Response{Form: FormSeparate}
+	}
+	s.respondLocked(batch, requestID, &response)
+}
+
+func (s *ServerStream) respondLocked(batch *rpc.Batch, requestID uint64, response *Response) {
 	s.unansweredCount--
-	if s.message = s.encoder.appendResponse(s.message, requestID, &response); len(s.message) >= targetMessageBytes {
+	s.backlogBytes += len(response.Body)
+	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
 		s.sendMessageLocked(batch)
 	}
 	if !s.isFlushScheduled {
@@ -68,6 +87,9 @@ func (s *ServerStream) FlushBatch(batch *rpc.Batch) {
 		// A client that does not read its responses gets no credit for further requests.
 		s.isPaused = shouldPause
 		s.Transport.SetReceivePaused(batch, shouldPause)
+	}
+	if !s.isPaused {
+		s.backlogBytes = 0
 	}
 }
 
