@@ -23,10 +23,12 @@ type checkedLoad struct {
 
 func startLoad(t *testing.T, c *cluster.Cluster) *checkedLoad {
 	t.Helper()
-	config := audit.Config{Replicas: c.GetEndpoints(), TLS: c.BuildTLSConfig("root"), RequestInterval: 5 * time.Millisecond, OperationTimeout: 10 * time.Second}
+	config := audit.Config{
+		Replicas: c.GetEndpoints(), BalancesAllClients: true, TLS: c.BuildTLSConfig("root"),
+		RequestInterval: 10 * time.Millisecond, OperationTimeout: 10 * time.Second,
+	}
 	load := &checkedLoad{Recorder: testutil.RequireResult(audit.StartRecorder(config))(t), t: t}
 	t.Cleanup(load.Close)
-	load.SetEndpoints(c.GetEndpoints())
 	load.waitForProgress()
 	return load
 }

@@ -33,6 +33,8 @@ const KeyPrefix = "/audit/"
 type Config struct {
 	// Replicas and Proxies hold client addresses.
 	Replicas, Proxies []string
+	// BalancesAllClients makes every client use all Replicas, for a cluster whose members change.
+	BalancesAllClients bool
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// Auth is nil if auth is disabled.
@@ -115,7 +117,9 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 		}
 	}
 	for _, address := range slices.Concat(r.config.Replicas, r.config.Proxies) {
-		config.Endpoints = []string{address}
+		if !r.config.BalancesAllClients {
+			config.Endpoints = []string{address}
+		}
 		target, err := dialEndpoint(address, config)
 		if err != nil {
 			return 0, err
@@ -248,9 +252,9 @@ func (r *Recorder) GetProgress() (progress Progress) {
 	return progress
 }
 
-// SetEndpoints makes every replica's client balance over addresses instead, for a cluster whose members change.
+// SetEndpoints replaces the addresses of all clients. It needs Config.BalancesAllClients.
 func (r *Recorder) SetEndpoints(addresses []string) {
-	for _, target := range append([]endpoint{r.balanced}, r.endpoints[:len(r.config.Replicas)]...) {
+	for _, target := range append([]endpoint{r.balanced}, r.endpoints...) {
 		target.SetEndpoints(addresses...)
 	}
 }
