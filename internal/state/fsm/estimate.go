@@ -9,6 +9,8 @@ import (
 
 const (
 	compactionCost Cost = 512
+	// A put takes hiddenKeyCostFactor times as long if a pending deletion hides its key.
+	hiddenKeyCostFactor = 8
 	// maxEstimateSlotCount bounds the work of one estimate at about 1 ms.
 	maxEstimateSlotCount = 1 << 18
 )
@@ -51,7 +53,11 @@ func (m *Machine) PrepareDelete(request *wire.DeleteRequest, message []byte) (Wr
 // PrepareTxn is PreparePut for a TxnRequest.
 func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, error) {
 	if !request.HasRangeOrIgnoredValue {
-		return Write{KindTxn, message, Cost(request.ElementCount) * operationCost / 2}, nil
+		cost := Cost(request.ElementCount) * operationCost / 2
+		if request.ElementCount > 2*wire.MaxTxnOperations && m.store.HasPendingDeletion() {
+			cost *= hiddenKeyCostFactor
+		}
+		return Write{KindTxn, message, cost}, nil
 	}
 	e := &estimator{store: m.store}
 	return m.finishEstimate(e, Write{KindTxn, message, e.estimateTxn(request)})

@@ -39,6 +39,8 @@ type pendingDeletion struct {
 	// Only the writer accesses the remaining fields.
 	// cursorSequence is reserved for the first deleted key from cursor on.
 	cursorSequence uint64
+	// marks has the start of each part into which earlier pending deletions split the range.
+	marks []sequenceMark
 	// keyCounts caches the number of keys that tree nodes had before the deletion.
 	keyCounts map[*node]int64
 	visit     func(KeyValue)
@@ -46,6 +48,12 @@ type pendingDeletion struct {
 	// history.totalBytes at its start, and chunkCosts has its share of each event chunk.
 	baseBytes  int64
 	chunkCosts []int64
+}
+
+// sequenceMark holds the sequence that is reserved for the first deleted key from key on.
+type sequenceMark struct {
+	key      []byte
+	sequence uint64
 }
 
 func (d *rangeDeletion) containsSequence(sequence uint64) bool {
@@ -118,14 +126,23 @@ func (t *Transaction) DeleteRangeLazily(key, end []byte, visit func(KeyValue)) i
 	if len(end) == 0 {
 		return t.DeleteRange(key, end, visit)
 	}
-	count := t.Count(key, end)
+	bounds, isEmpty := parseRange(bytes.Clone(key), bytes.Clone(end))
+	if isEmpty {
+		return 0
+	}
+	var count int64
+	var marks []sequenceMark
+	t.visitParts(bounds, func(part reader, partBounds keyRange) bool {
+		marks = append(marks, sequenceMark{partBounds.start, h.nextSequence + uint64(count)})
+		count += part.countNode(s.root.Load(), partBounds)
+		return true
+	})
 	if t.isCheapToDelete(key, end, count) {
 		return t.DeleteRange(key, end, visit)
 	}
 	if len(s.getPendingDeletions()) == MaxPendingDeletionCount {
 		s.advanceDeletion(math.MaxInt64)
 	}
-	bounds, _ := parseRange(bytes.Clone(key), bytes.Clone(end))
 	firstSequence, endSequence := h.nextSequence, h.nextSequence+uint64(count)
 	s.checkSequence(endSequence - 1)
 	firstChunk, lastChunk := firstSequence/eventChunkLength, (endSequence-1)/eventChunkLength
@@ -133,6 +150,7 @@ func (t *Transaction) DeleteRangeLazily(key, end []byte, visit func(KeyValue)) i
 		rangeDeletion:  rangeDeletion{bounds, s.revision.Load() + 1, firstSequence, endSequence},
 		cursorSequence: firstSequence,
 		keyCounts:      map[*node]int64{},
+		marks:          marks,
 		visit:          visit,
 		baseBytes:      h.totalBytes,
 		chunkCosts:     make([]int64, lastChunk-firstChunk+1),
@@ -214,27 +232,41 @@ func GetNextKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
 // revealKey writes the tombstone of a key that the pending deletion hides, so that a later event can follow it.
 func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
-	sequence := d.cursorSequence
-	if cursor := *d.cursor.Load(); bytes.Compare(cursor, key) < 0 {
+	start := sequenceMark{*d.cursor.Load(), d.cursorSequence}
+	if index := sort.Search(len(d.marks), func(i int) bool { return bytes.Compare(d.marks[i].key, key) > 0 }); bytes.Compare(d.marks[index-1].key, start.key) > 0 {
+		start = d.marks[index-1]
+	}
+	sequence := start.sequence
+	if bytes.Compare(start.key, key) < 0 {
 		before := reader{state: s, endSequence: d.firstSequence, keyCounts: d.keyCounts}
-		sequence += uint64(before.countWithin(keyRange{cursor, key}))
+		sequence += uint64(before.countWithin(keyRange{start.key, key}))
 	}
 	s.writeReservedTombstone(d, entry, sequence)
 	s.updateTreeCounts(key, -1, sequence)
 }
 
 // saveKeyCounts caches the counts that the creation of key will change, so that revealKey need not recount those nodes.
-// d must be the oldest pending deletion, because only its counts include no hidden key.
-func (s *state) saveKeyCounts(d *pendingDeletion, key []byte) {
-	for n := s.root.Load(); d.getRemainder().containsKey(key); {
-		if keyCount, isKnown := n.getKeyCount(d.firstSequence); isKnown {
+// It skips the nodes that overlap an earlier deletion, because their counts include hidden keys.
+func (s *state) saveKeyCounts(list deletionList, key []byte) {
+	index := slices.IndexFunc(list, func(d *pendingDeletion) bool { return d.getRemainder().containsKey(key) })
+	if index < 0 {
+		return
+	}
+	d, bounds := list[index], keyRange{}
+	overlapsNode := func(earlier *pendingDeletion) bool {
+		_, isEmpty := bounds.findIntersection(earlier.getRemainder())
+		return !isEmpty
+	}
+	for n := s.root.Load(); ; {
+		if keyCount, isKnown := n.getKeyCount(d.firstSequence); isKnown && !slices.ContainsFunc(list[:index], overlapsNode) {
 			d.keyCounts[n] = keyCount
 		}
 		if n.isLeaf() {
 			return
 		}
 		b := n.branch.Load()
-		n = b.children[b.findChild(key)].node
+		childIndex := b.findChild(key)
+		n, bounds = b.children[childIndex].node, b.getBounds(childIndex, childIndex, bounds.end)
 	}
 }
 

@@ -141,3 +141,21 @@ func TestReadersSeeLazyDeletionAtomically(t *testing.T) {
 	maintainFully(store)
 	checkInvariants(t, store.state.Load())
 }
+
+// BenchmarkPutDuringDeletions recreates random keys of two million, while 64 overlapping deletions are pending.
+func BenchmarkPutDuringDeletions(b *testing.B) {
+	const keyCount, deletionCount = 2_000_000, 64
+	getKey := func(index int) []byte { return fmt.Appendf(nil, "key/%07d", index) }
+	random, transaction := rand.New(rand.NewPCG(1, 2)), New().Begin()
+	for index := range keyCount {
+		transaction.Put(getKey(index), nil, 0)
+	}
+	for range deletionCount - 1 {
+		start := random.IntN(keyCount)
+		transaction.DeleteRangeLazily(getKey(start), getKey(start+5000), nil)
+	}
+	transaction.DeleteRangeLazily(getKey(0), noUpperBound, nil)
+	for b.Loop() {
+		transaction.Put(getKey(random.IntN(keyCount)), nil, 0)
+	}
+}

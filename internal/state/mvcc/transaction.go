@@ -48,7 +48,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
 	deletions := s.getPendingDeletions()
 	if deletions != nil {
-		s.saveKeyCounts(deletions[0], key)
+		s.saveKeyCounts(deletions, key)
 	}
 	_, entry := s.findKey(key, keyHash)
 	if entry == nil {
