@@ -50,6 +50,11 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
+		"feed reports no gap for a lagging range", "internal/service/watch/feed_output.go",
+		"f.laggingBounds.Key != \"\" {", "false {",
+		watchSeeds,
+	},
+	{
 		"feed accepts an expired token for a new stream", "internal/service/watch/feed.go",
 		"isKnown && r.isKnownCaller", "isKnown",
 		watchSeeds,

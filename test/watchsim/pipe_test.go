@@ -112,7 +112,15 @@ func (p *pipe) readPart(batch *rpc.Batch) {
 	}
 }
 
-func (p *pipe) getReadBytes() int { return p.responseBytes - p.unreadBytes }
+// readBytes lets a stalled client read about byteCount bytes.
+func (p *pipe) readBytes(byteCount int) {
+	for byteCount > 0 && len(p.parts) > 0 {
+		byteCount, p.isStalled = byteCount-len(p.parts[0].data), false
+		p.readPart(nil)
+		p.isStalled = true
+		p.world.runTasks(maxSettleSteps)
+	}
+}
 
 func (p *pipe) setStalled(isStalled bool) {
 	if p.isStalled = isStalled; !isStalled {

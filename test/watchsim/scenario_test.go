@@ -135,15 +135,31 @@ func TestWatcherThatKeepsReadingIsCutOffWhenLate(t *testing.T) {
 				w.putKeys(900, "a")
 			}
 			w.runFor(time.Second)
-			maxDelay, slow.pipe.isStalled = max(maxDelay, target.hub.GetStatistics().MaxDelay), false
-			for oldBytes := slow.pipe.getReadBytes(); late.end == nil && slow.pipe.getReadBytes() < oldBytes+2000; {
-				slow.pipe.readPart(nil)
-				w.runTasks(1)
-			}
+			maxDelay = max(maxDelay, target.hub.GetStatistics().MaxDelay)
+			slow.pipe.readBytes(2000)
 		}
 		late.expectEnd(t, "resync")
 		if idle.expectOpen(t, 0); late.eventCount < 30 || w.now < startTime+watch.DefaultStallTimeout || maxDelay < watch.DefaultStallTimeout-2*time.Second {
 			t.Errorf("cut off after %d events and %v, with a reported delay of %v", late.eventCount, w.now-startTime, maxDelay)
+		}
+	})
+}
+
+func TestConvergingCatchUpMayOutlastStallTimeout(t *testing.T) {
+	const eventCount = 100
+	runAtEachTier(t, func(t *testing.T, w *world, target *node) {
+		for range eventCount {
+			w.putKeys(900, "a")
+		}
+		slow, startTime := w.openClient(target, "", 1000), w.now
+		slow.pipe.isStalled = true
+		resumed := slow.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
+		for resumed.end == nil && resumed.eventCount < eventCount {
+			w.runFor(time.Second)
+			slow.pipe.readBytes(2000)
+		}
+		if resumed.expectOpen(t, eventCount); w.now < startTime+watch.DefaultStallTimeout {
+			t.Errorf("the catch-up took %v, expected more than the stall timeout", w.now-startTime)
 		}
 	})
 }
@@ -201,6 +217,41 @@ func TestUpstreamWithoutFeedMethodIsNamedInError(t *testing.T) {
 	p.feedPipe.closePipe(status.Error(codes.Unimplemented, "unknown service"))
 	if w.settleWork(); !strings.Contains(fmt.Sprint(c.pipe.finishError), "upgrade replicas first") {
 		t.Errorf("the stream ended with %v, expected the advice to upgrade", c.pipe.finishError)
+	}
+}
+
+func TestOverlappingRangesLeaveTheScan(t *testing.T) {
+	const rangeCount, keyCount = 2000, 100
+	runAtEachTier(t, func(t *testing.T, w *world, target *node) {
+		c := w.openClient(target, "", defaultWindowBytes)
+		for _, end := range listKeys("b", rangeCount) {
+			c.createWatch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte(end), Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}})
+		}
+		other := w.openClient(target, "", defaultWindowBytes).createWatch(newPrefixRequest("a"))
+		w.settleWork()
+		w.putKeys(1, listKeys("a", keyCount)...)
+		w.settleWork()
+		other.expectOpen(t, keyCount)
+		for index, n := range w.nodes {
+			if matchCount := n.hub.GetStatistics().MatchCount; matchCount > 2*rangeCount {
+				t.Errorf("node %d made %d matches, expected about one for each of %d ranges", index, matchCount, rangeCount)
+			}
+		}
+	})
+}
+
+func TestQueuedRequestsOfFullStreamsAreBounded(t *testing.T) {
+	const streamCount, maxOpenCount = 60, 2 * 64 / 3
+	w := newWorld(t, 1, watch.Limits{})
+	r := w.addReplica()
+	reading := w.openClient(r.node, "", defaultWindowBytes)
+	for range streamCount {
+		w.openClient(r.node, "", 0).createWatch(&pb.WatchCreateRequest{Key: make([]byte, 3<<20)})
+		reading.createWatch(newPrefixRequest("a"))
+		w.settleWork()
+	}
+	if openCount := r.hub.GetStatistics().StreamCount - 1; openCount > maxOpenCount || len(reading.watches) != streamCount {
+		t.Errorf("%d streams hold 3 MiB each on two shards, and the reading one has %d of %d watches", openCount, len(reading.watches), streamCount)
 	}
 }
 

@@ -14,6 +14,12 @@ import (
 // largeRequestBytes is the size above which subscribe requests are sent one at a time, so that they delay no other.
 const largeRequestBytes = 16 << 10
 
+const (
+	maxLargeRequestBytes = 32 << 20
+
+	errTooManyLargeRequests watch.RefusalError = "etcdserver: too many requests: the proxy's limit of 32 MiB of unanswered watch requests with long ranges is reached"
+)
+
 // maxTokenBytes truncates a token, which is invalid at that length, so that no request exceeds the upstream's message limit.
 const maxTokenBytes = 64 << 10
 
@@ -55,6 +61,7 @@ type subscriptionState struct {
 	// unsentRequests wait for a connection, or for the reply that clears isLargeRequestSent.
 	unsentRequests     []*grantRequest
 	isLargeRequestSent bool
+	largeRequestBytes  int
 	// pendingCount counts the unanswered calls of RequestGrant.
 	pendingCount int
 	lastID       int64
@@ -123,11 +130,30 @@ func (s *session) RequestGrant(batch *rpc.Batch, selector watch.Selector, needsB
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	request := &grantRequest{s, selector, needsBarrier, done}
+	if request.isLarge() && !c.admitLargeRequest(request) {
+		done(batch, watch.Approval{Err: errTooManyLargeRequests})
+		return
+	}
 	c.pendingCount++
-	c.sendGrantRequest(batch, &grantRequest{s, selector, needsBarrier, done})
+	c.sendGrantRequest(batch, request)
 	if !c.isRetryScheduled {
 		c.openFeed(batch)
 	}
+}
+
+// admitLargeRequest counts request until its answer, which can be long after its stream has ended.
+func (c *Client) admitLargeRequest(request *grantRequest) bool {
+	size, done := len(request.selector.Key)+len(request.selector.End), request.done
+	if c.largeRequestBytes+size > maxLargeRequestBytes {
+		return false
+	}
+	c.largeRequestBytes += size
+	request.done = func(batch *rpc.Batch, approval watch.Approval) {
+		c.largeRequestBytes -= size
+		done(batch, approval)
+	}
+	return true
 }
 
 func (c *Client) sendGrantRequest(batch *rpc.Batch, request *grantRequest) {

@@ -50,8 +50,10 @@ type pageRead struct {
 	fetch   *wire.FeedRequest
 	// page is the loaded result of the last query. It is dropped if the stream cannot take it at once.
 	page *Page
-	// startTime is the watcher's creation, before which it cannot be late. It is 0 for a watcher that has been live.
+	// A watcher that starts at an old revision is late only from startTime: its creation, or when it
+	// last halved its lag, to startLag revisions. startTime is 0 for a watcher that has been live.
 	startTime time.Duration
+	startLag  int64
 
 	isWaiting, hasEnded, isBulk bool
 	// omitsPrevious applies to the watcher's start revision only.
@@ -61,7 +63,7 @@ type pageRead struct {
 }
 
 func (w *watcher) startCatchUp(startTime time.Duration) {
-	w.catchUp = &pageRead{stream: w.stream, watcher: w, startTime: startTime}
+	w.catchUp = &pageRead{stream: w.stream, watcher: w, startTime: startTime, startLag: w.stream.shard.position - w.nextRevision}
 	w.catchUp.startRead()
 }
 
@@ -199,9 +201,15 @@ func (s *stream) advanceBacklog() bool {
 	default:
 		return false
 	}
-	if r.fetch != nil {
+	switch {
+	case r.hasEnded:
+	case r.fetch != nil:
 		s.feed.answerFetch(r)
-	} else if !r.hasEnded {
+	case s.feed != nil:
+		s.shard.remainingCost -= pageReadCost
+		s.feed.endLaggingRange(r)
+		r.watcher.joinLiveWatchers()
+	default:
 		r.advanceWatcher(writableBytes)
 	}
 	return true

@@ -86,6 +86,10 @@ func (s *stream) checkDelay(report *lagReport, revision int64) {
 		if w.catchUp == nil || w.catchUp.isLate {
 			continue
 		}
+		lag := max(revision+1-w.nextRevision, 0)
+		if r := w.catchUp; r.startTime != 0 && lag <= r.startLag/2 {
+			r.startTime, r.startLag = owner.now, lag
+		}
 		delay := min(owner.getDelay(w.nextRevision), owner.now-w.catchUp.startTime)
 		if w.catchUp.isLate = delay >= owner.hub.options.StallTimeout; w.catchUp.isLate {
 			lateCount++
@@ -94,7 +98,7 @@ func (s *stream) checkDelay(report *lagReport, revision int64) {
 		report.maxDelay = max(report.maxDelay, delay)
 		report.watchers = append(report.watchers, LaggingWatcher{
 			Key: w.group.Key, End: w.group.End, ConnectionID: s.transport.GetConnectionID(),
-			RevisionCount: max(revision+1-w.nextRevision, 0), IsStalled: isStalled,
+			RevisionCount: lag, IsStalled: isStalled,
 		})
 	}
 	if lateCount > 0 {

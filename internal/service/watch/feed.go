@@ -19,7 +19,7 @@ type feed struct {
 	stream *stream
 	feedOutput
 	subscriptions map[int64]feedSubscription
-	// ranges has one watcher, which is always live, for each distinct range of the subscriptions.
+	// ranges has one watcher for each distinct range of the subscriptions.
 	ranges  map[Selector]feedRange
 	callers map[string]feedCaller
 }
@@ -78,11 +78,10 @@ func (f *feed) startFetch(fetch *wire.FeedRequest) {
 	switch s := f.stream; {
 	case s.backlog != nil && s.backlog.readCount >= wire.MaxFeedFetchCount:
 		s.finishStream(errTooManyFetches)
-	case s.isRequestQueueFull():
-		s.finishStream(errRequestQueueFull)
 	default:
 		s.addQueuedBytes(requestOverheadBytes)
 		(&pageRead{stream: s, fetch: fetch}).startRead()
+		s.shard.limitQueuedRequests()
 	}
 }
 
@@ -152,6 +151,9 @@ func (f *feed) removeSubscription(id int64) {
 	subscribed.subscriptionCount--
 	if f.ranges[selector] = subscribed; subscribed.subscriptionCount == 0 {
 		delete(f.ranges, selector)
+		if read := removed.watcher.catchUp; read != nil {
+			f.endLaggingRange(read)
+		}
 		removed.watcher.leaveGroup()
 	}
 	caller.subscriptionCount--

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -48,6 +49,12 @@ type feedOutput struct {
 	update wire.FeedResponse
 	// heldEventBytes of update.Events are counted in shard.heldBytes.
 	heldEventBytes int
+	// laggingRangeCount ranges are not live. laggingBounds covers them, and those that were not live since the last update.
+	// Each update reports it as a gap, unless its Key is empty.
+	laggingRangeCount int
+	laggingBounds     Selector
+	// updatePosition is the shard's position at the last update.
+	updatePosition int64
 	// unsent is the remainder of an incomplete message. It lies in unsentPage, which the shard holds.
 	unsent     []byte
 	unsentPage *Page
@@ -122,6 +129,24 @@ func (f *feed) addGap(key, end []byte) {
 	}
 }
 
+func (f *feed) addLaggingRange(lagging *Selector) {
+	f.laggingRangeCount++
+	bounds, end := &f.laggingBounds, cmp.Or(lagging.End, lagging.Key+"\x00")
+	if bounds.End != unboundedEnd && (end == unboundedEnd || end > bounds.End) {
+		bounds.End = end
+	}
+	bounds.Key = min(cmp.Or(bounds.Key, lagging.Key), lagging.Key)
+	f.markDirty()
+}
+
+// endLaggingRange needs no page, because the proxy fetches what the range has missed.
+func (f *feed) endLaggingRange(r *pageRead) {
+	r.endRead()
+	if f.laggingRangeCount--; f.updatePosition < f.stream.shard.position {
+		f.markDirty()
+	}
+}
+
 // reportCompaction moves the revision of idle feeds past the compaction, so that they can still resume elsewhere.
 func (s *shard) reportCompaction() {
 	for _, open := range s.streams {
@@ -161,6 +186,12 @@ func (f *feed) flushFeed() bool {
 			f.markBlocked()
 		}
 		return false
+	}
+	if f.updatePosition = owner.position; f.laggingBounds.Key != "" {
+		f.addGap([]byte(f.laggingBounds.Key), []byte(f.laggingBounds.End))
+	}
+	if f.laggingRangeCount == 0 {
+		f.laggingBounds = Selector{}
 	}
 	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
 	f.update.Header.Revision = owner.position - 1

@@ -19,6 +19,8 @@ type Limits struct {
 	OverrunBytes int
 	// TurnCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
 	TurnCost int
+	// MatchCount bounds the live groups that one event matches. More are moved to catch-up, where streams take turns.
+	MatchCount int
 	// A watch counts once, and once more for each watchUnitBytes of its range and token.
 	WatchesPerConnection, WatchesPerProxy, WatchesPerProcess int
 }
@@ -28,8 +30,8 @@ func GetDefaultLimits(budgetBytes int) Limits {
 	return Limits{
 		PageBytes: 256 << 10, FragmentBytes: 3 << 19,
 		BufferBytes: 256 << 10, RoundBytes: budgetBytes / 64, HeldBytes: budgetBytes / 32,
-		OverrunBytes: 2 << 10, TurnCost: 512,
-		WatchesPerConnection: 1 << 18, WatchesPerProxy: 1 << 20, WatchesPerProcess: 1 << 21,
+		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64,
+		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: 1 << 21,
 	}
 }
 

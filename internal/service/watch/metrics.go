@@ -15,6 +15,8 @@ type Statistics struct {
 	StreamCount, WatcherCount int64
 	// EventCount counts each delivery of an event to a watcher or a feed.
 	EventCount, ResponseCount uint64
+	// MatchCount counts the pairs of a scanned event and a live group whose range contains it.
+	MatchCount uint64
 	// CompactedCount and ResyncCount count the watchers and feeds that were cut off.
 	CompactedCount, ResyncCount uint64
 	LaggingCount                int
@@ -35,8 +37,8 @@ type LaggingWatcher struct {
 
 // shardStatistics is written by the shard's turns and read by any goroutine.
 type shardStatistics struct {
-	streamCount, watcherCount, heldBytes                   atomic.Int64
-	eventCount, responseCount, compactedCount, resyncCount atomic.Uint64
+	streamCount, watcherCount, heldBytes                               atomic.Int64
+	matchCount, eventCount, responseCount, compactedCount, resyncCount atomic.Uint64
 	// lagReport is nil while nothing is behind.
 	lagReport atomic.Pointer[lagReport]
 }
@@ -54,6 +56,7 @@ func (h *Hub) GetStatistics() (total Statistics) {
 		total.StreamCount += part.streamCount.Load()
 		total.WatcherCount += part.watcherCount.Load()
 		total.HeldBytes += part.heldBytes.Load()
+		total.MatchCount += part.matchCount.Load()
 		total.EventCount += part.eventCount.Load()
 		total.ResponseCount += part.responseCount.Load()
 		total.CompactedCount += part.compactedCount.Load()

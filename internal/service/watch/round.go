@@ -112,6 +112,14 @@ func (s *shard) VisitEvent(event *kv.Event) bool {
 	if s.matches = s.index.appendMatches(s.matches[:0], event.Key); len(s.matches) == 0 {
 		return true
 	}
+	s.statistics.matchCount.Add(uint64(len(s.matches)))
+	if s.remainingEventCount -= len(s.matches) - 1; s.hasTooManyMatches() {
+		for _, g := range s.matches {
+			g.moveToCatchUp()
+		}
+		s.matches = nil
+		return true
+	}
 	s.eventNumber++
 	s.encodings[0], s.encodings[1] = s.encodings[0][:0], s.encodings[1][:0]
 	// A feed takes an event from its first matching range, and needs the previous value if any of them does.
@@ -127,6 +135,15 @@ func (s *shard) VisitEvent(event *kv.Event) bool {
 		}
 	}
 	return true
+}
+
+// hasTooManyMatches uses a lower limit once one revision, which a scan cannot divide, has cost many turns.
+func (s *shard) hasTooManyMatches() bool {
+	const maxTurnsPerRevision, strictDivisor = 16, 16
+	if s.remainingEventCount < -maxTurnsPerRevision*s.limits.TurnCost*eventsPerCostUnit {
+		return len(s.matches) > s.limits.MatchCount/strictDivisor
+	}
+	return len(s.matches) > s.limits.MatchCount
 }
 
 // encodeEvent returns nil if event exceeds Limits.BufferBytes.
@@ -196,6 +213,9 @@ func (w *watcher) moveToCatchUp() {
 	w.nextRevision = w.getCursor()
 	w.leaveLiveWatchers()
 	w.startCatchUp(0)
+	if f := w.stream.feed; f != nil {
+		f.addLaggingRange(&w.group.Selector)
+	}
 }
 
 // sendDeliveries continues the round. It serves a group's watchers in descending

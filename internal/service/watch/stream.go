@@ -14,7 +14,7 @@ import (
 const (
 	// maxQueuedRequestBytes of unanswered requests withhold a stream's flow-control credit.
 	maxQueuedRequestBytes = 256 << 10
-	// A stream that sends past that limit is ended if its shard has queued maxShardRequestBytes.
+	// maxShardRequestBytes bounds the unanswered requests of all streams of a shard.
 	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
@@ -24,7 +24,8 @@ const (
 	InvalidWatchID = -1
 )
 
-var errRequestQueueFull = status.Errorf(codes.ResourceExhausted, "quorate: the limit of %d bytes of unanswered watch requests is reached", maxShardRequestBytes)
+// errRequestQueueFull has the only code after which clients resume their watches.
+var errRequestQueueFull = status.Errorf(codes.Unavailable, "quorate: the limit of %d bytes of unanswered watch requests is reached", maxShardRequestBytes)
 
 // stream is a Watch call or a feed. Except for its rpc.Receiver methods, it belongs to its shard's turns.
 type stream struct {
@@ -101,9 +102,6 @@ func (s *stream) HandleMessage(batch *rpc.Batch, message []byte) {
 // postRequest enqueues r, or ends the stream if err is not nil.
 func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err error) {
 	s.postTask(batch, func() {
-		if err == nil && s.isRequestQueueFull() {
-			err = errRequestQueueFull
-		}
 		if err != nil {
 			s.finishStream(err)
 			return
@@ -113,6 +111,7 @@ func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err
 		s.requests.pushBack(r)
 		s.prepareRequest(r)
 		s.answerRequests()
+		s.shard.limitQueuedRequests()
 	})
 }
 
@@ -139,8 +138,20 @@ func (s *stream) getWritableBytes() int {
 	return s.transport.GetWritableBytes()
 }
 
-func (s *stream) isRequestQueueFull() bool {
-	return s.queuedBytes > maxQueuedRequestBytes && s.shard.queuedRequestBytes > maxShardRequestBytes
+// limitQueuedRequests ends streams if the shard is above maxShardRequestBytes, until it is at half of that:
+// first those that accept no response, and among equals those with the most bytes.
+func (s *shard) limitQueuedRequests() {
+	if s.queuedRequestBytes <= maxShardRequestBytes {
+		return
+	}
+	candidates := slices.SortedFunc(slices.Values(s.streams), func(left, right *stream) int { return right.queuedBytes - left.queuedBytes })
+	for _, endsWritable := range [...]bool{false, true} {
+		for _, candidate := range candidates {
+			if s.queuedRequestBytes > maxShardRequestBytes/2 && candidate.queuedBytes > 0 && (endsWritable || candidate.getWritableBytes() == 0) {
+				candidate.finishStream(errRequestQueueFull)
+			}
+		}
+	}
 }
 
 func (s *stream) addQueuedBytes(byteCount int) {
