@@ -28,8 +28,8 @@ import (
 const (
 	workloadGroup    = "workloads"
 	passwordVariable = "QUORATE_PASSWORD"
-	// maxDefaultShardCount suffices for the fleet at scale 1. More busy shards would take cores from a local cluster.
-	maxDefaultShardCount = 12
+	// maxDefaultShardCount suffices for the fleet at scale 1 with TLS. More busy shards would take cores from a local cluster.
+	maxDefaultShardCount = 16
 	// An epoll loop keeps its processor while it waits. The spare ones run everything else without displacing it.
 	spareProcessorCount = 2
 	// hugePageBytes of the heap use huge pages: the state of 60,000 workers is far beyond the reach of the TLB.
@@ -78,7 +78,7 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.MergesResults, "merge", false, "exchange the results through the cluster, and report those of all processes")
 	flags.Float64Var(&f.startUnixSeconds, "start-at", 0, "start the warm-up at this Unix time, in `seconds`")
 
-	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one per core, at most 12)")
+	flags.IntVar(&f.ShardCount, "shards", 0, "independent senders in this process (default one less than the cores, at most 16)")
 	flags.BoolVar(&f.pinsShards, "pin-shards", false, "bind each shard to a core if there are more cores than shards; for cores that nothing else uses")
 	flags.IntVar(&f.MaxOutstanding, "max-outstanding", 0, "drop scheduled requests above this many unanswered (default 2 s of load)")
 	flags.DurationVar(&f.FailoverTimeout, "failover-timeout", f.FailoverTimeout, "leave an endpoint that is silent this long while others answer; 0 never does")
@@ -95,7 +95,7 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 		return options, err
 	}
 	options.Endpoints = endpoints
-	options.ShardCount = cmp.Or(options.ShardCount, min(runtime.GOMAXPROCS(0), maxDefaultShardCount))
+	options.ShardCount = cmp.Or(options.ShardCount, min(max(runtime.GOMAXPROCS(0)-1, 1), maxDefaultShardCount))
 	if options.Client != driver.StockClient && options.Client != driver.JSONClient {
 		// Unbound, two polling shards often share a core for milliseconds, which counts as latency (journal/load-generator.md).
 		options.Threads = eventloop.NewThreads(command.Context(), eventloop.ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: options.ShardCount, IsPinned: f.pinsShards})
