@@ -44,16 +44,16 @@ func requireOtherWorkerSucceeds(t *testing.T, proxy *cluster.Endpoint) {
 }
 
 // openBatchStream acts as a downstream proxy, and defines an anonymous caller with handle 0.
-func openBatchStream(t *testing.T, proxy *cluster.Endpoint) grpc.ClientStream {
+func openBatchStream(t *testing.T, upstream *cluster.Endpoint) grpc.ClientStream {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	conn := dialWithSmallWindow(t, proxy.ClientAddress)
+	conn := dialWithSmallWindow(t, upstream.ClientAddress)
 	stream := testutil.RequireResult(conn.NewStream(newContext(t), description, batchrpc.ExchangeMethod, grpc.ForceCodec(grpcbridge.RawCodec{})))(t)
 	testutil.RequireNoError(t, stream.SendMsg(new(make([]byte, 7))))
 	return stream
 }
 
-func encodeBatchedRange(t *testing.T, key []byte) []byte {
-	return protowire.AppendBytes([]byte{byte(batchrpc.KindRange), 0}, testutil.RequireResult(proto.Marshal(&pb.RangeRequest{Key: key}))(t))
+func encodeBatchedRange(t *testing.T, request *pb.RangeRequest) []byte {
+	return protowire.AppendBytes([]byte{byte(batchrpc.KindRange), 0}, testutil.RequireResult(proto.Marshal(request))(t))
 }
 
 func TestUnreadListsDelayNoOtherWorker(t *testing.T) {
@@ -94,7 +94,7 @@ func TestBatchedRequestAtMessageLimitKeepsTheLink(t *testing.T) {
 	t.Parallel()
 	proxy := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy()
 	stream := openBatchStream(t, proxy)
-	testutil.RequireNoError(t, stream.SendMsg(new(encodeBatchedRange(t, make([]byte, 4<<20-12)))))
+	testutil.RequireNoError(t, stream.SendMsg(new(encodeBatchedRange(t, &pb.RangeRequest{Key: make([]byte, 4<<20-12)}))))
 	var response []byte
 	if err := stream.RecvMsg(&response); err != nil || !bytes.Contains(response, []byte("request is too large")) {
 		t.Errorf("response is %q, %v, expected a refusal", response, err)
@@ -108,7 +108,7 @@ func TestDownstreamProxyThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	proxy := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy()
 	client, ctx := proxy.NewClient(), newContext(t)
 	testutil.RequireResult(client.Put(ctx, "a", strings.Repeat("v", valueBytes)))(t)
-	stream, message := openBatchStream(t, proxy), bytes.Repeat(encodeBatchedRange(t, []byte("a")), readsPerMessage)
+	stream, message := openBatchStream(t, proxy), bytes.Repeat(encodeBatchedRange(t, &pb.RangeRequest{Key: []byte("a")}), readsPerMessage)
 	for range messageCount {
 		testutil.RequireNoError(t, stream.SendMsg(&message))
 		// Merged messages would reach the replica's own limit on the responses to one message.
@@ -116,5 +116,23 @@ func TestDownstreamProxyThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	}
 	if peakBytes := readPeakMemoryBytes(t, proxy.Process); peakBytes > messageCount*readsPerMessage*valueBytes/2 {
 		t.Errorf("the proxy had %d MiB, over half of the unread responses", peakBytes>>20)
+	}
+}
+
+func TestCostlyScansOfOneMessageTravelSeparately(t *testing.T) {
+	t.Parallel()
+	replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	client, ctx := replica.NewClient(), newContext(t)
+	for index := range 100 {
+		testutil.RequireResult(client.Put(ctx, fmt.Sprint("a", index), ""))(t)
+	}
+	// The scan visits every key and returns none.
+	scan := encodeBatchedRange(t, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), MinModRevision: 1000})
+	stream := openBatchStream(t, &replica.Endpoint)
+	testutil.RequireNoError(t, stream.SendMsg(new(bytes.Repeat(scan, 1000))))
+	var responses []byte
+	testutil.RequireNoError(t, stream.RecvMsg(&responses))
+	if expected := []byte{byte(batchrpc.FormSeparate), 2, 0, 0}; !bytes.HasSuffix(responses, expected) {
+		t.Errorf("responses end with %v, expected %v", responses[len(responses)-len(expected):], expected)
 	}
 }

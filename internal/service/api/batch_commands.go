@@ -193,7 +193,7 @@ func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 func (c *batchedCommand) buildResponse(result *fsm.Result) batchrpc.Response {
 	header := c.owner.backend.getHeader(result.Revision)
 	if result.Deferred != nil || len(result.Response) > inlineBudget.ResponseBytes {
-		return c.owner.parkResponse(header, result)
+		return c.owner.parkResponse(c.Caller.ClientID, header, result)
 	}
 	body := result.Response
 	if c.Kind == batchrpc.KindRenew {

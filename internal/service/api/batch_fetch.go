@@ -17,24 +17,26 @@ import (
 const (
 	// parkTimeout is the time that a proxy has to fetch the large response of a write.
 	parkTimeout = 10 * time.Second
-	// maxParkedBytes bounds those responses.
-	maxParkedBytes = 128 << 20
+	// maxParkedBytes bounds those responses. As much again remains for clients within maxLightParkedBytes.
+	maxParkedBytes      = 64 << 20
+	maxLightParkedBytes = 256 << 10
 )
 
 // parkedResponses holds the large responses of batched writes, by a ticket that only their proxy knows.
 type parkedResponses struct {
-	mutex      sync.Mutex
-	responses  map[string]parkedResponse
-	totalBytes int
+	mutex     sync.Mutex
+	responses map[string]parkedResponse
+	accounts  clientAccounts
 }
 
 type parkedResponse struct {
 	fsm.Result
+	client    uint64
 	byteCount int
 }
 
-func (s *proxyService) parkResponse(header wire.Header, result *fsm.Result) batchrpc.Response {
-	response, parked := parkedResponse{*result, readOverheadBytes + len(result.Response)}, &s.parkedResponses
+func (s *proxyService) parkResponse(client uint64, header wire.Header, result *fsm.Result) batchrpc.Response {
+	response, parked := parkedResponse{*result, client, readOverheadBytes + len(result.Response)}, &s.parkedResponses
 	if response.Deferred != nil {
 		response.Deferred.AppendHeader(header)
 		response.byteCount += response.Deferred.GetMemoryBytes()
@@ -43,13 +45,12 @@ func (s *proxyService) parkResponse(header wire.Header, result *fsm.Result) batc
 	}
 	parked.mutex.Lock()
 	defer parked.mutex.Unlock()
-	if parked.totalBytes >= maxParkedBytes {
+	if !parked.accounts.tryAddBytes(client, response.byteCount, maxParkedBytes, maxLightParkedBytes) {
 		response.Deferred.Close()
 		return batchrpc.NewErrorResponse(newDroppedResponseError(rpctypes.ErrGRPCRequestTooManyRequests))
 	}
 	ticket := rand.Text()
 	parked.responses[ticket] = response
-	parked.totalBytes += response.byteCount
 	time.AfterFunc(parkTimeout, func() {
 		expired, _ := parked.takeResponse(ticket)
 		expired.Deferred.Close()
@@ -63,7 +64,7 @@ func (p *parkedResponses) takeResponse(ticket string) (parkedResponse, bool) {
 	response, exists := p.responses[ticket]
 	if exists {
 		delete(p.responses, ticket)
-		p.totalBytes -= response.byteCount
+		p.accounts.addBytes(response.client, -response.byteCount)
 	}
 	return response, exists
 }

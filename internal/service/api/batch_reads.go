@@ -22,6 +22,13 @@ const (
 	maxSmallResponseBytes = 2 << 10
 )
 
+// Likewise, once the reads of one message have cost maxListCost, about 2 ms, one above maxSmallReadCost travels
+// separately. A proxy limits those calls per worker, so one worker's scans cannot fill the stream that all share.
+const (
+	maxListCost      = 16 << 10
+	maxSmallReadCost = 32
+)
+
 // readList holds the reads of one batch message, which share a barrier.
 type readList struct {
 	owner       *batchStream
@@ -33,6 +40,7 @@ type readList struct {
 	// bodies backs the bodies of reads.
 	bodies                 []byte
 	remainingResponseBytes int
+	usedCost               fsm.Cost
 }
 
 var readListPool = sync.Pool{New: func() any { return new(readList) }}
@@ -134,6 +142,7 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 		if err == nil {
 			options.SetCaller(caller)
 			response, err = l.evaluateRead(query, &options, read)
+			l.usedCost += query.GetUsedCost()
 		}
 		switch err {
 		case nil:
@@ -151,6 +160,9 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 
 func (l *readList) evaluateRead(query *fsm.Query, options *fsm.QueryOptions, read *batchedRequest) (batchrpc.Response, error) {
 	options.Budget.ResponseBytes = min(inlineBudget.ResponseBytes, max(l.remainingResponseBytes, maxSmallResponseBytes))
+	if l.usedCost > maxListCost {
+		options.Budget.KeyCount = maxSmallReadCost
+	}
 	header := options.Header
 	if read.Kind == batchrpc.KindRange {
 		var request wire.RangeRequest

@@ -148,14 +148,22 @@ func (a *clientAccounts) addBytes(client uint64, byteCount int) accountBalance {
 	return accountBalance{a.bytesByClient[client], a.totalBytes}
 }
 
+// tryAddBytes admits every client up to maxTotalBytes, and those within maxLightBytes up to twice that.
+func (a *clientAccounts) tryAddBytes(client uint64, byteCount, maxTotalBytes, maxLightBytes int) bool {
+	held := a.addBytes(client, byteCount)
+	if held.totalBytes > 2*maxTotalBytes || (held.totalBytes > maxTotalBytes && held.clientBytes > maxLightBytes) {
+		a.addBytes(client, -byteCount)
+		return false
+	}
+	return true
+}
+
 // startLargeRead answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
 func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
 	r := b.newLargeRead(call, call.IsAbandoned)
 	requestBytes += readOverheadBytes
-	if held := b.largeReadRequests.addBytes(r.client, requestBytes); held.totalBytes > 2*maxLargeRequestBytes ||
-		(held.totalBytes > maxLargeRequestBytes && held.clientBytes > maxLightClientBytes) {
-		b.largeReadRequests.addBytes(r.client, -requestBytes)
+	if !b.largeReadRequests.tryAddBytes(r.client, requestBytes, maxLargeRequestBytes, maxLightClientBytes) {
 		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}

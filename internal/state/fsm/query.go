@@ -175,6 +175,9 @@ func (q *Query) ReadTxn(options *QueryOptions, request *wire.TxnRequest) ([]byte
 // GetRevision returns the header revision of the last response.
 func (q *Query) GetRevision() int64 { return q.executor.revision }
 
+// GetUsedCost returns the cost of the last read, if its Budget had no Scheduler.
+func (q *Query) GetUsedCost() Cost { return q.executor.budget.KeyCount - q.executor.remainingCost }
+
 // HashKeys returns a CRC of the keys that exist at a revision, and that revision. Revision 0 is the current one.
 func (q *Query) HashKeys(revision int64, budget Budget) (hash uint32, hashedRevision int64, err error) {
 	e, table := &q.executor, crc32.MakeTable(crc32.Castagnoli)

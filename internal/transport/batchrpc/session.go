@@ -52,6 +52,8 @@ type Session struct {
 	generation    uint64
 	resendDelay   time.Duration
 	deferredReads queue[deferredRead]
+	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
+	refusedClients map[uint64]bool
 	// isUnnumbered is set while the cluster grants no session. Each write is then sent once.
 	isUnnumbered, isRegistering, isResendScheduled bool
 }
@@ -102,7 +104,7 @@ type writeCopy struct {
 
 // NewSession returns a Session that registers with its first write.
 func NewSession(environment SessionEnvironment) *Session {
-	return &Session{environment: environment, secret: environment.GenerateSecret()}
+	return &Session{environment: environment, secret: environment.GenerateSecret(), refusedClients: map[uint64]bool{}}
 }
 
 // StartWrite sends request, whose body and caller must not change afterwards. It never calls handler itself.
@@ -177,7 +179,7 @@ func (s *Session) sendWritesLocked(batch *rpc.Batch) {
 		}
 		if s.id == 0 && !s.isUnnumbered {
 			s.isRegistering = true
-			s.environment.Send(batch, &registration{write: write, secret: s.secret})
+			s.environment.Send(batch, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), secret: s.secret})
 			return
 		}
 		s.sendCopyLocked(batch, write)
@@ -287,6 +289,18 @@ func (s *Session) scheduleResendLocked() {
 	})
 }
 
+// selectRegistrantLocked lets the clients of writes take turns, so that one with many
+// refused writes delays the others by one round trip. writes[0] must be unsent.
+func (s *Session) selectRegistrantLocked(writes []*Write) *Write {
+	for _, write := range writes {
+		if !write.isSettled && write.copyCount == 0 && !s.refusedClients[write.request.Caller.ClientID] {
+			return write
+		}
+	}
+	clear(s.refusedClients)
+	return writes[0]
+}
+
 // registration borrows the credentials of the write that needs it, because a proxy may have none of its own.
 type registration struct {
 	write  *Write
@@ -305,8 +319,9 @@ func (r *registration) HandleResponse(batch *rpc.Batch, response *Response) {
 	s.isRegistering = false
 	switch response.Form {
 	case FormError:
-		handlers = r.write.settleLocked(nil)
+		handlers, s.refusedClients[r.write.request.Caller.ClientID] = r.write.settleLocked(nil), true
 	case FormMessage:
+		clear(s.refusedClients)
 		s.id, _ = binary.Uvarint(response.Body)
 		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
 			s.environment.RunAfter(registrationInterval, func(batch *rpc.Batch) {

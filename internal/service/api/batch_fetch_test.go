@@ -1,0 +1,25 @@
+package api
+
+import (
+	"testing"
+
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/wire"
+)
+
+func TestUnfetchedResponsesDisplaceNoOtherClient(t *testing.T) {
+	service := &proxyService{parkedResponses: parkedResponses{responses: map[string]parkedResponse{}}}
+	result := &fsm.Result{Response: make([]byte, 200<<10)}
+	isParked := func(client uint64) bool {
+		return service.parkResponse(client, wire.Header{}, result).Form == batchrpc.FormSeparate
+	}
+	for parkedBytes := 0; isParked(1); parkedBytes += len(result.Response) {
+		if parkedBytes > maxParkedBytes {
+			t.Fatalf("one client has parked %d bytes, expected at most %d", parkedBytes, maxParkedBytes)
+		}
+	}
+	if !isParked(2) {
+		t.Fatal("the first response of another client was dropped")
+	}
+}

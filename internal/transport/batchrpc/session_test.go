@@ -1,0 +1,26 @@
+package batchrpc
+
+import (
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/transport/rpc"
+)
+
+type ignoringHandler struct{}
+
+func (ignoringHandler) HandleResponse(*rpc.Batch, *Response) {}
+
+func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
+	var last Exchange
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, sent Exchange) { last = sent }, GenerateSecret: func() uint64 { return 1 }})
+	refused, valid := &Caller{ClientID: 1}, &Caller{ClientID: 2, Token: "valid"}
+	for _, caller := range []*Caller{refused, refused, refused, valid} {
+		session.StartWrite(nil, Request{Kind: KindPut, Caller: caller}, ignoringHandler{}, func(*Write) {})
+	}
+	last.HandleResponse(nil, new(NewErrorResponse(rpctypes.ErrGRPCUserEmpty)))
+	if request := last.GetRequest(); request.Kind != KindRegister || request.Caller != valid {
+		t.Fatalf("second request has kind %d and caller %+v, expected a registration of the other client", request.Kind, request.Caller)
+	}
+}
