@@ -10,8 +10,8 @@ const (
 	maxRefusalDelay = time.Second
 	// minCountingDelay starts the counting early, so that the heaviest clients are known at the first refusal.
 	minCountingDelay = minRefusalDelay / 8
-	// maxRefusedShare keeps some calls served when refusing alone saturates the poller.
-	maxRefusedShare = 0.9
+	// maxRefusedShare suffices for four times the capacity. A refusal costs a third of a small read, so more would leave little time for answers.
+	maxRefusedShare = 0.75
 	countHalfLife   = 250 * time.Millisecond
 	bucketBits      = 11
 )

@@ -37,8 +37,8 @@ func TestOnlyHeavyClientsAreRefused(t *testing.T) {
 				t.Fatalf("a light client is refused beside %d heavy ones", heavyClientCount)
 			}
 		}
-		if refusedCount < callCount*8/10 {
-			t.Errorf("%d of %d calls of %d heavy clients are refused, expected at least 80%%", refusedCount, callCount, heavyClientCount)
+		if refusedCount < callCount*2/3 {
+			t.Errorf("%d of %d calls of %d heavy clients are refused, expected at least two thirds", refusedCount, callCount, heavyClientCount)
 		}
 	}
 }
