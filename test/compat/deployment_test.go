@@ -35,7 +35,7 @@ func applyManifests(t *testing.T) map[string]workloadSpec {
 			Spec workloadSpec
 		}
 	}
-	testutil.RequireNoError(t, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &list))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &list))
 	specsByKind := map[string]workloadSpec{}
 	for _, item := range list.Items {
 		specsByKind[item.Kind] = item.Spec
