@@ -87,6 +87,9 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	for _, replica := range h.Replicas {
 		h.disks[replica] = createDisk(t, replica)
 	}
+	if *founderPath != "" {
+		h.foundWithEarlierRelease()
+	}
 	h.StartAll()
 	h.client = h.NewClient()
 	proxyFlags := []string{"--watch-stall-timeout", watchStallTimeout.String()}
@@ -107,6 +110,17 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)
 	return h
+}
+
+func (h *harness) foundWithEarlierRelease() {
+	for index, replica := range h.Replicas {
+		replica.CommandPrefix = append(h.network.buildCommandPrefix(index), "sh", "-c", `shift; exec "$0" "$@"`, *founderPath)
+	}
+	h.StartAll()
+	for index, replica := range h.Replicas {
+		replica.Kill()
+		replica.CommandPrefix = h.buildCommandPrefix(index)
+	}
 }
 
 // buildCommandPrefix draws the binary at each start if -other-build is set, so that both builds read each other's disks and messages.
