@@ -54,11 +54,23 @@ func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, reque
 		request.Body = append(merged.request.Body, request.Body...)
 		*merged = mergedRequest{downstream: d, id: id, request: request, caller: *request.Caller, budget: budget}
 		merged.caller.ClientID, merged.request.Caller = d.clientID, &merged.caller
-		if request.Kind.IsWrite() || request.Kind == batchrpc.KindRegister {
+		switch {
+		case request.Kind.IsWrite() || request.Kind == batchrpc.KindRegister:
 			p.writeRoute.channel.Send(batch, merged)
-		} else {
+		case request.Kind == batchrpc.KindRenew:
+			batch.Defer(merged)
+		default:
 			reads.Send(batch, merged)
 		}
+	}
+}
+
+// FlushBatch sends a renewal, once the input that arrived with it has been parsed.
+func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
+	if m.downstream.stream.HasSenderMoved() {
+		m.HandleResponse(batch, &batchrpc.Response{Form: batchrpc.FormRetry})
+	} else {
+		m.downstream.proxy.selectReadRoute(batch).channel.Send(batch, m)
 	}
 }
 

@@ -137,3 +137,28 @@ func TestShutdownFinishesUnlock(t *testing.T) {
 		t.Errorf("exit code is %d, expected 0", exitCode)
 	}
 }
+
+func TestContinuedUpstreamDropsAbandonedRenewal(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	host, racks := startTiers(c)
+	replicas := []*cluster.Endpoint{&c.Replicas[0].Endpoint, &c.Replicas[1].Endpoint, &c.Replicas[2].Endpoint}
+	for proxy, upstreams := range map[*cluster.Endpoint][]*cluster.Endpoint{host: racks, c.StartProxy(): replicas} {
+		const ttlSeconds = 600
+		client, ctx := proxy.NewClient(), newContext(t)
+		lease := testutil.RequireResult(client.Grant(ctx, ttlSeconds))(t).ID
+		getRemainingSeconds := func() int64 { return testutil.RequireResult(client.TimeToLive(ctx, lease))(t).TTL }
+		frozen := findUpstream(proxy, upstreams)
+		frozen.Pause()
+		testutil.RequireResult(client.KeepAliveOnce(ctx, lease))(t)
+		testutil.WaitUntil(t, "three seconds of the lease have passed", func() bool { return getRemainingSeconds() < ttlSeconds-3 })
+		frozen.Resume()
+		// These renewals follow the abandoned one.
+		for range 3 {
+			_, _ = frozen.NewClient().KeepAliveOnce(ctx, lease+1)
+		}
+		if remainingSeconds := getRemainingSeconds(); remainingSeconds >= ttlSeconds-3 {
+			t.Errorf("the lease has %d s left after %s continued", remainingSeconds, frozen.Name)
+		}
+	}
+}

@@ -162,8 +162,9 @@ func (c *batchedCommand) buildSubstitute() []byte {
 	return c.buildRefusal(rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
-// isCanceled is false, because only the proxy learns of a cancellation.
-func (*batchedCommand) isCanceled() bool { return false }
+func (c *batchedCommand) isCanceled() bool {
+	return c.Kind == batchrpc.KindRenew && c.owner.stream.HasSenderMoved()
+}
 
 // failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.
 func (c *batchedCommand) failCopy(batch *rpc.Batch, err error) {
@@ -180,6 +181,8 @@ func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	case nil:
 		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
 		c.finishCommand(batch, c.buildResponse(result))
+	case replica.ErrCanceled:
+		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormRetry})
 	case fsm.ErrUnknownSession: //nolint:errorlint // These errors are never wrapped.
 		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:

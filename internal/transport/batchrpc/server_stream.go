@@ -2,6 +2,7 @@ package batchrpc
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/transport/rpc"
 )
@@ -19,17 +20,19 @@ type ServerStream struct {
 	Transport rpc.ServerStream
 	meter     *LoadMeter
 
+	isHalfClosed atomic.Bool
+
 	// These fields belong to the goroutine that receives messages.
 	handler  Handler
 	decoder  requestDecoder
 	requests []Request
 	nextID   uint64
 
-	mutex                                    sync.Mutex
-	encoder                                  responseState
-	message                                  []byte
-	unansweredCount                          int
-	isFlushScheduled, isHalfClosed, isPaused bool
+	mutex                      sync.Mutex
+	encoder                    responseState
+	message                    []byte
+	unansweredCount            int
+	isFlushScheduled, isPaused bool
 	// backlogBytes were queued since the transport was last seen to be writable.
 	backlogBytes int
 }
@@ -81,7 +84,7 @@ func (s *ServerStream) FlushBatch(batch *rpc.Batch) {
 	defer s.mutex.Unlock()
 	s.isFlushScheduled = false
 	s.sendMessageLocked(batch)
-	if s.isHalfClosed && s.unansweredCount == 0 {
+	if s.isHalfClosed.Load() && s.unansweredCount == 0 {
 		s.Transport.Finish(batch, nil)
 	} else if shouldPause := !s.Transport.IsWritable(); shouldPause != s.isPaused {
 		// A client that does not read its responses gets no credit for further requests.
@@ -127,11 +130,13 @@ func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
 
 // HandleHalfClose implements rpc.Receiver.
 func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
-	s.mutex.Lock()
-	s.isHalfClosed = true
-	s.mutex.Unlock()
+	s.isHalfClosed.Store(true)
 	s.FlushBatch(batch)
 }
+
+// HasSenderMoved reports whether the proxy has turned to another stream. A renewal that is not yet on its
+// way must then get FormRetry: after a freeze it would extend a lease whose client may have died since.
+func (s *ServerStream) HasSenderMoved() bool { return s.isHalfClosed.Load() }
 
 // HandleWritable implements rpc.Receiver.
 func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }
