@@ -47,6 +47,12 @@ three alternating runs on a shared machine. The relay's own delay was not measur
 
 Pacing costs a read about 0.7 ms where packets are not the limit. In return, the packet rate no longer grows with the load.
 
+With 2.5 ms, one proxy, 30,000 reads/s and 34,000 writes/s, a follower's barrier takes 3.7 ms at the median: 0.17 ms until
+the consensus step, 3.45 ms until confirmed, and 0.02 ms until applied. The leader's own takes 3.6 ms. The client sees 9.0 to 9.5 ms.
+
+[Letting an offer skip the leader's bucket](experiments/unpaced-read-offers.patch) took the barrier to 3.5 ms and the client to 8.3-8.7 ms
+in three runs. It was dropped, because with sparse reads the simulated leader then sent over five messages per round trip.
+
 ## A write on a follower: not changed
 
 It takes two round trips and a sync: to the leader, to the followers, their acknowledgements, and the commit index back. If the leader
