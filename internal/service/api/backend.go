@@ -74,7 +74,7 @@ type Backend struct {
 	pendingReads readLimit
 	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
 	authChanges                        *semaphore.Weighted
-	largeReadRequests, largeReadMemory clientAccounts
+	largeReadRequests, largeReadMemory budget.Accounts
 	readCores                          coreQueue
 	rangeStreamCount                   atomic.Int64
 	timeSliceCount                     atomic.Uint64

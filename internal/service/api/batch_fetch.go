@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -26,7 +27,7 @@ const (
 type parkedResponses struct {
 	mutex     sync.Mutex
 	responses map[string]parkedResponse
-	accounts  clientAccounts
+	accounts  budget.Accounts
 }
 
 type parkedResponse struct {
@@ -45,7 +46,7 @@ func (s *proxyService) parkResponse(client uint64, header wire.Header, result *f
 	}
 	parked.mutex.Lock()
 	defer parked.mutex.Unlock()
-	if !parked.accounts.tryAddBytes(client, response.byteCount, maxParkedBytes, maxLightParkedBytes) {
+	if !parked.accounts.TryAddBytes(client, response.byteCount, maxParkedBytes, maxLightParkedBytes) {
 		response.Deferred.Close()
 		return batchrpc.NewErrorResponse(newDroppedResponseError(rpctypes.ErrGRPCRequestTooManyRequests))
 	}
@@ -64,7 +65,7 @@ func (p *parkedResponses) takeResponse(ticket string) (parkedResponse, bool) {
 	response, exists := p.responses[ticket]
 	if exists {
 		delete(p.responses, ticket)
-		p.accounts.addBytes(response.client, -response.byteCount)
+		p.accounts.AddBytes(response.client, -response.byteCount)
 	}
 	return response, exists
 }

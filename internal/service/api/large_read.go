@@ -7,7 +7,6 @@ import (
 	"iter"
 	"math"
 	"runtime"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -87,12 +86,12 @@ func (r *largeRead) ReserveMemory(totalBytes int) error {
 	if addedBytes <= 0 {
 		return nil
 	}
-	clientBytes := r.backend.largeReadMemory.addBytes(r.client, addedBytes).clientBytes
+	clientBytes := r.backend.largeReadMemory.AddBytes(r.client, addedBytes).ClientBytes
 	headroomBytes := min(limitBytes/8+16*clientBytes, limitBytes/2)
 	if clientBytes <= maxLightClientBytes {
 		output.ForceReserve(addedBytes)
 	} else if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
-		r.backend.largeReadMemory.addBytes(r.client, -addedBytes)
+		r.backend.largeReadMemory.AddBytes(r.client, -addedBytes)
 		return &outputLimitError{totalBytes, limitBytes}
 	}
 	r.reservedBytes += addedBytes
@@ -101,7 +100,7 @@ func (r *largeRead) ReserveMemory(totalBytes int) error {
 
 func (r *largeRead) releaseMemory() {
 	r.backend.options.OutputBudget.Release(r.reservedBytes)
-	r.backend.largeReadMemory.addBytes(r.client, -r.reservedBytes)
+	r.backend.largeReadMemory.AddBytes(r.client, -r.reservedBytes)
 	r.reservedBytes = 0
 }
 
@@ -126,44 +125,12 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 	return run(query)
 }
 
-// clientAccounts counts bytes by client.
-type clientAccounts struct {
-	mutex         sync.Mutex
-	totalBytes    int
-	bytesByClient map[uint64]int
-}
-
-type accountBalance struct{ clientBytes, totalBytes int }
-
-func (a *clientAccounts) addBytes(client uint64, byteCount int) accountBalance {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.bytesByClient == nil {
-		a.bytesByClient = map[uint64]int{}
-	}
-	a.totalBytes += byteCount
-	if a.bytesByClient[client] += byteCount; a.bytesByClient[client] == 0 {
-		delete(a.bytesByClient, client)
-	}
-	return accountBalance{a.bytesByClient[client], a.totalBytes}
-}
-
-// tryAddBytes admits every client up to maxTotalBytes, and those within maxLightBytes up to twice that.
-func (a *clientAccounts) tryAddBytes(client uint64, byteCount, maxTotalBytes, maxLightBytes int) bool {
-	held := a.addBytes(client, byteCount)
-	if held.totalBytes > 2*maxTotalBytes || (held.totalBytes > maxTotalBytes && held.clientBytes > maxLightBytes) {
-		a.addBytes(client, -byteCount)
-		return false
-	}
-	return true
-}
-
 // startLargeRead answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
 func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
 	r := b.newLargeRead(call, call.IsAbandoned)
 	requestBytes += readOverheadBytes
-	if !b.largeReadRequests.tryAddBytes(r.client, requestBytes, maxLargeRequestBytes, maxLightClientBytes) {
+	if !b.largeReadRequests.TryAddBytes(r.client, requestBytes, maxLargeRequestBytes, maxLightClientBytes) {
 		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
@@ -172,7 +139,7 @@ func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes i
 			var batch rpc.Batch
 			defer batch.Flush()
 			defer r.releaseMemory()
-			defer b.largeReadRequests.addBytes(r.client, -requestBytes)
+			defer b.largeReadRequests.AddBytes(r.client, -requestBytes)
 			finish(&batch, r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) }))
 		}()
 	})

@@ -50,11 +50,15 @@ type contender struct {
 
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
 func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
+	memory := s.newReservation(ctx)
+	defer memory.releaseBytes()
 	switch {
 	case len(name) == 0:
 		return nil, errMissingName
 	case leaseID == 0:
 		return nil, errMissingLease
+	case memory.setBytes(getContenderBytes(&mvccpb.KeyValue{Key: name, Value: value})) != nil:
+		return nil, errMemoryLimit
 	case !s.admitCall():
 		return nil, rpctypes.ErrGRPCStopped
 	}
@@ -162,7 +166,7 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 	// A predecessor that exists after the write also existed at the write.
 	var predecessor *mvccpb.KeyValue
 	err = s.retryUntilStopped(func() (err error) {
-		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
+		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.newFirstContenderReader(c.name), c.createRevision)
 		return err
 	})
 	if c.mayBeGranted = predecessor == nil; err != nil || predecessor != nil {

@@ -70,7 +70,7 @@ func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderReques
 	if len(request.Name) == 0 {
 		return nil, errMissingName
 	}
-	leader, header, err := layout.Name(request.Name).FindHolder(ctx, s.kv)
+	leader, header, err := s.findHolder(ctx, layout.Name(request.Name))
 	if err != nil {
 		return nil, err
 	}

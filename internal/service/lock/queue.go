@@ -21,9 +21,10 @@ import (
 type queue struct {
 	name layout.Name
 	// header carries the revision of the last change, or of the initial read.
-	header   *etcdserverpb.ResponseHeader
-	order    list.List // of *mvccpb.KeyValue, sorted by layout.CompareContenders
-	elements map[string]*list.Element
+	header    *etcdserverpb.ResponseHeader
+	order     list.List // of *mvccpb.KeyValue, sorted by layout.CompareContenders
+	elements  map[string]*list.Element
+	byteCount int
 }
 
 func newQueue(name layout.Name, response *etcdserverpb.RangeResponse) *queue {
@@ -32,6 +33,7 @@ func newQueue(name layout.Name, response *etcdserverpb.RangeResponse) *queue {
 	slices.SortFunc(response.Kvs, layout.CompareContenders)
 	for _, keyValue := range response.Kvs {
 		q.elements[string(keyValue.Key)] = q.order.PushBack(keyValue)
+		q.byteCount += getContenderBytes(keyValue)
 	}
 	return q
 }
@@ -84,7 +86,10 @@ func (q *queue) applyEvent(event *mvccpb.Event) {
 func (q *queue) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) {
 	q.header = copyHeader(header, events[0].Kv.ModRevision)
 	for _, event := range events {
+		key := string(event.Kv.Key)
+		q.byteCount -= getContenderBytes(q.getContender(key))
 		q.applyEvent(event)
+		q.byteCount += getContenderBytes(q.getContender(key))
 	}
 }
 
@@ -98,16 +103,19 @@ type queueFollower interface {
 // followQueue passes the queue of name and then its changes to follower, until
 // ctx ends or an error occurs. It reads the queue anew after a cut-off.
 func (s *Service) followQueue(ctx context.Context, name layout.Name, follower queueFollower) error {
+	memory := s.newReservation(ctx)
+	defer memory.releaseBytes()
 	for {
-		response, err := s.kv.Range(ctx, name.NewRangeRequest())
+		response, err := s.newQueueReader(name, memory).Range(ctx, name.NewRangeRequest())
 		if err != nil {
 			return err
 		}
-		if err := follower.resetQueue(newQueue(name, response)); err != nil {
+		current := newQueue(name, response)
+		if err := follower.resetQueue(current); err != nil {
 			return err
 		}
 		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
-		if err := s.watchQueue(ctx, name, response.Header.Revision+1, follower); isUnavailable(err) {
+		if err := s.watchQueue(ctx, current, memory, follower); isUnavailable(err) {
 			time.Sleep(retryInterval)
 		} else if err != nil {
 			return err
@@ -116,14 +124,14 @@ func (s *Service) followQueue(ctx context.Context, name layout.Name, follower qu
 }
 
 // watchQueue returns nil when the watch is cut off.
-func (s *Service) watchQueue(ctx context.Context, name layout.Name, startRevision int64, follower queueFollower) error {
+func (s *Service) watchQueue(ctx context.Context, current *queue, memory *reservation, follower queueFollower) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
 	if err != nil {
 		return err
 	}
-	keys := name.NewRangeRequest()
+	keys, startRevision := current.name.NewRangeRequest(), current.header.Revision+1
 	// Recv reports the cause of a failed Send.
 	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: startRevision},
@@ -148,6 +156,9 @@ func (s *Service) watchQueue(ctx context.Context, name layout.Name, startRevisio
 				return err
 			}
 			events = events[eventCount:]
+		}
+		if err := memory.setBytes(current.byteCount); err != nil {
+			return err
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/service/lock/layout"
 )
 
@@ -49,7 +50,8 @@ type Service struct {
 	shutdownCtx, stoppedCtx       context.Context
 	beginShutdown, finishShutdown context.CancelFunc
 	// calls counts the Lock and Campaign calls and their withdrawals.
-	calls sync.WaitGroup
+	calls  sync.WaitGroup
+	memory budget.Accounts
 
 	mutex sync.Mutex
 	// trackers has an entry for each name with a waiter in this process.
