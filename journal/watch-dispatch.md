@@ -7,6 +7,8 @@ delivery would take a core. A replica's death sends all its watchers to the othe
 All figures are from a 32-vCPU AMD EPYC VM that other jobs shared, with five replicas of three cores each.
 Compare only figures of the same table.
 
+The first sections describe the first engine. [Shards](#shards) replaced its goroutine and its pacing, and [pages](watch-catch-up.md) its cohorts.
+
 ## Structure
 
 One goroutine owns every watcher. Apply posts one signal, and I/O goroutines post requests. The model test therefore
@@ -93,3 +95,40 @@ close. After `Unavailable` the client creates its watches again, and the forbidd
 The model test failed once in CI-sized runs: a stalled watcher was cut off at revision 23 after a progress response for 28. Its cursor was
 taken from the group's first held event, which it had already received ahead of the group. No event was lost, but a client would have
 resumed further back than it needed to. The cursor is now the first held event that the watcher lacks. 35,000 further schedules passed.
+
+## Shards
+
+Behind 45 proxies on separate machines, events were 18 s late at four times the fleet's load, because one goroutine did all the work.
+Now each poller has a shard, and each shard scans the new events itself. One dispatcher that hands matches to the pollers would scan once, but needs a
+queue per poller and one more wake-up per event; it was not built. The repeated scan took 0.3 core of an 8-core replica at that load.
+
+Unless stated otherwise, the figures are from an idle 32-core AMD EPYC VM, direct, with mutual TLS and auth, three alternating runs.
+
+| One replica, million deliveries/s at saturation | 2 cores (1 poller) | 16 cores (12 pollers) |
+|---|---|---|
+| `broadcast`, 100 and 800 hosts | 13.9, 15.3, 17.4 | 170, 177, 199 |
+| `watch-catch-up` | 3.3, 3.6, 4.1 | 26.7, 27.9, 29.9 (the generator is saturated) |
+
+About 80% of a poller's time there is encryption and system calls. The first engine wrote from a second thread, so on 2 cores it was faster:
+19.4 and 4.3 million, in one run on another machine.
+
+| `fleet --read-factor 0.5`, stall timeout 8 s | Watch p99, ms | Read p99, ms | Largest RSS, MiB |
+|---|---|---|---|
+| Undisturbed | 28.3, 27.1, 27.5 | 7.1, 6.1, 5.9 | 534, 559, 542 |
+| 600 stalled streams, all cut off | 28.5, 27.4, 28.8 | 5.6, 6.8, 7.1 | 552, 552, 546 |
+
+One machine cannot generate `--rate 4` at full scale. At `--scale 0.2 --rate 4 --read-factor 0.02`, through four rack proxies to three replicas on 14 cores, with the
+leader killed, the watch p99 of the whole run was 31, 29 and 31 ms. It was 59-66 ms in the second of the kill and 27-30 ms in the next. Each run had one
+later second at 61-65 ms, whose cause was not found.
+
+### What went wrong
+
+- **A cliff at 64 KiB.** A scan stopped once a group had 64 KiB, which is just above what a stream accepts at once. Every watcher of a busy range went to catch-up,
+  at its own position: 4.9 million deliveries/s. Stopping at 32 KiB, and ending pages at aligned revisions so that cursors meet, gave 14 million. The two were not measured apart.
+- **One pacing rule for everything.** Rounds of 10 ms were to replace the intervals per group, the spreading of large groups and the delayed flush. Against the first engine the direct
+  fleet's read p50 rose from 1.5-2.1 to 2.0-2.3 ms, and its CPU by 3%. The delayed flush came back, with rounds of 2 ms.
+- **A fixed cost per turn** gives watches a share that shrinks as the poller gets busier. Saturated rack proxies delivered 2 s late while writes took 0.1-0.6 s. A turn now lasts about as long as
+  the shard waited for it. On one overloaded proxy the watch p99 exceeded the write p99 by 82, 172 and 278 ms before, and by 82, 45 and 57 ms after.
+- **A scan's cost counted events, not matches.** 100,000 overlapping ranges and one transaction of 1,600 puts blocked a poller for 12 s. An event that matches more than 64 groups now moves them
+  to catch-up, where streams take turns. A limit on overlaps at creation was rejected: one client's ranges would get another's refused.
+- **Lateness counted from creation** cut off a watcher at 89 of 96 large events on a busy machine. The timeout now restarts when such a watcher halves its lag.

@@ -28,3 +28,8 @@ Peak resident MiB before and after the event, from `go test ./test/watch -run 'U
 | 1,000 unread streams, one 1 MiB put | 39 → 1,051 | 40 → 53 | 24 → 971 | 24 → 28 |
 | 40 unread JSON streams, one 8 MiB revision | 71 → 1,775 | 85 → 351 | 25 → 2,018 | 25 → 213 |
 | 100,000 deleted keys, 300 unread `fragment` watchers, one reading `prev_kv` | 225 → 1,220 | 224 → 244 | 24 → 604 | 23 → 31 |
+| 10,000 unread streams (`-size-factor 10`, as below) | over 6,000 | 56 → 105 | over 6,000 | 37 → 59 |
+| 400 unread JSON streams | | 96 → 526 | | 40 → 291 |
+| A million deleted keys, 300 unread watchers, 100 reading | 6,000 | 200 → 315 | | 24 → 39 |
+
+In the last row the test logs up to 5 s for a put and its delivery, while its own process receives 5 GB. Puts from another process took at most 19 ms meanwhile.

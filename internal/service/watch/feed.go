@@ -183,6 +183,7 @@ func (f *feed) closeFeed() {
 		f.removeSubscription(id)
 	}
 	f.resetUpdate()
+	f.stream.shard.feedCount--
 	f.stream.shard.releasePage(f.unsentPage)
 	f.unsentPage, f.unsent = nil, nil
 }

@@ -27,6 +27,7 @@ var errFeedStalled = status.Error(codes.Unavailable, "quorate: the feed has stop
 
 // feedState is the part of a shard that sends to feeds.
 type feedState struct {
+	feedCount int
 	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.
 	dirtyFeeds     queue[*feed]
 	roundFeedCount int
@@ -79,7 +80,6 @@ func (f *feed) scheduleFlush() {
 
 func (s *shard) addFeedEvent(g *group, event *kv.Event) {
 	encoding := s.encodeEvent(event, g.HasPrevious)
-	s.pacer.servesFeeds = true
 	s.pacer.deliveryCount += len(g.liveWatchers)
 	for _, w := range g.liveWatchers {
 		f := w.stream.feed

@@ -10,7 +10,7 @@ const (
 	// Above it, each delivery per second adds intervalPerRate, up to busyInterval.
 	intervalPerRate = 250 * time.Nanosecond
 	busyInterval    = 2 * time.Millisecond
-	// A round costs each feed a packet, so a shard that serves feeds pauses longer.
+	// A round costs each feed a packet, so a shard that serves feeds pauses longer, by busyInterval for each.
 	feedIntervalPerRate = 4 * time.Microsecond
 	busyFeedInterval    = 10 * time.Millisecond
 	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
@@ -29,7 +29,6 @@ type roundPacer struct {
 	// deliveryCount counts each event once for each watcher or feed, in the current window.
 	deliveryCount      int
 	rate, previousRate int64
-	servesFeeds        bool
 }
 
 func (p *roundPacer) measureRate(now time.Duration) int64 {
@@ -40,13 +39,13 @@ func (p *roundPacer) measureRate(now time.Duration) int64 {
 	return min(p.rate, p.previousRate)
 }
 
-func getRoundInterval(rate int64, servesFeeds bool) time.Duration {
+func getRoundInterval(rate int64, feedCount int) time.Duration {
 	if rate <= maxUnpacedRate {
 		return 0
 	}
 	interval := min(time.Duration(rate-maxUnpacedRate)*intervalPerRate, busyInterval)
-	if servesFeeds {
-		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyFeedInterval)
+	if feedCount > 0 {
+		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyInterval*time.Duration(1+feedCount), busyFeedInterval)
 	}
 	return max(interval, min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
 }

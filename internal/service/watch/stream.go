@@ -73,7 +73,9 @@ func (h *Hub) addStream(batch *rpc.Batch, s *stream) *stream {
 			owner.openReader()
 		}
 		s.shardIndex, owner.streams = int32(len(owner.streams)), append(owner.streams, s)
-		owner.statistics.streamCount.Add(1)
+		if owner.statistics.streamCount.Add(1); s.feed != nil {
+			owner.feedCount++
+		}
 		if err := h.checkStream(s.transport); err != nil {
 			s.finishStream(err)
 		}
