@@ -7,6 +7,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -60,4 +63,17 @@ func TestObserversOfLargeValuesAreRefusedAtTheLimit(t *testing.T) {
 		}
 	}
 	testutil.RequireResult(other.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("other"), Lease: leaseID, Value: make([]byte, 64<<10)}))(t)
+}
+
+func TestSecondRequestEndsObserve(t *testing.T) {
+	t.Parallel()
+	conn := dialWithoutRetries(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0].ClientAddress)
+	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	stream := testutil.RequireResult(conn.NewStream(newContext(t), description, v3electionpb.Election_Observe_FullMethodName))(t)
+	for range 2 {
+		testutil.RequireNoError(t, stream.SendMsg(&v3electionpb.LeaderRequest{Name: []byte("name")}))
+	}
+	if err := stream.RecvMsg(new(v3electionpb.LeaderResponse)); status.Code(err) != codes.Internal {
+		t.Errorf("error is %v, expected a cardinality violation", err)
+	}
 }

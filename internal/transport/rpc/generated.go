@@ -19,13 +19,16 @@ type generatedStream struct {
 	cancel         context.CancelFunc
 	requests       *MessageQueue
 	writableSignal WakeSignal
+	// Without acceptsManyRequests the handler never reads a second request, which would stay in memory.
+	acceptsManyRequests, hasRequest bool
 	// batch belongs to the handler's sending goroutine.
 	batch Batch
 }
 
-func adaptGeneratedHandler(implementation any, handler grpc.StreamHandler) StreamHandler {
+func adaptGeneratedHandler(implementation any, handler grpc.StreamHandler, acceptsManyRequests bool) StreamHandler {
 	return func(_ *Batch, stream ServerStream) Receiver {
 		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
+		adapter.acceptsManyRequests = acceptsManyRequests
 		adapter.ctx, adapter.cancel = newCallContext(stream)
 		go func() {
 			err := handler(implementation, adapter)
@@ -55,6 +58,11 @@ func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 }
 
 func (g *generatedStream) HandleMessage(batch *Batch, message []byte) {
+	if g.hasRequest && !g.acceptsManyRequests {
+		g.stream.Finish(batch, ErrExtraRequest)
+		return
+	}
+	g.hasRequest = true
 	g.requests.PushMessage(batch, bytes.Clone(message))
 }
 

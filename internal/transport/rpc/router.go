@@ -50,17 +50,17 @@ func (r *Router) HandleUnknown(findHandler func(method string) StreamHandler) {
 // RegisterService implements grpc.ServiceRegistrar. Each call runs on its own goroutine, with a
 // context that carries metadata, peer, deadline and cancellation. Raw handlers take precedence.
 func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	addRoute := func(name string, isUnary bool, handler grpc.StreamHandler) {
+	addRoute := func(name string, isUnary, acceptsManyRequests bool, handler grpc.StreamHandler) {
 		method := "/" + description.ServiceName + "/" + name
 		if existing, exists := r.routes[method]; !exists || existing.isGenerated {
-			r.routes[method] = Route{StreamHandler: adaptGeneratedHandler(implementation, handler), IsUnary: isUnary, isGenerated: true}
+			r.routes[method] = Route{StreamHandler: adaptGeneratedHandler(implementation, handler, acceptsManyRequests), IsUnary: isUnary, isGenerated: true}
 		}
 	}
 	for _, method := range description.Methods {
-		addRoute(method.MethodName, true, convertUnaryToStream(method.Handler))
+		addRoute(method.MethodName, true, false, convertUnaryToStream(method.Handler))
 	}
 	for _, stream := range description.Streams {
-		addRoute(stream.StreamName, false, stream.Handler)
+		addRoute(stream.StreamName, false, stream.ClientStreams, stream.Handler)
 	}
 }
 
