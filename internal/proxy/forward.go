@@ -155,7 +155,8 @@ func (p *Proxy) raiseWriteRevision(revision int64) {
 
 type forwardedRead struct {
 	forwardedCall
-	route *readRoute
+	route     *readRoute
+	startTime time.Duration
 	// key aliases request.
 	key            []byte
 	isSerializable bool
@@ -164,7 +165,7 @@ type forwardedRead struct {
 func (f *forwardedCall) startRead(batch *rpc.Batch, isSerializable bool) {
 	r := readPool.Get().(*forwardedRead)
 	buffer := r.request
-	*r = forwardedRead{forwardedCall: *f, route: f.proxy.selectReadRoute(batch), isSerializable: isSerializable}
+	*r = forwardedRead{forwardedCall: *f, route: f.proxy.selectReadRoute(batch), startTime: batch.GetPollTime(), isSerializable: isSerializable}
 	r.request = append(buffer, f.request...) //nolint:gocritic // The pooled buffer is reused.
 	if f.kind == batchrpc.KindRange {
 		var request wire.RangeRequest
@@ -216,6 +217,7 @@ func (r *forwardedRead) repeatAsLinearizable(batch *rpc.Batch) {
 }
 
 func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	batch.RecordUpstreamResponse(r.startTime)
 	switch response.Form {
 	case batchrpc.FormSeparate:
 		go r.readSeparately()

@@ -64,7 +64,22 @@ func (b *Batch) GetShardIndex() int {
 // relieve an overloaded poller. A handler asks once, and only for calls that may be refused.
 func (b *Batch) ShouldRefuseCall(clientID uint64) bool {
 	p := b.poller
-	return p != nil && p.admission.ShouldRefuseCall(p.now, p.inputDelay, clientID)
+	return p != nil && p.admission.ShouldRefuseCall(p.now, max(p.inputDelay, p.upstreamDelay.GetDelay(p.now)), clientID)
+}
+
+// RecordUpstreamResponse tells ShouldRefuseCall that a call has been answered which a proxy forwarded at startTime.
+func (b *Batch) RecordUpstreamResponse(startTime time.Duration) {
+	if p := b.poller; p != nil {
+		p.upstreamDelay.RecordResponse(p.now, p.now-startTime)
+	}
+}
+
+// GetPollTime is clock.ReadMonotonic, but on a poller returns the start of its iteration, which is cheaper.
+func (b *Batch) GetPollTime() time.Duration {
+	if b.poller == nil {
+		return clock.ReadMonotonic()
+	}
+	return b.poller.now
 }
 
 // RecordBulkWrite offsets the poller's event rate by a large response. Pacing saves a wake-up

@@ -67,7 +67,8 @@ type Poller struct {
 	// eventCount is the number of socket events that the pacer has not seen.
 	eventCount int
 	scheduler
-	admission admission.Controller
+	admission     admission.Controller
+	upstreamDelay admission.UpstreamDelay
 	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
 	earliestWakeTime time.Duration
 	lastScanTime     time.Duration
