@@ -3,6 +3,7 @@ package fsm
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -52,7 +53,7 @@ func isDecidableFromHistory(compare *wire.Compare, keyCount, revision int64) boo
 // evaluateFromHistory decides such a compare of a write. Only a key with an event since
 // its revision can fail. It gives up after as many events as the range has keys.
 func (e *executor) evaluateFromHistory(compare *wire.Compare) (isTrue, isDecided bool) {
-	if e.transaction == nil || compare.Result != pb.Compare_LESS {
+	if e.transaction == nil || !isDecidableFromHistory(compare, math.MaxInt64, 0) {
 		return false, false
 	}
 	// The transaction has not written yet, so the history ends at its state.

@@ -239,6 +239,9 @@ func checkSubtree(t reporter, s *state, n *node, bounds keyRange, visit func(Key
 	var keyCount int64
 	if n.isLeaf() {
 		leafCount = 1
+		for _, slot := range (&reader{isWriter: true, minSequence: 1}).findReadableSlots(nil, n, keyRange{}, false) {
+			checkEqual(t, "presence of a recent slot", slices.Contains(n.order.Load().getSlotIndexes(), slot), true)
+		}
 		for _, slot := range n.order.Load().getSlotIndexes() {
 			id := n.slots[slot].id
 			key := s.getKey(id)

@@ -238,7 +238,7 @@ func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
 	}
 	sequence := start.sequence
 	if bytes.Compare(start.key, key) < 0 {
-		before := reader{state: s, endSequence: d.firstSequence, keyCounts: d.keyCounts}
+		before := reader{state: s, endSequence: d.firstSequence, isWriter: true, keyCounts: d.keyCounts}
 		sequence += uint64(before.countWithin(keyRange{start.key, key}))
 	}
 	s.writeReservedTombstone(d, entry, sequence)

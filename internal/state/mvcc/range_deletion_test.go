@@ -159,3 +159,24 @@ func BenchmarkPutDuringDeletions(b *testing.B) {
 		transaction.Put(getKey(random.IntN(keyCount)), nil, 0)
 	}
 }
+
+// Keys that were created during earlier deletions leave their leaves, and their IDs are reused.
+func TestWriterReadsMatchModelDuringRepeatedDeletions(t *testing.T) {
+	const keyCount = 3000
+	random, h := rand.New(rand.NewPCG(3, 4)), newHarness(t, smallLimits)
+	for range 400 {
+		transaction, start := h.store.Begin(), random.IntN(keyCount)
+		h.deleteRangeLazily(transaction, getNumberedKey(start-keyCount/8), getNumberedKey(start+keyCount/8))
+		for range 60 {
+			h.putKey(transaction, getNumberedKey(random.IntN(keyCount)), nil, 0)
+		}
+		checkRange(t, transaction, h.model.keys, nil, noUpperBound, math.MaxInt)
+		h.commitTransaction(transaction)
+		h.compactHistory(h.model.revision)
+		for range random.IntN(3) * random.IntN(100) {
+			h.store.ReclaimMemory()
+		}
+	}
+	maintainFully(h.store)
+	h.checkContent()
+}

@@ -15,6 +15,7 @@ type reader struct {
 	endSequence uint64
 	// minSequence is set within a pending deletion: values written before it are absent.
 	minSequence uint64
+	isWriter    bool
 	// meter may be nil.
 	meter Meter
 	// summary may be nil.
@@ -159,7 +160,7 @@ func (r *reader) scanNode(n *node, bounds keyRange, visit func(KeyValue) bool) b
 	}
 	var kv KeyValue
 	var buffer [cacheline.GroupLength]recordRef
-	for slotIndexes := r.state.findLeafSlots(n, bounds); len(slotIndexes) > 0; {
+	for slotIndexes := r.findReadableSlots(make([]uint8, 0, leafCapacity), n, bounds, true); len(slotIndexes) > 0; {
 		refs := r.resolveSlots(buffer[:0], n, slotIndexes[:min(len(slotIndexes), cacheline.GroupLength)])
 		slotIndexes = slotIndexes[len(refs):]
 		r.state.prefetchRecords(refs)
@@ -234,7 +235,7 @@ func (r *reader) countChildren(n *node, bounds keyRange) (count int64) {
 		return count
 	}
 	var buffer [leafCapacity]recordRef
-	refs := r.resolveSlots(buffer[:0], n, r.state.findLeafSlots(n, bounds))
+	refs := r.resolveSlots(buffer[:0], n, r.findReadableSlots(make([]uint8, 0, leafCapacity), n, bounds, false))
 	r.chargeSlots(len(refs))
 	for _, ref := range refs {
 		if ref != 0 {

@@ -14,7 +14,7 @@ type Transaction struct{ reader }
 func (s *Store) Begin() *Transaction { return &s.getCommittedState().transaction }
 
 func newTransaction(s *state) Transaction {
-	return Transaction{reader{state: s, endSequence: math.MaxUint64}}
+	return Transaction{reader{state: s, isWriter: true, endSequence: math.MaxUint64}}
 }
 
 func (s *state) hasUncommittedEvents() bool {

@@ -20,7 +20,7 @@ const (
 	// maxRebuiltLeafSize leaves free slots in a new leaf, to amortize the next rebuild.
 	maxRebuiltLeafSize = 224
 	// leafBytes is a leaf's node, slots and order, plus its share of the branches.
-	leafBytes = 48 + 2048 + 256 + 64
+	leafBytes = 96 + 2048 + 256 + 64
 )
 
 // node is a leaf if slots is set, and a branch otherwise.
@@ -39,6 +39,7 @@ type node struct {
 	// prefixLength bytes are common to all keys within the leaf's bounds.
 	prefixLength  uint32
 	usedSlotCount uint8
+	recent        recentSlots
 }
 
 type leafSlot struct {

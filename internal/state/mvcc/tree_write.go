@@ -40,7 +40,11 @@ func (s *state) buildLeaf(slots []leafSlot, hintPrefixLength int, bounds keyRang
 			slots[i].hint = getLeafHint(decodeKey(s.getRecord(heads[i])), prefixLength)
 		}
 	}
-	return child{bounds.start, s.newLeaf(slots, hintPrefixLength, keyCount, changeSequence)}
+	leaf := s.newLeaf(slots, hintPrefixLength, keyCount, changeSequence)
+	for i := 0; i < len(slots) && s.getPendingDeletions() != nil; i++ {
+		s.markRecentSlot(leaf, uint8(i), s.getEntry(slots[i].id).getLastSequence())
+	}
+	return child{bounds.start, leaf}
 }
 
 // buildLeaves returns one leaf if slots fit, and otherwise two that are split at splitIndex.
@@ -142,6 +146,7 @@ func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id KeyID) 
 		order := &leafOrder{old.slotIndexes, old.length + 1}
 		copy(order.slotIndexes[position+1:], old.slotIndexes[position:])
 		order.slotIndexes[position], leaf.slots[leaf.usedSlotCount] = leaf.usedSlotCount, slot
+		s.markRecentSlot(leaf, leaf.usedSlotCount, s.history.nextSequence)
 		leaf.usedSlotCount++
 		leaf.order.Store(order)
 		return nil
@@ -160,6 +165,9 @@ func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id KeyID) 
 func (s *state) updateTreeCounts(key []byte, delta int64, sequence uint64) {
 	for n := s.root.Load(); ; {
 		if n.addKeyCount(delta, sequence); n.isLeaf() {
+			if delta > 0 && s.getPendingDeletions() != nil {
+				s.markRecentSlot(n, s.findLeafSlots(n, keyRange{start: key})[0], sequence)
+			}
 			return
 		}
 		b := n.branch.Load()
@@ -180,6 +188,7 @@ func (s *state) removeBelow(n *node, upperBound, key []byte, id KeyID) int {
 	if n.isLeaf() {
 		old := n.order.Load()
 		position := slices.IndexFunc(old.getSlotIndexes(), func(slotIndex uint8) bool { return n.slots[slotIndex].id == id })
+		n.recent.bitmap[old.slotIndexes[position]/64] &^= 1 << (old.slotIndexes[position] % 64)
 		order := &leafOrder{old.slotIndexes, old.length - 1}
 		copy(order.slotIndexes[position:], old.slotIndexes[position+1:])
 		n.order.Store(order)

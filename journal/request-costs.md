@@ -1,0 +1,60 @@
+# The cost of a request
+
+## Problem
+
+A request's length said nothing about its work. 180 KB of `ignore_value` puts took every replica past 6 GiB, and one 77 KB transaction of
+range compares stalled apply for minutes, again after each restart. Figures are from `test/isolation`: three replicas and the test process
+on 14 cores of a shared AMD EPYC VM, single runs. The light clients share their process with the heavy ones, so their latencies are upper bounds.
+
+## Writes
+
+A limit per command is not enough, because 32,768 commands of 10 ms may wait for apply. The options, compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| A static worst case per request | One range compare in flight per replica, however small its range |
+| A queue in front of the proposer | Numbered writes must stay in order, so one would hold up its whole session |
+| A token bucket in apply for all work | A sequential client gets refusals from an idle cluster |
+| **An estimate from the proposer's state, charged to the existing admission** | No new queue, and the heaviest client is refused first |
+
+An estimate misses the writes in flight: 12,000 `ignore_value` puts can follow one put of 1 MiB. So the command carries its estimate, and only
+the excess comes from a replicated token bucket. Without the bucket, a follower that lags by one entry would cause a refusal.
+
+| Longest light request, a million keys | Cost charged once | Cost above 4,096 charged five times |
+|---|---|---|
+| 64 clients copy 7 MiB each | 596 ms, 3,761 MiB | 218 ms, 1,540 MiB |
+| 16 clients exceed the limit with compares | 494 ms | 50 ms |
+
+Wrong guess: a surcharge of 64 for a range in a write refused lock waiters from the 3,200th on. Apply now scans 64 keys instead of 2,048 before it
+defers the response, and there is no surcharge.
+
+Replacing a record hashed it again, so deleting a thousand 1 MiB values read a gigabyte. The hashes of records from 4 KiB on are now cached.
+
+## Large deletes
+
+A second large delete, or 257 puts into the first one's range, completed the first in one step. Refusing them would have broken ordinary scripts,
+so up to 256 deletions are now pending at a time, and each caches the tree's counts from before it.
+
+The random test on ten million keys then stalled one replica for 970 ms. A put on a hidden key needs its rank, and counting it visited every part into which
+earlier deletions split the range. Each deletion now records the rank at those boundaries: `BenchmarkPutDuringDeletions` fell from 246 and 224 µs to 20 and 13 µs.
+
+## Leases
+
+Ending a lease in steps would need several revisions, so its keys are limited where they are attached. Five full leases of scattered keys that are
+revoked together delay a light client by 94 ms among a million keys, and 135 ms among ten million.
+
+A lease is one pointer-free cache line with up to six key IDs. More are kept sorted, which removes the sort at its end and lets a permission
+check bisect. Before, two users who alternated on one lease checked every key each time. `LeaseLeases` and snapshots share pages copy-on-write.
+
+Expiry is paced by cost instead of by count. Even so, 900,000 leases take 1.4 s, so there is one heap per binary order of magnitude of the TTL, and in a backlog
+every second expiry comes from the shortest. An unrelated 2 s lease was 0.48 s late, against 14.6 s.
+
+## Reads
+
+Two tiers of fixed size let two slow reads block all others, and only a plain list could stream. Now every large read yields after 8,192 keys, and any
+response is measured and then written from the same views.
+
+- With strict turns, all of a client's queued reads would start, and hold memory, before any ends. A read's first 64 slices therefore overtake most of its client's queue.
+- A view that outlives a compaction retained history without bound. The writer now revokes it. gRPC cannot send a status inside a message, so the client sees a reset.
+- In a profile at seven times the fleet's rate, verifying the token and finding the user took 2.8 s beside 3.7 s for the reads themselves. A proxy's caller now keeps the result.
+  Reading 64 keys at one revision with that user took 434, 800 and 268 ns per key beside a saturated writer, against 457, 614 and 575 (`BenchmarkPointRead`): within the noise.
