@@ -55,22 +55,25 @@ func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, reque
 		*merged = mergedRequest{downstream: d, id: id, request: request, caller: *request.Caller, budget: budget}
 		merged.caller.ClientID, merged.request.Caller = d.clientID, &merged.caller
 		switch {
+		case request.IsHarmfulWhenLate():
+			batch.Defer(merged)
 		case request.Kind.IsWrite() || request.Kind == batchrpc.KindRegister:
 			p.writeRoute.channel.Send(batch, merged)
-		case request.Kind == batchrpc.KindRenew:
-			batch.Defer(merged)
 		default:
 			reads.Send(batch, merged)
 		}
 	}
 }
 
-// FlushBatch sends a renewal, once the input that arrived with it has been parsed.
+// FlushBatch sends a request that IsHarmfulWhenLate, once the input that arrived with it has been parsed.
 func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
-	if m.downstream.stream.HasSenderMoved() {
-		m.HandleResponse(batch, &batchrpc.Response{Form: batchrpc.FormRetry})
-	} else {
-		m.downstream.proxy.selectReadRoute(batch).channel.Send(batch, m)
+	switch p := m.downstream.proxy; {
+	case m.downstream.stream.HasSenderMoved():
+		m.HandleResponse(batch, new(batchrpc.NewDroppedResponse(m.request.Kind)))
+	case m.request.Kind.IsWrite():
+		p.writeRoute.channel.Send(batch, m)
+	default:
+		p.selectReadRoute(batch).channel.Send(batch, m)
 	}
 }
 

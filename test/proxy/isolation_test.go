@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/reactor/reactortest"
+	"quorate/internal/transport/rpc"
 	"quorate/test/cluster"
 )
 
@@ -134,5 +137,22 @@ func TestCostlyScansOfOneMessageTravelSeparately(t *testing.T) {
 	testutil.RequireNoError(t, stream.RecvMsg(&responses))
 	if expected := []byte{byte(batchrpc.FormSeparate), 2, 0, 0}; !bytes.HasSuffix(responses, expected) {
 		t.Errorf("responses end with %v, expected %v", responses[len(responses)-len(expected):], expected)
+	}
+}
+
+func TestContinuedUpstreamDropsAbandonedUnnumberedWrite(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	put := protowire.AppendBytes([]byte{byte(batchrpc.KindPut), 0, 0}, testutil.RequireResult(proto.Marshal(&pb.PutRequest{Key: []byte("a")}))(t))
+	for _, upstream := range []*cluster.Endpoint{c.StartProxy(), &c.Replicas[0].Endpoint} {
+		conn := testutil.RequireResult(rpc.Dial(newContext(t), upstream.ClientAddress, rpc.ClientOptions{Poller: reactortest.StartGroup(t).SelectPoller()}))(t)
+		// As after a freeze, the write and the end of its stream arrive together.
+		response, err := conn.CallAndWait(newContext(t), rpc.NewMethod(batchrpc.ExchangeMethod), slices.Concat(make([]byte, 7), put))
+		if conn.Close(); err != nil || response[0] != byte(batchrpc.FormUnknownSession) {
+			t.Errorf("%s answered %v, %v, expected that it dropped the write", upstream.Name, response, err)
+		}
+	}
+	if response := testutil.RequireResult(c.NewClient().Get(newContext(t), "a"))(t); response.Count != 0 {
+		t.Error("a dropped write was executed")
 	}
 }

@@ -163,7 +163,7 @@ func (c *batchedCommand) buildSubstitute() []byte {
 }
 
 func (c *batchedCommand) isCanceled() bool {
-	return c.Kind == batchrpc.KindRenew && c.owner.stream.HasSenderMoved()
+	return c.IsHarmfulWhenLate() && c.owner.stream.HasSenderMoved()
 }
 
 // failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.
@@ -181,9 +181,9 @@ func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	case nil:
 		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
 		c.finishCommand(batch, c.buildResponse(result))
-	case replica.ErrCanceled:
-		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormRetry})
-	case fsm.ErrUnknownSession: //nolint:errorlint // These errors are never wrapped.
+	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
+		c.finishCommand(batch, batchrpc.NewDroppedResponse(c.Kind))
+	case fsm.ErrUnknownSession:
 		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
 		c.failCopy(batch, convertError(err))

@@ -85,6 +85,12 @@ type Request struct {
 	Body   []byte
 }
 
+// IsHarmfulWhenLate reports whether an upstream must drop r once its sender has moved. After a freeze, a renewal
+// would extend a lease whose client may have died since, and an unnumbered write would follow later ones.
+func (r *Request) IsHarmfulWhenLate() bool {
+	return r.Kind == KindRenew || (r.Kind.IsWrite() && r.Number.SessionID == 0)
+}
+
 var (
 	errMalformed   = status.Error(codes.InvalidArgument, "quorate: batch message is malformed")
 	errMessageSize = status.Errorf(codes.ResourceExhausted, "quorate: batch message exceeds %d requests", maxMessageRequests)

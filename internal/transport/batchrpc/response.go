@@ -24,6 +24,7 @@ const (
 	// FormRetry means that this copy of the request has no known outcome.
 	FormRetry
 	// FormUnknownSession means that apply did not execute this copy, because its session has ended.
+	// For an unnumbered write it means that the upstream dropped this copy.
 	FormUnknownSession
 	// FormSeparate means that the response is too large for the stream. A read must be sent again as
 	// a call of its own. For a write, the body is the request of FetchMethod.
@@ -59,6 +60,14 @@ func NewRangeResponse(header wire.Header, message []byte, isSingleKey bool) Resp
 // NewErrorResponse returns the FormError of err.
 func NewErrorResponse(err error) Response {
 	return Response{Form: FormError, Body: wire.AppendStatus(nil, err)}
+}
+
+// NewDroppedResponse answers a request that is dropped because of IsHarmfulWhenLate. The first proxy sends it again.
+func NewDroppedResponse(kind Kind) Response {
+	if kind.IsWrite() {
+		return Response{Form: FormUnknownSession}
+	}
+	return Response{Form: FormRetry}
 }
 
 // GetError returns the status error of a FormError.

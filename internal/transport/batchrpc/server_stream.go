@@ -134,8 +134,7 @@ func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
 	s.FlushBatch(batch)
 }
 
-// HasSenderMoved reports whether the proxy has turned to another stream. A renewal that is not yet on its
-// way must then get FormRetry: after a freeze it would extend a lease whose client may have died since.
+// HasSenderMoved reports whether the proxy has turned to another stream. See Request.IsHarmfulWhenLate.
 func (s *ServerStream) HasSenderMoved() bool { return s.isHalfClosed.Load() }
 
 // HandleWritable implements rpc.Receiver.

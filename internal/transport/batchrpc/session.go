@@ -221,6 +221,8 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID:
+	case response.Form == FormUnknownSession && write.sessionID == 0:
+		s.environment.Send(batch, c)
 	case response.Form == FormRetry && write.sessionID == 0, response.Form == FormUnknownSession && write.copyCount > 1:
 		handlers, response = write.settleLocked(handlers), &outcomeUnknown
 	case response.Form == FormRetry:

@@ -24,3 +24,13 @@ func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 		t.Fatalf("second request has kind %d and caller %+v, expected a registration of the other client", request.Kind, request.Caller)
 	}
 }
+
+func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
+	var sent []Exchange
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
+	session.isUnnumbered = true
+	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, ignoringHandler{}, func(*Write) {})
+	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
+		t.Fatalf("%d requests were sent, expected the put twice", len(sent))
+	}
+}
