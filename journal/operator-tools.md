@@ -30,6 +30,19 @@ The first version read every key, which took 1.14 s of CPU for 8 million. The in
 
 Growth comes from the history: the sum of each event's size minus that of the value that it replaced. Counting recently created keys would name the locks, which only churn.
 
+## Cost
+
+`fleet --scale 0.4 --data-scale 1`, aggregated, mutual TLS and auth, one core per replica: 137,000 requests/s on 8 million keys. One more client sent 10,000 reads/s, and
+another wrote about 210 KiB/s under a new prefix. Both commands ran every ten seconds. The shares are those of their functions in 10 s profiles of all five replicas.
+
+| | `top` | `du` | Time of `du` |
+|---|---|---|---|
+| Every key read, one run | 0.4% or more | 3.5% | 3.0-3.8 s |
+| Samples of leaves, three runs | 0.63, 0.56, 0.45% | 0.35, 0.42, 0.31% | 1.2-1.4 s |
+
+All nine `top` runs named that client first, at 9,586 to 10,338 requests/s, in 2.1 s. All nine `du --sort growth` runs named that prefix first. The estimated size of the 2.4 GiB was within 0.07% of `--exact`.
+Scale 1 was not measured: the 14 cores could not also generate and proxy it.
+
 ## What the work uncovered
 
 - A backup held the key that signs tokens, so a role that may only save backups could have signed root's. Backups now hold a random key, which a restore replaces anyway.
