@@ -48,12 +48,16 @@ type snapshotStage struct {
 func (a *applyStage) startSnapshotIfDue() {
 	// Each replica adds up to 25%, so that they do not write at the same time.
 	dueBytes := a.config.SnapshotLogBytes + a.config.SnapshotLogBytes*int64(a.incarnation[0])/1024
-	// A capture would have to wait for the rest of a large range delete.
-	if a.machine.GetStore().HasPendingDeletion() {
-		dueBytes += a.config.SnapshotLogBytes / 2
+	volume, store := a.periodicSave.getLogVolume(), a.machine.GetStore()
+	if volume.countBytesSince(a.snapshotVolume) < dueBytes {
+		return
 	}
-	volume := a.periodicSave.getLogVolume()
-	if volume.countBytesSince(a.snapshotVolume) >= dueBytes && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
+	// A capture would complete the pending deletions in one step. They get about 5 ms more of each step instead.
+	const maxReclamationCount = 50
+	for count := 0; count < maxReclamationCount && store.HasPendingDeletion(); count++ {
+		a.machine.ReclaimMemory()
+	}
+	if !store.HasPendingDeletion() && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
 		a.snapshotVolume = volume
 		a.enqueueSnapshotTask(snapshotTask{state: a.captureState()})
 	}
