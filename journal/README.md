@@ -40,6 +40,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
+| | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
 | | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |

@@ -56,3 +56,5 @@ in `Restore`, on one core: 2.4 s for 8 million keys that were inserted in random
 to parallelize if a restart must be faster.
 
 Revoking one lease is one revision, so a lease with a million keys pauses apply for all of its deletes.
+
+[request-costs](request-costs.md) later replaced the layout of leases, limited their keys, and paced expiry by cost.

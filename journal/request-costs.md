@@ -35,8 +35,13 @@ Replacing a record hashed it again, so deleting a thousand 1 MiB values read a g
 A second large delete, or 257 puts into the first one's range, completed the first in one step. Refusing them would have broken ordinary scripts,
 so up to 256 deletions are now pending at a time, and each caches the tree's counts from before it.
 
-The random test on ten million keys then stalled one replica for 970 ms. A put on a hidden key needs its rank, and counting it visited every part into which
-earlier deletions split the range. Each deletion now records the rank at those boundaries: `BenchmarkPutDuringDeletions` fell from 246 and 224 µs to 20 and 13 µs.
+The random test on ten million keys then stalled single replicas for 1 to 1.5 s. The first two suspects were real costs, but not the cause:
+
+| Change | Effect |
+|---|---|
+| A put on a hidden key needs its rank. Each deletion records the rank where earlier ones split its range | `BenchmarkPutDuringDeletions`: 246 and 224 µs to 20 and 13 µs. The stall stayed at 1.4 s |
+| Apply skips hidden keys through a bitmap of each leaf's recent slots | A million keys: 900 ms to 64, 50 and 107 ms. Ten million: 1.6 s |
+| Stack dumps showed a due snapshot completing the deletions at once. It now gives them 5 ms per step and waits | 116 ms, on busy cores |
 
 ## Leases
 
