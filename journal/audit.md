@@ -250,3 +250,73 @@ it did not record which. The events that they had received were right.
 2. **A replica skips a hash checkpoint while a deletion is pending**, so divergence is not always detected "within 5 s". That predates this change, which lengthens the interval. `docs/guarantees.md` is corrected.
 3. **No default test is designed to reach the new branch of `stepApply`.** The simulator never paces consensus, and the fault suite's default load is far below 20,000 commands/s.
    The tests of `mvcc` cover `MaintainIncrementally` itself.
+
+## The rewrite since `237f258`
+
+Random faults had missed the worst bugs, so this audit read the new code at `a13896c` against the promises of
+`docs/guarantees.md`, `proxy.md`, `locks.md` and `load-limits.md`, and wrote a request or a schedule for each suspicion.
+It read the batch protocol, sessions, the proxy, the watch engine and feed, large reads, the cost model, the Lock service, and Raft's floor,
+log time and overlapped reads. Every finding came from reading. The random run on the same commit passed.
+
+### Findings
+
+| Promise | Input | Result | Fix |
+|---|---|---|---|
+| Durability | A member runs on a second machine, and returns to the first with its old files | An acknowledged write is lost | [Below](#the-second-machine) |
+| No orphaned locks | New proxies on an upgrade that is not finalized, under random faults | 12 orphans in 4 runs | An upstream drops the unnumbered writes of a proxy that has moved: 1 orphan |
+| Isolation | 100,000 overlapping watches with a filter, and one transaction of 1,600 puts | A poller stops for 12 s | Groups move to catch-up: 23 ms with 60,000 |
+| | One read of 4 MiB on a batch stream | Merged, it exceeds the replica's message limit. The proxy reconnected 192 times in 10 s | Refused by the proxy |
+| | One worker leaves 16 lists unread | The rack proxy holds all separate calls of that host | The limit follows the worker |
+| | 65,536 idle relayed streams | Others' separate calls fail | 256 per worker |
+| | 10,000 unauthenticated writes at a proxy without a session | A valid write waits 7 s | Clients register in turn: 0.1 s |
+| | 5,000 concurrent writes with large ranges | 34 of 93 writes of another proxy lose their response | Accounted by client: 0 of 100 |
+| | 15,000 concurrent scans of 400 keys through a proxy | Its other workers wait 0.5 s for each request | A cost limit per message: about 15 ms, at worst 0.3 s |
+| Bounded memory | A downstream proxy does not read | 1.8 GB in the rack proxy | Large responses travel separately |
+| | 600 full watch streams with a request of 3 MiB each | 3.1 GB | A limit per poller: 0.6 GB |
+| | 40 `Observe` or `Leader` calls with 64 MiB of data under `NAME/` | 4.4 and 4.6 GB | Filtered as it arrives: 0.9 and 1.6 GB, and 2.1 GB for 300 `Leader` calls |
+| | 1,500 waiting `Campaign` calls of one lease, with 1 MiB each | 3.0 GB | A limit of 64 MiB: 1.8 GB |
+| | 600 `Observe` calls with a second request of 3 MiB | 2.7 GB | The call ends |
+
+Each figure is one run in plaintext on a busy machine, and memory is the peak resident size. One more bug was found only by reading:
+responses of two links could lower the revision that a proxy's serializable reads must reach.
+
+These remain:
+
+- Without a session, a write that an isolated replica has already proposed commits when the replica returns, 12 s late in the one orphan.
+  Only apply could refuse it, and apply cannot change before the upgrade is finalized.
+- Through a proxy, the 60,000 overlapping watches still delay another watch by 1.2 s, and other requests by 0.3 s.
+- An observer or a lock's tracker receives each revision of `NAME/` as one message, outside any budget. This was not measured.
+
+Wrong guesses: sorted and streamed responses stayed right through both tiers under overwrites and compaction (125 lists, every byte checked).
+No replica's error settles a numbered write without using its number. Reading found no cost of a write that depends on a replica's progress with a
+large delete, no gap in the feed, and no stale overlapped read.
+
+### The second machine
+
+The case had been called undetectable, because a replica that was down throughout cannot know of the second run. But such replicas are too few for a majority:
+the second run has no witness, so it counts only after a majority *without it* has saved its admission, or after a unanimous vote.
+Any later majority with the old files includes one of those members. The admission only failed to name the member.
+
+### Runs
+
+All have mutual TLS and both proxy tiers. The counts are for one read mode each.
+
+| Commit | Flags | Faults | Result |
+|---|---|---|---|
+| `a13896c` | `-extended -auth -run Extended -duration 8m -seed 101` | 53, 49 | Passed |
+| `a25dfa8` | `-auth -run 'Random\|RackProxy' -duration 4m -seed 102 -founding-build` of `237f258` | 42, 41 | Only `orphaned-locks` failed, in 3 of 4 |
+| `11423b3` | The same | 39, 39 | The same, in 1 of 4 |
+| `0777d48`, with `-race` | `-extended -auth -proxy-processors 3 -run Extended/read-index -duration 2m -seed 103` | | No race. Failed before the checkers: a watcher of large values was still behind after a minute. Password changes timed out too, so the likely cause is the slow build |
+| `11423b3`, with `-race` | `-tls -run Random/read-index -duration 90s -seed 104 -request-interval 60ms` | 19 | Passed, no race |
+
+### Changed tests
+
+The fault suite's checkers are as strict as before or stricter. The simulator now injects the loss of an earlier membership's disks, which it had
+excluded, and gives each such start a current member's floor. These tests are less strict:
+
+| Test | Change |
+|---|---|
+| e2e: `RollingRestartUnderLoadFailsNoRequest`, and the others that count failed requests | Failed acquisitions and releases of locks no longer count, only the requests on registers |
+| clients: `Examples` | It no longer requires that the watch was cut off, only that the final state is right |
+| sim: `RandomSeeds` | A third of the workers stop early, so that faults also hit an idle cluster |
+| peer: `FlushAfterQueueWasDrainedKeepsConnection` | Deleted when the peers moved to the reactor's stream |
