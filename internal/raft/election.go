@@ -164,6 +164,11 @@ func (n *Node) startCampaign(isTransfer bool) {
 	n.election.deadline += n.drawDelay(4 * n.election.roundTripTime)
 	n.election.failedCampaignCount++
 	for _, member := range n.log.getMembership() {
+		if preVote, hasResponded := preVotes[member.ID]; hasResponded && !preVote.isVerified && !isTransfer {
+			n.recordAdmission(Admission{ID: member.ID, CampaignTerm: n.term})
+		}
+	}
+	for _, member := range n.log.getMembership() {
 		if !member.IsLearner && member.ID != n.config.ID {
 			request := n.buildVoteRequest(MessageVote, member.ID)
 			request.Target, request.IsTransfer = preVotes[member.ID].incarnation, isTransfer
@@ -207,6 +212,10 @@ func (n *Node) handleVoteRequest(m *Message) {
 
 func (n *Node) handleVoteResponse(m *Message) {
 	if n.role != roleCandidate || m.Nonce != n.election.nonce {
+		return
+	}
+	// The other voters must have saved the admission of an unverified one with their votes.
+	if admission, _ := n.findAdmission(m.From); !m.IsVerified && admission.CampaignTerm < n.term {
 		return
 	}
 	n.recordBallot(m)

@@ -108,7 +108,7 @@ func (n *Node) acceptEntry(entry Entry) {
 // HandleSnapshot processes a received snapshot with its header. If it returns true, the
 // driver must restore the state machine from the snapshot, and a later Write names it.
 func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
-	n.raiseFloor(header.Floor)
+	n.learnFromPeer(header)
 	if !n.acceptTerm(header) || !n.followLeader(header) {
 		return false
 	}

@@ -10,7 +10,9 @@ type leaderState struct {
 	// peers holds every other member, in a deterministic order.
 	peers          []*progress
 	termStartIndex uint64
-	electionTime   time.Duration
+	// lastAdmissionIndex is this term's latest admission entry. Appends carry the admissions until the peer has saved it.
+	lastAdmissionIndex uint64
+	electionTime       time.Duration
 
 	// round numbers the broadcasts that confirm leadership. A heartbeat is a round.
 	round         uint64
@@ -50,7 +52,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	}
 	n.addMissingPeers()
 	for _, peer := range n.leader.peers {
-		if vote, hasVoted := n.election.ballots[peer.id]; hasVoted && isUnanimous {
+		if vote, hasVoted := n.election.ballots[peer.id]; hasVoted && isUnanimous && !vote.isVerified {
 			peer.incarnation, peer.admissionIndex, peer.isUnanimous = vote.incarnation, n.leader.termStartIndex, true
 		}
 	}

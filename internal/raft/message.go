@@ -48,6 +48,8 @@ type Message struct {
 	Target Incarnation
 	// Floor is the sender's, in every type but MessageAppendResponse.
 	Floor Floor
+	// Admissions is the sender's whole list, which is immutable. Frequent messages omit it.
+	Admissions []Admission
 
 	// Index and LogTerm are the position before Entries in an append, the last position
 	// in a vote request, and the highest position that may match in a rejection.

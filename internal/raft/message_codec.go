@@ -12,7 +12,7 @@ import (
 //	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals | offer
 //
 // Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
-// MessageAppendResponse has MatchIndex and Promise. The other types carry Floor.Index and Floor.Term
+// MessageAppendResponse has MatchIndex, Promise and proposals. The other types carry Floor.Index, Floor.Term and Admissions
 // in their positions, where the first release ignores them.
 // An entry list is a count, then index, term, log time, type, length and data for each.
 // The offer is OfferedSequence and OfferedIndex, and is absent if the former is zero.
@@ -71,12 +71,13 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 		buffer = binary.AppendUvarint(buffer, *number)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(m.SendTime))
+	proposals := m.Proposals
 	if m.Type == MessageAppendResponse {
 		buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
 	} else {
-		buffer = binary.AppendUvarint(buffer, m.Floor.Term)
+		buffer, proposals = binary.AppendUvarint(buffer, m.Floor.Term), encodeAdmissions(m.Admissions)
 	}
-	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), m.Proposals, appendData)
+	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), proposals, appendData)
 	if m.OfferedSequence != 0 {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, m.OfferedSequence), m.OfferedIndex)
 	}
@@ -122,7 +123,11 @@ func (m *Message) Decode(encoded []byte) error {
 		m.Floor.Term = decoder.readNumber()
 	}
 	m.Entries = decoder.readEntries(m.Entries)
-	m.Proposals = decoder.readEntries(m.Proposals)
+	if m.Type == MessageAppendResponse {
+		m.Proposals = decoder.readEntries(m.Proposals)
+	} else {
+		m.Admissions = decoder.readAdmissions()
+	}
 	if len(decoder.remaining) > 0 {
 		m.OfferedSequence, m.OfferedIndex = decoder.readNumber(), decoder.readNumber()
 		decoder.hasFailed = decoder.hasFailed || m.OfferedSequence == 0

@@ -43,6 +43,7 @@ type RecoveredState struct {
 	Membership Membership
 	Entries    []Entry
 	Floor      Floor
+	Admissions []Admission
 	// IsVerified means that the witness matches the disk.
 	IsVerified bool
 }
@@ -66,9 +67,13 @@ type Node struct {
 	role       role
 	leaderID   MemberID
 	isVerified bool
+	// reliesOnWitness means that nothing but the witness has verified this incarnation.
+	reliesOnWitness bool
 
 	log   memoryLog
 	floor Floor
+	// admissions is replaced and never modified, because messages and writes share it.
+	admissions []Admission
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
@@ -96,7 +101,7 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	for _, entry := range state.Entries {
 		n.log.appendEntry(entry)
 	}
-	n.floor, n.lastEntryTime = state.Floor, now.Raw
+	n.floor, n.admissions, n.reliesOnWitness, n.lastEntryTime = state.Floor, state.Admissions, state.IsVerified, now.Raw
 	// A snapshot or a floor can be saved before the WAL has recorded its term.
 	if lastTerm := max(n.log.getLastEntry().Term, n.floor.Term); lastTerm > n.term {
 		n.term, n.vote = lastTerm, 0
@@ -116,7 +121,7 @@ func (n *Node) SetTime(now Time) { n.now = now }
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
-	n.raiseFloor(m.Floor)
+	n.learnFromPeer(m)
 	switch m.Type {
 	case MessageFloor:
 		return
@@ -206,6 +211,11 @@ func (n *Node) addSender(m Message) Message {
 	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
 	if m.Type != MessageAppendResponse {
 		m.Floor = Floor{Index: n.floor.Index, Term: n.floor.Term}
+	}
+	switch m.Type {
+	case MessagePreVote, MessagePreVoteResponse, MessageVote, MessageVoteResponse, MessageSnapshot, MessageFloor:
+		m.Admissions = n.admissions
+	default:
 	}
 	if m.Term == 0 && m.Type != MessageFloor {
 		m.Term = n.term

@@ -86,9 +86,12 @@ func (n *Node) handleAppendResponse(m *Message) {
 		}
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
-	} else if peer.admissionIndex == 0 && !peer.isVerified {
+	} else if (peer.admissionIndex == 0 && !peer.isVerified) || (peer.isVerified && m.Round > peer.round) {
+		// In the second case the peer has learned that its witness is stale.
 		n.appendOwnEntry(EntryTick, nil)
-		peer.admissionIndex = n.log.lastIndex
+		peer.isVerified, peer.isUnanimous = false, false
+		peer.admissionIndex, n.leader.lastAdmissionIndex = n.log.lastIndex, n.log.lastIndex
+		n.recordAdmission(Admission{ID: peer.id, Term: n.term, Index: n.log.lastIndex})
 	}
 	if m.SendTime > peer.contactTime {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
@@ -143,6 +146,9 @@ func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
 	}
 	offer := n.findReadOffer(peer)
 	m.OfferedSequence, m.OfferedIndex, peer.sentOfferedSequence = offer.sequence, offer.index, offer.sequence
+	if !peer.isVerified || peer.matchIndex < max(n.leader.termStartIndex, n.leader.lastAdmissionIndex) {
+		m.Admissions = n.admissions
+	}
 	if !peer.isVerified {
 		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
 	}

@@ -176,6 +176,7 @@ func (m *searchMachine) saveWrite() bool {
 		return false
 	}
 	m.disk.HardState, m.disk.Floor, m.disk.IsVerified = write.HardState, m.disk.Floor.MergeWith(write.Floor), write.IsVerified
+	m.disk.Admissions = write.Admissions
 	if len(write.Entries) > 0 {
 		m.disk.Entries = slices.Concat(m.disk.Entries[:write.Entries[0].Index-1], write.Entries)
 	}
@@ -233,7 +234,7 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	e.addNumbers(m.term, uint64(m.vote), uint64(m.leaderID), m.commitIndex, m.floor.Index, m.floor.CommitIndex, m.log.lastIndex, m.storage.savedIndex,
 		disk.HardState.Term, uint64(disk.HardState.Vote), disk.HardState.Commit, disk.Floor.Index, uint64(len(disk.Entries)),
 		f.matchIndex, f.admissionIndex, uint64(l.transferTarget), uint64(len(m.proposals.unaccepted)), uint64(len(l.peers)), uint64(len(m.log.memberships)))
-	e.addFlags(m.isVerified, disk.IsVerified, m.hasLostData, f.isUnanimous, f.hasLeaderResigned, f.round == 0, l.isLeaseDisabled, l.hasSentTimeout,
+	e.addFlags(m.isVerified, m.reliesOnWitness, disk.IsVerified, m.hasLostData, f.isUnanimous, f.hasLeaderResigned, f.round == 0, l.isLeaseDisabled, l.hasSentTimeout,
 		s.now < m.election.promisedUntil, s.now < m.election.restartHoldUntil)
 	for index := range m.log.lastIndex {
 		entry := &m.log.getSlot(index + 1).entry
@@ -241,6 +242,9 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	}
 	for _, record := range m.log.memberships {
 		e.addNumbers(record.index, uint64(collectVoters(record.membership)), uint64(len(record.membership)))
+	}
+	for _, admission := range m.admissions {
+		e.addNumbers(uint64(admission.ID), admission.Term, admission.Index, admission.CampaignTerm)
 	}
 	for _, peer := range l.peers {
 		e.addNumbers(uint64(peer.id), peer.matchIndex, peer.admissionIndex)

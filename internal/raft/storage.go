@@ -4,9 +4,13 @@ import "time"
 
 // Write is the state that the driver must save durably before it calls ReportSaved.
 type Write struct {
-	// Floor, unless it is zero, must be durable before the other fields.
-	Floor     Floor
-	HardState HardState
+	// IsWitnessStale requires that the witness is removed before anything is saved.
+	IsWitnessStale bool
+	// If HasFloor is set, Floor and Admissions must be durable before the later fields.
+	HasFloor   bool
+	Floor      Floor
+	Admissions []Admission
+	HardState  HardState
 	// Snapshot, if its Index is not zero, is an accepted snapshot that replaces the log before Entries.
 	Snapshot Position
 	// Entries replace any saved entries at and after their first index.
@@ -23,6 +27,7 @@ type storageState struct {
 	// writeIndex is the value of savedIndex once the outstanding write completes.
 	writeIndex      uint64
 	isDirty         bool
+	isWitnessStale  bool
 	isFloorDirty    bool
 	pendingSnapshot Position
 	isWriting       bool
@@ -59,11 +64,10 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 		HardState:  HardState{Term: n.term, Vote: n.vote, Commit: min(n.commitIndex, s.savedIndex)},
 		Snapshot:   s.pendingSnapshot,
 		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, n.log.lastIndex),
-		IsVerified: n.isVerified,
+		IsVerified: n.isVerified, IsWitnessStale: s.isWitnessStale,
+		HasFloor: s.isFloorDirty, Floor: n.floor, Admissions: n.admissions,
 	}
-	if s.isFloorDirty {
-		write.Floor, s.isFloorDirty = n.floor, false
-	}
+	s.isFloorDirty, s.isWitnessStale = false, false
 	s.issuedIndex, s.writeIndex = n.log.lastIndex, n.log.lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
 	s.isWriting, s.writeStartTime = true, n.now.Boot

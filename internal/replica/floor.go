@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -12,37 +14,36 @@ import (
 	"quorate/internal/storage/vfs"
 )
 
-// floorFileName holds a floorRecord and its CRC-32, in little-endian order. It is apart from
+// floorFileName holds a little-endian CRC-32 and a floorRecord in JSON. It is apart from
 // the WAL, so that damage to the log does not lower it. The first release ignores the file.
 const floorFileName = "floor"
 
 type floorRecord struct {
-	ClusterID uint64
-	Floor     raft.Floor
+	ClusterID  uint64           `json:"clusterID"`
+	Floor      raft.Floor       `json:"floor"`
+	Admissions []raft.Admission `json:"admissions"`
 }
 
 // loadFloor returns zero if the file is missing, damaged or of another cluster. The next message from a peer replaces it.
-func loadFloor(config *Config) (raft.Floor, error) {
+func loadFloor(config *Config) (floorRecord, error) {
 	content, err := vfs.ReadFile(config.FS, filepath.Join(config.DataDirectory, floorFileName), nil)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return raft.Floor{}, fmt.Errorf("read floor: %w", err)
+		return floorRecord{}, fmt.Errorf("read floor: %w", err)
 	}
 	var record floorRecord
-	recordBytes := binary.Size(record)
-	if len(content) < recordBytes+crc32.Size || binary.LittleEndian.Uint32(content[recordBytes:]) != crc32.ChecksumIEEE(content[:recordBytes]) {
-		return raft.Floor{}, nil
+	content = bytes.TrimRight(content, "\x00")
+	if len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) ||
+		json.Unmarshal(content[crc32.Size:], &record) != nil || record.ClusterID != config.ClusterID {
+		record = floorRecord{}
 	}
-	if _, err := binary.Decode(content, binary.LittleEndian, &record); err != nil || record.ClusterID != config.ClusterID {
-		return raft.Floor{}, err
-	}
-	return record.Floor, nil
+	return record, nil
 }
 
-func saveFloor(config *Config, floor raft.Floor) error {
-	content, err := binary.Append(nil, binary.LittleEndian, floorRecord{config.ClusterID, floor})
+func saveFloor(config *Config, floor raft.Floor, admissions []raft.Admission) error {
+	encoded, err := json.Marshal(floorRecord{config.ClusterID, floor, admissions})
 	if err != nil {
 		return err
 	}
-	content = binary.LittleEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
 	return vfs.ReplaceFile(config.FS, filepath.Join(config.DataDirectory, floorFileName), content)
 }

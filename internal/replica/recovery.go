@@ -72,11 +72,11 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
-	floor, err := loadFloor(config)
+	record, err := loadFloor(config)
 	if err != nil {
 		return err
 	}
-	state.Floor = floor.MergeWith(config.InitialFloor)
+	state.Floor, state.Admissions = record.Floor.MergeWith(config.InitialFloor), record.Admissions
 	if disk.saved != nil {
 		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
 		if err := r.apply.restoreMachine(disk.saved); err != nil {

@@ -91,8 +91,10 @@ func (c *consensusStage) publishStatus() {
 			logger.Warn("leader lost", "member", formatID(previous.LeaderID), "term", previous.Term)
 		}
 	}
+	if status.IsVerified != previous.IsVerified {
+		c.isVerified.Store(status.IsVerified)
+	}
 	if status.IsVerified && !previous.IsVerified {
-		c.isVerified.Store(true)
 		logger.Info("disk is verified", "index", status.SavedIndex)
 	}
 	if status.WaitReason != previous.WaitReason && status.WaitReason != "" {

@@ -38,8 +38,14 @@ func (s *storageStage) stepStorage() error {
 
 func (s *storageStage) saveWrite(task *storageTask) error {
 	write := &task.write
-	if write.Floor != (raft.Floor{}) {
-		if err := saveFloor(&s.config, write.Floor); err != nil {
+	if write.IsWitnessStale {
+		s.config.Logger.Warn("the peers know of a run that this disk lacks; this replica counts toward no majority until it is verified")
+		if err := s.config.Witness.Remove(); err != nil {
+			return fmt.Errorf("remove witness: %w", err)
+		}
+	}
+	if write.HasFloor {
+		if err := saveFloor(&s.config, write.Floor, write.Admissions); err != nil {
 			return fmt.Errorf("save floor: %w", err)
 		}
 	}

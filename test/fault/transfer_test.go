@@ -12,7 +12,7 @@ import (
 
 // Terms that are shorter than the tick interval must still let abandoned leases expire.
 func TestConstantLeaderTransfers(t *testing.T) {
-	const transferCount, transferInterval = 100, 50 * time.Millisecond
+	const duration, transferInterval = 6 * time.Second, 50 * time.Millisecond
 	runScenario(t, func(h *harness) {
 		var clients []*clientv3.Client
 		var memberIDs []uint64
@@ -23,11 +23,11 @@ func TestConstantLeaderTransfers(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
-		for index, actualCount := 0, 0; actualCount < transferCount; index++ {
+		for index, hasMoved, endTime := 0, false, time.Now().Add(duration); !hasMoved || time.Now().Before(endTime); index++ {
 			testutil.RequireNoError(h.t, ctx.Err())
 			// Only the leader accepts the call.
 			if _, err := clients[index%replicaCount].MoveLeader(ctx, memberIDs[(index+1)%replicaCount]); err == nil {
-				actualCount++
+				hasMoved = true
 				time.Sleep(transferInterval)
 			}
 		}

@@ -11,7 +11,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"floor is not saved", "internal/raft/storage.go",
-		"write.Floor, s.isFloorDirty = n.floor, false", "s.isFloorDirty = false",
+		"HasFloor: s.isFloorDirty,", "",
 		selectSchedule("WipedVotersDoNotReviveEarlierMembership"),
 	},
 	{
@@ -23,6 +23,21 @@ var consensusMutations = []mutation{
 		"candidate below the floor receives a vote", "internal/raft/election.go",
 		"isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)", "",
 		selectSchedule("WipedVotersRefuseCandidateOfEarlierMembership"),
+	},
+	{
+		"witness outlives a run elsewhere", "internal/raft/admissions.go",
+		"&& n.reliesOnWitness", "&& false",
+		selectSchedule("WitnessThatMissedCatchUpElsewhereIsRevoked"),
+	},
+	{
+		"voters do not save an election's admissions", "internal/raft/node.go",
+		"MessageVote, MessageVoteResponse, MessageSnapshot", "MessageVoteResponse, MessageSnapshot",
+		selectSchedule("WitnessThatMissedUnanimousElectionIsRevoked"),
+	},
+	{
+		"revoked witness is kept", "internal/replica/storage.go",
+		"if write.IsWitnessStale {", "if false {",
+		selectSchedule("RevokedWitnessDoesNotSurviveRestart"),
 	},
 	{
 		"removal is believed on old evidence", "internal/transport/peer/handshake.go",

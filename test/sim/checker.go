@@ -112,7 +112,7 @@ func (k *checker) observeMessage(m *raft.Message) {
 
 // checkWitness requires that a replica starts verified only with the committed entries that it acknowledged.
 func (k *checker) checkWitness(n *node) {
-	if status := n.replica.GetStatus(); status.IsVerified && status.LastIndex < k.acknowledgedIndexes[n.id-1] {
+	if status := n.replica.GetStatus(); status.IsVerified && !n.hasStaleWitness && status.LastIndex < k.acknowledgedIndexes[n.id-1] {
 		reportViolation(checkerDurability, "n%d starts verified with last index %d, but acknowledged index %d",
 			n.id, status.LastIndex, k.acknowledgedIndexes[n.id-1])
 	}

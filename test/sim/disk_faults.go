@@ -71,6 +71,12 @@ func (f *faultInjector) restoreDisk(target *node) {
 	}
 }
 
+func (f *faultInjector) moveMember(target *node) {
+	if f.isWithinFaultModel(target, 0) {
+		target.moveToOtherMachine(func(disk *vfs.Memory) { f.loseDisk(target, disk) })
+	}
+}
+
 func (f *faultInjector) damageDisk(target *node) {
 	paths := target.disk.ListAllFiles()
 	if len(paths) == 0 || !f.isWithinFaultModel(target, 0) {

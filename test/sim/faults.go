@@ -32,6 +32,7 @@ var faultKinds = []faultKind{
 	{"false peer-down report", func(f *faultInjector, target *node) { f.network.reportPeerDown(target) }},
 	{"empty disk", (*faultInjector).wipeDisk},
 	{"old disk", (*faultInjector).restoreDisk},
+	{"move to another machine", (*faultInjector).moveMember},
 	{"disk damage", (*faultInjector).damageDisk},
 	{"leadership transfer", (*faultInjector).transferLeadership},
 	{"membership change", (*faultInjector).changeMembership},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -33,6 +34,11 @@ type node struct {
 	// hasLostData is set from the loss of synced data until the replica is verified again.
 	hasLostData bool
 	hasSavedLog bool
+	// otherDisk and otherWitness stay on the machine on which the member last ran before this one.
+	otherDisk    *vfs.Memory
+	otherWitness wal.MemoryWitness
+	// hasStaleWitness is set from a move until the replica has lost its witness.
+	hasStaleWitness bool
 	// reachesCurrentMember makes every start hear from a current member, until the lost data is recovered.
 	reachesCurrentMember bool
 	// isRetired means that the member was removed and never starts again.
@@ -114,6 +120,7 @@ func (w interceptedWitness) Remove() error {
 	if err := w.node.checkIO(operationWitness); err != nil {
 		return err
 	}
+	w.node.hasStaleWitness = false
 	return w.MemoryWitness.Remove()
 }
 
@@ -198,6 +205,13 @@ func (n *node) swapDisk(disk *vfs.Memory) {
 	n.cluster.tracef("n%d gets another disk", n.id)
 	n.replaceDisk(disk)
 	n.hasLostData, n.hasSavedLog = true, false
+}
+
+// moveToOtherMachine stops the process and passes swapDisk the disk that the member left there, or at first a copy. Neither machine reboots.
+func (n *node) moveToOtherMachine(swapDisk func(*vfs.Memory)) {
+	disk := n.disk
+	swapDisk(cmp.Or(n.otherDisk, disk).Clone())
+	n.otherDisk, n.witness, n.otherWitness, n.hasStaleWitness = disk, n.otherWitness, n.witness, true
 }
 
 func (n *node) handleFatalError(err error) {
@@ -299,7 +313,7 @@ func (n *node) runStage(stage replica.Stage) {
 	checker.checkCompletedOperations()
 	if err != nil || n.isDying {
 		n.handleFatalError(err)
-	} else if (n.hasLostData || !n.hasSavedLog) && n.replica.IsVerified() {
+	} else if (n.hasLostData || !n.hasSavedLog) && n.replica.IsVerified() && !n.hasStaleWitness {
 		if n.hasLostData {
 			n.cluster.counters["recovery from data loss"]++
 		}

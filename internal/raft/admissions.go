@@ -1,0 +1,78 @@
+package raft
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// Admission records the latest attempts to verify a member without a witness.
+//
+// A witness knows only the runs on its machine. A run elsewhere must first be verified by a majority without
+// it or by every voter, and each of those saves its Admission. So every later quorum holds a node that
+// can tell the member, when it returns with its former disk and witness, of an admission that it has not saved.
+type Admission struct {
+	ID MemberID `json:"id"`
+	// Term and Index identify the admission entry of a catch-up.
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+	// CampaignTerm is that of an election that may have been unanimous.
+	CampaignTerm uint64 `json:"campaignTerm"`
+}
+
+// findAdmission returns the position at which to append if id has none.
+func (n *Node) findAdmission(id MemberID) (Admission, int) {
+	for position, admission := range n.admissions {
+		if admission.ID == id {
+			return admission, position
+		}
+	}
+	return Admission{ID: id}, len(n.admissions)
+}
+
+func (n *Node) recordAdmission(admission Admission) {
+	known, position := n.findAdmission(admission.ID)
+	if admission.Term < known.Term || (admission.Term == known.Term && admission.Index < known.Index) {
+		admission.Term, admission.Index = known.Term, known.Index
+	}
+	if admission.CampaignTerm = max(admission.CampaignTerm, known.CampaignTerm); admission == known {
+		return
+	}
+	n.admissions = slices.Concat(n.admissions[:position], []Admission{admission}, n.admissions[min(position+1, len(n.admissions)):])
+	n.storage.isFloorDirty = true
+	n.storage.markDirty()
+	if admission.ID == n.config.ID && n.reliesOnWitness {
+		n.isVerified, n.reliesOnWitness, n.storage.isWitnessStale = false, false, true
+		n.follower.reads = overlappedReads{}
+		n.becomeFollower()
+	}
+}
+
+// learnFromPeer must precede all other processing of m.
+func (n *Node) learnFromPeer(m *Message) {
+	n.raiseFloor(m.Floor)
+	for _, admission := range m.Admissions {
+		n.recordAdmission(admission)
+	}
+}
+
+// encodeAdmissions returns entries for the position of the proposals, which the first release reads only in an append response.
+func encodeAdmissions(admissions []Admission) (entries []Entry) {
+	for _, a := range admissions {
+		entries = append(entries, Entry{Index: a.Index, Term: a.Term, LogTime: time.Duration(a.CampaignTerm), Data: binary.LittleEndian.AppendUint64(nil, uint64(a.ID))})
+	}
+	return entries
+}
+
+func (d *messageDecoder) readAdmissions() (admissions []Admission) {
+	for _, entry := range d.readEntries(nil) {
+		if len(entry.Data) != binary.Size(MemberID(0)) {
+			d.hasFailed = true
+			return nil
+		}
+		admissions = append(admissions, Admission{
+			ID: MemberID(binary.LittleEndian.Uint64(entry.Data)), Term: entry.Term, Index: entry.Index, CampaignTerm: uint64(entry.LogTime),
+		})
+	}
+	return admissions
+}
