@@ -41,7 +41,7 @@ The random test on ten million keys then stalled single replicas for 1 to 1.5 s.
 |---|---|
 | A put on a hidden key needs its rank. Each deletion records the rank where earlier ones split its range | `BenchmarkPutDuringDeletions`: 246 and 224 µs to 20 and 13 µs. The stall stayed at 1.4 s |
 | Apply skips hidden keys through a bitmap of each leaf's recent slots | A million keys: 900 ms to 64, 50 and 107 ms. Ten million: 1.6 s |
-| Stack dumps showed a due snapshot completing the deletions at once. It now gives them 5 ms per step and waits | 116 ms, on busy cores |
+| Stack dumps showed a due snapshot completing the deletions at once. It now gives them 5 ms per step and waits | 116 and 202 ms |
 
 ## Leases
 
