@@ -29,11 +29,23 @@ writes neither file, so a crash during the start cannot cost the witness.
 A volume snapshot keeps inodes, so a witness on a disk can be rolled back with the data. The witness directory must
 now be on tmpfs. The test harness and `quorate dev` had both kept it beside the data.
 
-## What remains
+## A second machine
 
-A member runs on machine A, then on machine B, and then again on A, which has not rebooted, with the very files that it
-left there or a volume snapshot of them. B cannot reach A's tmpfs. A and a replica that was down throughout then hold exactly
-the state of a history in which B never ran, and in that history they must serve. Containers with separate tmpfs mounts are such machines.
+A member runs on machine A, then on machine B, and then again on A, which has not rebooted, with the files that it left there.
+B cannot reach A's tmpfs. Containers with separate tmpfs mounts are such machines.
+
+This was first declared undetectable, because a replica that was down throughout could not know of B. That was wrong, and an audit
+lost a write with it. B has no witness, so it counts only after a majority without it, or every voter, has verified it. Every later quorum
+with A holds one of those. They now save an *admission* for the member beside the floor, and A gives up its witness when it hears of one that it lacks.
+
+| Choice | Alternative, and why not |
+|---|---|
+| A compares its saved admissions | Comparing its log with the admission's index passes again after a partial catch-up and a restart |
+| Messages carry the list | Naming the member in the entry needs the list in snapshots too, which changes a format |
+| A candidate records unverified voters before the vote | In the term's first entry, a voter that never receives that entry elects A |
+
+An admission that the member never heard of, such as one of a failed campaign, can cost it a valid witness at its next start. That is as safe
+as a reboot. `trust-disk` on B records no admission, and `237f258` saves none.
 
 ## trust-disk
 
