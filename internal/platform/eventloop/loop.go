@@ -4,18 +4,12 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
-	_ "unsafe" // for go:linkname
 
 	"golang.org/x/sys/unix"
 )
 
 // turnDuration is below the 10 ms after which the Go runtime preempts a goroutine.
 const turnDuration = 7 * time.Millisecond
-
-// yieldLocally is runtime.Gosched without its wake-up of another thread. The runtime keeps this symbol for outside use.
-//
-//go:linkname yieldLocally runtime.goyield
-func yieldLocally()
 
 // Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
 type Loop struct {
@@ -41,7 +35,7 @@ func (l *Loop) lockThread() {
 
 // YieldIfDue passes through the Go scheduler often enough that the runtime never preempts the loop.
 // The loop calls it in every iteration. A preemption takes a signal and several thread wake-ups,
-// during which the loop stands still; this takes none, unless the runtime has other work for the thread.
+// during which the loop stands still; here the loop usually continues on its thread at once.
 func (l *Loop) YieldIfDue(now time.Duration) {
 	if now < l.turnEndTime {
 		return
@@ -53,5 +47,5 @@ func (l *Loop) YieldIfDue(now time.Duration) {
 		runtime.UnlockOSThread()
 		defer l.lockThread()
 	}
-	yieldLocally()
+	runtime.Gosched()
 }
