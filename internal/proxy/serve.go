@@ -72,7 +72,7 @@ func Serve(ctx context.Context, config Config) error {
 	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getMux().ServeHTTP(writer, request) })
 	server := listener.NewServer(router, listener.Options{
-		ServerOptions: rpc.ServerOptions{Pollers: config.Pollers, Logger: config.Logger},
+		ServerOptions: rpc.ServerOptions{Pollers: config.Pollers, OutputBudget: p.options.OutputBudget, Logger: config.Logger},
 		TLSConfig:     tlsConfig,
 		HTTPHandler:   handler,
 		AllowedHosts:  append([]string{config.Listen}, config.AllowedHosts...),

@@ -36,6 +36,7 @@ type hashQueue struct {
 	waiters       []*hashWaiter
 	attemptCounts map[attemptSource]*int
 	clearTime     time.Duration
+	prefersNewest bool
 }
 
 type hashWaiter struct {
@@ -77,9 +78,22 @@ func (q *hashQueue) runInTurn(ctx context.Context, user string, work func() erro
 	if len(q.waiters) == 0 {
 		q.freeSlotCount++
 	} else {
-		q.removeWaiterLocked(slices.MinFunc(q.waiters, compareHashWaiters), nil)
+		q.removeWaiterLocked(q.selectWaiterLocked(), nil)
 	}
 	return err
+}
+
+// selectWaiterLocked alternates between the oldest and the newest of equal waiters. A
+// new caller therefore does not wait for a burst of others that have yet to fail, and none starves.
+func (q *hashQueue) selectWaiterLocked() *hashWaiter {
+	q.prefersNewest = !q.prefersNewest
+	selected := q.waiters[0]
+	for _, waiter := range q.waiters {
+		if difference := compareHashWaiters(waiter, selected); difference < 0 || (difference == 0 && q.prefersNewest) {
+			selected = waiter
+		}
+	}
+	return selected
 }
 
 func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {

@@ -23,6 +23,7 @@ func TestCorrectLoginOvertakesWrongPasswords(t *testing.T) {
 	const wrongCount = 200
 	sharedConnection := newAttemptContext(t.Context(), 0)
 	for name, getWrongAttempt := range map[string]func(index int) (context.Context, string){
+		"an earlier burst":   func(int) (context.Context, string) { return newAttemptContext(t.Context(), 0), "alice" },
 		"another user":       func(int) (context.Context, string) { return newAttemptContext(t.Context(), 0), "root" },
 		"another host":       func(int) (context.Context, string) { return newAttemptContext(t.Context(), 1), "alice" },
 		"another connection": func(int) (context.Context, string) { return sharedConnection, "alice" },
