@@ -308,6 +308,7 @@ All have mutual TLS and both proxy tiers. The counts are for one read mode each.
 | `11423b3` | The same | 39, 39 | The same, in 1 of 4 |
 | `0777d48`, with `-race` | `-extended -auth -proxy-processors 3 -run Extended/read-index -duration 2m -seed 103` | | No race. Failed before the checkers: a watcher of large values was still behind after a minute. Password changes timed out too, so the likely cause is the slow build |
 | `11423b3`, with `-race` | `-tls -run Random/read-index -duration 90s -seed 104 -request-interval 60ms` | 19 | Passed, no race |
+| `5f538f7` | `-extended -auth -proxy-processors 3 -run Extended -duration 3m -seed 103` | 26, 23 | Passed |
 
 ### Changed tests
 
