@@ -44,8 +44,12 @@ with A holds one of those. They now save an *admission* for the member beside th
 | Messages carry the list | Naming the member in the entry needs the list in snapshots too, which changes a format |
 | A candidate records unverified voters before the vote | In the term's first entry, a voter that never receives that entry elects A |
 
+The first version protected only votes and commits. A review found that A could still confirm a deposed leader's read before the list reached it.
+A leader now counts a new incarnation only from a round that carried the list, and a follower's term query carries the voter's admission.
+
 An admission that the member never heard of, such as one of a failed campaign, can cost it a valid witness at its next start. That is as safe
-as a reboot. `trust-disk` on B records no admission, and `237f258` saves none.
+as a reboot, but one simulator seed in 40,000 lost its quorum by it, so replicas also exchange their lists twice per election timeout.
+`trust-disk` on B records no admission, and `237f258` saves none.
 
 ## trust-disk
 

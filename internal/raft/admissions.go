@@ -48,6 +48,20 @@ func (n *Node) recordAdmission(admission Admission) {
 	}
 }
 
+// shareAdmissions spreads those of failed campaigns and deposed leaders. A member that
+// first heard of one after a restart would give up its witness when the quorum may need it.
+func (n *Node) shareAdmissions() {
+	if n.now.Boot-n.admissionsSendTime < n.config.ElectionTimeout/2 {
+		return
+	}
+	n.admissionsSendTime = n.now.Boot
+	for _, member := range n.log.getMembership() {
+		if member.ID != n.config.ID {
+			n.queueMessage(Message{Type: MessageFloor, To: member.ID})
+		}
+	}
+}
+
 // learnFromPeer must precede all other processing of m.
 func (n *Node) learnFromPeer(m *Message) {
 	n.raiseFloor(m.Floor)

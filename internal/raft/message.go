@@ -30,6 +30,7 @@ const (
 	// MessageFloor tells a newly connected peer the Floor. Its Term is zero, so the first release ignores it.
 	MessageFloor
 	// MessageTermQuery asks a voter whether it is still in Term. It and its answer exist from cluster version 2.
+	// LogTerm, Index and Epoch hold the Term, Index and CampaignTerm of the voter's Admission.
 	MessageTermQuery
 	MessageTermAnswer
 )

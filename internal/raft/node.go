@@ -73,7 +73,8 @@ type Node struct {
 	log   memoryLog
 	floor Floor
 	// admissions is replaced and never modified, because messages and writes share it.
-	admissions []Admission
+	admissions         []Admission
+	admissionsSendTime time.Duration
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
@@ -112,6 +113,7 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n.storage.issuedIndex, n.storage.savedIndex = n.log.lastIndex, n.log.lastIndex
 	n.commitThroughFloor()
 	n.raiseFloorFromLog()
+	n.admissionsSendTime = now.Boot
 	n.startElectionTimer()
 	return n
 }
@@ -196,6 +198,7 @@ func (n *Node) markVerified() {
 
 // Flush acts on expired timers and turns the accumulated inputs into messages.
 func (n *Node) Flush() {
+	n.shareAdmissions()
 	n.raiseFloorFromLog()
 	if n.role != roleLeader && n.now.Boot >= n.election.deadline {
 		n.startPreVote()

@@ -24,11 +24,12 @@ type overlappedReads struct {
 // EnableOverlappedReads must not be called before every member supports cluster version 2.
 func (n *Node) EnableOverlappedReads() { n.reads.isOverlapEnabled = !n.config.UseLeaderLease }
 
-// findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's voters:
+// findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's admissions and voters:
 // the membership is committed at the read's index, and the peer has saved it.
 func (n *Node) findReadOffer(peer *progress) pendingRead {
 	pending := peer.reads.pending
-	if !n.reads.isOverlapEnabled || len(pending) == 0 || min(pending[len(pending)-1].index, peer.matchIndex, n.commitIndex) < n.log.getMembershipIndex() {
+	if !n.reads.isOverlapEnabled || len(pending) == 0 || peer.matchIndex < n.leader.lastAdmissionIndex ||
+		min(pending[len(pending)-1].index, peer.matchIndex, n.commitIndex) < n.log.getMembershipIndex() {
 		return pendingRead{}
 	}
 	return pending[len(pending)-1]
@@ -51,11 +52,16 @@ func (n *Node) queryVoters() {
 		}
 	}
 	for offset := range membership.GetQuorumSize() - (membership.CountVoters() - len(otherIDs)) {
-		n.queueMessage(Message{Type: MessageTermQuery, To: otherIDs[(start+o.rotation+offset)%len(otherIDs)], ReadSequence: o.queriedSequence})
+		admission, _ := n.findAdmission(otherIDs[(start+o.rotation+offset)%len(otherIDs)])
+		n.queueMessage(Message{
+			Type: MessageTermQuery, To: admission.ID, ReadSequence: o.queriedSequence,
+			LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm,
+		})
 	}
 }
 
 func (n *Node) handleTermQuery(m *Message) {
+	n.recordAdmission(Admission{ID: n.config.ID, Term: m.LogTerm, Index: m.Index, CampaignTerm: m.Epoch})
 	n.queueMessage(Message{Type: MessageTermAnswer, To: m.From, Target: m.Incarnation, ReadSequence: m.ReadSequence})
 }
 

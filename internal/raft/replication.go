@@ -23,6 +23,8 @@ type progress struct {
 	// admissionIndex is an entry that was appended after the leader learned of the incarnation.
 	admissionIndex uint64
 	isUnanimous    bool
+	// minVerifiedRound is the first round whose appends all carried the admissions to this incarnation.
+	minVerifiedRound uint64
 
 	// Entries up to sentIndex are assumed to arrive; a rejection rewinds it.
 	matchIndex, sentIndex uint64
@@ -57,6 +59,14 @@ func (p *progress) rewindSentIndex(index uint64) {
 	p.epoch++
 }
 
+// needsAdmission applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
+func (p *progress) needsAdmission(round uint64) bool {
+	if p.isVerified {
+		return round > p.round
+	}
+	return p.admissionIndex == 0
+}
+
 func (l *leaderState) hasRecoveringFollower() bool {
 	return slices.ContainsFunc(l.peers, func(peer *progress) bool {
 		return peer.snapshot.isSending || peer.snapshot.index != 0
@@ -70,14 +80,18 @@ func (n *Node) handleAppendResponse(m *Message) {
 		return
 	}
 	if m.Incarnation != peer.incarnation {
+		var minVerifiedRound uint64
+		if peer.incarnation != (Incarnation{}) {
+			minVerifiedRound, n.leader.isRoundNeeded = n.leader.round+1, true
+		}
 		// Nothing that another incarnation acknowledged is known to be on this one's disk.
 		*peer = progress{
 			id: peer.id, incarnation: m.Incarnation, sentIndex: peer.sentIndex, rewindIndex: peer.rewindIndex,
-			epoch: peer.epoch, sentRound: peer.sentRound, snapshot: peer.snapshot,
+			epoch: peer.epoch, sentRound: peer.sentRound, snapshot: peer.snapshot, minVerifiedRound: minVerifiedRound,
 		}
 	}
 	// A response that was sent while unverified carries no promise or confirmation, however late it arrives.
-	if m.IsVerified {
+	if m.IsVerified && m.Round >= peer.minVerifiedRound {
 		peer.isVerified = true
 		// Only a new round is answered at once.
 		if m.Round > peer.round {
@@ -86,8 +100,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		}
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
-	} else if (peer.admissionIndex == 0 && !peer.isVerified) || (peer.isVerified && m.Round > peer.round) {
-		// In the second case the peer has learned that its witness is stale.
+	} else if !m.IsVerified && peer.needsAdmission(m.Round) {
 		n.appendOwnEntry(EntryTick, nil)
 		peer.isVerified, peer.isUnanimous = false, false
 		peer.admissionIndex, n.leader.lastAdmissionIndex = n.log.lastIndex, n.log.lastIndex

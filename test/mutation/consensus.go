@@ -35,6 +35,16 @@ var consensusMutations = []mutation{
 		selectSchedule("WitnessThatMissedUnanimousElectionIsRevoked"),
 	},
 	{
+		"stale witness confirms a leader's round", "internal/raft/replication.go",
+		" && m.Round >= peer.minVerifiedRound", "",
+		selectSchedule("StaleWitnessConfirmsNoRead"),
+	},
+	{
+		"stale witness answers a term query", "internal/raft/overlapped_reads.go",
+		"LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm,", "",
+		selectSchedule("StaleWitnessConfirmsNoRead"),
+	},
+	{
 		"revoked witness is kept", "internal/replica/storage.go",
 		"if write.IsWitnessStale {", "if false {",
 		selectSchedule("RevokedWitnessDoesNotSurviveRestart"),

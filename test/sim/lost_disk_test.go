@@ -146,6 +146,8 @@ func TestWipedVoterIgnoresDelayedVoteRequest(t *testing.T) {
 		wiped.restartWithDisk(s.newEmptyDisk())
 		s.runFor(1100 * time.Millisecond) // The restart hold ends.
 		s.network.releaseHeld()
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.Type == raft.MessageVoteResponse && m.From == wiped.id })
+		s.requireNever("a vote of the wiped node", func() bool { return len(s.network.held) > 0 })
 		s.requireNoElection(candidate)
 	})
 }

@@ -49,3 +49,26 @@ func TestRevokedWitnessDoesNotSurviveRestart(t *testing.T) {
 		moved.restartProcess()
 	})
 }
+
+// The member votes in a new term on the second machine, and returns in the term of the deposed leader.
+func TestStaleWitnessConfirmsNoRead(t *testing.T) {
+	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		deposed, follower, moved, leader := nodes[0], nodes[1], nodes[2], nodes[4]
+		moved.moveToOtherMachine(moved.swapDisk)
+		moved.startProcess()
+		s.runFor(2 * time.Second)
+		term := deposed.replica.GetTerm()
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.To == follower.id && m.Term > term })
+		s.transferUnnoticed(deposed, leader)
+		s.commitWrites(leader, 1)
+		s.network.isolateNodes(actionDrop, nodes[3:]...)
+		s.runFor(10 * time.Millisecond)
+		reader := drawElement(s.random, deposed, follower)
+		s.setFilter(actionDrop, func(m *raft.Message) bool {
+			return m.To == moved.id && (m.From != reader.id || m.Type == raft.MessageFloor)
+		})
+		moved.moveToOtherMachine(moved.swapDisk)
+		moved.startProcess()
+		s.requireNever("a read in the deposed leader's term", reader.submitRead("key").hasSucceeded)
+	})
+}
