@@ -181,7 +181,12 @@ func (m *connectionManager) monitorLink(ctx context.Context) {
 				m.recordStatus(ctx, m.route, current.status.Load())
 			}
 		case <-suspicionTimer.C:
-			m.setSuspect(ctx, true)
+			// On a congested network the probe is late although responses arrive. A search would only add load.
+			hasProgress := m.route.hasProgress.Swap(false)
+			if m.setSuspect(ctx, !hasProgress); hasProgress {
+				m.recordSuccess()
+			}
+			suspicionTimer.Reset(suspicionTimeout)
 		case <-rebalanceTimer.C:
 			m.measureRequestRate()
 			if rebalanceTimer.Reset(m.selectRebalanceDelay()); m.candidates == nil {
