@@ -42,7 +42,9 @@ func (c *Controller) evaluateCall(now, delay time.Duration, clientID uint64) (is
 	if c.rows == nil {
 		c.rows = new([len(hashMultipliers)]sketchRow)
 	}
-	if halvingCount := (now - c.decayTime) / countHalfLife; halvingCount > 0 {
+	// Behind a long queue, clients that call only a few times a second must count as heavy too.
+	halfLife := max(countHalfLife, 4*(delay-maxRefusalDelay))
+	if halvingCount := (now - c.decayTime) / halfLife; halvingCount > 0 {
 		c.decayTime = now
 		for index := range c.rows {
 			c.rows[index].decayCounts(uint64(halvingCount))
