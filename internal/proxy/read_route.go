@@ -289,7 +289,7 @@ func (m *connectionManager) switchLink(ctx context.Context, next, failed *link) 
 		m.followPrimaryLink()
 	}
 	if failed != nil {
-		failed.conn.Close()
+		failed.conn.Abort()
 	}
 }
 

@@ -76,7 +76,7 @@ func (r *writeRoute) followLeader(ctx context.Context) {
 				r.monitorLeader(ctx, leader)
 				r.setLeader(nil)
 				// The writes are numbered, so those in flight are simply sent again.
-				leader.conn.Close()
+				leader.conn.Abort()
 				delay = minLeaderDelay
 			}
 		}

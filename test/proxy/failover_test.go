@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -150,7 +151,18 @@ func TestContinuedUpstreamDropsAbandonedRenewal(t *testing.T) {
 		getRemainingSeconds := func() int64 { return testutil.RequireResult(client.TimeToLive(ctx, lease))(t).TTL }
 		frozen := findUpstream(proxy, upstreams)
 		frozen.Pause()
-		testutil.RequireResult(client.KeepAliveOnce(ctx, lease))(t)
+		renewals := testutil.RequireResult(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))(t)
+		testutil.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease)}))
+		// These reads use up the stream's flow-control window, so that only the connection's end tells of the move.
+		var reads errgroup.Group
+		for range 100 {
+			reads.Go(func() error {
+				_, err := client.Get(ctx, strings.Repeat("k", 15<<10))
+				return err
+			})
+		}
+		testutil.RequireResult(renewals.Recv())(t)
+		testutil.RequireNoError(t, reads.Wait())
 		testutil.WaitUntil(t, "three seconds of the lease have passed", func() bool { return getRemainingSeconds() < ttlSeconds-3 })
 		frozen.Resume()
 		// These renewals follow the abandoned one.

@@ -80,6 +80,8 @@ func (p *pipe) FlushBatch(*rpc.Batch) {
 	}
 }
 
+func (p *pipe) IsAbandoned() bool { return p.isClosed }
+
 func (p *pipe) Finish(_ *rpc.Batch, err error) {
 	if p.finishError == nil {
 		p.finishError = err

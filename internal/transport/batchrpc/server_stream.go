@@ -135,7 +135,9 @@ func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
 }
 
 // HasSenderMoved reports whether the proxy has turned to another stream. See Request.IsHarmfulWhenLate.
-func (s *ServerStream) HasSenderMoved() bool { return s.isHalfClosed.Load() }
+func (s *ServerStream) HasSenderMoved() bool {
+	return s.isHalfClosed.Load() || s.Transport.IsAbandoned()
+}
 
 // HandleWritable implements rpc.Receiver.
 func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }

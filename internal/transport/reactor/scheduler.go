@@ -102,7 +102,7 @@ func (p *Poller) runTurn(batch *Batch, slot *pollerSlot) (byteCount int, remaini
 		if byteCount += readBytes; remainingEvents == 0 {
 			slot.drainTime = p.now
 		}
-		if !mayHaveWaited || remainingEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
+		if !mayHaveWaited || remainingEvents&^hangUpEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
 			return byteCount, remainingEvents
 		}
 	}

@@ -126,5 +126,10 @@ func (s *Stream) GetCounters() (transferredBytes, unreadBytes int) {
 // CloseWrite shuts the sending half down. It fails only if the connection has ended, which reads report.
 func (s *Stream) CloseWrite() { _ = unix.Shutdown(s.descriptor, unix.SHUT_WR) }
 
+// DiscardOnClose makes Close drop the unsent bytes and reset the connection. It fails only for a closed descriptor.
+func (s *Stream) DiscardOnClose() {
+	_ = unix.SetsockoptLinger(s.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+}
+
 // Close releases the descriptor.
 func (s *Stream) Close() { _ = unix.Close(s.descriptor) }

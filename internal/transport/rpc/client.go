@@ -188,6 +188,17 @@ func (c *ClientConn) Close() {
 	c.connection.stopAcceptingCallsLocked()
 }
 
+// Abort is Close with a reset. A server that continues after a pause sees that reset
+// together with the requests that it has not read, whereas an end of file could wait behind unsent ones.
+func (c *ClientConn) Abort() {
+	c.connection.mutex.Lock()
+	if !c.connection.isClosed {
+		c.connection.socket.DiscardOnClose()
+	}
+	c.connection.mutex.Unlock()
+	c.Close()
+}
+
 // Done is closed when the connection accepts no more calls: it has closed, received GOAWAY
 // or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
 func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }

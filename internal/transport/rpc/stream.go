@@ -88,6 +88,8 @@ type ServerStream interface {
 	// SendPart is Send for a piece of a message, after which followingBytes of that message remain.
 	// If the stream ends before they are sent, the client receives an error.
 	SendPart(batch *Batch, followingBytes int, parts ...[]byte)
+	// IsAbandoned reports whether the stream has ended, possibly before Receiver.HandleClose has run.
+	IsAbandoned() bool
 	// Finish ends the stream after the queued messages, with the status of err (nil is OK).
 	Finish(batch *Batch, err error)
 	// SetReceivePaused withholds or resumes flow-control credit for the client's messages.
