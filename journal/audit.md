@@ -297,6 +297,9 @@ The case had been called undetectable, because a replica that was down throughou
 the second run has no witness, so it counts only after a majority *without it* has saved its admission, or after a unanimous vote.
 Any later majority with the old files includes one of those members. The admission only failed to name the member.
 
+The first fix covered elections and commits, but a deposed leader's heartbeat carried no admission, so the old files still confirmed a stale read.
+10,000 seeds with the new fault had not shown that; the schedule of `TestStaleWitnessConfirmsNoRead` did on its first.
+
 ### Runs
 
 All have mutual TLS and both proxy tiers. The counts are for one read mode each.
@@ -309,11 +312,12 @@ All have mutual TLS and both proxy tiers. The counts are for one read mode each.
 | `0777d48`, with `-race` | `-extended -auth -proxy-processors 3 -run Extended/read-index -duration 2m -seed 103` | | No race. Failed before the checkers: a watcher of large values was still behind after a minute. Password changes timed out too, so the likely cause is the slow build |
 | `11423b3`, with `-race` | `-tls -run Random/read-index -duration 90s -seed 104 -request-interval 60ms` | 19 | Passed, no race |
 | `5f538f7` | `-extended -auth -proxy-processors 3 -run Extended -duration 3m -seed 103` | 26, 23 | Passed |
+| `8b061ef` | `-tls`, every scenario | | Passed |
 
 ### Changed tests
 
 The fault suite's checkers are as strict as before or stricter. The simulator now injects the loss of an earlier membership's disks, which it had
-excluded, and gives each such start a current member's floor. These tests are less strict:
+excluded, and gives each such start a current member's floor. Its log time checker rightly demands none for a leader's downtime. These tests are less strict:
 
 | Test | Change |
 |---|---|
