@@ -113,7 +113,7 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n.storage.issuedIndex, n.storage.savedIndex = n.log.lastIndex, n.log.lastIndex
 	n.commitThroughFloor()
 	n.raiseFloorFromLog()
-	n.admissionsSendTime = now.Boot
+	n.admissionsSendTime, n.storage.savedAdmissions = now.Boot, state.Admissions
 	n.startElectionTimer()
 	return n
 }
@@ -216,7 +216,10 @@ func (n *Node) addSender(m Message) Message {
 		m.Floor = Floor{Index: n.floor.Index, Term: n.floor.Term}
 	}
 	switch m.Type {
-	case MessagePreVote, MessagePreVoteResponse, MessageVote, MessageVoteResponse, MessageSnapshot, MessageFloor:
+	case MessagePreVote, MessagePreVoteResponse, MessageFloor:
+		// An unsaved admission backs no vote or acknowledgement, and after a power loss would exist only in this message.
+		m.Admissions = n.storage.savedAdmissions
+	case MessageVote, MessageVoteResponse, MessageSnapshot:
 		m.Admissions = n.admissions
 	default:
 	}

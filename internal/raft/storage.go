@@ -32,6 +32,8 @@ type storageState struct {
 	pendingSnapshot Position
 	isWriting       bool
 	writeStartTime  time.Duration
+	// writeAdmissions replaces savedAdmissions once the outstanding write completes.
+	savedAdmissions, writeAdmissions []Admission
 	// Votes wait in nextMessages until their write is issued, then in writeMessages until it completes.
 	nextMessages, writeMessages []Message
 }
@@ -67,7 +69,7 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 		IsVerified: n.isVerified, IsWitnessStale: s.isWitnessStale,
 		HasFloor: s.isFloorDirty, Floor: n.floor, Admissions: n.admissions,
 	}
-	s.isFloorDirty, s.isWitnessStale = false, false
+	s.isFloorDirty, s.isWitnessStale, s.writeAdmissions = false, false, n.admissions
 	s.issuedIndex, s.writeIndex = n.log.lastIndex, n.log.lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
 	s.isWriting, s.writeStartTime = true, n.now.Boot
@@ -78,7 +80,7 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 // ReportSaved reports that the outstanding write is durable.
 func (n *Node) ReportSaved() {
 	s := &n.storage
-	s.isWriting, s.savedIndex = false, s.writeIndex
+	s.isWriting, s.savedIndex, s.savedAdmissions = false, s.writeIndex, s.writeAdmissions
 	messages := s.writeMessages
 	s.writeMessages = nil
 	for index := range messages {
