@@ -321,7 +321,6 @@ excluded, and gives each such start a current member's floor. Its log time check
 
 | Test | Change |
 |---|---|
-| e2e: `RollingRestartUnderLoadFailsNoRequest`, and the others that count failed requests | Failed acquisitions and releases of locks no longer count, only the requests on registers |
 | clients: `Examples` | It no longer requires that the watch was cut off, only that the final state is right |
 | sim: `RandomSeeds` | A third of the workers stop early, so that faults also hit an idle cluster |
 | peer: `FlushAfterQueueWasDrainedKeepsConnection` | Deleted when the peers moved to the reactor's stream |

@@ -68,6 +68,7 @@ func (l *checkedLoad) finishLoad(replicas []*cluster.Replica) (failures []audit.
 	for _, replica := range replicas {
 		requireValue(t, replica.NewClient(), marker.Key, marker.Value)
 	}
+	failures = l.history.FailedLockCalls
 	for _, operation := range l.history.Operations {
 		if operation.IsStockCall && !operation.IsAcknowledged {
 			failures = append(failures, operation)

@@ -16,7 +16,9 @@ import (
 
 // History is the input of the checkers.
 type History struct {
-	Operations []Operation
+	// FailedLockCalls holds the failed try-locks and releases, with the error as the Value.
+	FailedLockCalls []Operation
+	Operations      []Operation
 	// Changes is every change of the workload's keys through FinalRevision, as one watcher
 	// received them. The checkers compare it with all other observations, so it is not trusted.
 	Changes       []Change

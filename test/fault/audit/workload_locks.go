@@ -1,13 +1,16 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -107,6 +110,7 @@ func (w *lockWorker) contendWithNewLease(ctx context.Context) {
 	for remaining := 1 + rand.IntN(acquisitionsPerLease); remaining > 0 && r.pauseClient(ctx); remaining-- {
 		acquisition, release, err := w.acquireLock(ctx)
 		if err != nil {
+			w.recordFailure(ctx, err)
 			break
 		}
 		r.incrementCount(string(w.style))
@@ -122,7 +126,7 @@ func (w *lockWorker) contendWithNewLease(ctx context.Context) {
 		}
 		acquisition.HoldEnd = min(r.ReadClock(), w.owner.getEarliestExpiry())
 		r.updateHistory(func(history *History) { history.Acquisitions = append(history.Acquisitions, acquisition) })
-		if err != nil || isPausing || sendWithTimeout(release) != nil {
+		if err != nil || isPausing || w.releaseLock(ctx, release) != nil {
 			break
 		}
 	}
@@ -133,6 +137,22 @@ func (w *lockWorker) contendWithNewLease(ctx context.Context) {
 		_, err := w.target.Revoke(ctx, clientv3.LeaseID(w.owner.record.ID))
 		return err
 	})
+}
+
+func (w *lockWorker) releaseLock(ctx context.Context, release func(context.Context) error) error {
+	requestCtx, cancel := context.WithTimeout(context.Background(), cmp.Or(w.recorder.config.OperationTimeout, requestTimeout))
+	defer cancel()
+	err := release(requestCtx)
+	w.recordFailure(ctx, err)
+	return err
+}
+
+// recordFailure ignores the workers that wait for another's lease to expire, and the end of the workload or of the lease.
+func (w *lockWorker) recordFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && w.style == TryLock && !w.shouldPause && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		failure := Operation{Key: w.lock, Value: err.Error(), End: w.recorder.ReadClock()}
+		w.recorder.updateHistory(func(history *History) { history.FailedLockCalls = append(history.FailedLockCalls, failure) })
+	}
 }
 
 func (w *lockWorker) holdLibraryLock(ctx context.Context) {
