@@ -217,7 +217,7 @@ func TestMembershipRefusals(t *testing.T) {
 
 func TestRemovalRightAfterAnotherVoterFreezesIsRefused(t *testing.T) {
 	t.Parallel()
-	// Heartbeats vouch for the frozen voter during half of this timeout.
+	// Its last heartbeat response keeps the frozen voter healthy during half of this timeout.
 	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "3s"}})
 	leader := c.WaitForLeader()
 	followers, client := c.ListReplicasExcept(leader), leader.NewClient()

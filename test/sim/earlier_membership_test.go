@@ -132,7 +132,7 @@ func copyFile(source, destination *vfs.Memory, path string) {
 }
 
 // A leader that removes itself holds a lease from the other voters alone.
-func TestRestartedVotersOutwaitLeaseOfRemovedLeader(t *testing.T) {
+func TestRestartedVotersWaitForLeaseExpiryOfRemovedLeader(t *testing.T) {
 	for _, stopNode := range []func(*node){(*node).killProcess, (*node).rebootMachine} {
 		for _, voterCount := range []int{2, 3} {
 			runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {

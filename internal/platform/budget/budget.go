@@ -19,7 +19,7 @@ const DefaultLimitBytes = 512 << 20
 var ErrAboveLimit = errors.New("the response exceeds the output memory limit")
 
 // Budget counts reserved bytes against a limit. It is safe for concurrent use. Every operation writes
-// one shared cache line, so a thread that reserves for each request uses a Cache.
+// one shared cache line, so a thread must not reserve for each request.
 type Budget struct {
 	limitBytes    int64
 	reservedBytes atomic.Int64
@@ -42,7 +42,7 @@ func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)}
 // GetLimitBytes returns the limit.
 func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
 
-// GetReservedBytes returns the reserved bytes, including the unused part of each Cache.
+// GetReservedBytes returns the reserved bytes.
 func (b *Budget) GetReservedBytes() int { return int(b.reservedBytes.Load()) }
 
 // TryReserve reserves byteCount bytes if they fit under the limit. It never blocks, and may overtake

@@ -38,24 +38,22 @@ func TestCanceledWaiterUnblocksSuccessor(t *testing.T) {
 }
 
 func TestConcurrentReservationsStayUnderLimit(t *testing.T) {
-	const limitBytes = 8 * cacheRefillBytes
+	const limitBytes = 2 << 20
 	budget := New(limitBytes)
 	var group sync.WaitGroup
 	for range 8 {
 		group.Go(func() {
-			cache := budget.NewCache()
 			for iteration := range 2000 {
 				if err := budget.Reserve(t.Context(), limitBytes/3); err != nil {
 					t.Errorf("Reserve returned %v", err)
 					return
 				}
-				if cache.TryReserve(iteration * 500) {
-					cache.Release(iteration * 500)
+				if budget.TryReserve(iteration * 500) {
+					budget.Release(iteration * 500)
 				}
 				if reservedBytes := budget.GetReservedBytes(); reservedBytes > limitBytes {
 					t.Errorf("%d bytes are reserved, expected at most %d", reservedBytes, limitBytes)
 				}
-				cache.ReleaseSurplus()
 				budget.Release(limitBytes / 3)
 			}
 		})

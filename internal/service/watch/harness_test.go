@@ -99,7 +99,7 @@ func (h *harness) advanceTime(elapsed time.Duration) {
 	}
 }
 
-// runUntilIdle outwaits the pacing of rounds, and the retry of a page.
+// runUntilIdle runs for longer than the pacing interval of rounds and the retry interval of a page.
 func (h *harness) runUntilIdle() {
 	h.advanceTime(bulkInterval)
 	h.advanceTime(bulkInterval)

@@ -61,12 +61,6 @@ func decodeToken(token string) (claims Claims, content, signature []byte) {
 	}, content, signature
 }
 
-// IsTokenExpired reports whether token claims an expiry at or before logTime. It verifies nothing.
-func IsTokenExpired(token string, logTime time.Duration) bool {
-	claims, content, _ := decodeToken(token)
-	return content != nil && claims.Expiry <= logTime
-}
-
 // TokenVerifier caches the claims of tokens whose signature was valid. The zero
 // value is ready for use, and it is safe for concurrent use.
 type TokenVerifier struct {

@@ -10,7 +10,8 @@ import (
 
 // Status is the response of wire.ProbeMethod.
 type Status struct {
-	Header  wire.Header
+	Header wire.Header
+	// LogTime lets a proxy of the first release detect expired tokens.
 	LogTime time.Duration
 	// Tier is 1 for a replica, and one more than its upstream's for a proxy.
 	// It is 0 for a replica of a release without the batch protocol.

@@ -16,8 +16,8 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
-// feedConnection parses input in chunks, closes c, and checks that c wrote only valid frames.
-func feedConnection(t *testing.T, c FuzzConnection, poller *reactor.Poller, remote net.Conn, input []byte, chunkBytes uint8) {
+// parseFuzzInput parses input in chunks, closes c, and checks that c wrote only valid frames.
+func parseFuzzInput(t *testing.T, c FuzzConnection, poller *reactor.Poller, remote net.Conn, input []byte, chunkBytes uint8) {
 	outputs := make(chan []byte)
 	go func() {
 		output, _ := io.ReadAll(remote)
@@ -63,7 +63,7 @@ func FuzzServerInput(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, chunkBytes uint8) {
 		sockets, poller := testutil.NewSocketPair(t), testutil.RequireResult(reactor.NewPoller())(t)
 		server := NewServer(router, ServerOptions{MaxMessageBytes: 1 << 16, MaxConcurrentStreams: 4})
-		feedConnection(t, testutil.RequireResult(server.ServeFuzzConnection(sockets[0], poller))(t), poller, sockets[1], input, chunkBytes)
+		parseFuzzInput(t, testutil.RequireResult(server.ServeFuzzConnection(sockets[0], poller))(t), poller, sockets[1], input, chunkBytes)
 		for len(service.streams) > 0 {
 			if receiver := <-service.streams; len(receiver.closeErrors) != 1 {
 				t.Fatal("a stream did not receive HandleClose")
@@ -92,7 +92,7 @@ func FuzzClientInput(f *testing.F) {
 			conn.Call(batch, NewMethod("/test/Echo"), make([]byte, http2.DefaultWindowBytes), responseHandlerFunc(func(*Batch, []byte, error) { completionCount++ }))
 			conn.OpenStream(batch, NewMethod("/test/Stream"), receiver)
 		})
-		feedConnection(t, conn.GetFuzzConnection(), poller, sockets[1], input, chunkBytes)
+		parseFuzzInput(t, conn.GetFuzzConnection(), poller, sockets[1], input, chunkBytes)
 		if receiveValue(t, done); completionCount != 1 {
 			t.Fatalf("call completed %d times, expected 1", completionCount)
 		}

@@ -1,11 +1,8 @@
 package wire
 
 // ProbeMethod is a unary method with an empty request. A replica answers it after a
-// read barrier, with a message that holds a header and the log time. Like /readyz, it needs no user.
+// read barrier, with a batchrpc.Status. Like /readyz, it needs no user.
 const ProbeMethod = "/quorate.v1.Proxy/Probe"
-
-// ProbeLogTimeField of a probe's response is in nanoseconds.
-const ProbeLogTimeField = 2
 
 // ProxiedMetadataKey marks a call that a proxy forwards. A replica
 // does not take such a call's user from the connection's certificate.

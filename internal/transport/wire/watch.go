@@ -125,12 +125,6 @@ func decodeEvent(message []byte, event *kv.Event) error {
 	return reader.GetError()
 }
 
-// DecodeKeyValue replaces keyValue with the content of an mvccpb.KeyValue message.
-func DecodeKeyValue(message []byte, keyValue *kv.KeyValue) error {
-	*keyValue = kv.KeyValue{}
-	return mergeKeyValue(message, keyValue)
-}
-
 func mergeKeyValue(message []byte, keyValue *kv.KeyValue) error {
 	reader := NewReader(message)
 	for reader.Next() {
