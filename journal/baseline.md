@@ -29,6 +29,6 @@ During the first round the hypervisor took two to three cores.
 |---|---|---|---|---|
 | `baseline` | 12.4, 2.38, 2.40 | 35.8, 8.16, 7.78 | 38.7, 8.83, 8.32 | 31.3, 31.8, 31.8 |
 | `629298b` | 4.67, 1.25, 1.35 | 17.3, 3.85, 5.70 | 21.9, 4.86, 6.62 | 31.9, 31.1, 32.4 |
-| The same with a watch sweep of 25 ms instead of 18 (adopted) | 4.86, 1.24, 1.40 | 15.8, 3.15, 4.93 | 20.1, 4.09, 6.14 | 31.8, 31.4, 33.3 |
+| The same with a watch flush delay of 25 ms instead of 18 (adopted) | 4.86, 1.24, 1.40 | 15.8, 3.15, 4.93 | 20.1, 4.09, 6.14 | 31.8, 31.4, 33.3 |
 
 The tuning halved the latency and saved no CPU.

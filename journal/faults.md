@@ -95,7 +95,7 @@ one 8-core AMD EPYC VM, with a 1 s election timeout. The command is in [the manu
 | Cut-off | 1,500 | 1,250 (1,320) | 1,266 (1,309) | 1,203 (2,378) | 1,302 (1,376) |
 
 The miss follows the host, not the read mode. Three more shutdown runs on `629298b` gave 104 in lease mode with 22% of the
-CPU stolen, 33 in read-index mode with 2%, and 28 in lease mode with 1%. After a kill, lease mode must outwait the followers' promises.
+CPU stolen, 33 in read-index mode with 2%, and 28 in lease mode with 1%. After a kill, lease mode must wait until the followers' promises expire.
 
 `9a23e63` on two VMs, which lost 2-3% and 0.1% of their CPU:
 

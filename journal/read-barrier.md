@@ -36,7 +36,7 @@ the index is applied, and 0.19 ms until its poller runs.
 
 `--read-mode=lease` removes the round but not the follower's trip to the leader. docs/performance.md compares the
 modes. It is off by default because its safety depends on clocks that a hypervisor can freeze, and because followers
-must outwait their promises after a leader is killed.
+must wait until their promises expire after a leader is killed.
 
 The first draft dropped the lease at each membership change. Computing it from the current voters' promises at each
 read is simpler and as safe: consecutive memberships differ by one voter, so their majorities intersect.

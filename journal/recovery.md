@@ -34,7 +34,7 @@ whose first leader crashed after it saved its first entry alone, and a restored 
 means a client's proposal or a snapshot past index 1, and a new cluster's leader accepts no proposal until
 its first entry has committed.
 
-**The restart hold is a constant.** A restarted voter must outwait a lease promise that it has forgotten,
+**The restart hold is a constant.** A restarted voter must wait for the expiry of a lease promise that it has forgotten,
 possibly made under other flags. Capping promises at 1 s makes that wait independent of configuration.
 
 **Damage is an old disk.** Repairing single entries from peers was not built. A damaged WAL keeps its

@@ -63,3 +63,25 @@ response is measured and then written from the same views.
 - A view that outlives a compaction retained history without bound. The writer now revokes it. gRPC cannot send a status inside a message, so the client sees a reset.
 - In a profile at seven times the fleet's rate, verifying the token and finding the user took 2.8 s beside 3.7 s for the reads themselves. A proxy's caller now keeps the result.
   Reading 64 keys at one revision with that user took 434, 800 and 268 ns per key beside a saturated writer, against 457, 614 and 575 (`BenchmarkPointRead`): within the noise.
+
+## Result
+
+The longest latency of a client that writes, reads and renews beside each load. Three replicas and all clients share 14 cores of an
+AMD EPYC VM, directly and without TLS or auth. Each figure is one run:
+
+    go test ./test/isolation -v -keys 1000000 -duration 3s -memory-mib 4096 -due-leases 900000
+
+| Load | 1 million keys | 10 million keys |
+|---|---|---|
+| 64 clients copy 7 to 128 MiB per transaction | 218 ms | 46 ms |
+| 16 clients send writes with 4,032 range compares | 50 ms | 52 ms |
+| 64 read-only transactions with those compares | 29 ms | 16 ms |
+| 16 JSON lists of a million keys | 25 ms | 188 ms |
+| 2,000 clients list 60,000 leases; most calls are refused | 130 ms | 251 ms |
+| 10,000 `concurrency.Mutex` waiters join one lock | 44 ms | 54 ms |
+| Five leases of 100,000 scattered keys end | 94 ms | 135 ms |
+| Random expensive transactions | 107 ms | 202 ms |
+| Peak memory of a replica, and its `--memory-limit` | 1.5 of 4 GiB | 4.8 of 8 GiB |
+
+A 2 s lease that was due with 900,000 others expired 0.5 s late.
+The remaining work of a large delete takes about 0.5 s per million keys.

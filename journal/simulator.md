@@ -26,7 +26,7 @@ Seed numbers belong to the code of that moment and no longer reproduce.
 | Review; then 200 seeds | Data loss | A disk was rolled back and verified again at a low sequence. Another old copy with a higher sequence then satisfied the witness | A new disk ID at every unverified start, and an empty batch at every start |
 | 55,000 seeds | Data loss | In a promotion from two voters to three, a follower and the new voter committed without the leader's disk. The follower's disk was damaged, and the two former voters elected unanimously | A voter that makes the count odd counts only after its promotion commits |
 | Analysis of the previous one | Data loss | Three voters grow to five while one of the three is down. The other two lose their disks, and the original three elect | A promotion to an odd count needs every voter to have the current membership |
-| 1 in 125,000 seeds | Data loss | The process died between a sync and the witness update. After the restart it acknowledged that batch without another write, so the witness vouched for an older copy | Update the witness at start |
+| 1 in 125,000 seeds | Data loss | The process died between a sync and the witness update. After the restart it acknowledged that batch without another write, so the witness verified an older copy | Update the witness at start |
 | 1 in 1,000,000 seeds | Refused start | A damaged member that had joined a cluster with one voter was taken for a single replica | Refuse only if the one voter is this member |
 
 The counting rule has the cost that joint consensus has: until the promotion is known to be committed,

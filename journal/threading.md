@@ -34,7 +34,7 @@ variant had a p99 between 15 and 90 ms. Rows are comparable within a block.
 | The same at 50 and 200 µs | 2.2/8.9, 1.8/6.6 | 31.8, 31.8 |
 | ... with three pollers instead of two | 1.8/6.8, 1.8/5.1 | 33.9, 34.2 |
 | 100 and 250 µs, loops bound to cores | 1.5/4.7, 1.5/6.1 | 31.9, 31.0 |
-| ... without the watch sweep | 1.6/7.2, 1.4/5.3 | 32.1, 30.5 |
+| ... without the watch flush delay | 1.6/7.2, 1.4/5.3 | 32.1, 30.5 |
 | **Block 2** | | |
 | Intervals of 100 and 200 µs, heap prefaulted | 1.9/10.6 | 30.6 |
 | Plus prefetched connections, per-poller counters, 18 ms watch flush delay | 1.8/7.4 | 29.9 |
@@ -56,7 +56,7 @@ variant had a p99 between 15 and 90 ms. Rows are comparable within a block.
 - **Binding** was the largest gain. This kernel packs waking threads onto busy vCPUs, so two loops often shared a core
   while another idled. It began as an option that was off, for fear that replicas on the same cores would all choose the
   same ones. Starting the division at a random core, and giving the service loops a set, made it safe enough to be the default.
-- **The sweep.** The put that reaches all 60,000 streams stalled the generator for 4 ms once a second. Spreading it over
+- **The watch flush delay.** The put that reaches all 60,000 streams stalled the generator for 4 ms once a second. Spreading it over
   20 ms cut the send lag's p99 from about 4 ms to between 0.3 and 2.4 ms, and raised the watch p99 from 21 to 33 ms. Its effect on
   the read p99 is inside the noise of the two runs above.
 - **Prefaulting** the heap was not measured by itself. Page faults were 1% of each replica's CPU, in stalls of milliseconds.

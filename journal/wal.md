@@ -56,7 +56,7 @@ parallel reads. 1 GiB takes 1.02 s (`go test ./internal/wal -run - -bench Recove
 
 An update is one atomic store into a mapped file. The file includes the kernel's boot ID. Without it,
 a witness directory on a persistent file system would survive a reboot with a stale sequence, and
-would vouch for an old disk.
+would verify an old disk.
 
 A constant disk ID with a growing sequence turned out to be insufficient: a rolled-back log reuses
 sequences. Half of the ID is now renewed at every unverified start ([simulator.md](simulator.md)).

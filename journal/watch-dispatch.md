@@ -29,8 +29,8 @@ The cost follows the deliveries, about 1.3 µs each. The profile puts it in the 
 
 The first plan was one scan of the history per range. A reconnect storm has about 10,000 distinct ranges, so that would
 read the history 10,000 times; it was dropped before it was built. Lagging watchers instead form cohorts by position, each with its
-own range index. A cohort that reaches the next one merges with it. Steps alternate between an ascending sweep, which merges
-everything, and the newest cohort, so that a watcher ten revisions behind does not wait for a sweep of millions.
+own range index. A cohort that reaches the next one merges with it. Steps alternate between an ascending scan, which merges
+everything, and the newest cohort, so that a watcher ten revisions behind does not wait for a scan of millions.
 
 | Measurement | Result |
 |---|---|
