@@ -41,3 +41,39 @@ and frees it. That covers every allocator in the process with no change to them.
 
 The first version made one 9 GiB allocation. In one start of three it peaked at 9 GiB resident and took 12 s: the runtime
 clears a whole allocation if its first page was ever used. With 8 MiB pieces, 60 empty starts peaked at 45 MB.
+
+## Ballast, prefaulting and the slab pool, each alone
+
+The [patch](experiments/memory-variants.patch) has the switches.
+
+**Prefaulting** caused the p99 of a light load. Lock p99 in ms of `fleet --scale 0.02` with the stock client on a new cluster, in six alternating runs.
+Only the first had a quiet host; in the others the vCPUs waited 67 to 145 s per 31 s, which alone gives the 10 ms that had been reported.
+
+| Variant | Quiet host | Busy host | Resident, MiB |
+|---|---|---|---|
+| Huge pages and prefaulting | 5.0 | 5.1, 13.4, 11.2, 15.1, 10.9 | 520 |
+| Huge pages only | 2.7 | 15.8, 13.2, 15.2, 10.3, 6.9 | 295 |
+| Neither | 2.5 | 13.5, 10.9, 15.1, 9.9, 6.2 | 215 |
+
+It now runs only while the heap grows by 100 MiB/s, and does at most twice that work. The WAL's zero fill was the other suspect, and was not measured alone.
+
+**The pool** and **an arena**, under saturating 512 B puts on one replica:
+
+| Variant | Thousand puts/s | Resident, MiB |
+|---|---|---|
+| Pool; 256 MiB of history, two runs | 372, 401 | 1,229 |
+| **No pool** | 388, 459 | 1,006 |
+| No pool; a growing heap and no snapshots, three runs | 347, 414, 518 | 1,535-2,411 |
+| An mmap arena that never frees, on that load | 442, 527, 527 | 1,792-1,995 |
+
+The pool is gone. It was added against fragmentation, but its [soaks](separate-machines.md) ended at 4.40 and 4.61 GiB with it and at 4.46 GiB without, unless it
+was deducted from the headroom. No new soak was run. The arena may be faster while the heap grows, though the ranges overlap. It was not completed: watch events, responses and snapshots
+hold slices of slabs and rely on the collector, so one missed reference count would return another key's bytes. With snapshots enabled, the prototype's runs failed.
+
+**The ballast** is gone too. It bounded the overshoot of a high percentage, which the memory limit now does.
+
+## Defaults from the memory limit
+
+The formula in [the manual](../docs/configuration.md#memory) counts the state twice. A follower that restarts behind the retained log loads its own
+state and then receives the leader's, so with a smaller factor a full cluster could never repair one. With `--memory-limit 1GiB`, a full quota of 100 KB values and such a
+transfer, the replicas peaked at 388 to 454 MiB.

@@ -44,3 +44,27 @@ a follower that keeps asking for snapshots could otherwise prevent every save, a
 Peers and backups share one format, which ends in the SHA-256 trailer that `etcdctl snapshot save`
 verifies. The first plan was a cheaper checksum for peers. It was unnecessary: with SHA instructions,
 `Write` runs at 1.56 GB/s and `Read` at 1.34 GB/s on one core, about the speed of a 10 Gbit/s link.
+
+## A limit on the WAL
+
+Pacing by replay time lets large values add 1.5 GB of log per save. A save is now also due in proportion to the log's growth, and WAL writes wait for
+one that lags. Stopping the WAL at a fixed size would stall it for the rest of the save, and the leader would resign. Refusing proposals would not protect a follower.
+
+64 writers of 500 KB values to 20 keys for 8 s, three replicas on one disk, a setting of 128 MiB, one run each:
+
+| Variant | Puts/s | p99, ms | Largest WAL, MiB |
+|---|---|---|---|
+| Before | 867 | 319 | 3,473 |
+| WAL writes wait for the save | 293 | 930 | 749 |
+| ... and a lagging save writes eight files at once | 480 | 582 | 975 |
+| **... and a segment is not extended past 48 MiB** | 498 | 487 | 627 |
+
+The third row was a surprise. On a saturated disk the next segment is late, so the current one grows. It was then recycled at that size, and grew again, to 245 MB.
+
+The lost throughput is inherent: a WAL that is shorter than the history means that every value is written twice. 4 KiB puts fell from 82,000 to 65,000 a second.
+A leader commits at most 16 MiB beyond its own WAL, since the followers would otherwise carry the load on while its writes wait.
+
+Reclamation, compaction and the snapshot trigger count the bytes that commands *write*. A put that keeps a 1 MiB value is a command of a few bytes,
+so a replay applied thousands of them before it reclaimed anything.
+
+A received snapshot only interrupted the periodic save, which could resume first and hold the store for its 30 s. It now ends that save.
