@@ -18,6 +18,7 @@ import (
 type Group struct {
 	pollers       []*Poller
 	assignedCount atomic.Uint64
+	isOffloading  atomic.Bool
 	isClosing     atomic.Bool
 	waitGroup     sync.WaitGroup
 }
@@ -120,6 +121,7 @@ func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
 			p.lowPriorityBatch.Flush()
 		}
 		p.lowPriorityBatch.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
+		g.offloadWrites(p)
 		g.balanceLoad(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {

@@ -149,8 +149,11 @@ func (d *delayedFlush) FlushBatch(batch *Batch) {
 	c.mutex.Unlock()
 }
 
-// FlushBatch writes the queued frames, whichever batch they were queued with.
-func (c *connection) FlushBatch(*Batch) {
+// FlushBatch implements Flusher.
+func (c *connection) FlushBatch(*Batch) { c.WriteSocket() }
+
+// WriteSocket implements reactor.SocketWriter. It writes the queued frames, whichever batch they were queued with.
+func (c *connection) WriteSocket() {
 	c.mutex.Lock()
 	c.scheduledBatch = nil
 	c.writeOutputLocked()
