@@ -32,6 +32,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
+| | [poller-scheduling](poller-scheduling.md) | Fair queuing, moving connections, core scaling, io_uring, and what each low-level trick gains |
+| | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |

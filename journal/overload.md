@@ -53,3 +53,48 @@ caused 1.6 million errors; the others had none.
 Refusals bound the delay, and they lower the throughput: without them the same cores answered twice as many requests, seconds late,
 in ever larger batches. Against that figure the 80% target is missed. A profile at `--rate 2.1` shows why a cheaper refusal would
 not recover it: 47% of the CPU is in system calls, and all parsing and refusing together take 24%.
+
+## Fairness
+
+The marker measured one delay for all connections, so a storm got everyone refused. [poller-scheduling](poller-scheduling.md) replaced it:
+each connection has its own delay, and among the clients of one connection a count-min sketch selects the heaviest.
+
+One replica with one poller, plaintext. 1,000 connections were to send 2 million reads/s, of which the generator managed about 0.9 million.
+Two more connections sent 100 requests/s each. One run:
+
+| | Light reads p99 | Of them refused | Light renewals p99 | Storm answered |
+|---|---|---|---|---|
+| `237f258` | 1,597 ms | 423 of 550 | 1,647 ms | 196,000/s |
+| Fair queuing, up to 90% refused | 38 ms | 0 | 33 ms | 125,000/s |
+
+That poller can answer about 400,000 reads/s, and a refusal costs a third of a read, so no refusing server keeps 80% of its peak here.
+The cap is now 75%, which by those costs gives 200,000/s; that was not measured.
+
+`fleet --rate 1.5` on three replicas of one core each, 13 s, one run: `237f258` answered 328,000/s and refused 2.4 million calls,
+and fair queuing 482,000/s and 0.4 million. Neither lost a lease. Watches were 12 s late in that run, because their turn
+had a fixed cost. It now grows with the poller's other work.
+
+### Logins
+
+200 clients send ever new wrong passwords for the same user from the same host. A correct login took 7.0 s on `237f258`.
+Ordering the waiters by the failures of their connection, host and user made that **13 s**: in the first round nobody has failed yet,
+ties went to the oldest, and bcrypt now really had a quarter of the cores. The unit test had no such case. Ties now alternate between the oldest and the newest: 105, 78 and 186 ms.
+Clients that share the user and the host, and open a connection per guess, remain indistinguishable from a correct one.
+
+## A saturated network
+
+Everything ran in one network namespace whose loopback was limited to 30 Mbit/s (`tbf`), with three replicas and `fleet --scale 0.05`
+(17,000 requests/s offered), in plaintext. One run each, on a busy machine.
+
+| Topology, queuing discipline | Variant | Answered per second | Last term | Longest write gap | Leases lost |
+|---|---|---|---|---|---|
+| Direct, `pfifo_fast`, 15 s | `237f258` | 2,080 | 8 | 8.5 s | 0 |
+| | **`SO_PRIORITY` on peer sockets** | 6,606 | 1 | 36 ms | 0 |
+| Direct, `pfifo`, which ignores priorities | The same | 1,645 | 5 | 10 s | 0 |
+| Host and rack proxies, `pfifo_fast`, 15 s | The same | 7,986 | 1 | 79 ms | 48 |
+| | **Plus refusals in the proxy** after 1 s of slow reads | 7,905 | 1 | 87 ms | 5 |
+| Host proxies, `pfifo_fast`, 30 s | Without those refusals | 10,393 | 1 | 117 ms | 105 |
+| | With them | 10,962 | 1 | 213 ms | 42 |
+
+The target of no lost lease is missed. Once round trips took seconds, proxies gave up working connections, and their dials and probes timed out.
+A replica refuses nothing here: its queue is not in its own sockets' input, and a refusal is a packet like an answer.

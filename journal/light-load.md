@@ -1,0 +1,47 @@
+# Light load: wake-ups are the cost
+
+## Problem
+
+At `fleet --scale 0.02`, 6,800 requests/s, a request cost 280 µs on three replicas, against 30 µs at scale 1.
+The replicas switched context about 50,000 times a second. In a profile, a third of the time was in sending inter-processor interrupts and in
+`finish_task_switch`. The consensus loop had 42%, of which peer sends were half; the pollers 27%.
+
+## Options
+
+Three replicas, direct, mutual TLS and auth, the stock client, 5 s runs on a shared machine. Rows of one block ran together.
+
+| Variant | µs per request | Read p50, ms | Lock p50, ms |
+|---|---|---|---|
+| Three cores each, loops bound | 281 | 0.68 | 1.38 |
+| Not bound | 308 | 0.72 | 1.62 |
+| One core each, by `taskset` | 198 | 0.54 | 1.22 |
+| | | | |
+| Loops bound | 268 | 0.64 | 1.33 |
+| **Loops share one core while they need less than one** | 220 | 0.58 | 1.25 |
+
+One core is both cheaper and faster, because a wake-up on the running core needs no interrupt. The loops therefore measure their CPU time, share
+a core while it is low, and spread within 25 ms of saturating it. `/proc/stat` shows whether another process uses that core.
+
+Not built: waiting in raw system calls to keep the runtime's monitor thread asleep, which has only 3% of the time.
+
+## Result
+
+Five replicas with three cores each, direct, mutual TLS without auth, stock client, on an idle machine; three alternating 4 s runs.
+The new build has other changes too, among them follower reads that send more messages.
+
+| Scale 0.02 | Cores | Lock p99, ms | Read p99, ms |
+|---|---|---|---|
+| etcd 3.7.4 | 7.83, 7.80, 7.92 | 25.5, 11.2, 10.2 | 17.7, 15.2, 11.1 |
+| `237f258` | 3.21, 3.19, 3.31 | 7.0, 2.8, 3.4 | 4.6, 2.1, 2.3 |
+| New | 3.13, 3.05, 3.02 | 3.4, 3.3, 2.9 | 2.0, 2.2, 2.3 |
+
+The p99 is under half of etcd's. The CPU is 39% of etcd's, not a third. At scale 0.1 a replica needs more than one core, so sharing does not
+apply: 6.6 to 6.8 cores. The p99 of 35 to 41 ms in those runs says little, because the stock generator's own send lag was 15 to 19 ms.
+
+## A host proxy
+
+60 proxies at 115 requests/s each, plaintext, one run: a byte relay 105 µs per request, the proxy 153 µs, that of `237f258` 162 µs.
+With one core, its poller waits in the runtime's network poller and makes only raw system calls, so an event wakes one thread.
+With TLS, 56% of its time is in system calls, and the rest is spread thinly over code that runs with cold caches. The target of 1.3 times the relay is missed.
+
+The first relay cost 380 µs, twice the proxy. It blocked in `epoll_wait`, and each return woke the runtime's monitor thread for a burst of short sleeps.

@@ -1,0 +1,60 @@
+# Scheduling connections on pollers
+
+## Problem
+
+A poller read its sockets in epoll's order, 128 KiB each, so one request waited for a turn of every backlogged connection.
+Connections stayed on the poller that round-robin gave them, there were at most eight pollers, and every read wrote one shared counter twice.
+
+## Fair queuing
+
+Epoll is now edge-triggered and only marks sockets as ready. The poller orders them by start-time fair queuing on bytes read, and knows how long
+each one's input has waited. [overload](overload.md#fairness) has the gain.
+
+A poller that is much busier than another gives it connections. Its gain alone was not measured. With every active connection forced to move each 5 ms,
+`fleet` passed its checks under the race detector, directly and through rack proxies.
+
+## Core scaling
+
+One replica, direct, mutual TLS and auth, `get` with 195 connections and 8,000 calls in flight; three alternating runs on an idle machine.
+The cap and the shared counter were removed together. Reads per second, in thousands:
+
+| | 2 cores | 16 cores | Ratio |
+|---|---|---|---|
+| `237f258` | 402, 439, 439 | 1,835, 2,056, 2,073 | 4.6, 4.7, 4.7 |
+| New | 368, 399, 428 | 2,510, 2,391, 2,726 | 6.8, 6.0, 6.4 |
+
+Two cores got 3 to 9% slower, which flatters the ratio. The cause was not isolated.
+
+## Direct connections
+
+One replica on three cores with 12,000 TLS connections and 69,000 requests/s, which is a fifth of the fleet; no auth.
+An echo server with as many plaintext connections used 21.6 µs per request. In a profile with 18,000 connections, `sendto` had 54% of the replica's time, `recvfrom` 4% and TLS 10%.
+
+| Variant | Read p50, ms | Read p99, ms | µs per request |
+|---|---|---|---|
+| `237f258` | 34, 36 | 377, 266 | 34.5, 35.4 |
+| Watch delivery on the pollers, which saturates both while the third core idles | 123, 110 | 228, 377 | 30.6, 31.1 |
+| The same, in a later pair of runs | 42, 74 | 172, 195 | 31.6, 31.2 |
+| **Plus a goroutine for the writes that a poller is behind with** | 3.5, 28 | 51, 116 | 34.4, 35.9 |
+
+With 200 pipelined connections that goroutine lowered `get` from 1,159,000 and 1,180,000 to 961,000 and 740,000 a second, so it needs 1,024 sockets per poller.
+A third poller on the service core gained nothing with 600 connections per replica: read p99 3.4 and 4.3 ms against 2.7 and 2.9, and a lock p99 of over 50 ms.
+
+[io_uring](experiments/io-uring) does not help, because the cost is in TCP and not in entering the kernel. An echo server with 9,216 connections, µs per request:
+
+| epoll | epoll, transfers batched in a ring | A ring alone |
+|---|---|---|
+| 16.0, 15.7, 12.7 | 14.7, 11.7, 18.4 | 17.6, 18.8, 20.5 |
+
+## What each trick gains
+
+| Mechanism | With | Without | Decision |
+|---|---|---|---|
+| Prefetch instructions; `get` on one saturated poller, thousands a second | 543, 595, 467 | 309, 299, 354 | Kept. `fleet` at scale 1 shows no difference |
+| Our HPACK decoder against x/net's; `BenchmarkDecodeBlock`, ns | 389, 317, 319 | 1,368, 1,046, 1,119 | Kept: a pipelined read costs 2,500 ns in all |
+| `runtime.goyield` by linkname against `Gosched`; cores at scale 0.02 | 3.02, 2.92, 3.06 | 3.13, 3.05, 3.02 | Deleted. At scale 1 the difference was below the noise |
+
+## A wrong guess
+
+Nine runs with `goyield` had a p99 of up to 2.5 s, and three with `Gosched` had none. That was chance: one of the generator's twelve shards was saturated,
+and the next six runs showed it with either variant. With 16 shards it did not recur.
