@@ -51,6 +51,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
+| | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
 | | [unique-writes](unique-writes.md) | The search for a put that no request explained |
