@@ -80,6 +80,22 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 	})
 }
 
+func TestSendAfterQueueWasDrainedKeepsConnection(t *testing.T) {
+	for _, useTLS := range []bool{false, true} {
+		first, second := startPair(t, useTLS, nil)
+		sender := &(*first.links.Load())[2].active.Load().socket
+		// No socket buffer accepts this frame at once.
+		first.Send(2, make([]byte, min(maxFrameBytes, 16<<20)))
+		testutil.WaitUntil(t, "the queue is drained", func() bool {
+			sender.writeMutex.Lock()
+			defer sender.writeMutex.Unlock()
+			return !sender.isDraining
+		})
+		first.Send(2, []byte("frame"))
+		testutil.WaitUntil(t, "both frames arrive", func() bool { return len(second.getState().frames) == 2 })
+	}
+}
+
 func TestSendToStalledPeerClosesConnectionInsteadOfBlocking(t *testing.T) {
 	released := make(chan struct{})
 	first, _ := startPair(t, false, func(first, second *testNode) {
