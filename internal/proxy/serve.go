@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/service/gateway"
@@ -99,15 +101,20 @@ func Serve(ctx context.Context, config Config) error {
 	return err
 }
 
-// deriveName returns the Options.Name of the proxy that listens on address. Only one process at a
-// time can do so in one container of one boot, and other machines do not know the boot's random ID.
+// deriveName returns the Options.Name of the proxy that listens on address. Only one process at a time can
+// do so in one boot, whose random ID other machines do not know. A port belongs to its network namespace.
+// A Unix socket belongs to its directory, which a replaced container mounts again.
 func deriveName(address net.Addr) (string, error) {
-	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	namespace, namespaceErr := os.Readlink("/proc/self/ns/net")
-	if err := errors.Join(bootErr, namespaceErr); err != nil {
-		return "", fmt.Errorf("identify this proxy: %w", err)
+	scopePath, localName := "/proc/self/ns/net", address.String()
+	if address.Network() == "unix" && !strings.HasPrefix(localName, "@") {
+		scopePath, localName = filepath.Dir(localName), filepath.Base(localName)
 	}
-	return string(bootID) + namespace + address.String(), nil
+	var scope unix.Stat_t
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err = errors.Join(err, unix.Stat(scopePath, &scope)); err != nil {
+		return "", fmt.Errorf("identify this proxy by its boot and %s: %w", scopePath, err)
+	}
+	return fmt.Sprint(string(bootID), scope.Dev, scope.Ino, "/", localName), nil
 }
 
 // startPollers gives each of several cores a poller thread. One core needs no thread of its own.

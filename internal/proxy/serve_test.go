@@ -1,0 +1,25 @@
+package proxy
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"quorate/internal/testutil"
+)
+
+func TestNameFollowsSocketDirectory(t *testing.T) {
+	deriveSocketName := func(directory string) string {
+		return testutil.RequireResult(deriveName(&net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")}))(t)
+	}
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	alias := filepath.Join(otherDirectory, "alias")
+	testutil.RequireNoError(t, os.Symlink(directory, alias))
+	if deriveSocketName(alias) != deriveSocketName(directory) {
+		t.Error("two paths of one socket give different names")
+	}
+	if deriveSocketName(otherDirectory) == deriveSocketName(directory) {
+		t.Error("two sockets give the same name")
+	}
+}
