@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Runs the workloads of docs/performance.md on a 32-core machine and prints one line per workload.
+
+Usage: measure.py SEED GROUP[,GROUP...] NAME=PATH...
+Each group gets a new cluster per system. A system named "released" logs in with passwords behind a proxy.
+"""
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+
+BENCH_PATH = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../../bin/quorate-bench")
+DIRECT = "--topology direct --server-cores 0-14 --client-cores 15-31"
+# One proxy on four cores, with TLS on both sides.
+RACK = "--topology aggregated --proxies 1 --server-cores 0-14 --proxy-cores 15-18 --client-cores 19-31"
+# A proxy per connection, on a Unix socket.
+HOST = "--topology deployed --proxies 0 --server-cores 0-14 --proxy-cores 15-18 --client-cores 19-31"
+SHORT = "--duration 1s --warmup 0.3s"
+MEDIUM = "--value-size 65536 --clients 100 --keys 200"
+LARGE = "--value-size 1048576 --clients 16 --keys 16"
+LONE = "--clients 1 --connections 1 --keys 1000 --duration 0.5s --warmup 0.1s"
+SMALL = "--keys 20000"
+OPERATIONS = {
+    "get1": f"get {LONE}", "put1": f"put {LONE}",
+    "get": f"get {SMALL}", "range": f"range {SMALL}", "put": f"put {SMALL}", "txn": f"txn {SMALL}",
+    "renew": "keepalive", "watch": "watch-catch-up --events 5000", "lock": "lock --clients 100",
+    "get64K": f"get {MEDIUM}", "get1M": f"get {LARGE}", "put64K": f"put {MEDIUM}", "put1M": f"put {LARGE}",
+}
+CLIENTS = {
+    "renew1": f"keepalive {LONE}", "lock1": f"lock {LONE}",
+    "getStock": f"get {SMALL} --client stock", "putStock": f"put {SMALL} --client stock",
+    "getJSON": f"get {SMALL} --client json --clients 200", "putJSON": f"put {SMALL} --client json --clients 200",
+}
+# Each group is (flags of run-local, flags of every workload, workloads by label).
+GROUPS = {
+    "direct": (DIRECT, SHORT, OPERATIONS),
+    "rack": (RACK, SHORT + " --connections 12", OPERATIONS),
+    "host": (HOST, SHORT + " --connections 4", OPERATIONS),
+    "clients": (DIRECT, SHORT, CLIENTS),
+    "txn": (DIRECT, "--duration 2s --warmup 0.5s", {"txn1000": "txn", "txn8000": "txn --clients 8000", "txnBatch": "txn --clients 8000 --client batch"}),
+    "fleet": (DIRECT, "", {"fleet": "fleet --duration 10s --warmup 3s"}),
+    "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.1 --duration 13s --scenario mass-expiry --scenario-delay 1s"}),
+    "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.1 --duration 8s --warmup 2s"}),
+    "light": (DIRECT, "--client stock --data-scale 0.002 --duration 5s", {"0.02": "fleet --scale 0.02"}),
+    "tenth": (DIRECT, "--client stock --data-scale 0.01 --duration 5s", {"0.1": "fleet --scale 0.1"}),
+}
+
+
+def format_number(value):
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_result(path, label):
+    """Returns thousands per second and the p99s in ms. For fleet it adds replica cores, the largest RSS in MiB and steal."""
+    if not os.path.exists(path):
+        return "failed"
+    with open(path) as file:
+        result = json.load(file)
+    counters, latencies, seconds = result["counters"], result["latencies"], result["duration_seconds"]
+    counter_name = {"watch": "deliveries", "lock": "acquisitions", "lock1": "acquisitions"}.get(label, "requests")
+    text = format_number(counters[counter_name] / seconds / 1000)
+    if result["has_objective"]:
+        for name in ("read", "write", "lock", "watch", "expiry_delay", "send_lag"):
+            if name in latencies:
+                text += f" {name[:2]}{format_number(latencies[name]['p99_ms'])}"
+        text += f" cpu{sum(server['cpu_seconds'] for server in result['servers']) / seconds:.2f}"
+        text += f" rss{max(server['resident_bytes'] for server in result['servers']) >> 20} st{result['steal_seconds'] / seconds:.2f}"
+        text += " missed" if result["objective_misses"] else " met"
+    else:
+        text += "/" + format_number(max((value["p99_ms"] for name, value in latencies.items() if name != "send_lag"), default=0))
+    for name in ("refusals", "errors", "dropped", "leases_lost"):
+        if counters[name]:
+            text += f" {name}={counters[name]}"
+    return text + (f" VIOLATIONS {result['violations']}" if result["violations"] else "")
+
+
+def run_group(group_name, seed, systems):
+    cluster_flags, shared_flags, workloads = GROUPS[group_name]
+    arguments = []
+    for workload in workloads.values():
+        name, *flags = workload.split()
+        arguments += ["+", name, "--seed", seed, *shared_flags.split(), *flags]
+    cells, durations = {label: [] for label in workloads}, []
+    for system in systems:
+        system_name, start_time = system.split("=")[0], time.monotonic()
+        login_flags = ["--login", "password"] if system_name == "released" and "direct" not in cluster_flags else []
+        with tempfile.TemporaryDirectory() as output_directory:
+            command = [BENCH_PATH, "run-local", "-q", *cluster_flags.split(), *login_flags, "--system", system, "--output-dir", output_directory]
+            process = subprocess.run([*command, "--", *arguments[1:]], capture_output=True, text=True)
+            if process.returncode:
+                print(system_name, process.stderr[:200])
+            for index, label in enumerate(workloads):
+                cells[label].append(format_result(f"{output_directory}/{system_name}-run1-workload{index + 1}.json", label))
+        durations.append(f"{system_name} {time.monotonic() - start_time:.0f}s")
+    print(f"# {group_name}:", " | ".join(durations))
+    for label, row in cells.items():
+        print(label, " | ".join(row), flush=True)
+
+
+if __name__ == "__main__":
+    for group in sys.argv[2].split(","):
+        run_group(group, sys.argv[1], sys.argv[3:])
