@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -125,31 +126,19 @@ func relayResponse(ctx context.Context, batch *rpc.Batch, call rpc.Call, conn *r
 	reader.stream.Send(batch, request)
 	reader.stream.CloseSend(batch)
 	batch.Flush()
-	part, err := reader.readData(ctx, nil, messagePrefixBytes)
+	totalBytes, err := reader.readPrefix(ctx)
 	if err != nil {
 		return err
 	}
-	totalBytes := int(binary.BigEndian.Uint32(part[1:]))
-	if part = part[messagePrefixBytes:]; totalBytes > maxUnreadBytes {
+	if totalBytes > maxUnreadBytes {
 		call.ReplyInParts(rpc.PartialResponse{
 			TotalBytes: totalBytes,
 			Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
-			WritePart: func(write func([]byte)) (err error) {
-				if len(part) == 0 {
-					part, err = reader.readData(ctx, part, 1)
-				}
-				write(part)
-				part = part[:0]
-				return err
-			},
+			WritePart:  func(write func([]byte)) error { return reader.readData(ctx, 1, write) },
 		})
 		return nil
 	}
-	remainder, err := reader.readData(ctx, nil, totalBytes-len(part))
-	if err == nil {
-		call.ReplyVectored(batch, [][]byte{part, remainder})
-	}
-	return err
+	return reader.readData(ctx, totalBytes, func(message []byte) { call.Reply(batch, message) })
 }
 
 // maxUnreadBytes in a responseReader withhold the stream's flow-control credit.
@@ -161,35 +150,56 @@ type responseReader struct {
 
 	mutex  sync.Mutex
 	stream rpc.ClientStream
-	data   []byte
+	data   reactor.ByteQueue
 	// err is io.EOF after a successful call.
 	err error
 }
 
-// readData waits for at least minBytes, and returns all unread ones. It takes over the memory of spare.
-func (r *responseReader) readData(ctx context.Context, spare []byte, minBytes int) ([]byte, error) {
+// readPrefix returns the length of the message.
+func (r *responseReader) readPrefix(ctx context.Context) (int, error) {
+	if err := r.waitForData(ctx, messagePrefixBytes); err != nil {
+		return 0, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	totalBytes := int(binary.BigEndian.Uint32(r.data.GetBytes()[1:]))
+	r.data.ConsumeBytes(messagePrefixBytes)
+	return totalBytes, nil
+}
+
+// readData waits for at least minBytes, and passes all unread ones to consume, which must not keep them.
+func (r *responseReader) readData(ctx context.Context, minBytes int, consume func([]byte)) error {
+	if err := r.waitForData(ctx, minBytes); err != nil {
+		return err
+	}
 	var batch rpc.Batch
-	defer batch.Flush()
+	r.mutex.Lock()
+	data := r.data.TakeBytes()
+	r.stream.SetReceivePaused(&batch, false)
+	r.mutex.Unlock()
+	batch.Flush()
+	consume(data.GetBytes())
+	data.ClearBytes()
+	return nil
+}
+
+func (r *responseReader) waitForData(ctx context.Context, minBytes int) error {
 	for {
 		r.mutex.Lock()
-		data, err := r.data, r.err
-		if len(data) >= minBytes {
-			r.data = spare[:0]
-			r.stream.SetReceivePaused(&batch, false)
-		}
+		unreadBytes, err := r.data.GetLength(), r.err
 		r.mutex.Unlock()
 		switch {
-		case len(data) >= minBytes:
-			return data, nil
+		case unreadBytes >= minBytes:
+			return nil
 		case errors.Is(err, io.EOF):
-			return nil, errIncompleteResponse
+			return errIncompleteResponse
 		case err != nil:
-			return nil, err
+			return err
 		}
 		select {
 		case <-r.changes:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
@@ -198,7 +208,7 @@ func (r *responseReader) readData(ctx context.Context, spare []byte, minBytes in
 func (r *responseReader) HandleData(batch *rpc.Batch, data []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.data = append(r.data, data...); len(r.data) > maxUnreadBytes {
+	if r.data.AppendBytes(data); r.data.GetLength() > maxUnreadBytes {
 		r.stream.SetReceivePaused(batch, true)
 	}
 	r.changes.notify()
