@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"sync"
@@ -16,7 +17,8 @@ const maxSeparateCallsPerWorker = 16
 func getWorkerBucket(info rpc.CallInfo) uint64 {
 	// The odd factor keeps the consecutive IDs of two tiers apart.
 	const factor = 2531
-	downstreamBucket, _ := strconv.ParseUint(info.GetMetadata(separateMetadataKey), 10, 64)
+	// Parsing an empty string would allocate an error.
+	downstreamBucket, _ := strconv.ParseUint(cmp.Or(info.GetMetadata(separateMetadataKey), "0"), 10, 64)
 	return (info.GetConnectionID()*factor + downstreamBucket) % clientBucketCount
 }
 
