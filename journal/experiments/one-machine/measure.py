@@ -3,6 +3,7 @@
 
 Usage: measure.py SEED GROUP[,GROUP...] NAME=PATH...
 Each group gets a new cluster per system. A system named "released" logs in with passwords behind a proxy.
+PRINT_TIMELINE=1 adds the p99s of each second of fleet.
 """
 import json
 import os
@@ -41,6 +42,7 @@ GROUPS = {
     "clients": (DIRECT, SHORT, CLIENTS),
     "txn": (DIRECT, "--duration 2s --warmup 0.5s", {"txn1000": "txn", "txn8000": "txn --clients 8000", "txnBatch": "txn --clients 8000 --client batch"}),
     "fleet": (DIRECT, "", {"fleet": "fleet --duration 10s --warmup 3s"}),
+    "fleet200M": (DIRECT, "", {"fleet": "fleet --data-scale 0.1 --duration 10s --warmup 3s"}),
     "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.1 --duration 13s --scenario mass-expiry --scenario-delay 1s"}),
     "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.1 --duration 8s --warmup 2s"}),
     "light": (DIRECT, "--client stock --data-scale 0.002 --duration 5s", {"0.02": "fleet --scale 0.02"}),
@@ -68,6 +70,9 @@ def format_result(path, label):
         text += f" cpu{sum(server['cpu_seconds'] for server in result['servers']) / seconds:.2f}"
         text += f" rss{max(server['resident_bytes'] for server in result['servers']) >> 20} st{result['steal_seconds'] / seconds:.2f}"
         text += " missed" if result["objective_misses"] else " met"
+        if os.environ.get("PRINT_TIMELINE"):
+            for name in ("read", "lock", "send_lag"):
+                text += f"\n {name} " + " ".join(f"{interval['p99_ms'].get(name, 0):.1f}" for interval in result["timeline"])
     else:
         text += "/" + format_number(max((value["p99_ms"] for name, value in latencies.items() if name != "send_lag"), default=0))
     for name in ("refusals", "errors", "dropped", "leases_lost"):
