@@ -70,6 +70,19 @@ the misses overlap only within one level of pointers.
 What remains is flat. Decompression and decoding are 17% of apply, and reclamation 12%. A decoding thread was not built: it could gain at most that 17%,
 less the misses on structures that another core wrote. Reclamation changes the indexes, which have one writer.
 
+## Result
+
+Three alternating runs of `237f258` and `ba4179e` on a machine that ran nothing else, in thousand requests/s. The first two runs had 1.7 to 4.3 cores of steal.
+
+| Load | Before | After |
+|---|---|---|
+| `txn --value-size 16 --clients 8000`, five replicas on 15 cores, direct, plaintext, 6 s; 7% of the compares fail | 375, 379, 418 | 636, 676, 698 |
+| The same as numbered writes over the batch protocol, with TLS and auth | | 446, 473, 493 |
+| `get --client batch`, one replica on 2 cores, direct with TLS and auth, 3 s | | 973, 978, 996 |
+| The same on 16 cores, of which it used 9, while the generator used 12 to 14 of its 16 | | 5,120, 6,442, 6,780 |
+
+The target of 750,000 is missed.
+
 ## Cycles at light load
 
 Each peer message costs tens of microseconds of system time on each side, and at light load nearly every request has its own. Long cycles
