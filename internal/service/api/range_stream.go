@@ -107,6 +107,7 @@ func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
 	}
 	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
 	defer read.releaseMemory()
+	rpc.MarkOutputReserved(s.stream)
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {

@@ -66,3 +66,13 @@ func (server *Server) reclaimOutput() {
 		previousHolders = holders
 	}
 }
+
+// MarkOutputReserved tells the transport that the handler of serverStream reserves
+// the memory of its unsent messages itself. It must precede the first message.
+func MarkOutputReserved(serverStream ServerStream) {
+	if s, isNative := serverStream.(*stream); isNative {
+		s.connection.mutex.Lock()
+		defer s.connection.mutex.Unlock()
+		s.isOutputReserved = true
+	}
+}

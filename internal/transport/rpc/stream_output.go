@@ -100,7 +100,7 @@ func (s *stream) consumePendingLocked(byteCount int) {
 // updatePendingLocked follows every change of pending.
 func (s *stream) updatePendingLocked() {
 	c, delta := s.connection, s.pending.GetLength()-s.countedPendingBytes
-	if delta == 0 {
+	if delta == 0 || s.isOutputReserved {
 		return
 	}
 	s.countedPendingBytes += delta

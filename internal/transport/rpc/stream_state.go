@@ -41,6 +41,8 @@ type stream struct {
 
 	// The connection's mutex guards the remaining fields.
 	pending reactor.ByteQueue
+	// isOutputReserved is set by MarkOutputReserved.
+	isOutputReserved bool
 	// countedPendingBytes is the share of pending in the connection's pendingBytes.
 	countedPendingBytes int
 	// drainSignal, if not nil, is notified when pending is nearly empty or the stream is removed.
