@@ -1,10 +1,11 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -226,27 +227,52 @@ func requireTokenRefused(t *testing.T, c *cluster.Cluster, token string) {
 	requireError(t, err, "invalid auth token")
 }
 
+// startWritingRelay returns the address of a TCP relay to etcd. The relay commits a put before
+// it forwards each read from its client, so etcd's revision rises between any two sequential requests.
+func startWritingRelay(t *testing.T, etcd *cluster.Replica) string {
+	source := etcd.NewClient()
+	listener := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	relayConnection := func(downstream net.Conn) error {
+		defer downstream.Close()
+		upstream, err := net.Dial("tcp", etcd.ClientAddress)
+		if err != nil {
+			return err
+		}
+		defer upstream.Close()
+		go func() { _, _ = io.Copy(downstream, upstream) }()
+		for buffer := make([]byte, 32<<10); ; {
+			byteCount, err := downstream.Read(buffer)
+			if err != nil {
+				return err
+			}
+			if _, err := source.Put(t.Context(), "changing", ""); err != nil {
+				return err
+			}
+			if _, err := upstream.Write(buffer[:byteCount]); err != nil {
+				return err
+			}
+		}
+	}
+	go func() {
+		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			go func() { _ = relayConnection(downstream) }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
 func TestImportFailsIfSourceChanges(t *testing.T) {
 	t.Parallel()
 	etcd := startEtcd(t)
-	source := etcd.NewClient()
-	ctx, stopWriters := context.WithCancel(t.Context())
-	defer stopWriters()
-	putValue(t, source, "constant", "value")
-	for range 8 {
-		go func() {
-			for ctx.Err() == nil {
-				_, _ = source.Put(ctx, "changing", "")
-			}
-		}()
-	}
-	cluster.WaitForKeyCount(t, source, "changing", 1)
+	putValue(t, etcd.NewClient(), "constant", "value")
+	relayAddress := startWritingRelay(t, etcd)
 	dataDirectory := t.TempDir()
-	requireFailure(t, "keys changed during the import", cluster.RunQuorate, "import", "--endpoints", etcd.ClientAddress, "--data-dir", dataDirectory)
+	requireFailure(t, "keys changed during the import", cluster.RunQuorate, "import", "--endpoints", relayAddress, "--data-dir", dataDirectory)
 	if entries, err := os.ReadDir(dataDirectory); err != nil || len(entries) > 0 {
 		t.Fatalf("the failed import left %v, %v; expected an empty directory", entries, err)
 	}
-	requireValue(t, startFromState(t, "import", "--endpoints", etcd.ClientAddress, "--point-in-time").NewClient(), "constant", "value")
+	requireValue(t, startFromState(t, "import", "--endpoints", relayAddress, "--point-in-time").NewClient(), "constant", "value")
 }
 
 func TestRestoreInvalidatesAuthTokens(t *testing.T) {

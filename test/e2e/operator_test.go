@@ -46,14 +46,19 @@ func TestTopAndDiskUsageNameTheHeaviestClientsAndPrefixes(t *testing.T) {
 	var load sync.WaitGroup
 	defer load.Wait()
 	defer stopLoad()
-	load.Go(func() {
-		for index := 0; ctx.Err() == nil; index++ {
-			_, _ = alice.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint("jobs/queue/", index), "value")).Commit()
-			if index%5 == 0 {
-				_, _ = root.Get(ctx, "images/base/layer")
+	// The load is open-loop, so that at any response latency alice's request rate exceeds that of the proxy's probes.
+	startLoad := func(interval time.Duration, sendRequest func(index int)) {
+		load.Go(func() {
+			for index, ticks := 0, time.Tick(interval); ctx.Err() == nil; index++ {
+				<-ticks
+				load.Go(func() { sendRequest(index) })
 			}
-		}
+		})
+	}
+	startLoad(10*time.Millisecond, func(index int) {
+		_, _ = alice.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint("jobs/queue/", index), "value")).Commit()
 	})
+	startLoad(250*time.Millisecond, func(int) { _, _ = root.Get(ctx, "images/base/layer") })
 	requireMatches(t, runAsRoot("top"), `USER.*\nalice `, `HOST.*\n127\.`, `\njobs/queue/ +[1-9]`)
 	requireMatches(t, runAsRoot("top", "--sort", "bytes", "--depth", "1", "--json"), `"user":\[{"name":"root"`, `"prefix":\[{"name":"images/"`)
 	requireMatches(t, runAsRoot("du", "--sort", "growth"), `^PREFIX.*\njobs/queue/ .* \+[1-9].*\nimages/base/ +1 +1MiB +\+0B\n"escape\\x1b/" `)
