@@ -35,9 +35,10 @@ An echo server with as many plaintext connections used 21.6 µs per request. In 
 | `237f258` | 34, 36 | 377, 266 | 34.5, 35.4 |
 | Watch delivery on the pollers, which saturates both while the third core idles | 123, 110 | 228, 377 | 30.6, 31.1 |
 | The same, in a later pair of runs | 42, 74 | 172, 195 | 31.6, 31.2 |
-| **Plus a goroutine for the writes that a poller is behind with** | 3.5, 28 | 51, 116 | 34.4, 35.9 |
+| **Plus a goroutine for the writes that a poller is behind with** | 3.5, 28, 53 | 51, 116, 162 | 34.4, 35.9, 35.3 |
 
-With 200 pipelined connections that goroutine lowered `get` from 1,159,000 and 1,180,000 to 961,000 and 740,000 a second, so it needs 1,024 sockets per poller.
+With 200 pipelined connections that goroutine seemed to lower `get` from 1,159,000 and 1,180,000 to 961,000 and 740,000 a second, so it needs 1,024 sockets per poller.
+Later runs without it ranged from 621,000 to 940,000, so that may have been noise. Their p99 was 15 to 26 ms, against 12 to 20 ms for `237f258`.
 A third poller on the service core gained nothing with 600 connections per replica: read p99 3.4 and 4.3 ms against 2.7 and 2.9, and a lock p99 of over 50 ms.
 
 [io_uring](experiments/io-uring) does not help, because the cost is in TCP and not in entering the kernel. An echo server with 9,216 connections, µs per request:

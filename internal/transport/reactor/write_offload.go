@@ -5,7 +5,7 @@ import "slices"
 // With thousands of connections most of a poller's time goes to socket writes. One that is behind
 // leaves some to another goroutine, for which the cores of the other loops usually have time.
 const (
-	// With fewer sockets each write carries many responses, and offloading lowers the throughput (journal/poller-scheduling.md).
+	// With fewer sockets each write carries many responses, and offloading gains nothing (journal/poller-scheduling.md).
 	minOffloadingSocketCount = 1024
 	minOffloadedWrites       = 48
 	maxOffloadedWrites       = 128

@@ -68,7 +68,7 @@ func (server *Server) reclaimOutput() {
 }
 
 // MarkOutputReserved tells the transport that the handler of serverStream reserves
-// the memory of its unsent messages itself. It must precede the first message.
+// the memory of its unsent messages itself, until it calls Finish. It must precede the first message.
 func MarkOutputReserved(serverStream ServerStream) {
 	if s, isNative := serverStream.(*stream); isNative {
 		s.connection.mutex.Lock()

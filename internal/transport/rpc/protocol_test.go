@@ -247,6 +247,21 @@ func TestExhaustedOutputBudgetClosesStalledConnections(t *testing.T) {
 	idlePeer.requireStatus(codes.OK)
 }
 
+func TestReservedOutputIsChargedFromFinishOn(t *testing.T) {
+	const messageBytes = 1000
+	outputBudget := budget.New(1 << 20)
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{OutputBudget: outputBudget}})
+	server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0}).writeFrames(encodeHeadersFrame(1, "/test/Stream"))
+	stream := receiveValue(t, server.streams).stream
+	MarkOutputReserved(stream)
+	runBatch(func(batch *Batch) { stream.Send(batch, makePayload(messageBytes)) })
+	bytesBeforeFinish := outputBudget.GetReservedBytes()
+	runBatch(func(batch *Batch) { stream.Finish(batch, nil) })
+	if bytesAfterFinish := outputBudget.GetReservedBytes(); bytesBeforeFinish != 0 || bytesAfterFinish != MessageHeaderBytes+messageBytes {
+		t.Fatalf("%d bytes are charged before Finish and %d after, expected 0 and %d", bytesBeforeFinish, bytesAfterFinish, MessageHeaderBytes+messageBytes)
+	}
+}
+
 func TestServerStopsReadingFromClientThatDoesNotRead(t *testing.T) {
 	const responseBytes = 100_000
 	server := startTestServer(t, listener.Options{})

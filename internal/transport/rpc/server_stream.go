@@ -85,6 +85,8 @@ func (s *stream) Finish(batch *Batch, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !s.isSendClosed {
+		s.isOutputReserved = false
+		s.updatePendingLocked()
 		c.finishStreamLocked(batch, s, err)
 	}
 }
