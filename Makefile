@@ -55,9 +55,12 @@ test-fuzz:
 	grep -r -o --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | sed -E 's|/[^/]*:func | |' | \
 		xargs -n 2 -P "$$(nproc)" sh -c 'go test "$$0" -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZ_TIME) -parallel 1'
 
-# The race detector cannot serve the request rates of the skipped tests. `make test` runs them.
+# `make test` runs the tests that are omitted here. SEQUENTIAL_TESTS drive the store from one goroutine, and take minutes under
+# the race detector. It also cannot meet the request rates or memory limits of test/watch, test/isolation and the skipped bench tests.
+SEQUENTIAL_TESTS := TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel
 test-race: bin/etcd bin/etcdctl
-	go test -race $(filter quorate/internal/%,$(QUICK_PACKAGES)) ./test/e2e
+	go test -race -skip '$(SEQUENTIAL_TESTS)' $(filter quorate/internal/%,$(QUICK_PACKAGES))
+	go test -race ./test/e2e ./test/proxy ./test/clients ./test/unique
 	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 lint: bin/golangci-lint
