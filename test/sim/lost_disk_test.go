@@ -143,6 +143,7 @@ func TestWipedVoterIgnoresDelayedVoteRequest(t *testing.T) {
 		s.electLeader(leader)
 		s.commitWrites(leader, 1)
 		leader.killProcess()
+		s.runFor(10 * time.Millisecond) // No message in flight tells the wiped replica of the new term.
 		wiped.restartWithDisk(s.newEmptyDisk())
 		s.runFor(1100 * time.Millisecond) // The restart hold ends.
 		s.network.releaseHeld()
