@@ -14,10 +14,14 @@ import time
 
 BENCH_PATH = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../../bin/quorate-bench")
 DIRECT = "--topology direct --server-cores 0-14 --client-cores 15-31"
-# One proxy on four cores, with TLS on both sides.
-RACK = "--topology aggregated --proxies 1 --server-cores 0-14 --proxy-cores 15-18 --client-cores 19-31"
+# The remaining layouts use only the last 14 cores.
+PROXY_CORES = "--replicas 3 --server-cores 18-23 --proxy-cores 24-26 --client-cores 27-31"
+# One proxy, with TLS on both sides.
+RACK = f"--topology aggregated --proxies 1 {PROXY_CORES}"
 # A proxy per connection, on a Unix socket.
-HOST = "--topology deployed --proxies 0 --server-cores 0-14 --proxy-cores 15-18 --client-cores 19-31"
+HOST = f"--topology deployed --proxies 0 {PROXY_CORES}"
+SHARED_CORE = "--replicas 3 --server-cores 18 --client-cores 19-31"
+OVERLOAD = "--scale 0.2 --data-scale 0.01 --warmup 1s"
 SHORT = "--duration 1s --warmup 0.3s"
 MEDIUM = "--value-size 65536 --clients 100 --keys 200"
 LARGE = "--value-size 1048576 --clients 16 --keys 16"
@@ -40,13 +44,19 @@ GROUPS = {
     "rack": (RACK, SHORT + " --connections 12", OPERATIONS),
     "host": (HOST, SHORT + " --connections 4", OPERATIONS),
     "clients": (DIRECT, SHORT, CLIENTS),
-    "txn": (DIRECT, "--duration 2s --warmup 0.5s", {"txn1000": "txn", "txn8000": "txn --clients 8000", "txnBatch": "txn --clients 8000 --client batch"}),
+    "txn": (DIRECT, "--duration 3s --warmup 0.5s", {"txn": "txn --value-size 16 --clients 8000"}),
     "fleet": (DIRECT, "", {"fleet": "fleet --duration 10s --warmup 3s"}),
     "fleet200M": (DIRECT, "", {"fleet": "fleet --data-scale 0.1 --duration 10s --warmup 3s"}),
     "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.1 --duration 13s --scenario mass-expiry --scenario-delay 1s"}),
     "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.1 --duration 8s --warmup 2s"}),
     "light": (DIRECT, "--client stock --data-scale 0.002 --duration 5s", {"0.02": "fleet --scale 0.02"}),
     "tenth": (DIRECT, "--client stock --data-scale 0.01 --duration 5s", {"0.1": "fleet --scale 0.1"}),
+    "overload": (f"--topology direct {SHARED_CORE}", OVERLOAD, {
+        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 3), (3, 3), (4, 3), (12, 12))
+    }),
+    "rackOverload": (RACK, OVERLOAD, {
+        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 3), (3, 3), (6, 12))
+    }),
 }
 
 
@@ -98,7 +108,9 @@ def run_group(group_name, seed, systems):
                 print(system_name, process.stderr[:200])
             for index, label in enumerate(workloads):
                 cells[label].append(format_result(f"{output_directory}/{system_name}-run1-workload{index + 1}.json", label))
-        durations.append(f"{system_name} {time.monotonic() - start_time:.0f}s")
+            with open(f"{output_directory}/{system_name}-run1-n1.log") as log:
+                extra_election_count = log.read().count("leader elected") - 1
+        durations.append(f"{system_name} {time.monotonic() - start_time:.0f}s" + (f" elections={extra_election_count}" if extra_election_count > 0 else ""))
     print(f"# {group_name}:", " | ".join(durations))
     for label, row in cells.items():
         print(label, " | ".join(row), flush=True)
