@@ -82,7 +82,7 @@ pacing was measured only at `--rate 0.2` (6.8 and 7.6 s), so the share of this c
 
 ## Over ten minutes
 
-With all of the above, three runs met the objective; [the manual](../docs/performance.md) has the figures. The median of each second's p99, by what happened in that second:
+With all of the above, three runs met the objective; [first-release-figures](first-release-figures.md) has the figures. The median of each second's p99, by what happened in that second:
 
 | Second | Share of seconds | Read p99, ms | Lock p99, ms |
 |---|---|---|---|

@@ -225,7 +225,7 @@ The soak of that build was interrupted, and its last samples are from minute 30:
 | The leader, which sent snapshots during the load | 4.72 | 4.72 | 4.91 | 4.93 | 4.94 | 4.94 |
 | The follower that received three of them | 5.03 | 4.91 | 4.97 | 5.01 | 5.01 | 5.01 |
 
-A [whole hour](../docs/performance.md#the-fleet) of `7974e63` then ran on one machine, without a snapshot transfer. After minute 15, no replica's peak grew by more than 0.07 GiB, and after
+A [whole hour](first-release-figures.md#the-fleet) of `7974e63` then ran on one machine, without a snapshot transfer. After minute 15, no replica's peak grew by more than 0.07 GiB, and after
 minute 40 by more than 0.01. From minute 24, one second in 120 had p99s near 30 ms, with a send lag to match: the generator's collector had resumed its two-minute timer.
 
 Wrong guesses and rejected designs:
