@@ -102,6 +102,11 @@ func TestDamagedLogsDoNotReviveEarlierMembership(t *testing.T) {
 }
 
 func TestOldDisksLearnFloorFromAnyCurrentMember(t *testing.T) {
+	t.Run("connections stay open", func(t *testing.T) { checkOldDisks(t, false) })
+	t.Run("connections end before the periodic floor message", func(t *testing.T) { checkOldDisks(t, true) })
+}
+
+func checkOldDisks(t *testing.T, isolatesVoters bool) {
 	runWithEarlierMemberships(t, func(s *scenario, formerVoters []*node) {
 		var oldDisks []*vfs.Memory
 		leader := s.shrinkAndRegrow(len(formerVoters), func() { oldDisks = cloneDisks(formerVoters) })
@@ -109,6 +114,10 @@ func TestOldDisksLearnFloorFromAnyCurrentMember(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 		for index, n := range formerVoters {
 			n.restartWithDisk(oldDisks[index])
+		}
+		if isolatesVoters {
+			s.runFor(50 * time.Millisecond)
+			s.network.isolateNodes(actionDrop, formerVoters...)
 		}
 		s.requireNoElection(formerVoters...)
 	})
