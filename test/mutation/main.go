@@ -13,7 +13,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // mutation replaces the only occurrence of original in the file at path.
@@ -44,37 +48,45 @@ func runMutations(namePattern string, seedCount int) error {
 	if err != nil {
 		return err
 	}
-	directory, err := os.MkdirTemp("", "mutation")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-
-	passingSuites := map[suite]bool{}
-	var failures []error
-	for _, m := range mutations {
+	// A suite uses several cores, but the compilation that precedes it is mostly sequential.
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+	baselineChecks, failures := map[suite]func() error{}, make([]error, len(mutations))
+	for index, m := range mutations {
 		if !nameFilter.MatchString(m.name) {
 			continue
 		}
 		if seedCount > 0 {
 			m.suite = selectSeeds(seedCount)
 		}
-		if !passingSuites[m.suite] {
-			if output, err := m.suite.runTests(); err != nil || strings.Contains(output, "no tests to run") {
-				return fmt.Errorf("suite %v does not pass without a mutation:\n%s", m.suite, output)
+		if baselineChecks[m.suite] == nil {
+			baselineChecks[m.suite] = sync.OnceValue(m.suite.checkBaseline)
+		}
+		checkBaseline := baselineChecks[m.suite]
+		group.Go(func() error {
+			if err := checkBaseline(); err != nil {
+				return err
 			}
-			passingSuites[m.suite] = true
-		}
-		evidence, err := m.findFailure(directory)
-		if err != nil {
-			failures, evidence = append(failures, fmt.Errorf("%s: %w", m.name, err)), "NOT CAUGHT"
-		}
-		fmt.Printf("%-48s %s\n", m.name, evidence)
+			evidence, err := m.findFailure()
+			if err != nil {
+				failures[index], evidence = fmt.Errorf("%s: %w", m.name, err), "NOT CAUGHT"
+			}
+			fmt.Printf("%-48s %s\n", m.name, evidence)
+			return nil
+		})
 	}
-	if len(passingSuites) == 0 {
+	if len(baselineChecks) == 0 {
 		return fmt.Errorf("no mutation matches %q", namePattern)
 	}
-	return errors.Join(failures...)
+	baselineErr := group.Wait()
+	return errors.Join(append(failures, baselineErr)...)
+}
+
+func (s suite) checkBaseline() error {
+	if output, err := s.runTests(); err != nil || strings.Contains(output, "no tests to run") {
+		return fmt.Errorf("suite %v does not pass without a mutation:\n%s", s, output)
+	}
+	return nil
 }
 
 func (s suite) runTests(buildFlags ...string) (string, error) {
@@ -96,11 +108,16 @@ func (m *mutation) buildSource(rootDirectory string) (string, error) {
 }
 
 // findFailure returns the test and the checker that caught the mutation.
-func (m *mutation) findFailure(directory string) (string, error) {
+func (m *mutation) findFailure() (string, error) {
 	source, err := m.buildSource(".")
 	if err != nil {
 		return "", err
 	}
+	directory, err := os.MkdirTemp("", "mutation")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(directory)
 	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.path: sourcePath}})
 	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
