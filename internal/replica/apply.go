@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
@@ -227,7 +226,7 @@ func (a *applyStage) applyFirstCommand(payload []byte, result *fsm.Result) (rema
 
 // prefetchCommands prefetches from payload, which starts with a command of the state machine, and from the later entries of the task.
 func (a *applyStage) prefetchCommands(payload []byte) {
-	commands := make([][]byte, 0, cacheline.GroupLength)
+	commands := make([][]byte, 0, fsm.MaxPrefetchedCommands)
 	for entries := a.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
 		if len(payload) > 0 {
 			var next command

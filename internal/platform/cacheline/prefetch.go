@@ -30,6 +30,15 @@ func PrefetchValue[T any](value *T) {
 	PrefetchRange(unsafe.Pointer(value), 0, unsafe.Sizeof(*value))
 }
 
+// RequireNonNil returns pointer, or panics if it is nil. It replaces the compiler's nil check, which
+// loads the first byte of *pointer: an additional cache miss for a caller that indexes a large array.
+func RequireNonNil[T any](pointer *T) *T {
+	if pointer == nil {
+		panic("cacheline: pointer is nil")
+	}
+	return pointer
+}
+
 // PrefetchBytes calls Prefetch for up to maxBytes at the start of data.
 func PrefetchBytes(data []byte, maxBytes int) {
 	PrefetchRange(unsafe.Pointer(unsafe.SliceData(data)), 0, uintptr(min(len(data), maxBytes)))

@@ -64,9 +64,9 @@ func (t *callerTable) prefetchSlot(callers []prefetchedCaller, name []byte, hasK
 	return append(callers, prefetchedCaller{nameHash, hasKeys})
 }
 
-// prefetchUsers loads what the checks of up to cacheline.GroupLength commands will read, one level of pointers at a time.
+// prefetchUsers loads what the checks of up to MaxPrefetchedCommands commands will read, one level of pointers at a time.
 func (t *callerTable) prefetchUsers(callers []prefetchedCaller) {
-	users, keyUsers := make([]*auth.User, 0, cacheline.GroupLength), make([]*auth.User, 0, cacheline.GroupLength)
+	users, keyUsers := make([]*auth.User, 0, MaxPrefetchedCommands), make([]*auth.User, 0, MaxPrefetchedCommands)
 	for _, caller := range callers {
 		if slot, isFound := t.slots.Find(caller.nameHash); isFound {
 			cacheline.PrefetchValue(t.users[slot])

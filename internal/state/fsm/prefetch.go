@@ -1,10 +1,13 @@
 package fsm
 
 import (
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/wire"
 )
+
+// MaxPrefetchedCommands limits the commands of one Prefetch. Each level of pointers costs one memory latency per call,
+// and only some of the commands have a miss at that level, so it exceeds cacheline.GroupLength (journal/apply-prefetch.md).
+const MaxPrefetchedCommands = mvcc.MaxPrefetchedWrites
 
 // maxPrefetchedTxnBytes bounds the memory of the decoded transactions.
 const maxPrefetchedTxnBytes = 4 << 10
@@ -17,7 +20,7 @@ type decodedTxn struct {
 
 // prefetchedTxns passes the transactions that Prefetch has decoded to Apply. It has one element per command.
 type prefetchedTxns struct {
-	elements [cacheline.GroupLength]decodedTxn
+	elements [MaxPrefetchedCommands]decodedTxn
 	// current belongs to the command that is being applied, or is nil. remaining belongs to the next ones.
 	current   *decodedTxn
 	remaining []decodedTxn
@@ -37,11 +40,11 @@ func (p *prefetchedTxns) findRequest(message []byte) *wire.TxnRequest {
 	return &p.current.request
 }
 
-// Prefetch decodes up to cacheline.GroupLength commands, and starts to load the user, first key and lease of each, so that
+// Prefetch decodes up to MaxPrefetchedCommands commands, and starts to load the user, first key and lease of each, so that
 // their cache misses overlap. It changes no replicated state. The next calls of Apply must be for these commands, unmodified.
 func (m *Machine) Prefetch(commands [][]byte) {
-	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, cacheline.GroupLength), make([]int64, 0, cacheline.GroupLength)
-	callers := make([]prefetchedCaller, 0, cacheline.GroupLength)
+	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, MaxPrefetchedCommands), make([]int64, 0, 2*MaxPrefetchedCommands)
+	callers := make([]prefetchedCaller, 0, MaxPrefetchedCommands)
 	m.prefetched.remaining = m.prefetched.elements[:len(commands)]
 	for index, command := range commands {
 		decoded := &m.prefetched.elements[index]
@@ -60,8 +63,7 @@ func (m *Machine) Prefetch(commands [][]byte) {
 		}
 	}
 	m.callers.prefetchUsers(callers)
-	m.leases.PrefetchLeases(leaseIDs)
-	m.store.PrefetchWrites(keyHashes)
+	m.leases.PrefetchLeases(m.store.PrefetchWrites(keyHashes, leaseIDs))
 }
 
 // peekRequest returns zero values for what request lacks.

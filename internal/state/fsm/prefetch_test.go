@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
 )
 
@@ -18,7 +17,7 @@ func TestPrefetchChangesNoResult(t *testing.T) {
 		commands[index] = plain.buildCommand(buildTxn(buildPut("a", 0)))
 	}
 	// Each group reuses the memory of the previous one, as decompressed entries do.
-	var buffers [cacheline.GroupLength][]byte
+	var buffers [MaxPrefetchedCommands][]byte
 	for group := range slices.Chunk(commands, len(buffers)) {
 		for index, command := range group {
 			buffers[index] = append(buffers[index][:0], command...)

@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"quorate/internal/platform/cacheline"
+)
 
 const pageLength = 256
 
@@ -13,7 +17,7 @@ type pagedArray[Element any] struct {
 
 // getElement returns an element for reading. An array that is never shared may also be written through it.
 func (a *pagedArray[Element]) getElement(index uint32) *Element {
-	return &a.pages[index/pageLength][index%pageLength]
+	return &cacheline.RequireNonNil(a.pages[index/pageLength])[index%pageLength]
 }
 
 func (a *pagedArray[Element]) getWritableElement(index uint32) *Element {

@@ -55,7 +55,7 @@ type history struct {
 }
 
 func (s *state) getEvent(sequence uint64) *event {
-	return &s.history.chunks.getElement(sequence / eventChunkLength).events[sequence%eventChunkLength]
+	return &cacheline.RequireNonNil(s.history.chunks.getElement(sequence / eventChunkLength)).events[sequence%eventChunkLength]
 }
 
 func (s *state) getEventRevision(sequence uint64) int64 {

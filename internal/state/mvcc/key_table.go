@@ -51,7 +51,7 @@ func (p *keyIDPool) addIDs(ids []KeyID) {
 }
 
 func (s *state) getEntry(id KeyID) *keyEntry {
-	return &s.keys.chunks.getElement(uint64(id / keyChunkLength))[id%keyChunkLength]
+	return &cacheline.RequireNonNil(s.keys.chunks.getElement(uint64(id / keyChunkLength)))[id%keyChunkLength]
 }
 
 func (s *state) getKey(id KeyID) []byte { return decodeKey(s.getRecord(s.getEntry(id).getHead())) }

@@ -61,44 +61,49 @@ func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
 func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
+	var entries [cacheline.GroupLength]*keyEntry
 	// slices.Chunk would make every caller's keyHashes escape to the heap.
 	for start := 0; start < len(keyHashes); start += cacheline.GroupLength {
-		current.prefetchHashes(keyHashes[start:min(start+cacheline.GroupLength, len(keyHashes))])
+		current.prefetchHashes(keyHashes[start:min(start+cacheline.GroupLength, len(keyHashes))], entries[:])
 	}
 	readerCount.Add(-1)
 }
 
-// entryGroup has nil for a key that was not found.
-type entryGroup [cacheline.GroupLength]*keyEntry
-
-// prefetchHashes returns each hash's first candidate entry.
-func (s *state) prefetchHashes(keyHashes []KeyHash) (entries entryGroup) {
+// prefetchHashes stores each hash's first candidate entry, or nil, in entries.
+func (s *state) prefetchHashes(keyHashes []KeyHash, entries []*keyEntry) {
 	s.prefetchHashSlots(keyHashes)
 	for i, keyHash := range keyHashes {
 		if _, entries[i] = s.findEntry(keyHash, nil); entries[i] != nil {
 			cacheline.PrefetchValue(entries[i])
 		}
 	}
-	var heads [cacheline.GroupLength]recordRef
-	for i, entry := range entries[:len(keyHashes)] {
-		if entry != nil {
-			heads[i] = entry.getHead()
+	for _, entry := range entries[:len(keyHashes)] {
+		if entry == nil {
+			continue
+		}
+		if head := []recordRef{entry.getHead()}; head[0].isValue() {
+			s.prefetchValues(head)
+		} else {
+			// findKey compares the key of a tombstone too.
+			s.prefetchHeaders(head)
 		}
 	}
-	s.prefetchValues(heads[:len(keyHashes)])
-	return entries
 }
 
-// PrefetchWrites is the writer's PrefetchKeys for up to cacheline.GroupLength keys. It also loads the earlier
+// MaxPrefetchedWrites limits the keys of one PrefetchWrites.
+const MaxPrefetchedWrites = 64
+
+// PrefetchWrites is the writer's PrefetchKeys for up to MaxPrefetchedWrites keys. It also loads the earlier
 // events that linkEvent will read. Each depends on the one before, so it follows the keys' chains in lockstep.
-func (s *Store) PrefetchWrites(keyHashes []KeyHash) {
+// It appends the keys' current leases to leaseIDs.
+func (s *Store) PrefetchWrites(keyHashes []KeyHash, leaseIDs []int64) []int64 {
 	type chainCursor struct {
 		sequence       uint64
 		remainingCount int
 		event          *event
 	}
 	current := s.state.Load()
-	cursors := make([]chainCursor, 0, cacheline.GroupLength)
+	cursors := make([]chainCursor, 0, MaxPrefetchedWrites)
 	visitEvent := func(sequence uint64, remainingCount int) {
 		if remainingCount > 0 && sequence >= current.history.firstSequence {
 			e := current.getEvent(sequence)
@@ -106,7 +111,9 @@ func (s *Store) PrefetchWrites(keyHashes []KeyHash) {
 			cursors = append(cursors, chainCursor{sequence, remainingCount - 1, e})
 		}
 	}
-	for _, entry := range current.prefetchHashes(keyHashes) {
+	var entries [MaxPrefetchedWrites]*keyEntry
+	current.prefetchHashes(keyHashes, entries[:])
+	for _, entry := range entries[:len(keyHashes)] {
 		if entry != nil {
 			lastEvent := entry.lastEvent.Load()
 			visitEvent(lastEvent>>chainDepthBits, bits.TrailingZeros16(uint16(lastEvent)+1))
@@ -121,4 +128,11 @@ func (s *Store) PrefetchWrites(keyHashes []KeyHash) {
 			}
 		}
 	}
+	var kv KeyValue
+	for _, entry := range entries[:len(keyHashes)] {
+		if entry != nil && current.readValue(entry.getHead(), &kv) != nil && kv.Lease != 0 {
+			leaseIDs = append(leaseIDs, kv.Lease)
+		}
+	}
+	return leaseIDs
 }

@@ -4,6 +4,7 @@ package slotindex
 
 import (
 	"hash/maphash"
+	"math/bits"
 
 	"quorate/internal/platform/cacheline"
 )
@@ -28,22 +29,26 @@ type shard struct {
 
 // Index holds keys other than 0. Find and Prefetch may run concurrently with each other.
 type Index struct {
-	// seed keeps clients from choosing keys that collide.
-	seed   maphash.Seed
+	// seeds keep clients from choosing keys that collide.
+	seeds  [2]uint64
 	shards [1 << shardBits]shard
 }
 
 // New returns an empty index.
 func New() *Index {
-	x := &Index{seed: maphash.MakeSeed()}
+	seed := maphash.MakeSeed()
+	x := &Index{seeds: [2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}}
 	for shardIndex := range x.shards {
 		x.shards[shardIndex].elements = make([]element, minShardLength)
 	}
 	return x
 }
 
+// findHome hashes key by two folded multiplications, like the runtime without AES. maphash.Comparable costs an indirect call.
 func (x *Index) findHome(key uint64) (_ *shard, position int) {
-	hash := maphash.Comparable(x.seed, key)
+	high, low := bits.Mul64(key^x.seeds[0], key^x.seeds[1])
+	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+	hash := high ^ low
 	s := &x.shards[hash>>(64-shardBits)]
 	return s, int(hash) & (len(s.elements) - 1)
 }
