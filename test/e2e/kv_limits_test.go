@@ -83,41 +83,11 @@ func TestLargeRangesAreComplete(t *testing.T) {
 	}
 }
 
-// newFixedWindowClient returns a client that accepts only 256 KiB of each stream's unread responses.
-func newFixedWindowClient(t *testing.T, config clientv3.Config) pb.KVClient {
-	config.DialOptions = append(config.DialOptions, grpc.WithStaticStreamWindowSize(256<<10))
-	client := testutil.RequireResult(clientv3.New(config))(t)
-	t.Cleanup(func() { client.Close() })
-	return pb.NewKVClient(client.ActiveConnection())
-}
-
-// openRangeStream reads the first chunk and leaves the others unread.
-func openRangeStream(ctx context.Context, kv pb.KVClient, request *pb.RangeRequest) error {
-	stream, err := kv.RangeStream(ctx, request)
-	if err == nil {
-		_, err = stream.Recv()
-	}
-	return rpctypes.Error(err)
-}
-
 func TestReplicaWithoutQuorumLimitsReads(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
-	kv := pb.NewKVClient(c.Replicas[0].NewClient().ActiveConnection())
-
-	// A pending read frees its memory at the request timeout, before a slow client has sent 128 MiB.
-	// An unread stream holds its request without a timeout, so streams take all of that limit but the room for two requests.
-	const requestBytes = 1500 << 10
-	for index := range 5 {
-		_, err := kv.Put(t.Context(), &pb.PutRequest{Key: fmt.Append(nil, "k", index), Value: make([]byte, 200<<10)})
-		requireEtcdError(t, "put", err, nil)
-	}
-	streamClient := newFixedWindowClient(t, c.BuildClientConfig(c.Replicas[0].ClientAddress))
-	streamRequest := &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte(strings.Repeat("l", requestBytes))}
-	for range (128<<20)/requestBytes - 2 {
-		requireEtcdError(t, "stream within the limit", openRangeStream(t.Context(), streamClient, streamRequest), nil)
-	}
-
+	conn := c.Replicas[0].NewClient().ActiveConnection()
+	kv := pb.NewKVClient(conn)
 	c.Replicas[1].Kill()
 	c.Replicas[2].Kill()
 	cluster.WaitUntil(t, "a require-leader read is refused", func() error {
@@ -130,25 +100,30 @@ func TestReplicaWithoutQuorumLimitsReads(t *testing.T) {
 	_, err := kv.Range(t.Context(), &pb.RangeRequest{Key: []byte("a"), Serializable: true})
 	requireEtcdError(t, "serializable read", err, nil)
 
-	// Together these reads exceed the remaining memory for pending reads.
-	const readCount = 15
-	request, results := &pb.RangeRequest{Key: make([]byte, requestBytes)}, make(chan error, readCount)
-	for range readCount {
-		go func() {
-			_, err := kv.Range(t.Context(), request)
-			results <- err
-		}()
+	// Together these reads exceed the memory for pending reads. A read and its timeout start
+	// at the end of its stream, so all are pending at once however long their transfer takes.
+	const readCount, requestBytes = 100, 1500 << 10
+	request := &pb.RangeRequest{Key: make([]byte, requestBytes)}
+	var streams [readCount]grpc.ClientStream
+	for index := range streams {
+		streams[index] = testutil.RequireResult(conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, pb.KV_Range_FullMethodName))(t)
+		testutil.RequireNoError(t, streams[index].SendMsg(request))
 	}
-	refusedCount := 0
-	for range readCount {
-		if err := <-results; errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			refusedCount++
-		} else {
+	// gRPC sends its streams round-robin, so this request arrives after the others.
+	_, err = kv.Range(t.Context(), &pb.RangeRequest{Key: request.Key, Serializable: true})
+	requireEtcdError(t, "large serializable read", err, nil)
+	for _, stream := range streams {
+		testutil.RequireNoError(t, stream.CloseSend())
+	}
+	admittedCount := 0
+	for _, stream := range streams {
+		if err := stream.RecvMsg(new(pb.RangeResponse)); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			admittedCount++
 			requireEtcdError(t, "admitted read", err, rpctypes.ErrGRPCTimeout)
 		}
 	}
-	if refusedCount == 0 || refusedCount > readCount-2 {
-		t.Fatalf("refusedCount is %d, expected 1 to %d", refusedCount, readCount-2)
+	if expectedCount := (128 << 20) / requestBytes; admittedCount != expectedCount {
+		t.Fatalf("admittedCount is %d, expected %d", admittedCount, expectedCount)
 	}
 	c.StartAll()
 	_, err = kv.Range(t.Context(), request)
@@ -214,9 +189,19 @@ func TestUnreadRangeStreamsAreLimited(t *testing.T) {
 	for index := range 40 {
 		putValue(t, client, fmt.Sprint("k", index), strings.Repeat("x", 20<<10))
 	}
-	kv := newFixedWindowClient(t, c.BuildClientConfig())
+	config := c.BuildClientConfig()
+	// A fixed window keeps the client from accepting whole responses.
+	config.DialOptions = append(config.DialOptions, grpc.WithStaticStreamWindowSize(256<<10))
+	slowClient, err := clientv3.New(config)
+	requireEtcdError(t, "connect", err, nil)
+	defer slowClient.Close()
+	kv := pb.NewKVClient(slowClient.ActiveConnection())
 	readFirstChunk := func(ctx context.Context) error {
-		return openRangeStream(ctx, kv, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+		stream, err := kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return rpctypes.Error(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -92,6 +92,31 @@ func TestIdleRelayedStreamsLeaveStreamsForOtherWorkers(t *testing.T) {
 	testutil.RequireResult(other.Recv())(t)
 }
 
+func TestUnreadRangeStreamsWithLargeRequestsFailNoOtherRead(t *testing.T) {
+	t.Parallel()
+	proxy := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy()
+	other, ctx := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), newContext(t)
+	for index := range 5 {
+		testutil.RequireResult(other.Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, "a", index), Value: make([]byte, 1<<20)}))(t)
+	}
+	greedy := pb.NewKVClient(dialWithSmallWindow(t, proxy.ClientAddress))
+	// Requests of decreasing size use up any limit that counts their bytes.
+	for _, step := range []struct{ requestBytes, streamCount int }{{1500 << 10, 100}, {64 << 10, 30}, {2 << 10, 30}} {
+		request := &pb.RangeRequest{Key: []byte("a"), RangeEnd: bytes.Repeat([]byte("b"), step.requestBytes)}
+		for range step.streamCount {
+			if _, err := testutil.RequireResult(greedy.RangeStream(ctx, request))(t).Recv(); err != nil {
+				if !strings.Contains(err.Error(), "too many requests") {
+					t.Fatalf("RangeStream returned %v, expected a chunk or a refusal", err)
+				}
+				break
+			}
+		}
+	}
+	request := &pb.RangeRequest{Key: make([]byte, 4<<10)}
+	testutil.RequireResult(other.Range(ctx, request))(t)
+	testutil.RequireResult(testutil.RequireResult(other.RangeStream(ctx, request))(t).Recv())(t)
+}
+
 // The request fits in a message only without the definition of its caller.
 func TestBatchedRequestAtMessageLimitKeepsTheLink(t *testing.T) {
 	t.Parallel()

@@ -77,6 +77,7 @@ type Backend struct {
 	largeReadRequests, largeReadMemory budget.Accounts
 	readCores                          coreQueue
 	rangeStreamCount                   atomic.Int64
+	largeRequestStreamCount            atomic.Int64
 	timeSliceCount                     atomic.Uint64
 	renewalCount                       atomic.Uint64
 	refusalLimiters                    [refusalClassCount]logLimiter

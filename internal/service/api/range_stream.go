@@ -8,14 +8,19 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
-// maxRangeStreams keeps unread streams, which have no timeout, from taking all the memory of large reads.
-const maxRangeStreams = 1024
+const (
+	// maxRangeStreams keeps unread streams, which have no timeout, from taking all the memory of large reads.
+	maxRangeStreams = 1024
+	// maxLargeRequestStreams is the separate limit of the streams whose request exceeds maxLightClientBytes.
+	maxLargeRequestStreams = 16
+)
 
 var (
 	errStreamSort    = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
@@ -53,9 +58,15 @@ func (s *rangeStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	}
 	message = slices.Clone(message)
 	go func() {
-		defer s.backend.pendingReads.releaseReservation(reservation)
 		var batch rpc.Batch
-		s.stream.Finish(&batch, s.serveRange(&batch, message))
+		var request wire.RangeRequest
+		identity, err := s.admitRequest(message, &request)
+		// An unread stream must not hold the limit that all reads share.
+		s.backend.pendingReads.releaseReservation(reservation)
+		if err == nil {
+			err = s.serveRange(&batch, message, request, identity)
+		}
+		s.stream.Finish(&batch, err)
 		batch.Flush()
 	}()
 }
@@ -80,29 +91,36 @@ func (s *rangeStream) HandleClose(*rpc.Batch, error) {
 	s.cancel()
 }
 
-func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte) error {
-	var request wire.RangeRequest
+// admitRequest decodes message into request, and waits for a barrier unless the read is serializable.
+func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (auth.Identity, error) {
 	switch err := request.Decode(message); {
 	case err != nil:
-		return err
+		return auth.Identity{}, err
 	case !request.IsKeyOrder():
-		return errStreamSort
+		return auth.Identity{}, errStreamSort
 	case request.HasRevisionFilters():
-		return errStreamFilters
+		return auth.Identity{}, errStreamFilters
 	}
 	if err := s.backend.admitCall(s.stream); err != nil {
-		return err
+		return auth.Identity{}, err
 	}
-	identity, err := s.backend.identifyCaller(s.stream)
-	if err != nil || !request.IsSerializable {
-		caller, err := s.backend.confirmCall(s.ctx)
-		if err != nil {
-			return err
-		}
-		identity = caller.identity
+	if identity, err := s.backend.identifyCaller(s.stream); err == nil && request.IsSerializable {
+		return identity, nil
 	}
-	defer s.backend.rangeStreamCount.Add(-1)
-	if s.backend.rangeStreamCount.Add(1) > maxRangeStreams {
+	caller, err := s.backend.confirmCall(s.ctx)
+	if err != nil {
+		return auth.Identity{}, err
+	}
+	return caller.identity, nil
+}
+
+func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte, request wire.RangeRequest, identity auth.Identity) error {
+	streamCount, maxCount := &s.backend.rangeStreamCount, int64(maxRangeStreams)
+	if len(message) > maxLightClientBytes {
+		streamCount, maxCount = &s.backend.largeRequestStreamCount, maxLargeRequestStreams
+	}
+	defer streamCount.Add(-1)
+	if streamCount.Add(1) > maxCount {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
