@@ -58,9 +58,11 @@ test-fuzz:
 # `make test` runs the tests that are omitted here. SEQUENTIAL_TESTS drive the store from one goroutine, and take minutes under
 # the race detector. It also cannot meet the request rates or memory limits of test/watch, test/isolation and the skipped bench tests.
 SEQUENTIAL_TESTS := TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFilteredHistory|TestPutsDuringPendingDeletionMatchModel
+# Each of these tests starts a cluster whose processes use several cores. Instrumented, one bcrypt hash takes about a second.
+PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -p 1 -parallel $$(($$(nproc) / 4 + 1)) -timeout 30m
 test-race: bin/etcd bin/etcdctl
 	go test -race -skip '$(SEQUENTIAL_TESTS)' $(filter quorate/internal/%,$(QUICK_PACKAGES))
-	go test -race ./test/e2e ./test/proxy ./test/clients ./test/unique
+	go test $(PROCESS_RACE_FLAGS) ./test/e2e ./test/proxy ./test/clients ./test/unique
 	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
 lint: bin/golangci-lint
