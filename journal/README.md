@@ -42,6 +42,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
 | | [watch-memory](watch-memory.md) | Large events for streams that do not read |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
