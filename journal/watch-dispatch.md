@@ -131,4 +131,5 @@ later second at 61-65 ms, whose cause was not found.
   the shard waited for it. On one overloaded proxy the watch p99 exceeded the write p99 by 82, 172 and 278 ms before, and by 82, 45 and 57 ms after.
 - **A scan's cost counted events, not matches.** 100,000 overlapping ranges and one transaction of 1,600 puts blocked a poller for 12 s. An event that matches more than 64 groups now moves them
   to catch-up, where streams take turns. A limit on overlaps at creation was rejected: one client's ranges would get another's refused.
-- **Lateness counted from creation** cut off a watcher at 89 of 96 large events on a busy machine. The timeout now restarts when such a watcher halves its lag.
+- **Lateness counted from creation** cut off a watcher at 89 of 96 large events on a busy machine. Restarting the timeout when such a watcher halves its lag
+  cut it off at 75 of 96: the large events were all in the older half of the revisions. The timeout now restarts at each new minimum of the lag.

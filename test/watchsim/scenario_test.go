@@ -146,10 +146,18 @@ func TestWatcherThatKeepsReadingIsCutOffWhenLate(t *testing.T) {
 }
 
 func TestConvergingCatchUpMayOutlastStallTimeout(t *testing.T) {
+	t.Run("all revisions match", func(t *testing.T) { checkConvergingCatchUp(t, 0) })
+	t.Run("only the oldest revisions match", func(t *testing.T) { checkConvergingCatchUp(t, 300) })
+}
+
+func checkConvergingCatchUp(t *testing.T, unrelatedRevisionCount int) {
 	const eventCount = 100
 	runAtEachTier(t, func(t *testing.T, w *world, target *node) {
 		for range eventCount {
 			w.putKeys(900, "a")
+		}
+		for range unrelatedRevisionCount {
+			w.putKeys(1, "b")
 		}
 		slow, startTime := w.openClient(target, "", 1000), w.now
 		slow.pipe.isStalled = true

@@ -51,7 +51,7 @@ type pageRead struct {
 	// page is the loaded result of the last query. It is dropped if the stream cannot take it at once.
 	page *Page
 	// A watcher that starts at an old revision is late only from startTime: its creation, or when it
-	// last halved its lag, to startLag revisions. startTime is 0 for a watcher that has been live.
+	// reached its lowest lag, of startLag revisions. startTime is 0 for a watcher that has been live.
 	startTime time.Duration
 	startLag  int64
 

@@ -87,7 +87,7 @@ func (s *stream) checkDelay(report *lagReport, revision int64) {
 			continue
 		}
 		lag := max(revision+1-w.nextRevision, 0)
-		if r := w.catchUp; r.startTime != 0 && lag <= r.startLag/2 {
+		if r := w.catchUp; r.startTime != 0 && lag < r.startLag {
 			r.startTime, r.startLag = owner.now, lag
 		}
 		delay := min(owner.getDelay(w.nextRevision), owner.now-w.catchUp.startTime)
