@@ -313,6 +313,10 @@ All have mutual TLS and both proxy tiers. The counts are for one read mode each.
 | `11423b3`, with `-race` | `-tls -run Random/read-index -duration 90s -seed 104 -request-interval 60ms` | 19 | Passed, no race |
 | `5f538f7` | `-extended -auth -proxy-processors 3 -run Extended -duration 3m -seed 103` | 26, 23 | Passed |
 | `8b061ef` | `-tls`, every scenario | | Passed |
+| `b7dbc42` | `-extended -auth -proxy-processors 3 -run Extended -duration 8m -seed 201` | 31, 28 | Passed: 102,000 reads, 26,500 writes and 1.4 million deliveries recorded; 76,700 large values compared |
+| `b7dbc42` | `-auth -run 'RandomFaults\|RackProxy' -duration 4m -seed 102 -founding-build` of `237f258` | 26, 26 | One orphaned lock, in 1 of 4: a `Campaign` committed 0.4 s after an isolation ended, and 6 s after its release |
+| `b7dbc42` | `-tls`, every scenario | | 47 of 48 passed. `ConstantLeaderTransfers` [failed in its setup](#the-repeat-on-b7dbc42) |
+| `94230d9` | The same | | 47 of 48 passed. `StalledWatchersAreCutOffAndResume` [found a bug](#the-repeat-on-b7dbc42) |
 
 ### Changed tests
 
@@ -324,3 +328,41 @@ excluded, and gives each such start a current member's floor. Its log time check
 | clients: `Examples` | It no longer requires that the watch was cut off, only that the final state is right |
 | sim: `RandomSeeds` | A third of the workers stop early, so that faults also hit an idle cluster |
 | peer: `FlushAfterQueueWasDrainedKeepsConnection` | Deleted when the peers moved to the reactor's stream |
+
+## The repeat on `b7dbc42`
+
+Another model that wrote none of the product recorded the runs above from `b7dbc42` on. Other test suites shared the 32 cores, at load averages up to 450.
+Every completed history passed the checkers of durability, linearizability, revisions, watches, expiry, live leases, lock exclusion, fencing, minority and access.
+The orphaned lock of an unfinalized upgrade remains. Wall-clock jumps, memory bounds and performance targets were not audited.
+All 79 tests that `docs/guarantees.md` names exist.
+
+It read the changes since `8b061ef`: apply's prefetching, offloaded socket writes, the proxy's pooled response buffers, and also Raft's admissions.
+That found no crash, wrong answer or use of a released buffer.
+
+### Findings
+
+Each fix has a test that failed before it. The auditor wrote both.
+
+| Promise | Input | Result | Fix |
+|---|---|---|---|
+| Isolation | One worker leaves 105 `RangeStream` calls unread, most with requests of 1.5 MiB | They hold the limit of pending reads without a timeout. Reads of the proxy's other workers are refused | `94230d9`: a stream releases that limit after its barrier, and at most 16 have a large request |
+| A watch that is cut off can resume | A watcher resumes through both tiers on a slow machine, with 24 MiB of events in the older half of its revisions | It is cut off again, explicitly and without a gap, although its lag shrinks | `ceb38a8`: each new minimum of the lag restarts the timeout |
+
+The first was found in a test: `ReplicaWithoutQuorumLimitsReads` had been changed to use unread streams to fill that limit.
+A wrong guess: the second seemed fixed by `660b4b5`, because its scenario passed on `b7dbc42`.
+
+One direct client can still open all 1,024 `RangeStream` calls of a replica, so that others' `RangeStream` calls are refused. This follows from the code and was not run.
+
+### Changed tests
+
+No checker of the fault suite became weaker since `c1108dd`. These tests did:
+
+| Test | Change | Assessment |
+|---|---|---|
+| fault: `ConstantLeaderTransfers` | A minute for each transfer, instead of for all | Restored. At a load average of 300 or more, 120 transfers took 13 s |
+| admission: `OnlyHeavyClientsAreRefused` | Two thirds must be refused, instead of 80% | Follows the largest refused share, now 75% instead of 90%. No light client may be refused |
+| sim: `checkWitness` | Exempts a member that has moved to another machine | Applies only to the new fault, whose members start with a stale witness |
+| e2e: `putConcurrently` | Retries a refused put | Its tests are about disk space. They no longer notice needless refusals |
+
+`ConstantLeaderTransfers` also failed once before its first transfer. Its setup allowed 1 s for a TLS handshake and a `Status` call. The replicas logged no fault,
+and a proxy needed 0.5 s to connect, so the likely cause is the load. The setup now has the timeout of the other calls.
