@@ -317,6 +317,7 @@ All have mutual TLS and both proxy tiers. The counts are for one read mode each.
 | `b7dbc42` | `-auth -run 'RandomFaults\|RackProxy' -duration 4m -seed 102 -founding-build` of `237f258` | 26, 26 | One orphaned lock, in 1 of 4: a `Campaign` committed 0.4 s after an isolation ended, and 6 s after its release |
 | `b7dbc42` | `-tls`, every scenario | | 47 of 48 passed. `ConstantLeaderTransfers` [failed in its setup](#the-repeat-on-b7dbc42) |
 | `94230d9` | The same | | 47 of 48 passed. `StalledWatchersAreCutOffAndResume` [found a bug](#the-repeat-on-b7dbc42) |
+| `ceb38a8` | The same, three clusters at a time | | All 48 passed |
 
 ### Changed tests
 
@@ -341,7 +342,7 @@ That found no crash, wrong answer or use of a released buffer.
 
 ### Findings
 
-Each fix has a test that failed before it. The auditor wrote both.
+Each fix has a test that failed before it. The auditor wrote both. The eight-minute run was not repeated after them.
 
 | Promise | Input | Result | Fix |
 |---|---|---|---|
@@ -366,3 +367,14 @@ No checker of the fault suite became weaker since `c1108dd`. These tests did:
 
 `ConstantLeaderTransfers` also failed once before its first transfer. Its setup allowed 1 s for a TLS handshake and a `Status` call. The replicas logged no fault,
 and a proxy needed 0.5 s to connect, so the likely cause is the load. The setup now has the timeout of the other calls.
+
+### The fleet through an upgrade
+
+[The rolling upgrade](cluster-version.md#the-fleet-through-an-upgrade) from `237f258` to `ceb38a8` and its finalization ran once under `fleet --scale 1`:
+direct, with mutual TLS, auth and 2.4 GiB of data. The generator shared the machine with other test suites and fell 11 s behind, so the run says nothing about latency.
+
+| Seconds | Requests/s | Stop to ready | Longest write gap | Violations | Lost leases | Refused | Unprocessed at a closing connection |
+|---|---|---|---|---|---|---|---|
+| 55 | 296,000 | 3-6 s | 78 ms | 0 | 0 | 0 | 16,915 |
+
+No replica reported a differing state hash.
