@@ -37,6 +37,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [poller-scheduling](poller-scheduling.md) | Fair queuing, moving connections, core scaling, io_uring, and what each low-level trick gains |
 | | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
 | | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
+| | [release-comparison](release-comparison.md) | What is faster and slower than in `237f258` |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
