@@ -90,3 +90,24 @@ Raft's pacing showed no trend, and stays.
 
 With a follower frozen for 12 s, two deployed runs each had two `late_expiry` violations, one before and one after `4d0a006`. The likely cause was a renewal that a proxy had abandoned there.
 Since the proxy resets the stream that it leaves, two runs have had none.
+
+## The runs of `b7dbc42`
+
+docs/performance.md has its figures. `237f258` ran on the same machines, and its deployed runs alternated with the new build's.
+
+| `237f258` | Requests/s | Read | Lock | Watch p99 | µs per request: replicas / rack / host | Failures |
+|---|---|---|---|---|---|---|
+| Deployed | 343,705 | 20 / 45 | 20 / 44 | 12,124 | 29 / 48 / 181 | |
+| | 343,607 | 20 / 43 | 20 / 42 | 16,450 | 30 / 49 / 186 | |
+| | 343,702 | 27 / 52 | 26 / 49 | 6,521 | 28 / 45 / 179 | |
+| Aggregated, 80 × 1, `--rate 4` | 1,362,268 | 88 / 410 | 81 / 346 | 35,914 | 12.5 / 34 | 307 errors |
+| Aggregated, 120 × 1, `--rate 10` | 2,474,387 | 506 / 2,064 | 453 / 1,171 | 38,797 | 9.6 / 30 | 13.2M refused, 271,093 errors |
+
+So at scale 1 the gain is in watches and in the CPU of replicas and racks. Reads, locks and the host proxy's CPU are unchanged within the noise.
+
+- Two runs at `--rate 10` printed "objective: met". They started with no pause after the replicas, so the idle echo had a p99 of 87-116 ms. Against a true idle echo both miss.
+- At `--rate 1` on `0b47719`, the replicas' own metrics gave a mean of 8-10 ms for a read's barrier and 10 ms for a write, of which the WAL's sync took 1 ms. The clients' p50 was 14 and 18.
+- **Unexplained:** in the third run at `--rate 10`, writes on the leader queued for 0.4 s while reads on the followers did not. The leader's busiest thread ran 49% of the time. It may have shared its pinned core with the tunnel.
+- **Unexplained:** after the frozen leader, the lock p99 stayed above 100 ms for the remaining 20 s, and resident memory rose with each failure: 5.4, 6.6 and 7.3 GiB.
+- **Unexplained:** when all five replicas were last stopped, erased and started without waiting for each other, the cluster was not ready within 40 s. The logs were not kept, and the population run that was to follow did not happen.
+- `broadcast` on `0b47719` reached 708M deliveries/s with a p99 of 14 s and 265 errors. The host proxies took 155 of the load machines' 320 vCPUs, and the replicas 6.7 cores.
