@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/client"
+	"quorate/internal/platform/clock"
 )
 
 type leaderJSON struct {
@@ -100,7 +101,7 @@ func (o *holderOptions) observeLeaders(command *cobra.Command, election v3electi
 		if ctx.Err() == nil && !isUnavailable(err) {
 			return err
 		}
-		if !sleepUnlessDone(ctx, retryInterval) {
+		if !clock.SleepUnlessDone(ctx, retryInterval) {
 			return nil
 		}
 	}

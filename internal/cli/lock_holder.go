@@ -81,13 +81,3 @@ func checkTTL(ttl time.Duration) error {
 	}
 	return nil
 }
-
-// sleepUnlessDone returns false if ctx ends before duration has passed.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

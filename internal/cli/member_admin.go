@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
 )
@@ -143,7 +144,7 @@ func (a *memberAdmin) promoteWhenReady(ctx context.Context, member *pb.Member) e
 		if attempt == 0 {
 			fmt.Fprintf(a.progress, "waiting until %s has caught up\n", describeMember(member))
 		}
-		if !sleepUnlessDone(ctx, memberPollInterval) {
+		if !clock.SleepUnlessDone(ctx, memberPollInterval) {
 			return fmt.Errorf("interrupted; run the command again to continue: %w", err)
 		}
 	}
@@ -217,7 +218,7 @@ func (a *memberAdmin) waitForName(ctx context.Context, id uint64) {
 	ctx, cancel := a.options.newRequestContext(ctx)
 	defer cancel()
 	for {
-		if member, err := a.findMember(ctx, formatID(id)); err != nil || member.Name != "" || !sleepUnlessDone(ctx, memberPollInterval) {
+		if member, err := a.findMember(ctx, formatID(id)); err != nil || member.Name != "" || !clock.SleepUnlessDone(ctx, memberPollInterval) {
 			return
 		}
 	}

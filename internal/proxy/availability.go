@@ -84,19 +84,19 @@ func (p *Proxy) recordStatus(ctx context.Context, route *readRoute, latest *batc
 	}
 	previous := p.status.Swap(latest)
 	if latest.LeaderAddress != previous.LeaderAddress {
-		p.writeRoute.leaderChanges.notify()
+		p.writeRoute.leaderChanges.NotifyWaiter()
 	}
 	if !slices.Equal(latest.MemberAddresses, previous.MemberAddresses) {
 		go p.refreshEndpoints(ctx)
 	}
 	if p.identity != nil && (latest.AuthEpoch != previous.AuthEpoch || latest.Header.ClusterID != previous.Header.ClusterID) {
-		p.identity.refreshRequests.notify()
+		p.identity.refreshRequests.NotifyWaiter()
 	}
 }
 
 // monitorAvailability fails the waiting calls and the streams while no upstream is available.
 func (p *Proxy) monitorAvailability(ctx context.Context) {
-	for sleepFor(ctx, max(unavailableTimeout-p.getTimeSinceSuccess(), probeInterval)) {
+	for clock.SleepUnlessDone(ctx, max(unavailableTimeout-p.getTimeSinceSuccess(), probeInterval)) {
 		if p.isAvailable() {
 			continue
 		}
@@ -126,7 +126,7 @@ func (p *Proxy) waitForLink(ctx context.Context, info rpc.CallInfo, path string)
 		if err := p.checkAvailability(requiresLeader(info)); err != nil {
 			return nil, err
 		}
-		if !sleepFor(ctx, retryDelay) {
+		if !clock.SleepUnlessDone(ctx, retryDelay) {
 			return nil, ctx.Err()
 		}
 	}

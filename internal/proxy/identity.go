@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -26,7 +27,7 @@ type lentIdentity struct {
 	proxy *Proxy
 	// token is "" while auth is disabled. It is nil until the first request has ended.
 	token           atomic.Pointer[string]
-	refreshRequests signal
+	refreshRequests rpc.WakeSignal
 
 	mutex   sync.Mutex
 	waiters []func(*rpc.Batch)
@@ -47,7 +48,7 @@ func (i *lentIdentity) getToken() string {
 // waitForFirstToken delays the first clients, whose watches would otherwise be refused.
 func (i *lentIdentity) waitForFirstToken(ctx context.Context) {
 	for i != nil && i.token.Load() == nil && i.proxy.isAvailable() {
-		if !sleepFor(ctx, retryDelay) {
+		if !clock.SleepUnlessDone(ctx, retryDelay) {
 			return
 		}
 	}
@@ -68,7 +69,7 @@ func (i *lentIdentity) replaceToken(batch *rpc.Batch, refusedToken string, retry
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.waiters = append(i.waiters, retry)
-	i.refreshRequests.notify()
+	i.refreshRequests.NotifyWaiter()
 }
 
 // maintainToken requests a token on demand, and when about a third of the previous one's lifetime has passed.
@@ -92,7 +93,7 @@ func (i *lentIdentity) maintainToken(ctx context.Context) {
 			failureDelay = time.Second
 		}
 		i.resumeWaiters()
-		sleepFor(ctx, minTokenInterval)
+		clock.SleepUnlessDone(ctx, minTokenInterval)
 	}
 }
 

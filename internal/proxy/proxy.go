@@ -96,13 +96,13 @@ func New(router *rpc.Router, options Options) *Proxy {
 	for index := range options.CoreCount {
 		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index})
 	}
-	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, newSignal()
+	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, rpc.NewWakeSignal()
 	nameHash := sha256.Sum256([]byte(options.Name))
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		Name: [16]byte(nameHash[:]), Send: p.writeRoute.channel.Send, RunAfter: runAfter, GenerateSecret: generateSecret,
 	})
 	if options.LendsIdentity {
-		p.identity = &lentIdentity{proxy: p, refreshRequests: newSignal()}
+		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
 	}
 	for _, calls := range []*callBudget{&p.calls, &p.renewalCalls, &p.noOpCalls} {
 		calls.capacity = capacityPerCore * int64(options.CoreCount)

@@ -38,16 +38,6 @@ func addJitter(mean time.Duration) time.Duration {
 	return mean/2 + rand.N(mean+1)
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // readRoute carries the reads and renewals of one poller to one upstream.
 type readRoute struct {
 	pollerIndex int
@@ -137,7 +127,7 @@ func (m *connectionManager) maintainLink(ctx context.Context) {
 	defer m.route.replaceLink(nil)
 	// Routes start in turn, so that each avoids the upstreams of the earlier ones.
 	for m.connectionCount.Load() < uint64(m.route.pollerIndex) && ctx.Err() == nil {
-		sleepFor(ctx, sampleInterval)
+		clock.SleepUnlessDone(ctx, sampleInterval)
 	}
 	for ctx.Err() == nil {
 		m.isSuspect = true
@@ -151,7 +141,7 @@ func (m *connectionManager) maintainLink(ctx context.Context) {
 		for m.current != nil && ctx.Err() == nil {
 			m.monitorLink(ctx)
 		}
-		sleepFor(ctx, startTime+minReconnectDelay-clock.ReadMonotonic())
+		clock.SleepUnlessDone(ctx, startTime+minReconnectDelay-clock.ReadMonotonic())
 	}
 }
 
@@ -330,7 +320,7 @@ func (m *connectionManager) findReplacement(ctx context.Context, current *link) 
 			// The connection itself may be at fault, so its endpoint is the last resort.
 			endpoints = append(endpoints, current.endpoint)
 		}
-		if found := m.findLink(ctx, endpoints, m.route.pollerIndex); found != nil || !sleepFor(ctx, addJitter(delay)) {
+		if found := m.findLink(ctx, endpoints, m.route.pollerIndex); found != nil || !clock.SleepUnlessDone(ctx, addJitter(delay)) {
 			return found
 		}
 		m.refreshEndpoints(ctx)

@@ -107,8 +107,8 @@ func (p *Proxy) runSeparateCall(ctx context.Context, batch *rpc.Batch, call rpc.
 		case err == nil || attemptCount == maxAttempts:
 			return err
 		case p.identity.isRefused(call, err):
-			replaced := newSignal()
-			p.identity.replaceToken(batch, token, func(*rpc.Batch) { replaced.notify() })
+			replaced := rpc.NewWakeSignal()
+			p.identity.replaceToken(batch, token, func(*rpc.Batch) { replaced.NotifyWaiter() })
 			<-replaced
 		case !errors.Is(err, rpc.ErrNotProcessed) && (!isConnectionLost || !isRepeatableByMethod[path]):
 			return err
@@ -118,7 +118,7 @@ func (p *Proxy) runSeparateCall(ctx context.Context, batch *rpc.Batch, call rpc.
 
 // relayResponse makes one upstream call. It completes call unless it returns an error.
 func relayResponse(ctx context.Context, batch *rpc.Batch, call rpc.Call, conn *rpc.ClientConn, method *rpc.Method, request []byte) error {
-	reader := &responseReader{changes: newSignal()}
+	reader := &responseReader{changes: rpc.NewWakeSignal()}
 	reader.mutex.Lock()
 	reader.stream = conn.OpenStream(batch, method, reader)
 	reader.mutex.Unlock()
@@ -146,7 +146,7 @@ const maxUnreadBytes = 256 << 10
 
 // responseReader receives the bytes of a response without assembling its message.
 type responseReader struct {
-	changes signal
+	changes rpc.WakeSignal
 
 	mutex  sync.Mutex
 	stream rpc.ClientStream
@@ -211,7 +211,7 @@ func (r *responseReader) HandleData(batch *rpc.Batch, data []byte) {
 	if r.data.AppendBytes(data); r.data.GetLength() > maxUnreadBytes {
 		r.stream.SetReceivePaused(batch, true)
 	}
-	r.changes.notify()
+	r.changes.NotifyWaiter()
 }
 
 func (*responseReader) HandleMessage(*rpc.Batch, []byte) {}
@@ -224,5 +224,5 @@ func (r *responseReader) HandleClose(_ *rpc.Batch, err error) {
 	if r.err = err; err == nil {
 		r.err = io.EOF
 	}
-	r.changes.notify()
+	r.changes.NotifyWaiter()
 }

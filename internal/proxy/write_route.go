@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
 )
 
 const (
@@ -22,7 +23,7 @@ type writeRoute struct {
 	proxy   *Proxy
 	channel batchrpc.Channel
 	// leaderChanges is signaled when the proxy's status names another leader.
-	leaderChanges signal
+	leaderChanges rpc.WakeSignal
 
 	mutex sync.Mutex
 	// leader and connected, the link of channel, may be nil.
@@ -105,7 +106,7 @@ func (r *writeRoute) monitorLeader(ctx context.Context, leader *link) {
 			previous = counters
 		case <-r.leaderChanges:
 			if r.getLeaderAddress() != leader.endpoint.name {
-				r.leaderChanges.notify()
+				r.leaderChanges.NotifyWaiter()
 				return
 			}
 		case <-leader.conn.Done():
@@ -113,17 +114,5 @@ func (r *writeRoute) monitorLeader(ctx context.Context, leader *link) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// signal is a notification that waits for one receiver. Notifications that it has not received yet are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
 	}
 }

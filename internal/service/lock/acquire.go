@@ -106,7 +106,7 @@ func (s *Service) contendForLock(ctx context.Context, c *contender) error {
 		if err = s.waitUntilHolder(ctx, c); !errors.Is(err, errKeyRewritten) {
 			break
 		}
-		sleepUnlessDone(ctx, reclaimDelay)
+		clock.SleepUnlessDone(ctx, reclaimDelay)
 		isHolder, err = s.adoptKey(ctx, c)
 	}
 	return err
@@ -203,13 +203,3 @@ func (s *Service) confirmKey(ctx context.Context, c *contender) error {
 func readBootTime() time.Duration { return clock.System{}.ReadSample().Boot }
 
 func isUnavailable(err error) bool { return status.Code(err) == codes.Unavailable }
-
-// sleepUnlessDone returns false if ctx ends before duration has passed.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 )
 
@@ -86,7 +87,7 @@ func (s *Service) Shutdown() {
 		s.calls.Wait()
 		s.finishShutdown()
 	}()
-	sleepUnlessDone(s.stoppedCtx, shutdownTimeout)
+	clock.SleepUnlessDone(s.stoppedCtx, shutdownTimeout)
 }
 
 // admitCall adds a call to s.calls, or returns false after Shutdown.

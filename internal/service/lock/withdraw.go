@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/wire"
 )
 
@@ -28,7 +29,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 		return
 	}
 	if c.header.Revision != c.createRevision {
-		sleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
+		clock.SleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
 	}
 	request := &etcdserverpb.TxnRequest{
 		Compare: compareModRevision(c.key, c.header.Revision),
@@ -48,7 +49,7 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 // retryUntilStopped has no deadline, because a lease does not expire either while the cluster has no quorum.
 func (s *Service) retryUntilStopped(send func() error) error {
 	for {
-		if err := send(); !isTransient(err) || !sleepUnlessDone(s.stoppedCtx, retryInterval) {
+		if err := send(); !isTransient(err) || !clock.SleepUnlessDone(s.stoppedCtx, retryInterval) {
 			return err
 		}
 	}
@@ -62,7 +63,7 @@ func isTransient(err error) bool {
 // It calls failCall if the token becomes invalid. The caller stops the returned timer.
 func (s *Service) keepTokenAlive(ctx context.Context, failCall context.CancelCauseFunc) *time.Timer {
 	return time.AfterFunc(firstTokenRenewalDelay, func() {
-		for delay := time.Duration(0); sleepUnlessDone(ctx, delay); {
+		for delay := time.Duration(0); clock.SleepUnlessDone(ctx, delay); {
 			var lifetime durationpb.Duration
 			err := s.conn.Invoke(ctx, wire.RenewTokenMethod, &emptypb.Empty{}, &lifetime)
 			if status.Code(err) == codes.Unauthenticated {
