@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/bench/codec"
@@ -23,7 +24,9 @@ type Config struct {
 	StreamsPerHost int
 	// ChangesPerSecond puts go through the hosts' connections.
 	ChangesPerSecond float64
-	ValueBytes       int
+	// DirectShare of them go to a replica instead, like those of hosts that the run does not include.
+	DirectShare float64
+	ValueBytes  int
 }
 
 // broadcastShard holds the streams of a range of hosts.
@@ -45,6 +48,8 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 		return errors.New("broadcast needs streams, which the JSON client lacks")
 	case c.HostCount < 1 || c.StreamsPerHost < 1 || !(c.ChangesPerSecond > 0) || c.ValueBytes < codec.MinValueBytes:
 		return fmt.Errorf("hosts, streams and changes must be positive, and values at least %d bytes", codec.MinValueBytes)
+	case !(c.DirectShare >= 0 && c.DirectShare <= 1):
+		return fmt.Errorf("--direct-share is %v, expected 0 to 1", c.DirectShare)
 	}
 	keys := driver.NewKeySet(fmt.Sprintf("%sall/%d/", driver.KeyPrefix, c.ValueBytes), keyCount, func(int) int { return c.ValueBytes })
 	if err := run.Control.PreloadDataset(ctx, keys.Dataset); err != nil {
@@ -84,8 +89,13 @@ func (c *Config) Execute(ctx context.Context, run *driver.Run) error {
 	}
 	err = run.MeasureLoad(ctx, func(shard *driver.Shard) {
 		links := shards[shard.Index].links
+		getReplicaLink := sync.OnceValue(shard.NewReplicaLink)
 		shard.StartArrivals(c.ChangesPerSecond*float64(len(links))/float64(c.HostCount*linksPerHost), func(scheduledTime time.Duration, random *rand.Rand) {
-			links[random.IntN(len(links))].SendPut(keys, random.IntN(keyCount), scheduledTime, nil)
+			link := links[random.IntN(len(links))]
+			if random.Float64() < c.DirectShare {
+				link = getReplicaLink()
+			}
+			link.SendPut(keys, random.IntN(keyCount), scheduledTime, nil)
 		})
 	})
 	if err != nil {

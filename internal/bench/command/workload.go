@@ -214,6 +214,7 @@ func newBroadcastCommand() *cobra.Command {
 		flags.IntVar(&config.HostCount, "hosts", 3000, "connections; host i uses endpoint i modulo their number")
 		flags.IntVar(&config.StreamsPerHost, "streams-per-host", 20, "watch streams on each connection")
 		flags.Float64Var(&config.ChangesPerSecond, "changes-per-second", 20_000, "rate of puts")
+		flags.Float64Var(&config.DirectShare, "direct-share", 0, "share of the puts that bypass the proxies, for a run with a part of the hosts")
 		flags.IntVar(&config.ValueBytes, "value-size", 16, "`bytes` in each value")
 	})
 }

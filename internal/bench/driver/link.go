@@ -43,10 +43,23 @@ func (s *Shard) NewLink(hostIndex int) *Link {
 
 // NewLinkWithWindow is NewLink with the lean client's flow-control window per stream. Zero selects the default.
 func (s *Shard) NewLinkWithWindow(hostIndex, streamWindowBytes int) *Link {
+	return s.startLink(s.Run.getDialer(hostIndex), hostIndex, streamWindowBytes)
+}
+
+// NewReplicaLink starts to connect to a replica, past any proxies, with the identity of the setup.
+func (s *Shard) NewReplicaLink() *Link {
+	replicaDialer := *s.Run.dialer
+	if addresses := s.Run.Options.ControlEndpoints; len(addresses) > 0 {
+		replicaDialer.endpoints = newEndpointSet(addresses)
+	}
+	return s.startLink(&replicaDialer, s.Index, 0)
+}
+
+func (s *Shard) startLink(dialer *dialer, hostIndex, streamWindowBytes int) *Link {
 	s.Run.startProbes()
 	ctx, stop := context.WithCancel(s.Run.ctx)
 	link := &Link{Shard: s, replaceRequests: make(chan struct{}, 1), stop: stop, streamWindowBytes: streamWindowBytes}
-	s.Run.goroutines.Go(func() { link.maintainConnection(ctx, hostIndex) })
+	s.Run.goroutines.Go(func() { link.maintainConnection(ctx, dialer, hostIndex) })
 	return link
 }
 
@@ -68,9 +81,8 @@ func (l *Link) Close() {
 	l.stop()
 }
 
-func (l *Link) maintainConnection(ctx context.Context, hostIndex int) {
+func (l *Link) maintainConnection(ctx context.Context, dialer *dialer, hostIndex int) {
 	run := l.Shard.Run
-	dialer := run.getDialer(hostIndex)
 	target := dialer.endpoints.getInitial(hostIndex)
 	for retryDelay := minRetryDelay; ctx.Err() == nil; target = dialer.endpoints.selectOtherEndpoint(target) {
 		dialTime := clock.ReadMonotonic()

@@ -174,6 +174,10 @@ func (w *watcher) checkEvents(watchID int64, events []byte) {
 	watchIndex := int(watchID)
 	cursor := &w.cursors[watchIndex]
 	keys, count := s.fleet.getWatchedKeys(watchIndex)
+	latencyKind := report.Watch
+	if watchIndex == globalClass && s.fleet.Scale > 1 {
+		latencyKind = report.GlobalWatch
+	}
 	var event codec.Event
 	for s.ReadEvent(&event, &events) {
 		s.AddCount(report.Deliveries, 1)
@@ -189,7 +193,7 @@ func (w *watcher) checkEvents(watchID int64, events []byte) {
 		}
 		if !event.IsDelete {
 			if scheduledTime, isValid := s.CheckValue(&event.KeyValue); isValid {
-				s.RecordLatency(report.Watch, scheduledTime, 1)
+				s.RecordLatency(latencyKind, scheduledTime, 1)
 			}
 		}
 		if watchIndex == lockWatch {

@@ -8,7 +8,7 @@ var p99Limits = []struct {
 	limit float64
 }{{Read, 5}, {Write, 10}, {Watch, 50}}
 
-const p999Limit = 100
+const p999Limit, globalWatchP99Limit = 100, 500
 
 // getAllowance returns the milliseconds that are added to each limit.
 func (r *Result) getAllowance() float64 {
@@ -33,6 +33,9 @@ func (r *Result) findObjectiveMisses() []string {
 		if limit := p999Limit + r.getAllowance(); distribution.P999 > limit {
 			misses = append(misses, fmt.Sprintf("%s p99.9 %.2f ms > %.4g ms", objective.kind, distribution.P999, limit))
 		}
+	}
+	if p99 := r.GetLatency(GlobalWatch).P99; p99 > globalWatchP99Limit {
+		misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %d ms", GlobalWatch, p99, globalWatchP99Limit))
 	}
 	for _, counter := range []Counter{Errors, Refusals, Dropped, WatchCutoffs, LeasesLost} {
 		if count := r.GetCount(counter); count > 0 {

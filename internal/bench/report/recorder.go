@@ -17,6 +17,8 @@ const (
 	Lock
 	Renewal
 	Watch
+	// GlobalWatch has the deliveries of the fleet's global put if its scale is above 1. Otherwise they are in Watch.
+	GlobalWatch
 	WatchResume
 	ExpiryDelay
 	Scenario
@@ -27,7 +29,7 @@ const (
 )
 
 var latencyNames = [latencyCount]string{
-	"read", "write", "lock", "renewal", "watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
+	"read", "write", "lock", "renewal", "watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
 }
 
 func (l Latency) String() string { return latencyNames[l] }
