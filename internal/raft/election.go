@@ -252,11 +252,10 @@ func (n *Node) explainFailedPreVote() string {
 	membership, ballots := n.log.getMembership(), n.election.ballots
 	if n.IsBelowFloor() {
 		return fmt.Sprintf("this member's log lacks committed entries up to index %d; waiting for a member that has them. "+
-			"If none has, restore a new cluster from a backup or a data directory", max(n.floor.Index, n.floor.CommitIndex))
+			"If none has, %s", max(n.floor.Index, n.floor.CommitIndex), LostEntriesAdvice)
 	}
 	if n.hasMajorityLostData() {
-		return "a majority of the members have empty disks while this one has data, so acknowledged writes may be lost; " +
-			"restore a new cluster from this member's data directory"
+		return "a majority of the members have empty disks while this one has data, so acknowledged writes may be lost; " + LostEntriesAdvice
 	}
 	var silentNames []string
 	for _, member := range membership {

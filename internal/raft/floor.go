@@ -28,6 +28,13 @@ func (f Floor) MergeWith(other Floor) Floor {
 	return f
 }
 
+// LostEntriesAdvice ends the reason of a wait for entries that may be on no disk.
+const LostEntriesAdvice = "restore a new cluster with `quorate snapshot restore`, from the newest data directory or a backup. " +
+	"To start an empty cluster instead, stop all replicas, and then rename their data directories"
+
+// GetFloor returns the highest floor that the node knows of.
+func (n *Node) GetFloor() Floor { return n.floor }
+
 // IsBelowFloor reports whether the log lacks a committed entry, so that its membership may be obsolete.
 func (n *Node) IsBelowFloor() bool {
 	return n.floor.IsAbove(n.log.lastIndex, n.log.getLastEntry().Term)

@@ -35,6 +35,7 @@ type consensusStage struct {
 	leaderChangeCount uint64
 	// committedMembership and latestMembership are those that the transport knows.
 	committedMembership, latestMembership raft.Membership
+	floor                                 raft.Floor
 	nextHousekeepingTime                  time.Duration
 
 	message      raft.Message
@@ -198,10 +199,13 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 
 func (c *consensusStage) publishMembership() {
 	committed, latest := c.node.GetMemberships()
-	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) {
+	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) && c.node.GetFloor() == c.floor {
 		return
 	}
-	c.committedMembership, c.latestMembership = committed, latest
+	c.committedMembership, c.latestMembership, c.floor = committed, latest, c.node.GetFloor()
+	if c.config.ObserveMembership != nil {
+		c.config.ObserveMembership(c.node.SummarizeLog())
+	}
 	union := slices.Clone(latest)
 	for _, member := range committed {
 		if _, isFound := latest.FindMember(member.ID); !isFound {

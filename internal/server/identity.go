@@ -35,6 +35,33 @@ const (
 	waitLogInterval = 5 * time.Second
 )
 
+var errClusterErased = errors.New("every member's disk was erased before this replica received an entry")
+
+// detectErasedCluster handles replicas that are erased in turn. The first ones join the cluster of
+// the last, and then wait for entries that no disk holds. Had all been erased at once, they would have formed a new cluster.
+func (s *server) detectErasedCluster(ctx context.Context, stopServer context.CancelCauseFunc) {
+	for clock.SleepUnlessDone(ctx, waitReportDelay) {
+		log := s.replica.SummarizeLog()
+		if s.peerOptions.HasData || log.LastIndex > 0 {
+			return
+		}
+		if log.Floor.IsAbove(0, 0) && !s.replica.HasLeader() && s.transport.AreAllMembersEmpty() {
+			stopServer(errClusterErased)
+		}
+	}
+}
+
+// leaveErasedCluster removes the identity and the WAL of the stopped replica, unless an entry has arrived after all.
+func (s *server) leaveErasedCluster(directory *datadir.Directory) error {
+	if s.replica.SummarizeLog().LastIndex > 0 {
+		return nil
+	}
+	if err := os.RemoveAll(filepath.Join(directory.Path, replica.WALDirectoryName)); err != nil {
+		return err
+	}
+	return directory.RemoveIdentity()
+}
+
 // loadIdentity sets the Identity and HasData of peerOptions. The identity stays zero if it must be discovered.
 func (s *server) loadIdentity(directory *datadir.Directory) error {
 	hasFiles := func(subdirectory string) bool {

@@ -50,6 +50,8 @@ type server struct {
 	healthServer *listener.HealthServer
 	transport    *peer.Transport
 	replica      *replica.Replica
+	// membershipRecord belongs to the consensus stage once the replica is open.
+	membershipRecord membershipRecord
 	// syncLatency exists before the replica that reports to it.
 	syncLatency monitor.Histogram
 }
@@ -57,14 +59,23 @@ type server struct {
 // Run serves until ctx ends, and then hands leadership over, drains the clients and returns nil.
 // It returns early after a disk error, divergence or the member's removal.
 func Run(ctx context.Context, config Config) error {
-	err := config.validateFlags()
-	if err != nil {
+	if err := config.validateFlags(); err != nil {
 		return err
 	}
 	config.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, memory.ReadLimitBytes())
 	if err := config.fitMemoryLimit(); err != nil {
 		return err
 	}
+	for {
+		if err := runMember(ctx, config); !errors.Is(err, errClusterErased) {
+			return err
+		}
+		config.Logger.Warn("leaving the cluster to form a new one", "reason", errClusterErased)
+	}
+}
+
+// runMember serves under one identity.
+func runMember(ctx context.Context, config Config) (err error) {
 	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0), outputBudget: budget.New(int(config.getOutputBytes()))}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
@@ -77,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	if err := cmp.Or(checkDivergenceMarker(config.DataDirectory), s.loadIdentity(directory)); err != nil {
+	if err := cmp.Or(checkDivergenceMarker(config.DataDirectory), s.loadIdentity(directory), s.loadMembershipRecord()); err != nil {
 		return err
 	}
 	if s.healthServer, err = listener.StartHealthServer(config.ListenHealth); err != nil {
@@ -101,8 +112,8 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger.Info("starting", "version", version.GetRelease(), "name", config.Name,
 		"dataDirectory", config.DataDirectory, "peerAddress", s.peerOptions.PeerAddress)
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
 	go memory.TuneCollector(ctx, config.getHeapLimitBytes())
 	if err := s.startPollers(ctx); err != nil {
@@ -121,7 +132,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	go memory.PrefaultHeap(ctx, s.reservation, s.getUnusedHistoryBytes)
-	return recordDivergence(config.DataDirectory, s.serveClients(ctx))
+	go s.detectErasedCluster(ctx, cancel)
+	if err := s.serveClients(ctx); err != nil || !errors.Is(context.Cause(ctx), errClusterErased) {
+		return recordDivergence(config.DataDirectory, err)
+	}
+	return cmp.Or(s.leaveErasedCluster(directory), errClusterErased)
 }
 
 func (s *server) getUnusedHistoryBytes() (byteCount int64, isServing bool) {
@@ -134,11 +149,12 @@ func (s *server) openReplica(identity raft.Identity) error {
 	if err != nil {
 		return err
 	}
+	s.membershipRecord.selectCluster(identity)
 	s.replica, err = replica.Open(replica.Config{
 		ClusterID:         identity.ClusterID,
 		MemberID:          identity.MemberID,
 		InitialMembership: identity.Membership,
-		InitialFloor:      identity.Floor,
+		InitialFloor:      identity.Floor.MergeWith(s.membershipRecord.Floor),
 		FS:                vfs.OS,
 		DataDirectory:     s.config.DataDirectory,
 		Witness:           witness,
@@ -151,6 +167,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		SnapshotLogBytes:  s.config.SnapshotLogBytes,
 		Snapshots:         snapshot.Options{ObserveLoad: s.prefaultForLoad},
 		ObserveSync:       s.syncLatency.Observe,
+		ObserveMembership: s.recordMembership,
 	})
 	return err
 }

@@ -95,6 +95,11 @@ func (d *Directory) SaveIdentity(identity raft.Identity) error {
 	return vfs.ReplaceFile(vfs.OS, filepath.Join(d.Path, identityFileName), append(content, '\n'))
 }
 
+// RemoveIdentity is durable.
+func (d *Directory) RemoveIdentity() error {
+	return errors.Join(vfs.OS.Remove(filepath.Join(d.Path, identityFileName)), vfs.OS.SyncDirectory(d.Path))
+}
+
 // Populate calls write to fill the directory, which must be empty. If write
 // fails or the process dies, Open refuses the directory from then on.
 func (d *Directory) Populate(write func() error) error {

@@ -29,13 +29,22 @@ const pointerFileName = "witness-path"
 // An empty witnessDirectory selects the default. Unless the member's previous run had the same data
 // directory, path and witness directory, the result is empty and the previous run's witness becomes invalid.
 func OpenWitness(witnessDirectory, dataDirectory string) (*FileWitness, error) {
+	path, err := PrepareWitnessPath(witnessDirectory, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return openWitnessAt(path, dataDirectory)
+}
+
+// PrepareWitnessPath creates the directory of the file that OpenWitness uses, and returns that file's path.
+func PrepareWitnessPath(witnessDirectory, dataDirectory string) (string, error) {
 	witnessDirectory, witnessErr := filepath.Abs(cmp.Or(witnessDirectory, getDefaultWitnessDirectory()))
 	dataDirectory, dataErr := filepath.Abs(dataDirectory)
-	if err := errors.Join(witnessErr, dataErr); err != nil {
-		return nil, fmt.Errorf("open witness: %w", err)
+	if err := errors.Join(witnessErr, dataErr, makeWitnessDirectory(witnessDirectory)); err != nil {
+		return "", fmt.Errorf("open witness: %w", err)
 	}
 	pathHash := sha256.Sum256([]byte(dataDirectory))
-	return openWitnessAt(filepath.Join(witnessDirectory, fmt.Sprintf("%x.witness", pathHash[:16])), dataDirectory)
+	return filepath.Join(witnessDirectory, fmt.Sprintf("%x.witness", pathHash[:16])), nil
 }
 
 // ReopenWitness is OpenWitness with the arguments of the last run on dataDirectory. Only that run's user may call it.

@@ -37,6 +37,8 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 		isCurrent = false
 	}
 	member, isMember := findMemberAt(membership, t.options.PeerAddress)
+	floor := o.findFloor()
+	reachesFloor := func(remote hello) bool { return !floor.IsAbove(remote.Log.LastIndex, remote.Log.LastTerm) }
 	switch {
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.
@@ -45,11 +47,14 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 			source.ClusterID, t.options.PeerAddress)
 	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
 		return raft.Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
+	case !isCurrent && len(loaded) == len(members) && !slices.ContainsFunc(members, reachesFloor):
+		return raft.Identity{}, fmt.Errorf("no member that answers has the committed entries of cluster %x; waiting for one that has them. If none has, %s",
+			source.ClusterID, raft.LostEntriesAdvice)
 	case !isCurrent:
 		return raft.Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
 			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
 	}
-	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: o.findFloor()}, nil
+	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: floor}, nil
 }
 
 // findFloor returns a lower bound of what the peers know to be committed.

@@ -41,6 +41,14 @@ func (t *Transport) Discover(ctx context.Context, reportWait func(reason error))
 	}
 }
 
+// AreAllMembersEmpty reports whether every member answers, started without data, and has received no entry since.
+func (t *Transport) AreAllMembersEmpty() bool {
+	local, o := t.buildHello(), newObservations()
+	t.queryMembers(o, local.Membership)
+	hasData := func(member hello) bool { return member.HasData || member.Log.LastIndex > 0 }
+	return len(o.failures) == 0 && !slices.ContainsFunc(slices.AppendSeq([]hello{local}, maps.Values(o.responses)), hasData)
+}
+
 // recordCaller requires mutex.
 func (t *Transport) recordCaller(remote hello) {
 	if remote.ClusterID != 0 && len(t.callers) < maxRecordedCallers {
@@ -69,7 +77,7 @@ func (o *observations) listMembers() []hello {
 // queryPeers asks the seeds, and then the members that they name, which may know a newer membership.
 func (t *Transport) queryPeers() *observations {
 	o := newObservations()
-	t.queryMembers(o, t.options.Seeds)
+	t.queryMembers(o, slices.Concat(t.options.Seeds, t.options.FormerVoters))
 	t.mutex.Lock()
 	o.callers = slices.Collect(maps.Values(t.callers))
 	clear(t.callers)
@@ -142,6 +150,12 @@ func (t *Transport) chooseIdentity(o *observations, mayBootstrap bool) (raft.Ide
 		}
 		seeds[index].ClientAddress = remote.ClientAddress
 		version = min(version, remote.SupportedVersion)
+	}
+	for _, voter := range t.options.FormerVoters {
+		if address := netaddr.StripScheme(voter.PeerAddress); o.failures[address] != nil || o.responses[address].HasData {
+			return raft.Identity{}, fmt.Errorf("%s (%s) was a voter of this replica's former cluster, and may hold its data: start it. "+
+				"To start an empty cluster without it, remove %s and restart this replica", voter.Name, address, t.options.FormerVotersPath)
+		}
 	}
 	switch {
 	case seeds[0].Name != t.options.Name:

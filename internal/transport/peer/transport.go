@@ -57,6 +57,10 @@ type Options struct {
 	ClientAddress string
 	// Seeds holds the names and peer addresses that discovery starts from, this replica's included.
 	Seeds raft.Membership
+	// FormerVoters are those of the cluster that this replica was in before it lost its disk. A new cluster
+	// needs all of them to be empty. FormerVotersPath is the file that lists them.
+	FormerVoters     raft.Membership
+	FormerVotersPath string
 	// Timeout is the silence after which a connection is closed.
 	Timeout time.Duration
 	// ServerTLS and BuildClientTLS are nil for plaintext.

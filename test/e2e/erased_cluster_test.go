@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+func eraseAndRestart(replicas ...*cluster.Replica) {
+	for _, replica := range replicas {
+		replica.Kill()
+		replica.WipeDisk()
+	}
+	for _, replica := range replicas {
+		replica.Start()
+	}
+}
+
+func waitForStatusText(t *testing.T, c *cluster.Cluster, expectedText string) {
+	t.Helper()
+	cluster.WaitUntil(t, fmt.Sprintf("status contains %q", expectedText), func() error {
+		if output, err := c.RunQuorate("status"); err == nil || !strings.Contains(output, expectedText) {
+			return fmt.Errorf("status gave %q, %w", output, err)
+		}
+		return nil
+	})
+}
+
+// The first four replicas join the cluster of the last one, which is then erased too.
+func TestReplicasErasedInTurnFormNewCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 5})
+	former, err := c.NewClient().Put(newTestContext(t), "key", "former")
+	testutil.RequireNoError(t, err)
+	last := c.Replicas[4]
+	requireValue(t, last.NewClient(), "key", "former")
+	eraseAndRestart(c.Replicas[:4]...)
+	for _, replica := range c.Replicas[:4] {
+		replica.WaitForLog("lacks committed entries")
+	}
+	waitForStatusText(t, c, "restore")
+
+	eraseAndRestart(last)
+	c.WaitUntilReady()
+	current, err := c.NewClient().Get(newTestContext(t), "key")
+	if err != nil || current.Count != 0 || current.Header.ClusterId == former.Header.ClusterId {
+		t.Fatalf("read gave %v, %v; expected no key, and a cluster ID other than %x", current, err, former.Header.ClusterId)
+	}
+}
+
+// The machines of the two founders do not reboot, and the three later voters are unreachable.
+func TestFoundersWithLostDisksWaitForLaterVoters(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 2})
+	founders, client := c.Replicas, c.NewClient()
+	putValue(t, client, "register", "old")
+	killAll(c)
+	oldDisk := founders[0].CopyDisk()
+	c.StartAll()
+	for _, name := range []string{"n3", "n4", "n5"} {
+		added := c.AddReplica(name)
+		added.Start()
+		requireOutput(t, "", c.RunQuorate, "member", "add", name, added.PeerAddress)
+		waitForVoters(t, c, c.Replicas)
+	}
+	putValue(t, client, "register", "new")
+	for _, replica := range founders {
+		requireValue(t, replica.NewClient(), "register", "new")
+	}
+	killAll(c)
+
+	eraseAndRestart(founders...)
+	founders[0].WaitForLog("was a voter of this replica's former cluster")
+
+	founders[0].Kill()
+	founders[0].RestoreDisk(oldDisk)
+	founders[0].Start()
+	founders[0].WaitForLog("lacks committed entries")
+	founders[1].WaitForLog("no member that answers has the committed entries")
+
+	c.StartAll()
+	for _, replica := range c.Replicas {
+		requireValue(t, replica.NewClient(), "register", "new")
+	}
+}
