@@ -25,6 +25,10 @@ type proposalState struct {
 	unaccepted     []Entry
 	forwardedCount int
 	retransmitTime time.Duration
+	// progressTime is when the leader last accepted a proposal, or unaccepted was last empty.
+	progressTime time.Duration
+	// withdrawnSequence is lastSequence at the latest call of withdrawProposals.
+	withdrawnSequence uint64
 }
 
 // DecodeProposal splits an entry of type EntryCommands or EntryMembership.
@@ -46,6 +50,7 @@ func (n *Node) Propose(entryType EntryType, payload []byte) ProposalID {
 	data = append(data, n.config.Incarnation[:]...)
 	data = binary.LittleEndian.AppendUint64(data, p.lastSequence)
 	if len(p.unaccepted) == 0 {
+		p.progressTime = n.now.Boot
 		n.delayRetransmission()
 	}
 	p.unaccepted = append(p.unaccepted, Entry{Index: p.lastSequence, Type: entryType, Data: append(data, payload...)})
@@ -59,6 +64,22 @@ func (n *Node) delayRetransmission() {
 	n.proposals.retransmitTime = n.now.Boot + 2*n.getHeartbeatInterval()
 }
 
+// withdrawProposals removes the payloads from further transmissions, so that a node that was cut off does not deliver
+// writes long after their callers have gone. The empty copies keep the sequence free of gaps, and fit one message.
+func (p *proposalState) withdrawProposals() {
+	for index := range p.unaccepted {
+		entry := &p.unaccepted[index]
+		entry.Type, entry.Data = EntryCommands, entry.Data[:proposalHeaderBytes]
+	}
+	p.withdrawnSequence = p.lastSequence
+}
+
+// MayFollow reports whether a new proposal can take effect only after the uncommitted proposal id. Otherwise id may be lost:
+// it is of an earlier term, or it may commit with an empty payload, and then so do all proposals that now follow it.
+func (n *Node) MayFollow(id ProposalID) bool {
+	return id.Term == n.term && id.Sequence > n.proposals.withdrawnSequence
+}
+
 // takeProposalsToForward keeps at most Config.MaxInflightBytes, plus one proposal, unacknowledged.
 func (n *Node) takeProposalsToForward() []Entry {
 	p := &n.proposals
@@ -66,12 +87,15 @@ func (n *Node) takeProposalsToForward() []Entry {
 		p.forwardedCount = 0
 		n.delayRetransmission()
 	}
+	if p.forwardedCount == 0 && len(p.unaccepted) > 0 && n.now.Boot-p.progressTime > n.config.ElectionTimeout {
+		p.withdrawProposals()
+	}
 	if p.forwardedCount == len(p.unaccepted) {
 		return nil
 	}
 	start, byteCount := p.forwardedCount, int64(0)
 	for index := 0; index < len(p.unaccepted) && byteCount < n.config.MaxInflightBytes; index++ {
-		byteCount += int64(len(p.unaccepted[index].Data))
+		byteCount += int64(len(p.unaccepted[index].Data) - proposalHeaderBytes)
 		p.forwardedCount = max(p.forwardedCount, index+1)
 	}
 	return p.unaccepted[start:p.forwardedCount]
@@ -86,6 +110,7 @@ func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
 	if count > 0 {
 		p.unaccepted = slices.Delete(p.unaccepted, 0, count)
 		p.forwardedCount = max(p.forwardedCount-count, 0)
+		p.progressTime = n.now.Boot
 		n.delayRetransmission()
 	}
 }

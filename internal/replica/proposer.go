@@ -54,8 +54,8 @@ func (p *proposer) takeArrivals() { p.waiting = p.admission.takeArrivals(p.waiti
 
 // proposeWaiting must follow takeArrivals and the clock sample. deadline applies to the new arrivals.
 func (p *proposer) proposeWaiting(node *raft.Node, deadline time.Duration) {
-	// Proposals of an earlier term may be lost, and must then be proposed again before any later command.
-	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || p.proposals[0].id.Term == node.GetStatus().Term) {
+	// Proposals that are lost must be proposed again before any later command.
+	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || node.MayFollow(p.proposals[0].id)) {
 		p.selectReadyGroups(deadline)
 		for groups := p.ready; len(groups) > 0; {
 			groups = groups[p.proposePrefix(node, groups):]
@@ -160,7 +160,12 @@ func (p *proposer) takeCommitted(entry *raft.Entry, groups []*ProposalGroup) []*
 	if len(p.proposals) == 0 || (entry.Type != raft.EntryCommands && entry.Type != raft.EntryMembership) {
 		return groups
 	}
-	if id, _ := raft.DecodeProposal(entry); id != p.proposals[0].id {
+	id, payload := raft.DecodeProposal(entry)
+	if id != p.proposals[0].id {
+		return groups
+	}
+	if isWithdrawn := len(payload) == 0; isWithdrawn {
+		p.requeueLost(id.Term + 1)
 		return groups
 	}
 	start := len(groups)
@@ -171,8 +176,8 @@ func (p *proposer) takeCommitted(entry *raft.Entry, groups []*ProposalGroup) []*
 	return groups
 }
 
-// requeueLost is called when an entry of term is committed, and all before it have
-// been passed to takeCommitted: the remaining proposals of lower terms can no longer commit.
+// requeueLost is called when the remaining proposals below term can no longer take effect, as
+// when an entry of term is committed and all before it have been passed to takeCommitted.
 func (p *proposer) requeueLost(term uint64) {
 	p.waiting = slices.Insert(p.waiting, 0, p.removeProposalsBelow(term)...)
 }

@@ -163,7 +163,8 @@ func (c *batchedCommand) buildSubstitute() []byte {
 }
 
 func (c *batchedCommand) isCanceled() bool {
-	return c.IsHarmfulWhenLate() && c.owner.stream.HasSenderMoved()
+	return c.IsHarmfulWhenLate() &&
+		(c.owner.stream.HasSenderMoved() || (c.Kind.IsWrite() && clock.ReadMonotonic()-c.startTime > batchrpc.MaxUnnumberedDelay))
 }
 
 // failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.

@@ -2,6 +2,7 @@ package batchrpc
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,11 @@ const (
 	maxResendDelay = 64 * time.Millisecond
 	// registrationInterval separates the attempts to register with a cluster that grants no session.
 	registrationInterval = 5 * time.Second
+	// MaxUnnumberedDelay is the age at which a replica drops an unnumbered write instead of proposing
+	// it. A replica that is cut off does not learn that the sender has moved.
+	MaxUnnumberedDelay = 500 * time.Millisecond
+	// unnumberedWriteLifetime exceeds MaxUnnumberedDelay plus the default election timeout, after which a replica withdraws a proposal.
+	unnumberedWriteLifetime = 2 * time.Second
 )
 
 // SessionEnvironment supplies the transport, the time and the randomness of a Session.
@@ -54,6 +60,8 @@ type Session struct {
 	deferredReads queue[deferredRead]
 	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
 	refusedClients map[uint64]bool
+	// lostCopyCount counts the unnumbered writes that failed with an unknown outcome within unnumberedWriteLifetime.
+	lostCopyCount int
 	// isUnnumbered is set while the cluster grants no session. Each write is then sent once.
 	isUnnumbered, isRegistering, isResendScheduled bool
 }
@@ -170,7 +178,26 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 	failExchanges(batch, reads)
 }
 
+// hasAbandonedCopyLocked reports whether an unnumbered write can still take effect although its client may
+// have repeated it. Apply cannot order such a write, so later writes wait for it here.
+func (s *Session) hasAbandonedCopyLocked() bool {
+	isAbandoned := func(write *Write) bool { return write.copyCount > 0 && !write.isSettled && write.isCanceled.Load() }
+	return s.lostCopyCount > 0 || (s.id == 0 && s.canceledCount.Load() > s.settledCount.Load() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
+}
+
+func (s *Session) recordLostCopyLocked() {
+	s.lostCopyCount++
+	s.environment.RunAfter(unnumberedWriteLifetime, func(batch *rpc.Batch) {
+		s.mutex.Lock()
+		s.lostCopyCount--
+		s.finishUpdate(batch, nil, nil)
+	})
+}
+
 func (s *Session) sendWritesLocked(batch *rpc.Batch) {
+	if s.hasAbandonedCopyLocked() {
+		return
+	}
 	writes := s.writes.getItems()
 	for ; s.sentCount < len(writes) && !s.isRegistering && !s.isResendScheduled; s.sentCount++ {
 		write := writes[s.sentCount]
@@ -223,7 +250,10 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	case write.isSettled || c.number.SessionID != write.sessionID:
 	case response.Form == FormUnknownSession && write.sessionID == 0:
 		s.environment.Send(batch, c)
-	case response.Form == FormRetry && write.sessionID == 0, response.Form == FormUnknownSession && write.copyCount > 1:
+	case response.Form == FormRetry && write.sessionID == 0:
+		s.recordLostCopyLocked()
+		fallthrough
+	case response.Form == FormUnknownSession && write.copyCount > 1:
 		handlers, response = write.settleLocked(handlers), &outcomeUnknown
 	case response.Form == FormRetry:
 		if c.generation == s.generation {

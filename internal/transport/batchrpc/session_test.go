@@ -2,6 +2,7 @@ package batchrpc
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -32,5 +33,26 @@ func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, ignoringHandler{}, func(*Write) {})
 	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
 		t.Fatalf("%d requests were sent, expected the put twice", len(sent))
+	}
+}
+
+func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
+	var sent []Exchange
+	var expireCopy func(*rpc.Batch)
+	session := NewSession(SessionEnvironment{
+		Send:           func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) },
+		RunAfter:       func(_ time.Duration, task func(*rpc.Batch)) { expireCopy = task },
+		GenerateSecret: func() uint64 { return 1 },
+	})
+	session.isUnnumbered = true
+	var first *Write
+	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, ignoringHandler{}, func(write *Write) { first = write })
+	first.Cancel()
+	session.StartWrite(nil, Request{Kind: KindDelete, Caller: &Caller{}}, ignoringHandler{}, func(*Write) {})
+	if sent[0].HandleResponse(nil, &Response{Form: FormRetry}); len(sent) != 1 {
+		t.Fatalf("%d requests were sent while the canceled put could take effect, expected 1", len(sent))
+	}
+	if expireCopy(nil); len(sent) != 2 || sent[1].GetRequest().Kind != KindDelete {
+		t.Fatalf("%d requests were sent, expected the put and the delete", len(sent))
 	}
 }
