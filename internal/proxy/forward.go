@@ -37,14 +37,8 @@ func runAfter(delay time.Duration, task func(*rpc.Batch)) {
 }
 
 func (p *Proxy) newBatchedHandler(kind batchrpc.Kind) rpc.UnaryHandler {
-	// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
-	isKVCall := kind != batchrpc.KindGrant && kind != batchrpc.KindRevoke
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		if isKVCall && batch.ShouldRefuseCall(call.GetConnectionID()) {
-			call.Fail(batch, p.recordRefusal())
-		} else {
-			p.forwardCall(batch, forwardedCall{proxy: p, call: call, kind: kind, request: request})
-		}
+		p.forwardCall(batch, forwardedCall{proxy: p, call: call, kind: kind, request: request})
 	}
 }
 

@@ -123,6 +123,10 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 		batchrpc.KindRange, batchrpc.KindPut, batchrpc.KindDelete, batchrpc.KindTxn, batchrpc.KindCompact, batchrpc.KindGrant, batchrpc.KindRevoke,
 	} {
 		router.HandleUnary(kind.GetMethod(), p.newBatchedHandler(kind))
+		// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
+		if kind != batchrpc.KindGrant && kind != batchrpc.KindRevoke {
+			router.RefuseUnderOverload(kind.GetMethod(), func(_ rpc.CallInfo, callCount int) { p.refusalCount.Add(uint64(callCount)) })
+		}
 	}
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.acceptKeepAlive)
 	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.acceptDownstreamProxy))

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -56,16 +54,14 @@ func countDirectoryBytes(directory string) (byteCount int64) {
 	return byteCount
 }
 
-// putConcurrently retries a put that an overloaded poller refuses, which was not executed, and stops at any other error.
+// putConcurrently stops at the first error, which includes a refusal.
 func putConcurrently(ctx context.Context, client *clientv3.Client, writerCount, putCount, keyCount int, value string) error {
 	var writers errgroup.Group
 	var startedCount atomic.Int64
 	for range writerCount {
 		writers.Go(func() (err error) {
 			for index := int(startedCount.Add(1)); index <= putCount && err == nil; index = int(startedCount.Add(1)) {
-				for err = rpctypes.ErrTooManyRequests; errors.Is(err, rpctypes.ErrTooManyRequests); {
-					_, err = client.Put(ctx, fmt.Sprint(index%keyCount), value)
-				}
+				_, err = client.Put(ctx, fmt.Sprint(index%keyCount), value)
 			}
 			return err
 		})

@@ -40,9 +40,9 @@ type logLimiter struct {
 	refusalCount atomic.Uint64
 }
 
-// countRefusal returns the number of refusals that the next line stands for, or 0 if it is not yet due.
-func (l *logLimiter) countRefusal() uint64 {
-	l.refusalCount.Add(1)
+// countRefusals returns the number of refusals that the next line stands for, or 0 if it is not yet due.
+func (l *logLimiter) countRefusals(count int) uint64 {
+	l.refusalCount.Add(uint64(count))
 	if now, nextTime := clock.ReadMonotonic(), l.nextTime.Load(); int64(now) >= nextTime && l.nextTime.CompareAndSwap(nextTime, int64(now+refusalLogInterval)) {
 		return l.refusalCount.Swap(0)
 	}
@@ -74,16 +74,16 @@ func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog
 		switch {
 		case err == nil:
 			logger.LogAttrs(ctx, slog.LevelInfo, "audit", details...)
-		case isRoot || b.countRefusal(status.Convert(err)) > 0:
+		case isRoot || b.countRefusals(status.Convert(err), 1) > 0:
 			logger.LogAttrs(ctx, slog.LevelWarn, "audit", append(details, slog.String("error", status.Convert(err).Message()))...)
 		}
 	}
 }
 
-func (b *Backend) countRefusal(refusal *status.Status) uint64 {
+func (b *Backend) countRefusals(refusal *status.Status, count int) uint64 {
 	var class [refusalClassBytes]byte
 	copy(class[:], refusal.Message())
-	return b.refusalLimiters[crc32.ChecksumIEEE(class[:])%refusalClassCount].countRefusal()
+	return b.refusalLimiters[crc32.ChecksumIEEE(class[:])%refusalClassCount].countRefusals(count)
 }
 
 // LogRefusal logs a failed call of method, at a limited rate, if err is a refusal at a limit.
@@ -94,7 +94,11 @@ func (b *Backend) LogRefusal(info rpc.CallInfo, connectionHost, method string, e
 	}) {
 		return
 	}
-	if refusalCount := b.countRefusal(refusal); refusalCount > 0 {
+	b.logRefusals(info, connectionHost, method, refusal, 1)
+}
+
+func (b *Backend) logRefusals(info rpc.CallInfo, connectionHost, method string, refusal *status.Status, count int) {
+	if refusalCount := b.countRefusals(refusal, count); refusalCount > 0 {
 		// The caller is a poller, which a blocked standard error must not stall.
 		go b.newCallerLogger(info, connectionHost, path.Base(method)).Warn("refused at a limit", "error", refusal.Message(), "count", refusalCount)
 	}

@@ -5,7 +5,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
 
+	"quorate/internal/service/usage"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
@@ -14,23 +16,25 @@ import (
 
 // RegisterKV adds etcd's KV service, and the methods that proxies call, to router.
 func RegisterKV(router *rpc.Router, backend *Backend) {
-	router.HandleUnary(pb.KV_Range_FullMethodName, refuseUnderOverload(backend.handleRange))
-	router.HandleUnary(pb.KV_Put_FullMethodName, refuseUnderOverload(backend.buildWriteHandler(fsm.KindPut)))
-	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, refuseUnderOverload(backend.buildWriteHandler(fsm.KindDelete)))
-	router.HandleUnary(pb.KV_Txn_FullMethodName, refuseUnderOverload(backend.handleTxn))
+	router.HandleUnary(pb.KV_Range_FullMethodName, backend.handleRange)
+	router.HandleUnary(pb.KV_Put_FullMethodName, backend.buildWriteHandler(fsm.KindPut))
+	router.HandleUnary(pb.KV_DeleteRange_FullMethodName, backend.buildWriteHandler(fsm.KindDelete))
+	router.HandleUnary(pb.KV_Txn_FullMethodName, backend.handleTxn)
 	router.HandleUnary(pb.KV_Compact_FullMethodName, backend.buildWriteHandler(fsm.KindCompact))
 	router.HandleStream(pb.KV_RangeStream_FullMethodName, backend.handleRangeStream)
 	registerProxyService(router, backend)
+	for _, method := range []string{pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName} {
+		router.RefuseUnderOverload(method, backend.buildRefusalObserver(method))
+	}
 }
 
-// refuseUnderOverload marks the calls that make room for lease renewals, watches and administration.
-func refuseUnderOverload(handler rpc.UnaryHandler) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
-		if batch.ShouldRefuseCall(call.GetConnectionID()) {
-			call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
-		} else {
-			handler(batch, call, message)
+func (b *Backend) buildRefusalObserver(method string) rpc.RefusalObserver {
+	refusal := status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
+	return func(firstCall rpc.CallInfo, callCount int) {
+		if sampler := b.GetSampler(); sampler.IsActive() {
+			sampler.RecordMessage(firstCall, usage.Message{RequestCount: callCount})
 		}
+		b.logRefusals(firstCall, firstCall.GetRemoteHost(), method, refusal, callCount)
 	}
 }
 

@@ -54,6 +54,9 @@ func measureMethods(router *rpc.Router, backend *api.Backend) []*methodStatistic
 				statistics.kind = kind
 			}
 		}
+		router.AddRefusalObserver(method, func(_ rpc.CallInfo, callCount int) {
+			statistics.failureCounts[codes.ResourceExhausted].Add(uint64(callCount))
+		})
 		methods = append(methods, statistics)
 		return statistics.wrapHandler(handler)
 	})

@@ -8,20 +8,23 @@ import "time"
 const (
 	minRefusalDelay = 250 * time.Millisecond
 	maxRefusalDelay = time.Second
-	// minCountingDelay starts the counting early, so that the heaviest clients are known at the first refusal.
-	minCountingDelay = minRefusalDelay / 8
-	// maxRefusedShare suffices for four times the capacity. A refusal costs a third of a small read, so more would leave little time for answers.
-	maxRefusedShare = 0.75
-	countHalfLife   = 250 * time.Millisecond
-	bucketBits      = 11
+	// MinCountingDelay starts the counting early, so that the heaviest clients are known at the first refusal.
+	MinCountingDelay = minRefusalDelay / 8
+	// maxRefusedShare leaves even the heaviest client some answers.
+	maxRefusedShare = 0.99
+	// A poller that has recently admitted fewer than minAdmittedCalls is delayed by something else, such as a stall or bulk data.
+	minAdmittedCalls = 256
+	minCountHalfLife    = 250 * time.Millisecond
+	bucketBits       = 11
 )
 
 // Controller selects the calls that one poller refuses. The zero value is ready for use.
 type Controller struct {
 	// refusalCredit spreads the refusals evenly over the calls.
 	refusalCredit float64
+	admittedCount int
 	decayTime     time.Duration
-	// rows is a count-min sketch of the admitted calls by client. It is nil until the first overload.
+	// rows is a count-min sketch of the calls by client. It is nil until the first overload.
 	rows *[len(hashMultipliers)]sketchRow
 }
 
@@ -32,45 +35,48 @@ type sketchRow struct {
 	sum, squaredSum uint64
 }
 
-// ShouldRefuseCall reports whether to refuse a call that has waited for delay in its connection.
+// ShouldRefuseCall reports whether to refuse a call that has waited for inputDelay in its connection, and would wait for upstreamDelay.
 // Only the heaviest clients are refused, which matters where a connection carries many, as a proxy's does.
-func (c *Controller) ShouldRefuseCall(now, delay time.Duration, clientID uint64) bool {
-	return delay >= minCountingDelay && c.evaluateCall(now, delay, clientID)
-}
-
-func (c *Controller) evaluateCall(now, delay time.Duration, clientID uint64) (isRefused bool) {
+func (c *Controller) ShouldRefuseCall(now, inputDelay, upstreamDelay time.Duration, clientID uint64) bool {
+	delay := max(inputDelay, upstreamDelay)
+	if delay < MinCountingDelay {
+		return false
+	}
 	if c.rows == nil {
 		c.rows = new([len(hashMultipliers)]sketchRow)
 	}
-	// Behind a long queue, clients that call only a few times a second must count as heavy too.
-	halfLife := max(countHalfLife, 4*(delay-maxRefusalDelay))
-	if halvingCount := (now - c.decayTime) / halfLife; halvingCount > 0 {
-		c.decayTime = now
+	// A connection is read about once per delay, and its count must last until its next turn.
+	if halvingCount := (now - c.decayTime) / max(minCountHalfLife, delay); halvingCount > 0 {
+		c.decayTime, c.admittedCount = now, c.admittedCount>>halvingCount
 		for index := range c.rows {
 			c.rows[index].decayCounts(uint64(halvingCount))
 		}
 	}
-	var counts [len(hashMultipliers)]*uint32
-	isHeavy := true
-	for index, multiplier := range hashMultipliers {
-		row := &c.rows[index]
-		counts[index] = &row.counts[clientID*multiplier>>(64-bucketBits)]
-		// squaredSum/sum is the count of the client that made the average call. Half of that is heavy.
-		isHeavy = isHeavy && 2*uint64(*counts[index])*row.sum > row.squaredSum
-	}
-	if isHeavy {
+	if isHeavy := c.countCall(clientID, delay); isHeavy && (upstreamDelay > 0 || c.admittedCount >= minAdmittedCalls) {
 		c.refusalCredit += min(max(float64(delay-minRefusalDelay)/float64(maxRefusalDelay-minRefusalDelay), 0), maxRefusedShare)
 		if c.refusalCredit >= 1 {
 			c.refusalCredit--
 			return true
 		}
 	}
-	for index, count := range counts {
-		c.rows[index].sum++
-		c.rows[index].squaredSum += 2*uint64(*count) + 1
+	c.admittedCount++
+	return false
+}
+
+// countCall reports whether the client has made over half as many calls as the client of the average call.
+// If refusing those has not kept delay below maxRefusalDelay, that threshold halves with each further minRefusalDelay.
+func (c *Controller) countCall(clientID uint64, delay time.Duration) (isHeavy bool) {
+	halvingCount := 1 + max(delay-maxRefusalDelay, 0)/minRefusalDelay
+	isHeavy = true
+	for index, multiplier := range hashMultipliers {
+		row := &c.rows[index]
+		count := &row.counts[clientID*multiplier>>(64-bucketBits)]
+		isHeavy = isHeavy && uint64(*count)*row.sum > row.squaredSum>>halvingCount
+		row.sum++
+		row.squaredSum += 2*uint64(*count) + 1
 		*count++
 	}
-	return false
+	return isHeavy
 }
 
 func (r *sketchRow) decayCounts(halvingCount uint64) {

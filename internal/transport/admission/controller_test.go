@@ -11,9 +11,14 @@ func TestRefusedShareFollowsDelay(t *testing.T) {
 		0: 0, minRefusalDelay: 0, (minRefusalDelay + maxRefusalDelay) / 2: callCount / 2, time.Minute: callCount * maxRefusedShare,
 	} {
 		var controller Controller
+		for range minAdmittedCalls {
+			if controller.ShouldRefuseCall(time.Hour, delay, 0, 1) {
+				t.Fatalf("one of the first %d calls is refused after a delay of %v", minAdmittedCalls, delay)
+			}
+		}
 		refusedCount := 0
 		for range callCount {
-			if controller.ShouldRefuseCall(time.Hour, delay, 1) {
+			if controller.ShouldRefuseCall(time.Hour, delay, 0, 1) {
 				refusedCount++
 			}
 		}
@@ -30,15 +35,32 @@ func TestOnlyHeavyClientsAreRefused(t *testing.T) {
 		refusedCount := 0
 		for index := range uint64(callCount) {
 			now := time.Duration(index) * 10 * time.Microsecond
-			if controller.ShouldRefuseCall(now, maxRefusalDelay, lightClientCount+index%heavyClientCount) {
+			if controller.ShouldRefuseCall(now, maxRefusalDelay, 0, lightClientCount+index%heavyClientCount) {
 				refusedCount++
 			}
-			if index%20 == 0 && controller.ShouldRefuseCall(now, maxRefusalDelay, index/20%lightClientCount) {
+			if index%20 == 0 && controller.ShouldRefuseCall(now, maxRefusalDelay, 0, index/20%lightClientCount) {
 				t.Fatalf("a light client is refused beside %d heavy ones", heavyClientCount)
 			}
 		}
-		if refusedCount < callCount*2/3 {
-			t.Errorf("%d of %d calls of %d heavy clients are refused, expected at least two thirds", refusedCount, callCount, heavyClientCount)
+		if refusedCount < callCount*9/10 {
+			t.Errorf("%d of %d calls of %d heavy clients are refused, expected at least 90%%", refusedCount, callCount, heavyClientCount)
+		}
+	}
+}
+
+func TestLighterClientsAreRefusedIfDelayKeepsGrowing(t *testing.T) {
+	const callCount, lighterClientCount = 100_000, 20
+	for delay, expectsRefusals := range map[time.Duration]bool{maxRefusalDelay: false, 2 * maxRefusalDelay: true} {
+		var controller Controller
+		refusedCount := 0
+		for index := range uint64(callCount) {
+			controller.ShouldRefuseCall(0, delay, 0, lighterClientCount)
+			if controller.ShouldRefuseCall(0, delay, 0, index%lighterClientCount) {
+				refusedCount++
+			}
+		}
+		if (expectsRefusals && refusedCount < callCount*9/10) || (!expectsRefusals && refusedCount > 0) {
+			t.Errorf("%d of %d calls of the lighter clients are refused after a delay of %v", refusedCount, callCount, delay)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/admission"
 )
 
 // Flusher is work that a Batch runs when it is flushed.
@@ -64,7 +65,13 @@ func (b *Batch) GetShardIndex() int {
 // relieve an overloaded poller. A handler asks once, and only for calls that may be refused.
 func (b *Batch) ShouldRefuseCall(clientID uint64) bool {
 	p := b.poller
-	return p != nil && p.admission.ShouldRefuseCall(p.now, max(p.inputDelay, p.upstreamDelay.GetDelay(p.now)), clientID)
+	return p != nil && p.admission.ShouldRefuseCall(p.now, p.inputDelay, p.upstreamDelay.GetDelay(p.now), clientID)
+}
+
+// IsOverloaded is false while ShouldRefuseCall has no effect.
+func (b *Batch) IsOverloaded() bool {
+	p := b.poller
+	return p != nil && max(p.inputDelay, p.upstreamDelay.GetDelay(p.now)) >= admission.MinCountingDelay
 }
 
 // RecordUpstreamResponse tells ShouldRefuseCall that a call has been answered which a proxy forwarded at startTime.

@@ -20,6 +20,9 @@ const (
 	// One turn reads up to maxPausedReadBytes of it, so that the flush does not start such a request.
 	minPauseDuration   = 100 * time.Millisecond
 	maxPausedReadBytes = 1 << 20
+	// The part of a backlog that exceeds the receive buffer waits in the client, for an unknown time.
+	// So input counts as delayed by at least 1/backlogAgeDivisor of the time since its socket was last drained.
+	backlogAgeDivisor = 4
 )
 
 type scheduler struct {
@@ -36,6 +39,8 @@ type readyState struct {
 	drainTime time.Duration
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its turn.
 	readyEvents uint32
+	// readyTime is when the socket last had no unread input, as far as the poller knows.
+	readyTime time.Duration
 	// markedBytes is the unread part of the input that the kernel held at markTime.
 	markedBytes int32
 	markTime    time.Duration
@@ -49,7 +54,7 @@ type readyState struct {
 func (p *Poller) markReady(slotIndex int32, events uint32) {
 	slot := &p.slots[slotIndex]
 	if slot.readyEvents == 0 {
-		slot.markTime, slot.markedBytes, slot.lastDelay = p.now, 0, 0
+		slot.readyTime, slot.markTime, slot.markedBytes, slot.lastDelay = p.now, p.now, 0, 0
 		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
 		p.readySlots.pushEntry(max(slot.virtualFinishTime, p.virtualTime), slotIndex)
 		p.virtualTime += max(turnCostBytes/int64(len(p.readySlots)), 1)
@@ -64,11 +69,14 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
-			p.inputDelay = max(slot.lastDelay, p.now-slot.markTime)
+			p.inputDelay = max(slot.lastDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 			byteCount, remainingEvents := p.runTurn(batch, slot)
 			totalBytes += byteCount
 			p.eventCount++
 			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount)
+			if remainingEvents&unix.EPOLLIN == 0 {
+				slot.readyTime = p.now
+			}
 			slot.markedBytes -= int32(byteCount)
 			slot.costBytes += int64(turnCostBytes + byteCount)
 		}

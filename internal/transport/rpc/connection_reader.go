@@ -18,12 +18,14 @@ type readerState struct {
 	controlPeriodStart  time.Duration
 	lastInputTime       time.Duration
 	keepalivePingTime   time.Duration
+	refusalState
 }
 
 // HandleInput implements reactor.Handler.
 func (c *connection) HandleInput(batch *Batch, input []byte) (rest []byte, err error) {
 	c.lastInputTime = c.socket.GetPollTime()
 	headers := reactor.GetBatchState[http2.HeaderList](batch)
+	defer c.finishRefusals(batch)
 	return c.reader.ReadFrames(input, func(f http2.Frame) error {
 		switch f.Kind {
 		case h2.FrameData:
@@ -51,11 +53,17 @@ func (c *connection) handleDataFrame(batch *Batch, f http2.Frame) error {
 		return err
 	}
 	endsStream := f.Flags.Has(h2.FlagDataEndStream)
-	c.mutex.Lock()
 	if c.unacknowledgedBytes += len(f.Payload); c.unacknowledgedBytes >= connectionWindowBytes/2 {
+		c.mutex.Lock()
 		c.sendWindowUpdateLocked(batch, 0, c.unacknowledgedBytes)
+		c.mutex.Unlock()
 		c.unacknowledgedBytes = 0
 	}
+	if endsStream && f.StreamID == c.refusedStreamID && f.StreamID != 0 {
+		c.refusedStreamID = 0
+		return nil
+	}
+	c.mutex.Lock()
 	s, err := c.findStreamLocked(f.StreamID)
 	isAccepted := s != nil && c.acceptDataLocked(batch, s, len(f.Payload), len(data), endsStream)
 	c.mutex.Unlock()

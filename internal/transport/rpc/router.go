@@ -16,6 +16,8 @@ type Route struct {
 	// to observe cancellation. Shutdown waits for unary calls and ends all others.
 	IsUnary     bool
 	isGenerated bool
+	// refusalObserver is nil unless the method may be refused.
+	refusalObserver RefusalObserver
 }
 
 // Router maps method paths, such as "/etcdserverpb.KV/Range", to handlers.
@@ -33,6 +35,23 @@ func NewRouter() *Router {
 // HandleUnary registers a raw unary handler. It replaces any handler of method.
 func (r *Router) HandleUnary(method string, handler UnaryHandler) {
 	r.routes[method] = Route{UnaryHandler: handler, IsUnary: true}
+}
+
+// RefuseUnderOverload lets an overloaded poller refuse calls of a registered unary method, which makes room for all other calls.
+func (r *Router) RefuseUnderOverload(method string, observer RefusalObserver) {
+	route := r.routes[method]
+	route.refusalObserver = observer
+	r.routes[method] = route
+}
+
+// AddRefusalObserver has no effect unless RefuseUnderOverload was called for method.
+func (r *Router) AddRefusalObserver(method string, observer RefusalObserver) {
+	if previous := r.routes[method].refusalObserver; previous != nil {
+		r.RefuseUnderOverload(method, func(firstCall CallInfo, callCount int) {
+			previous(firstCall, callCount)
+			observer(firstCall, callCount)
+		})
+	}
 }
 
 // HandleStream registers a raw stream handler. It replaces any handler of method.
@@ -68,7 +87,8 @@ func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation a
 func (r *Router) WrapUnaryHandlers(wrap func(method string, handler UnaryHandler) UnaryHandler) {
 	for method, existing := range r.routes {
 		if existing.UnaryHandler != nil {
-			r.HandleUnary(method, wrap(method, existing.UnaryHandler))
+			existing.UnaryHandler = wrap(method, existing.UnaryHandler)
+			r.routes[method] = existing
 		}
 	}
 }

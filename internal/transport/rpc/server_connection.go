@@ -26,10 +26,14 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 	if streamID <= c.lastStreamID || streamID%2 == 0 {
 		return c.handleRequestTrailers(batch, streamID)
 	}
+	if c.refuseIfOverloaded(batch, streamID, headers, endsStream) {
+		return nil
+	}
 	s := c.newStream()
 	s.id, s.hasReceivedHeaders, s.isReceiveClosed = streamID, true, endsStream
 	target, httpStatus, err := c.parseRequestHeaders(s, headers)
 	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary
+	s.refusalObserver = target.refusalObserver
 
 	c.mutex.Lock()
 	c.lastStreamID = streamID
@@ -148,7 +152,9 @@ func (c *serverConnection) handleEndOfData(batch *Batch, s *stream, message []by
 	input := s.input.TakeBytes()
 	s.releaseInput()
 	s.isDispatched = true
-	s.unaryHandler(batch, s, request)
+	if !c.refuseLateRequest(batch, s) {
+		s.unaryHandler(batch, s, request)
+	}
 	input.ClearBytes()
 }
 

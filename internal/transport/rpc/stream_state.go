@@ -26,6 +26,7 @@ type stream struct {
 	// dataReceiver is set if a client's receiver implements it.
 	dataReceiver    DataReceiver
 	unaryHandler    UnaryHandler
+	refusalObserver RefusalObserver
 	responseHandler ResponseHandler
 	// input is an incomplete message, or the message of a unary call whose stream has not ended.
 	input reactor.ByteQueue

@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	h2 "golang.org/x/net/http2"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/http2"
+)
+
+// A connection's frames arrive in order, so a lease renewal waits until all earlier calls are answered or refused.
+// A refusal is therefore made from the HEADERS frame alone, without a stream or a handler (journal/overload.md).
+var refusalBlock = slices.Concat(responseHeaderBlock, encodeTrailers(status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)))
+
+// RefusalObserver learns that callCount calls of one connection and method were refused.
+// firstCall is valid until it returns. It runs on a poller, and must not block.
+type RefusalObserver func(firstCall CallInfo, callCount int)
+
+// refusalState holds the refusals of the input that a server's poller is handling.
+type refusalState struct {
+	// firstRefused has the metadata of the first of refusedCount calls of refusedPath that are not yet reported.
+	firstRefused *stream
+	refusedPath  *http2.HeaderField
+	refusedCount int32
+	// refusedStreamID is the latest refused call, until its request has ended.
+	refusedStreamID uint32
+}
+
+// refuseIfOverloaded reports whether it has refused the call that headers start.
+func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) bool {
+	if !batch.IsOverloaded() {
+		return false
+	}
+	pathIndex := slices.IndexFunc(headers.Entries, func(entry http2.HeaderEntry) bool { return entry.Field.Kind == http2.HeaderPath })
+	if pathIndex < 0 {
+		return false
+	}
+	path := headers.Entries[pathIndex].Field
+	isRefusable := path == c.refusedPath || c.server.router.routes[path.Value].refusalObserver != nil
+	if !isRefusable || !batch.ShouldRefuseCall(c.connectionID) {
+		return false
+	}
+	if path != c.refusedPath || c.refusedStreamID != 0 {
+		c.finishRefusals(batch)
+		c.firstRefused, c.refusedPath = c.newStream(), path
+		_, _, _ = c.parseRequestHeaders(c.firstRefused, headers) // An invalid call is refused like any other.
+	}
+	if c.refusedCount++; !endsStream {
+		c.refusedStreamID = streamID
+	}
+	c.mutex.Lock()
+	c.lastStreamID = streamID
+	c.appendHeadersLocked(streamID, refusalBlock, h2.FlagHeadersEndStream)
+	c.scheduleFlushLocked(batch)
+	c.mutex.Unlock()
+	return true
+}
+
+// refuseLateRequest repeats the decision for a request that follows the headers of later calls.
+// Headers alone are cheap to read, so a client that sends them far ahead has caused no delay by then.
+func (c *serverConnection) refuseLateRequest(batch *Batch, s *stream) (isRefused bool) {
+	if s.id == c.lastStreamID || s.refusalObserver == nil || !batch.ShouldRefuseCall(c.connectionID) {
+		return false
+	}
+	s.refusalObserver(s, 1)
+	s.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	return true
+}
+
+// finishRefusals reports the refusals so far, and tells the client to stop sending an incomplete request.
+func (c *connection) finishRefusals(batch *Batch) {
+	if c.refusedCount == 0 {
+		return
+	}
+	if c.refusedStreamID != 0 {
+		c.mutex.Lock()
+		c.sendResetLocked(batch, c.refusedStreamID, h2.ErrCodeNo)
+		c.mutex.Unlock()
+	}
+	c.server.router.routes[c.refusedPath.Value].refusalObserver(c.firstRefused, int(c.refusedCount))
+	c.firstRefused.recycleStream()
+	c.refusalState = refusalState{}
+}
