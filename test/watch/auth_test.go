@@ -16,6 +16,14 @@ import (
 	"quorate/test/cluster"
 )
 
+func logInAsRoot(t testing.TB, c *cluster.Cluster, endpoint *cluster.Endpoint) *clientv3.Client {
+	config := c.BuildClientConfig(endpoint.ClientAddress)
+	config.Username, config.Password = "root", "password"
+	client := testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
 func TestWatchSurvivesAuthEnableTokenExpiryAndRackRestart(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--auth-token-ttl", "2s"}})
@@ -24,19 +32,12 @@ func TestWatchSurvivesAuthEnableTokenExpiryAndRackRestart(t *testing.T) {
 	admin, ctx := c.NewClient(), newContext(t)
 	testutil.RequireResult(admin.UserAdd(ctx, "root", "password"))(t)
 	testutil.RequireResult(admin.UserGrantRole(ctx, "root", "root"))(t)
-	logIn := func(address string) *clientv3.Client {
-		config := c.BuildClientConfig(address)
-		config.Username, config.Password = "root", "password"
-		client := testutil.RequireResult(clientv3.New(config))(t)
-		t.Cleanup(func() { client.Close() })
-		return client
-	}
-	client := logIn(host.ClientAddress)
+	client := logInAsRoot(t, c, host)
 	open, anonymous := startFollower(t, client, 2), openRawWatch(t, c, host, &pb.WatchCreateRequest{Key: []byte(loadPrefix)})
 	waitForMetric(t, c, &c.Replicas[0].Endpoint, "quorate_watchers", 2)
 
 	testutil.RequireResult(admin.AuthEnable(ctx))(t)
-	writer := logIn(c.Replicas[0].ClientAddress)
+	writer := logInAsRoot(t, c, &c.Replicas[0].Endpoint)
 	open.waitForRevision(t, putKey(t, writer, loadPrefix, ""))
 	if response, err := anonymous.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("an anonymous stream received %v and error %v, expected Unavailable", response, err)

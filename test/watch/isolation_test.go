@@ -62,7 +62,7 @@ func limitMemoryGrowth(t *testing.T, endpoint *cluster.Endpoint, maxMiB int) (ch
 }
 
 // openRawWatches returns streams on one connection that have created request, and that read only on demand.
-func openRawWatches(t *testing.T, endpoint *cluster.Endpoint, streamCount int, request *pb.WatchCreateRequest) (streams []pb.Watch_WatchClient) {
+func openRawWatches(t testing.TB, endpoint *cluster.Endpoint, streamCount int, request *pb.WatchCreateRequest) (streams []pb.Watch_WatchClient) {
 	conn := testutil.RequireResult(grpc.NewClient(endpoint.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(1<<16), grpc.WithInitialConnWindowSize(1<<24)))(t)
 	t.Cleanup(func() { conn.Close() })
 	for range streamCount {
@@ -87,7 +87,7 @@ func putManyKeys(t testing.TB, client *clientv3.Client, prefix string, keyCount,
 }
 
 // receiveEvents expects eventCount events in one response or its fragments. It does not decode them.
-func receiveEvents(t *testing.T, stream pb.Watch_WatchClient, eventCount int) {
+func receiveEvents(t testing.TB, stream pb.Watch_WatchClient, eventCount int) {
 	const fragmentTag, eventTag = 7<<3 | wire.VarintType, 11<<3 | wire.BytesType
 	var err error
 	for isFragment := true; isFragment; {
@@ -179,32 +179,4 @@ func TestLargeDeletionIsNotBufferedPerWatcher(t *testing.T) {
 		}
 		t.Logf("the longest put and delivery of an unrelated key took %v", maxDelay)
 	})
-}
-
-// BenchmarkProxyRestart measures the time from the readiness of a restarted proxy until 3,000 idle watches deliver
-// again, after a million unrelated changes. The stock client creates them one after another.
-func BenchmarkProxyRestart(b *testing.B) {
-	const watchCount = 3000
-	c := cluster.Start(b, cluster.Options{GetCommandPrefix: getCorePrefix})
-	proxy, direct := c.StartProxy(), c.NewClient()
-	client := proxy.NewClient()
-	var channels []clientv3.WatchChan
-	for index := range watchCount {
-		channels = append(channels, client.Watch(b.Context(), fmt.Sprint("idle/", index)))
-	}
-	for b.Loop() {
-		b.StopTimer()
-		putManyKeys(b, direct, "busy/", 8000, 1_000_000)
-		proxy.Kill()
-		putManyKeys(b, direct, "idle/", watchCount, watchCount)
-		proxy.Start()
-		proxy.WaitUntilReady()
-		b.StartTimer()
-		client.ActiveConnection().ResetConnectBackoff()
-		for _, channel := range channels {
-			if response := <-channel; len(response.Events) != 1 {
-				b.Fatalf("received %+v, expected one event", response)
-			}
-		}
-	}
 }

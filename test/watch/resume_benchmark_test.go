@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
@@ -28,6 +29,16 @@ func getCorePrefix(index int) []string {
 		return nil
 	}
 	return []string{"taskset", "-c", strings.Split(*replicaCores, ",")[index]}
+}
+
+// startSecureCluster starts five replicas with mutual TLS and auth, and returns a client of the user root.
+func startSecureCluster(b *testing.B) (*cluster.Cluster, *clientv3.Client) {
+	c := cluster.Start(b, cluster.Options{ReplicaCount: 5, UseTLS: true, GetCommandPrefix: getCorePrefix})
+	client := c.NewClient()
+	testutil.RequireResult(client.UserAdd(b.Context(), "root", "password"))(b)
+	testutil.RequireResult(client.UserGrantRole(b.Context(), "root", "root"))(b)
+	testutil.RequireResult(client.AuthEnable(b.Context()))(b)
+	return c, client
 }
 
 // resumeHistory writes a fleet's changes, one per revision, and records the revisions of each watched prefix.
@@ -106,11 +117,7 @@ func (*resumeCounter) HandleClose(*rpc.Batch, error) {}
 // behind on five replicas, and the latency of another client's puts meanwhile. It uses mutual TLS, with auth on.
 func BenchmarkResumeStreams(b *testing.B) {
 	const hostCount, streamsPerHost, pollerCount = 1500, 20, 6
-	c := cluster.Start(b, cluster.Options{ReplicaCount: 5, UseTLS: true, GetCommandPrefix: getCorePrefix})
-	client := c.NewClient()
-	testutil.RequireResult(client.UserAdd(b.Context(), "root", "password"))(b)
-	testutil.RequireResult(client.UserGrantRole(b.Context(), "root", "root"))(b)
-	testutil.RequireResult(client.AuthEnable(b.Context()))(b)
+	c, client := startSecureCluster(b)
 	var conns []*rpc.ClientConn
 	for range pollerCount {
 		options := rpc.ClientOptions{TLSConfig: c.BuildTLSConfig("root"), Poller: reactortest.StartGroup(b).SelectPoller()}

@@ -85,6 +85,8 @@ type Reader interface {
 
 // Visitor receives the result of Reader.ScanEvents.
 type Visitor interface {
+	// SelectKeys is an mvcc.KeySelector. A Reader may call it to skip events.
+	SelectKeys(keys [][]byte) (mask uint32)
 	// VisitEvent returns false to end the scan before event. event is valid only during the call.
 	VisitEvent(event *kv.Event) bool
 	// VisitGap reports that the scan may omit events of the range.

@@ -3,10 +3,13 @@ package watch
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // discardingStream accepts everything and keeps nothing.
@@ -75,4 +78,36 @@ func BenchmarkResume(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkFeedScan measures one of a replica's shards at ten times the fleet's load: it serves two of
+// 40 rack proxies. Between rounds the poller's other work has replaced the content of the core's cache.
+func BenchmarkFeedScan(b *testing.B) {
+	const hostsPerRack, eventsPerRound = 75, 1200
+	h := newHarness(b, Options{})
+	for rack := range 2 {
+		receiver := h.hub.AcceptFeed(nil, discardingStream{&fakeStream{harness: h}})
+		for worker := range hostsPerRack * 20 {
+			prefix := fmt.Sprintf("/fleet/hosts/%04d", rack*hostsPerRack+worker/20)
+			for index, selector := range []Selector{{Key: prefix + "/", End: prefix + "0"}, {Key: getLockKey(rand.IntN(benchmarkLockCount))}} {
+				request := wire.FeedRequest{Kind: wire.FeedSubscribe, SubscriptionID: int64(2*worker + index), Key: selector.Key, End: selector.End}
+				receiver.HandleMessage(nil, request.Append(nil))
+			}
+		}
+	}
+	h.runUntilIdle()
+	otherData := make([]byte, 8<<20)
+	var durations []time.Duration
+	for b.Loop() {
+		h.writeFleetEvents(eventsPerRound)
+		for offset := 0; offset < len(otherData); offset += cacheline.Bytes {
+			otherData[offset]++
+		}
+		startTime := time.Now()
+		h.advanceTime(bulkInterval)
+		durations = append(durations, time.Since(startTime))
+	}
+	slices.Sort(durations)
+	b.ReportMetric(float64(durations[len(durations)/2])/eventsPerRound, "median-ns/event")
+	b.ReportMetric(float64(h.hub.GetStatistics().EventCount)/float64(eventsPerRound*b.N), "deliveries/event")
 }

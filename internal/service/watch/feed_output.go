@@ -20,6 +20,7 @@ const (
 	maxGapBytes = 1 << 10
 	// fullShardStallTimeout replaces the stall timeout for feeds while their shard holds Limits.HeldBytes.
 	fullShardStallTimeout = time.Second
+	congestionDuration    = time.Minute
 )
 
 // errFeedStalled makes the proxy resume on a new feed, so its watchers miss nothing that the history still has.
@@ -43,6 +44,8 @@ type feedOutput struct {
 	lastEventNumber uint64
 	// blockTime is when the transport stopped accepting the feed's data, or 0.
 	blockTime time.Duration
+	// congestionEndTime is congestionDuration after the last blockTime.
+	congestionEndTime time.Duration
 	// hasUpdate reports whether update must be sent, and isDirty whether the feed is in feedState.dirtyFeeds.
 	hasUpdate, isDirty bool
 	eventCount         int
@@ -67,7 +70,7 @@ func (f *feed) markDirty() {
 }
 
 func (f *feed) markBlocked() {
-	f.blockTime = f.stream.shard.now
+	f.blockTime, f.congestionEndTime = f.stream.shard.now, f.stream.shard.now+congestionDuration
 	f.stream.trackDelay()
 }
 
@@ -132,10 +135,7 @@ func (f *feed) addGap(key, end []byte) {
 func (f *feed) addLaggingRange(lagging *Selector) {
 	f.laggingRangeCount++
 	bounds, end := &f.laggingBounds, cmp.Or(lagging.End, lagging.Key+"\x00")
-	if bounds.End != unboundedEnd && (end == unboundedEnd || end > bounds.End) {
-		bounds.End = end
-	}
-	bounds.Key = min(cmp.Or(bounds.Key, lagging.Key), lagging.Key)
+	bounds.Key, bounds.End = min(cmp.Or(bounds.Key, lagging.Key), lagging.Key), getLargerEnd(bounds.End, end)
 	f.markDirty()
 }
 
@@ -201,7 +201,8 @@ func (f *feed) flushFeed() bool {
 	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
 }
 
-// encodeEvents returns the smaller encoding of the update's events that the proxy accepts.
+// encodeEvents compresses the update's events if another feed has the same ones, or if this one was recently
+// blocked. Otherwise compression costs several times the CPU time of sending the bytes that it saves.
 func (f *feed) encodeEvents() []byte {
 	const compressedBytesPerCostUnit = 128
 	owner, events := f.stream.shard, f.update.Events
@@ -209,6 +210,10 @@ func (f *feed) encodeEvents() []byte {
 		return events
 	}
 	if !bytes.Equal(events, owner.uncompressed) {
+		isShared := len(owner.dirtyFeeds) > 0 && bytes.Equal(events, owner.dirtyFeeds[0].update.Events)
+		if !isShared && owner.now >= f.congestionEndTime {
+			return events
+		}
 		owner.uncompressed = append(owner.uncompressed[:0], events...)
 		owner.compressed = wire.AppendCompressedEvents(owner.compressed[:0], events)
 		owner.remainingCost -= len(events) / compressedBytesPerCostUnit

@@ -15,8 +15,9 @@ const unboundedEnd = "\x00"
 // rangeIndex finds the groups whose range contains a key: single keys through a
 // hash table, and intervals through a treap that stores each subtree's largest end.
 type rangeIndex struct {
-	groupsByKey map[string][]*group
-	root        *intervalNode
+	singleKeys keyTable
+	root       *intervalNode
+	uncovered  uncoveredRange
 }
 
 type intervalNode struct {
@@ -30,33 +31,28 @@ type intervalNode struct {
 }
 
 func (x *rangeIndex) isEmpty() bool {
-	return x.root == nil && len(x.groupsByKey) == 0
+	return x.root == nil && x.singleKeys.groupCount == 0
 }
 
 func (x *rangeIndex) insertGroup(inserted *group) {
-	if inserted.End != "" {
-		x.root = x.root.insertGroup(inserted)
-		return
+	if inserted.End == "" {
+		x.singleKeys.insertGroup(inserted)
+	} else {
+		x.root, x.uncovered = x.root.insertGroup(inserted), uncoveredRange{}
 	}
-	if x.groupsByKey == nil {
-		x.groupsByKey = map[string][]*group{}
-	}
-	x.groupsByKey[inserted.Key] = append(x.groupsByKey[inserted.Key], inserted)
 }
 
 func (x *rangeIndex) removeGroup(removed *group) {
-	if removed.End != "" {
-		x.root = x.root.removeGroup(removed)
-	} else if remaining := deleteGroup(x.groupsByKey[removed.Key], removed); len(remaining) > 0 {
-		x.groupsByKey[removed.Key] = remaining
+	if removed.End == "" {
+		x.singleKeys.removeGroup(removed)
 	} else {
-		delete(x.groupsByKey, removed.Key)
+		x.root = x.root.removeGroup(removed)
 	}
 }
 
 // appendMatches appends the groups whose range contains key.
 func (x *rangeIndex) appendMatches(matches []*group, key []byte) []*group {
-	return x.root.appendMatches(append(matches, x.groupsByKey[string(key)]...), key)
+	return x.root.appendMatches(x.singleKeys.appendMatches(matches, key), key)
 }
 
 // appendOverlaps appends the groups whose range overlaps the given one. For an interval it inspects every single-key group.
@@ -65,13 +61,13 @@ func (x *rangeIndex) appendOverlaps(matches []*group, key, end []byte) []*group 
 		return x.appendMatches(matches, key)
 	}
 	offset := len(matches)
-	for watchedKey, groups := range x.groupsByKey {
-		if kv.IsKeyInRange([]byte(watchedKey), key, end) {
-			matches = append(matches, groups...)
+	for _, g := range x.singleKeys.groups {
+		if g != nil && kv.IsKeyInRange([]byte(g.Key), key, end) {
+			matches = append(matches, g)
 		}
 	}
-	// The order of a map is random, and a simulation must be repeatable.
-	slices.SortStableFunc(matches[offset:], func(left, right *group) int { return strings.Compare(left.Key, right.Key) })
+	// The order of the table is random, and a simulation must be repeatable.
+	slices.SortFunc(matches[offset:], func(left, right *group) int { return cmp.Compare(left.number, right.number) })
 	return x.root.appendOverlaps(matches, key, end)
 }
 
@@ -163,11 +159,18 @@ func (n *intervalNode) compareGroup(other *group) int {
 func (n *intervalNode) updateMaxEnd() *intervalNode {
 	n.maxEnd = n.end
 	for _, child := range [...]*intervalNode{n.left, n.right} {
-		if child != nil && n.maxEnd != unboundedEnd && (child.maxEnd == unboundedEnd || child.maxEnd > n.maxEnd) {
-			n.maxEnd = child.maxEnd
+		if child != nil {
+			n.maxEnd = getLargerEnd(n.maxEnd, child.maxEnd)
 		}
 	}
 	return n
+}
+
+func getLargerEnd(first, second string) string {
+	if first == unboundedEnd || second == unboundedEnd {
+		return unboundedEnd
+	}
+	return max(first, second)
 }
 
 func isBelowEnd(key []byte, end string) bool {

@@ -23,7 +23,7 @@ func TestRangeIndexAgreesWithLinearSearch(t *testing.T) {
 				index.removeGroup(removed)
 				groups = deleteGroup(groups, removed)
 			} else {
-				groups = append(groups, &group{groupKey: groupKey{Selector: selectors.Draw(t, "inserted")}})
+				groups = append(groups, &group{groupKey: groupKey{Selector: selectors.Draw(t, "inserted")}, liveWatchers: []*watcher{{}}})
 				index.insertGroup(groups[len(groups)-1])
 			}
 			probe := selectors.Draw(t, "probe")
@@ -35,6 +35,9 @@ func TestRangeIndexAgreesWithLinearSearch(t *testing.T) {
 						t.Fatalf("[%q, %q) does not match [%q, %q)", key, end, g.Key, g.End)
 					}
 				}
+			}
+			if isSelected := index.singleKeys.selectKeys([][]byte{key}) != 0 || index.isInInterval(key); isSelected != (len(index.appendMatches(nil, key)) > 0) {
+				t.Fatalf("the selection of key %q is %t, expected the opposite", key, isSelected)
 			}
 			if len(matches) != expectedCount {
 				t.Fatalf("[%q, %q) has %d matches, expected %d", key, end, len(matches), expectedCount)

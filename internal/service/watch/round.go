@@ -25,8 +25,9 @@ type liveState struct {
 	// gap, after which catch-up cuts off the watchers of busy ranges and the others are live again.
 	skipsScan bool
 
-	groups map[groupKey]*group
-	index  rangeIndex
+	groups          map[groupKey]*group
+	lastGroupNumber uint32
+	index           rangeIndex
 
 	// deliveries from nextDeliveryIndex on are not completely sent.
 	deliveries        []delivery
@@ -104,7 +105,7 @@ func (s *shard) startRound() {
 func (s *shard) VisitEvent(event *kv.Event) bool {
 	if event.ModRevision != s.scanRevision {
 		s.scanRevision = event.ModRevision
-		if s.isScanStopped = s.isScanFull || s.remainingEventCount <= 0; s.isScanStopped {
+		if s.isScanStopped = (s.isScanFull || s.remainingEventCount <= 0) && s.scanRevision > s.position; s.isScanStopped {
 			return false
 		}
 	}

@@ -82,7 +82,7 @@ func (r *storeReader) ScanEvents(fromRevision, toRevision int64, visitor Visitor
 		visitor.VisitGap(key, end)
 		return false
 	}
-	if r.view.ReadHistory(fromRevision, toRevision, skipDeletion, visitor.VisitEvent) != nil {
+	if r.view.ScanHistory(fromRevision, toRevision, skipDeletion, visitor.SelectKeys, visitor.VisitEvent) != nil {
 		r.resetViews()
 		visitor.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 	}

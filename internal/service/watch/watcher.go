@@ -40,6 +40,10 @@ type groupKey struct {
 type group struct {
 	groupKey
 	liveWatchers []*watcher
+	// inlineWatchers is the initial array of liveWatchers, which saves most groups an object and a cache miss.
+	inlineWatchers [1]*watcher
+	// number orders the shard's groups by creation.
+	number uint32
 	// watcherCount includes the lagging watchers.
 	watcherCount int32
 	// deliveryNumber is 1 + the group's index in liveState.deliveries, or 0.
@@ -54,7 +58,8 @@ func (s *stream) newWatcher(selector Selector) *watcher {
 		if g = (&group{groupKey: key}); owner.groups == nil {
 			owner.groups = map[groupKey]*group{}
 		}
-		owner.groups[key] = g
+		owner.lastGroupNumber++
+		owner.groups[key], g.number, g.liveWatchers = g, owner.lastGroupNumber, g.inlineWatchers[:0]
 	}
 	g.watcherCount++
 	owner.statistics.watcherCount.Add(1)
@@ -86,7 +91,9 @@ func (w *watcher) joinLiveWatchers() {
 		w.stream.shard.index.insertGroup(g)
 	}
 	w.catchUp, w.groupIndex = nil, int32(len(g.liveWatchers))
-	g.liveWatchers = append(g.liveWatchers, w)
+	if g.liveWatchers = append(g.liveWatchers, w); cap(g.liveWatchers) > len(g.inlineWatchers) {
+		clear(g.inlineWatchers[:])
+	}
 }
 
 // leaveLiveWatchers moves the group's last live watcher to the index of w.

@@ -246,38 +246,46 @@ func (s *Store) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, 
 	current := s.state.Load()
 	pinned, readerCount := current.pinEpoch()
 	defer readerCount.Add(-1)
-	return current.readHistory(pinned, fromRevision, toRevision, filter, visit)
+	return current.readHistory(pinned, fromRevision, toRevision, filter, nil, visit)
 }
 
 // ReadHistory is like the store's, and also reads events committed after the view was opened,
 // but compares fromRevision with the compaction revision at the time of opening. Every revision
 // above the view's own therefore stays readable, until a Restore makes it return ErrCompacted.
 func (v *View) ReadHistory(fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
+	return v.ScanHistory(fromRevision, toRevision, filter, nil, visit)
+}
+
+// KeySelector receives the keys of up to cacheline.GroupLength events. Bit i of mask is set if event i must be visited.
+type KeySelector func(keys [][]byte) (mask uint32)
+
+// ScanHistory is ReadHistory, but may skip the events that selectKeys does not select. selectKeys may be nil.
+func (v *View) ScanHistory(fromRevision, toRevision int64, filter RangeFilter, selectKeys KeySelector, visit func(*Event) bool) error {
 	if v.store.state.Load() != v.state {
 		return ErrCompacted
 	}
 	_, readerCount := v.state.pinEpoch()
 	defer readerCount.Add(-1)
-	return v.state.readHistory(v.epoch, fromRevision, toRevision, filter, visit)
+	return v.state.readHistory(v.epoch, fromRevision, toRevision, filter, selectKeys, visit)
 }
 
-func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filter RangeFilter, visit func(*Event) bool) error {
+func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filter RangeFilter, selectKeys KeySelector, visit func(*Event) bool) error {
 	if fromRevision < pinned.compactRevision {
 		return ErrCompacted
 	}
 	if toRevision = min(toRevision, s.revision.Load()); fromRevision > toRevision {
 		return nil
 	}
-	var decoded Event
+	scan := eventScan{state: s, toRevision: toRevision, selectKeys: selectKeys}
 	sequence := s.findSequenceAfter(fromRevision-1, pinned.firstSequence)
 	endSequence := s.committedEndSequence.Load()
 	deletions := s.findRangeDeletions(sequence)
 	for ; len(deletions) > 0 && deletions[0].revision <= toRevision; deletions = deletions[1:] {
 		d := &deletions[0]
-		if !s.visitEvents(sequence, d.firstSequence, toRevision, &decoded, visit) {
+		if !scan.visitEvents(sequence, d.firstSequence, visit) {
 			return nil
 		}
-		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !s.visitDeletionEvents(d, &decoded, visit) {
+		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !s.visitDeletionEvents(d, &scan.decoded, visit) {
 			return nil
 		}
 		sequence = d.endSequence
@@ -286,21 +294,52 @@ func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filte
 		// The events of a later deletion may be unwritten.
 		endSequence = min(endSequence, deletions[0].firstSequence)
 	}
-	s.visitEvents(sequence, endSequence, toRevision, &decoded, visit)
+	scan.visitEvents(sequence, endSequence, visit)
 	return nil
 }
 
+// eventScan is the state of one readHistory.
+type eventScan struct {
+	*state
+	toRevision int64
+	selectKeys KeySelector
+	decoded    Event
+	groupKeys  [cacheline.GroupLength][]byte
+}
+
 // visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.
-func (s *state) visitEvents(sequence, endSequence uint64, toRevision int64, decoded *Event, visit func(*Event) bool) bool {
-	for ; sequence < endSequence; sequence++ {
-		if sequence%cacheline.GroupLength == 0 {
-			s.prefetchEvents(sequence, endSequence)
-		}
-		if s.readEvent(sequence, decoded); decoded.ModRevision > toRevision || !visit(decoded) {
-			return false
+func (s *eventScan) visitEvents(sequence, endSequence uint64, visit func(*Event) bool) bool {
+	for ; sequence < endSequence; sequence += cacheline.GroupLength {
+		for mask := s.selectEvents(sequence, min(endSequence-sequence, cacheline.GroupLength)); mask != 0; mask &= mask - 1 {
+			if s.readEvent(sequence+uint64(bits.TrailingZeros32(mask)), &s.decoded); s.decoded.ModRevision > s.toRevision || !visit(&s.decoded) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+// selectEvents returns the mask of eventCount events from sequence on. It includes the last one, whose revision can end the scan.
+func (s *eventScan) selectEvents(sequence, eventCount uint64) (mask uint32) {
+	if s.selectKeys == nil {
+		s.prefetchEvents(sequence, sequence+eventCount)
+		return 1<<eventCount - 1
+	}
+	var refs [cacheline.GroupLength]recordRef
+	for index := range eventCount {
+		refs[index] = s.getEvent(sequence + index).record
+	}
+	s.prefetchHeaders(refs[:eventCount])
+	for index, ref := range refs[:eventCount] {
+		s.groupKeys[index] = decodeKey(s.getRecord(ref))
+	}
+	mask = s.selectKeys(s.groupKeys[:eventCount]) | 1<<(eventCount-1)
+	previousRefs := refs[:0]
+	for remaining := mask; remaining != 0; remaining &= remaining - 1 {
+		previousRefs = append(previousRefs, s.getEvent(sequence+uint64(bits.TrailingZeros32(remaining))).getPrevious())
+	}
+	s.prefetchRecords(previousRefs)
+	return mask
 }
 
 func (s *state) readEvent(sequence uint64, decoded *Event) {

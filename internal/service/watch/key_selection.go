@@ -1,0 +1,87 @@
+package watch
+
+import (
+	"math/bits"
+	"unsafe"
+
+	"quorate/internal/platform/cacheline"
+)
+
+// maxUncoveredScore is the number of consecutive lookups elsewhere after which an uncoveredRange is replaced at the latest.
+const maxUncoveredScore = 8
+
+// uncoveredRange overlaps no interval of its index. It approximates the one with the most events, by a majority vote.
+type uncoveredRange struct {
+	key, end string
+	// score is 0 if the range is not valid.
+	score int
+}
+
+// SelectKeys implements Visitor.
+func (s *shard) SelectKeys(keys [][]byte) (mask uint32) {
+	const skippedKeysPerEvent = 4
+	mask = s.index.singleKeys.selectKeys(keys)
+	for index, key := range keys {
+		if mask&(1<<index) == 0 && s.index.isInInterval(key) {
+			mask |= 1 << index
+		}
+	}
+	s.remainingEventCount -= (len(keys) - bits.OnesCount32(mask)) / skippedKeysPerEvent
+	return mask
+}
+
+// selectKeys follows each pointer for all keys before the next one, and so loads what Visitor.VisitEvent will use.
+func (t *keyTable) selectKeys(keys [][]byte) (mask uint32) {
+	if t.groupCount == 0 {
+		return 0
+	}
+	var hashes, slotBuffer [cacheline.GroupLength]uint32
+	for index, key := range keys {
+		hashes[index] = hashKey(key)
+		cacheline.PrefetchValue(&t.hashes[t.wrapSlot(hashes[index])])
+	}
+	slots := slotBuffer[:0]
+	for index, hash := range hashes[:len(keys)] {
+		if slot, isFound := t.findSlot(hash, hash); isFound {
+			mask, slots = mask|1<<index, append(slots, slot)
+			cacheline.PrefetchValue(&t.groups[slot])
+		}
+	}
+	for _, slot := range slots {
+		cacheline.PrefetchValue(t.groups[slot])
+	}
+	for _, slot := range slots {
+		g := t.groups[slot]
+		cacheline.PrefetchValue(unsafe.StringData(g.Key))
+		cacheline.PrefetchValue(g.liveWatchers[0])
+	}
+	return mask
+}
+
+// isInInterval reports whether an interval contains key.
+func (x *rangeIndex) isInInterval(key []byte) bool {
+	cached := &x.uncovered
+	if cached.score > 0 && string(key) >= cached.key && isBelowEnd(key, cached.end) {
+		cached.score = min(cached.score+1, maxUncoveredScore)
+		return false
+	}
+	// found.key is the largest end of the intervals that start at key or below.
+	found := uncoveredRange{end: unboundedEnd, score: 1}
+	for n := x.root; n != nil; {
+		if string(key) < n.key {
+			found.end, n = n.key, n.left
+			continue
+		}
+		if found.key = getLargerEnd(found.key, n.end); n.left != nil {
+			found.key = getLargerEnd(found.key, n.left.maxEnd)
+		}
+		n = n.right
+	}
+	if isBelowEnd(key, found.key) {
+		return true
+	}
+	if cached.score--; cached.score <= 0 {
+		*cached = found
+	}
+	return false
+}

@@ -1,0 +1,106 @@
+package watch
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// BenchmarkProxyRestart measures the time from the readiness of a restarted proxy until 3,000 idle watches deliver
+// again, after a million unrelated changes. The stock client creates them one after another.
+func BenchmarkProxyRestart(b *testing.B) {
+	const watchCount = 3000
+	c, direct := startSecureCluster(b)
+	proxy := c.StartProxy()
+	client := logInAsRoot(b, c, proxy)
+	var channels []clientv3.WatchChan
+	for index := range watchCount {
+		channels = append(channels, client.Watch(b.Context(), fmt.Sprint("idle/", index)))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		putManyKeys(b, direct, "busy/", 8000, 1_000_000)
+		proxy.Kill()
+		putManyKeys(b, direct, "idle/", watchCount, watchCount)
+		proxy.Start()
+		proxy.WaitUntilReady()
+		b.StartTimer()
+		client.ActiveConnection().ResetConnectBackoff()
+		for _, channel := range channels {
+			if response := <-channel; len(response.Events) != 1 {
+				b.Fatalf("received %+v, expected one event", response)
+			}
+		}
+	}
+}
+
+// measureLongestCall repeats call for duration.
+func measureLongestCall(duration time.Duration, call func()) (longest time.Duration) {
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+		startTime := time.Now()
+		call()
+		longest = max(longest, time.Since(startTime))
+	}
+	return longest
+}
+
+// BenchmarkOverlappingWatches measures how long 60,000 filtered watches of one client, which all contain the keys of
+// transactions of 1,600 puts, delay the reads of another client, and its watch of those keys.
+func BenchmarkOverlappingWatches(b *testing.B) {
+	const watchCount, putsPerLevel = 60_000, 40
+	for _, name := range []string{"direct", "proxied"} {
+		b.Run(name, func(b *testing.B) {
+			c := cluster.Start(b, cluster.Options{ReplicaCount: 1, GetCommandPrefix: getCorePrefix})
+			endpoint := &c.Replicas[0].Endpoint
+			if name == "proxied" {
+				endpoint = c.StartProxy()
+			}
+			heavy := openRawWatches(b, endpoint, 1, &pb.WatchCreateRequest{Key: []byte("idle")})[0]
+			go func() {
+				for index := range watchCount {
+					create := &pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: fmt.Append(nil, "b", index), Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT}}
+					// Recv reports a failure of the stream.
+					_ = heavy.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+				}
+			}()
+			for range watchCount {
+				testutil.RequireResult(heavy.Recv())(b)
+			}
+			var transactions []clientv3.Op
+			for outer := range putsPerLevel {
+				var puts []clientv3.Op
+				for inner := range putsPerLevel {
+					puts = append(puts, clientv3.OpPut(fmt.Sprint("a/", outer, "/", inner), ""))
+				}
+				transactions = append(transactions, clientv3.OpTxn(nil, puts, nil))
+			}
+			other := openRawWatches(b, endpoint, 1, &pb.WatchCreateRequest{Key: []byte("a/"), RangeEnd: []byte("a0")})[0]
+			reader, writer := endpoint.NewClient(), c.NewClient()
+			var longestRead, longestDelivery time.Duration
+			for b.Loop() {
+				var reads sync.WaitGroup
+				reads.Go(func() {
+					longestRead = max(longestRead, measureLongestCall(time.Second, func() {
+						if _, err := reader.Get(b.Context(), "other"); err != nil {
+							b.Error(err)
+						}
+					}))
+				})
+				longestDelivery = max(longestDelivery, measureLongestCall(time.Second, func() {
+					testutil.RequireResult(writer.Txn(b.Context()).Then(transactions...).Commit())(b)
+					receiveEvents(b, other, putsPerLevel*putsPerLevel)
+				}))
+				reads.Wait()
+			}
+			b.ReportMetric(longestRead.Seconds()*1000, "read-max-ms")
+			b.ReportMetric(longestDelivery.Seconds()*1000, "watch-max-ms")
+		})
+	}
+}
