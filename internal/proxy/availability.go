@@ -112,22 +112,14 @@ func (p *Proxy) monitorAvailability(ctx context.Context) {
 	}
 }
 
-// waitForLink returns a link for a call to path, which the caller must release. Status and similar
-// calls are useful without a quorum, so any open link is used.
-func (p *Proxy) waitForLink(ctx context.Context, info rpc.CallInfo, path string) (*link, error) {
-	acquireLink := p.readRoutes[info.GetConnectionID()%uint64(len(p.readRoutes))].acquireLink
-	if path == batchrpc.FetchMethod {
-		acquireLink = p.writeRoute.acquireLink
-	}
-	for {
-		if l := acquireLink(); l != nil {
+// waitForLink returns any open link, which the caller must release.
+func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
+	for route := p.readRoutes[info.GetConnectionID()%uint64(len(p.readRoutes))]; ; time.Sleep(retryDelay) {
+		if l := route.acquireLink(); l != nil {
 			return l, nil
 		}
 		if err := p.checkAvailability(requiresLeader(info)); err != nil {
 			return nil, err
-		}
-		if !clock.SleepUnlessDone(ctx, retryDelay) {
-			return nil, ctx.Err()
 		}
 	}
 }

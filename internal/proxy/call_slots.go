@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"cmp"
-	"context"
 	"strconv"
 	"sync"
 
@@ -22,50 +21,75 @@ func getWorkerBucket(info rpc.CallInfo) uint64 {
 	return (info.GetConnectionID()*factor + downstreamBucket) % clientBucketCount
 }
 
-type semaphore chan struct{}
-
-func (s semaphore) acquireSlot(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+// separateCallSlots limits the separate calls of each worker. A worker's first call starts at once.
+// The workers take turns for further ones, which together get half of the output budget.
+type separateCallSlots struct {
+	mutex            sync.Mutex
+	freeFurtherCount int
+	workersByBucket  map[uint64]*workerCalls
+	// blockedWorkers may include some that have no waiting call any more.
+	blockedWorkers []*workerCalls
 }
 
-// separateCallSlots limits the separate calls of each worker.
-type separateCallSlots struct {
-	// furtherCalls is shared by all calls except each worker's first, for which it leaves half of the output budget.
-	furtherCalls semaphore
-
-	mutex         sync.Mutex
-	callsByBucket map[uint64]semaphore
+type workerCalls struct {
+	activeCount int
+	waiting     []rpc.Flusher
+	// isBlocked is set while the worker is in blockedWorkers.
+	isBlocked bool
 }
 
 func newSeparateCallSlots(budgetBytes int) *separateCallSlots {
-	return &separateCallSlots{furtherCalls: make(semaphore, max(budgetBytes/2/separateCallBytes, 1)), callsByBucket: map[uint64]semaphore{}}
+	return &separateCallSlots{freeFurtherCount: max(budgetBytes/2/separateCallBytes, 1), workersByBucket: map[uint64]*workerCalls{}}
 }
 
-func (c *separateCallSlots) getSemaphore(bucket uint64) semaphore {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.callsByBucket[bucket] == nil {
-		c.callsByBucket[bucket] = make(semaphore, maxSeparateCallsPerWorker)
+// requestSlot defers call to batch, or to that of a later releaseSlot. It must then call releaseSlot itself.
+func (s *separateCallSlots) requestSlot(batch *rpc.Batch, bucket uint64, call rpc.Flusher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	worker := s.workersByBucket[bucket]
+	if worker == nil {
+		worker = new(workerCalls)
+		s.workersByBucket[bucket] = worker
 	}
-	return c.callsByBucket[bucket]
+	worker.waiting = append(worker.waiting, call)
+	s.assignSlotsLocked(batch, worker)
 }
 
-func (c *separateCallSlots) acquireSlots(ctx context.Context, info rpc.CallInfo) (releaseSlots func(), err error) {
-	ownCalls := c.getSemaphore(getWorkerBucket(info))
-	if err := ownCalls.acquireSlot(ctx); err != nil {
-		return nil, err
+func (s *separateCallSlots) releaseSlot(batch *rpc.Batch, bucket uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	worker := s.workersByBucket[bucket]
+	if worker.activeCount--; worker.activeCount > 0 {
+		s.freeFurtherCount++
 	}
-	if len(ownCalls) == 1 {
-		return func() { <-ownCalls }, nil
+	s.assignSlotsLocked(batch, worker)
+}
+
+func (s *separateCallSlots) assignSlotsLocked(batch *rpc.Batch, worker *workerCalls) {
+	if worker.activeCount == 0 && worker.canStartCall() {
+		worker.startCall(batch)
 	}
-	if err := c.furtherCalls.acquireSlot(ctx); err != nil {
-		<-ownCalls
-		return nil, err
+	for {
+		if worker.canStartCall() && !worker.isBlocked {
+			worker.isBlocked, s.blockedWorkers = true, append(s.blockedWorkers, worker)
+		}
+		if s.freeFurtherCount == 0 || len(s.blockedWorkers) == 0 {
+			return
+		}
+		worker, s.blockedWorkers = s.blockedWorkers[0], s.blockedWorkers[1:]
+		if worker.isBlocked = false; worker.canStartCall() {
+			s.freeFurtherCount--
+			worker.startCall(batch)
+		}
 	}
-	return func() { <-ownCalls; <-c.furtherCalls }, nil
+}
+
+func (w *workerCalls) canStartCall() bool {
+	return len(w.waiting) > 0 && w.activeCount < maxSeparateCallsPerWorker
+}
+
+func (w *workerCalls) startCall(batch *rpc.Batch) {
+	batch.Defer(w.waiting[0])
+	w.waiting[0] = nil
+	w.waiting, w.activeCount = w.waiting[1:], w.activeCount+1
 }

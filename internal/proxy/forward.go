@@ -133,11 +133,7 @@ func (w *forwardedWrite) HandleResponse(batch *rpc.Batch, response *batchrpc.Res
 		w.finishCall(batch, response, nil)
 		return
 	}
-	ticket := bytes.Clone(response.Body)
-	go func() {
-		defer w.releaseCall()
-		w.proxy.forwardSeparately(w.call, batchrpc.FetchMethod, ticket)
-	}()
+	w.proxy.forwardSeparately(batch, w.call, batchrpc.FetchMethod, bytes.Clone(response.Body), len(w.request))
 }
 
 // raiseWriteRevision accepts responses in any order, because those of a former link can follow those of the next.
@@ -177,15 +173,14 @@ func (f *forwardedCall) startRead(batch *rpc.Batch, isSerializable bool) {
 // FlushBatch sends the read.
 func (r *forwardedRead) FlushBatch(batch *rpc.Batch) {
 	if len(r.request) > maxBatchedReadBytes || r.call.GetMetadata(separateMetadataKey) != "" {
-		go r.readSeparately()
+		r.readSeparately(batch)
 	} else {
 		r.route.channel.Send(batch, r)
 	}
 }
 
-func (r *forwardedRead) readSeparately() {
-	defer r.releaseCall()
-	r.proxy.forwardSeparately(r.call, r.kind.GetMethod(), r.request)
+func (r *forwardedRead) readSeparately(batch *rpc.Batch) {
+	r.proxy.forwardSeparately(batch, r.call, r.kind.GetMethod(), r.request, len(r.request))
 }
 
 func (r *forwardedRead) GetRequest() batchrpc.Request {
@@ -214,7 +209,7 @@ func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 	batch.RecordUpstreamResponse(r.startTime)
 	switch response.Form {
 	case batchrpc.FormSeparate:
-		go r.readSeparately()
+		r.readSeparately(batch)
 	case batchrpc.FormRetry:
 		if err := r.proxy.checkAvailability(requiresLeader(r.call)); err != nil {
 			r.failCall(batch, err)

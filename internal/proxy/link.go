@@ -9,8 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -33,6 +37,7 @@ const (
 var (
 	probeMethod        = rpc.NewMethod(wire.ProbeMethod)
 	errOutdatedReplica = errors.New("the upstream's release has no batch protocol; upgrade the replicas first, then rack proxies, then host proxies")
+	errLinkAbandoned   = status.Error(codes.Unavailable, "quorate proxy: the upstream is unresponsive")
 	errOtherCluster    = errors.New("the advertised address does not lead to a replica of this cluster")
 )
 
@@ -51,6 +56,9 @@ type link struct {
 	// status is that of the last successful probe.
 	status         atomic.Pointer[batchrpc.Status]
 	referenceCount atomic.Int64
+	// usable is canceled by abandonLink. The calls that can be repeated elsewhere then end.
+	usable       context.Context
+	cancelUsable context.CancelFunc
 }
 
 // acquireReference returns l, or nil if l is nil or accepts no more calls.
@@ -63,9 +71,50 @@ func (l *link) acquireReference() *link {
 }
 
 func (l *link) releaseReference() {
-	if l.referenceCount.Add(-1) == 0 {
+	switch {
+	case l.referenceCount.Add(-1) > 0:
+	case l.isAbandoned():
+		l.conn.Abort()
+	default:
 		l.conn.Close()
 	}
+}
+
+// isSameProcess compares members, because a replica can have several addresses, and a load balancer several replicas. A proxy reports its upstream's member.
+func (l *link) isSameProcess(other *link) bool {
+	own, others := l.status.Load(), other.status.Load()
+	return own.Header.MemberID == others.Header.MemberID && own.Tier == others.Tier && (own.Tier == replicaTier || l.endpoint.address == other.endpoint.address)
+}
+
+func (l *link) isAbandoned() bool { return l.usable.Err() != nil }
+
+// abandonLink follows a failover. The upstream may only be slow, so the calls that cannot be repeated stay.
+// If it is frozen, it must find the cancellation of the others together with their requests, or else a reset.
+func (l *link) abandonLink() {
+	l.cancelUsable()
+	go func() {
+		for sampler := newBacklogSampler(l.conn); !l.isDone(); {
+			time.Sleep(stalledTransferTimeout)
+			if hasBacklog := sampler.hasBacklog(); sampler.previous.UnsentBytes == 0 {
+				return
+			} else if !hasBacklog {
+				l.conn.Abort()
+			}
+		}
+	}()
+}
+
+// convertCallError distinguishes a call that abandonLink has ended from one that its client has canceled.
+func (l *link) convertCallError(err error) error {
+	if status.Code(err) == codes.Canceled && l.isAbandoned() {
+		return errLinkAbandoned
+	}
+	return err
+}
+
+// isLinkFailure reports whether err comes from a connection or a proxy, and is not a replica's answer.
+func isLinkFailure(err error) bool {
+	return status.Code(err) == codes.Unavailable && !strings.HasPrefix(status.Convert(err).Message(), "etcdserver: ")
 }
 
 func (l *link) isDone() bool {
@@ -80,28 +129,37 @@ func (l *link) isDone() bool {
 // openStream starts a call that holds a reference until it ends. The caller holds another.
 func (l *link) openStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	l.referenceCount.Add(1)
-	return l.conn.OpenStream(batch, method, linkReceiver{Receiver: receiver, link: l})
+	return l.conn.OpenStream(batch, method, closeObserver{receiver, func(error) { l.releaseReference() }})
 }
 
 // OpenStream implements batchrpc.Upstream.
 func (l *link) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	l.referenceCount.Add(1)
-	return l.conn.OpenStream(batch, method, linkReceiver{Receiver: receiver, link: l, isRequired: true})
+	open, endStream := context.WithCancel(l.usable)
+	stream := l.openStream(batch, method, closeObserver{receiver, func(err error) {
+		// The failure of a batch stream closes the link, so that its owner connects again.
+		if endStream(); err != nil && !l.isAbandoned() && !l.isDone() {
+			l.conn.Close()
+		}
+	}})
+	context.AfterFunc(open, func() { cancelStream(stream) })
+	return stream
 }
 
-type linkReceiver struct {
+func cancelStream(stream rpc.ClientStream) {
+	var batch rpc.Batch
+	stream.Cancel(&batch)
+	batch.Flush()
+}
+
+// closeObserver calls observeClose before its Receiver's HandleClose.
+type closeObserver struct {
 	rpc.Receiver
-	link *link
-	// isRequired makes a failure of the stream close the link, so that its owner connects again.
-	isRequired bool
+	observeClose func(error)
 }
 
-func (r linkReceiver) HandleClose(batch *rpc.Batch, err error) {
-	if err != nil && r.isRequired && !r.link.isDone() {
-		r.link.conn.Close()
-	}
-	r.Receiver.HandleClose(batch, err)
-	r.link.releaseReference()
+func (o closeObserver) HandleClose(batch *rpc.Batch, err error) {
+	o.observeClose(err)
+	o.Receiver.HandleClose(batch, err)
 }
 
 // resolveEndpoints returns every address of names.
@@ -184,6 +242,7 @@ func (p *Proxy) connectLink(ctx context.Context, target endpoint, pollerIndex in
 		return nil, err
 	}
 	l := &link{conn: conn, endpoint: target}
+	l.usable, l.cancelUsable = context.WithCancel(context.Background())
 	l.referenceCount.Store(1)
 	if err := p.probeLink(ctx, l); err != nil {
 		l.releaseReference()
@@ -260,20 +319,4 @@ func deliverLink(ctx context.Context, results chan<- *link, l *link) {
 			l.releaseReference()
 		}
 	}
-}
-
-// minBacklogBytes, transferred since the previous sample or unread, show that a connection is busy rather than frozen.
-const minBacklogBytes = 4 << 10
-
-// backlogSampler tells a slow network from a frozen upstream.
-type backlogSampler struct {
-	conn          *rpc.ClientConn
-	previousBytes int
-}
-
-func (s *backlogSampler) hasBacklog() bool {
-	transferredBytes, unreadBytes := s.conn.GetSocketCounters()
-	newBytes := transferredBytes - s.previousBytes
-	s.previousBytes = transferredBytes
-	return newBytes+unreadBytes >= minBacklogBytes
 }

@@ -20,12 +20,11 @@ const (
 	// statusInterval is the time between probes while answered requests prove that the upstream works.
 	statusInterval = 2 * time.Second
 	// switchDelay lets the current upstream answer after another one has. When an election ends, all of
-	// them answer at about the same time, and no proxy should move. It counts only consecutive samples
-	// without a backlog, behind which a late probe says nothing about the upstream.
+	// them answer at about the same time, and no proxy should move.
 	switchDelay    = 100 * time.Millisecond
 	sampleInterval = 10 * time.Millisecond
-	// maxBacklogWait ends the wait for a replica that passes no barrier but keeps sending, such as a backup.
-	maxBacklogWait = 4 * time.Second
+	// brokenConnectionTimeout replaces switchDelay if the other link leads to the same process, which therefore works.
+	brokenConnectionTimeout = 2 * time.Second
 	// minReconnectDelay is the first delay between searches, and the shortest life of a link.
 	minReconnectDelay = 50 * time.Millisecond
 	// A route with busyRequestRate requests per second rebalances busyRebalanceFactor times as often.
@@ -114,12 +113,24 @@ type connectionManager struct {
 	// candidates receives the result of the search, which cancelSearch ends. Both are nil without a search.
 	candidates   chan *link
 	cancelSearch context.CancelFunc
+	// probe is zero between the probes of current.
+	probe pendingProbe
 	// isSuspect is set from a failed or late probe until a successful one.
 	isSuspect bool
-	// requestRate is the route's own, between the last two rebalancing attempts.
-	requestRate   float64
-	sampleTime    time.Duration
-	sampleStarted uint64
+	// readRate is that of the route and writeRate that of the proxy, between the last two rebalancing attempts.
+	readRate, writeRate rateMeter
+}
+
+// rateMeter measures the requests per second of a Channel.
+type rateMeter struct {
+	perSecond    float64
+	sampleTime   time.Duration
+	startedCount uint64
+}
+
+func (r *rateMeter) measureRate(channel *batchrpc.Channel) {
+	now, startedCount := clock.ReadMonotonic(), channel.GetCounters().Started
+	*r = rateMeter{float64(startedCount-r.startedCount) / (now - r.sampleTime).Seconds(), now, startedCount}
 }
 
 func (m *connectionManager) maintainLink(ctx context.Context) {
@@ -150,7 +161,7 @@ func (m *connectionManager) monitorLink(ctx context.Context) {
 	probeCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current, statusTime := m.current, clock.ReadMonotonic()
-	probeResults := make(chan error, 1)
+	m.probe = pendingProbe{}
 	probeTimer, suspicionTimer := time.NewTimer(rand.N(probeInterval)), time.NewTimer(math.MaxInt64)
 	rebalanceTimer := time.NewTimer(m.selectRebalanceDelay())
 	for m.current == current {
@@ -162,8 +173,9 @@ func (m *connectionManager) monitorLink(ctx context.Context) {
 				continue
 			}
 			suspicionTimer.Reset(suspicionTimeout)
-			go func() { probeResults <- m.probeLink(probeCtx, current) }()
-		case err := <-probeResults:
+			m.probe = m.startProbe(probeCtx, current)
+		case err := <-m.probe.results:
+			m.probe = pendingProbe{}
 			suspicionTimer.Stop()
 			probeTimer.Reset(probeInterval)
 			if m.setSuspect(ctx, err != nil); err == nil {
@@ -172,20 +184,24 @@ func (m *connectionManager) monitorLink(ctx context.Context) {
 			}
 		case <-suspicionTimer.C:
 			// On a congested network the probe is late although responses arrive. A search would only add load.
-			hasProgress := m.route.hasProgress.Swap(false)
+			hasProgress := m.probe.isBehindBacklog(probeCtx) || m.route.hasProgress.Swap(false)
 			if m.setSuspect(ctx, !hasProgress); hasProgress {
 				m.recordSuccess()
 			}
 			suspicionTimer.Reset(suspicionTimeout)
 		case <-rebalanceTimer.C:
-			m.measureRequestRate()
+			m.readRate.measureRate(&m.route.channel)
+			m.writeRate.measureRate(&m.writeRoute.channel)
 			if rebalanceTimer.Reset(m.selectRebalanceDelay()); m.candidates == nil {
 				m.startSearch(ctx)
 			}
 		case candidate := <-m.candidates:
 			m.stopSearch()
 			if m.isSuspect {
-				m.considerFailover(ctx, candidate, probeResults)
+				if probeTimer.Stop(); m.probe.results == nil {
+					m.probe = m.startProbe(probeCtx, current)
+				}
+				m.considerFailover(ctx, candidate)
 			} else if candidate != nil {
 				m.considerRebalancing(ctx, candidate)
 			}
@@ -209,14 +225,17 @@ func (m *connectionManager) setSuspect(ctx context.Context, isSuspect bool) {
 	}
 }
 
-func (m *connectionManager) measureRequestRate() {
-	now, started := clock.ReadMonotonic(), m.route.channel.GetCounters().Started
-	m.requestRate = float64(started-m.sampleStarted) / (now - m.sampleTime).Seconds()
-	m.sampleTime, m.sampleStarted = now, started
+// getOwnLoad returns the load that moves with the route. Without a link to the leader, the writes follow the primary route.
+func (m *connectionManager) getOwnLoad() float64 {
+	load := m.readRate.perSecond + batchrpc.StreamLoad
+	if m.writeRoute.usesLink(m.current) {
+		load += batchrpc.WriteLoad*m.writeRate.perSecond + batchrpc.StreamLoad
+	}
+	return load
 }
 
 func (m *connectionManager) selectRebalanceDelay() time.Duration {
-	if m.requestRate >= busyRequestRate {
+	if m.readRate.perSecond >= busyRequestRate {
 		return addJitter(m.options.RebalanceInterval / busyRebalanceFactor)
 	}
 	return addJitter(m.options.RebalanceInterval)
@@ -226,7 +245,7 @@ func (m *connectionManager) selectRebalanceDelay() time.Duration {
 func (m *connectionManager) considerRebalancing(ctx context.Context, candidate *link) {
 	const margin = 1.08
 	current, other := m.current.status.Load(), candidate.status.Load()
-	if other.Tier <= current.Tier && margin*(float64(other.Load)+m.requestRate+batchrpc.StreamLoad) < float64(current.Load) {
+	if other.Tier <= current.Tier && margin*(float64(other.Load)+m.getOwnLoad()) < float64(current.Load) {
 		// The former link stays open until its calls have ended.
 		m.switchLink(ctx, candidate, nil)
 	} else {
@@ -234,52 +253,64 @@ func (m *connectionManager) considerRebalancing(ctx context.Context, candidate *
 	}
 }
 
-func (m *connectionManager) considerFailover(ctx context.Context, candidate *link, probeResults chan error) {
-	// Without new requests the backlog ends, also on a cut-off replica that still serves serializable reads.
-	connectChannel(&m.route.channel, nil)
-	if !waitForProbe(ctx, m.current.conn, probeResults) {
+func (m *connectionManager) considerFailover(ctx context.Context, candidate *link) {
+	if m.waitForProbe(ctx, m.current.isSameProcess(candidate)) {
+		m.probe.results <- nil
+		candidate.releaseReference()
+	} else {
 		m.switchLink(ctx, candidate, m.current)
-		return
 	}
-	probeResults <- nil
-	candidate.releaseReference()
-	connectChannel(&m.route.channel, m.current)
 }
 
-// waitForProbe reports whether the pending probe succeeds before conn has been without a backlog for switchDelay.
+// waitForProbe reports whether the pending probe succeeds before the upstream has shown that it is frozen, by an idle
+// connection, or that it has no quorum, by answering echoes instead. Neither happens however long a backlog takes.
 // It counts samples instead of reading a clock, so time in which this process did not run is not charged to the upstream.
-func waitForProbe(ctx context.Context, conn *rpc.ClientConn, probeResults <-chan error) bool {
+func (m *connectionManager) waitForProbe(ctx context.Context, isUpstreamWorking bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	sampler := backlogSampler{conn: conn}
-	for idleTime, totalTime := time.Duration(0), time.Duration(0); idleTime < switchDelay && totalTime < maxBacklogWait; totalTime += sampleInterval {
+	timeout := switchDelay
+	if isUpstreamWorking {
+		timeout = brokenConnectionTimeout
+	}
+	sampler, echo := newBacklogSampler(m.current.conn), m.current.startEcho(ctx)
+	for idleTime, responsiveTime := time.Duration(0), time.Duration(0); max(idleTime, responsiveTime) < timeout; {
 		select {
-		case err := <-probeResults:
+		case err := <-m.probe.results:
 			return err == nil
 		case <-ticker.C:
 		case <-ctx.Done():
 			return false
 		}
+		// The candidate works, so the waiting calls will be answered.
+		m.recordSuccess()
 		if idleTime += sampleInterval; sampler.hasBacklog() {
 			idleTime = 0
+		}
+		if echo.Err() != nil {
+			responsiveTime, echo = responsiveTime+sampleInterval, m.current.startEcho(ctx)
 		}
 	}
 	return false
 }
 
-// switchLink makes next the current link, and ends the calls of failed, which may be nil.
+// switchLink makes next the current link, and abandons failed, which may be nil.
 func (m *connectionManager) switchLink(ctx context.Context, next, failed *link) {
 	m.stopSearch()
 	m.options.Logger.Info("using replica", "endpoint", next.endpoint.address, "poller", m.route.pollerIndex, "previousWasUnresponsive", failed != nil)
+	if failed.acquireReference() != nil {
+		defer failed.releaseReference()
+	}
+	if failed != nil {
+		defer failed.abandonLink()
+	}
 	m.current, m.isSuspect = next, false
 	m.recordStatus(ctx, m.route, next.status.Load())
 	m.route.replaceLink(next)
 	m.connectionCount.Add(1)
 	if m.route == m.getPrimaryRoute() {
 		m.followPrimaryLink()
-	}
-	if failed != nil {
-		failed.conn.Abort()
 	}
 }
 

@@ -20,68 +20,89 @@ var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the l
 // relay copies the messages of any call in both directions, with flow control and cancellation.
 // It is the Receiver of the client's side; relayResponses is that of the replica's.
 type relay struct {
+	proxy      *Proxy
+	path       string
 	downstream rpc.ServerStream
 	// openCount counts the relays of the same worker.
 	openCount *atomic.Int32
 
 	mutex sync.Mutex
-	// upstream is nil until there is a link. Until then, requests holds the client's messages.
-	upstream               rpc.ClientStream
-	requests               [][]byte
+	// upstream is nil while there is no link.
+	upstream rpc.ClientStream
+	// requests holds the client's messages until they are sent, and afterwards while isRepeatable.
+	requests [][]byte
+	// isRepeatable is set while the call has at most one small request, and no response.
+	isRepeatable           bool
+	attemptCount           int
 	isHalfClosed, isClosed bool
 }
 
 func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
-		r := &relay{downstream: downstream, openCount: &p.relayCounts[getWorkerBucket(downstream)]}
-		method, err := p.methods.getMethod(path, downstream, p.getToken(downstream))
+		r := &relay{proxy: p, path: path, downstream: downstream, openCount: &p.relayCounts[getWorkerBucket(downstream)], isRepeatable: isRepeatableByMethod[path]}
 		if r.openCount.Add(1) > maxRelaysPerWorker {
-			err = errRelayCount
+			downstream.Finish(batch, errRelayCount)
+		} else {
+			go r.connectUpstream()
 		}
-		if err != nil {
-			downstream.Finish(batch, err)
-			return r
-		}
-		go func() {
-			var batch rpc.Batch
-			defer batch.Flush()
-			l, err := p.waitForLink(context.Background(), downstream, path)
-			if err != nil {
-				downstream.Finish(&batch, err)
-				return
-			}
-			defer l.releaseReference()
-			r.openUpstream(&batch, l, method)
-		}()
 		return r
 	}
 }
 
-func (r *relay) openUpstream(batch *rpc.Batch, l *link, method *rpc.Method) {
+func (r *relay) connectUpstream() {
+	var batch rpc.Batch
+	defer batch.Flush()
+	if err := r.openUpstream(&batch); err != nil {
+		r.downstream.Finish(&batch, err)
+	}
+}
+
+func (r *relay) openUpstream(batch *rpc.Batch) error {
+	method, err := r.proxy.methods.getMethod(r.path, r.downstream, r.proxy.getToken(r.downstream))
+	if err != nil {
+		return err
+	}
+	l, err := r.proxy.waitForLink(r.downstream)
+	if err != nil {
+		return err
+	}
+	defer l.releaseReference()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		return
+		return nil
 	}
-	r.upstream = l.openStream(batch, method, relayResponses{r})
+	r.attemptCount++
+	r.upstream = l.openStream(batch, method, relayResponses{r, l, context.AfterFunc(l.usable, r.leaveAbandonedLink)})
 	for _, request := range r.requests {
 		r.upstream.Send(batch, request)
 	}
-	if r.requests != nil {
+	r.downstream.SetReceivePaused(batch, !r.upstream.IsWritable())
+	if !r.isRepeatable {
 		r.requests = nil
-		r.downstream.SetReceivePaused(batch, !r.upstream.IsWritable())
 	}
 	if r.isHalfClosed {
 		r.upstream.CloseSend(batch)
+	}
+	return nil
+}
+
+func (r *relay) leaveAbandonedLink() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRepeatable && r.upstream != nil {
+		cancelStream(r.upstream)
 	}
 }
 
 func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.upstream == nil {
+	r.isRepeatable = r.isRepeatable && len(r.requests) == 0 && len(message) <= maxBatchedReadBytes
+	if r.upstream == nil || r.isRepeatable {
 		r.requests = append(r.requests, bytes.Clone(message))
-	} else {
+	}
+	if r.upstream != nil {
 		r.upstream.Send(batch, message)
 	}
 	if r.upstream == nil || !r.upstream.IsWritable() {
@@ -114,12 +135,17 @@ func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
 	}
 }
 
-type relayResponses struct{ relay *relay }
+type relayResponses struct {
+	relay        *relay
+	link         *link
+	stopFailover func() bool
+}
 
 func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isRepeatable = false
 	if r.downstream.Send(batch, message); !r.downstream.IsWritable() {
 		r.upstream.SetReceivePaused(batch, true)
 	}
@@ -134,5 +160,14 @@ func (s relayResponses) HandleWritable(batch *rpc.Batch) {
 }
 
 func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
-	s.relay.downstream.Finish(batch, err)
+	s.stopFailover()
+	r := s.relay
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err = s.link.convertCallError(err); r.isRepeatable && canRepeatCall(r.path, r.attemptCount, err) {
+		r.upstream = nil
+		go r.connectUpstream()
+	} else {
+		r.downstream.Finish(batch, err)
+	}
 }

@@ -1,38 +1,30 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
-	"strings"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/batchrpc"
-	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
 const (
-	// maxAttempts bounds how often a separate call is sent.
-	maxAttempts = 3
+	// maxAttempts bounds how often a separate or relayed call is sent without progress.
+	maxAttempts = 5
 	// separateCallBytes is the memory of a separate call whose client does not read.
-	separateCallBytes  = 3 * streamWindowBytes
-	messagePrefixBytes = 5
-	// A client must read a large response at a minimum rate.
-	baseTransferTimeout       = 30 * time.Second
-	minTransferBytesPerSecond = 4 << 20
+	separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
 )
 
-// isRepeatableByMethod lists the separate calls that are sent again if their connection fails. Only a read-only Txn is separate.
+// isRepeatableByMethod lists the separate and relayed calls that are sent again if their connection fails. Only a read-only Txn is separate.
 var isRepeatableByMethod = map[string]bool{
 	pb.KV_Range_FullMethodName:              true,
+	pb.KV_RangeStream_FullMethodName:        true,
+	pb.Maintenance_Snapshot_FullMethodName:  true,
 	wire.RenewTokenMethod:                   true,
 	wire.ListLeasedKeysMethod:               true,
 	pb.KV_Txn_FullMethodName:                true,
@@ -43,186 +35,133 @@ var isRepeatableByMethod = map[string]bool{
 	pb.Maintenance_Status_FullMethodName:    true,
 }
 
-var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the upstream's response is incomplete")
+// separateCall completes a client's unary call by an upstream call of its own. Only a response of over one chunk needs a goroutine.
+type separateCall struct {
+	proxy   *Proxy
+	call    rpc.Call
+	path    string
+	request []byte
+	// clientID and workerBucket outlive call.
+	clientID, workerBucket uint64
+	reservedBytes          int
 
-type cancelFunc func()
+	// Attempts do not overlap, and each owns these fields. token is that of the latest.
+	token        string
+	attemptCount int
+	hasMemory    bool
 
-func (f cancelFunc) Cancel() { f() }
+	// response is that of the latest attempt.
+	response   atomic.Pointer[upstreamResponse]
+	isCanceled atomic.Bool
+}
 
 // newSeparateHandler returns the handler of a unary method that does not travel in batches.
 func (p *Proxy) newSeparateHandler(path string) rpc.UnaryHandler {
 	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		clientID := call.GetConnectionID()
-		if !p.calls.reserveCall(clientID, len(request)) {
+		if p.calls.reserveCall(call.GetConnectionID(), len(request)) {
+			p.forwardSeparately(batch, call, path, bytes.Clone(request), len(request))
+		} else {
 			call.Fail(batch, p.recordRefusal())
-			return
 		}
-		request = append([]byte(nil), request...)
-		go func() {
-			defer p.calls.releaseCall(clientID, len(request))
-			p.forwardSeparately(call, path, request)
-		}()
 	}
 }
 
-// forwardSeparately completes call by an upstream call of its own, whose response it passes on as the client reads it.
-func (p *Proxy) forwardSeparately(call rpc.Call, path string, request []byte) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	call.NotifyAbandoned(cancelFunc(cancel))
-	var batch rpc.Batch
-	defer batch.Flush()
-	if err := p.runSeparateCall(ctx, &batch, call, path, request); err != nil && path == batchrpc.FetchMethod {
-		call.Fail(&batch, batchrpc.ErrResponseLost)
-	} else if err != nil {
-		call.Fail(&batch, err)
+// forwardSeparately completes call, and then releases its reservation of reservedBytes in p.calls. It keeps request.
+func (p *Proxy) forwardSeparately(batch *rpc.Batch, call rpc.Call, path string, request []byte, reservedBytes int) {
+	c := &separateCall{
+		proxy: p, call: call, path: path, request: request,
+		clientID: call.GetConnectionID(), workerBucket: getWorkerBucket(call), reservedBytes: reservedBytes,
+	}
+	call.NotifyAbandoned(c)
+	p.separateCalls.requestSlot(batch, c.workerBucket, c)
+}
+
+// Cancel implements rpc.Canceler.
+func (c *separateCall) Cancel() {
+	c.isCanceled.Store(true)
+	if response := c.response.Load(); response != nil {
+		go cancelStream(response.stream)
 	}
 }
 
-// runSeparateCall completes call unless it returns an error.
-func (p *Proxy) runSeparateCall(ctx context.Context, batch *rpc.Batch, call rpc.Call, path string, request []byte) error {
-	releaseSlots, err := p.separateCalls.acquireSlots(ctx, call)
+// FlushBatch starts an attempt of a call that has a slot.
+func (c *separateCall) FlushBatch(batch *rpc.Batch) {
+	if err := c.startAttempt(batch); err != nil {
+		c.failCall(batch, err)
+	}
+}
+
+func (c *separateCall) startAttempt(batch *rpc.Batch) error {
+	p := c.proxy
+	if c.isCanceled.Load() {
+		return context.Canceled
+	}
+	c.token = p.getToken(c.call)
+	method, err := p.methods.getMethod(c.path, c.call, c.token)
 	if err != nil {
 		return err
 	}
-	defer releaseSlots()
-	if err := p.options.OutputBudget.Reserve(ctx, separateCallBytes); err != nil {
-		return err
-	}
-	defer p.options.OutputBudget.Release(separateCallBytes)
-	for attemptCount := 1; ; attemptCount++ {
-		token := p.getToken(call)
-		method, err := p.methods.getMethod(path, call, token)
-		if err != nil {
-			return err
-		}
-		l, err := p.waitForLink(ctx, call, path)
-		if err != nil {
-			return err
-		}
-		err = relayResponse(ctx, batch, call, l.conn, method, request)
-		isConnectionLost := status.Code(err) == codes.Unavailable && (l.isDone() || !strings.HasPrefix(status.Convert(err).Message(), "etcdserver: "))
-		l.releaseReference()
-		switch {
-		case err == nil || attemptCount == maxAttempts:
-			return err
-		case p.identity.isRefused(call, err):
-			replaced := rpc.NewWakeSignal()
-			p.identity.replaceToken(batch, token, func(*rpc.Batch) { replaced.NotifyWaiter() })
-			<-replaced
-		case !errors.Is(err, rpc.ErrNotProcessed) && (!isConnectionLost || !isRepeatableByMethod[path]):
-			return err
-		}
-	}
-}
-
-// relayResponse makes one upstream call. It completes call unless it returns an error.
-func relayResponse(ctx context.Context, batch *rpc.Batch, call rpc.Call, conn *rpc.ClientConn, method *rpc.Method, request []byte) error {
-	reader := &responseReader{changes: rpc.NewWakeSignal()}
-	reader.mutex.Lock()
-	reader.stream = conn.OpenStream(batch, method, reader)
-	reader.mutex.Unlock()
-	defer reader.stream.Cancel(batch)
-	reader.stream.Send(batch, request)
-	reader.stream.CloseSend(batch)
-	batch.Flush()
-	totalBytes, err := reader.readPrefix(ctx)
-	if err != nil {
-		return err
-	}
-	if totalBytes > maxUnreadBytes {
-		call.ReplyInParts(rpc.PartialResponse{
-			TotalBytes: totalBytes,
-			Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
-			WritePart:  func(write func([]byte)) error { return reader.readData(ctx, 1, write) },
-		})
-		return nil
-	}
-	return reader.readData(ctx, totalBytes, func(message []byte) { call.Reply(batch, message) })
-}
-
-// maxUnreadBytes in a responseReader withhold the stream's flow-control credit.
-const maxUnreadBytes = 256 << 10
-
-// responseReader receives the bytes of a response without assembling its message.
-type responseReader struct {
-	changes rpc.WakeSignal
-
-	mutex  sync.Mutex
-	stream rpc.ClientStream
-	data   reactor.ByteQueue
-	// err is io.EOF after a successful call.
-	err error
-}
-
-// readPrefix returns the length of the message.
-func (r *responseReader) readPrefix(ctx context.Context) (int, error) {
-	if err := r.waitForData(ctx, messagePrefixBytes); err != nil {
-		return 0, err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	totalBytes := int(binary.BigEndian.Uint32(r.data.GetBytes()[1:]))
-	r.data.ConsumeBytes(messagePrefixBytes)
-	return totalBytes, nil
-}
-
-// readData waits for at least minBytes, and passes all unread ones to consume, which must not keep them.
-func (r *responseReader) readData(ctx context.Context, minBytes int, consume func([]byte)) error {
-	if err := r.waitForData(ctx, minBytes); err != nil {
-		return err
-	}
-	var batch rpc.Batch
-	r.mutex.Lock()
-	data := r.data.TakeBytes()
-	r.stream.SetReceivePaused(&batch, false)
-	r.mutex.Unlock()
-	batch.Flush()
-	consume(data.GetBytes())
-	data.ClearBytes()
-	return nil
-}
-
-func (r *responseReader) waitForData(ctx context.Context, minBytes int) error {
-	for {
-		r.mutex.Lock()
-		unreadBytes, err := r.data.GetLength(), r.err
-		r.mutex.Unlock()
-		switch {
-		case unreadBytes >= minBytes:
+	if c.hasMemory = c.hasMemory || p.options.OutputBudget.TryReserve(separateCallBytes); c.hasMemory {
+		if l := c.acquireLink(batch); l != nil {
+			c.attemptCount++
+			c.openResponse(batch, l, method, c.request, c)
 			return nil
-		case errors.Is(err, io.EOF):
-			return errIncompleteResponse
-		case err != nil:
-			return err
 		}
-		select {
-		case <-r.changes:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	}
+	if err = p.checkAvailability(requiresLeader(c.call)); err == nil {
+		runAfter(retryDelay, c.FlushBatch)
+	}
+	return err
+}
+
+// acquireLink returns any open link, because Status and similar calls are useful without a quorum.
+func (c *separateCall) acquireLink(batch *rpc.Batch) *link {
+	if c.path == batchrpc.FetchMethod {
+		return c.proxy.writeRoute.acquireLink()
+	}
+	return c.proxy.selectReadRoute(batch).acquireLink()
+}
+
+// isResumable reports whether a further attempt can be made to return the same response.
+func (c *separateCall) isResumable() bool { return c.path == pb.KV_Range_FullMethodName }
+
+func (c *separateCall) canRepeat(err error) bool {
+	return !c.isCanceled.Load() && canRepeatCall(c.path, c.attemptCount, err)
+}
+
+func canRepeatCall(path string, attemptCount int, err error) bool {
+	return err != nil && attemptCount < maxAttempts &&
+		(errors.Is(err, rpc.ErrNotProcessed) || (isRepeatableByMethod[path] && isLinkFailure(err)))
+}
+
+// handleResult ends an attempt that has passed nothing on to the client.
+func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error) {
+	switch identity := c.proxy.identity; {
+	case err == nil:
+		c.call.Reply(batch, message)
+		c.releaseCall(batch)
+	case c.attemptCount < maxAttempts && identity.isRefused(c.call, err):
+		identity.replaceToken(batch, c.token, c.FlushBatch)
+	case c.canRepeat(err):
+		batch.Defer(c)
+	default:
+		c.failCall(batch, err)
 	}
 }
 
-// HandleData replaces HandleMessage.
-func (r *responseReader) HandleData(batch *rpc.Batch, data []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.data.AppendBytes(data); r.data.GetLength() > maxUnreadBytes {
-		r.stream.SetReceivePaused(batch, true)
+func (c *separateCall) failCall(batch *rpc.Batch, err error) {
+	if c.path == batchrpc.FetchMethod {
+		err = batchrpc.ErrResponseLost
 	}
-	r.changes.NotifyWaiter()
+	c.call.Fail(batch, err)
+	c.releaseCall(batch)
 }
 
-func (*responseReader) HandleMessage(*rpc.Batch, []byte) {}
-func (*responseReader) HandleHalfClose(*rpc.Batch)       {}
-func (*responseReader) HandleWritable(*rpc.Batch)        {}
-
-func (r *responseReader) HandleClose(_ *rpc.Batch, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.err = err; err == nil {
-		r.err = io.EOF
+func (c *separateCall) releaseCall(batch *rpc.Batch) {
+	p := c.proxy
+	if c.hasMemory {
+		p.options.OutputBudget.Release(separateCallBytes)
 	}
-	r.changes.NotifyWaiter()
+	p.calls.releaseCall(c.clientID, c.reservedBytes)
+	p.separateCalls.releaseSlot(batch, c.workerBucket)
 }

@@ -53,6 +53,12 @@ func (r *writeRoute) acquireLink() *link {
 	return r.connected.acquireReference()
 }
 
+func (r *writeRoute) usesLink(l *link) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.connected == l
+}
+
 func (r *writeRoute) setLeader(leader *link) {
 	r.mutex.Lock()
 	r.leader = leader
@@ -77,7 +83,8 @@ func (r *writeRoute) followLeader(ctx context.Context) {
 				r.monitorLeader(ctx, leader)
 				r.setLeader(nil)
 				// The writes are numbered, so those in flight are simply sent again.
-				leader.conn.Abort()
+				leader.abandonLink()
+				leader.releaseReference()
 				delay = minLeaderDelay
 			}
 		}
@@ -95,7 +102,7 @@ func (r *writeRoute) followLeader(ctx context.Context) {
 func (r *writeRoute) monitorLeader(ctx context.Context, leader *link) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	sampler, previous := backlogSampler{conn: leader.conn}, r.channel.GetCounters()
+	sampler, previous := newBacklogSampler(leader.conn), r.channel.GetCounters()
 	for stalledCount := 0; stalledCount < stalledSampleCount; {
 		select {
 		case <-ticker.C:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -65,5 +66,15 @@ func TestOutdatedUpstreamIsNamed(t *testing.T) {
 	proxy.WaitForLog(expected)
 	if _, err := pb.NewKVClient(dialWithoutRetries(t, address)).Range(newContext(t), &pb.RangeRequest{Key: []byte("a")}); !strings.Contains(fmt.Sprint(err), expected) {
 		t.Errorf("error is %v, expected it to contain %q", err, expected)
+	}
+}
+
+func TestLoneHostStaysOnItsRack(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	host := c.StartProxyTo([]string{c.StartProxy().ClientAddress, c.StartProxy().ClientAddress}, "--rebalance-interval", "20ms")
+	time.Sleep(time.Second)
+	if count := strings.Count(host.ReadLog(), "previousWasUnresponsive=false"); count != 1 {
+		t.Errorf("the host selected a rack proxy %d times, expected 1", count)
 	}
 }

@@ -83,8 +83,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 const (
 	// StreamLoad is the load of an idle stream. It spreads proxies evenly before they carry requests.
 	StreamLoad = 100
-	// writeLoad is the cost of a write to the replica that proposes it, relative to a read. It keeps reads off a busy leader.
-	writeLoad = 6
+	// WriteLoad is the cost of a write to the replica that proposes it, relative to a read. It keeps reads off a busy leader.
+	WriteLoad = 6
 	// loadInterval is the shortest time over which a rate is measured.
 	loadInterval = 250 * time.Millisecond
 )
@@ -102,7 +102,7 @@ func (m *LoadMeter) recordRequests(requests []Request) {
 	cost := len(requests)
 	for index := range requests {
 		if requests[index].Kind.IsWrite() {
-			cost += writeLoad - 1
+			cost += WriteLoad - 1
 		}
 	}
 	m.cost.Add(int64(cost))

@@ -22,6 +22,9 @@ type Writer struct {
 // GetLength returns the size of the queued frames.
 func (w *Writer) GetLength() int { return w.queue.GetLength() }
 
+// ReserveBytes ensures that frames of byteCount more bytes can be queued without a copy.
+func (w *Writer) ReserveBytes(byteCount int) { w.queue.ReserveBytes(byteCount) }
+
 // TakeBytes moves the frames to the returned queue.
 func (w *Writer) TakeBytes() reactor.ByteQueue {
 	w.lastDataStreamID = 0

@@ -113,14 +113,22 @@ func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
 	return unsent, err
 }
 
-// GetCounters returns the TCP payload bytes that were received or acknowledged so far, and the
-// received bytes that are unread. A counter that the socket cannot report is 0.
-func (s *Stream) GetCounters() (transferredBytes, unreadBytes int) {
+// SocketCounters holds the kernel's counts of a socket's payload. A counter that the socket cannot report is 0.
+type SocketCounters struct {
+	// ReceivedBytes and AcknowledgedBytes are totals.
+	ReceivedBytes, AcknowledgedBytes int
+	// UnreadBytes wait for this process, and UnsentBytes for the network or for the peer's window.
+	UnreadBytes, UnsentBytes int
+}
+
+// GetCounters makes two system calls.
+func (s *Stream) GetCounters() SocketCounters {
+	unreadBytes, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
+	counters := SocketCounters{UnreadBytes: int(unreadBytes)}
 	if info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		transferredBytes = int(info.Bytes_received + info.Bytes_acked)
+		counters.ReceivedBytes, counters.AcknowledgedBytes, counters.UnsentBytes = int(info.Bytes_received), int(info.Bytes_acked), int(info.Notsent_bytes)
 	}
-	unreadCount, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
-	return transferredBytes, int(unreadCount)
+	return counters
 }
 
 // CloseWrite shuts the sending half down. It fails only if the connection has ended, which reads report.

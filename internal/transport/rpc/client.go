@@ -203,13 +203,12 @@ func (c *ClientConn) Abort() {
 // or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
 func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
 
-// GetSocketCounters returns the TCP payload bytes that were received or acknowledged so far, and the
-// received bytes that the poller has not read. A counter that the socket cannot report is 0.
-func (c *ClientConn) GetSocketCounters() (transferredBytes, unreadBytes int) {
+// GetSocketCounters returns zeros once the connection has closed.
+func (c *ClientConn) GetSocketCounters() reactor.SocketCounters {
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
 	if c.connection.isClosed {
-		return 0, 0
+		return reactor.SocketCounters{}
 	}
 	return c.connection.socket.GetCounters()
 }

@@ -111,6 +111,10 @@ func (c *connection) drainBlockedStreamsLocked() {
 		}
 		s.isBlocked = false
 		pending := s.pending.GetBytes()
+		if min(len(pending), s.sendWindowBytes, c.sendWindowBytes) > blockedStreamQuantumBytes {
+			// Growing by one quantum at a time would copy most bytes again.
+			c.output.ReserveBytes(writableOutputBytes + 2*blockedStreamQuantumBytes - c.output.GetLength())
+		}
 		s.consumePendingLocked(c.appendDataLocked(s, pending[:min(len(pending), blockedStreamQuantumBytes)]))
 		c.enqueueBlockedStreamLocked(s)
 		s.enqueueWritableWaiterLocked()

@@ -12,7 +12,7 @@ type PartialResponse struct {
 	// Timeout limits the whole transfer. The call is reset afterwards.
 	Timeout time.Duration
 	// WritePart passes the next bytes to write, which copies them and does not block.
-	// It is called until TotalBytes are written. An error ends the call.
+	// It is called until TotalBytes are written. An error ends the call, and is its status if it comes with the last bytes.
 	WritePart func(write func(part []byte)) error
 }
 
@@ -38,16 +38,16 @@ func (s *stream) ReplyInParts(response PartialResponse) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err != nil && !s.isRemoved {
+	if remainingBytes > 0 && !s.isRemoved {
 		// Trailers cannot follow an incomplete message.
 		c.resetStreamLocked(&batch, s, serverAbortCode, err)
 	}
 	if s.markCompletedLocked() {
-		c.finishStreamLocked(&batch, s, nil)
+		c.finishStreamLocked(&batch, s, err)
 	}
 }
 
-// queuePart always goes through pending, so that the part takes turns with other streams' messages.
+// queuePart goes through pending if the connection has a backlog, so that the part takes turns with other streams' messages.
 func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
 	c := s.connection
 	c.mutex.Lock()
@@ -57,6 +57,9 @@ func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
 	}
 	s.sendHeadersLocked()
 	s.drainSignal = drainSignal
+	if s.pending.GetLength() == 0 && len(c.blockedStreamIDs) == 0 && c.output.GetLength() < writablePendingBytes {
+		part = part[c.appendDataLocked(s, part[:min(len(part), writableOutputBytes)]):]
+	}
 	s.pending.AppendBytes(part)
 	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)

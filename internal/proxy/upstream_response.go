@@ -1,0 +1,165 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/reactor"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// responseChunkBytes fits a pooled buffer of 256 KiB together with its frame and record headers.
+	responseChunkBytes = 248 << 10
+	// maxUnpausedChunks is the most that a response holds without withholding its stream's flow-control credit.
+	maxUnpausedChunks  = 2
+	messagePrefixBytes = 5
+	// stalledTransferTimeout ends a resumable transfer on an abandoned link. It is not ended at once, because it would start again.
+	stalledTransferTimeout = 500 * time.Millisecond
+)
+
+var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the upstream's response is incomplete")
+
+// upstreamResponse is one attempt of a separateCall. It receives the response in chunks, without assembling its message.
+type upstreamResponse struct {
+	link    *link
+	changes rpc.WakeSignal
+
+	mutex  sync.Mutex
+	stream rpc.ClientStream
+	// owner handles the end of a response of at most one chunk. It is nil while a goroutine takes the chunks.
+	owner *separateCall
+	// stopFailover is nil for a call that cannot be repeated.
+	stopFailover             func() bool
+	prefix                   [messagePrefixBytes]byte
+	prefixBytes              int
+	totalBytes, missingBytes int
+	// All chunks but the last are full.
+	chunks   []reactor.ByteQueue
+	isClosed bool
+	err      error
+}
+
+// openResponse takes over the caller's reference to l. owner is c or nil.
+func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Method, request []byte, owner *separateCall) *upstreamResponse {
+	r := &upstreamResponse{link: l, changes: rpc.NewWakeSignal(), owner: owner}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stream = l.conn.OpenStream(batch, method, r)
+	r.stream.Send(batch, request)
+	r.stream.CloseSend(batch)
+	if isRepeatableByMethod[c.path] {
+		r.stopFailover = context.AfterFunc(l.usable, func() { r.leaveAbandonedLink(c.isResumable()) })
+	}
+	if c.response.Store(r); c.isCanceled.Load() {
+		r.stream.Cancel(batch)
+	}
+	return r
+}
+
+// leaveAbandonedLink cancels the call if another upstream can complete it.
+func (r *upstreamResponse) leaveAbandonedLink(isResumable bool) {
+	var batch rpc.Batch
+	defer batch.Flush()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.owner == nil && !isResumable {
+		return
+	}
+	for previousMissingBytes := -1; r.owner == nil && r.missingBytes != previousMissingBytes; {
+		previousMissingBytes = r.missingBytes
+		r.mutex.Unlock()
+		time.Sleep(stalledTransferTimeout)
+		r.mutex.Lock()
+	}
+	r.stream.Cancel(&batch)
+}
+
+// HandleData replaces HandleMessage.
+func (r *upstreamResponse) HandleData(batch *rpc.Batch, data []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.prefixBytes < messagePrefixBytes {
+		byteCount := copy(r.prefix[r.prefixBytes:], data)
+		if r.prefixBytes += byteCount; r.prefixBytes < messagePrefixBytes {
+			return
+		}
+		r.totalBytes = int(binary.BigEndian.Uint32(r.prefix[1:]))
+		r.missingBytes, data = r.totalBytes, data[byteCount:]
+	}
+	for data = data[:min(len(data), r.missingBytes)]; len(data) > 0; {
+		if len(r.chunks) == 0 || r.chunks[len(r.chunks)-1].GetLength() == responseChunkBytes {
+			r.addChunkLocked(batch)
+		}
+		chunk := &r.chunks[len(r.chunks)-1]
+		byteCount := min(len(data), responseChunkBytes-chunk.GetLength())
+		chunk.AppendBytes(data[:byteCount])
+		r.missingBytes, data = r.missingBytes-byteCount, data[byteCount:]
+	}
+}
+
+func (r *upstreamResponse) addChunkLocked(batch *rpc.Batch) {
+	var chunk reactor.ByteQueue
+	chunk.ReserveBytes(min(r.missingBytes, responseChunkBytes))
+	switch r.chunks = append(r.chunks, chunk); {
+	case len(r.chunks) == 2 && r.owner != nil:
+		go r.owner.streamResponse(r)
+		r.owner = nil
+	case len(r.chunks) == 2:
+		r.changes.NotifyWaiter()
+	case len(r.chunks) == maxUnpausedChunks+1:
+		r.stream.SetReceivePaused(batch, true)
+	}
+}
+
+func (*upstreamResponse) HandleMessage(*rpc.Batch, []byte) {}
+func (*upstreamResponse) HandleHalfClose(*rpc.Batch)       {}
+func (*upstreamResponse) HandleWritable(*rpc.Batch)        {}
+
+func (r *upstreamResponse) HandleClose(batch *rpc.Batch, err error) {
+	r.mutex.Lock()
+	if err == nil && (r.prefixBytes < messagePrefixBytes || r.missingBytes > 0) {
+		err = errIncompleteResponse
+	}
+	if r.stopFailover != nil {
+		r.stopFailover()
+	}
+	r.isClosed, r.err = true, r.link.convertCallError(err)
+	owner := r.owner
+	r.mutex.Unlock()
+	r.link.releaseReference()
+	if r.changes.NotifyWaiter(); owner != nil {
+		message, err := r.takeChunk()
+		owner.handleResult(batch, message.GetBytes(), err)
+		message.ClearBytes()
+	}
+}
+
+// takeChunk waits for the next chunk, which the caller must clear. The last one comes with the call's status.
+func (r *upstreamResponse) takeChunk() (chunk reactor.ByteQueue, err error) {
+	var batch rpc.Batch
+	defer batch.Flush()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.chunks) < 2 && !r.isClosed {
+		r.mutex.Unlock()
+		<-r.changes
+		r.mutex.Lock()
+	}
+	if len(r.chunks) > 0 {
+		chunk = r.chunks[0].TakeBytes()
+		r.chunks = r.chunks[1:]
+	}
+	switch len(r.chunks) {
+	case 0:
+		err = r.err
+	case maxUnpausedChunks:
+		r.stream.SetReceivePaused(&batch, false)
+	}
+	return chunk, err
+}
