@@ -1,11 +1,10 @@
 package proxy
 
 import (
-	"cmp"
-	"strconv"
 	"sync"
 
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 // maxSeparateCallsPerWorker keeps one worker from holding the whole output budget. Further calls wait.
@@ -13,13 +12,7 @@ const maxSeparateCallsPerWorker = 16
 
 // getWorkerBucket identifies the connection on which a separate or relayed call reached its first proxy.
 // Such a call lasts as long as its worker likes, so the workers of one host must not share a limit.
-func getWorkerBucket(info rpc.CallInfo) uint64 {
-	// The odd factor keeps the consecutive IDs of two tiers apart.
-	const factor = 2531
-	// Parsing an empty string would allocate an error.
-	downstreamBucket, _ := strconv.ParseUint(cmp.Or(info.GetMetadata(separateMetadataKey), "0"), 10, 64)
-	return (info.GetConnectionID()*factor + downstreamBucket) % clientBucketCount
-}
+func getWorkerBucket(info rpc.CallInfo) uint64 { return wire.GetClientID(info) % clientBucketCount }
 
 // separateCallSlots limits the separate calls of each worker. A worker's first call starts at once.
 // The workers take turns for further ones, which together get half of the output budget.

@@ -21,7 +21,7 @@ const (
 	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
 	maxMetadataBytes = 32 << 10
 	// separateMetadataKey tells an upstream proxy to pass the call on as it is. Its value is that of getWorkerBucket.
-	separateMetadataKey = "quorate-separate"
+	separateMetadataKey = wire.ClientMetadataKey
 )
 
 var (

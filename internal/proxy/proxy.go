@@ -134,7 +134,7 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 		router.HandleUnary(path, p.newSeparateHandler(path))
 	}
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
-	p.locks = lock.Register(router, grpcbridge.NewLocalConn(router), nil)
+	p.locks = lock.Register(router, grpcbridge.NewLocalConn(router), p.options.OutputBudget, nil)
 	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
 	p.registerWatches(router)
 	router.HandleUnknown(p.newRelayHandler)

@@ -42,7 +42,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	api.RegisterMaintenance(router, backend)
 	api.RegisterVersion(router, backend, s.transport.CollectPromises, s.config.listCertificates)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
-	s.locks = lock.Register(router, localConn, backend.IssueRootToken)
+	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	gateway.RegisterHealth(router, checkReady)
 

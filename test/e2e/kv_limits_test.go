@@ -180,11 +180,12 @@ func TestLeaseExpiresNoEarlierThanItsTTL(t *testing.T) {
 	}
 }
 
-// Each stream stalls on flow control and holds one chunk, so their number is limited.
+// Each stream stalls on flow control and holds one chunk, so the client's share of the output budget limits their number.
 func TestUnreadRangeStreamsAreLimited(t *testing.T) {
 	t.Parallel()
-	const maxStreamCount = 1024
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	// The output budget is 64 MiB, and a chunk has about 200 KiB.
+	const minStreamCount, maxStreamCount = 64, 160
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=1GiB"}})
 	client := c.NewClient()
 	for index := range 40 {
 		putValue(t, client, fmt.Sprint("k", index), strings.Repeat("x", 20<<10))
@@ -196,7 +197,7 @@ func TestUnreadRangeStreamsAreLimited(t *testing.T) {
 	requireEtcdError(t, "connect", err, nil)
 	defer slowClient.Close()
 	kv := pb.NewKVClient(slowClient.ActiveConnection())
-	readFirstChunk := func(ctx context.Context) error {
+	readFirstChunk := func(ctx context.Context, kv pb.KVClient) error {
 		stream, err := kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
 		if err == nil {
 			_, err = stream.Recv()
@@ -205,12 +206,16 @@ func TestUnreadRangeStreamsAreLimited(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	for range maxStreamCount {
-		requireEtcdError(t, "stream within the limit", readFirstChunk(ctx), nil)
+	for range minStreamCount {
+		requireEtcdError(t, "stream within the limit", readFirstChunk(ctx, kv), nil)
 	}
-	requireEtcdError(t, "stream beyond the limit", readFirstChunk(ctx), rpctypes.ErrTooManyRequests)
+	for count := minStreamCount; count < maxStreamCount && err == nil; count++ {
+		err = readFirstChunk(ctx, kv)
+	}
+	requireEtcdError(t, "stream beyond the limit", err, rpctypes.ErrTooManyRequests)
+	requireEtcdError(t, "stream of another client", readFirstChunk(ctx, pb.NewKVClient(client.ActiveConnection())), nil)
 	putValue(t, client, "other", "1")
 	requireValue(t, client, "other", "1")
 	cancel()
-	testutil.WaitUntil(t, "a stream is admitted again", func() bool { return readFirstChunk(t.Context()) == nil })
+	testutil.WaitUntil(t, "a stream is admitted again", func() bool { return readFirstChunk(t.Context(), kv) == nil })
 }

@@ -46,7 +46,7 @@ func TestElectionCallsHoldNoDataUnderTheirName(t *testing.T) {
 
 func TestObserversOfLargeValuesAreRefusedAtTheLimit(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=1GiB"}})
 	ctx, address := newContext(t), c.Replicas[0].ClientAddress
 	leaseID := int64(testutil.RequireResult(c.NewClient().Grant(ctx, 600))(t).ID)
 	heavy, other := v3electionpb.NewElectionClient(dialWithoutRetries(t, address)), v3electionpb.NewElectionClient(dialWithoutRetries(t, address))
@@ -56,11 +56,21 @@ func TestObserversOfLargeValuesAreRefusedAtTheLimit(t *testing.T) {
 	for count := 0; count <= 64 && observeErr == nil; count++ {
 		_, observeErr = testutil.RequireResult(heavy.Observe(ctx, &v3electionpb.LeaderRequest{Name: campaign.Name}))(t).Recv()
 	}
-	_, campaignErr := heavy.Campaign(ctx, campaign)
-	for _, err := range []error{observeErr, campaignErr} {
-		if !strings.Contains(fmt.Sprint(err), "limit of 64 MiB") {
-			t.Errorf("error is %v, expected the memory limit", err)
-		}
+	if status.Code(observeErr) != codes.ResourceExhausted {
+		t.Errorf("Observe returned %v, expected a refusal", observeErr)
+	}
+	// Every admitted call waits, so the first result is a refusal.
+	const campaignCount = 12
+	campaign.Lease = int64(testutil.RequireResult(c.NewClient().Grant(ctx, 600))(t).ID)
+	campaignErrors := make(chan error, campaignCount)
+	for range campaignCount {
+		go func() {
+			_, err := heavy.Campaign(ctx, campaign)
+			campaignErrors <- err
+		}()
+	}
+	if err := <-campaignErrors; !strings.Contains(fmt.Sprint(err), "output memory limit of 64 MiB") {
+		t.Errorf("Campaign returned %v, expected the memory limit", err)
 	}
 	testutil.RequireResult(other.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("other"), Lease: leaseID, Value: make([]byte, 64<<10)}))(t)
 }

@@ -1,13 +1,14 @@
 // Package budget bounds the memory that a process holds for its clients: responses that are being
-// built or are unsent, watch encodings, and open read views. A server or a proxy creates one Budget
-// and passes it to every component that holds such memory.
+// built or are unsent, watch encodings, open read views, and the requests of long calls. A server or a proxy creates
+// one Budget and passes it to every component that holds such memory. A Reservation also limits each client to a share.
 package budget
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 )
@@ -23,21 +24,29 @@ var ErrAboveLimit = errors.New("the response exceeds the output memory limit")
 type Budget struct {
 	limitBytes    int64
 	reservedBytes atomic.Int64
-	// waiterCount equals waiters.Len(). A waiter increments it before it retries, and Release reads it
+	// waiterCount equals len(waiters). A waiter increments it before it retries, and Release reads it
 	// after it subtracts, so at least one of them observes the other.
 	waiterCount atomic.Int64
 
-	mutex   sync.Mutex
-	waiters list.List // Of *waiter, oldest first.
+	mutex sync.Mutex
+	// waiters is sorted by clientBytes, and then by arrival.
+	waiters []*waiter
+	// bytesByClient and its sum count the part of reservedBytes that Reservations hold.
+	bytesByClient    map[uint64]int
+	totalClientBytes int
 }
 
 type waiter struct {
-	byteCount int
-	granted   chan struct{}
+	clientBytes int
+	// tryReserve is called with Budget.mutex held.
+	tryReserve func() bool
+	granted    chan struct{}
 }
 
 // New returns an empty budget of limitBytes.
-func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)} }
+func New(limitBytes int) *Budget {
+	return &Budget{limitBytes: int64(limitBytes), bytesByClient: map[uint64]int{}}
+}
 
 // GetLimitBytes returns the limit.
 func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
@@ -70,31 +79,36 @@ func (b *Budget) Reserve(ctx context.Context, byteCount int) error {
 	if int64(byteCount) > b.limitBytes {
 		return fmt.Errorf("%w: %d bytes are required, the limit is %d", ErrAboveLimit, byteCount, b.limitBytes)
 	}
-	if b.waiterCount.Load() == 0 && b.TryReserve(byteCount) {
+	if (b.waiterCount.Load() == 0 && b.TryReserve(byteCount)) || b.waitForGrant(ctx, 0, func() bool { return b.TryReserve(byteCount) }) {
 		return nil
 	}
-	pending := &waiter{byteCount: byteCount, granted: make(chan struct{})}
+	return ctx.Err()
+}
+
+// waitForGrant reports whether tryReserve succeeded before ctx ended.
+func (b *Budget) waitForGrant(ctx context.Context, clientBytes int, tryReserve func() bool) bool {
+	pending := &waiter{clientBytes: clientBytes, tryReserve: tryReserve, granted: make(chan struct{})}
 	b.mutex.Lock()
-	element := b.waiters.PushBack(pending)
+	index := sort.Search(len(b.waiters), func(index int) bool { return b.waiters[index].clientBytes > clientBytes })
+	b.waiters = slices.Insert(b.waiters, index, pending)
 	b.waiterCount.Add(1)
 	b.grantWaiters()
 	b.mutex.Unlock()
 
 	select {
 	case <-pending.granted:
-		return nil
+		return true
 	case <-ctx.Done():
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	select {
-	case <-pending.granted:
-		return nil
-	default:
-		b.removeWaiter(element)
-		b.grantWaiters()
-		return ctx.Err()
+	if index = slices.Index(b.waiters, pending); index < 0 {
+		return true
 	}
+	b.waiters = slices.Delete(b.waiters, index, index+1)
+	b.waiterCount.Add(-1)
+	b.grantWaiters()
+	return false
 }
 
 // Release returns byteCount reserved bytes. Any goroutine may release a reservation, in any parts.
@@ -109,19 +123,11 @@ func (b *Budget) Release(byteCount int) {
 	}
 }
 
-// grantWaiters reserves for the oldest waiters while they fit. The caller holds mutex.
+// grantWaiters reserves for the first waiters while they fit. The caller holds mutex.
 func (b *Budget) grantWaiters() {
-	for element := b.waiters.Front(); element != nil; element = b.waiters.Front() {
-		oldest, _ := element.Value.(*waiter)
-		if !b.TryReserve(oldest.byteCount) {
-			return
-		}
-		b.removeWaiter(element)
-		close(oldest.granted)
+	for len(b.waiters) > 0 && b.waiters[0].tryReserve() {
+		close(b.waiters[0].granted)
+		b.waiters[0], b.waiters = nil, b.waiters[1:]
+		b.waiterCount.Add(-1)
 	}
-}
-
-func (b *Budget) removeWaiter(element *list.Element) {
-	b.waiters.Remove(element)
-	b.waiterCount.Add(-1)
 }

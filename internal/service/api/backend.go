@@ -73,14 +73,11 @@ type Backend struct {
 	_            cacheline.Padding
 	pendingReads readLimit
 	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
-	authChanges                        *semaphore.Weighted
-	largeReadRequests, largeReadMemory budget.Accounts
-	readCores                          coreQueue
-	rangeStreamCount                   atomic.Int64
-	largeRequestStreamCount            atomic.Int64
-	timeSliceCount                     atomic.Uint64
-	renewalCount                       atomic.Uint64
-	refusalLimiters                    [refusalClassCount]logLimiter
+	authChanges     *semaphore.Weighted
+	readCores       coreQueue
+	timeSliceCount  atomic.Uint64
+	renewalCount    atomic.Uint64
+	refusalLimiters [refusalClassCount]logLimiter
 }
 
 // NewBackend returns a Backend on r.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
@@ -15,40 +13,34 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-const (
-	// parkTimeout is the time that a proxy has to fetch the large response of a write.
-	parkTimeout = 10 * time.Second
-	// maxParkedBytes bounds those responses. As much again remains for clients within maxLightParkedBytes.
-	maxParkedBytes      = 64 << 20
-	maxLightParkedBytes = 256 << 10
-)
+// parkTimeout is the time that a proxy has to fetch the large response of a write.
+const parkTimeout = 10 * time.Second
 
 // parkedResponses holds the large responses of batched writes, by a ticket that only their proxy knows.
 type parkedResponses struct {
 	mutex     sync.Mutex
 	responses map[string]parkedResponse
-	accounts  budget.Accounts
 }
 
 type parkedResponse struct {
 	fsm.Result
-	client    uint64
-	byteCount int
+	memory *budget.Reservation
 }
 
 func (s *proxyService) parkResponse(client uint64, header wire.Header, result *fsm.Result) batchrpc.Response {
-	response, parked := parkedResponse{*result, client, readOverheadBytes + len(result.Response)}, &s.parkedResponses
+	response, parked := parkedResponse{*result, s.backend.options.OutputBudget.NewReservation(client)}, &s.parkedResponses
+	byteCount := readOverheadBytes + len(result.Response)
 	if response.Deferred != nil {
 		response.Deferred.AppendHeader(header)
-		response.byteCount += response.Deferred.GetMemoryBytes()
+		byteCount += response.Deferred.GetMemoryBytes()
 	} else {
 		response.Response = wire.AppendHeader(bytes.Clone(response.Response), header)
 	}
 	parked.mutex.Lock()
 	defer parked.mutex.Unlock()
-	if !parked.accounts.TryAddBytes(client, response.byteCount, maxParkedBytes, maxLightParkedBytes) {
+	if err := response.memory.SetBytes(byteCount); err != nil {
 		response.Deferred.Close()
-		return batchrpc.NewErrorResponse(newDroppedResponseError(rpctypes.ErrGRPCRequestTooManyRequests))
+		return batchrpc.NewErrorResponse(newDroppedResponseError(err))
 	}
 	ticket := rand.Text()
 	parked.responses[ticket] = response
@@ -65,7 +57,7 @@ func (p *parkedResponses) takeResponse(ticket string) (parkedResponse, bool) {
 	response, exists := p.responses[ticket]
 	if exists {
 		delete(p.responses, ticket)
-		p.accounts.AddBytes(response.client, -response.byteCount)
+		response.memory.ReleaseBytes()
 	}
 	return response, exists
 }

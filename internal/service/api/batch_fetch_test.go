@@ -3,13 +3,16 @@ package api
 import (
 	"testing"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/wire"
 )
 
 func TestUnfetchedResponsesDisplaceNoOtherClient(t *testing.T) {
-	service := &proxyService{parkedResponses: parkedResponses{responses: map[string]parkedResponse{}}}
+	const maxParkedBytes = 16 << 20
+	backend := &Backend{options: Options{OutputBudget: budget.New(2 * maxParkedBytes)}}
+	service := &proxyService{backend: backend, parkedResponses: parkedResponses{responses: map[string]parkedResponse{}}}
 	result := &fsm.Result{Response: make([]byte, 200<<10)}
 	isParked := func(client uint64) bool {
 		return service.parkResponse(client, wire.Header{}, result).Form == batchrpc.FormSeparate

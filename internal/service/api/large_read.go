@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
 )
 
 const (
@@ -26,9 +26,6 @@ const (
 	responsePartBytes = 192 << 10
 	// pausedReadBytes estimates the stack and state of a read between its time slices.
 	pausedReadBytes = 16 << 10
-	// maxLargeRequestBytes bounds the requests of large reads. As much again remains for clients within maxLightClientBytes.
-	maxLargeRequestBytes = 128 << 20
-	maxLightClientBytes  = 64 << 10
 
 	// A response in parts retains history, so its client must read it at a minimum rate.
 	baseTransferTimeout       = 30 * time.Second
@@ -37,15 +34,18 @@ const (
 
 // largeRead is a read that runs beside the pollers, in time slices. It implements fsm.Scheduler.
 type largeRead struct {
-	backend       *Backend
-	client        uint64
-	isAbandoned   func() bool
-	reservedBytes int
-	sliceCount    int
+	backend     *Backend
+	client      uint64
+	isAbandoned func() bool
+	// memory covers requestBytes, and what the evaluation holds.
+	memory       *budget.Reservation
+	requestBytes int
+	sliceCount   int
 }
 
 func (b *Backend) newLargeRead(info rpc.CallInfo, isAbandoned func() bool) *largeRead {
-	return &largeRead{backend: b, client: uint64(getClientKey(info)), isAbandoned: isAbandoned}
+	client := wire.GetClientID(info)
+	return &largeRead{backend: b, client: client, isAbandoned: isAbandoned, memory: b.options.OutputBudget.NewReservation(client)}
 }
 
 func (r *largeRead) buildBudget(responseBytes int) fsm.Budget {
@@ -79,40 +79,18 @@ func (r *largeRead) runWithoutCore(wait func()) error {
 	return nil
 }
 
-// ReserveMemory implements fsm.Scheduler. The more a client holds, the more it must leave for others: from an eighth to a half.
+// admitRequest reserves the memory of the request. If it succeeds, releaseMemory must follow.
+func (r *largeRead) admitRequest(requestBytes int) bool {
+	r.requestBytes = requestBytes + readOverheadBytes
+	return r.memory.TryAdmitRequest(r.requestBytes)
+}
+
+// ReserveMemory implements fsm.Scheduler.
 func (r *largeRead) ReserveMemory(totalBytes int) error {
-	output := r.backend.options.OutputBudget
-	addedBytes, limitBytes := totalBytes+pausedReadBytes-r.reservedBytes, output.GetLimitBytes()
-	if addedBytes <= 0 {
-		return nil
-	}
-	clientBytes := r.backend.largeReadMemory.AddBytes(r.client, addedBytes).ClientBytes
-	headroomBytes := min(limitBytes/8+16*clientBytes, limitBytes/2)
-	if clientBytes <= maxLightClientBytes {
-		output.ForceReserve(addedBytes)
-	} else if output.GetReservedBytes()+addedBytes > limitBytes-headroomBytes || !output.TryReserve(addedBytes) {
-		r.backend.largeReadMemory.AddBytes(r.client, -addedBytes)
-		return &outputLimitError{totalBytes, limitBytes}
-	}
-	r.reservedBytes += addedBytes
-	return nil
+	return r.memory.SetBytes(max(r.memory.GetBytes(), r.requestBytes+pausedReadBytes+totalBytes))
 }
 
-func (r *largeRead) releaseMemory() {
-	r.backend.options.OutputBudget.Release(r.reservedBytes)
-	r.backend.largeReadMemory.AddBytes(r.client, -r.reservedBytes)
-	r.reservedBytes = 0
-}
-
-type outputLimitError struct{ requiredBytes, limitBytes int }
-
-func (e *outputLimitError) Error() string { return e.GRPCStatus().Message() }
-
-// GRPCStatus is used by status.Convert.
-func (e *outputLimitError) GRPCStatus() *status.Status {
-	return status.Newf(codes.ResourceExhausted, "quorate: the response needs %d KiB, which the output memory limit of %d MiB does not leave now; "+
-		"set a limit or retry later", e.requiredBytes>>10, e.limitBytes>>20)
-}
+func (r *largeRead) releaseMemory() { r.memory.ReleaseBytes() }
 
 // runQuery calls run on the core that r has been assigned, and then releases that core.
 func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
@@ -129,8 +107,7 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 // blocking. It then calls finish, which must fail call if err is not nil.
 func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
 	r := b.newLargeRead(call, call.IsAbandoned)
-	requestBytes += readOverheadBytes
-	if !b.largeReadRequests.TryAddBytes(r.client, requestBytes, maxLargeRequestBytes, maxLightClientBytes) {
+	if !r.admitRequest(requestBytes) {
 		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
@@ -139,7 +116,6 @@ func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes i
 			var batch rpc.Batch
 			defer batch.Flush()
 			defer r.releaseMemory()
-			defer b.largeReadRequests.AddBytes(r.client, -requestBytes)
 			finish(&batch, r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) }))
 		}()
 	})
@@ -156,21 +132,21 @@ func (r *largeRead) sendResponse(batch *rpc.Batch, call rpc.Call, query *fsm.Que
 		call.Reply(batch, response)
 		return nil
 	}
-	if _, isAboveLimit := errors.AsType[*outputLimitError](err); !isAboveLimit && !errors.Is(err, fsm.ErrOverBudget) {
+	if _, isAboveLimit := errors.AsType[*budget.LimitError](err); !isAboveLimit && !errors.Is(err, fsm.ErrOverBudget) {
 		return err
 	}
-	r.releaseMemory()
+	_ = r.memory.SetBytes(r.requestBytes) // Shrinking cannot fail.
 	return r.sendParts(call, query, evaluate)
 }
 
 func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
-	budget := r.buildBudget(fsm.UnlimitedBudget.ResponseBytes)
-	totalBytes, err := query.MeasureResponse(evaluate, budget, responsePartBytes)
+	limits := r.buildBudget(fsm.UnlimitedBudget.ResponseBytes)
+	totalBytes, err := query.MeasureResponse(evaluate, limits, responsePartBytes)
 	if err != nil {
 		return err
 	}
 	getNextPart, stop := iter.Pull(func(yield func([]byte) bool) {
-		err = query.StreamResponse(evaluate, budget, func(part []byte) error {
+		err = query.StreamResponse(evaluate, limits, func(part []byte) error {
 			var isAccepted bool
 			if err := r.runWithoutCore(func() { isAccepted = yield(part) }); isAccepted {
 				return err

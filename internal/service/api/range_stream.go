@@ -15,13 +15,6 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-const (
-	// maxRangeStreams keeps unread streams, which have no timeout, from taking all the memory of large reads.
-	maxRangeStreams = 1024
-	// maxLargeRequestStreams is the separate limit of the streams whose request exceeds maxLightClientBytes.
-	maxLargeRequestStreams = 16
-)
-
 var (
 	errStreamSort    = status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	errStreamFilters = status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
@@ -115,15 +108,10 @@ func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (
 }
 
 func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte, request wire.RangeRequest, identity auth.Identity) error {
-	streamCount, maxCount := &s.backend.rangeStreamCount, int64(maxRangeStreams)
-	if len(message) > maxLightClientBytes {
-		streamCount, maxCount = &s.backend.largeRequestStreamCount, maxLargeRequestStreams
-	}
-	defer streamCount.Add(-1)
-	if streamCount.Add(1) > maxCount {
+	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
+	if !read.admitRequest(len(message)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
 	defer read.releaseMemory()
 	rpc.MarkOutputReserved(s.stream)
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}

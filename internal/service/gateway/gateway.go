@@ -50,10 +50,7 @@ var streamRequestTypes = map[string]proto.Message{
 // which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, checkReady ReadinessCheck) {
 	dataConn := transcodingConn{conn, outputBudget}
-	api := &jsonAPI{
-		conn: dataConn, mux: newAPIMux(conn, dataConn), watchChunkBudget: budget.New(outputBudget.GetLimitBytes() / watchChunkBudgetDivisor),
-		bodyBudget: budget.New(outputBudget.GetLimitBytes() / 2),
-	}
+	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn), outputBudget: outputBudget}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
@@ -96,11 +93,9 @@ func newAPIMux(conn, dataConn grpc.ClientConnInterface) *runtime.ServeMux {
 
 // jsonAPI translates HTTP requests into calls of conn.
 type jsonAPI struct {
-	conn             grpc.ClientConnInterface
-	mux              *runtime.ServeMux
-	watchChunkBudget *budget.Budget
-	// bodyBudget bounds the memory of large requests.
-	bodyBudget *budget.Budget
+	conn         grpc.ClientConnInterface
+	mux          *runtime.ServeMux
+	outputBudget *budget.Budget
 }
 
 // serveRequest serves request as if its URL had path.
@@ -118,9 +113,12 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 	} else {
 		// net/http discards an unread body at the first response, and detects a
 		// client that has gone only after the body has been read.
-		body, reservedBytes, err := a.readBody(writer, request, bodyReader)
-		if reservedBytes > 0 {
-			defer a.bodyBudget.Release(reservedBytes)
+		memory := newReservation(ctx, a.outputBudget)
+		defer memory.ReleaseBytes()
+		body, err := a.readBody(writer, request, bodyReader, memory)
+		if limitErr, isRefused := errors.AsType[*budget.LimitError](err); isRefused {
+			WriteJSON(writer, http.StatusTooManyRequests, limitErr.GRPCStatus().Proto())
+			return
 		}
 		if err != nil {
 			statusCode := http.StatusBadRequest
@@ -152,23 +150,28 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 	buffered.finishResponse()
 }
 
-// readBody waits for room in bodyBudget before it reads more than a small body. The caller releases reservedBytes.
-func (a *jsonAPI) readBody(writer http.ResponseWriter, request *http.Request, reader io.Reader) (body []byte, reservedBytes int, err error) {
+func newReservation(ctx context.Context, outputBudget *budget.Budget) *budget.Reservation {
+	return outputBudget.NewReservation(rpc.GetCallInfo(ctx).GetConnectionID())
+}
+
+// readBody waits until memory covers the body and its decoded forms, before it reads more than a small body.
+func (a *jsonAPI) readBody(writer http.ResponseWriter, request *http.Request, reader io.Reader, memory *budget.Reservation) (body []byte, err error) {
 	const maxSmallBodyBytes, memoryPerBodyByte = 32 << 10, 16
 	if body, err = io.ReadAll(io.LimitReader(reader, maxSmallBodyBytes)); len(body) < maxSmallBodyBytes {
-		return body, 0, err
+		return body, err
 	}
 	// An unknown length is -1.
 	bodyBytes := int(min(uint64(request.ContentLength), maxBodyBytes))
-	reservedBytes = min(bodyBytes*memoryPerBodyByte, a.bodyBudget.GetLimitBytes())
-	if err := a.bodyBudget.Reserve(request.Context(), reservedBytes); err != nil {
-		return nil, 0, err
+	ctx, cancel := context.WithTimeout(request.Context(), baseTransferTimeout)
+	defer cancel()
+	if err := memory.WaitForBytes(ctx, min(bodyBytes*memoryPerBodyByte, a.outputBudget.GetLimitBytes()/4)); err != nil {
+		return nil, err
 	}
 	controller := http.NewResponseController(writer)
 	if err = controller.SetReadDeadline(computeTransferDeadline(bodyBytes)); err == nil {
 		body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), reader))
 	}
-	return body, reservedBytes, errors.Join(err, controller.SetReadDeadline(time.Time{}))
+	return body, errors.Join(err, controller.SetReadDeadline(time.Time{}))
 }
 
 // checkStreamBody decodes every request in body. The generated handlers only stop reading at

@@ -37,24 +37,24 @@ type transcodingConn struct {
 }
 
 func (c transcodingConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{c.outputBudget, ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
+	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{newReservation(ctx, c.outputBudget), ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
 }
 
 // unaryReceiver implements grpcbridge.RawResponse.
 type unaryReceiver struct {
-	outputBudget *budget.Budget
-	writer       *messageWriter
-	response     proto.Message
+	memory   *budget.Reservation
+	writer   *messageWriter
+	response proto.Message
 }
 
 func (r *unaryReceiver) ReceiveMessage(message []byte) error {
 	if len(message) <= maxDecodedResponseBytes {
 		return proto.Unmarshal(message, r.response)
 	}
-	if !r.outputBudget.TryReserve(len(message)) {
+	if r.memory.SetBytes(len(message)) != nil {
 		return errResponseDropped
 	}
-	defer r.outputBudget.Release(len(message))
+	defer r.memory.ReleaseBytes()
 	return r.writeResponse(&transcoder{part: message, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}, len(message))
 }
 

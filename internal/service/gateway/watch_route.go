@@ -19,9 +19,10 @@ import (
 
 const (
 	watchPath = "/v3/watch"
-	// A chunk above unreservedChunkBytes draws on a budget of 1/watchChunkBudgetDivisor of the output budget's limit.
-	unreservedChunkBytes    = 16 << 10
-	watchChunkBudgetDivisor = 8
+	// A chunk above unreservedChunkBytes draws on the output budget.
+	unreservedChunkBytes = 16 << 10
+	// memoryPerChunkByte covers the spare capacity of a chunk, and the garbage that its growth leaves, twice over: a whole document is optional.
+	memoryPerChunkByte = 8
 )
 
 // serveWatch replaces the generated handler, which holds three copies of each response for a client that does not read.
@@ -33,7 +34,7 @@ func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		stream, err = a.conn.NewStream(ctx, &etcdserverpb.Watch_ServiceDesc.Streams[0], etcdserverpb.Watch_Watch_FullMethodName)
 	}
-	output := &chunkWriter{writer: writer, budget: a.watchChunkBudget}
+	output := &chunkWriter{writer: writer, memory: newReservation(request.Context(), a.outputBudget)}
 	defer output.releaseChunk()
 	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
 	if err == nil {
@@ -80,20 +81,18 @@ func forwardWatchResponses(stream grpc.ClientStream, output *chunkWriter) error 
 	return output.err
 }
 
-// chunkWriter makes each document one HTTP chunk, as messageWriter does, unless its budget is exhausted.
+// chunkWriter makes each document one HTTP chunk, as messageWriter does, unless its client's share of the budget is exhausted.
 type chunkWriter struct {
 	writer                       http.ResponseWriter
-	budget                       *budget.Budget
+	memory                       *budget.Reservation
 	chunk                        []byte
-	reservedBytes                int
 	hasWritten, isInsideDocument bool
 	err                          error
 }
 
 func (w *chunkWriter) Write(data []byte) (int, error) {
-	if len(w.chunk) >= unreservedChunkBytes+w.reservedBytes {
-		if w.budget.TryReserve(len(w.chunk)) {
-			w.reservedBytes += len(w.chunk)
+	if len(w.chunk) >= unreservedChunkBytes+w.memory.GetBytes()/memoryPerChunkByte {
+		if w.memory.SetBytes(w.memory.GetBytes()+memoryPerChunkByte*len(w.chunk)) == nil {
 			w.chunk = slices.Grow(w.chunk, len(w.chunk)+unreservedChunkBytes)
 		} else {
 			w.writeChunk(true)
@@ -114,8 +113,8 @@ func (w *chunkWriter) writeChunk(isInsideDocument bool) {
 }
 
 func (w *chunkWriter) releaseChunk() {
-	if w.chunk = w.chunk[:0]; w.reservedBytes > 0 {
-		w.budget.Release(w.reservedBytes)
-		w.chunk, w.reservedBytes = nil, 0
+	if w.chunk = w.chunk[:0]; w.memory.GetBytes() > 0 {
+		w.memory.ReleaseBytes()
+		w.chunk = nil
 	}
 }

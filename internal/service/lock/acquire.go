@@ -51,14 +51,16 @@ type contender struct {
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
 func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
 	memory := s.newReservation(ctx)
-	defer memory.releaseBytes()
-	switch {
+	defer memory.ReleaseBytes()
+	// The call holds its request, and the encoded and the proposed form of its write.
+	const copyCount = 3
+	switch err := reserveInSteps(memory, copyCount*getContenderBytes(&mvccpb.KeyValue{Key: name, Value: value})); {
 	case len(name) == 0:
 		return nil, errMissingName
 	case leaseID == 0:
 		return nil, errMissingLease
-	case memory.setBytes(getContenderBytes(&mvccpb.KeyValue{Key: name, Value: value})) != nil:
-		return nil, errMemoryLimit
+	case err != nil:
+		return nil, err
 	case !s.admitCall():
 		return nil, rpctypes.ErrGRPCStopped
 	}
@@ -134,7 +136,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		Compare: compareCreateRevision(c.key, 0),
 		Success: []*etcdserverpb.RequestOp{newPutOperation(c.key, c.value, c.leaseID)},
 		// Permissions are checked for both branches, so the count proves that the caller may read the queue that a shared tracker follows.
-		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key}), newRangeOperation(countRequest)},
+		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}), newRangeOperation(countRequest)},
 	}
 	// Counting the keys saves an uncontended call its watch. With a tracker, the lock is contended.
 	if !s.hasTracker(c.name) {
@@ -166,7 +168,7 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 	// A predecessor that exists after the write also existed at the write.
 	var predecessor *mvccpb.KeyValue
 	err = s.retryUntilStopped(func() (err error) {
-		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.newFirstContenderReader(c.name), c.createRevision)
+		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)
 		return err
 	})
 	if c.mayBeGranted = predecessor == nil; err != nil || predecessor != nil {
@@ -193,7 +195,7 @@ func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
 
 // confirmKey checks that the key exists and that the caller may still read it.
 func (s *Service) confirmKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key})
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
 	if err == nil && (len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != c.createRevision) {
 		return errKeyDeleted
 	}

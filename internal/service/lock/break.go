@@ -44,7 +44,7 @@ func (s *Service) RegisterBreak(router *rpc.Router, logger *slog.Logger, getUser
 
 // findHolderWithToken returns the key that holds either form of the lock with token, or nil.
 func (s *Service) findHolderWithToken(ctx context.Context, name []byte, token int64) (*mvccpb.KeyValue, error) {
-	holder, _, err := s.findHolder(ctx, layout.Name(name))
+	holder, _, err := layout.Name(name).FindHolder(ctx, s.kv)
 	if err != nil || holder.GetCreateRevision() == token {
 		return holder, err
 	}

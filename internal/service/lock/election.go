@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/wire"
 )
 
 // Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.
@@ -70,7 +71,7 @@ func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderReques
 	if len(request.Name) == 0 {
 		return nil, errMissingName
 	}
-	leader, header, err := s.findHolder(ctx, layout.Name(request.Name))
+	leader, header, err := layout.Name(request.Name).FindHolder(ctx, s.kv)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	defer s.keepTokenAlive(ctx, cancel).Stop()
-	err := s.followQueue(ctx, layout.Name(request.Name), &leaderObserver{stream: stream})
+	err := s.followQueue(ctx, layout.Name(request.Name), wire.SelectContenders, &leaderObserver{stream: stream})
 	return cmp.Or(context.Cause(ctx), err)
 }
 

@@ -14,7 +14,12 @@ import (
 
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/service/watch"
+	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/wire"
 )
+
+// nameCopyCount counts the name in a call and its queue, and in both ends of the watched range.
+const nameCopyCount = 4
 
 // queue is a copy of one name's contenders at one revision.
 // The key that was created first holds the lock.
@@ -28,7 +33,7 @@ type queue struct {
 }
 
 func newQueue(name layout.Name, response *etcdserverpb.RangeResponse) *queue {
-	q := &queue{name: name, header: response.Header, elements: map[string]*list.Element{}}
+	q := &queue{name: name, header: response.Header, elements: map[string]*list.Element{}, byteCount: nameCopyCount * len(name)}
 	response.Kvs = slices.DeleteFunc(response.Kvs, func(keyValue *mvccpb.KeyValue) bool { return !name.IsContender(keyValue) })
 	slices.SortFunc(response.Kvs, layout.CompareContenders)
 	for _, keyValue := range response.Kvs {
@@ -102,20 +107,19 @@ type queueFollower interface {
 
 // followQueue passes the queue of name and then its changes to follower, until
 // ctx ends or an error occurs. It reads the queue anew after a cut-off.
-func (s *Service) followQueue(ctx context.Context, name layout.Name, follower queueFollower) error {
-	memory := s.newReservation(ctx)
-	defer memory.releaseBytes()
+func (s *Service) followQueue(ctx context.Context, name layout.Name, selection wire.KeySelection, follower queueFollower) error {
+	reader := &contenderReader{name: name, selection: selection, memory: s.newReservation(ctx)}
+	defer reader.memory.ReleaseBytes()
 	for {
-		response, err := s.newQueueReader(name, memory).Range(ctx, name.NewRangeRequest())
+		current, err := reader.readQueue(ctx, s.conn)
 		if err != nil {
 			return err
 		}
-		current := newQueue(name, response)
 		if err := follower.resetQueue(current); err != nil {
 			return err
 		}
 		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
-		if err := s.watchQueue(ctx, current, memory, follower); isUnavailable(err) {
+		if err := s.watchQueue(ctx, current, reader, follower); isUnavailable(err) {
 			time.Sleep(retryInterval)
 		} else if err != nil {
 			return err
@@ -124,20 +128,20 @@ func (s *Service) followQueue(ctx context.Context, name layout.Name, follower qu
 }
 
 // watchQueue returns nil when the watch is cut off.
-func (s *Service) watchQueue(ctx context.Context, current *queue, memory *reservation, follower queueFollower) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (s *Service) watchQueue(ctx context.Context, current *queue, reader *contenderReader, follower queueFollower) error {
+	ctx, cancel := context.WithCancel(grpcbridge.WithResponseParts(ctx))
 	defer cancel()
 	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
 	if err != nil {
 		return err
 	}
 	keys, startRevision := current.name.NewRangeRequest(), current.header.Revision+1
-	// Recv reports the cause of a failed Send.
+	// RecvMsg reports the cause of a failed Send.
 	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: startRevision},
 	}})
 	for {
-		response, err := stream.Recv()
+		response, err := reader.receiveEvents(stream, current)
 		switch {
 		case err != nil:
 			return err
@@ -156,9 +160,6 @@ func (s *Service) watchQueue(ctx context.Context, current *queue, memory *reserv
 				return err
 			}
 			events = events[eventCount:]
-		}
-		if err := memory.setBytes(current.byteCount); err != nil {
-			return err
 		}
 	}
 }

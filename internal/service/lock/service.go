@@ -45,14 +45,14 @@ type Service struct {
 	conn              grpc.ClientConnInterface
 	kv                etcdserverpb.KVClient
 	watch             etcdserverpb.WatchClient
+	outputBudget      *budget.Budget
 	issueCleanupToken func() string
 
 	// shutdownCtx ends when Shutdown is called, and stoppedCtx when it returns.
 	shutdownCtx, stoppedCtx       context.Context
 	beginShutdown, finishShutdown context.CancelFunc
 	// calls counts the Lock and Campaign calls and their withdrawals.
-	calls  sync.WaitGroup
-	memory budget.Accounts
+	calls sync.WaitGroup
 
 	mutex sync.Mutex
 	// trackers has an entry for each name with a waiter in this process.
@@ -64,10 +64,10 @@ type Service struct {
 //
 // issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
 // If it is nil, such a key stays until its lease ends, which that caller can no longer renew.
-func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, issueCleanupToken func() string) *Service {
+func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget, issueCleanupToken func() string) *Service {
 	s := &Service{
 		conn: conn, kv: etcdserverpb.NewKVClient(conn), watch: etcdserverpb.NewWatchClient(conn),
-		issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
+		outputBudget: outputBudget, issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	s.stoppedCtx, s.finishShutdown = context.WithCancel(context.Background())

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/wire"
 )
 
 // tracker follows one name's queue for all of this replica's waiters on that name,
@@ -93,7 +94,7 @@ func (s *Service) retainTracker(ctx context.Context, name layout.Name) (t *track
 	t = &tracker{cancel: cancel, referenceCount: 1, done: make(chan struct{}), waiters: map[string][]*waiter{}}
 	s.trackers[name] = t
 	go func() {
-		t.err = s.followQueue(ctx, name, t)
+		t.err = s.followQueue(ctx, name, wire.SelectContenderKeys, t)
 		s.mutex.Lock()
 		s.unregisterTracker(name, t)
 		s.mutex.Unlock()

@@ -101,7 +101,9 @@ func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 }
 
 func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyValue) {
-	if request.IsKeysOnly {
+	if request.Selection == wire.SelectContenderKeys {
+		keyValue.Value = nil
+	} else if request.IsKeysOnly {
 		keyValue.Value = nil
 		// etcd 3.7 answers from its index, which has no lease, unless it sorts by value.
 		if request.SortTarget != pb.RangeRequest_VALUE {
@@ -197,7 +199,8 @@ func (e *executor) compareCandidates(left, right *kv.KeyValue) int {
 
 func matchesFilters(request *wire.RangeRequest, keyValue *kv.KeyValue) bool {
 	return isWithinBounds(keyValue.ModRevision, request.MinModRevision, request.MaxModRevision) &&
-		isWithinBounds(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision)
+		isWithinBounds(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) &&
+		(request.Selection == wire.SelectAllKeys || kv.IsContenderKey(request.Key, keyValue.Key, keyValue.Lease))
 }
 
 // isWithinBounds treats a maxRevision of 0 as no bound.

@@ -27,6 +27,7 @@ type RangeRequest struct {
 	SortOrder                               pb.RangeRequest_SortOrder
 	SortTarget                              pb.RangeRequest_SortTarget
 	IsSerializable, IsKeysOnly, IsCountOnly bool
+	Selection                               KeySelection
 }
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
@@ -68,6 +69,8 @@ func (r *RangeRequest) mergeFields(message []byte) error {
 			r.MinCreateRevision = int64(reader.Varint)
 		case 13<<3 | VarintType:
 			r.MaxCreateRevision = int64(reader.Varint)
+		case KeySelectionField<<3 | VarintType:
+			r.Selection = KeySelection(reader.Varint)
 		}
 	}
 	return reader.GetError()

@@ -33,3 +33,17 @@ func DecodeRemainingTTLs(message []byte) (map[int64]int64, error) {
 
 // AwaitOutcomeMetadataKey marks a write that must not time out once it may have been proposed, because its caller has to undo it.
 const AwaitOutcomeMetadataKey = "quorate-await-outcome"
+
+// KeySelectionField extends a RangeRequest for the prefix NAME/ with a KeySelection. Other servers ignore it.
+const KeySelectionField = 20817
+
+// KeySelection restricts a range to the contenders of a lock.
+type KeySelection uint8
+
+// The values of KeySelectionField.
+const (
+	SelectAllKeys KeySelection = iota
+	SelectContenders
+	// SelectContenderKeys omits the values. Unlike keys_only, it keeps the leases.
+	SelectContenderKeys
+)

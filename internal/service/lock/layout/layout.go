@@ -9,13 +9,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strconv"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/kv"
+	"quorate/internal/transport/wire"
 )
 
-// pageGrowthFactor is the first limit of a search for a contender, and its growth after a page without one.
+// pageGrowthFactor is the growth of the limit after a page without a contender, from a server that ignores wire.KeySelectionField.
 const pageGrowthFactor = 8
 
 // Name is the name of a lock or an election.
@@ -29,11 +32,16 @@ func (n Name) NewRangeRequest() *etcdserverpb.RangeRequest {
 	return &etcdserverpb.RangeRequest{Key: []byte(n + "/"), RangeEnd: append([]byte(n), '/'+1)}
 }
 
-// IsContender reports whether keyValue is in the lock's queue. The elections of npm's etcd3 write the lease ID in decimal.
+// NewContenderRequest is NewRangeRequest for which a replica sends no other data under NAME/.
+func (n Name) NewContenderRequest(selection wire.KeySelection) *etcdserverpb.RangeRequest {
+	request := n.NewRangeRequest()
+	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, wire.KeySelectionField, protowire.VarintType), uint64(selection)))
+	return request
+}
+
+// IsContender reports whether keyValue is in the lock's queue.
 func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
-	suffix, hasPrefix := bytes.CutPrefix(keyValue.Key, []byte(n+"/"))
-	return hasPrefix && keyValue.Lease != 0 &&
-		(string(suffix) == strconv.FormatInt(keyValue.Lease, 16) || string(suffix) == strconv.FormatInt(keyValue.Lease, 10))
+	return kv.IsContenderKey([]byte(n+"/"), keyValue.Key, keyValue.Lease)
 }
 
 // IsGuard reports whether keyValue is the key NAME with which the holder of a queue excludes try-locks.
@@ -48,23 +56,23 @@ func CompareContenders(left, right *mvccpb.KeyValue) int {
 }
 
 // FindHolder returns the oldest contender, or nil, and the header of the read.
-func (n Name) FindHolder(ctx context.Context, kv etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	return n.findContender(ctx, kv, etcdserverpb.RangeRequest_ASCEND, 0)
+func (n Name) FindHolder(ctx context.Context, client etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	return n.findContender(ctx, client, wire.SelectContenders, etcdserverpb.RangeRequest_ASCEND, 0)
 }
 
-// FindPredecessor returns the newest contender that is older than createRevision, or nil, and the header of the read.
-func (n Name) FindPredecessor(ctx context.Context, kv etcdserverpb.KVClient, createRevision int64) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	return n.findContender(ctx, kv, etcdserverpb.RangeRequest_DESCEND, createRevision-1)
+// FindPredecessor returns the newest contender that is older than createRevision, without its value, or nil, and the header of the read.
+func (n Name) FindPredecessor(ctx context.Context, client etcdserverpb.KVClient, createRevision int64) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
+	return n.findContender(ctx, client, wire.SelectContenderKeys, etcdserverpb.RangeRequest_DESCEND, createRevision-1)
 }
 
 func (n Name) findContender(
-	ctx context.Context, kv etcdserverpb.KVClient, order etcdserverpb.RangeRequest_SortOrder, maxCreateRevision int64,
+	ctx context.Context, client etcdserverpb.KVClient, selection wire.KeySelection, order etcdserverpb.RangeRequest_SortOrder, maxCreateRevision int64,
 ) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	for limit := int64(pageGrowthFactor); ; limit *= pageGrowthFactor {
-		request := n.NewRangeRequest()
+	for limit := int64(1); ; limit *= pageGrowthFactor {
+		request := n.NewContenderRequest(selection)
 		request.SortTarget, request.SortOrder = etcdserverpb.RangeRequest_CREATE, order
 		request.MaxCreateRevision, request.Limit = maxCreateRevision, limit
-		response, err := kv.Range(ctx, request)
+		response, err := client.Range(ctx, request)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -1,0 +1,77 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"testing"
+)
+
+// fillShare returns the largest reservation that clientID can make, in steps of 16 KiB.
+func fillShare(budget *Budget, clientID uint64) *Reservation {
+	reservation := budget.NewReservation(clientID)
+	for err := error(nil); err == nil; {
+		err = reservation.SetBytes(reservation.GetBytes() + 16<<10)
+	}
+	return reservation
+}
+
+func TestHeavyClientsLeaveRoomForOthers(t *testing.T) {
+	budget := New(DefaultLimitBytes)
+	var reservations []*Reservation
+	for clientID := range uint64(64) {
+		reservations = append(reservations, fillShare(budget, clientID))
+	}
+	if first, second, last := reservations[0].GetBytes(), reservations[1].GetBytes(), reservations[63].GetBytes(); first != 256<<20 || second < 50<<20 || last < 192<<10 {
+		t.Errorf("clients 1, 2 and 64 hold %d, %d and %d bytes, expected 256 MiB, over 50 MiB and over 192 KiB", first, second, last)
+	}
+	for _, reservation := range reservations {
+		reservation.ReleaseBytes()
+	}
+	if budget.GetReservedBytes() != 0 || len(budget.bytesByClient) != 0 {
+		t.Errorf("%d bytes of %d clients remain, expected none", budget.GetReservedBytes(), len(budget.bytesByClient))
+	}
+}
+
+func TestLightClientsAreAdmittedToFullBudgetUpToItsLimit(t *testing.T) {
+	const limitBytes = 1 << 20
+	budget := New(limitBytes)
+	budget.ForceReserve(limitBytes)
+	for clientID := range uint64(100) {
+		fillShare(budget, clientID)
+	}
+	if reservedBytes := budget.GetReservedBytes(); reservedBytes != 2*limitBytes {
+		t.Errorf("%d bytes are reserved, expected %d", reservedBytes, 2*limitBytes)
+	}
+}
+
+func TestQueuedRequestsLeaveRoomForRunningOnes(t *testing.T) {
+	budget := New(DefaultLimitBytes)
+	for isAdmitted := true; isAdmitted; {
+		isAdmitted = budget.NewReservation(1).TryAdmitRequest(1 << 20)
+	}
+	if runningBytes := fillShare(budget, 1).GetBytes(); runningBytes != DefaultLimitBytes/4 {
+		t.Errorf("%d bytes remain for running requests, expected %d", runningBytes, DefaultLimitBytes/4)
+	}
+}
+
+func TestSmallWaiterOvertakesLargeOne(t *testing.T) {
+	budget := New(DefaultLimitBytes)
+	holder, result := fillShare(budget, 1), make(chan error)
+	go func() { result <- budget.NewReservation(2).WaitForBytes(t.Context(), DefaultLimitBytes/4) }()
+	for budget.waiterCount.Load() == 0 {
+		runtime.Gosched()
+	}
+	canceledCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := budget.NewReservation(3).WaitForBytes(canceledCtx, 1<<20); err != nil {
+		t.Errorf("WaitForBytes of 1 MiB returned %v, expected no wait", err)
+	}
+	if _, isRefused := errors.AsType[*LimitError](budget.NewReservation(4).WaitForBytes(canceledCtx, DefaultLimitBytes/4)); !isRefused {
+		t.Error("WaitForBytes above the share returned no LimitError")
+	}
+	holder.ReleaseBytes()
+	if err := <-result; err != nil {
+		t.Errorf("WaitForBytes returned %v after the release, expected nil", err)
+	}
+}
