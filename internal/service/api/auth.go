@@ -20,6 +20,9 @@ import (
 	"quorate/internal/transport/wire"
 )
 
+// reservedAuthBytes of users and roles may exceed the quota, so that an operator can restrict the client that has filled it.
+const reservedAuthBytes = 1 << 20
+
 // RegisterAuth adds etcd's Auth service to router.
 func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
@@ -52,6 +55,12 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 		return nil, err
 	}
 	defer s.backend.authChanges.Release(1)
+	state := s.backend.machine.GetAuthState()
+	if addsData, err := state.CheckGrowth(change); err != nil {
+		return nil, err
+	} else if addsData && s.backend.IsOverQuota() && state.GetBytes() > reservedAuthBytes {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
 	result, err := s.backend.replica.ProposeAndWait(ctx, fsm.AppendCommand(nil, fsm.KindAuthChange, caller.identity, request))
 	return s.backend.newHeader(result.Revision), convertError(err)
 }

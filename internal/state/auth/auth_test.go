@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,7 +63,12 @@ func TestIntervalSetMatchesKeyByKeyCheck(t *testing.T) {
 			}
 			expected = expected && (isGranted || !containsKey(request, key))
 		}
-		if actual := buildIntervalSet(permissions, authpb.Permission_READ).containsRange(request.Key, request.End); actual != expected {
+		copiedCount := random.IntN(len(permissions) + 1)
+		union := intervalUnion{copied: buildIntervalSet(permissions[:copiedCount], authpb.Permission_READ)}
+		for role := range slices.Chunk(permissions[copiedCount:], 1+random.IntN(2)) {
+			union.shared = append(union.shared, buildIntervalSet(role, authpb.Permission_READ))
+		}
+		if actual := union.containsRange(request.Key, request.End); actual != expected {
 			t.Fatalf("permissions %q contain %q: %v, expected %v", permissions, request, actual, expected)
 		}
 	}

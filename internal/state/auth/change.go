@@ -192,6 +192,9 @@ func (s *State) changeRole(change Change) error {
 		role.Permissions = append(role.Permissions, change.Permission)
 		slices.SortStableFunc(role.Permissions, func(left, right Permission) int { return bytes.Compare(left.Key, right.Key) })
 	}
+	if role != nil {
+		role = compileRole(*role)
+	}
 	replaceEntry(s, s.Roles, change.Role, role)
 	s.updateRoleHolders(change.Role)
 	return nil

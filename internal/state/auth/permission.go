@@ -50,6 +50,11 @@ func buildIntervalSet(permissions []Permission, access authpb.Permission_Type) i
 		}
 		intervals = append(intervals, interval{begin: permission.Key, end: end})
 	}
+	return mergeIntervals(intervals)
+}
+
+// mergeIntervals reorders its argument.
+func mergeIntervals(intervals []interval) intervalSet {
 	slices.SortFunc(intervals, func(left, right interval) int { return bytes.Compare(left.begin, right.begin) })
 	var set intervalSet
 	for _, next := range intervals {
@@ -69,12 +74,48 @@ func buildIntervalSet(permissions []Permission, access authpb.Permission_Type) i
 	return set
 }
 
-// containsRange reports whether the set covers a range in etcd's (key, end) convention.
-func (s intervalSet) containsRange(key, end []byte) bool {
+// findEnd returns the end of the interval that contains key.
+func (s intervalSet) findEnd(key []byte) (end []byte, isFound bool) {
 	index := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].begin, key) > 0 }) - 1
 	if index < 0 {
-		return false
+		return nil, false
 	}
-	limit := s[index].end
-	return limit == nil || (bytes.Compare(key, limit) < 0 && !isUnbounded(end) && bytes.Compare(end, limit) <= 0)
+	return s[index].end, s[index].end == nil || bytes.Compare(key, s[index].end) < 0
+}
+
+// maxCopiedIntervals is the size above which the holders of a role share its sets. Copies
+// would make the memory, and the time of a change of the role, the product of holders and permissions.
+const maxCopiedIntervals = 8
+
+// intervalUnion is the union of the sets of one user's roles.
+type intervalUnion struct {
+	copied intervalSet
+	shared []intervalSet
+}
+
+func buildIntervalUnion(sets []intervalSet) (union intervalUnion) {
+	var intervals []interval
+	for _, set := range sets {
+		if len(set) > maxCopiedIntervals {
+			union.shared = append(union.shared, set)
+		} else {
+			intervals = append(intervals, set...)
+		}
+	}
+	union.copied = mergeIntervals(intervals)
+	return union
+}
+
+// containsRange reports whether the union covers a range in etcd's (key, end) convention.
+func (u *intervalUnion) containsRange(key, end []byte) bool {
+	for {
+		limit, isFound := u.copied.findEnd(key)
+		for index := 0; !isFound && index < len(u.shared); index++ {
+			limit, isFound = u.shared[index].findEnd(key)
+		}
+		if !isFound || limit == nil || (!isUnbounded(end) && bytes.Compare(end, limit) <= 0) {
+			return isFound
+		}
+		key = limit
+	}
 }

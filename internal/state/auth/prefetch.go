@@ -6,7 +6,7 @@ import "quorate/internal/platform/cacheline"
 func PrefetchPermissions(users []*User) {
 	visitIntervals := func(visit func(*interval)) {
 		for _, user := range users {
-			for _, set := range [...]intervalSet{user.readable, user.writable} {
+			for _, set := range [...]intervalSet{user.readable.copied, user.writable.copied} {
 				if len(set) > 0 {
 					visit(&set[len(set)/2])
 				}

@@ -35,7 +35,7 @@ type User struct {
 	PasswordVersion uint64 `json:"passwordVersion"`
 
 	isRoot             bool
-	readable, writable intervalSet
+	readable, writable intervalUnion
 }
 
 // unrestrictedUser stands for every caller while auth is disabled.
@@ -66,6 +66,8 @@ func (u *User) CanWrite(key, end []byte) bool {
 type Role struct {
 	Name        string       `json:"name"`
 	Permissions []Permission `json:"permissions,omitempty"` // sorted by key
+
+	readable, writable intervalSet
 }
 
 // Settings is the part of a State besides users and roles.
@@ -89,6 +91,8 @@ type State struct {
 
 	// hash is the XOR of the hashes of Settings and of every user and role.
 	hash uint64
+	// byteCount is the sum of getBytes over all users and roles.
+	byteCount int64
 }
 
 // NewState returns the state of a new cluster, with auth disabled.
@@ -113,7 +117,7 @@ func DecodeState(data []byte) (*State, error) {
 func BuildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
 	state := &State{Settings: settings, Users: map[string]*User{}, Roles: map[string]*Role{}, hash: computeHash(&settings)}
 	for name, role := range roles {
-		replaceEntry(state, state.Roles, name, role)
+		replaceEntry(state, state.Roles, name, compileRole(*role))
 	}
 	for _, user := range users {
 		state.putUser(*user)
@@ -155,37 +159,48 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 	return user, nil
 }
 
+func compileRole(role Role) *Role {
+	role.readable = buildIntervalSet(role.Permissions, authpb.Permission_READ)
+	role.writable = buildIntervalSet(role.Permissions, authpb.Permission_WRITE)
+	return &role
+}
+
 // putUser stores user with the permissions of its roles compiled. The state must not be published yet.
 func (s *State) putUser(user User) {
-	var permissions []Permission
+	var readable, writable []intervalSet
 	for _, name := range user.Roles {
 		if role := s.Roles[name]; role != nil {
-			permissions = append(permissions, role.Permissions...)
+			readable, writable = append(readable, role.readable), append(writable, role.writable)
 		}
 	}
-	user.isRoot = user.HasRole(RootName)
-	user.readable = buildIntervalSet(permissions, authpb.Permission_READ)
-	user.writable = buildIntervalSet(permissions, authpb.Permission_WRITE)
+	user.isRoot, user.readable, user.writable = user.HasRole(RootName), buildIntervalUnion(readable), buildIntervalUnion(writable)
 	replaceEntry(s, s.Users, user.Name, &user)
 }
 
-// replaceEntry sets entries[name], or deletes it if entry is nil, and updates the hash of state.
-func replaceEntry[Entry User | Role](state *State, entries map[string]*Entry, name string, entry *Entry) {
+type userOrRole interface {
+	*User | *Role
+	getBytes() int64
+}
+
+// replaceEntry sets entries[name], or deletes it if entry is nil, and updates the hash and size of state.
+func replaceEntry[Entry userOrRole](state *State, entries map[string]Entry, name string, entry Entry) {
 	if previous := entries[name]; previous != nil {
 		state.hash ^= computeHash(previous)
+		state.byteCount -= previous.getBytes()
 		delete(entries, name)
 	}
 	if entry != nil {
 		state.hash ^= computeHash(entry)
+		state.byteCount += entry.getBytes()
 		entries[name] = entry
 	}
 }
 
-func computeHash[Value Settings | User | Role](value *Value) uint64 {
+func computeHash[Value *Settings | *User | *Role](value Value) uint64 {
 	return xxh3.Hash(encodeJSON(value))
 }
 
-func encodeJSON[Value State | Settings | User | Role | Change](value *Value) []byte {
+func encodeJSON[Value *State | *Settings | *User | *Role | *Change](value Value) []byte {
 	data, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))

@@ -99,8 +99,8 @@ func (m *Machine) GetLeaseCounts() (liveCount int, expiredCount uint64) {
 	return int(m.leaseCount.Load()), m.expiredCount.Load()
 }
 
-// GetDataBytes returns the size that the quota limits: the current keys and values, their overhead, and the leases.
+// GetDataBytes returns the size that the quota limits: the current keys and values, their overhead, the leases, and the users and roles.
 // Any goroutine may call it.
 func (m *Machine) GetDataBytes() int64 {
-	return m.store.GetSizes().LiveBytes + leaseBytes*m.leaseCount.Load()
+	return m.store.GetSizes().LiveBytes + leaseBytes*m.leaseCount.Load() + m.GetAuthState().GetBytes()
 }
