@@ -130,7 +130,7 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 	}
 	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.acceptKeepAlive)
 	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.acceptDownstreamProxy))
-	for _, path := range []string{batchrpc.FetchMethod, wire.RenewTokenMethod, wire.ListLeasedKeysMethod, wire.BreakLockMethod} {
+	for _, path := range []string{batchrpc.FetchMethod, wire.RenewTokenMethod, wire.ListLeasedKeysMethod, wire.BreakLockMethod, wire.WithdrawKeyMethod} {
 		router.HandleUnary(path, p.newSeparateHandler(path))
 	}
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quorate/internal/testutil"
+	"quorate/test/cluster"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -26,4 +27,14 @@ func enableAuth(t *testing.T, client *clientv3.Client) {
 	}
 	testutil.RequireResult(client.RoleGrantPermission(ctx, "worker", "jobs/", "jobs0", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
 	testutil.RequireResult(client.AuthEnable(ctx))(t)
+}
+
+// logInUser returns a client of a user of enableAuth. The default endpoints are all replicas.
+func logInUser(t *testing.T, c *cluster.Cluster, user string, endpoints ...string) *clientv3.Client {
+	t.Helper()
+	config := c.BuildClientConfig(endpoints...)
+	config.Username, config.Password = user, user
+	client := testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { client.Close() })
+	return client
 }

@@ -291,14 +291,7 @@ func TestLockUsesCallerPermissions(t *testing.T) {
 	anonymous := c.NewClient()
 	leaseID := grantLease(t, anonymous)
 	enableAuth(t, anonymous)
-	logIn := func(user string) *clientv3.Client {
-		config := c.BuildClientConfig()
-		config.Username, config.Password = user, user
-		client := testutil.RequireResult(clientv3.New(config))(t)
-		t.Cleanup(func() { client.Close() })
-		return client
-	}
-	root, worker := logIn("root"), logIn("worker")
+	root, worker := logInUser(t, c, "root"), logInUser(t, c, "worker")
 	if _, err := callLock(t.Context(), anonymous, "jobs/a", leaseID); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("error without a user is %v, expected an empty user name", err)
 	}

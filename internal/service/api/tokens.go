@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -50,6 +51,15 @@ func (b *Backend) renewToken(ctx context.Context, _ *emptypb.Empty) (*durationpb
 // IssueRootToken returns a token for the replica's own in-process calls. It must not leave the process.
 func (b *Backend) IssueRootToken() string {
 	return b.machine.GetAuthState().SignToken(auth.RootName, b.machine.GetLogTime()+b.options.TokenTTL)
+}
+
+// VerifyReceipt returns etcd's error unless receipt proves a put of key at revision. See wire.ReceiptField.
+func (b *Backend) VerifyReceipt(ctx context.Context, receipt, key []byte, revision int64) error {
+	err := b.waitForBarrier(ctx)
+	if err == nil && !b.machine.GetAuthState().VerifyReceipt(receipt, key, revision) {
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	return err
 }
 
 // GetUserName returns the name of the caller of a generated handler, which is empty while auth is disabled.

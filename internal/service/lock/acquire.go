@@ -44,6 +44,8 @@ type contender struct {
 	createRevision int64
 	// header is that of this call's last write to key, or nil before the first.
 	header *etcdserverpb.ResponseHeader
+	// receipt is that of the same write, or nil. See wire.ReceiptField.
+	receipt []byte
 	// mayBeGranted is true if key may have held the lock before that write, so that another call may have reported success.
 	mayBeGranted bool
 }
@@ -122,7 +124,7 @@ func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserve
 	defer time.AfterFunc(writeTimeout, func() { c.failCall(rpctypes.ErrGRPCTimeout) }).Stop()
 	response, err := s.kv.Txn(metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), wire.AwaitOutcomeMetadataKey, "true"), request)
 	if err == nil && response.Succeeded {
-		c.header = response.Header
+		c.header, c.receipt = response.Header, findReceipt(response.Responses[0].GetResponsePut())
 	}
 	return response, err
 }
@@ -134,7 +136,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 	countRequest.CountOnly = true
 	request := &etcdserverpb.TxnRequest{
 		Compare: compareCreateRevision(c.key, 0),
-		Success: []*etcdserverpb.RequestOp{newPutOperation(c.key, c.value, c.leaseID)},
+		Success: []*etcdserverpb.RequestOp{s.newContenderPut(c)},
 		// Permissions are checked for both branches, so the count proves that the caller may read the queue that a shared tracker follows.
 		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}), newRangeOperation(countRequest)},
 	}
@@ -158,7 +160,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, err error) {
 	response, err := s.writeKey(ctx, c, &etcdserverpb.TxnRequest{
 		Compare: compareCreateRevision(c.key, c.createRevision),
-		Success: []*etcdserverpb.RequestOp{newPutOperation(c.key, c.value, c.leaseID)},
+		Success: []*etcdserverpb.RequestOp{s.newContenderPut(c)},
 	})
 	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || err == nil && !response.Succeeded {
 		return false, errKeyDeleted

@@ -63,7 +63,7 @@ type Service struct {
 // wire.RenewTokenMethod, and pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
 //
 // issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
-// If it is nil, such a key stays until its lease ends, which that caller can no longer renew.
+// If it is nil, conn must also reach wire.WithdrawKeyMethod.
 func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget, issueCleanupToken func() string) *Service {
 	s := &Service{
 		conn: conn, kv: etcdserverpb.NewKVClient(conn), watch: etcdserverpb.NewWatchClient(conn),

@@ -5,14 +5,17 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
 
@@ -31,19 +34,55 @@ func (s *Service) withdrawKey(ctx context.Context, c *contender) {
 	if c.header.Revision != c.createRevision {
 		clock.SleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
 	}
-	request := &etcdserverpb.TxnRequest{
-		Compare: compareModRevision(c.key, c.header.Revision),
-		Success: []*etcdserverpb.RequestOp{newDeleteOperation(c.key)},
-	}
-	deleteKey := func() error {
-		_, err := s.kv.Txn(ctx, request)
-		return err
-	}
-	if s.retryUntilStopped(deleteKey) != nil && s.issueCleanupToken != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken())
+	version := &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision, Value: c.receipt}
+	if s.retryUntilStopped(func() error { return s.deleteVersion(ctx, version) }) != nil {
 		// After an error, the key stays until its lease ends.
-		_ = s.retryUntilStopped(deleteKey)
+		_ = s.retryUntilStopped(func() error { return s.deleteWithoutAccess(ctx, version) })
 	}
+}
+
+func (s *Service) deleteVersion(ctx context.Context, version *mvccpb.KeyValue) error {
+	_, err := s.kv.Txn(ctx, &etcdserverpb.TxnRequest{
+		Compare: compareModRevision(version.Key, version.ModRevision),
+		Success: []*etcdserverpb.RequestOp{newDeleteOperation(version.Key)},
+	})
+	return err
+}
+
+// deleteWithoutAccess is deleteVersion for a caller who may no longer write the key. In a proxy, version.Value must be the receipt.
+func (s *Service) deleteWithoutAccess(ctx context.Context, version *mvccpb.KeyValue) error {
+	if s.issueCleanupToken == nil {
+		return s.conn.Invoke(ctx, wire.WithdrawKeyMethod, version, &emptypb.Empty{})
+	}
+	return s.deleteVersion(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken()), version)
+}
+
+// RegisterWithdraw adds wire.WithdrawKeyMethod to the router of a replica.
+func (s *Service) RegisterWithdraw(router *rpc.Router, verifyReceipt func(ctx context.Context, receipt, key []byte, revision int64) error) {
+	rpc.RegisterMethod(router, wire.WithdrawKeyMethod, func(ctx context.Context, version *mvccpb.KeyValue) (*emptypb.Empty, error) {
+		if err := verifyReceipt(ctx, version.Value, version.Key, version.ModRevision); err != nil {
+			return nil, err
+		}
+		return &emptypb.Empty{}, s.deleteWithoutAccess(ctx, version)
+	})
+}
+
+// newContenderPut asks for a receipt if this process cannot issue a cleanup token.
+func (s *Service) newContenderPut(c *contender) *etcdserverpb.RequestOp {
+	put := newPutOperation(c.key, c.value, c.leaseID)
+	if s.issueCleanupToken == nil {
+		put.GetRequestPut().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, wire.ReceiptField, protowire.VarintType), 1))
+	}
+	return put
+}
+
+func findReceipt(response *etcdserverpb.PutResponse) []byte {
+	for reader := wire.NewReader(response.ProtoReflect().GetUnknown()); reader.Next(); {
+		if reader.Tag == wire.ReceiptField<<3|wire.BytesType {
+			return reader.Bytes
+		}
+	}
+	return nil
 }
 
 // retryUntilStopped has no deadline, because a lease does not expire either while the cluster has no quorum.

@@ -1,7 +1,10 @@
 package fsm
 
 import (
+	"bytes"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
@@ -66,6 +69,14 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 	return e.err
 }
 
+// appendReceipt does nothing unless auth is enabled and request writes the contender of a lock.
+func (e *executor) appendReceipt(request *wire.PutRequest, revision int64) {
+	state, prefix := e.machine.GetAuthState(), request.Key[:bytes.LastIndexByte(request.Key, '/')+1]
+	if state.IsEnabled && kv.IsContenderKey(prefix, request.Key, request.Lease) {
+		e.response = protowire.AppendBytes(protowire.AppendTag(e.response, wire.ReceiptField, protowire.BytesType), state.SignReceipt(request.Key, revision))
+	}
+}
+
 func (e *executor) executePut(request *wire.PutRequest) {
 	if request.ReturnsPrevious && e.isResponding {
 		e.scanOrDefer(wire.OperationPut, &wire.RangeRequest{Key: request.Key})
@@ -74,6 +85,9 @@ func (e *executor) executePut(request *wire.PutRequest) {
 		if e.machine.detachKey(previous); request.Lease != 0 {
 			e.machine.attachKey(request.Lease, request.Key)
 		}
+	}
+	if request.ReturnsReceipt && e.isResponding {
+		e.appendReceipt(request, e.transaction.GetRevision())
 	}
 }
 

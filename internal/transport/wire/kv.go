@@ -102,6 +102,8 @@ type PutRequest struct {
 	Key, Value                                  []byte
 	Lease                                       int64
 	ReturnsPrevious, IgnoresValue, IgnoresLease bool
+	// ReturnsReceipt is the value of ReceiptField.
+	ReturnsReceipt bool
 }
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
@@ -129,6 +131,8 @@ func (r *PutRequest) mergeFields(message []byte) error {
 			r.IgnoresValue = reader.Varint != 0
 		case 6<<3 | VarintType:
 			r.IgnoresLease = reader.Varint != 0
+		case ReceiptField<<3 | VarintType:
+			r.ReturnsReceipt = reader.Varint != 0
 		}
 	}
 	return reader.GetError()

@@ -11,6 +11,9 @@ const (
 	// BreakLockMethod takes a LeaderKey with a lock's name and its holder's token. It deletes the holder's key, logs that,
 	// and returns the key in a LeaderResponse, which is empty if the lock is not held with that token.
 	BreakLockMethod = "/quorate.v1.Locks/Break"
+	// WithdrawKeyMethod takes a KeyValue with a key, the revision of a put, and that put's receipt as the value.
+	// It needs no credentials, and deletes the key unless it has been written since.
+	WithdrawKeyMethod = "/quorate.v1.Locks/Withdraw"
 )
 
 // RemainingTTLField holds a lease's ID and remaining seconds, encoded like a LeaseGrantRequest.
@@ -47,3 +50,7 @@ const (
 	// SelectContenderKeys omits the values. Unlike keys_only, it keeps the leases.
 	SelectContenderKeys
 )
+
+// ReceiptField is a bool in the PutRequest of a lock's contender. While auth is enabled, the PutResponse
+// then has the receipt for WithdrawKeyMethod in a field of the same number.
+const ReceiptField = 20818

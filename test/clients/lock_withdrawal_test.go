@@ -1,0 +1,69 @@
+package clients
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/wire"
+	"quorate/test/cluster"
+)
+
+func TestProxyWithdrawsWaiterWhoseAccessEnds(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	enableAuth(t, c.NewClient())
+	host := c.StartProxyTo([]string{c.StartProxy().ClientAddress})
+	root, worker := logInUser(t, c, "root"), logInUser(t, c, "worker", host.ClientAddress)
+	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
+	revoked := startWaiter(t, t.Context(), worker, "jobs/a", grantLease(t, worker))
+	testutil.RequireResult(root.UserRevokeRole(t.Context(), "worker", "worker"))(t)
+	testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
+	if err := (<-revoked).err; status.Code(err) != codes.PermissionDenied {
+		t.Errorf("error after the role was revoked is %v, expected PermissionDenied", err)
+	}
+	cluster.WaitForKeyCount(t, root, "jobs/a/", 0)
+}
+
+func TestReceiptDeletesOnlyItsOwnWrite(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	anonymous := c.NewClient()
+	enableAuth(t, anonymous)
+	worker := logInUser(t, c, "worker")
+	leaseID := grantLease(t, worker)
+	putKey := func(key []byte) *mvccpb.KeyValue {
+		request := &pb.PutRequest{Key: key, Lease: leaseID}
+		request.ProtoReflect().SetUnknown(append(protowire.AppendTag(nil, wire.ReceiptField, protowire.VarintType), 1))
+		response := testutil.RequireResult(pb.NewKVClient(worker.ActiveConnection()).Put(t.Context(), request))(t)
+		reader := wire.NewReader(response.ProtoReflect().GetUnknown())
+		reader.Next()
+		return &mvccpb.KeyValue{Key: key, ModRevision: response.Header.Revision, Value: reader.Bytes}
+	}
+	outdated, other, data := putKey(fmt.Appendf(nil, "jobs/a/%x", leaseID)), putKey(fmt.Appendf(nil, "jobs/b/%x", leaseID)), putKey([]byte("jobs/data"))
+	current := putKey(outdated.Key)
+	for _, step := range []struct {
+		name             string
+		request          *mvccpb.KeyValue
+		expectedCode     codes.Code
+		expectedKeyCount int64
+	}{
+		{"outdated write", outdated, codes.OK, 3},
+		{"no contender", data, codes.PermissionDenied, 3},
+		{"other revision", &mvccpb.KeyValue{Key: current.Key, ModRevision: current.ModRevision, Value: outdated.Value}, codes.PermissionDenied, 3},
+		{"other key", &mvccpb.KeyValue{Key: other.Key, ModRevision: current.ModRevision, Value: current.Value}, codes.PermissionDenied, 3},
+		{"current write", current, codes.OK, 2},
+	} {
+		if err := anonymous.ActiveConnection().Invoke(t.Context(), wire.WithdrawKeyMethod, step.request, &emptypb.Empty{}); status.Code(err) != step.expectedCode {
+			t.Fatalf("%s: error is %v, expected %v", step.name, err, step.expectedCode)
+		}
+		cluster.WaitForKeyCount(t, worker, "jobs/", step.expectedKeyCount)
+	}
+}
