@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -15,43 +14,95 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/certs"
 	"quorate/test/cluster"
 )
 
 var (
-	keyCount       = flag.Int("keys", 120_000, "number of keys of 100 bytes")
-	replicaCount   = flag.Int("replicas", 3, "number of replicas")
-	loadDuration   = flag.Duration("duration", 500*time.Millisecond, "time for which each heavy load starts requests")
-	memoryLimitMiB = flag.Int("memory-mib", 2048, "--memory-limit of each replica")
-	dueLeaseCount  = flag.Int("due-leases", 2000, "number of leases that are due together")
-	seed           = flag.Uint64("seed", 1, "seed of the random requests")
+	keyCount           = flag.Int("keys", 120_000, "number of keys of 100 bytes")
+	replicaCount       = flag.Int("replicas", 3, "number of replicas")
+	loadDuration       = flag.Duration("duration", 500*time.Millisecond, "time for which each heavy load starts requests")
+	memoryLimitMiB     = flag.Int("memory-mib", 2048, "--memory-limit of each replica")
+	dueLeaseCount      = flag.Int("due-leases", 2000, "number of leases that are due together")
+	seed               = flag.Uint64("seed", 1, "seed of the random requests")
+	fillsQuota         = flag.Bool("fill-quota", false, "fill the default quota of the memory limit")
+	wrapperPath        = flag.String("wrapper", "", "program that executes each process, as to set its cores or cgroup; it receives a replica's index, proxy or light, and the command")
+	detectsMemoryLimit = flag.Bool("detect-memory-limit", false, "omit --memory-limit, because -wrapper sets a cgroup limit of -memory-mib")
 )
 
 const keyPrefix = "data/"
 
 func formatKey(index int) string { return fmt.Sprintf("%s%08d", keyPrefix, index) }
 
-// harness is a cluster with keyCount keys.
+// Each user's password is its name.
+const heavyUser, lightUser = "heavy", "light"
+
+// harness is a cluster and a proxy, with mutual TLS and auth.
 type harness struct {
 	*cluster.Cluster
-	// heavyClients and lightClients have one connection for each replica.
-	heavyClients, lightClients []*clientv3.Client
+	proxy *cluster.Endpoint
+	// heavyClients and rootClients have one connection for each replica.
+	heavyClients, rootClients []*clientv3.Client
+	proxiedClient             *clientv3.Client
+	heavyToken                string
+	lightCertificate          certs.Files
+}
+
+func getCommandPrefix(processName string) []string {
+	if *wrapperPath == "" {
+		return nil
+	}
+	return []string{*wrapperPath, processName}
 }
 
 func startHarness(t *testing.T, flags ...string) *harness {
-	flags = append(flags, fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB))
-	h := &harness{Cluster: cluster.Start(t, cluster.Options{ReplicaCount: *replicaCount, Flags: flags})}
-	for _, replica := range h.Replicas {
-		h.heavyClients, h.lightClients = append(h.heavyClients, replica.NewClient()), append(h.lightClients, replica.NewClient())
+	if !*detectsMemoryLimit {
+		flags = append(flags, fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB))
 	}
+	h := &harness{Cluster: cluster.Start(t, cluster.Options{
+		ReplicaCount: *replicaCount, Flags: flags, UseTLS: true,
+		GetCommandPrefix: func(index int) []string { return getCommandPrefix(strconv.Itoa(index)) },
+	})}
+	h.ProxyCommandPrefix = getCommandPrefix("proxy")
+	h.proxy = h.StartProxy()
+	h.enableAuth(t)
+	for _, replica := range h.Replicas {
+		h.heavyClients, h.rootClients = append(h.heavyClients, h.newHeavyClient(t, &replica.Endpoint)), append(h.rootClients, replica.NewClient())
+	}
+	h.proxiedClient = h.newHeavyClient(t, h.proxy)
 	return h
+}
+
+func (h *harness) enableAuth(t *testing.T) {
+	t.Helper()
+	root, ctx := h.NewClient(), t.Context()
+	for _, name := range []string{"root", heavyUser, lightUser} {
+		testutil.RequireResult(root.RoleAdd(ctx, name))(t)
+		testutil.RequireResult(root.RoleGrantPermission(ctx, name, "a", "z", clientv3.PermissionType(clientv3.PermReadWrite)))(t)
+		testutil.RequireResult(root.UserAdd(ctx, name, name))(t)
+		testutil.RequireResult(root.UserGrantRole(ctx, name, name))(t)
+	}
+	testutil.RequireResult(root.AuthEnable(ctx))(t)
+	h.heavyToken = testutil.RequireResult(root.Authenticate(ctx, heavyUser, heavyUser))(t).Token
+	h.lightCertificate = testutil.RequireResult(h.Certificates.IssueClient(lightUser))(t)
+}
+
+func (h *harness) newHeavyClient(t *testing.T, endpoint *cluster.Endpoint, options ...grpc.DialOption) *clientv3.Client {
+	t.Helper()
+	config := h.BuildClientConfig(endpoint.ClientAddress)
+	config.Username, config.Password, config.DialOptions = heavyUser, heavyUser, append(config.DialOptions, options...)
+	client := testutil.RequireResult(clientv3.New(config))(t)
+	t.Cleanup(func() { client.Close() })
+	return client
 }
 
 // runCounted calls send for each index below count, and repeats a call that is refused for overload.
@@ -70,15 +121,21 @@ func (h *harness) runCounted(t *testing.T, count, concurrency int, send func(cli
 	testutil.RequireNoError(t, group.Wait())
 }
 
-// putKeys writes count keys, at the indexes firstIndex + i*stride.
+const putsPerTxn = 100
+
+// putKeyGroup writes putsPerTxn keys, at the indexes firstIndex + i*stride.
+func putKeyGroup(ctx context.Context, client *clientv3.Client, firstIndex, stride int, value string, options ...clientv3.OpOption) error {
+	_, err := client.Txn(ctx).Then(buildList(putsPerTxn, func(index int) clientv3.Op {
+		return clientv3.OpPut(formatKey(firstIndex+index*stride), value, options...)
+	})...).Commit()
+	return err
+}
+
+// putKeys is putKeyGroup for count keys of 100 bytes.
 func (h *harness) putKeys(t *testing.T, firstIndex, count, stride int, options ...clientv3.OpOption) {
 	t.Helper()
-	const putsPerTxn = 100
 	h.runCounted(t, count/putsPerTxn, 32, func(client *clientv3.Client, txnIndex int) error {
-		_, err := client.Txn(t.Context()).Then(buildList(putsPerTxn, func(index int) clientv3.Op {
-			return clientv3.OpPut(formatKey(firstIndex+(txnIndex*putsPerTxn+index)*stride), strings.Repeat("v", 100), options...)
-		})...).Commit()
-		return err
+		return putKeyGroup(t.Context(), client, firstIndex+txnIndex*putsPerTxn*stride, stride, strings.Repeat("v", 100), options...)
 	})
 }
 
@@ -127,64 +184,21 @@ func (h *harness) runHeavyLoad(t *testing.T, concurrency int, send func(context.
 	return outcomeCounts
 }
 
-// runLightClient renews a lease, writes and reads until ctx ends, and returns the longest latency.
-func runLightClient(ctx context.Context, client *clientv3.Client, key string) (maxLatency time.Duration, err error) {
-	callCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*cluster.Timeout)
-	defer cancel()
-	lease, err := client.Grant(callCtx, 10)
-	if err != nil {
-		return 0, err
-	}
-	for step := 0; err == nil && (ctx.Err() == nil || step%3 != 0); step++ {
-		time.Sleep(2 * time.Millisecond)
-		startTime := time.Now()
-		switch step % 3 {
-		case 0:
-			if _, err = client.Put(callCtx, key, "", clientv3.WithLease(lease.ID)); err == rpctypes.ErrNoSpace { //nolint:errorlint // The client returns this value.
-				err = nil
-			}
-		case 1:
-			_, err = client.Get(callCtx, "light/", clientv3.WithPrefix())
-		default:
-			_, err = client.KeepAliveOnce(callCtx, lease.ID)
-		}
-		maxLatency = max(maxLatency, time.Since(startTime))
-	}
-	return maxLatency, err
-}
-
-// runBesideLightClients runs a subtest, during which every request of one light client per replica must succeed.
-func (h *harness) runBesideLightClients(t *testing.T, name string, run func(t *testing.T)) {
-	t.Run(name, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		var group errgroup.Group
-		latencies := make([]time.Duration, len(h.lightClients))
-		for index, client := range h.lightClients {
-			group.Go(func() error {
-				latency, err := runLightClient(ctx, client, fmt.Sprint("light/", index))
-				latencies[index] = latency.Round(time.Millisecond)
-				return err
-			})
-		}
-		run(t)
-		cancel()
-		testutil.RequireNoError(t, group.Wait())
-		t.Logf("longest latency of each light client: %v; peak memory so far: %d MiB", latencies, h.requireMemoryWithinLimit(t))
-	})
-}
-
-func (h *harness) requireMemoryWithinLimit(t *testing.T) (peakMiB int) {
+func readPeakMiB(t *testing.T, process *cluster.Process) int {
 	t.Helper()
+	return int(testutil.RequireResult(testutil.RequireResult(procfs.NewProc(process.GetPID()))(t).NewStatus())(t).VmHWM >> 20)
+}
+
+func (h *harness) requireMemoryWithinLimit(t *testing.T) (description string) {
+	t.Helper()
+	replicaMiB, proxyMiB := 0, readPeakMiB(t, h.proxy.Process)
 	for _, replica := range h.Replicas {
-		status := testutil.RequireResult(os.ReadFile(fmt.Sprintf("/proc/%d/status", replica.GetPID())))(t)
-		peakKiB := testutil.RequireResult(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1])))(t)
-		peakMiB = max(peakMiB, peakKiB>>10)
+		replicaMiB = max(replicaMiB, readPeakMiB(t, replica.Process))
 	}
-	if peakMiB > *memoryLimitMiB {
-		t.Errorf("peak resident memory is %d MiB, expected at most %d", peakMiB, *memoryLimitMiB)
+	if description = fmt.Sprintf("replica %d MiB, proxy %d MiB", replicaMiB, proxyMiB); max(replicaMiB, proxyMiB) > *memoryLimitMiB {
+		t.Errorf("peak resident memory is %s, expected at most %d", description, *memoryLimitMiB)
 	}
-	return peakMiB
+	return description
 }
 
 // requireRestartWithinLimit kills and restarts all replicas, which must then agree on their keys.
@@ -195,11 +209,11 @@ func (h *harness) requireRestartWithinLimit(t *testing.T) {
 	}
 	startTime := time.Now()
 	h.StartAll()
-	t.Logf("restart: %v, peak memory %d MiB", time.Since(startTime).Round(time.Millisecond), h.requireMemoryWithinLimit(t))
+	t.Logf("restart: %v, peak memory: %s", time.Since(startTime).Round(time.Millisecond), h.requireMemoryWithinLimit(t))
 	cluster.WaitUntil(t, "equal hashes", func() error {
 		first := new(clientv3.HashKVResponse)
 		for index, replica := range h.Replicas {
-			response, err := h.lightClients[index].HashKV(t.Context(), replica.ClientAddress, first.HashRevision)
+			response, err := h.rootClients[index].HashKV(t.Context(), replica.ClientAddress, first.HashRevision)
 			if index == 0 {
 				first = response
 			}

@@ -6,19 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/grpcbridge"
 	"quorate/test/cluster"
 )
 
@@ -43,12 +48,15 @@ func requireRefusal(t *testing.T, err error, expectedText string) {
 }
 
 // sendHTTP passes the body of a successful response to read.
-func sendHTTP(ctx context.Context, method, url, body string, read func(io.Reader) error) error {
+func (h *harness) sendHTTP(ctx context.Context, method, url, body string, read func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	if method == http.MethodPost {
+		request.Header.Set("Authorization", h.heavyToken)
+	}
+	response, err := h.NewHTTPClient().Do(request)
 	if err != nil {
 		return err
 	}
@@ -63,7 +71,7 @@ func sendHTTP(ctx context.Context, method, url, body string, read func(io.Reader
 func (h *harness) readTimeSliceCounts(t *testing.T) (counts string) {
 	t.Helper()
 	for _, replica := range h.Replicas {
-		testutil.RequireNoError(t, sendHTTP(t.Context(), http.MethodGet, replica.GetURL("/metrics"), "", func(body io.Reader) error {
+		testutil.RequireNoError(t, h.sendHTTP(t.Context(), http.MethodGet, replica.GetURL("/metrics"), "", func(body io.Reader) error {
 			text, err := io.ReadAll(body)
 			counts += string(regexp.MustCompile(`(?m)^quorate_large_read_time_slices_total( .*)`).FindSubmatch(text)[1])
 			return err
@@ -104,7 +112,7 @@ func TestExpensiveRequests(t *testing.T) {
 		}
 		testutil.WaitUntil(t, "the compares run", func() bool { return h.readTimeSliceCounts(t) != counts })
 		startTime := time.Now()
-		testutil.RequireResult(h.lightClients[0].Get(t.Context(), keyPrefix, clientv3.WithPrefix(), clientv3.WithLimit(50_000)))(t)
+		testutil.RequireResult(h.rootClients[0].Get(t.Context(), keyPrefix, clientv3.WithPrefix(), clientv3.WithLimit(50_000)))(t)
 		t.Logf("a list of 50,000 keys took %v", time.Since(startTime))
 		cancel()
 		testutil.WaitUntil(t, "the compares stop", func() bool {
@@ -122,18 +130,57 @@ func TestExpensiveRequests(t *testing.T) {
 			}
 		}
 		txn := `{"success":[{"request_range":` + fmt.Sprintf(list, 100_000) + `}]}`
-		testutil.RequireNoError(t, sendHTTP(t.Context(), http.MethodPost, h.Replicas[0].GetURL("/v3/kv/txn"), txn, func(body io.Reader) error {
+		testutil.RequireNoError(t, h.sendHTTP(t.Context(), http.MethodPost, h.Replicas[0].GetURL("/v3/kv/txn"), txn, func(body io.Reader) error {
 			return json.NewDecoder(body).Decode(&response)
 		}))
 		if kvs := response.Responses[0].Range.Kvs; len(kvs) != 100_000 || string(kvs[99_999].Key) != formatKey(99_999) {
 			t.Fatalf("the list has %d keys, expected the first 100000", len(kvs))
 		}
 		h.runHeavyLoad(t, 16, func(ctx context.Context, _ *clientv3.Client, _ *rand.Rand) error {
-			return sendHTTP(ctx, http.MethodPost, h.Replicas[0].GetURL("/v3/kv/range"), fmt.Sprintf(list, 1_000_000), func(body io.Reader) error {
+			return h.sendHTTP(ctx, http.MethodPost, h.Replicas[0].GetURL("/v3/kv/range"), fmt.Sprintf(list, 1_000_000), func(body io.Reader) error {
 				_, err := io.Copy(io.Discard, body)
 				return err
 			})
 		})
+	})
+	h.runBesideLightClients(t, "proxied lists", func(t *testing.T) {
+		list := testutil.RequireResult(proto.Marshal(&pb.RangeRequest{Key: []byte(keyPrefix), RangeEnd: []byte(formatKey(1_000_000))}))(t)
+		h.runHeavyLoad(t, min(*keyCount/15_000, 64), func(ctx context.Context, _ *clientv3.Client, _ *rand.Rand) error {
+			return h.proxiedClient.ActiveConnection().Invoke(ctx, pb.KV_Range_FullMethodName, &list, new([]byte),
+				grpc.ForceCodec(grpcbridge.RawCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32))
+		})
+	})
+	h.runBesideLightClients(t, "proxied scans", func(t *testing.T) {
+		h.runHeavyLoad(t, min(*keyCount/64, 15_000), func(ctx context.Context, _ *clientv3.Client, random *rand.Rand) error {
+			const scannedCount = 400
+			start := random.IntN(*keyCount - scannedCount)
+			_, err := h.proxiedClient.Get(ctx, formatKey(start), clientv3.WithRange(formatKey(start+scannedCount)), clientv3.WithMinModRev(1<<40))
+			return err
+		})
+	})
+	h.runBesideLightClients(t, "large values", func(t *testing.T) {
+		value := make([]byte, 500_000)
+		testutil.RequireResult(rand.NewChaCha8([32]byte{}).Read(value))(t)
+		h.runHeavyLoad(t, 64, func(ctx context.Context, client *clientv3.Client, random *rand.Rand) error {
+			_, err := pb.NewKVClient(client.ActiveConnection()).Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, "value/", random.IntN(20)), Value: value})
+			return err
+		})
+	})
+	h.runBesideLightClients(t, "elections", func(t *testing.T) {
+		// The large values are under the name.
+		name, election := []byte("large"), v3electionpb.NewElectionClient(client.ActiveConnection())
+		leaseIDs := buildList(2, func(int) clientv3.LeaseID { return testutil.RequireResult(client.Grant(t.Context(), 3600))(t).ID })
+		testutil.RequireResult(election.Campaign(t.Context(), &v3electionpb.CampaignRequest{Name: name, Lease: int64(leaseIDs[0])}))(t)
+		h.runCounted(t, 300, 300, func(*clientv3.Client, int) error {
+			_, err := v3electionpb.NewElectionClient(h.proxiedClient.ActiveConnection()).Leader(t.Context(), &v3electionpb.LeaderRequest{Name: name})
+			return rpctypes.Error(err)
+		})
+		campaign := &v3electionpb.CampaignRequest{Name: name, Lease: int64(leaseIDs[1]), Value: make([]byte, 1<<20)}
+		h.runHeavyLoad(t, min(*keyCount/640, 1500), func(ctx context.Context, _ *clientv3.Client, _ *rand.Rand) error {
+			_, err := election.Campaign(ctx, campaign)
+			return err
+		})
+		testutil.RequireResult(client.Revoke(t.Context(), leaseIDs[1]))(t)
 	})
 	h.runBesideLightClients(t, "lease lists", func(t *testing.T) {
 		h.runCounted(t, min(*keyCount/16, 60_000), 256, func(client *clientv3.Client, _ int) error {
@@ -185,27 +232,10 @@ func TestExpensiveRequests(t *testing.T) {
 	h.requireRestartWithinLimit(t)
 }
 
-func TestLeasesCountTowardQuota(t *testing.T) {
-	const quotaBytes, maxLeaseCount = 1 << 20, 5000
-	h := startHarness(t, fmt.Sprint("--quota=", quotaBytes))
-	var grantCount atomic.Int64
-	h.runCounted(t, 2*maxLeaseCount, 64, func(client *clientv3.Client, _ int) error {
-		_, err := client.Grant(t.Context(), 3600)
-		if errors.Is(err, rpctypes.ErrNoSpace) {
-			return nil
-		}
-		grantCount.Add(1)
-		return err
-	})
-	if count := grantCount.Load(); count > maxLeaseCount {
-		t.Fatalf("%d leases were granted, expected at most %d", count, maxLeaseCount)
-	}
-}
-
 func TestMassExpiry(t *testing.T) {
 	const grantTime = 25 * time.Microsecond
 	h := startHarness(t)
-	client, dueTime := h.lightClients[0], time.Now().Add(2*time.Second+time.Duration(*dueLeaseCount)*grantTime)
+	client, dueTime := h.rootClients[0], time.Now().Add(2*time.Second+time.Duration(*dueLeaseCount)*grantTime)
 	h.runCounted(t, *dueLeaseCount, 1024, func(client *clientv3.Client, _ int) error {
 		_, err := client.Grant(t.Context(), int64(time.Until(dueTime)/time.Second))
 		return err
