@@ -22,6 +22,8 @@ type testNode struct {
 	*Node
 	applied               []Entry
 	isPaused, isDiskStuck bool
+	// The disk holds the applied entries after releasedIndex.
+	releasedIndex uint64
 }
 
 // newTestCluster returns a cluster whose node i has the ID i+1, once all are verified.
@@ -88,6 +90,14 @@ func (c *testCluster) stepNode(node *testNode) (isBusy bool) {
 	}
 	node.applied = node.TakeCommittedEntries(node.applied)
 	node.ReportApplied(node.commitIndex)
+	if read, isNeeded := node.TakeLogRead(); isNeeded {
+		var entries []Entry
+		if read.FirstIndex > node.releasedIndex {
+			entries = node.applied[read.FirstIndex-1 : min(read.FirstIndex+2, read.MaxIndex)]
+		}
+		node.ReportLogRead(read, entries)
+		isBusy = true
+	}
 	return isBusy
 }
 

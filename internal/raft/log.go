@@ -77,11 +77,13 @@ func (l *memoryLog) countBytes(afterIndex, lastIndex uint64) int64 {
 	return l.getSlot(lastIndex).endOffset - l.getSlot(afterIndex).endOffset
 }
 
+func countEntryBytes(entry *Entry) int64 { return int64(len(entry.Data)) + entryOverheadBytes }
+
 func (l *memoryLog) appendEntry(entry Entry) {
 	if entry.Index != l.lastIndex+1 {
 		panic(fmt.Sprintf("append entry: index is %d, expected %d", entry.Index, l.lastIndex+1))
 	}
-	endOffset := l.getSlot(l.lastIndex).endOffset + int64(len(entry.Data)) + entryOverheadBytes
+	endOffset := l.getSlot(l.lastIndex).endOffset + countEntryBytes(&entry)
 	l.lastIndex++
 	if l.lastIndex/logBlockLength-l.baseIndex/logBlockLength == uint64(len(l.blocks)) {
 		l.blocks = append(l.blocks, l.allocateBlock())

@@ -28,7 +28,7 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// UseLeaderLease lets the leader confirm reads without a quorum round while it holds vote promises.
 	UseLeaderLease bool
-	// RetainedLogBytes is the size of the applied entries that stay in memory for lagging followers.
+	// RetainedLogBytes is the size of the applied entries that stay in memory. Older ones need a LogRead.
 	RetainedLogBytes int64
 	// MaxInflightBytes limits the entries sent to one follower and not yet saved by it.
 	MaxInflightBytes int64
@@ -252,9 +252,6 @@ func (n *Node) ReportApplied(index uint64) {
 	n.appliedIndex = max(n.appliedIndex, index)
 	discardableIndex := min(n.appliedIndex, n.storage.issuedIndex)
 	retainedBytes := n.config.RetainedLogBytes
-	if n.leader.hasRecoveringFollower() {
-		retainedBytes *= recoveryRetentionFactor
-	}
 	// Discard in steps, so that most calls do nothing.
 	if excessBytes := n.log.countBytes(0, discardableIndex) - retainedBytes; excessBytes > retainedBytes/256 {
 		n.log.discardThrough(min(discardableIndex, n.log.findIndexWithinBytes(n.log.baseIndex, excessBytes)))

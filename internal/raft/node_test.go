@@ -208,39 +208,3 @@ func TestRestoredLeaderKeepsItsTermWhileVotersNeedSnapshot(t *testing.T) {
 		t.Fatal("isolated leader did not resign")
 	}
 }
-
-func TestLeaderRetainsEntriesUntilFollowerWithSnapshotHasCaughtUp(t *testing.T) {
-	c := newTestCluster(t, 3, false)
-	leader, follower := c.getLeader(), c.listFollowers()[0]
-	retainedBytes := leader.config.RetainedLogBytes
-	proposeBytes := func(byteCount int64) {
-		payload := make([]byte, 1<<14)
-		for range byteCount / int64(len(payload)) {
-			leader.Propose(EntryCommands, payload)
-			c.deliverMessages()
-		}
-	}
-	follower.isPaused = true
-	proposeBytes(2 * retainedBytes)
-	follower.isPaused = false
-	c.advanceTime(testElectionTimeout / 5)
-	header, isRequested := leader.TakeSnapshotRequest()
-	if !isRequested {
-		t.Fatal("leader requested no snapshot for a follower that is behind its log")
-	}
-	position := Position{Index: leader.commitIndex, Term: leader.term}
-	proposeBytes(2 * retainedBytes)
-
-	follower.isPaused = true
-	leader.ReportSnapshotSent(&header, position.Index)
-	c.advanceTime(testElectionTimeout * 7 / 10)
-	follower.HandleSnapshot(&header, position, leader.log.getMembership())
-	follower.isPaused = false
-	c.advanceTime(2 * testElectionTimeout)
-	if follower.commitIndex != leader.commitIndex {
-		t.Fatalf("follower has commit index %d after one snapshot, expected %d", follower.commitIndex, leader.commitIndex)
-	}
-	if actualBytes := leader.log.countBytes(0, leader.log.lastIndex); actualBytes > retainedBytes*11/10 {
-		t.Errorf("leader retains %d bytes after the catch-up, expected about %d", actualBytes, retainedBytes)
-	}
-}

@@ -1,19 +1,9 @@
 package raft
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-const (
-	// maxMessageBytes limits the entries of one message, unless a single entry is larger.
-	maxMessageBytes = 1 << 20
-	// recoveryRetentionFactor multiplies the retained log from the start of a snapshot transfer
-	// until its follower has caught up. A shorter log would force one transfer after another.
-	recoveryRetentionFactor = 4
-	// recoveryTimeoutFactor election timeouts without a response end that retention.
-	recoveryTimeoutFactor = 10
-)
+// maxMessageBytes limits the entries of one message, unless a single entry is larger.
+const maxMessageBytes = 1 << 20
 
 // progress is the leader's knowledge of one incarnation of a peer.
 type progress struct {
@@ -28,6 +18,8 @@ type progress struct {
 
 	// Entries up to sentIndex are assumed to arrive; a rejection rewinds it.
 	matchIndex, sentIndex uint64
+	// sentTerm is the term of the entry at sentIndex, or zero if it is not known.
+	sentTerm uint64
 	// rewindIndex is where the flow-control window starts while matchIndex is lower.
 	rewindIndex                  uint64
 	epoch                        uint64
@@ -43,21 +35,22 @@ type progress struct {
 	reads  readQueue
 	pacer  sendPacer
 
+	logRead  logReadState
 	snapshot snapshotTransfer
 }
 
 type snapshotTransfer struct {
 	isNeeded, isSending bool
-	// index is that of the last snapshot sent, until the peer has caught up with the entries after it.
-	index uint64
 	// retryTime is the earliest start of another transfer.
 	retryTime time.Duration
 }
 
 func (p *progress) rewindSentIndex(index uint64) {
-	p.sentIndex, p.rewindIndex = index, index
+	p.sentIndex, p.sentTerm, p.rewindIndex = index, 0, index
 	p.epoch++
 }
+
+func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.rewindIndex) }
 
 // needsAdmission applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
 func (p *progress) needsAdmission(round uint64) bool {
@@ -65,12 +58,6 @@ func (p *progress) needsAdmission(round uint64) bool {
 		return round > p.round
 	}
 	return p.admissionIndex == 0
-}
-
-func (l *leaderState) hasRecoveringFollower() bool {
-	return slices.ContainsFunc(l.peers, func(peer *progress) bool {
-		return peer.snapshot.isSending || peer.snapshot.index != 0
-	})
 }
 
 func (n *Node) handleAppendResponse(m *Message) {
@@ -113,15 +100,16 @@ func (n *Node) handleAppendResponse(m *Message) {
 	peer.isBacklogged, peer.isApplyStalled = m.IsBacklogged, m.IsApplyStalled
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {
-		peer.rewindSentIndex(n.log.findPossibleMatch(m.Index, m.LogTerm))
+		index := n.log.findPossibleMatch(m.Index, m.LogTerm)
+		if index < n.log.baseIndex {
+			// The terms of the discarded entries are not at hand, so only the peer's committed entries are sure to match.
+			index = min(index, m.Commit)
+		}
+		peer.rewindSentIndex(index)
 	}
 	// Committed entries match whether or not the peer has saved them, as after a snapshot.
 	if knownIndex := max(peer.matchIndex, m.Commit); knownIndex > peer.sentIndex {
 		peer.rewindSentIndex(min(knownIndex, n.log.lastIndex))
-	}
-	if peer.snapshot.index != 0 && peer.matchIndex >= peer.snapshot.index &&
-		n.log.countBytes(peer.matchIndex, n.log.lastIndex) <= n.config.RetainedLogBytes/2 {
-		peer.snapshot.index = 0
 	}
 	for _, proposal := range m.Proposals {
 		n.acceptProposal(m.Incarnation, proposal)
@@ -130,29 +118,32 @@ func (n *Node) handleAppendResponse(m *Message) {
 
 // replicateLog sends peer whatever it has not been told.
 func (n *Node) replicateLog(peer *progress) {
-	hasEntries := peer.sentIndex >= n.log.baseIndex
+	// The size of the unacknowledged entries is known only while all of them are in memory.
+	isInMemory := peer.getWindowStart() >= n.log.baseIndex
 	transfer := &peer.snapshot
-	if n.now.Boot-peer.responseTime > recoveryTimeoutFactor*n.config.ElectionTimeout {
-		transfer.index = 0
-	}
-	transfer.isNeeded = !hasEntries && !transfer.isSending && n.isResponsive(peer) && n.now.Boot >= transfer.retryTime
-	for hasEntries && peer.sentIndex < n.log.lastIndex && !peer.isBacklogged {
-		windowBytes := n.config.MaxInflightBytes - n.log.countBytes(max(peer.matchIndex, peer.rewindIndex), peer.sentIndex)
+	mayRepair := !isInMemory && !transfer.isSending && n.isResponsive(peer)
+	peer.logRead.isNeeded = mayRepair && n.mayReadLogFor(peer)
+	transfer.isNeeded = mayRepair && peer.sentIndex < n.log.baseIndex && peer.sentIndex <= peer.logRead.missingIndex && n.now.Boot >= transfer.retryTime
+	for isInMemory && peer.sentIndex < n.log.lastIndex && !peer.isBacklogged {
+		windowBytes := n.config.MaxInflightBytes - n.log.countBytes(peer.getWindowStart(), peer.sentIndex)
 		if windowBytes <= 0 {
 			break
 		}
-		n.sendAppend(peer, max(peer.sentIndex+1, n.log.findIndexWithinBytes(peer.sentIndex, min(windowBytes, maxMessageBytes))))
+		lastIndex := max(peer.sentIndex+1, n.log.findIndexWithinBytes(peer.sentIndex, min(windowBytes, maxMessageBytes)))
+		start := len(n.entryBuffer)
+		n.entryBuffer = n.log.copyEntries(n.entryBuffer, peer.sentIndex, lastIndex)
+		n.sendAppend(peer, n.entryBuffer[start:])
 	}
 	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence ||
 		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) || peer.sentOfferedSequence < n.findReadOffer(peer).sequence {
-		n.sendAppend(peer, peer.sentIndex)
+		n.sendAppend(peer, nil)
 	}
 }
 
-// sendAppend sends the entries after peer.sentIndex up to lastIndex, which may be none.
-func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
+// sendAppend sends entries, which follow peer.sentIndex and may be none.
+func (n *Node) sendAppend(peer *progress, entries []Entry) {
 	m := Message{
-		Type: MessageAppend, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex,
+		Type: MessageAppend, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex, Entries: entries,
 		Round: n.leader.round, SendTime: n.now.Boot,
 		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
 		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
@@ -165,14 +156,17 @@ func (n *Node) sendAppend(peer *progress, lastIndex uint64) {
 	if !peer.isVerified {
 		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
 	}
-	// A peer that needs a snapshot gets position zero, which matches every log.
 	if peer.sentIndex >= n.log.baseIndex {
-		m.Index, m.LogTerm = peer.sentIndex, n.log.getTerm(peer.sentIndex)
-		start := len(n.entryBuffer)
-		n.entryBuffer = n.log.copyEntries(n.entryBuffer, peer.sentIndex, lastIndex)
-		m.Entries = n.entryBuffer[start:]
+		peer.sentTerm = n.log.getTerm(peer.sentIndex)
 	}
-	peer.sentIndex, peer.sentCommitIndex = lastIndex, n.commitIndex
+	// Without a known term, the peer gets position zero, which matches every log.
+	if peer.sentTerm != 0 {
+		m.Index, m.LogTerm = peer.sentIndex, peer.sentTerm
+	}
+	if last := len(entries) - 1; last >= 0 {
+		peer.sentIndex, peer.sentTerm = entries[last].Index, entries[last].Term
+	}
+	peer.sentCommitIndex = n.commitIndex
 	peer.sentRound, peer.sentReadSequence = m.Round, m.ReadSequence
 	n.queueMessage(m)
 }
@@ -190,10 +184,10 @@ func (n *Node) TakeSnapshotRequest() (Message, bool) {
 }
 
 // ReportSnapshotSent ends the transfer that header started, successful or not.
-func (n *Node) ReportSnapshotSent(header *Message, index uint64) {
+func (n *Node) ReportSnapshotSent(header *Message) {
 	if peer := n.leader.findPeer(header.To); peer != nil && header.Term == n.term {
 		// On success the peer's next response moves sentIndex, well before retryTime.
-		peer.snapshot = snapshotTransfer{index: index, retryTime: n.now.Boot + n.config.ElectionTimeout}
+		peer.snapshot = snapshotTransfer{retryTime: n.now.Boot + n.config.ElectionTimeout}
 	}
 }
 

@@ -47,7 +47,9 @@ type applyStage struct {
 	snapshotVolume logVolume
 	// minSnapshotIndex is the recovered commit index. A snapshot below it would not shorten the next replay.
 	minSnapshotIndex uint64
-	compaction       compactionWaiter
+	// loggedValues were written since the latest periodic capture.
+	loggedValues []loggedValue
+	compaction   compactionWaiter
 	// ownGroups holds the committed groups of this replica. Those before nextGroupIndex are completed.
 	ownGroups      []*ProposalGroup
 	nextGroupIndex int
@@ -135,7 +137,7 @@ func (a *applyStage) restoreMachine(s *snapshot.Snapshot) error {
 	}
 	membership := s.Membership
 	a.appliedMembership.Store(&membership)
-	a.position, a.checkpoints = s.Position, nil
+	a.position, a.checkpoints, a.loggedValues = s.Position, nil, nil
 	return nil
 }
 
@@ -151,6 +153,7 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 	}
 	switch entry.Type {
 	case raft.EntryCommands:
+		defer a.collectLoggedValues(entry, a.machine.GetStore().GetRevision())
 		return a.applyCommands(entry)
 	case raft.EntryTermStart, raft.EntryMembership:
 		return a.applyMembership(entry)

@@ -17,7 +17,7 @@ import (
 const (
 	DefaultHistoryBytes     = 1 << 30
 	DefaultSnapshotLogBytes = 128 << 20
-	DefaultRetainedLogBytes = 128 << 20
+	DefaultRetainedLogBytes = 32 << 20
 )
 
 // Transport carries frames and snapshots to other replicas.

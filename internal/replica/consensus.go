@@ -159,6 +159,7 @@ func (c *consensusStage) dispatchTasks() {
 			c.committedEntries = nil
 		}
 	}
+	c.dispatchLogReads()
 	for {
 		header, isNeeded := c.node.TakeSnapshotRequest()
 		if !isNeeded {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 const (
@@ -13,18 +16,27 @@ const (
 	// A save is scheduled to end before the log has grown by saveGrowthPercent of Config.SnapshotLogBytes. Once it is
 	// maxSaveLagPercent behind that schedule, WAL writes wait for it. So the log grows by at most twice the setting during
 	// a save, and the WAL, which holds the log since the start of the previous save, stays within four times the setting.
-	saveGrowthPercent = 150
-	maxSaveLagPercent = 50
+	saveGrowthPercent = 75
+	maxSaveLagPercent = 125
+	// replayTimePerByte converts the estimated replay time to log volume, so that short but expensive commands cause saves too.
+	replayTimePerByte = 32 * time.Nanosecond
 )
 
-// logVolume holds running totals of two measures of the log. Either can be far above the other.
+// ComputeRetainedWALBytes returns the wal.Options.RetainedBytes with which the WAL stays within the same limit as during saves.
+// That limit has room for two more segments than the one that is being written and the spare.
+func ComputeRetainedWALBytes(snapshotLogBytes int64) int64 {
+	return 4*max(snapshotLogBytes, minSaveUnitBytes) + 2*wal.DefaultSegmentBytes
+}
+
+// logVolume holds running totals of three measures of the log. Each can be far above the others.
 type logVolume struct {
 	// walBytes is disk space. appliedBytes sums, over the entries, the larger of their commands and what those wrote to the store.
 	walBytes, appliedBytes int64
+	replayTime             time.Duration
 }
 
 func (v logVolume) countBytesSince(start logVolume) int64 {
-	return max(v.walBytes-start.walBytes, v.appliedBytes-start.appliedBytes)
+	return max(v.walBytes-start.walBytes, v.appliedBytes-start.appliedBytes, int64((v.replayTime-start.replayTime)/replayTimePerByte))
 }
 
 // periodicSave is the state of the periodic snapshot that several stages use.
@@ -50,10 +62,8 @@ type growthLimit struct {
 	maxBytes      atomic.Int64
 }
 
-func (s *periodicSave) getReplayTime() time.Duration { return time.Duration(s.replayTime.Load()) }
-
 func (s *periodicSave) getLogVolume() logVolume {
-	return logVolume{s.getWALBytes(), s.appliedBytes.Load()}
+	return logVolume{s.getWALBytes(), s.appliedBytes.Load(), time.Duration(s.replayTime.Load())}
 }
 
 func (s *periodicSave) interruptSave() {
@@ -70,8 +80,7 @@ func (s *periodicSave) supersedeSave(index uint64) {
 }
 
 // limitGrowth couples the log to one attempt at the save that began at start, until growthLimit is cleared.
-// It returns the attempt's snapshot.PendingSave.ExchangeProgress.
-func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) func(completedShare float64) (dueShare float64) {
+func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) snapshot.ProgressExchange {
 	unitBytes := max(snapshotLogBytes, minSaveUnitBytes)
 	endBytes := unitBytes * saveGrowthPercent / 100
 	firstBytes := min(s.getLogVolume().countBytesSince(start), endBytes-1)

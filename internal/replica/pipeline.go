@@ -33,6 +33,7 @@ type pipeline struct {
 	// committedGroups receives this replica's groups before applyTasks receives their entries.
 	committedGroups taskQueue[*ProposalGroup]
 	snapshotTasks   taskQueue[snapshotTask]
+	logReads        taskQueue[raft.LogRead]
 	periodicSave    periodicSave
 	// spareEntries returns the buffers of apply tasks to the consensus stage.
 	spareEntries chan []raft.Entry
@@ -65,7 +66,7 @@ func newPipeline(config Config) *pipeline {
 func (p *pipeline) signalStage(stage Stage) { p.signals[stage].Notify() }
 
 // taskQueue passes tasks to one stage. Its producers bound it.
-type taskQueue[T storageTask | applyTask | snapshotTask | *ProposalGroup] struct {
+type taskQueue[T storageTask | applyTask | snapshotTask | raft.LogRead | *ProposalGroup] struct {
 	mutex sync.Mutex
 	tasks []T
 	taken []T

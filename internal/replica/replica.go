@@ -27,6 +27,8 @@ const (
 	StageApply
 	// StageSnapshot builds, saves and sends snapshots.
 	StageSnapshot
+	// StageLogRead reads the WAL for lagging followers.
+	StageLogRead
 	// StageCount is the number of stages.
 	StageCount
 )
@@ -57,6 +59,7 @@ func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica
 		StageStorage:   r.storage.stepStorage,
 		StageApply:     r.apply.stepApply,
 		StageSnapshot:  (&snapshotStage{pipeline: p, log: log, snapshots: snapshots}).stepSnapshot,
+		StageLogRead:   (&logReadStage{pipeline: p, log: log}).stepLogRead,
 	}
 	return r
 }

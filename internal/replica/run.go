@@ -11,7 +11,7 @@ import (
 )
 
 // LoopCount is the number of goroutines of Run that keep a processor: see package eventloop.
-const LoopCount = int(StageCount)
+const LoopCount = int(StageSnapshot) + 1
 
 // timerStepsPerElectionTimeout sets the resolution of the consensus timers.
 const timerStepsPerElectionTimeout = 100
@@ -38,10 +38,10 @@ type Poller interface {
 func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Threads) error {
 	r.signals[StageConsensus].Interrupt = poller.Interrupt
 	var stages sync.WaitGroup
-	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot} {
+	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot, StageLogRead} {
 		stages.Go(func() {
 			loop := &eventloop.Loop{}
-			if stage != StageSnapshot {
+			if stage == StageStorage || stage == StageApply {
 				loop = threads.BindService()
 			}
 			for r.Step(stage) == nil {

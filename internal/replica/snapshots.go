@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
@@ -11,6 +12,9 @@ import (
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/wal"
 )
+
+// maxSealDelay bounds the wait of a save for the end of a WAL segment. A load that takes longer has disk bandwidth to spare.
+const maxSealDelay = time.Second
 
 // capturedState is the applied state at one position. Taking it does not pause apply.
 type capturedState struct {
@@ -31,7 +35,8 @@ func (s *capturedState) buildSnapshot() *snapshot.Snapshot {
 type snapshotTask struct {
 	state *capturedState
 	// header is set if the snapshot is for a peer; otherwise it is for the disk.
-	header *raft.Message
+	header       *raft.Message
+	loggedValues []loggedValue
 }
 
 // snapshotStage builds snapshots from captured states, and saves or sends them.
@@ -43,6 +48,9 @@ type snapshotStage struct {
 	unsaved *snapshot.PendingSave
 	// startVolume is the log's volume at the capture of unsaved.
 	startVolume logVolume
+	// If loggedValues are a substantial share of the log, unsaved also waits until sealDeadline for their segments to be sealed.
+	loggedValues []loggedValue
+	sealDeadline time.Duration
 }
 
 func (a *applyStage) startSnapshotIfDue() {
@@ -59,7 +67,8 @@ func (a *applyStage) startSnapshotIfDue() {
 	}
 	if !store.HasPendingDeletion() && a.position.Index >= a.minSnapshotIndex && a.periodicSave.isSaving.CompareAndSwap(false, true) {
 		a.snapshotVolume = volume
-		a.enqueueSnapshotTask(snapshotTask{state: a.captureState()})
+		a.enqueueSnapshotTask(snapshotTask{state: a.captureState(), loggedValues: a.loggedValues})
+		a.loggedValues = nil
 	}
 }
 
@@ -86,6 +95,10 @@ func (s *snapshotStage) stepSnapshot() error {
 			s.startSnapshotTransfer(task.header, task.state.buildSnapshot())
 		} else {
 			s.unsaved, s.startVolume = snapshot.NewPendingSave(task.state.buildSnapshot()), s.periodicSave.getLogVolume()
+			s.loggedValues, s.sealDeadline = task.loggedValues, 0
+			if countValueBytes(task.loggedValues) >= s.config.SnapshotLogBytes/4 {
+				s.sealDeadline = s.config.Clock.ReadSample().Boot + maxSealDelay
+			}
 		}
 	}
 	clear(tasks)
@@ -93,13 +106,15 @@ func (s *snapshotStage) stepSnapshot() error {
 		s.endSave()
 	}
 	unsaved := s.unsaved
-	if unsaved == nil || unsaved.GetIndex() > s.savedIndex.Load() {
+	if unsaved == nil || !s.isWALReady() {
 		return nil
 	}
-	unsaved.ExchangeProgress = s.periodicSave.limitGrowth(s.startVolume, s.config.SnapshotLogBytes)
+	unsaved.AddReferences(locateValues(s.log, s.loggedValues))
+	s.loggedValues = nil
+	exchangeProgress := s.periodicSave.limitGrowth(s.startVolume, s.config.SnapshotLogBytes)
 	defer s.periodicSave.growthLimit.Store(nil)
 	startTime := clock.ReadMonotonic()
-	if err := s.snapshots.CompleteSave(ctx, unsaved, s.periodicSave.getReplayTime); err != nil {
+	if err := s.snapshots.CompleteSave(ctx, unsaved, exchangeProgress); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -111,20 +126,25 @@ func (s *snapshotStage) stepSnapshot() error {
 	return nil
 }
 
+func (s *snapshotStage) isWALReady() bool {
+	last := len(s.loggedValues) - 1
+	return s.unsaved.GetIndex() <= s.savedIndex.Load() &&
+		(last < 0 || s.loggedValues[last].index <= s.log.GetSealedIndex() || s.config.Clock.ReadSample().Boot >= s.sealDeadline)
+}
+
 func (s *snapshotStage) endSave() {
-	s.unsaved = nil
+	s.unsaved, s.loggedValues = nil, nil
 	s.periodicSave.isSaving.Store(false)
 }
 
 func (s *snapshotStage) startSnapshotTransfer(header *raft.Message, sent *snapshot.Snapshot) {
-	index := sent.Position.Index
-	logger := s.config.Logger.With("member", formatID(header.To), "index", index)
+	logger := s.config.Logger.With("member", formatID(header.To), "index", sent.Position.Index)
 	logger.Info("sending a snapshot")
 	s.config.Transport.SendSnapshot(header.To, header.AppendEncoded(nil), sent, func(err error) {
 		if err != nil {
 			logger.Warn("snapshot transfer failed", "error", err)
 		}
-		s.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header, index) })
+		s.enqueueReport(func(node *raft.Node) { node.ReportSnapshotSent(header) })
 	})
 }
 

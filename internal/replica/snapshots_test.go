@@ -52,7 +52,7 @@ func TestWALGrowthFollowsSaveProgress(t *testing.T) {
 		walBytes                 int64
 		completedShare, dueShare float64
 		mayGrow                  bool
-	}{{0, 0, 0, true}, {75 << 20, 0, 0.5, false}, {75 << 20, 0.25, 0.5, true}, {200 << 20, 1, 1, true}, {201 << 20, 1, 1, false}} {
+	}{{0, 0, 0, true}, {75 << 19, 0, 0.5, true}, {140 << 20, 0, 1, false}, {140 << 20, 0.25, 1, true}, {200 << 20, 1, 1, true}, {201 << 20, 1, 1, false}} {
 		walBytes = step.walBytes
 		if dueShare := exchangeProgress(step.completedShare); dueShare != step.dueShare || save.mayLogGrow() != step.mayGrow {
 			t.Errorf("dueShare is %v and mayLogGrow is %v, expected %+v", dueShare, save.mayLogGrow(), step)

@@ -21,6 +21,7 @@ type storageStage struct {
 	log         *wal.Log
 	snapshots   *snapshot.Store
 	reportSaved func()
+	sealedIndex uint64
 }
 
 // stepStorage never retries: after a failed sync, the kernel may have dropped the unsaved pages.
@@ -32,6 +33,10 @@ func (s *storageStage) stepStorage() error {
 			return err
 		}
 		s.reportSaved()
+	}
+	if sealedIndex := s.log.GetSealedIndex(); sealedIndex != s.sealedIndex {
+		s.sealedIndex = sealedIndex
+		s.signalStage(StageSnapshot)
 	}
 	return nil
 }

@@ -165,6 +165,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		HistoryBytes:      s.config.HistoryBytes,
 		RetainedLogBytes:  s.config.getRetainedLogBytes(),
 		SnapshotLogBytes:  s.config.SnapshotLogBytes,
+		WAL:               wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
 		Snapshots:         snapshot.Options{ObserveLoad: s.prefaultForLoad},
 		ObserveSync:       s.syncLatency.Observe,
 		ObserveMembership: s.recordMembership,

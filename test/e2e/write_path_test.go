@@ -80,6 +80,26 @@ func TestWALStaysWithinItsLimit(t *testing.T) {
 	}
 }
 
+func TestFollowerBehindLogInMemoryCatchesUpFromWAL(t *testing.T) {
+	t.Parallel()
+	// With this limit, a replica keeps 16 MiB of log in memory.
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--memory-limit", "512MiB", "--election-timeout", "3s"}})
+	leader := c.WaitForLeader()
+	follower := c.ListReplicasExcept(leader)[0]
+	testutil.RequireNoError(t, putConcurrently(newTestContext(t), follower.NewClient(), 1, 1, 1, "x"))
+	follower.Pause()
+	testutil.RequireNoError(t, putConcurrently(newTestContext(t), leader.NewClient(), 8, 600, 20, strings.Repeat("x", 100_000)))
+	follower.Resume()
+	client := follower.NewClient()
+	cluster.WaitUntil(t, "the follower answers a linearizable read", func() error {
+		_, err := client.Get(newTestContext(t), "0")
+		return err
+	})
+	if strings.Contains(follower.ReadLog(), "installing a snapshot") {
+		t.Fatal("the follower installed a snapshot, expected it to receive the leader's WAL")
+	}
+}
+
 func requirePeakMemoryBelow(t *testing.T, replica *cluster.Replica, limitKiB int) {
 	t.Helper()
 	status := testutil.RequireResult(os.ReadFile(fmt.Sprintf("/proc/%d/status", replica.GetPID())))(t)
@@ -105,9 +125,12 @@ func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
 	}
 	fillQuota()
 	follower.Kill()
-	testutil.RequireResult(client.Delete(newTestContext(t), "", clientv3.WithPrefix()))(t)
-	cluster.WaitUntil(t, "puts are accepted again", func() error { return putConcurrently(newTestContext(t), client, 1, 1, 1, value) })
-	fillQuota()
+	// Two quotas exceed the WAL that the leader retains.
+	for range 2 {
+		testutil.RequireResult(client.Delete(newTestContext(t), "", clientv3.WithPrefix()))(t)
+		cluster.WaitUntil(t, "puts are accepted again", func() error { return putConcurrently(newTestContext(t), client, 1, 1, 1, value) })
+		fillQuota()
+	}
 	// The follower loads a full state, and then receives another.
 	follower.Start()
 	follower.WaitUntilReady()

@@ -98,7 +98,7 @@ var replicaMutations = []mutation{
 	},
 	{
 		"sequence follows the log length", "internal/storage/wal/log.go",
-		"func (l *Log) GetSequence() uint64 { return l.sequence.Load() }", "func (l *Log) GetSequence() uint64 { return l.lastIndex }",
+		"func (l *Log) GetSequence() uint64 { return l.sequence.Load() }", "func (l *Log) GetSequence() uint64 { return l.index.lastIndex }",
 		selectSchedule("OldDiskHoldsLongerLogThatWasTruncated"),
 	},
 	{

@@ -146,7 +146,7 @@ func (n *node) startProcess() {
 		ElectionTimeout: config.electionTimeout, UseLeaderLease: config.useLeaderLease,
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
-		WAL: wal.Options{SegmentBytes: segmentBytes},
+		WAL: wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes},
 	})
 	if err != nil || n.isDying {
 		n.handleFatalError(err)

@@ -81,11 +81,11 @@ func BenchmarkAppendDuringSave(b *testing.B) {
 				testutil.RequireNoError(b, err)
 				workers.Go(func() {
 					for ctx.Err() == nil {
-						var getReplayTime func() time.Duration
+						var exchangeProgress ProgressExchange
 						if load.mebibytesPerSecond > 0 {
-							getReplayTime = getConstantReplayTime
+							exchangeProgress = getZeroDueShare
 						}
-						if err := store.CompleteSave(ctx, NewPendingSave(makeLargeSnapshot(32<<20)), getReplayTime); ctx.Err() == nil && err != nil {
+						if err := store.CompleteSave(ctx, NewPendingSave(makeLargeSnapshot(32<<20)), exchangeProgress); ctx.Err() == nil && err != nil {
 							b.Error(err)
 						}
 					}

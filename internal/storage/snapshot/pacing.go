@@ -2,22 +2,12 @@ package snapshot
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
-	"time"
 
-	"quorate/internal/platform/clock"
 	"quorate/internal/storage/vfs"
 )
 
 const (
-	// maxReplayGrowth is the replay time that the log may gain during one save of a bulk load. A restart
-	// replays the log since the saved snapshot's capture, so this bounds its duration.
-	maxReplayGrowth = 750 * time.Millisecond
-	// A load that would need less than minBulkBytesPerSecond for that is not a bulk load. Its latency matters
-	// more than its replay time, so it gets the background rate. The decision is made every sampleInterval.
-	minBulkBytesPerSecond = 32 << 20
-	sampleInterval        = 250 * time.Millisecond
 	// maxBackgroundSeconds bounds a save at the background rate.
 	maxBackgroundSeconds = 30
 	// Small writes protect the WAL's latency, but cannot keep up with a bulk
@@ -32,61 +22,42 @@ const (
 	removalCostBytes = 128 << 10
 )
 
-// saveSchedule advances a save in proportion to the log's replay time during a bulk load, and otherwise at a background rate.
-// A fast save delays the WAL's syncs. That is acceptable during a bulk load, but not for the
-// traffic that follows it, so the rate depends on the current load and not on the save's size.
+// ProgressExchange receives the completed share of a save, and returns the share that is due. Its calls may be concurrent.
+type ProgressExchange func(completedShare float64) (dueShare float64)
+
+// saveSchedule advances a save at a background rate, or as fast as it becomes due. A fast save
+// delays the WAL's syncs, so the rate depends on the current load and not on the save's size.
 type saveSchedule struct {
 	fileSystem vfs.FS
 	// background is nil if the save is not paced, and while runFileTasks runs several tasks at once.
 	background *vfs.Pacer
-	// getReplayTime is nil if the save is not paced.
-	getReplayTime    func() time.Duration
-	exchangeProgress func(completedShare float64) (dueShare float64)
+	// exchangeProgress is nil if the save is not paced.
+	exchangeProgress ProgressExchange
 	// totalBytes and completedBytes include the cost of removals.
 	totalBytes     int64
 	completedBytes atomic.Int64
-
-	// mutex guards the remaining fields.
-	mutex                         sync.Mutex
-	dueBytes                      int64
-	sampleTime, sampledReplayTime time.Duration
 }
 
-func (s *Store) newSchedule(totalBytes int64, getReplayTime func() time.Duration) *saveSchedule {
-	if getReplayTime == nil {
+func (s *Store) newSchedule(totalBytes int64, exchangeProgress ProgressExchange) *saveSchedule {
+	if exchangeProgress == nil {
 		return &saveSchedule{}
 	}
 	return &saveSchedule{
-		fileSystem:    s.fileSystem,
-		background:    vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
-		getReplayTime: getReplayTime, totalBytes: totalBytes,
-		sampleTime: clock.ReadMonotonic(), sampledReplayTime: getReplayTime(),
+		fileSystem: s.fileSystem, exchangeProgress: exchangeProgress, totalBytes: totalBytes,
+		background: vfs.NewPacer(s.fileSystem, max(s.bytesPerSecond, totalBytes/maxBackgroundSeconds)),
 	}
 }
 
 // getLagBytes returns the work that is due and not completed. It is negative if the save is ahead.
 func (s *saveSchedule) getLagBytes() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now := clock.ReadMonotonic(); now-s.sampleTime >= sampleInterval {
-		replayTime := s.getReplayTime()
-		addedBytes := float64(s.totalBytes) * float64(replayTime-s.sampledReplayTime) / float64(maxReplayGrowth)
-		if addedBytes > minBulkBytesPerSecond*(now-s.sampleTime).Seconds() {
-			s.dueBytes += int64(addedBytes)
-		}
-		s.sampleTime, s.sampledReplayTime = now, replayTime
-	}
-	dueBytes, completedBytes := s.dueBytes, s.completedBytes.Load()
-	if s.exchangeProgress != nil {
-		totalBytes := float64(max(s.totalBytes, completedBytes, 1))
-		dueBytes = max(dueBytes, int64(s.exchangeProgress(float64(completedBytes)/totalBytes)*totalBytes))
-	}
-	return dueBytes - completedBytes
+	completedBytes := s.completedBytes.Load()
+	totalBytes := float64(max(s.totalBytes, completedBytes, 1))
+	return int64(s.exchangeProgress(float64(completedBytes)/totalBytes)*totalBytes) - completedBytes
 }
 
 // selectWriteBytes returns the size limit of the next write.
 func (s *saveSchedule) selectWriteBytes() int {
-	if s.getReplayTime == nil || s.getLagBytes() > maxSmallWriteLagBytes {
+	if s.exchangeProgress == nil || s.getLagBytes() > maxSmallWriteLagBytes {
 		return largeWriteBytes
 	}
 	return vfs.PacedWriteBytes

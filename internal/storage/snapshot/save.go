@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,20 +17,17 @@ import (
 // PendingSave is a snapshot that is being saved. It drops each chunk once that is on disk, because
 // a save takes seconds and would otherwise keep alive all that the store frees meanwhile.
 type PendingSave struct {
-	// ExchangeProgress, if set, receives the completed share of a paced call of CompleteSave, and
-	// returns the share that is due. A save that is behind is not paced.
-	ExchangeProgress func(completedShare float64) (dueShare float64)
-
 	manifest *description
 	keys     []chunkKey
-	// blobs has nil in place of those that are saved.
-	blobs [][]byte
+	// blobs and references have nil for the blobs that are saved.
+	blobs      [][]byte
+	references [][]reference
 }
 
 // NewPendingSave returns a pending save that refers to the chunks of snapshot, but not to snapshot itself.
 func NewPendingSave(snapshot *Snapshot) *PendingSave {
 	blobs := snapshot.listBlobs()
-	return &PendingSave{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs}
+	return &PendingSave{manifest: snapshot.buildDescription(), keys: makeChunkKeys(blobs), blobs: blobs, references: make([][]reference, len(blobs))}
 }
 
 // GetIndex returns the log index of the snapshot.
@@ -41,52 +39,47 @@ func (s *Store) Save(ctx context.Context, snapshot *Snapshot) error {
 }
 
 // CompleteSave durably replaces the saved snapshot, and writes only the chunks that are not on disk yet.
-// If getReplayTime, the running total of the log's replay time, is not nil, it paces its I/O so that the WAL's syncs stay fast.
+// If exchangeProgress is not nil, it paces its I/O so that the WAL's syncs stay fast.
 // After an error, the store holds
 // the old or the new snapshot; after the end of ctx, another call resumes the pending save. A snapshot
 // below the saved index is ignored, because the log that follows it may have been released.
-func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, getReplayTime func() time.Duration) error {
+func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchangeProgress ProgressExchange) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if pending.GetIndex() < s.savedIndex {
 		return nil
 	}
-	manifest, blobs := pending.manifest, pending.blobs
-	previousFileNumber := s.lastFileNumber
-	var newIndexes []int
-	var newBytes, maxBlobBytes int
-	for index, blob := range blobs {
-		if manifest.Blobs[index].Length == 0 {
-			continue
-		}
-		if saved, isSaved := s.savedChunks[pending.keys[index]]; isSaved {
-			manifest.Blobs[index], blobs[index] = saved, nil
-			continue
-		}
-		if blob == nil {
-			return fmt.Errorf("blob %d of the pending save at index %d is neither in memory nor on disk", index, pending.GetIndex())
-		}
-		s.lastFileNumber++
-		manifest.Blobs[index].FileNumber = s.lastFileNumber
-		newIndexes, newBytes, maxBlobBytes = append(newIndexes, index), newBytes+len(blob), max(maxBlobBytes, len(blob))
-	}
-
-	obsoleteCount := max(len(s.savedChunks)+len(newIndexes)-len(blobs), 0)
-	schedule := s.newSchedule(int64(newBytes+obsoleteCount*removalCostBytes), getReplayTime)
-	schedule.exchangeProgress = pending.ExchangeProgress
-	var buffers [parallelFileCount][]byte
-	err := schedule.runFileTasks(len(newIndexes), func(worker, task int) error {
-		if buffers[worker] == nil {
-			buffers[worker] = vfs.AllocateBlocks(min(largeWriteBytes, maxBlobBytes))
-		}
-		index := newIndexes[task]
-		blob := &manifest.Blobs[index]
-		blob.Checksum = xxh3.Hash(blobs[index])
-		err := s.writeBlob(ctx, blob.FileNumber, blobs[index], buffers[worker], schedule)
-		if err == nil {
-			blobs[index] = nil
-		}
+	manifest, previousFileNumber := pending.manifest, s.lastFileNumber
+	writes, err := s.planWrites(pending)
+	if err != nil {
 		return err
+	}
+	isReferenced := listFileNumbers(slices.Values(manifest.Blobs))
+	totalBytes, maxWriteBytes := 0, 0
+	for _, write := range writes {
+		totalBytes, maxWriteBytes = totalBytes+len(write.content), max(maxWriteBytes, len(write.content))
+	}
+	for fileNumber := range listFileNumbers(maps.Values(s.savedChunks)) {
+		if !isReferenced[fileNumber] {
+			totalBytes += removalCostBytes
+		}
+	}
+	schedule := s.newSchedule(int64(totalBytes), exchangeProgress)
+	var buffers [parallelFileCount][]byte
+	err = schedule.runFileTasks(len(writes), func(worker, task int) error {
+		if buffers[worker] == nil {
+			buffers[worker] = vfs.AllocateBlocks(min(largeWriteBytes, maxWriteBytes))
+		}
+		index, content := writes[task].blobIndex, writes[task].content
+		blob := &manifest.Blobs[index]
+		blob.Checksum = xxh3.Hash(pending.blobs[index])
+		if blob.InlineRecipe == nil {
+			if err := s.writeBlob(ctx, blob.FileNumber, content, buffers[worker], schedule); err != nil {
+				return err
+			}
+		}
+		pending.blobs[index], pending.references[index], writes[task].content = nil, nil, nil
+		return nil
 	})
 	if err != nil {
 		if ctx.Err() == nil {
@@ -95,8 +88,8 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, getRepla
 			return err
 		}
 		// The next Save resumes here, so that frequent interruptions cannot prevent every snapshot.
-		for _, index := range newIndexes {
-			if blobs[index] == nil {
+		for _, write := range writes {
+			if index := write.blobIndex; pending.blobs[index] == nil {
 				s.savedChunks[pending.keys[index]] = manifest.Blobs[index]
 			}
 		}
@@ -112,13 +105,50 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, getRepla
 		return err
 	}
 	s.recordSavedSnapshot(manifest, pending.keys)
-
-	isReferenced := make(map[uint64]bool, len(blobs))
-	for _, blob := range manifest.Blobs {
-		isReferenced[blob.FileNumber] = true
-	}
 	s.removeBlobs(ctx, schedule, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
 	return nil
+}
+
+// blobWrite is a blob that is not on disk yet. content is the blob or its recipe.
+type blobWrite struct {
+	blobIndex int
+	content   []byte
+}
+
+// planWrites completes the manifest of pending, except for the checksums of the returned blobs.
+func (s *Store) planWrites(pending *PendingSave) (writes []blobWrite, _ error) {
+	sources := s.linkSources(pending)
+	for index, blob := range pending.blobs {
+		info := &pending.manifest.Blobs[index]
+		switch saved, isSaved := s.savedChunks[pending.keys[index]]; {
+		case info.Length == 0:
+		case isSaved && (blob == nil || sources.containsAll(saved.Sources)):
+			*info, pending.blobs[index], pending.references[index] = saved, nil, nil
+		case blob == nil:
+			return nil, fmt.Errorf("blob %d of the pending save at index %d is neither in memory nor on disk", index, pending.GetIndex())
+		default:
+			content, blobSources := sources.encodeRecipe(blob, pending.references[index])
+			if *info = (blobInfo{Length: len(blob), Sources: blobSources}); len(content) <= len(blob)/inlineRecipeDivisor {
+				info.InlineRecipe = content
+			} else {
+				info.FileNumber = s.allocateFileNumber()
+			}
+			writes = append(writes, blobWrite{index, content})
+		}
+	}
+	return writes, nil
+}
+
+// listFileNumbers returns the set of the files that blobs need.
+func listFileNumbers(blobs iter.Seq[blobInfo]) map[uint64]bool {
+	fileNumbers := map[uint64]bool{}
+	for blob := range blobs {
+		fileNumbers[blob.FileNumber] = true
+		for _, source := range blob.Sources {
+			fileNumbers[source.FileNumber] = true
+		}
+	}
+	return fileNumbers
 }
 
 // writeBlob copies content through buffer, because direct I/O needs aligned memory and whole blocks.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,11 +30,13 @@ type Snapshot struct {
 //
 //	magic (8 bytes), format version (4), description length (4), description as JSON, XXH3 of the preceding bytes (8)
 const (
-	formatVersion       = 1
-	manifestMagic       = "QUORMANI"
-	streamMagic         = "QUORSNAP"
-	headerPrefixBytes   = 16
-	headerChecksumBytes = 8
+	formatVersion = 1
+	// sourcesFormatVersion is that of a manifest in which a blob has sources.
+	sourcesFormatVersion = 2
+	manifestMagic        = "QUORMANI"
+	streamMagic          = "QUORSNAP"
+	headerPrefixBytes    = 16
+	headerChecksumBytes  = 8
 )
 
 // description lists a snapshot's blobs: the image's metadata, then its chunks.
@@ -43,11 +46,14 @@ type description struct {
 	Blobs      []blobInfo      `json:"blobs"`
 }
 
-// blobInfo has a file number and a checksum only in a manifest, and only if the blob is not empty.
+// blobInfo has more than a length only in a manifest, and only if the blob is not empty.
 type blobInfo struct {
 	Length     int    `json:"length"`
 	FileNumber uint64 `json:"fileNumber,omitempty"`
 	Checksum   uint64 `json:"checksum,omitempty"`
+	// With Sources, the file holds a recipe, or InlineRecipe replaces the file.
+	Sources      []sourceInfo `json:"sources,omitempty"`
+	InlineRecipe []byte       `json:"inlineRecipe,omitempty"`
 }
 
 func (s *Snapshot) listBlobs() [][]byte {
@@ -73,12 +79,19 @@ func (d *description) buildSnapshot(blobs [][]byte) *Snapshot {
 	return &Snapshot{Position: d.Position, Membership: d.Membership, Image: Image{Metadata: blobs[0], Chunks: blobs[1:]}}
 }
 
+func (d *description) getFormatVersion() uint32 {
+	if slices.ContainsFunc(d.Blobs, func(blob blobInfo) bool { return len(blob.Sources) > 0 }) {
+		return sourcesFormatVersion
+	}
+	return formatVersion
+}
+
 func encodeHeader(magic string, d *description) []byte {
 	encoded, err := json.Marshal(d)
 	if err != nil {
 		panic(fmt.Sprintf("encode snapshot description at index %d: %v", d.Position.Index, err))
 	}
-	header := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+	header := binary.LittleEndian.AppendUint32([]byte(magic), d.getFormatVersion())
 	header = append(binary.LittleEndian.AppendUint32(header, uint32(len(encoded))), encoded...)
 	return binary.LittleEndian.AppendUint64(header, xxh3.Hash(header))
 }
@@ -101,8 +114,8 @@ func decodeHeader(magic string, content []byte) (*description, error) {
 	if headerBytes > len(content) || xxh3.Hash(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
 		return nil, fmt.Errorf("%w: header checksum mismatch", ErrDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(content[8:]); version != formatVersion {
-		return nil, fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, version, formatVersion)
+	if version := binary.LittleEndian.Uint32(content[8:]); version < formatVersion || version > sourcesFormatVersion {
+		return nil, fmt.Errorf("%w %d, expected %d or %d", ErrUnsupportedVersion, version, formatVersion, sourcesFormatVersion)
 	}
 	d := &description{}
 	if err := json.Unmarshal(content[headerPrefixBytes:end], d); err != nil {

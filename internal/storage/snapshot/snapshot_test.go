@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,7 +21,7 @@ import (
 
 const testDirectory = "/data/snapshot"
 
-func getConstantReplayTime() time.Duration { return 0 }
+func getZeroDueShare(float64) float64 { return 0 }
 
 func makeChunk(random *rand.Rand, byteCount int) []byte {
 	chunk := make([]byte, byteCount)
@@ -89,7 +88,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 			next := makeSnapshot(random, index, random.IntN(10000), random.IntN(2))
 			chunks = append(slices.Clone(chunks[random.IntN(len(chunks)+1):]), next.Image.Chunks...)
 			next.Image.Chunks, candidates = chunks, append(candidates, next)
-			if err := store.CompleteSave(t.Context(), NewPendingSave(next), getConstantReplayTime); err == nil {
+			if err := store.CompleteSave(t.Context(), NewPendingSave(next), getZeroDueShare); err == nil {
 				candidates = []*Snapshot{next}
 			} else if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatal(err)
@@ -169,7 +168,7 @@ func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 		}
 		return nil
 	})
-	if err := store.CompleteSave(ctx, pending, getConstantReplayTime); !errors.Is(err, context.Canceled) {
+	if err := store.CompleteSave(ctx, pending, getZeroDueShare); !errors.Is(err, context.Canceled) {
 		t.Fatalf("CompleteSave returned %v, expected %v", err, context.Canceled)
 	}
 	runtime.GC()
@@ -178,7 +177,7 @@ func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 			t.Fatalf("chunk %d is alive: %t, expected %t", index, isAlive, expected)
 		}
 	}
-	testutil.RequireNoError(t, store.CompleteSave(t.Context(), pending, getConstantReplayTime))
+	testutil.RequireNoError(t, store.CompleteSave(t.Context(), pending, getZeroDueShare))
 	memory.Crash()
 	if !areSnapshotsEqual(loadSnapshot(t, openStore(t, memory, testDirectory)), newSnapshot()) {
 		t.Fatal("resumed snapshot differs after loading")
@@ -271,37 +270,36 @@ func TestReadDoesNotAllocateDeclaredLengths(t *testing.T) {
 	}
 }
 
-func TestScheduleFollowsReplayTime(t *testing.T) {
+func TestScheduleFollowsDueShare(t *testing.T) {
 	const totalBytes = 1 << 30
-	replayTime := time.Hour
-	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(totalBytes, func() time.Duration { return replayTime })
+	var dueShare float64
+	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(totalBytes, func(float64) float64 { return dueShare })
 	for _, phase := range []struct {
-		addedReplayTime    time.Duration
+		dueShare           float64
 		expectedWriteBytes int
 		expectedDueBytes   int64
 	}{
 		{0, vfs.PacedWriteBytes, 0},
-		{maxReplayGrowth / 256, vfs.PacedWriteBytes, 0},
-		{maxReplayGrowth / 2, largeWriteBytes, totalBytes / 2},
-		{0, vfs.PacedWriteBytes, totalBytes / 2},
-		{maxReplayGrowth / 2, largeWriteBytes, totalBytes},
+		{1.0 / 512, vfs.PacedWriteBytes, totalBytes / 512},
+		{0.5, largeWriteBytes, totalBytes / 2},
+		{0.5, vfs.PacedWriteBytes, totalBytes / 2},
+		{1, largeWriteBytes, totalBytes},
 	} {
-		replayTime += phase.addedReplayTime
-		schedule.sampleTime -= sampleInterval
+		dueShare = phase.dueShare
 		if writeBytes := schedule.selectWriteBytes(); writeBytes != phase.expectedWriteBytes {
-			t.Errorf("at replay time %v, writeBytes is %d, expected %d", replayTime, writeBytes, phase.expectedWriteBytes)
+			t.Errorf("at due share %v, writeBytes is %d, expected %d", dueShare, writeBytes, phase.expectedWriteBytes)
 		}
 		for schedule.getLagBytes() > 0 {
 			testutil.RequireNoError(t, schedule.waitForBudget(t.Context(), schedule.selectWriteBytes()))
 		}
 		if completedBytes := schedule.completedBytes.Load(); completedBytes != phase.expectedDueBytes {
-			t.Errorf("at replay time %v, completedBytes is %d, expected %d", replayTime, completedBytes, phase.expectedDueBytes)
+			t.Errorf("at due share %v, completedBytes is %d, expected %d", dueShare, completedBytes, phase.expectedDueBytes)
 		}
 	}
 }
 
-func TestScheduleWaitsWhileAheadOfReplayTime(t *testing.T) {
-	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(1<<20, getConstantReplayTime)
+func TestScheduleWaitsWhileAheadOfDueShare(t *testing.T) {
+	schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(1<<20, getZeroDueShare)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
 	// The first write uses the budget of a minute.
@@ -313,15 +311,12 @@ func TestScheduleWaitsWhileAheadOfReplayTime(t *testing.T) {
 
 func TestScheduleRunsFileTasksInParallelOnlyFarBehind(t *testing.T) {
 	const taskCount = parallelFileCount + 3
-	for replayGrowth, expectedWorkerCount := range map[time.Duration]int{maxReplayGrowth / 8: 1, maxReplayGrowth: parallelFileCount} {
-		var replayTime time.Duration
-		schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(4*maxSerialLagBytes, func() time.Duration { return replayTime })
-		replayTime = replayGrowth
-		schedule.sampleTime -= sampleInterval
+	for dueShare, expectedWorkerCount := range map[float64]int{0.125: 1, 1: parallelFileCount} {
+		schedule := openStore(t, vfs.OS, t.TempDir()).newSchedule(4*maxSerialLagBytes, func(float64) float64 { return dueShare })
 		workers := slices.Repeat([]int{-1}, taskCount)
 		testutil.RequireNoError(t, schedule.runFileTasks(taskCount, func(worker, task int) error { workers[task] = worker; return nil }))
 		if slices.Min(workers) != 0 || slices.Max(workers) != expectedWorkerCount-1 {
-			t.Errorf("with replayGrowth %v, the tasks ran on workers %v, expected %d workers", replayGrowth, workers, expectedWorkerCount)
+			t.Errorf("with dueShare %v, the tasks ran on workers %v, expected %d workers", dueShare, workers, expectedWorkerCount)
 		}
 	}
 }
@@ -330,18 +325,9 @@ func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
 	const chunkCount = 3*parallelFileCount + 1
 	random, directory := rand.New(rand.NewPCG(1, 0)), t.TempDir()
 	store := openStore(t, vfs.OS, directory)
-	var replayTime atomic.Int64
-	getReplayTime := func() time.Duration {
-		// The first call returns when a sample is due.
-		if replayTime.Load() == 0 {
-			time.Sleep(sampleInterval)
-		}
-		return time.Duration(replayTime.Add(int64(time.Hour)))
-	}
 	for index := range uint64(2) {
-		replayTime.Store(0)
-		expected := makeSnapshot(random, index, slices.Repeat([]int{100_000}, chunkCount)...)
-		testutil.RequireNoError(t, store.CompleteSave(t.Context(), NewPendingSave(expected), getReplayTime))
+		expected := makeSnapshot(random, index, slices.Repeat([]int{1 << 20}, chunkCount)...)
+		testutil.RequireNoError(t, store.CompleteSave(t.Context(), NewPendingSave(expected), func(float64) float64 { return 1 }))
 		if !areSnapshotsEqual(loadSnapshot(t, openStore(t, vfs.OS, directory)), expected) {
 			t.Fatalf("snapshot %d differs after loading", index)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -86,6 +87,11 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	return s, nil
 }
 
+func (s *Store) allocateFileNumber() uint64 {
+	s.lastFileNumber++
+	return s.lastFileNumber
+}
+
 func (s *Store) getBlobPath(fileNumber uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", fileNumber, blobSuffix))
 }
@@ -121,7 +127,7 @@ func (s *Store) Load() (*Snapshot, error) {
 	}
 	blobs := make([][]byte, len(manifest.Blobs))
 	err = vfs.RunParallel(s.fileSystem, len(blobs), func(index int) (err error) {
-		blobs[index], err = s.readBlob(manifest.Blobs[index])
+		blobs[index], err = s.readBlob(&manifest.Blobs[index])
 		return err
 	})
 	if err != nil {
@@ -131,19 +137,29 @@ func (s *Store) Load() (*Snapshot, error) {
 	return manifest.buildSnapshot(blobs), nil
 }
 
-func (s *Store) readBlob(blob blobInfo) ([]byte, error) {
+func (s *Store) readBlob(blob *blobInfo) (_ []byte, err error) {
 	if blob.Length == 0 {
 		return nil, nil
 	}
-	path := s.getBlobPath(blob.FileNumber)
-	content, err := vfs.ReadFile(s.fileSystem, path, nil)
+	var paths []string
+	content := blob.InlineRecipe
+	if content == nil {
+		paths = append(paths, s.getBlobPath(blob.FileNumber))
+		content, err = vfs.ReadFile(s.fileSystem, paths[0], nil)
+	}
+	if err == nil && len(blob.Sources) > 0 {
+		content, err = s.expandRecipe(blob, content)
+	}
+	for _, source := range blob.Sources {
+		paths = append(paths, s.getBlobPath(source.FileNumber))
+	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
-	case err != nil:
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err != nil && !errors.Is(err, errMalformedRecipe):
 		return nil, err
 	case len(content) < blob.Length || xxh3.Hash(content[:blob.Length]) != blob.Checksum:
-		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrDamaged, path)
+		return nil, fmt.Errorf("%w: checksum mismatch in %s", ErrDamaged, strings.Join(paths, " or "))
 	}
 	return content[:blob.Length:blob.Length], nil
 }

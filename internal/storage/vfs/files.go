@@ -66,6 +66,21 @@ func ReadFile(fileSystem FS, path string, buffer []byte) (content []byte, err er
 	return buffer[:size], err
 }
 
+// ReadBlocks returns the bytes [startOffset, endOffset) of a file, or io.EOF if it is shorter. Both are multiples of BlockBytes.
+// It reuses buffer like ReadFile.
+func ReadBlocks(fileSystem FS, path string, startOffset, endOffset int, buffer []byte) ([]byte, error) {
+	file, err := fileSystem.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if cap(buffer) < endOffset-startOffset {
+		buffer = AllocateBlocks(endOffset - startOffset)
+	}
+	buffer = buffer[:endOffset-startOffset]
+	_, err = file.ReadAt(buffer, int64(startOffset))
+	return buffer, errors.Join(err, file.Close())
+}
+
 // ReplaceFile atomically and durably replaces path by content, padded with zeros to whole blocks.
 func ReplaceFile(fileSystem FS, path string, content []byte) error {
 	file, err := fileSystem.CreateFile(path + TemporarySuffix)

@@ -22,6 +22,7 @@ const (
 	OperationWrite         Operation = "write"
 	OperationSync          Operation = "sync"
 	OperationRename        Operation = "rename"
+	OperationLink          Operation = "link"
 	OperationRemove        Operation = "remove"
 	OperationSyncDirectory Operation = "sync directory"
 )
@@ -215,6 +216,32 @@ func (m *Memory) Remove(path string) error {
 	return m.accessFile(OperationRemove, path, func(directory *memoryDirectory, node *inode) {
 		directory.recordChange(directoryChange{oldName: filepath.Base(path), inode: node})
 	})
+}
+
+// Link implements FS.
+func (m *Memory) Link(oldPath, newPath string) error {
+	var linked *inode
+	if err := m.accessFile(OperationLink, oldPath, func(_ *memoryDirectory, node *inode) { linked = node }); err != nil {
+		return err
+	}
+	return m.accessDirectory("", newPath, filepath.Dir(newPath), func(directory *memoryDirectory) error {
+		directory.recordChange(directoryChange{newName: filepath.Base(newPath), inode: linked})
+		return nil
+	})
+}
+
+// CountLinks implements FS.
+func (m *Memory) CountLinks(path string) (linkCount int, err error) {
+	err = m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
+		for _, directory := range m.directories {
+			for _, other := range directory.files {
+				if other == node {
+					linkCount++
+				}
+			}
+		}
+	})
+	return linkCount, err
 }
 
 // GenerateID implements FS.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,6 +80,16 @@ func (osFileSystem) OpenFile(path string) (File, error) { return openUncached(pa
 func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 func (osFileSystem) Remove(path string) error { return os.Remove(path) }
+
+func (osFileSystem) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
+func (osFileSystem) CountLinks(path string) (int, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil
+}
 
 func (osFileSystem) GenerateID() (id [16]byte) {
 	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.

@@ -16,7 +16,7 @@ const BlockBytes = 4096
 var ErrLocked = errors.New("directory is locked by another process")
 
 // FS is a file system. Files get mode 0600 and directories 0700. A missing path yields fs.ErrNotExist.
-// CreateFile, Rename and Remove are durable only after SyncDirectory, and reach the disk in any order.
+// CreateFile, Link, Rename and Remove are durable only after SyncDirectory, and reach the disk in any order.
 type FS interface {
 	// MakeDirectory durably creates path and its missing parents.
 	MakeDirectory(path string) error
@@ -33,6 +33,10 @@ type FS interface {
 	// Rename atomically replaces newPath, which must be in the same directory as oldPath.
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
+	// Link creates newPath as a hard link to oldPath. It fails if they are on different devices.
+	Link(oldPath, newPath string) error
+	// CountLinks returns the number of names of the file at path.
+	CountLinks(path string) (int, error)
 	// GenerateID returns 128 random bits. A simulated file system derives them from its seed.
 	GenerateID() [16]byte
 	// IsSimulated reports that callers must be deterministic: no goroutines and no sleeps.
@@ -49,6 +53,12 @@ type File interface {
 	// written since the last Sync is undefined, even if a later Sync succeeds.
 	Sync() error
 	GetSize() (int64, error)
+}
+
+// Location is an offset in a file of FileBytes.
+type Location struct {
+	Path              string
+	FileBytes, Offset int
 }
 
 // RoundUpToBlock returns the smallest multiple of BlockBytes that is at least byteCount.

@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -90,6 +92,25 @@ func (w *crashWorkload) runOperation() error {
 	return w.log.Append(model.hardState, entries)
 }
 
+// checkReads compares what ReadEntries and LocateData find with the acknowledged entries.
+func (w *crashWorkload) checkReads() {
+	for offset, entry := range w.acknowledged.entries {
+		expected := w.acknowledged.entries[offset:]
+		actual := testutil.RequireResult(w.log.ReadEntries(entry.Index, math.MaxUint64))(w.t)
+		if len(actual) == 0 || !areEntriesEqual(actual, expected[:min(len(actual), len(expected))]) {
+			w.t.Fatalf("ReadEntries(%d) returned %d entries that are no prefix of the %d expected", entry.Index, len(actual), len(expected))
+		}
+		location, isFound := w.log.LocateData(entry.Index, entry.Term)
+		if !isFound {
+			continue
+		}
+		content := testutil.RequireResult(vfs.ReadFile(w.memory, location.Path, nil))(w.t)
+		if len(content)/vfs.BlockBytes != location.FileBytes/vfs.BlockBytes || !bytes.HasPrefix(content[location.Offset:], entry.Data) {
+			w.t.Fatalf("location %+v in a file of %d bytes does not hold the data of entry %d", location, len(content), entry.Index)
+		}
+	}
+}
+
 func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -119,6 +140,7 @@ func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 					testutil.RequireNoError(t, w.log.Close())
 					w.reopenLog()
 				}
+				w.checkReads()
 				if random.IntN(20) == 0 {
 					[]func(){w.memory.Crash, w.memory.KillProcess}[random.IntN(2)]()
 					w.reopenLog()

@@ -22,7 +22,7 @@ func FuzzRecovery(f *testing.F) {
 		for batchEntries := range slices.Chunk(entries, 2) {
 			testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, batchEntries))
 		}
-		path := filepath.Join(testDirectory, formatName(log.segments[int(offset)%len(log.segments)].number, segmentSuffix))
+		path := filepath.Join(testDirectory, formatName(log.index.segments[int(offset)%len(log.index.segments)].number, segmentSuffix))
 		testutil.RequireNoError(t, log.Close())
 		content := testutil.RequireResult(vfs.ReadFile(memory, path, nil))(t)
 		copy(content[int(offset)%len(content):], damage)

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	defaultSegmentBytes     = 32 << 20
+	// DefaultSegmentBytes is the default of Options.SegmentBytes.
+	DefaultSegmentBytes     = 32 << 20
 	maxExtendedSegmentBytes = 48 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 16 << 20
@@ -30,16 +31,10 @@ var errNotPrepared = errors.New("WAL is not prepared")
 
 // Options configures a log.
 type Options struct {
-	// SegmentBytes is the size to which segment files grow. The default is 32 MiB.
+	// SegmentBytes is the size to which segment files grow.
 	SegmentBytes int64
-}
-
-// segmentInfo describes a segment that holds at least one batch.
-type segmentInfo struct {
-	number uint64
-	// firstIndex is that of the segment's first batch. Recovery from a snapshot
-	// at or above it needs no earlier segment.
-	firstIndex uint64
+	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
+	RetainedBytes int64
 }
 
 // Log is an open write-ahead log. Prepare, Append, Reset and Close must not run concurrently.
@@ -53,14 +48,18 @@ type Log struct {
 	// prepare performs the writes that recovery found necessary. It is nil once it has run.
 	prepare func() error
 	// err fails every write. The first I/O error stays, because the file's content is then unknown.
-	err       error
-	current   *segmentFile
-	offset    int
-	lastIndex uint64
-	buffer    []byte
+	err     error
+	current *segmentFile
+	offset  int
+	buffer  []byte
 
-	segmentsMutex sync.Mutex
-	segments      []segmentInfo
+	retainedBytes int
+	// Only the writer changes index.lastIndex, so it reads that without indexMutex.
+	indexMutex sync.Mutex
+	index      logIndex
+
+	readMutex  sync.Mutex
+	readBuffer []byte
 }
 
 // Open reads the log in directory, which need not exist, and returns its content after
@@ -70,8 +69,8 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, Recovered{}, err
 	}
-	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
-	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared}
+	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, DefaultSegmentBytes)))
+	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	numbers := parseNumbers(names, segmentSuffix)
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
 	if err != nil {
@@ -79,7 +78,6 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	}
 	replayed := replaySegments(scans)
 	recovered, containsSnapshot := replayed.buildRecovered(snapshotPosition)
-	l.lastIndex = snapshotPosition.Index + uint64(len(recovered.Entries))
 	l.sequence.Store(replayed.getLastSequence())
 
 	if replayed.lastBatch == nil || recovered.IsDamaged {
@@ -92,7 +90,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 		l.prepare = func() error { return l.createFirstSegment(&firstBatch, numbers) }
 		return l, recovered, nil
 	}
-	l.diskID, l.segments, l.offset = replayed.lastBatch.diskID, replayed.segments, replayed.endOffset
+	l.diskID, l.index, l.offset = replayed.lastBatch.diskID, replayed.index, replayed.endOffset
 	for _, scan := range scans {
 		l.appendedBytes.Add(int64(scan.endOffset))
 	}
@@ -137,11 +135,12 @@ func (l *Log) createFirstSegment(firstBatch *batch, oldNumbers []uint64) error {
 	if err := vfs.ReplaceFile(fileSystem, l.pool.getPath(number, segmentSuffix), blocks); err != nil {
 		return err
 	}
-	l.segments = []segmentInfo{{number: number, firstIndex: firstBatch.firstIndex}}
-	l.recordDurableBatch(firstBatch, len(blocks))
 	var err error
-	if l.current, err = l.pool.openSegment(number, segmentSuffix); err != nil || len(oldNumbers) == 0 {
+	if l.current, err = l.pool.openSegment(number, segmentSuffix); err != nil {
 		return err
+	}
+	if l.recordDurableBatch(firstBatch, len(blocks)); len(oldNumbers) == 0 {
+		return nil
 	}
 	var oldNames []string
 	for _, oldNumber := range oldNumbers {
@@ -152,7 +151,8 @@ func (l *Log) createFirstSegment(firstBatch *batch, oldNumbers []uint64) error {
 
 // reopenLastSegment continues a recovered log, and releases those of numbers that are not part of it.
 func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
-	if l.current, err = l.pool.openSegment(l.segments[len(l.segments)-1].number, segmentSuffix); err != nil {
+	segments := l.index.segments
+	if l.current, err = l.pool.openSegment(segments[len(segments)-1].number, segmentSuffix); err != nil {
 		return err
 	}
 	// The previous process may have died between its last write and the sync.
@@ -163,7 +163,7 @@ func (l *Log) reopenLastSegment(numbers []uint64) (err error) {
 		return err
 	}
 	l.pool.releaseSegments(slices.DeleteFunc(numbers, func(number uint64) bool {
-		return slices.ContainsFunc(l.segments, func(segment segmentInfo) bool { return segment.number == number })
+		return slices.ContainsFunc(segments, func(segment segmentInfo) bool { return segment.number == number })
 	}))
 	return nil
 }
@@ -188,13 +188,13 @@ func (l *Log) GetAppendedBytes() int64 { return l.appendedBytes.Load() }
 // Append durably saves hardState and entries. The entries must be contiguous, and replace any saved
 // entries from entries[0].Index on. After an error every write fails until the log is reopened.
 func (l *Log) Append(hardState raft.HardState, entries []raft.Entry) error {
-	b := batch{hardState: hardState, firstIndex: l.lastIndex + 1, entries: entries}
+	b := batch{hardState: hardState, firstIndex: l.index.lastIndex + 1, entries: entries}
 	if len(entries) > 0 && l.err == nil {
 		b.firstIndex = entries[0].Index
 		lastIndex := entries[len(entries)-1].Index
-		if b.firstIndex > l.lastIndex+1 || lastIndex != b.firstIndex+uint64(len(entries)-1) {
+		if b.firstIndex > l.index.lastIndex+1 || lastIndex != b.firstIndex+uint64(len(entries)-1) {
 			panic(fmt.Sprintf("append to WAL: %d entries with indexes %d to %d do not continue last index %d",
-				len(entries), b.firstIndex, lastIndex, l.lastIndex))
+				len(entries), b.firstIndex, lastIndex, l.index.lastIndex))
 		}
 	}
 	return l.writeBatch(&b)
@@ -243,11 +243,6 @@ func (l *Log) writeBatch(b *batch) error {
 		l.err = fmt.Errorf("write batch %d: %w", b.sequence, err)
 		return l.err
 	}
-	if l.offset == 0 {
-		l.segmentsMutex.Lock()
-		l.segments = append(l.segments, segmentInfo{number: l.current.number, firstIndex: b.firstIndex})
-		l.segmentsMutex.Unlock()
-	}
 	l.recordDurableBatch(b, batchBytes)
 	return nil
 }
@@ -267,29 +262,33 @@ func (l *Log) encodeNextBatch(b *batch, segmentNumber uint64, batchBytes int) []
 }
 
 func (l *Log) recordDurableBatch(b *batch, batchBytes int) {
+	l.indexMutex.Lock()
+	l.index.addBatch(b, l.offset, l.current.sizeBytes)
+	l.indexMutex.Unlock()
+	if l.offset == 0 {
+		l.recycleSegments()
+	}
 	l.offset += batchBytes
-	l.lastIndex = b.firstIndex + uint64(len(b.entries)) - 1
 	l.sequence.Store(b.sequence)
 	l.appendedBytes.Add(int64(batchBytes))
 }
 
-// Release recycles, in the background, the segments that a durable snapshot at index makes obsolete.
-// It must not be called before Prepare.
+// Release records a durable snapshot at index. The segments that it makes obsolete are recycled
+// in the background, once Options.RetainedBytes requires it. It must not be called before Prepare.
 func (l *Log) Release(index uint64) {
-	l.segmentsMutex.Lock()
-	obsoleteCount := 0
-	for segmentIndex, segment := range l.segments {
-		if segment.firstIndex <= index {
-			obsoleteCount = segmentIndex
-		}
+	l.indexMutex.Lock()
+	l.index.markObsolete(index)
+	l.indexMutex.Unlock()
+	l.recycleSegments()
+}
+
+func (l *Log) recycleSegments() {
+	l.indexMutex.Lock()
+	numbers := l.index.dropSegments(l.retainedBytes)
+	l.indexMutex.Unlock()
+	if len(numbers) > 0 {
+		l.pool.releaseSegments(numbers)
 	}
-	var numbers []uint64
-	for _, segment := range l.segments[:obsoleteCount] {
-		numbers = append(numbers, segment.number)
-	}
-	l.segments = l.segments[obsoleteCount:]
-	l.segmentsMutex.Unlock()
-	l.pool.releaseSegments(numbers)
 }
 
 // Close stops the background work and closes the files. It writes nothing.

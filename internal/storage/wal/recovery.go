@@ -26,7 +26,8 @@ type Recovered struct {
 
 // segmentScan is the decoded content of one segment file.
 type segmentScan struct {
-	number uint64
+	number    uint64
+	fileBytes int
 	// batches are the intact batches at the start of the file. They end at endOffset.
 	batches   []batch
 	endOffset int
@@ -35,7 +36,7 @@ type segmentScan struct {
 }
 
 func scanSegment(content []byte, number uint64) (segmentScan, error) {
-	scan := segmentScan{number: number}
+	scan := segmentScan{number: number, fileBytes: len(content)}
 	for offset := 0; offset < len(content); {
 		b, err := decodeHeader(content[offset:], number)
 		switch {
@@ -86,7 +87,7 @@ type replay struct {
 	// newestBatch has the highest sequence of all valid headers, applied or not.
 	newestBatch *batch
 	entries     []raft.Entry
-	segments    []segmentInfo
+	index       logIndex
 	endOffset   int
 }
 
@@ -100,15 +101,15 @@ func replaySegments(scans []segmentScan) replay {
 	}
 	r.entries = make([]raft.Entry, 0, entryCount)
 	for _, scan := range scans {
+		endOffset := 0
 		for index := range scan.batches {
-			b := &scan.batches[index]
+			b, offset := &scan.batches[index], endOffset
+			endOffset += b.getEncodedBytes()
 			r.observeHeader(b)
 			if r.lastBatch != nil && (b.sequence != r.lastBatch.sequence+1 || !b.hasSameLog(r.lastBatch)) {
 				continue
 			}
-			if index == 0 {
-				r.segments = append(r.segments, segmentInfo{number: scan.number, firstIndex: b.firstIndex})
-			}
+			r.index.addBatch(b, offset, scan.fileBytes)
 			r.applyBatch(b)
 			r.endOffset = scan.endOffset
 		}

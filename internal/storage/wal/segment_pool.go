@@ -216,7 +216,12 @@ func (p *segmentPool) maintainFiles(ctx context.Context) error {
 }
 
 func (p *segmentPool) freeSegment(number uint64) error {
-	if len(p.freeNumbers) >= maxFreeCount {
+	linkCount, err := p.fileSystem.CountLinks(p.getPath(number, segmentSuffix))
+	if err != nil {
+		return err
+	}
+	// A file with another link is part of a snapshot, and must not be overwritten.
+	if linkCount > 1 || len(p.freeNumbers) >= maxFreeCount {
 		return p.fileSystem.Remove(p.getPath(number, segmentSuffix))
 	}
 	if err := p.fileSystem.Rename(p.getPath(number, segmentSuffix), p.getPath(number, freeSuffix)); err != nil {

@@ -1,0 +1,176 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"quorate/internal/raft"
+	"quorate/internal/storage/vfs"
+)
+
+const (
+	// extentBytes is the length at which an extent takes no further batch.
+	extentBytes = 512 << 10
+	// MinLocatedBytes is the length of Entry.Data from which LocateData finds an entry.
+	MinLocatedBytes = 2 << 10
+)
+
+// segmentInfo describes a segment that holds at least one batch.
+type segmentInfo struct {
+	number uint64
+	// firstIndex is that of the segment's first batch. Recovery from a snapshot
+	// at or above it needs no earlier segment.
+	firstIndex uint64
+	fileBytes  int
+}
+
+// extent is a series of batches in one segment, of which each continues the previous one.
+// It holds the entries from firstIndex up to the next extent's.
+type extent struct {
+	firstIndex, segmentNumber uint64
+	startOffset, endOffset    int
+}
+
+type locatedEntry struct {
+	index, term, segmentNumber uint64
+	dataOffset                 int
+}
+
+// logIndex maps the durable entries to their files. Its slices are in ascending order.
+type logIndex struct {
+	// A durable snapshot has made the first obsoleteCount segments obsolete.
+	segments      []segmentInfo
+	obsoleteCount int
+	extents       []extent
+	largeEntries  []locatedEntry
+	lastIndex     uint64
+}
+
+// addBatch records that b lies at offset in a file that had fileBytes before b was written.
+func (x *logIndex) addBatch(b *batch, offset, fileBytes int) {
+	endOffset := offset + b.getEncodedBytes()
+	if offset == 0 {
+		x.segments = append(x.segments, segmentInfo{number: b.segmentNumber, firstIndex: b.firstIndex})
+	}
+	x.segments[len(x.segments)-1].fileBytes = max(fileBytes, endOffset)
+
+	added := extent{b.firstIndex, b.segmentNumber, offset, endOffset}
+	if b.isReset {
+		x.extents, x.largeEntries = nil, nil
+		added.firstIndex++ // The placeholder is no entry.
+	}
+	if last := len(x.extents) - 1; last >= 0 && offset > 0 && b.firstIndex == x.lastIndex+1 && offset-x.extents[last].startOffset < extentBytes {
+		x.extents[last].endOffset = endOffset
+	} else {
+		x.extents = append(x.extents[:x.countExtentsBelow(added.firstIndex)], added)
+	}
+	if b.firstIndex <= x.lastIndex {
+		x.largeEntries = x.largeEntries[:x.countLargeEntriesBelow(b.firstIndex)]
+	}
+	offset += batchHeaderBytes
+	for index := range b.entries {
+		entry := &b.entries[index]
+		if offset += entryHeaderBytes; len(entry.Data) >= MinLocatedBytes {
+			x.largeEntries = append(x.largeEntries, locatedEntry{entry.Index, entry.Term, b.segmentNumber, offset})
+		}
+		offset += len(entry.Data)
+	}
+	x.lastIndex = b.firstIndex + uint64(len(b.entries)) - 1
+}
+
+func (x *logIndex) countExtentsBelow(index uint64) int {
+	return sort.Search(len(x.extents), func(i int) bool { return x.extents[i].firstIndex >= index })
+}
+
+func (x *logIndex) countLargeEntriesBelow(index uint64) int {
+	return sort.Search(len(x.largeEntries), func(i int) bool { return x.largeEntries[i].index >= index })
+}
+
+// markObsolete records a durable snapshot at index.
+func (x *logIndex) markObsolete(index uint64) {
+	for segmentIndex, segment := range x.segments {
+		if segment.firstIndex <= index {
+			x.obsoleteCount = max(x.obsoleteCount, segmentIndex)
+		}
+	}
+	x.largeEntries = slices.Delete(x.largeEntries, 0, x.countLargeEntriesBelow(index+1))
+}
+
+// dropSegments drops obsolete segments until those before the last take at most retainedBytes, and returns their numbers.
+func (x *logIndex) dropSegments(retainedBytes int) (numbers []uint64) {
+	for _, segment := range x.segments[:len(x.segments)-1] {
+		retainedBytes -= segment.fileBytes
+	}
+	for ; x.obsoleteCount > 0 && retainedBytes < 0; x.obsoleteCount-- {
+		retainedBytes += x.segments[0].fileBytes
+		numbers, x.segments = append(numbers, x.segments[0].number), x.segments[1:]
+	}
+	x.extents = slices.DeleteFunc(x.extents, func(e extent) bool { return e.segmentNumber < x.segments[0].number })
+	return numbers
+}
+
+// findExtent returns the extent that holds the entry at index, and the last entry in it that has not been replaced.
+func (x *logIndex) findExtent(index uint64) (_ extent, lastIndex uint64, isFound bool) {
+	count := x.countExtentsBelow(index + 1)
+	switch {
+	case count == 0 || index > x.lastIndex:
+		return extent{}, 0, false
+	case count == len(x.extents):
+		return x.extents[count-1], x.lastIndex, true
+	}
+	return x.extents[count-1], x.extents[count].firstIndex - 1, true
+}
+
+// ReadEntries returns about extentBytes of durable entries, from firstIndex to at most maxIndex.
+// It returns none if the log does not hold firstIndex. No write may replace these entries meanwhile.
+func (l *Log) ReadEntries(firstIndex, maxIndex uint64) ([]raft.Entry, error) {
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	l.indexMutex.Lock()
+	found, lastIndex, isFound := l.index.findExtent(firstIndex)
+	l.indexMutex.Unlock()
+	if !isFound {
+		return nil, nil
+	}
+	path := l.pool.getPath(found.segmentNumber, segmentSuffix)
+	var err error
+	if l.readBuffer, err = vfs.ReadBlocks(l.pool.fileSystem, path, found.startOffset, found.endOffset, l.readBuffer); err != nil {
+		return nil, err
+	}
+	// The batches of a file that was recycled during the read have another segment number.
+	scan, err := scanSegment(l.readBuffer, found.segmentNumber)
+	if err != nil || scan.endOffset != len(l.readBuffer) {
+		return nil, errors.Join(fmt.Errorf("%s has no intact batch at offset %d", path, found.startOffset+scan.endOffset), err)
+	}
+	var entries []raft.Entry
+	for index := range scan.batches {
+		entries = append(entries, scan.batches[index].entries...)
+	}
+	return slices.DeleteFunc(entries, func(entry raft.Entry) bool { return entry.Index < firstIndex || entry.Index > min(lastIndex, maxIndex) }), nil
+}
+
+// GetSealedIndex returns the index that precedes the segment that is being written.
+func (l *Log) GetSealedIndex() uint64 {
+	l.indexMutex.Lock()
+	defer l.indexMutex.Unlock()
+	return max(l.index.segments[len(l.index.segments)-1].firstIndex, 1) - 1
+}
+
+// LocateData finds the Data of an entry that has at least MinLocatedBytes, follows the last Release, and lies in a sealed segment.
+// The log never writes to that file again while it has another hard link. The link must be made before the next Release.
+func (l *Log) LocateData(index, term uint64) (_ vfs.Location, isFound bool) {
+	l.indexMutex.Lock()
+	defer l.indexMutex.Unlock()
+	later := l.index.largeEntries[l.index.countLargeEntriesBelow(index):]
+	if len(later) == 0 || later[0].index != index || later[0].term != term {
+		return vfs.Location{}, false
+	}
+	for _, segment := range l.index.segments[:len(l.index.segments)-1] {
+		if segment.number == later[0].segmentNumber {
+			return vfs.Location{Path: l.pool.getPath(segment.number, segmentSuffix), FileBytes: segment.fileBytes, Offset: later[0].dataOffset}, true
+		}
+	}
+	return vfs.Location{}, false
+}
