@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
@@ -40,6 +42,8 @@ type largeRead struct {
 	// memory covers requestBytes, and what the evaluation holds.
 	memory       *budget.Reservation
 	requestBytes int
+	// followsWrite means that the read builds the response of an applied write.
+	followsWrite bool
 	sliceCount   int
 }
 
@@ -103,20 +107,26 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 	return run(query)
 }
 
-// startLargeRead answers call with the result of evaluate, whose request holds requestBytes, without
+func (r *largeRead) describeError(err error) error {
+	if err != nil && r.followsWrite {
+		return newDroppedResponseError(err)
+	}
+	return err
+}
+
+// startEvaluation answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
-func (b *Backend) startLargeRead(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
-	r := b.newLargeRead(call, call.IsAbandoned)
+func (r *largeRead) startEvaluation(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
 	if !r.admitRequest(requestBytes) {
-		finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		finish(batch, r.describeError(rpctypes.ErrGRPCRequestTooManyRequests))
 		return
 	}
-	b.readCores.requestCore(r.client, math.MaxInt, func() {
+	r.backend.readCores.requestCore(r.client, math.MaxInt, func() {
 		go func() {
 			var batch rpc.Batch
 			defer batch.Flush()
 			defer r.releaseMemory()
-			finish(&batch, r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) }))
+			finish(&batch, r.describeError(r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) })))
 		}()
 	})
 }
@@ -146,14 +156,20 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 		return err
 	}
 	getNextPart, stop := iter.Pull(func(yield func([]byte) bool) {
-		err = query.StreamResponse(evaluate, limits, func(part []byte) error {
+		writePart := func(part []byte) error {
 			var isAccepted bool
 			if err := r.runWithoutCore(func() { isAccepted = yield(part) }); isAccepted {
 				return err
 			}
 			return context.Canceled
-		})
+		}
+		if err = query.StreamResponse(evaluate, limits, writePart); status.Code(err) == codes.ResourceExhausted {
+			err = r.describeError(err)
+			// Padding fails only if the call has ended.
+			_ = query.PadResponse(writePart)
+		}
 	})
+	remainingBytes := totalBytes
 	call.ReplyInParts(rpc.PartialResponse{
 		TotalBytes: totalBytes,
 		Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
@@ -163,6 +179,9 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 				return cmp.Or(err, errors.New("the response is shorter than its measured length"))
 			}
 			write(part)
+			if remainingBytes -= len(part); remainingBytes == 0 {
+				return err
+			}
 			return nil
 		},
 	})

@@ -83,7 +83,7 @@ func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 	} else if r.kind > readTxn || !r.tryInlineRead(batch) {
 		r.options.ValueReference = nil
 		r.backend.pendingReads.releaseReservation(r.reservation)
-		r.backend.startLargeRead(batch, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
+		r.backend.newLargeRead(r.call, r.call.IsAbandoned).startEvaluation(batch, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
 	}
 }
 

@@ -68,9 +68,11 @@ func (w *pendingWrite) sendDeferredResponse(batch *rpc.Batch, deferred *fsm.Defe
 	evaluate := func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
 		return query.ReadDeferredResponse(deferred, budget)
 	}
-	w.backend.startLargeRead(batch, w.call, deferred.GetMemoryBytes(), evaluate, func(batch *rpc.Batch, err error) {
+	read := w.backend.newLargeRead(w.call, w.call.IsAbandoned)
+	read.followsWrite = true
+	read.startEvaluation(batch, w.call, deferred.GetMemoryBytes(), evaluate, func(batch *rpc.Batch, err error) {
 		if err != nil {
-			w.call.Fail(batch, newDroppedResponseError(err))
+			w.call.Fail(batch, err)
 		}
 		deferred.Close()
 		w.releaseWrite()

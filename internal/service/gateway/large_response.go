@@ -76,6 +76,10 @@ func (r *unaryReceiver) writeResponse(t *transcoder, byteCount int) error {
 	t.output, t.err = output, controller.SetWriteDeadline(computeTransferDeadline(byteCount))
 	if t.convertMessage(r.response.ProtoReflect().Descriptor(), byteCount); t.err == nil {
 		t.err = cmp.Or(output.Flush(), controller.SetWriteDeadline(time.Time{}))
+	} else if document, err := marshaler.Marshal(status.Convert(t.err).Proto()); err == nil {
+		// The truncated document is invalid with or without this line. The connection closes next, so errors do not matter.
+		t.writeText("\n", string(document), "\n")
+		_ = cmp.Or(output.Flush(), controller.Flush())
 	}
 	r.writer.isBypassed, r.writer.isTruncated = true, t.err != nil
 	return t.err

@@ -14,7 +14,7 @@ import (
 )
 
 // transcoder converts gRPC messages that arrive in parts to the JSON of marshaler, without holding a whole message.
-// It requires what this process's encoders guarantee: known fields, each list in one piece, and no zero values.
+// It requires what this process's encoders guarantee: no unknown field but the padding before an error, each list in one piece, and no zero values.
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
@@ -94,6 +94,9 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 		switch {
 		case t.err != nil:
 			return
+		case field == nil:
+			t.copyBytes(io.Discard, int(value))
+			continue
 		case field == previous:
 			t.writeText(separator)
 		case field.IsList():

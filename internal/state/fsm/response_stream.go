@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -22,7 +23,12 @@ type responseStream struct {
 	messageLengths []int
 	// The second pass continues at these indexes of messageLengths and executor.views.
 	messageIndex, viewIndex int
+	// writtenBytes and messageSpans, in preorder, are the progress of the second pass.
+	writtenBytes int
+	messageSpans []byteSpan
 }
+
+type byteSpan struct{ start, end int }
 
 // MeasureResponse returns the length of the response of evaluate, which it builds in parts
 // that end at the first key beyond partBytes. q retains the revision until ReleaseResponse.
@@ -46,6 +52,34 @@ func (q *Query) StreamResponse(evaluate Evaluation, budget Budget, writePart fun
 	return writePart(lastPart)
 }
 
+// PadResponse completes a response whose StreamResponse failed, with fields that no message defines.
+// gRPC clients report a call's status only after a whole, valid message.
+func (q *Query) PadResponse(writePart func(part []byte) error) error {
+	const paddingField, fieldOverheadBytes, maxPaddingBytes = 14, 2, 120
+	var part []byte
+	var zeros [maxPaddingBytes + fieldOverheadBytes]byte
+	s := q.executor.stream
+	offset := s.writtenBytes
+	for _, message := range slices.Backward(slices.Insert(s.messageSpans, 0, byteSpan{0, s.flushedBytes})) {
+		for message.start <= s.writtenBytes && offset < message.end {
+			if len(part) >= s.partBytes {
+				if err := writePart(part); err != nil {
+					return err
+				}
+				part = part[:0]
+			}
+			// Parts end between fields, so there is room for a field. Each one leaves room for another, or none.
+			paddingBytes := message.end - offset - fieldOverheadBytes
+			if paddingBytes > len(zeros) {
+				paddingBytes = maxPaddingBytes
+			}
+			part = protowire.AppendBytes(append(part, paddingField<<3|wire.BytesType), zeros[:paddingBytes])
+			offset += fieldOverheadBytes + paddingBytes
+		}
+	}
+	return writePart(part)
+}
+
 func (e *executor) isSecondPass() bool { return e.stream != nil && e.stream.writePart != nil }
 
 func (e *executor) isPartFull() bool { return e.stream != nil && len(e.response) >= e.stream.partBytes }
@@ -55,6 +89,7 @@ func (e *executor) flushPart() {
 		return
 	}
 	if e.isSecondPass() {
+		e.stream.writtenBytes += len(e.response)
 		e.stopEvaluation(e.stream.writePart(e.response))
 	} else if e.stream.flushedBytes += len(e.response); e.stream.flushedBytes > e.budget.ResponseBytes {
 		e.stopEvaluation(ErrOverBudget)
@@ -68,6 +103,8 @@ func (e *executor) beginStreamedMessage(number byte) (messageIndex int) {
 	e.response = append(e.response, number<<3|wire.BytesType)
 	if e.isSecondPass() {
 		e.response = binary.AppendUvarint(e.response, uint64(s.messageLengths[s.messageIndex]))
+		start := s.writtenBytes + len(e.response)
+		s.messageSpans = append(s.messageSpans, byteSpan{start, start + s.messageLengths[s.messageIndex]})
 		s.messageIndex++
 		return s.messageIndex - 1
 	}

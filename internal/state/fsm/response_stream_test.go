@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/testutil"
@@ -95,5 +96,31 @@ func TestViewIsRevokedAboveBudget(t *testing.T) {
 	}
 	if err := query.StreamResponse(evaluate, UnlimitedBudget, func([]byte) error { return nil }); !errors.Is(err, ErrViewRevoked) {
 		t.Errorf("error is %v, expected ErrViewRevoked", err)
+	}
+}
+
+func TestPaddedResponseIsValidAfterFailureInAnyTimeSlice(t *testing.T) {
+	m := newTestMachine(t)
+	m.loadLargeRange(200)
+	for name, response := range map[string]proto.Message{"sorted": new(pb.RangeResponse), "txn": new(pb.TxnResponse), "deferred": new(pb.TxnResponse)} {
+		evaluate, query := m.buildEvaluations()[name], m.NewQuery()
+		for sliceCount, err := 1, errSliceLimit; errors.Is(err, errSliceLimit); sliceCount++ {
+			totalBytes := testutil.RequireResult(query.MeasureResponse(evaluate, UnlimitedBudget, 1+sliceCount%3*500))(t)
+			var message []byte
+			writePart := func(part []byte) error {
+				message = append(message, part...)
+				return nil
+			}
+			failing := Budget{KeyCount: largeKeyCount / 8, ResponseBytes: UnlimitedBudget.ResponseBytes, Scheduler: &countingScheduler{maxSliceCount: sliceCount}}
+			if err = query.StreamResponse(evaluate, failing, writePart); err != nil {
+				testutil.RequireNoError(t, query.PadResponse(writePart))
+			} else if sliceCount == 1 {
+				t.Fatalf("%s: the response took one time slice, expected more", name)
+			}
+			if err := proto.Unmarshal(message, response); err != nil || len(message) != totalBytes {
+				t.Fatalf("%s, time slice %d: %d bytes decode with error %v, expected %d and nil", name, sliceCount, len(message), err, totalBytes)
+			}
+			query.ReleaseResponse()
+		}
 	}
 }
