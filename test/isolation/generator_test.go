@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
 // largeValueCount keys have a value of 1 MiB.
@@ -96,10 +93,6 @@ func (g generator) sendRequest(ctx context.Context, client *clientv3.Client) err
 	}
 	if errors.Is(err, rpctypes.ErrDuplicateKey) || errors.Is(err, rpctypes.ErrCompacted) {
 		return nil
-	}
-	// gRPC cannot send a status inside a message, so a response whose compacted revision exceeds the limit ends with a reset.
-	if status.Code(err) == codes.Internal && strings.Contains(err.Error(), "RST_STREAM") {
-		return fmt.Errorf("reset by the output memory limit: %w", err)
 	}
 	return err
 }

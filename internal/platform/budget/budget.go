@@ -5,7 +5,6 @@ package budget
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -15,9 +14,6 @@ import (
 
 // DefaultLimitBytes is the limit of a process whose memory limit allows it.
 const DefaultLimitBytes = 512 << 20
-
-// ErrAboveLimit means that one reservation is larger than the whole budget, so a retry cannot succeed.
-var ErrAboveLimit = errors.New("the response exceeds the output memory limit")
 
 // Budget counts reserved bytes against a limit. It is safe for concurrent use. Every operation writes
 // one shared cache line, so a thread must not reserve for each request.
@@ -55,7 +51,7 @@ func (b *Budget) GetLimitBytes() int { return int(b.limitBytes) }
 func (b *Budget) GetReservedBytes() int { return int(b.reservedBytes.Load()) }
 
 // TryReserve reserves byteCount bytes if they fit under the limit. It never blocks, and may overtake
-// the callers that wait in Reserve.
+// the callers that wait in Reservation.WaitForBytes.
 func (b *Budget) TryReserve(byteCount int) bool {
 	for {
 		reservedBytes := b.reservedBytes.Load()
@@ -71,19 +67,6 @@ func (b *Budget) TryReserve(byteCount int) bool {
 // ForceReserve reserves byteCount bytes even above the limit. It accounts for memory that is already
 // allocated, or that another limit bounds.
 func (b *Budget) ForceReserve(byteCount int) { b.reservedBytes.Add(int64(byteCount)) }
-
-// Reserve blocks until byteCount bytes are reserved, in arrival order. It reserves nothing if it returns
-// ErrAboveLimit or the error of ctx. A caller that already holds a reservation must not call it without
-// a deadline, because all holders could then wait for each other.
-func (b *Budget) Reserve(ctx context.Context, byteCount int) error {
-	if int64(byteCount) > b.limitBytes {
-		return fmt.Errorf("%w: %d bytes are required, the limit is %d", ErrAboveLimit, byteCount, b.limitBytes)
-	}
-	if (b.waiterCount.Load() == 0 && b.TryReserve(byteCount)) || b.waitForGrant(ctx, 0, func() bool { return b.TryReserve(byteCount) }) {
-		return nil
-	}
-	return ctx.Err()
-}
 
 // waitForGrant reports whether tryReserve succeeded before ctx ended.
 func (b *Budget) waitForGrant(ctx context.Context, clientBytes int, tryReserve func() bool) bool {

@@ -1,51 +1,20 @@
 package budget
 
 import (
-	"context"
-	"errors"
-	"runtime"
 	"sync"
 	"testing"
 )
-
-func TestReserveRefusesMoreThanLimit(t *testing.T) {
-	if err := New(10).Reserve(t.Context(), 11); !errors.Is(err, ErrAboveLimit) {
-		t.Fatalf("Reserve returned %v, expected ErrAboveLimit", err)
-	}
-}
-
-func TestCanceledWaiterUnblocksSuccessor(t *testing.T) {
-	budget := New(10)
-	budget.ForceReserve(6)
-	startWaiter := func(ctx context.Context, byteCount int) <-chan error {
-		result := make(chan error, 1)
-		expectedCount := budget.waiterCount.Load() + 1
-		go func() { result <- budget.Reserve(ctx, byteCount) }()
-		for budget.waiterCount.Load() != expectedCount {
-			runtime.Gosched()
-		}
-		return result
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	first, second := startWaiter(ctx, 5), startWaiter(t.Context(), 4)
-	cancel()
-	if err := <-first; !errors.Is(err, context.Canceled) {
-		t.Fatalf("first Reserve returned %v, expected context.Canceled", err)
-	}
-	if err := <-second; err != nil || budget.GetReservedBytes() != 10 {
-		t.Fatalf("second Reserve returned %v with %d bytes reserved, expected nil and 10", err, budget.GetReservedBytes())
-	}
-}
 
 func TestConcurrentReservationsStayUnderLimit(t *testing.T) {
 	const limitBytes = 2 << 20
 	budget := New(limitBytes)
 	var group sync.WaitGroup
-	for range 8 {
+	for clientID := range uint64(8) {
 		group.Go(func() {
+			reservation := budget.NewReservation(clientID)
 			for iteration := range 2000 {
-				if err := budget.Reserve(t.Context(), limitBytes/3); err != nil {
-					t.Errorf("Reserve returned %v", err)
+				if err := reservation.WaitForBytes(t.Context(), limitBytes/3); err != nil {
+					t.Errorf("WaitForBytes returned %v", err)
 					return
 				}
 				if budget.TryReserve(iteration * 500) {
@@ -54,7 +23,7 @@ func TestConcurrentReservationsStayUnderLimit(t *testing.T) {
 				if reservedBytes := budget.GetReservedBytes(); reservedBytes > limitBytes {
 					t.Errorf("%d bytes are reserved, expected at most %d", reservedBytes, limitBytes)
 				}
-				budget.Release(limitBytes / 3)
+				reservation.ReleaseBytes()
 			}
 		})
 	}

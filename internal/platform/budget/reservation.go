@@ -48,7 +48,8 @@ func (r *Reservation) SetBytes(totalBytes int) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if totalBytes < r.reservedBytes {
-		r.resizeLocked(totalBytes)
+		b.reservedBytes.Add(int64(totalBytes - r.reservedBytes))
+		r.recordSizeLocked(totalBytes)
 		b.grantWaiters()
 	} else if !r.tryGrowLocked(totalBytes, 1) {
 		return &LimitError{totalBytes, b.GetLimitBytes()}
@@ -87,10 +88,12 @@ func (r *Reservation) tryGrowLocked(totalBytes, growthFactor int) bool {
 	clientBytes := (previousClientBytes + addedBytes) * growthFactor
 	freeBytes := b.GetLimitBytes() - b.GetReservedBytes() + previousClientBytes - clientBytes
 	isLight := clientBytes <= maxLightClientBytes && b.totalClientBytes+addedBytes <= b.GetLimitBytes()
-	if !isLight && freeBytes < b.computeHeadroomBytes(clientBytes) {
+	if isLight {
+		b.ForceReserve(addedBytes)
+	} else if freeBytes < b.computeHeadroomBytes(clientBytes) || !b.TryReserve(addedBytes) {
 		return false
 	}
-	r.resizeLocked(totalBytes)
+	r.recordSizeLocked(totalBytes)
 	return true
 }
 
@@ -100,10 +103,9 @@ func (b *Budget) computeHeadroomBytes(clientBytes int) int {
 	return b.GetLimitBytes()/8 + min(16*clientBytes, (b.GetLimitBytes()+clientBytes)/4)
 }
 
-func (r *Reservation) resizeLocked(totalBytes int) {
+func (r *Reservation) recordSizeLocked(totalBytes int) {
 	b, addedBytes := r.budget, totalBytes-r.reservedBytes
 	r.reservedBytes = totalBytes
-	b.reservedBytes.Add(int64(addedBytes))
 	b.totalClientBytes += addedBytes
 	if b.bytesByClient[r.clientID] += addedBytes; b.bytesByClient[r.clientID] == 0 {
 		delete(b.bytesByClient, r.clientID)
