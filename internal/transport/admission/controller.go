@@ -14,7 +14,7 @@ const (
 	maxRefusedShare = 0.99
 	// A poller that has recently admitted fewer than minAdmittedCalls is delayed by something else, such as a stall or bulk data.
 	minAdmittedCalls = 256
-	minCountHalfLife    = 250 * time.Millisecond
+	minCountHalfLife = 250 * time.Millisecond
 	bucketBits       = 11
 )
 

@@ -34,7 +34,7 @@ func (m *loadMeter) getLastBusyTime(now time.Duration) time.Duration {
 
 // balanceLoad runs on p at the end of each iteration.
 func (g *Group) balanceLoad(p *Poller, now time.Duration) {
-	p.load.busyTime += now - p.now
+	p.load.busyTime += now - p.iterationStartTime
 	elapsed := now - time.Duration(p.load.startTime.Load())
 	if elapsed < balanceInterval {
 		return

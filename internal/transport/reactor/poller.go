@@ -61,7 +61,8 @@ type Poller struct {
 	load       loadMeter
 
 	// The polling goroutine owns the remaining fields.
-	now time.Duration
+	// now is iterationStartTime, or the end of a later long turn.
+	now, iterationStartTime time.Duration
 	// isPaced means that the caller of handleEvents flushes lowPriorityBatch.
 	isPaced bool
 	// eventCount is the number of socket events that the pacer has not seen.
@@ -141,6 +142,7 @@ func (p *Poller) limitTimeout(timeout time.Duration) time.Duration {
 func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWork bool) {
 	batch.poller, p.lowPriorityBatch.poller = p, p
 	p.now = clock.ReadMonotonic()
+	p.iterationStartTime = p.now
 	for _, event := range events {
 		if event.Fd != eventloop.InterruptToken {
 			p.markReady(event.Fd, event.Events)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/clock"
 )
 
 // Epoll is edge-triggered, and the poller orders the ready sockets by start-time fair queuing (Goyal et al., 1996):
@@ -44,8 +46,9 @@ type readyState struct {
 	// markedBytes is the unread part of the input that the kernel held at markTime.
 	markedBytes int32
 	markTime    time.Duration
-	// lastDelay is the time that the previously marked input took to read, if a backlog has remained since.
-	lastDelay         time.Duration
+	// peakDelay is the longest time that marked input of the current backlog took to read.
+	// Refusals shorten that time, but must continue until the backlog ends.
+	peakDelay         time.Duration
 	virtualFinishTime int64
 	// costBytes is the cost of the turns since the group last compared its pollers.
 	costBytes int64
@@ -54,7 +57,7 @@ type readyState struct {
 func (p *Poller) markReady(slotIndex int32, events uint32) {
 	slot := &p.slots[slotIndex]
 	if slot.readyEvents == 0 {
-		slot.readyTime, slot.markTime, slot.markedBytes, slot.lastDelay = p.now, p.now, 0, 0
+		slot.readyTime, slot.markTime, slot.markedBytes, slot.peakDelay = p.now, p.now, 0, 0
 		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
 		p.readySlots.pushEntry(max(slot.virtualFinishTime, p.virtualTime), slotIndex)
 		p.virtualTime += max(turnCostBytes/int64(len(p.readySlots)), 1)
@@ -69,7 +72,7 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
-			p.inputDelay = max(slot.lastDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
+			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 			byteCount, remainingEvents := p.runTurn(batch, slot)
 			totalBytes += byteCount
 			p.eventCount++
@@ -87,7 +90,7 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 			p.readySlots.pushEntry(slot.virtualFinishTime, next.value)
 			if slot.markedBytes <= 0 {
 				unreadBytes, _ := unix.IoctlGetUint32(slot.socket.descriptor, unix.SIOCINQ)
-				slot.markedBytes, slot.markTime, slot.lastDelay = int32(unreadBytes), p.now, p.now-slot.markTime
+				slot.markedBytes, slot.markTime, slot.peakDelay = int32(unreadBytes), p.now, max(slot.peakDelay, p.now-slot.markTime)
 			}
 		}
 	}
@@ -109,9 +112,13 @@ func (p *Poller) runTurn(batch *Batch, slot *pollerSlot) (byteCount int, remaini
 		readBytes, remainingEvents = slot.socket.handleEvents(p, batch, remainingEvents)
 		if byteCount += readBytes; remainingEvents == 0 {
 			slot.drainTime = p.now
+		} else {
+			// A full read can hold thousands of calls, for which the remaining input has waited.
+			p.now = clock.ReadMonotonic()
 		}
 		if !mayHaveWaited || remainingEvents&^hangUpEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
 			return byteCount, remainingEvents
 		}
+		p.inputDelay = max(p.inputDelay, p.now-slot.markTime)
 	}
 }

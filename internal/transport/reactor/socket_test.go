@@ -125,8 +125,8 @@ func TestBusyPollerGivesSocketsToIdleOne(t *testing.T) {
 			poller.Poll(new(Batch), 0)
 		}
 		if intervalIndex < 2 {
-			busy.now = time.Duration(intervalIndex) * balanceInterval
-			group.balanceLoad(busy, busy.now+balanceInterval)
+			busy.iterationStartTime = time.Duration(intervalIndex) * balanceInterval
+			group.balanceLoad(busy, busy.iterationStartTime+balanceInterval)
 		}
 	}
 	movedCount := 0

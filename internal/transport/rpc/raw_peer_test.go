@@ -32,8 +32,10 @@ func isRaceBuild() bool {
 	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func dialSocket(t *testing.T, address string) net.Conn {
-	socket, err := net.Dial("tcp", address)
+func dialSocket(t *testing.T, address string) net.Conn { return dialNetwork(t, "tcp", address) }
+
+func dialNetwork(t *testing.T, network, address string) net.Conn {
+	socket, err := net.Dial(network, address)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
@@ -47,6 +49,10 @@ func (s *testServer) dialRaw(t *testing.T, settings ...h2.Setting) *rawPeer {
 		config.NextProtos, config.ServerName = []string{h2.NextProtoTLS}, "127.0.0.1"
 		socket = tls.Client(socket, config)
 	}
+	return newRawPeer(t, socket, settings...)
+}
+
+func newRawPeer(t *testing.T, socket net.Conn, settings ...h2.Setting) *rawPeer {
 	peer := &rawPeer{t: t, socket: socket, framer: h2.NewFramer(socket, socket)}
 	peer.framer.AllowIllegalWrites = true
 	peer.framer.ReadMetaHeaders = hpack.NewDecoder(http2.HeaderTableBytes, nil)

@@ -1,66 +1,81 @@
 package rpc_test
 
 import (
-	"errors"
+	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/listener"
 	. "quorate/internal/transport/rpc"
 )
 
-// The handler's sleep bounds the poller's rate from above, so a slower machine only executes fewer calls.
-func TestStreamMessageOvertakesBacklogOfRefusableCalls(t *testing.T) {
-	const callCount, maxExecutedCount = 200_000, 40_000
-	var executedCount, observedCount, refusedCount atomic.Int64
-	service := newTestService()
-	service.router.HandleUnary("/test/Slow", func(batch *Batch, call Call, _ []byte) {
-		if executedCount.Add(1)%50 == 0 {
-			time.Sleep(10 * time.Millisecond)
-		}
-		call.Reply(batch, nil)
-	})
-	service.router.RefuseUnderOverload("/test/Slow", func(firstCall CallInfo, callCount int) {
-		if user := firstCall.GetMetadata("user"); user != "heavy" {
-			t.Errorf("refused call has user %q, expected \"heavy\"", user)
-		}
-		observedCount.Add(int64(callCount))
-	})
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
-	conn := serveTestService(t, service, socket, listener.Options{ServerOptions: ServerOptions{MaxConcurrentStreams: 2 * callCount}}).dialNative(t, ClientOptions{})
-	stream, responses := openTestStream(conn, NewMethod("/test/Stream"))
-
-	var calls sync.WaitGroup
-	calls.Add(callCount)
-	method := NewMethod("/test/Slow", "user", "heavy")
-	runBatch(func(batch *Batch) {
-		for range callCount {
-			conn.Call(batch, method, makePayload(100), responseHandlerFunc(func(_ *Batch, _ []byte, err error) {
-				defer calls.Done()
-				if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-					refusedCount.Add(1)
-				} else if err != nil {
-					t.Errorf("call failed with %v, expected success or a refusal", err)
+// The whole backlog is in a Unix socket before the poller reads it, and the first read takes over a second.
+func TestDelayedBacklogIsRefused(t *testing.T) {
+	const callCount, minExecutedCount, maxExecutedCount = 700, 256, 270
+	for _, sendsHeadersAhead := range []bool{false, true} {
+		t.Run(fmt.Sprint("sendsHeadersAhead=", sendsHeadersAhead), func(t *testing.T) {
+			t.Parallel()
+			var observedCount atomic.Int64
+			service, pollerBarrier := newTestService(), make(chan struct{})
+			service.router.HandleUnary("/test/Block", func(batch *Batch, call Call, _ []byte) {
+				pollerBarrier <- struct{}{}
+				pollerBarrier <- struct{}{}
+				call.Reply(batch, nil)
+			})
+			service.router.HandleUnary("/test/Sleep", func(batch *Batch, call Call, _ []byte) {
+				time.Sleep(1100 * time.Millisecond)
+				call.Reply(batch, nil)
+			})
+			service.router.RefuseUnderOverload("/test/Generate", func(firstCall CallInfo, callCount int) {
+				if value := firstCall.GetMetadata("k"); value != "v" {
+					t.Errorf("refused call has metadata value %q, expected \"v\"", value)
 				}
-			}))
-		}
-		stream.Send(batch, []byte("renewal"))
-	})
-	lastResult := startCall(conn, NewMethod("/test/Echo"), []byte("grant"))
-	message, err := responses.PopMessage(newTestContext(t))
-	testutil.RequireNoError(t, err)
-	requireBytes(t, message, []byte("renewal"))
-	requireBytes(t, receiveValue(t, lastResult).response, []byte("grant"))
-	calls.Wait()
-	if executedCount.Load() > maxExecutedCount || executedCount.Load()+refusedCount.Load() != callCount {
-		t.Errorf("%d calls were executed and %d refused, expected at most %d of %d to be executed", executedCount.Load(), refusedCount.Load(), maxExecutedCount, callCount)
+				observedCount.Add(int64(callCount))
+			})
+			socket, err := net.Listen("unix", "")
+			testutil.RequireNoError(t, err)
+			serveTestService(t, service, socket, listener.Options{})
+			peer := newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()))
+
+			var earlyFrames, lateFrames []byte
+			sleepStreamID, firstStreamID := uint32(3), uint32(5)
+			if sendsHeadersAhead {
+				sleepStreamID = firstStreamID + 2*callCount
+			}
+			for streamID := firstStreamID; streamID < firstStreamID+2*callCount; streamID += 2 {
+				if headers := encodeHeadersFrame(streamID, "/test/Generate", "k", "v"); sendsHeadersAhead {
+					earlyFrames = append(earlyFrames, headers...)
+				} else {
+					lateFrames = append(lateFrames, headers...)
+				}
+				lateFrames = append(lateFrames, encodeLastDataFrame(streamID, encodeMessage(encodeSize(0)))...)
+			}
+			earlyFrames = append(earlyFrames, encodeCall(sleepStreamID, "/test/Sleep", nil)...)
+			for len(earlyFrames) < 128<<10 {
+				const unknownFrameType = 0xff
+				earlyFrames = append(earlyFrames, encodeFrame(unknownFrameType, 0, 0, make([]byte, 1000))...)
+			}
+			peer.writeFrames(encodeCall(1, "/test/Block", nil))
+			receiveValue(t, pollerBarrier)
+			peer.writeFrames(earlyFrames, lateFrames, encodeCall(4*callCount+1, "/test/Fail", nil))
+			receiveValue(t, pollerBarrier)
+
+			// The last call is not refusable, and ends with NotFound.
+			var refusedCount int64
+			for code := peer.readStatus(); code != codes.NotFound; code = peer.readStatus() {
+				if code == codes.ResourceExhausted {
+					refusedCount++
+				}
+			}
+			if executedCount := service.replyCount.Load(); executedCount < minExecutedCount || executedCount > maxExecutedCount || executedCount+refusedCount != callCount {
+				t.Errorf("%d calls were executed and %d refused, expected %d to %d of %d to be executed", executedCount, refusedCount, minExecutedCount, maxExecutedCount, callCount)
+			}
+			testutil.WaitUntil(t, "the observer has counted every refusal", func() bool { return observedCount.Load() == refusedCount })
+		})
 	}
-	testutil.WaitUntil(t, "the observer has counted every refusal", func() bool { return observedCount.Load() == refusedCount.Load() })
 }
