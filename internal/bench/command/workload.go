@@ -98,7 +98,9 @@ func (f *runFlags) buildOptions(command *cobra.Command) (driver.Options, error) 
 	options.ShardCount = cmp.Or(options.ShardCount, min(max(runtime.GOMAXPROCS(0)-1, 1), maxDefaultShardCount))
 	if options.Client != driver.StockClient && options.Client != driver.JSONClient {
 		// Unbound, two polling shards often share a core for milliseconds, which counts as latency (journal/load-generator.md).
-		options.Threads = eventloop.NewThreads(command.Context(), eventloop.ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: options.ShardCount, IsPinned: f.pinsShards})
+		options.Threads = eventloop.NewThreads(command.Context(), eventloop.ThreadOptions{
+			CoreCount: runtime.NumCPU(), PollerCount: options.ShardCount, IsPinned: f.pinsShards, OwnsCores: f.pinsShards,
+		})
 	}
 	user, password, _ := strings.Cut(f.User, ":")
 	options.User, options.Password = user, cmp.Or(password, f.Password, os.Getenv(passwordVariable))

@@ -36,6 +36,8 @@ type ThreadOptions struct {
 	// IsPinned reserves one core for each poller and the others for the service loops, if the affinity mask
 	// has exactly CoreCount cores. Left alone, the kernel often queues one loop behind another while a core idles.
 	IsPinned bool
+	// OwnsCores means that no other process uses them. No poller then gets the core that completes disk requests.
+	OwnsCores bool
 }
 
 // Threads assigns processors and cores to the loops of a process. A nil *Threads assigns nothing and has one poller.
@@ -76,11 +78,27 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	}
 	// The division starts at a random core, so that replicas that share cores spread out.
 	start := rand.IntN(len(cores))
+	if options.OwnsCores {
+		start = findDiskInterruptIndex(cores) + 1
+	}
 	t.cores, t.nice = slices.Concat(cores[start:], cores[:start]), attributes.Nice
 	t.sharedCore = noCore
 	t.spareCore.Store(noCore)
 	go t.monitorThreads(ctx)
 	return t
+}
+
+// findDiskInterruptIndex returns the index of the core that has completed the most disk requests, or 0 if that is unknown.
+// A disk with one queue interrupts a single core, of which several replicas' WAL syncs can take half.
+func findDiskInterruptIndex(cores []int) (busiestIndex int) {
+	fileSystem, _ := procfs.NewDefaultFS()
+	counts, _ := fileSystem.Softirqs()
+	for index, core := range cores {
+		if core < len(counts.Block) && counts.Block[core] > counts.Block[cores[busiestIndex]] {
+			busiestIndex = index
+		}
+	}
+	return busiestIndex
 }
 
 // GetPollerCount returns the number of pollers to start.
