@@ -21,6 +21,8 @@ func formatLargeKey(index int) string { return fmt.Sprint("large/", index) }
 type generator struct {
 	random        *rand.Rand
 	deletesRanges bool
+	// root may compact.
+	root *clientv3.Client
 }
 
 // drawSize returns a number from 1 to about maxSize whose logarithm is uniform.
@@ -89,7 +91,7 @@ func (g generator) sendRequest(ctx context.Context, client *clientv3.Client) err
 	defer time.AfterFunc(time.Duration(g.drawSize(10_000))*10*time.Millisecond, cancel).Stop()
 	response, err := client.Txn(ctx).If(buildList(g.random.IntN(2)*g.drawSize(32), g.drawCompare)...).Then(g.drawOperations()...).Commit()
 	if err == nil && g.random.IntN(100) == 0 {
-		_, err = client.Compact(ctx, response.Header.Revision)
+		_, err = g.root.Compact(ctx, response.Header.Revision)
 	}
 	if errors.Is(err, rpctypes.ErrDuplicateKey) || errors.Is(err, rpctypes.ErrCompacted) {
 		return nil

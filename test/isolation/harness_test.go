@@ -148,7 +148,7 @@ func buildList[Element any](length int, build func(index int) Element) []Element
 }
 
 // limitPattern matches the errors that name a limit.
-var limitPattern = regexp.MustCompile(`too many requests|write cost limit|output memory limit|exceeds 1 GiB|database space exceeded|request is too large|too many operations`)
+var limitPattern = regexp.MustCompile(`too many requests|write cost limit|output memory limit|exceeds 1 GiB|database space exceeded|request is too large|too many operations|incomplete requests`)
 
 // runHeavyLoad repeats send on concurrency goroutines for loadDuration. It then cancels the calls that take
 // as long again. It returns the number of outcomes by the name of their limit, "ok" or "canceled".

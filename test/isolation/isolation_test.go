@@ -222,7 +222,7 @@ func TestExpensiveRequests(t *testing.T) {
 	for _, deletesRanges := range []bool{false, true} {
 		h.runBesideLightClients(t, fmt.Sprint("random, deletesRanges=", deletesRanges), func(t *testing.T) {
 			outcomeCounts := h.runHeavyLoad(t, 16, func(ctx context.Context, client *clientv3.Client, random *rand.Rand) error {
-				return generator{random, deletesRanges}.sendRequest(ctx, client)
+				return generator{random, deletesRanges, h.rootClients[0]}.sendRequest(ctx, client)
 			})
 			if outcomeCounts["ok"] == 0 {
 				t.Fatal("no random request succeeded")

@@ -108,7 +108,7 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 }
 
 func (r *largeRead) describeError(err error) error {
-	if err != nil && r.followsWrite {
+	if err != nil && r.followsWrite && !errors.Is(err, context.Canceled) {
 		return newDroppedResponseError(err)
 	}
 	return err

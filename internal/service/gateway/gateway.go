@@ -206,6 +206,13 @@ func (w *messageWriter) finishResponse() {
 	}
 }
 
+// WriteHeader ignores the status of an error that follows the start of a large response.
+func (w *messageWriter) WriteHeader(statusCode int) {
+	if !w.isBypassed {
+		w.ResponseWriter.WriteHeader(statusCode)
+	}
+}
+
 func (w *messageWriter) Write(data []byte) (int, error) {
 	w.message = append(w.message, data...)
 	return len(data), nil

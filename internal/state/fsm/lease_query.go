@@ -107,7 +107,10 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 	}
 	canReadAllKeys := e.user.CanRead([]byte{0}, []byte{0})
 	for target := range snapshot {
-		if q.leases.records = append(q.leases.records, target.Record); !canReadAllKeys && e.err == nil {
+		if !e.chargeCost(1) {
+			return e.finishRead(nil)
+		}
+		if q.leases.records = append(q.leases.records, target.Record); !canReadAllKeys {
 			e.visitReadableKeys(view, e.machine.copyLeaseKeys(table, target), func([]byte) {})
 		}
 	}
@@ -135,6 +138,9 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 		return e.finishRead(err)
 	}
 	for target := range snapshot {
+		if !e.chargeCost(1) {
+			return e.finishRead(nil)
+		}
 		previousCount := len(q.leases.keyValues)
 		for _, id := range e.machine.copyLeaseKeys(table, target) {
 			keyValue, isFound := view.GetByID(id)
