@@ -18,108 +18,199 @@ import (
 )
 
 const (
-	mixUserCount    = 3000
-	mixSessionCount = 100
-	mixLeaseCount   = 10 * fleetLeaseCount
-	mixLockCount    = 10 * fleetLockCount
-	mixKeyCount     = 2_000_000
+	mixUserCount      = 3000
+	mixConfigKeyCount = 10 * mixUserCount
+	mixHistoryBytes   = 64 << 20
+	// mixStepLength commands are applied between two reclamations.
+	mixStepLength = 256
 )
 
-// mixGenerator generates the writes of ten times the reference fleet.
-type mixGenerator struct {
-	*testMachine
-	random    *rand.Rand
-	callers   [mixUserCount]auth.Identity
-	numbers   [mixSessionCount]wire.WriteNumber
-	isHeld    [mixLockCount]bool
-	heldLocks []int
+// writeMix describes a workload. Each lock that is acquired is also released.
+type writeMix struct {
+	name                                              string
+	renewalWeight, lockWeight, putWeight, swapWeight  int
+	leaseCount, lockCount, dataKeyCount, sessionCount int
+	keyDigitCount, valueBytes                         int
+	hasRolePerUser, isUniform                         bool
 }
 
-func formatDataKey(index int) []byte { return fmt.Appendf(nil, "a/data/%08d", index) }
+var writeMixes = []writeMix{
+	{name: "fleet", renewalWeight: 200, lockWeight: 210, putWeight: 25, keyDigitCount: 10, valueBytes: 128,
+		leaseCount: fleetLeaseCount, lockCount: fleetLockCount, dataKeyCount: 4_000_000, sessionCount: 40},
+	{name: "large", renewalWeight: 100, lockWeight: 200, putWeight: 100, keyDigitCount: 80, valueBytes: 1024, hasRolePerUser: true, isUniform: true,
+		leaseCount: 10 * fleetLeaseCount, lockCount: 10 * fleetLockCount, dataKeyCount: 500_000, sessionCount: mixUserCount},
+	{name: "swaps", swapWeight: 1, keyDigitCount: 10, valueBytes: 16, leaseCount: 100, dataKeyCount: 100_000, isUniform: true},
+}
 
-func newMixGenerator(b *testing.B) *mixGenerator {
-	g := &mixGenerator{testMachine: newTestMachine(b), random: rand.New(rand.NewPCG(1, 2))}
+type mixGenerator struct {
+	*testMachine
+	writeMix
+	random     *rand.Rand
+	zipf       *rand.Zipf
+	identities [mixUserCount]auth.Identity
+	numbers    []wire.WriteNumber
+	isHeld     []bool
+	heldLocks  []int
+}
+
+func (g *mixGenerator) formatKey(class string, index int) []byte {
+	return fmt.Appendf(nil, "a/%s/%0*d", class, g.keyDigitCount, index)
+}
+
+func getMixLeaseID(worker int) int64 { return int64(uint64(worker+1) * 0x9e3779b97f4a7c15 >> 1) }
+
+func newMixGenerator(b *testing.B, mix writeMix) *mixGenerator {
+	g := &mixGenerator{testMachine: newTestMachine(b), writeMix: mix, random: rand.New(rand.NewPCG(1, 2)), isHeld: make([]bool, mix.lockCount)}
+	g.zipf = rand.NewZipf(g.random, 1.01, 1, uint64(mix.dataKeyCount-1))
 	g.RaiseVersion(Version2)
-	value := make([]byte, 128)
-	for index := range mixKeyCount {
+	g.SetIdentity(1<<63, 1<<62)
+	value := make([]byte, mix.valueBytes)
+	for index := range mix.dataKeyCount {
 		transaction := g.store.Begin()
-		transaction.Put(formatDataKey(index), value, 0)
+		transaction.Put(g.formatKey("data", index), value, 0)
 		transaction.Commit()
 	}
-	for id := int64(1); id <= mixLeaseCount; id++ {
-		g.applyRequest(&pb.LeaseGrantRequest{ID: id << 40, TTL: 10})
+	g.applyRequest(&pb.CompactionRequest{Revision: g.store.GetRevision()})
+	for hasMore := true; hasMore; {
+		hasMore = g.ReclaimMemory()
+	}
+	for worker := range mix.leaseCount {
+		g.applyRequest(&pb.LeaseGrantRequest{ID: getMixLeaseID(worker), TTL: 10})
 	}
 	g.enableAuth()
-	for index := range g.callers {
+	for index := range g.identities {
 		name := fmt.Sprint("host-", index)
-		permission := auth.Permission{Type: authpb.Permission_READWRITE, Key: []byte(name + "/"), End: []byte(name + "0")}
-		g.changeAuth(auth.Change{Operation: auth.AddUser, User: name}, auth.Change{Operation: auth.AddRole, Role: name},
-			auth.Change{Operation: auth.GrantPermission, Role: name, Permission: permission},
-			auth.Change{Operation: auth.GrantRole, User: name, Role: name}, auth.Change{Operation: auth.GrantRole, User: name, Role: "jobs"})
-		g.callers[index].Name = name
+		g.identities[index].Name = name
+		g.changeAuth(auth.Change{Operation: auth.AddUser, User: name}, auth.Change{Operation: auth.GrantRole, User: name, Role: "jobs"})
+		if mix.hasRolePerUser {
+			permission := auth.Permission{Type: authpb.Permission_READWRITE, Key: []byte(name + "/"), End: []byte(name + "0")}
+			g.changeAuth(auth.Change{Operation: auth.AddRole, Role: name}, auth.Change{Operation: auth.GrantPermission, Role: name, Permission: permission},
+				auth.Change{Operation: auth.GrantRole, User: name, Role: name})
+		}
 	}
-	for index := range g.numbers {
-		g.numbers[index] = wire.WriteNumber{SessionID: g.sessions.Register(session.Name{byte(index)}, 1, "proxy", 0), Secret: 1}
+	for index := range mix.sessionCount {
+		g.numbers = append(g.numbers, wire.WriteNumber{SessionID: g.sessions.Register(session.Name{byte(index), byte(index >> 8)}, 1, "proxy", 0), Secret: 1})
 	}
 	return g
 }
 
-// generateCommand returns renewals, lock attempts, conditional deletes and puts in the ratio 200:120:60:25.
-func (g *mixGenerator) generateCommand() []byte {
-	worker := g.random.IntN(mixLeaseCount)
-	leaseID := int64(worker+1) << 40
-	g.caller = g.callers[worker%mixUserCount]
-	var request proto.Message
-	switch choice := g.random.IntN(405); {
-	case choice < 200:
-		return g.buildCommand(&pb.LeaseKeepAliveRequest{ID: leaseID})
-	case choice < 225:
-		request = &pb.PutRequest{Key: formatDataKey(g.random.IntN(mixKeyCount)), Value: make([]byte, 128)}
-	case choice < 285 && len(g.heldLocks) > 0:
-		key := formatLockKey(g.heldLocks[0])
+func (g *mixGenerator) generateLockRequest(leaseID int64) *pb.TxnRequest {
+	if len(g.heldLocks) > g.lockCount/8 {
+		key := g.formatKey("lock", g.heldLocks[0])
 		g.isHeld[g.heldLocks[0]], g.heldLocks = false, g.heldLocks[1:]
 		release := buildTxn(&pb.DeleteRangeRequest{Key: key})
 		release.Compare = []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, Result: pb.Compare_GREATER}}
-		request = release
-	default:
-		lockIndex := g.random.IntN(mixLockCount)
-		if !g.isHeld[lockIndex] {
-			g.isHeld[lockIndex], g.heldLocks = true, append(g.heldLocks, lockIndex)
-		}
-		key := formatLockKey(lockIndex)
-		acquire := buildTxn(buildPut(string(key), leaseID))
-		acquire.Compare, acquire.Failure = []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}}, buildTxn(&pb.RangeRequest{Key: key}).Success
-		request = acquire
+		return release
 	}
-	number := &g.numbers[worker%mixSessionCount]
-	command := append(AppendWriteNumber(nil, *number), g.buildCommand(request)...)
-	number.Sequence++
-	number.FirstUnanswered = number.Sequence &^ 15
-	return command
+	lockIndex := g.random.IntN(g.lockCount)
+	if !g.isHeld[lockIndex] {
+		g.isHeld[lockIndex], g.heldLocks = true, append(g.heldLocks, lockIndex)
+	}
+	key := g.formatKey("lock", lockIndex)
+	acquire := buildTxn(&pb.PutRequest{Key: key, Value: make([]byte, 24), Lease: leaseID})
+	acquire.Compare, acquire.Failure = []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}}, buildTxn(&pb.RangeRequest{Key: key}).Success
+	return acquire
 }
 
-// BenchmarkFleetMix reports the median time per command over batches of 1,024. Its ns/op includes their generation.
-func BenchmarkFleetMix(b *testing.B) {
-	memory.RequestHugePages(2 << 30)
-	g := newMixGenerator(b)
-	commands := make([][]byte, 1024)
-	var durations []time.Duration
+func (g *mixGenerator) generatePut() *pb.PutRequest {
+	put := &pb.PutRequest{Value: make([]byte, g.valueBytes)}
+	switch {
+	case g.isUniform:
+		put.Key = g.formatKey("data", g.random.IntN(g.dataKeyCount))
+	case g.random.IntN(5) == 0:
+		put.Key = g.formatKey("data", int(g.zipf.Uint64())*7919%g.dataKeyCount)
+	default:
+		put.Key = g.formatKey("config", g.random.IntN(mixConfigKeyCount))
+	}
+	return put
+}
+
+func (g *mixGenerator) appendCommand(buffer []byte) []byte {
+	worker := g.random.IntN(g.writeMix.leaseCount)
+	g.caller = g.identities[worker%mixUserCount]
+	var request proto.Message
+	switch choice := g.random.IntN(g.renewalWeight + g.lockWeight + g.putWeight + g.swapWeight); {
+	case choice < g.renewalWeight:
+		return append(buffer, g.buildCommand(&pb.LeaseKeepAliveRequest{ID: getMixLeaseID(worker)})...)
+	case choice < g.renewalWeight+g.lockWeight:
+		request = g.generateLockRequest(getMixLeaseID(worker))
+	case choice < g.renewalWeight+g.lockWeight+g.putWeight:
+		request = g.generatePut()
+	default:
+		put := g.generatePut()
+		swap := buildTxn(put)
+		swap.Compare = []*pb.Compare{{Key: put.Key, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1 << 30}}}
+		swap.Failure = buildTxn(&pb.RangeRequest{Key: put.Key}).Success
+		request = swap
+	}
+	if g.sessionCount > 0 {
+		number := &g.numbers[worker%g.sessionCount]
+		buffer = AppendWriteNumber(buffer, *number)
+		number.Sequence++
+		number.FirstUnanswered = number.Sequence &^ 15
+	}
+	return append(buffer, g.buildCommand(request)...)
+}
+
+// applyStep builds one response in five, like one of five replicas.
+func (g *mixGenerator) applyStep(b *testing.B, commands [][]byte) {
 	var result Result
-	for b.Loop() {
-		for index := range commands {
-			commands[index] = g.generateCommand()
-		}
-		start := time.Now()
-		for group := range slices.Chunk(commands, MaxPrefetchedCommands) {
-			g.Prefetch(group)
-			for _, command := range group {
-				if g.Apply(command, &result); result.Err != nil {
-					b.Fatalf("apply %q: %v", command, result.Err)
-				}
+	results := [5]*Result{&result}
+	for batch := range slices.Chunk(commands, MaxPrefetchedCommands) {
+		g.Prefetch(batch)
+		for index := range batch {
+			if g.Apply(batch[index], results[index%len(results)]); result.Err != nil {
+				b.Fatalf("apply %q: %v", batch[index], result.Err)
 			}
 		}
-		durations = append(durations, time.Since(start))
 	}
-	slices.Sort(durations)
-	b.ReportMetric(float64(durations[len(durations)/2])/float64(len(commands)), "ns/command")
+}
+
+func (g *mixGenerator) reclaimStep() {
+	if compaction := g.BuildCompactionCommand(mixHistoryBytes); compaction != nil {
+		g.Apply(compaction, nil)
+	}
+	g.ReclaimMemoryIncrementally()
+}
+
+// BenchmarkWriteMix reports the median time of apply, and the mean and 99th percentile of reclamation,
+// per command of a step. The history is full. Its ns/op includes the generation of the commands.
+func BenchmarkWriteMix(b *testing.B) {
+	memory.RequestHugePages(2 << 30)
+	for _, mix := range writeMixes {
+		b.Run(mix.name, func(b *testing.B) {
+			g := newMixGenerator(b, mix)
+			commands, buffer := make([][]byte, mixStepLength), make([]byte, 0, 1<<20)
+			var applyTimes, reclamationTimes []time.Duration
+			runStep := func() {
+				remaining := buffer
+				for index := range commands {
+					commands[index] = g.appendCommand(remaining)
+					remaining = commands[index][len(commands[index]):]
+				}
+				start := time.Now()
+				g.applyStep(b, commands)
+				applyTime := time.Since(start)
+				g.reclaimStep()
+				applyTimes, reclamationTimes = append(applyTimes, applyTime), append(reclamationTimes, time.Since(start)-applyTime)
+			}
+			for revision := g.store.GetCompactRevision(); g.store.GetCompactRevision() == revision; {
+				runStep()
+			}
+			applyTimes, reclamationTimes = nil, nil
+			for b.Loop() {
+				runStep()
+			}
+			slices.Sort(applyTimes)
+			slices.Sort(reclamationTimes)
+			// The slowest steps were preempted.
+			p99Time, totalTime := reclamationTimes[b.N*99/100], time.Duration(0)
+			for _, duration := range reclamationTimes {
+				totalTime += min(duration, p99Time)
+			}
+			b.ReportMetric(float64(applyTimes[b.N/2])/mixStepLength, "apply-ns")
+			b.ReportMetric(float64(totalTime)/float64(b.N)/mixStepLength, "reclaim-ns")
+			b.ReportMetric(float64(p99Time)/mixStepLength, "reclaim-p99-ns")
+		})
+	}
 }
