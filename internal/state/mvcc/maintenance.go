@@ -22,10 +22,10 @@ const (
 const (
 	bytesPerWorkUnit = 4
 
-	// The budget of ReclaimMemoryIncrementally is several times the work that its writes will cause,
-	// and a fraction of the usual budget, so that it makes progress without writes.
-	incrementalBudgetPerEvent = 4000
-	incrementalBudgetDivisor  = 16
+	// ReclaimMemoryIncrementally gets this fraction of the usual budget, so that it makes progress without writes.
+	incrementalBudgetDivisor = 16
+	// A search reads every slab, so a long expiry starts one only after this many events.
+	expiredEventsPerSearch = 16 << 10
 
 	// While reclamation is behind, each new event extends the budget, up to a limit.
 	// Otherwise a saturated writer with large batches would outrun it indefinitely.
@@ -76,21 +76,23 @@ type cleaner struct {
 func (s *Store) ReclaimMemory() (hasMore bool) {
 	current := s.getCommittedState()
 	budget, eventCount := current.limits.maintenanceBudget, current.takeNewEventCount()
-	if current.isReclamationBehind() {
+	if current.getReclamationBacklog() > 1 {
 		budget += catchUpBudgetPerEvent * eventCount
 	}
 	return s.runMaintenance(budget)
 }
 
 // ReclaimMemoryIncrementally is ReclaimMemory for a writer that calls it thousands of times a second. Unless reclamation is behind,
-// it works in proportion to the writes since the last call and returns false. That spreads a compaction's work
-// over seconds, instead of saturating the writer's core (journal/lock-latency.md).
+// it works in proportion to the writes since the last call and returns false. The work per write rises with the backlog until it
+// matches the work that the writes cause, so a compaction's work is spread until the next one (journal/apply-time.md).
 func (s *Store) ReclaimMemoryIncrementally() (hasMore bool) {
 	current := s.getCommittedState()
-	if current.isReclamationBehind() {
+	backlog := current.getReclamationBacklog()
+	if backlog > 1 {
 		return s.ReclaimMemory()
 	}
-	s.runMaintenance(current.limits.maintenanceBudget/incrementalBudgetDivisor + incrementalBudgetPerEvent*current.takeNewEventCount())
+	budgetPerEvent := costSkipRecord + costExpireRecord + workUnits(catchUpBudgetPerEvent*backlog*backlog)
+	s.runMaintenance(current.limits.maintenanceBudget/incrementalBudgetDivisor + budgetPerEvent*current.takeNewEventCount())
 	return false
 }
 
@@ -124,10 +126,11 @@ func (s *state) takeNewEventCount() workUnits {
 	return workUnits(min(newEventCount, maxCatchUpEventCount))
 }
 
-func (s *state) isReclamationBehind() bool {
+// getReclamationBacklog returns the reclaimable bytes as a share of the tolerated ones. Above 1, reclamation is behind.
+func (s *state) getReclamationBacklog() float64 {
 	_, expiredBytes := s.getChunkEnd(s.history.firstSequence / eventChunkLength)
 	reclaimableBytes := s.slabs.deadBytes + max(s.history.compactedBytes-expiredBytes, 0)
-	return reclaimableBytes > s.slabs.usedBytes*toleratedPercent/100+toleratedSlabCount*int64(s.limits.maxSlabBytes)
+	return float64(reclaimableBytes) / float64(s.slabs.usedBytes*toleratedPercent/100+toleratedSlabCount*int64(s.limits.maxSlabBytes))
 }
 
 // expireEvents drops the events that no reader can need, and returns the remaining budget.
@@ -155,7 +158,9 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 			h.chunks.trimPages(h.firstSequence/eventChunkLength - 1)
 			s.allocatedBytes.Add(-eventChunkBytes)
 		}
-		s.cleaner.isSearchDue = true
+		if h.firstSequence%expiredEventsPerSearch == 0 || h.firstSequence == min(s.oldestEpoch.firstSequence, endSequence) {
+			s.cleaner.isSearchDue = true
+		}
 	}
 	return budget
 }
