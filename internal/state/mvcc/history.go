@@ -158,15 +158,23 @@ func (s *state) findFirstEvent(sequence, minSequence uint64) *event {
 
 func (s *state) findFirstSequence(sequence, minSequence uint64) uint64 {
 	for {
-		e := s.getEvent(sequence)
-		if distance := uint64(e.skipDistance); distance != 0 && sequence-distance >= minSequence {
-			sequence -= distance
-		} else if distance := uint64(e.previousDistance); distance != 0 && sequence-distance >= minSequence {
-			sequence -= distance
-		} else {
+		distance := s.getEvent(sequence).findLongestLink(sequence - minSequence)
+		if distance == 0 {
 			return sequence
 		}
+		sequence -= distance
 	}
+}
+
+// findLongestLink returns the longest distance up to maxDistance from e to an earlier event of its key, or 0.
+func (e *event) findLongestLink(maxDistance uint64) uint64 {
+	if distance := uint64(e.skipDistance); distance != 0 && distance <= maxDistance {
+		return distance
+	}
+	if distance := uint64(e.previousDistance); distance <= maxDistance {
+		return distance
+	}
+	return 0
 }
 
 // findSequenceAfter returns the first committed sequence from minSequence on whose revision

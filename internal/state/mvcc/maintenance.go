@@ -135,15 +135,14 @@ func (s *state) getReclamationBacklog() float64 {
 
 // expireEvents drops the events that no reader can need, and returns the remaining budget.
 func (s *state) expireEvents(budget workUnits) workUnits {
-	h := &s.history
-	var kv KeyValue
-	endSequence := h.nextSequence
+	h, endSequence := &s.history, s.oldestEpoch.firstSequence
 	if deletions := s.getPendingDeletions(); deletions != nil {
-		endSequence = deletions[0].firstSequence
+		endSequence = min(endSequence, deletions[0].firstSequence)
 	}
-	for budget > 0 && h.firstSequence < min(s.oldestEpoch.firstSequence, endSequence) {
-		if h.firstSequence%cacheline.GroupLength == 0 {
-			s.prefetchEvents(h.firstSequence, endSequence)
+	var kv KeyValue
+	for budget > 0 && h.firstSequence < endSequence {
+		if h.firstSequence%expiryGroupLength == 0 {
+			s.prefetchExpiry(h.firstSequence, min(h.firstSequence+expiryGroupLength, endSequence))
 		}
 		e := s.getEvent(h.firstSequence)
 		budget -= costSkipRecord
@@ -158,7 +157,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 			h.chunks.trimPages(h.firstSequence/eventChunkLength - 1)
 			s.allocatedBytes.Add(-eventChunkBytes)
 		}
-		if h.firstSequence%expiredEventsPerSearch == 0 || h.firstSequence == min(s.oldestEpoch.firstSequence, endSequence) {
+		if h.firstSequence%expiredEventsPerSearch == 0 || h.firstSequence == endSequence {
 			s.cleaner.isSearchDue = true
 		}
 	}
@@ -171,7 +170,7 @@ func (s *state) expireTombstone(ref recordRef) (cost workUnits) {
 	size := len(s.readRecord(ref, &kv))
 	keyHash := HashKey(kv.Key)
 	cost = 2*costExpireRecord + workUnits(size/bytesPerWorkUnit)
-	if id, entry := s.findRecordKey(ref, keyHash); entry.getHead() == ref {
+	if id, _ := s.findEntry(keyHash, func(head recordRef) bool { return head == ref }); id != 0 {
 		s.removeHashSlot(keyHash, id)
 		s.removeTreeKey(kv.Key, id)
 		current := s.epoch.Load()
@@ -187,7 +186,7 @@ func (s *state) cleanSlabs(budget workUnits) workUnits {
 	for c := &s.cleaner; budget > 0; {
 		switch {
 		case c.source != nil:
-			budget -= s.cleanNextRecord()
+			budget = s.cleanRecordGroup(budget)
 		case c.searchID != 0:
 			s.inspectNextSlab()
 			budget -= costInspectSlab
@@ -234,35 +233,46 @@ func (s *state) inspectNextSlab() {
 	c.source, c.sourceOffset, c.sourceIndex = best, 0, 0
 }
 
-// cleanNextRecord moves the next record of the source slab if it is live.
-func (s *state) cleanNextRecord() (cost workUnits) {
+// cleanRecordGroup moves the next live records of the source slab, and returns the remaining budget.
+func (s *state) cleanRecordGroup(budget workUnits) workUnits {
 	c := &s.cleaner
 	if c.source.isRetired {
 		c.source, c.isSearchDue = nil, true
-		return costInspectSlab
+		return budget - costInspectSlab
 	}
 	var kv KeyValue
-	ref := makeRecordRef(c.source.id, c.sourceIndex, c.sourceOffset)
-	record := s.readRecord(ref, &kv)
-	c.sourceOffset += len(record)
-	c.sourceIndex++
-	if c.source.isDead(ref.getRecordIndex()) {
-		return costSkipRecord
+	var refs [cacheline.GroupLength]recordRef
+	keyHashes := make([]KeyHash, 0, len(refs))
+	for ; budget > 0 && len(keyHashes) < len(refs) && c.sourceIndex < c.source.recordCount; c.sourceIndex++ {
+		size := decodeRecord(c.source.data[c.sourceOffset:], &kv)
+		if c.source.isDead(c.sourceIndex) {
+			budget -= costSkipRecord
+		} else {
+			refs[len(keyHashes)] = makeRecordRef(c.source.id, c.sourceIndex, c.sourceOffset)
+			keyHashes = append(keyHashes, HashKey(kv.Key))
+			budget -= costMoveRecord + workUnits(size/bytesPerWorkUnit)
+		}
+		c.sourceOffset += size
 	}
-	s.moveRecord(ref, record, kv.Key)
-	return costMoveRecord + workUnits(len(record)/bytesPerWorkUnit)
+	s.prefetchReferences(refs[:], keyHashes)
+	for index, keyHash := range keyHashes {
+		s.moveRecord(refs[index], keyHash)
+	}
+	return budget
 }
 
 // moveRecord copies a live record whose own event has expired. Exactly one reference to it
 // remains: the key's head, or the previous value of the key's first retained event.
-func (s *state) moveRecord(ref recordRef, record, key []byte) {
-	_, entry := s.findRecordKey(ref, HashKey(key))
+func (s *state) moveRecord(ref recordRef, keyHash KeyHash) {
+	var kv KeyValue
+	record := s.readRecord(ref, &kv)
+	_, entry := s.findRecordKey(ref, keyHash)
 	if entry.getHead() == ref {
 		entry.head.Store(uint64(s.copyRecord(streamSurvivor, record)))
 	} else if e := s.findFirstEvent(entry.getLastSequence(), s.history.firstSequence); e.getPrevious() == ref {
 		e.setPrevious(s.copyRecord(streamReplaced, record))
 	} else {
-		panic(fmt.Sprintf("mvcc: live record %#x of key %q has no reference", ref, key))
+		panic(fmt.Sprintf("mvcc: live record %#x of key %q has no reference", ref, kv.Key))
 	}
 	s.markRecordDead(ref, len(record))
 }

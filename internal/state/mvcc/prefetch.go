@@ -69,14 +69,19 @@ func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	readerCount.Add(-1)
 }
 
-// prefetchHashes stores each hash's first candidate entry, or nil, in entries.
-func (s *state) prefetchHashes(keyHashes []KeyHash, entries []*keyEntry) {
+// prefetchEntries stores each hash's first candidate entry, or nil, in entries.
+func (s *state) prefetchEntries(keyHashes []KeyHash, entries []*keyEntry) {
 	s.prefetchHashSlots(keyHashes)
 	for i, keyHash := range keyHashes {
 		if _, entries[i] = s.findEntry(keyHash, nil); entries[i] != nil {
 			cacheline.PrefetchValue(entries[i])
 		}
 	}
+}
+
+// prefetchHashes is prefetchEntries, and also loads the entries' heads.
+func (s *state) prefetchHashes(keyHashes []KeyHash, entries []*keyEntry) {
+	s.prefetchEntries(keyHashes, entries)
 	for _, entry := range entries[:len(keyHashes)] {
 		if entry == nil {
 			continue
@@ -135,4 +140,50 @@ func (s *Store) PrefetchWrites(keyHashes []KeyHash, leaseIDs []int64) []int64 {
 		}
 	}
 	return leaseIDs
+}
+
+// expiryGroupLength limits the events of one prefetchExpiry.
+const expiryGroupLength = 4 * cacheline.GroupLength
+
+// prefetchExpiry loads the replaced values of the events [sequence, endSequence), and the entries of their tombstones.
+func (s *state) prefetchExpiry(sequence, endSequence uint64) {
+	values, tombstones := make([]recordRef, 0, expiryGroupLength), make([]recordRef, 0, expiryGroupLength)
+	for ; sequence < endSequence; sequence++ {
+		e := s.getEvent(sequence)
+		if values = append(values, e.getPrevious()); e.record.isTombstone() {
+			tombstones = append(tombstones, e.record)
+		}
+	}
+	s.prefetchHeaders(tombstones)
+	s.prefetchHeaders(values)
+	keyHashes := make([]KeyHash, 0, expiryGroupLength)
+	for _, ref := range tombstones {
+		keyHashes = append(keyHashes, HashKey(decodeKey(s.getRecord(ref))))
+	}
+	var entries [expiryGroupLength]*keyEntry
+	s.prefetchEntries(keyHashes, entries[:])
+}
+
+// prefetchReferences loads what moveRecord reads for up to cacheline.GroupLength records. It follows their version chains in lockstep.
+func (s *state) prefetchReferences(refs []recordRef, keyHashes []KeyHash) {
+	var entries [cacheline.GroupLength]*keyEntry
+	s.prefetchHashes(keyHashes, entries[:])
+	sequences := make([]uint64, 0, len(entries))
+	for index, entry := range entries[:len(keyHashes)] {
+		if entry.getHead() != refs[index] && entry.getLastSequence() >= s.history.firstSequence {
+			sequences = append(sequences, entry.getLastSequence())
+		}
+	}
+	for len(sequences) > 0 {
+		for _, sequence := range sequences {
+			cacheline.PrefetchValue(&s.getEvent(sequence).skipDistance)
+		}
+		earlier := sequences[:0]
+		for _, sequence := range sequences {
+			if distance := s.getEvent(sequence).findLongestLink(sequence - s.history.firstSequence); distance != 0 {
+				earlier = append(earlier, sequence-distance)
+			}
+		}
+		sequences = earlier
+	}
 }
