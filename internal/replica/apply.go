@@ -53,10 +53,7 @@ type applyStage struct {
 	// ownGroups holds the committed groups of this replica. Those before nextGroupIndex are completed.
 	ownGroups      []*ProposalGroup
 	nextGroupIndex int
-	decompressed   payloadBuffer
-	// laterEntries follow the entry that is being applied. The next prefetchedCount commands have been prefetched.
-	laterEntries    []raft.Entry
-	prefetchedCount int
+	reader         entryReader
 }
 
 func newApplyStage(p *pipeline) *applyStage {
@@ -110,15 +107,15 @@ func (a *applyStage) runApplyTask(task *applyTask) error {
 	case task.entries == nil:
 		a.proposeCompaction()
 	}
+	a.reader.unreadEntries = task.entries
 	for index := range task.entries {
-		a.laterEntries = task.entries[index+1:]
 		if err := a.applyEntry(&task.entries[index]); err != nil {
 			return err
 		}
 		if a.unpublishedBytes >= maxUnpublishedBytes {
 			a.publishApplied()
 			// Cleaning must keep pace while apply has a backlog.
-			a.machine.ReclaimMemory()
+			a.machine.ReclaimMemoryIncrementally()
 		}
 	}
 	if task.entries != nil && cap(task.entries) <= maxSpareEntries {
@@ -154,7 +151,7 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 	switch entry.Type {
 	case raft.EntryCommands:
 		defer a.collectLoggedValues(entry, a.machine.GetStore().GetRevision())
-		return a.applyCommands(entry)
+		return a.applyCommands()
 	case raft.EntryTermStart, raft.EntryMembership:
 		return a.applyMembership(entry)
 	case raft.EntryTick:
@@ -184,71 +181,46 @@ func (a *applyStage) failOwnGroups() {
 	a.ownGroups = nil
 }
 
-func (a *applyStage) applyCommands(entry *raft.Entry) (err error) {
-	payload := a.decompressed.readCommands(entry)
+// applyCommands applies the next entry of type raft.EntryCommands.
+func (a *applyStage) applyCommands() error {
+	content := a.reader.takeContent()
+	for _, report := range content.hashReports {
+		if err := a.checkHashReport(report); err != nil {
+			return err
+		}
+	}
 	store := a.machine.GetStore()
-	payloadBytes, previousWrittenBytes := int64(len(payload)), store.GetWrittenBytes()
-	for len(payload) > 0 && err == nil {
-		if group := a.takeOwnGroup(); group != nil {
-			payload, err = a.applyGroup(payload, group)
-		} else {
-			payload, err = a.applyFirstCommand(payload, nil)
-		}
+	remainingCount, payloadBytes, previousWrittenBytes := content.commandCount, int64(content.payloadBytes), store.GetWrittenBytes()
+	for group := a.takeOwnGroup(); group != nil; group = a.takeOwnGroup() {
+		remainingCount -= a.applyGroup(group)
+		a.admission.completeGroup(group)
 	}
+	a.reader.applyCommands(a.machine, remainingCount, nil)
+	a.unpublishedCount += int64(content.commandCount)
 	a.unpublishedBytes += max(payloadBytes, store.GetWrittenBytes()-previousWrittenBytes)
-	return err
+	return nil
 }
 
-// applyGroup applies the commands of group, which start payload, and completes the group.
-func (a *applyStage) applyGroup(payload []byte, group *ProposalGroup) (remainder []byte, err error) {
+// applyGroup applies the next commands, which are those of group, and stores their results.
+func (a *applyStage) applyGroup(group *ProposalGroup) (commandCount int) {
+	// A hash report is alone in its group.
+	if first, _ := cutCommand(group.payload); first.isHashReport {
+		return 0
+	}
 	for index := range group.commands {
-		if c := &group.commands[index]; !c.isDropped() {
-			// Only a hash report can fail, and it is alone in its group.
-			payload, err = a.applyFirstCommand(payload, &c.result)
-			c.result.Response = group.retainResponse(c.result.Response)
+		if !group.commands[index].isDropped() {
+			commandCount++
 		}
 	}
-	a.admission.completeGroup(group)
-	return payload, err
-}
-
-// applyFirstCommand builds no response if result is nil.
-func (a *applyStage) applyFirstCommand(payload []byte, result *fsm.Result) (remainder []byte, _ error) {
-	next, remainder := cutCommand(payload)
-	if next.isHashReport {
-		return remainder, a.checkHashReport(next.data)
-	}
-	if a.prefetchedCount == 0 {
-		a.prefetchCommands(payload)
-	}
-	a.prefetchedCount--
-	a.unpublishedCount++
-	a.machine.Apply(next.data, result)
-	return remainder, nil
-}
-
-// prefetchCommands prefetches from payload, which starts with a command of the state machine, and from the later entries of the task.
-func (a *applyStage) prefetchCommands(payload []byte) {
-	commands := make([][]byte, 0, fsm.MaxPrefetchedCommands)
-	for entries := a.laterEntries; len(commands) < cap(commands) && len(payload)+len(entries) > 0; {
-		if len(payload) > 0 {
-			var next command
-			next, payload = cutCommand(payload)
-			if !next.isHashReport {
-				commands = append(commands, next.data)
-			}
-			continue
+	remaining := group.commands
+	a.reader.applyCommands(a.machine, commandCount, func(result *fsm.Result) {
+		for remaining[0].isDropped() {
+			remaining = remaining[1:]
 		}
-		if entries[0].Type == raft.EntryCommands {
-			if _, payload = raft.DecodeProposal(&entries[0]); isCompressed(payload) {
-				break
-			}
-		}
-		entries = entries[1:]
-	}
-	if a.prefetchedCount = len(commands); len(commands) > 1 {
-		a.machine.Prefetch(commands)
-	}
+		result.Response = group.retainResponse(result.Response)
+		remaining[0].result, remaining = *result, remaining[1:]
+	})
+	return commandCount
 }
 
 // publishApplied makes the applied entries visible to read barriers, subscribers and the consensus stage.

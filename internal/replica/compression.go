@@ -20,10 +20,10 @@ const (
 
 func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] == compressedMarker }
 
-// payloadBuffer backs the result of each of its methods until the next call.
+// payloadBuffer backs the results of its methods.
 type payloadBuffer []byte
 
-// compressPayload returns commands itself unless compression saves an eighth.
+// compressPayload returns commands itself unless compression saves an eighth. It overwrites the buffer.
 func (b *payloadBuffer) compressPayload(commands []byte) []byte {
 	if len(commands) < minCompressedBytes {
 		return commands
@@ -36,15 +36,20 @@ func (b *payloadBuffer) compressPayload(commands []byte) []byte {
 	return (*b)[:1+len(block)]
 }
 
-// readCommands returns the commands of an entry of type raft.EntryCommands.
+// readCommands returns the commands of an entry of type raft.EntryCommands. It appends them to the buffer if they are compressed.
 func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
 	_, payload := raft.DecodeProposal(entry)
 	if !isCompressed(payload) {
 		return payload
 	}
-	var err error
-	if *b, err = s2.Decode((*b)[:cap(*b)], payload[1:]); err != nil {
+	offset := len(*b)
+	length, err := s2.DecodedLen(payload[1:])
+	if err == nil {
+		*b = slices.Grow(*b, length)[:offset+length]
+		_, err = s2.Decode((*b)[offset:], payload[1:])
+	}
+	if err != nil {
 		panic(fmt.Sprintf("decompress entry %d: %v", entry.Index, err))
 	}
-	return *b
+	return (*b)[offset:]
 }

@@ -187,19 +187,14 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ snapshot.Imag
 	} else if len(disk.recovered.Entries) == 0 {
 		return snapshot.Image{}, fmt.Errorf("data directory %s holds no data", dataDirectory)
 	}
-	var decompressed payloadBuffer
+	reader := entryReader{unreadEntries: disk.recovered.Entries}
 	for _, entry := range disk.recovered.Entries {
 		machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 		if entry.Type != raft.EntryCommands {
 			applyInitialVersion(machine, raft.DecodeChangeOutcome(&entry).Membership)
 			continue
 		}
-		for payload := decompressed.readCommands(&entry); len(payload) > 0; {
-			var next command
-			if next, payload = cutCommand(payload); !next.isHashReport {
-				machine.Apply(next.data, nil)
-			}
-		}
+		reader.applyCommands(machine, reader.takeContent().commandCount, nil)
 	}
 	return machine.Capture().BuildImage(), nil
 }

@@ -43,3 +43,8 @@ func RequireNonNil[T any](pointer *T) *T {
 func PrefetchBytes(data []byte, maxBytes int) {
 	PrefetchRange(unsafe.Pointer(unsafe.SliceData(data)), 0, uintptr(min(len(data), maxBytes)))
 }
+
+// PrefetchString is PrefetchBytes for a string.
+func PrefetchString(text string, maxBytes int) {
+	PrefetchRange(unsafe.Pointer(unsafe.StringData(text)), 0, uintptr(min(len(text), maxBytes)))
+}

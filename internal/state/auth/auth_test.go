@@ -64,11 +64,11 @@ func TestIntervalSetMatchesKeyByKeyCheck(t *testing.T) {
 			expected = expected && (isGranted || !containsKey(request, key))
 		}
 		copiedCount := random.IntN(len(permissions) + 1)
-		union := intervalUnion{copied: buildIntervalSet(permissions[:copiedCount], authpb.Permission_READ)}
+		union := Access{copied: buildAccessSets(permissions[:copiedCount]), shared: new([]accessSets)}
 		for role := range slices.Chunk(permissions[copiedCount:], 1+random.IntN(2)) {
-			union.shared = append(union.shared, buildIntervalSet(role, authpb.Permission_READ))
+			*union.shared = append(*union.shared, buildAccessSets(role))
 		}
-		if actual := union.containsRange(request.Key, request.End); actual != expected {
+		if actual := union.CanRead(request.Key, request.End); actual != expected {
 			t.Fatalf("permissions %q contain %q: %v, expected %v", permissions, request, actual, expected)
 		}
 	}

@@ -101,7 +101,7 @@ func (s *State) enableAuth(signingKey []byte) error {
 	switch root := s.Users[RootName]; {
 	case root == nil:
 		return rpctypes.ErrGRPCRootUserNotExist
-	case !root.isRoot:
+	case !root.IsRoot():
 		return rpctypes.ErrGRPCRootRoleNotExist
 	}
 	s.IsEnabled, s.EnableVersion, s.SigningKey = true, s.Version, signingKey

@@ -2,8 +2,8 @@ package auth
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
-	"sort"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 )
@@ -32,11 +32,8 @@ type interval struct {
 	begin, end []byte
 }
 
-// intervalSet is sorted, and its intervals neither overlap nor touch.
-type intervalSet []interval
-
-// buildIntervalSet returns the union of the permissions that grant access, which is READ or WRITE.
-func buildIntervalSet(permissions []Permission, access authpb.Permission_Type) intervalSet {
+// mergeIntervals returns the union of the permissions that grant access, as sorted intervals that neither overlap nor touch.
+func mergeIntervals(permissions []Permission, access authpb.Permission_Type) []interval {
 	var intervals []interval
 	for _, permission := range permissions {
 		if permission.Type != access && permission.Type != authpb.Permission_READWRITE {
@@ -50,13 +47,8 @@ func buildIntervalSet(permissions []Permission, access authpb.Permission_Type) i
 		}
 		intervals = append(intervals, interval{begin: permission.Key, end: end})
 	}
-	return mergeIntervals(intervals)
-}
-
-// mergeIntervals reorders its argument.
-func mergeIntervals(intervals []interval) intervalSet {
 	slices.SortFunc(intervals, func(left, right interval) int { return bytes.Compare(left.begin, right.begin) })
-	var set intervalSet
+	var set []interval
 	for _, next := range intervals {
 		if len(set) == 0 {
 			set = append(set, next)
@@ -74,48 +66,54 @@ func mergeIntervals(intervals []interval) intervalSet {
 	return set
 }
 
-// findEnd returns the end of the interval that contains key.
-func (s intervalSet) findEnd(key []byte) (end []byte, isFound bool) {
-	index := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].begin, key) > 0 }) - 1
-	if index < 0 {
-		return nil, false
+// intervalSet is the list of the ascending bounds at which access alternately begins and ends.
+type intervalSet string
+
+const offsetBytes = 4
+
+// buildIntervalSet returns the union of the permissions that grant access, which is READ or WRITE.
+func buildIntervalSet(permissions []Permission, access authpb.Permission_Type) intervalSet {
+	var bounds [][]byte
+	for _, merged := range mergeIntervals(permissions, access) {
+		if bounds = append(bounds, merged.begin); merged.end != nil {
+			bounds = append(bounds, merged.end)
+		}
 	}
-	return s[index].end, s[index].end == nil || bytes.Compare(key, s[index].end) < 0
+	return intervalSet(encodeList(bounds...))
 }
 
-// maxCopiedIntervals is the size above which the holders of a role share its sets. Copies
-// would make the memory, and the time of a change of the role, the product of holders and permissions.
-const maxCopiedIntervals = 8
-
-// intervalUnion is the union of the sets of one user's roles.
-type intervalUnion struct {
-	copied intervalSet
-	shared []intervalSet
+// encodeList returns a list without pointers, so that a check has few cache misses:
+//
+//	the offset of each element and of the end (offsetBytes each, little endian) | the elements
+func encodeList(elements ...[]byte) string {
+	offset := offsetBytes * (len(elements) + 1)
+	offsets := binary.LittleEndian.AppendUint32(nil, uint32(offset))
+	for _, element := range elements {
+		offset += len(element)
+		offsets = binary.LittleEndian.AppendUint32(offsets, uint32(offset))
+	}
+	return string(offsets) + string(slices.Concat(elements...))
 }
 
-func buildIntervalUnion(sets []intervalSet) (union intervalUnion) {
-	var intervals []interval
-	for _, set := range sets {
-		if len(set) > maxCopiedIntervals {
-			union.shared = append(union.shared, set)
+func decodeOffset(list string, index int) int {
+	return int(binary.LittleEndian.Uint32([]byte(list[offsetBytes*index:][:offsetBytes])))
+}
+
+func getListElement(list string, index int) string {
+	return list[decodeOffset(list, index):decodeOffset(list, index+1)]
+}
+
+// findEnd returns the end of the interval that contains key, or "" if that has no end.
+func (s intervalSet) findEnd(key string) (end string, isFound bool) {
+	// low becomes the index of the first bound above key.
+	low, high := 0, decodeOffset(string(s), 0)/offsetBytes-1
+	for low < high {
+		middle := (low + high) / 2
+		if bound := getListElement(string(s), middle); bound <= key {
+			low = middle + 1
 		} else {
-			intervals = append(intervals, set...)
+			high, end = middle, bound
 		}
 	}
-	union.copied = mergeIntervals(intervals)
-	return union
-}
-
-// containsRange reports whether the union covers a range in etcd's (key, end) convention.
-func (u *intervalUnion) containsRange(key, end []byte) bool {
-	for {
-		limit, isFound := u.copied.findEnd(key)
-		for index := 0; !isFound && index < len(u.shared); index++ {
-			limit, isFound = u.shared[index].findEnd(key)
-		}
-		if !isFound || limit == nil || (!isUnbounded(end) && bytes.Compare(end, limit) <= 0) {
-			return isFound
-		}
-		key = limit
-	}
+	return end, low%2 == 1
 }

@@ -19,8 +19,7 @@ var errEntryTooLarge = status.Errorf(codes.InvalidArgument, "quorate: the user o
 func (s *State) GetBytes() int64 { return s.byteCount }
 
 func (u *User) getBytes() int64 {
-	elementCount := len(u.Roles) + len(u.readable.copied) + len(u.writable.copied)
-	byteCount := entryOverheadBytes + len(u.Name) + len(u.PasswordHash) + elementCount*elementOverheadBytes
+	byteCount := entryOverheadBytes + len(u.Name) + len(u.PasswordHash) + len(u.copied) + len(u.Roles)*elementOverheadBytes
 	for _, role := range u.Roles {
 		byteCount += len(role)
 	}

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"unique"
 
 	"github.com/zeebo/xxh3"
-	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
@@ -34,17 +34,13 @@ type User struct {
 	// PasswordVersion is the State.Version that created the user or set its password. Older tokens are invalid.
 	PasswordVersion uint64 `json:"passwordVersion"`
 
-	isRoot             bool
-	readable, writable intervalUnion
+	Access `json:"-"`
+	// internedSets lets users with equal permissions share their cache lines.
+	internedSets unique.Handle[accessSets]
 }
 
 // unrestrictedUser stands for every caller while auth is disabled.
-var unrestrictedUser = &User{isRoot: true}
-
-// IsRoot reports whether the user may do everything.
-func (u *User) IsRoot() bool {
-	return u.isRoot
-}
+var unrestrictedUser = &User{Access: Access{copied: rootSets}}
 
 // HasRole reports whether the role was granted to the user.
 func (u *User) HasRole(role string) bool {
@@ -52,22 +48,13 @@ func (u *User) HasRole(role string) bool {
 	return isFound
 }
 
-// CanRead reports whether the user may read the whole range.
-func (u *User) CanRead(key, end []byte) bool {
-	return u.isRoot || u.readable.containsRange(key, end)
-}
-
-// CanWrite reports whether the user may write the whole range.
-func (u *User) CanWrite(key, end []byte) bool {
-	return u.isRoot || u.writable.containsRange(key, end)
-}
-
 // Role is an immutable set of permissions.
 type Role struct {
 	Name        string       `json:"name"`
 	Permissions []Permission `json:"permissions,omitempty"` // sorted by key
 
-	readable, writable intervalSet
+	// sharedSets is empty for a small role.
+	sharedSets accessSets
 }
 
 // Settings is the part of a State besides users and roles.
@@ -135,9 +122,17 @@ func (s *State) GetHash() uint64 {
 	return s.hash
 }
 
-// IsCredentialCurrent reports whether an Identity.CredentialVersion of user has not been revoked.
-func (s *State) IsCredentialCurrent(user *User, credentialVersion uint64) bool {
-	return credentialVersion == 0 || credentialVersion >= max(user.PasswordVersion, s.EnableVersion)
+// CredentialBound is the lowest Identity.CredentialVersion of a user's valid tokens.
+type CredentialBound uint64
+
+// AdmitsCredential reports whether an Identity.CredentialVersion has not been revoked.
+func (b CredentialBound) AdmitsCredential(credentialVersion uint64) bool {
+	return credentialVersion == 0 || credentialVersion >= uint64(b)
+}
+
+// GetCredentialBound returns the bound of user.
+func (s *State) GetCredentialBound(user *User) CredentialBound {
+	return CredentialBound(max(user.PasswordVersion, s.EnableVersion))
 }
 
 // ResolveUser returns the user whose permissions apply to identity, or etcd's error.
@@ -153,27 +148,15 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 		if user == nil {
 			return nil, rpctypes.ErrGRPCPermissionDenied
 		}
-	} else if user == nil || !s.IsCredentialCurrent(user, identity.CredentialVersion) {
+	} else if user == nil || !s.GetCredentialBound(user).AdmitsCredential(identity.CredentialVersion) {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return user, nil
 }
 
-func compileRole(role Role) *Role {
-	role.readable = buildIntervalSet(role.Permissions, authpb.Permission_READ)
-	role.writable = buildIntervalSet(role.Permissions, authpb.Permission_WRITE)
-	return &role
-}
-
 // putUser stores user with the permissions of its roles compiled. The state must not be published yet.
 func (s *State) putUser(user User) {
-	var readable, writable []intervalSet
-	for _, name := range user.Roles {
-		if role := s.Roles[name]; role != nil {
-			readable, writable = append(readable, role.readable), append(writable, role.writable)
-		}
-	}
-	user.isRoot, user.readable, user.writable = user.HasRole(RootName), buildIntervalUnion(readable), buildIntervalUnion(writable)
+	s.compileAccess(&user)
 	replaceEntry(s, s.Users, user.Name, &user)
 }
 

@@ -6,22 +6,22 @@ import (
 )
 
 func (e *executor) isPutPermitted(request *wire.PutRequest) bool {
-	if e.user.IsRoot() {
+	if e.access.IsRoot() {
 		return true
 	}
 	// Attaching a key needs the right to revoke the lease.
-	return e.user.CanWrite(request.Key, nil) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, nil)) &&
+	return e.access.CanWrite(request.Key, nil) && (!request.ReturnsPrevious || e.access.CanRead(request.Key, nil)) &&
 		(request.Lease == 0 || e.machine.canWriteLease(e.machine.leases.Find(request.Lease)))
 }
 
 func (e *executor) isDeletePermitted(request *wire.DeleteRequest) bool {
-	return e.user.CanWrite(request.Key, request.End) && (!request.ReturnsPrevious || e.user.CanRead(request.Key, request.End))
+	return e.access.CanWrite(request.Key, request.End) && (!request.ReturnsPrevious || e.access.CanRead(request.Key, request.End))
 }
 
 // isTxnPermitted checks both branches, so that a refusal reveals nothing about the compares.
 func (e *executor) isTxnPermitted(request *wire.TxnRequest) bool {
 	for index := range request.Compares {
-		if compare := &request.Compares[index]; !e.user.CanRead(compare.Key, compare.End) {
+		if compare := &request.Compares[index]; !e.access.CanRead(compare.Key, compare.End) {
 			return false
 		}
 	}
@@ -38,7 +38,7 @@ func (e *executor) isTxnPermitted(request *wire.TxnRequest) bool {
 func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
 	switch operation.Kind {
 	case wire.OperationRange:
-		return e.user.CanRead(operation.Range.Key, operation.Range.End)
+		return e.access.CanRead(operation.Range.Key, operation.Range.End)
 	case wire.OperationPut:
 		return e.isPutPermitted(&operation.Put)
 	case wire.OperationDelete:
@@ -51,12 +51,12 @@ func (e *executor) isOperationPermitted(operation *wire.Operation) bool {
 
 // canWriteLease reports whether the caller of the current command may write every key of target, which may be nil.
 func (m *Machine) canWriteLease(target *lease.Lease) bool {
-	user := m.executor.user
-	if user.IsRoot() || target == nil || (target.AuthorizedWriter == m.callerID && m.callerID != 0) {
+	access := m.executor.access
+	if access.IsRoot() || target == nil || (target.AuthorizedWriter == m.callerID && m.callerID != 0) {
 		return true
 	}
-	if !m.leases.AreKeysCovered(target, user.CanWrite) {
-		if m.detachHiddenKeys(target); !m.leases.AreKeysCovered(target, user.CanWrite) {
+	if !m.leases.AreKeysCovered(target, access.CanWrite) {
+		if m.detachHiddenKeys(target); !m.leases.AreKeysCovered(target, access.CanWrite) {
 			return false
 		}
 	}

@@ -2,7 +2,7 @@ package fsm
 
 import (
 	"math"
-	"unsafe"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,72 +11,86 @@ import (
 	"quorate/internal/state/slotindex"
 )
 
-// callerTable finds the users of the current auth state that have sent a command, and
-// gives them IDs, which leases can hold in place of pointers.
+// caller is all that apply reads of an auth.User.
+type caller struct {
+	name            string
+	access          auth.Access
+	credentialBound auth.CredentialBound
+}
+
+// callerTable holds the users of the current auth state that have sent a command in contiguous
+// memory, and gives them IDs, which leases can hold in place of pointers.
 type callerTable struct {
 	state *auth.State
-	// slots maps hashUserName to an index of users, and usedIDCount counts the IDs of earlier states.
+	// slots maps hashUserName to an index of callers, and usedIDCount counts the IDs of earlier states.
 	slots       *slotindex.Index
-	users       []*auth.User
+	callers     []caller
+	names       *strings.Builder
 	usedIDCount uint64
 }
 
 func hashUserName(name []byte) uint64 { return xxh3.Hash(name) | 1 }
 
+func (t *callerTable) isCallerAt(slot uint32, c *command) bool {
+	return int(slot) < len(t.callers) && t.callers[slot].name == string(c.name) && t.callers[slot].credentialBound.AdmitsCredential(c.credentialVersion)
+}
+
 // resolveCaller is state.ResolveUser. It also returns an ID that no other user or auth state has had, or 0.
-func (t *callerTable) resolveCaller(state *auth.State, name []byte, credentialVersion uint64) (_ *auth.User, id uint32, _ error) {
+func (t *callerTable) resolveCaller(state *auth.State, c *command) (_ auth.Access, id uint32, _ error) {
 	if state != t.state {
-		*t = callerTable{state: state, slots: slotindex.New(), usedIDCount: t.usedIDCount + uint64(len(t.users))}
+		*t = callerTable{state: state, slots: slotindex.New(), names: new(strings.Builder), usedIDCount: t.usedIDCount + uint64(len(t.callers))}
 	}
 	if !state.IsEnabled {
-		user, err := state.ResolveUser(auth.Identity{})
-		return user, 0, err
+		user, _ := state.ResolveUser(auth.Identity{})
+		return user.Access, 0, nil
 	}
-	nameHash := hashUserName(name)
-	slot, isFound := t.slots.Find(nameHash)
-	if !isFound || t.users[slot].Name != string(name) || !state.IsCredentialCurrent(t.users[slot], credentialVersion) {
-		user, err := state.ResolveUser(auth.Identity{Name: string(name), CredentialVersion: credentialVersion})
-		if err != nil || isFound {
-			return user, 0, err
+	slot := c.callerSlotHint
+	if !t.isCallerAt(slot, c) {
+		var isFound bool
+		if slot, isFound = t.slots.Find(hashUserName(c.name)); !t.isCallerAt(slot, c) {
+			user, err := state.ResolveUser(c.getIdentity())
+			if err != nil {
+				return auth.Access{}, 0, err
+			}
+			if isFound {
+				return user.Access, 0, nil
+			}
+			slot = t.addCaller(user)
 		}
-		slot, t.users = uint32(len(t.users)), append(t.users, user)
-		t.slots.Insert(nameHash, slot)
 	}
 	if number := t.usedIDCount + uint64(slot); number < math.MaxUint32 {
 		id = uint32(number) + 1
 	}
-	return t.users[slot], id, nil
+	return t.callers[slot].access, id, nil
 }
 
-// prefetchedCaller is the caller of a command that will be applied soon.
-type prefetchedCaller struct {
-	nameHash uint64
-	hasKeys  bool
+func (t *callerTable) addCaller(user *auth.User) (slot uint32) {
+	slot, offset := uint32(len(t.callers)), t.names.Len()
+	t.names.WriteString(user.Name)
+	t.callers = append(t.callers, caller{t.names.String()[offset:], user.Access, t.state.GetCredentialBound(user)})
+	t.slots.Insert(hashUserName([]byte(user.Name)), slot)
+	return slot
 }
 
-// prefetchSlot appends a caller for prefetchUsers, unless the users are so few that they stay in the cache.
-func (t *callerTable) prefetchSlot(callers []prefetchedCaller, name []byte, hasKeys bool) []prefetchedCaller {
-	if len(t.users) <= cacheline.GroupLength {
-		return callers
+// prefetchCallers sets each command's callerSlotHint and loads what its checks will read, one level of pointers at a time.
+func (t *callerTable) prefetchCallers(commands []command) {
+	if len(t.callers) <= 1 {
+		return
 	}
-	nameHash := hashUserName(name)
-	t.slots.Prefetch(nameHash)
-	return append(callers, prefetchedCaller{nameHash, hasKeys})
-}
-
-// prefetchUsers loads what the checks of up to MaxPrefetchedCommands commands will read, one level of pointers at a time.
-func (t *callerTable) prefetchUsers(callers []prefetchedCaller) {
-	users, keyUsers := make([]*auth.User, 0, MaxPrefetchedCommands), make([]*auth.User, 0, MaxPrefetchedCommands)
-	for _, caller := range callers {
-		if slot, isFound := t.slots.Find(caller.nameHash); isFound {
-			cacheline.PrefetchValue(t.users[slot])
-			if users = append(users, t.users[slot]); caller.hasKeys {
-				keyUsers = append(keyUsers, t.users[slot])
-			}
+	var nameHashes [MaxDecodedCommands]uint64
+	for index := range commands {
+		nameHashes[index] = hashUserName(commands[index].name)
+		t.slots.Prefetch(nameHashes[index])
+	}
+	for index := range commands {
+		slot, _ := t.slots.Find(nameHashes[index])
+		commands[index].callerSlotHint = slot
+		cacheline.PrefetchValue(&t.callers[slot])
+	}
+	for index := range commands {
+		hinted := &t.callers[commands[index].callerSlotHint]
+		if cacheline.PrefetchString(hinted.name, 1); commands[index].kind != KindLeaseRenew {
+			hinted.access.PrefetchRanges()
 		}
 	}
-	for _, user := range users {
-		cacheline.Prefetch(unsafe.Pointer(unsafe.StringData(user.Name)))
-	}
-	auth.PrefetchPermissions(keyUsers)
 }

@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -45,15 +46,74 @@ func AppendCommand(buffer []byte, kind Kind, identity auth.Identity, request []b
 	return append(buffer, request...)
 }
 
-// decodeCaller splits what follows the kind of a command.
-func decodeCaller(data []byte) (name []byte, credentialVersion uint64, request []byte, err error) {
-	name, size := protowire.ConsumeBytes(data)
-	if size >= 0 && len(name) > 0 {
-		data = data[size:]
-		credentialVersion, size = protowire.ConsumeVarint(data)
+// maxDecodedTxnBytes bounds the memory of the transactions that are decoded in advance.
+const maxDecodedTxnBytes = 4 << 10
+
+// command is a decoded command. Decoding depends on no state, so it can precede the earlier commands.
+type command struct {
+	// kind is that of the inner command of a KindNumberedWrite or a valid KindEstimatedWrite.
+	kind Kind
+	// isMalformed means that the command has no kind or no valid caller.
+	isMalformed bool
+	// isTxnDecoded is false for a transaction that is large or invalid, or that depends on the cluster version.
+	isTxnDecoded bool
+	// callerSlotHint may have any value.
+	callerSlotHint    uint32
+	encodedBytes      int
+	name              []byte
+	credentialVersion uint64
+	// number has a SessionID of 0 unless this is a KindNumberedWrite.
+	number  wire.WriteNumber
+	request []byte
+	// requestErr is the result of decoding request into the field that kind selects.
+	requestErr error
+	leaseID    int64
+	estimate   Cost
+	txn        wire.TxnRequest
+	put        wire.PutRequest
+	deletion   wire.DeleteRequest
+}
+
+func (c *command) getIdentity() auth.Identity {
+	return auth.Identity{Name: string(c.name), CredentialVersion: c.credentialVersion}
+}
+
+// hasUnchargedWork reports whether c may take long without a Cost.
+func (c *command) hasUnchargedWork() bool {
+	return c.kind == KindAuthChange || c.kind == KindCompact || (c.kind == KindDelete && len(c.deletion.End) > 0)
+}
+
+// decodeCommand replaces c, which then refers to data.
+func (c *command) decodeCommand(data []byte) {
+	scanner := wire.Scanner{Remaining: data}
+	if c.number.SessionID = 0; len(data) > 0 && Kind(data[0]) == KindNumberedWrite {
+		scanner.Remaining = data[1:]
+		c.number = scanner.ReadWriteNumber()
 	}
-	if size < 0 {
-		return nil, 0, nil, wire.ErrMalformed
+	if c.encodedBytes = len(scanner.Remaining); c.encodedBytes == 0 {
+		c.kind, c.name, c.isMalformed = 0, nil, true
+		return
 	}
-	return name, credentialVersion, data[size:], nil
+	if c.kind = Kind(scanner.Remaining[0]); c.kind < KindPut || c.kind >= KindNumberedWrite {
+		// Clients do not choose the kind. Skipping the command would make this replica diverge.
+		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", c.kind))
+	}
+	scanner.Remaining = scanner.Remaining[1:]
+	if c.name, c.credentialVersion = scanner.ReadBytes(), 0; len(c.name) > 0 {
+		c.credentialVersion = scanner.ReadVarint()
+	}
+	c.request, c.isMalformed, c.estimate = scanner.Remaining, scanner.IsMalformed, MaxWriteCost
+	if c.kind == KindEstimatedWrite {
+		c.kind, c.estimate, c.request = decodeEstimatedWrite(c.request)
+	}
+	switch c.kind { //nolint:exhaustive // The other kinds are rare, and decode their request when they are applied.
+	case KindLeaseRenew, KindLeaseRevoke:
+		c.leaseID, c.requestErr = wire.DecodeInt(c.request, wire.LeaseIDField)
+	case KindPut:
+		c.requestErr = c.put.Decode(c.request)
+	case KindDelete:
+		c.requestErr = c.deletion.Decode(c.request)
+	case KindTxn:
+		c.isTxnDecoded = len(c.request) <= maxDecodedTxnBytes && c.txn.Decode(c.request) == nil && !c.txn.IsIrregular
+	}
 }

@@ -35,7 +35,7 @@ type executor struct {
 	revision int64
 	// omitsHeader leaves out the outermost header, which the batch protocol sends once for many responses.
 	omitsHeader bool
-	user        *auth.User
+	access      auth.Access
 	// transaction is open during a write.
 	transaction *mvcc.Transaction
 

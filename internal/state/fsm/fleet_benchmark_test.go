@@ -154,15 +154,14 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 
 // applyStep builds one response in five, like one of five replicas.
 func (g *mixGenerator) applyStep(b *testing.B, commands [][]byte) {
-	var result Result
-	results := [5]*Result{&result}
-	for batch := range slices.Chunk(commands, MaxPrefetchedCommands) {
-		g.Prefetch(batch)
-		for index := range batch {
-			if g.Apply(batch[index], results[index%len(results)]); result.Err != nil {
-				b.Fatalf("apply %q: %v", batch[index], result.Err)
+	for batch := range slices.Chunk(commands, MaxDecodedCommands) {
+		g.DecodeCommands(batch)
+		g.ApplyDecoded((len(batch)+4)/5, func(result *Result) {
+			if result.Err != nil {
+				b.Fatalf("apply command: %v", result.Err)
 			}
-		}
+		})
+		g.ApplyDecoded(g.GetDecodedCount(), nil)
 	}
 }
 

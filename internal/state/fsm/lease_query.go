@@ -88,7 +88,7 @@ func (e *executor) visitReadableKeys(view *mvcc.View, keyIDs []mvcc.KeyID, visit
 		switch keyValue, isFound := view.GetByID(id); {
 		case !e.checkSource(view) || !e.chargeCost(1):
 			return
-		case isFound && !e.user.CanRead(keyValue.Key, nil):
+		case isFound && !e.access.CanRead(keyValue.Key, nil):
 			e.stopEvaluation(rpctypes.ErrGRPCPermissionDenied)
 		case isFound:
 			visit(keyValue.Key)
@@ -105,7 +105,7 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 	if err != nil || !e.reserveMemory(0) {
 		return e.finishRead(err)
 	}
-	canReadAllKeys := e.user.CanRead([]byte{0}, []byte{0})
+	canReadAllKeys := e.access.CanRead([]byte{0}, []byte{0})
 	for target := range snapshot {
 		if !e.chargeCost(1) {
 			return e.finishRead(nil)
@@ -131,7 +131,7 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
 	view, table, snapshot, err := q.beginLeaseScan(options)
-	if err == nil && !e.user.CanRead(request.Key, request.End) {
+	if err == nil && !e.access.CanRead(request.Key, request.End) {
 		err = rpctypes.ErrGRPCPermissionDenied
 	}
 	if err != nil || !e.reserveMemory(0) {

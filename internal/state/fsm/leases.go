@@ -29,22 +29,21 @@ func (m *Machine) applyLeaseGrant(request []byte) error {
 	return nil
 }
 
-// findWritableLease returns the ID in request and its lease, which is nil if it does not exist.
-func (m *Machine) findWritableLease(request []byte) (int64, *lease.Lease, error) {
-	id, err := wire.DecodeInt(request, wire.LeaseIDField)
-	if err != nil {
-		return 0, nil, err
+// findWritableLease returns the lease that c names, which is nil if it does not exist.
+func (m *Machine) findWritableLease(c *command) (*lease.Lease, error) {
+	if c.requestErr != nil {
+		return nil, c.requestErr
 	}
-	target := m.leases.Find(id)
+	target := m.leases.Find(c.leaseID)
 	if !m.canWriteLease(target) {
-		return 0, nil, rpctypes.ErrGRPCPermissionDenied
+		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
-	return id, target, nil
+	return target, nil
 }
 
 // applyLeaseRenew answers for an unknown lease with TTL 0, as etcd does.
-func (m *Machine) applyLeaseRenew(request []byte) error {
-	id, target, err := m.findWritableLease(request)
+func (m *Machine) applyLeaseRenew(c *command) error {
+	target, err := m.findWritableLease(c)
 	if err != nil {
 		return err
 	}
@@ -53,7 +52,7 @@ func (m *Machine) applyLeaseRenew(request []byte) error {
 		m.leases.Renew(target, m.GetLogTime())
 		ttlSeconds = target.TTLSeconds
 	}
-	m.appendLeaseResponse(id, ttlSeconds)
+	m.appendLeaseResponse(c.leaseID, ttlSeconds)
 	return nil
 }
 
@@ -63,8 +62,8 @@ func (m *Machine) appendLeaseResponse(id, ttlSeconds int64) {
 	}
 }
 
-func (m *Machine) applyLeaseRevoke(request []byte) error {
-	_, target, err := m.findWritableLease(request)
+func (m *Machine) applyLeaseRevoke(c *command) error {
+	target, err := m.findWritableLease(c)
 	if err != nil {
 		return err
 	}

@@ -29,9 +29,16 @@ const (
 	bytesPerNanosecond = 2
 )
 
+// MaxDecodedCommands limits the commands of one DecodeCommands. Each level of pointers costs one memory latency per call,
+// and only some of the commands have a miss at that level, so it exceeds cacheline.GroupLength (journal/apply-prefetch.md).
+const MaxDecodedCommands = mvcc.MaxPrefetchedWrites
+
+// maxLockedCost is the work after which a series of commands lets a lease query run, about 150 µs.
+const maxLockedCost Cost = 1024
+
 // Result is the outcome of a command.
 type Result struct {
-	// Response is the encoded etcd response. It is valid until the next Apply.
+	// Response is the encoded etcd response. It is valid until the next command is applied.
 	Response []byte
 	// Deferred replaces Response if a range or the previous values of a delete are too large
 	// to be read by apply. The receiver must close it.
@@ -76,13 +83,17 @@ type Machine struct {
 	// totalCost is that of all puts, transactions and removed leases.
 	totalCost Cost
 
+	// decoded is the part of commands that has not been applied.
+	decoded  []command
+	commands [MaxDecodedCommands]command
+
 	// Scratch space of the command being applied.
-	executor   executor
-	prefetched prefetchedTxns
-	callerID   uint32
-	keyIDs     []mvcc.KeyID
-	txn        wire.TxnRequest
-	outcome    []byte
+	executor executor
+	callerID uint32
+	keyIDs   []mvcc.KeyID
+	txn      wire.TxnRequest
+	outcome  []byte
+	result   Result
 }
 
 // New returns an empty machine.
@@ -135,23 +146,69 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.sessions.ExpireSessions(previous, logTime)
 }
 
-// Apply executes a command. result is nil if no local client waits; no response is built then.
+// Apply decodes and executes one command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
-	m.prefetched.advanceCommand()
-	if number, inner := cutWriteNumber(command); number.SessionID != 0 {
-		m.applyNumberedWrite(number, inner, result)
+	if m.DecodeCommands([][]byte{command}); result == nil {
+		m.ApplyDecoded(1, nil)
 	} else {
-		m.applyCommand(inner, result)
+		m.ApplyDecoded(1, func(applied *Result) { *result = *applied })
 	}
 }
 
-func (m *Machine) applyCommand(command []byte, result *Result) {
+// DecodeCommands prepares the next 1 to MaxDecodedCommands commands for ApplyDecoded, once all earlier ones are applied.
+// They may belong to several entries, and their memory must not change until they are applied. It changes no replicated state.
+func (m *Machine) DecodeCommands(commands [][]byte) {
+	if len(m.decoded) > 0 {
+		panic(fmt.Sprintf("decode commands: %d earlier commands are not applied, expected 0", len(m.decoded)))
+	}
+	m.decoded = m.commands[:len(commands)]
+	for index, data := range commands {
+		m.decoded[index].decodeCommand(data)
+	}
+	if len(commands) > 1 {
+		m.prefetchState(m.decoded)
+	}
+}
+
+// GetDecodedCount returns the number of commands that await ApplyDecoded.
+func (m *Machine) GetDecodedCount() int { return len(m.decoded) }
+
+// ApplyDecoded executes the next count commands, and passes the result of each to receiveResult, which must
+// not use the machine. receiveResult is nil if no local client waits; no response is built then.
+func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
+	var result *Result
+	if receiveResult != nil {
+		result = &m.result
+	}
+	for count > 0 {
+		m.leaseMutex.Lock()
+		for endCost := m.totalCost + maxLockedCost; count > 0 && m.totalCost < endCost; count-- {
+			c := &m.decoded[0]
+			if m.decoded = m.decoded[1:]; c.number.SessionID != 0 {
+				m.applyNumberedWrite(c, result)
+			} else {
+				m.applyCommand(c, result)
+			}
+			if c.hasUnchargedWork() {
+				endCost = 0
+			}
+			if c.encodedBytes > maxDecodedTxnBytes {
+				// The element would retain a large entry until it is used again.
+				*c = command{txn: c.txn}
+			}
+			if receiveResult != nil {
+				receiveResult(result)
+			}
+		}
+		m.leaseMutex.Unlock()
+	}
+}
+
+func (m *Machine) applyCommand(c *command, result *Result) {
 	m.executor.beginRequest(result != nil, inlineWriteBudget)
 	m.executor.operationCount = 0
-	m.leaseMutex.Lock()
-	err := m.executeCommand(command)
-	m.leaseMutex.Unlock()
-	m.replayTime += commandTime + time.Duration(len(command)/bytesPerNanosecond)
+	err := m.executeCommand(c)
+	m.replayTime += commandTime + time.Duration(c.encodedBytes/bytesPerNanosecond)
 	if result == nil {
 		return
 	}
@@ -166,58 +223,45 @@ func (m *Machine) applyCommand(command []byte, result *Result) {
 	}
 }
 
-func (m *Machine) executeCommand(command []byte) error {
-	if len(command) == 0 {
+func (m *Machine) executeCommand(c *command) (err error) {
+	switch {
+	case c.isMalformed:
 		return wire.ErrMalformed
+	case c.kind == KindAutoCompact:
+		return m.applyCompact(c.request)
+	case c.kind == KindRaiseVersion:
+		return m.applyRaiseVersion(c.request)
+	case c.kind == KindRefusal:
+		return wire.DecodeStatus(c.request)
 	}
-	kind := Kind(command[0])
-	if kind < KindPut || kind >= KindNumberedWrite {
-		// Clients do not choose the kind. Skipping the command would make this replica diverge.
-		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", kind))
-	}
-	name, credentialVersion, request, err := decodeCaller(command[1:])
-	if err != nil {
+	if m.executor.access, m.callerID, err = m.callers.resolveCaller(m.GetAuthState(), c); err != nil {
 		return err
 	}
-	if kind == KindAutoCompact {
-		return m.applyCompact(request)
-	}
-	if kind == KindRaiseVersion {
-		return m.applyRaiseVersion(request)
-	}
-	if kind == KindRefusal {
-		return wire.DecodeStatus(request)
-	}
-	user, callerID, err := m.callers.resolveCaller(m.GetAuthState(), name, credentialVersion)
-	if err != nil {
-		return err
-	}
-	m.executor.user, m.callerID = user, callerID
-	switch kind {
+	switch c.kind {
 	case KindPut, KindTxn:
-		return m.applyLimitedWrite(kind, MaxWriteCost, request)
+		return m.applyLimitedWrite(c)
 	case KindDelete:
-		return m.applyDelete(request)
+		return m.applyDelete(c)
 	case KindEstimatedWrite:
-		return m.applyLimitedWrite(decodeEstimatedWrite(request))
+		return wire.ErrMalformed
 	case KindLeaseGrant:
-		return m.applyLeaseGrant(request)
+		return m.applyLeaseGrant(c.request)
 	case KindLeaseRevoke:
-		return m.applyLeaseRevoke(request)
+		return m.applyLeaseRevoke(c)
 	case KindLeaseRenew:
-		return m.applyLeaseRenew(request)
+		return m.applyLeaseRenew(c)
 	case KindExtendToken:
-		return m.applyTokenExtension(auth.Identity{Name: string(name), CredentialVersion: credentialVersion}, request)
+		return m.applyTokenExtension(c.getIdentity(), c.request)
 	case KindRegisterSession:
-		return m.applyRegistration(string(name), request)
+		return m.applyRegistration(string(c.name), c.request)
 	}
-	if !user.IsRoot() {
+	if !m.executor.access.IsRoot() {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
-	if kind == KindCompact {
-		return m.applyCompact(request)
+	if c.kind == KindCompact {
+		return m.applyCompact(c.request)
 	}
-	return m.applyAuthChange(request)
+	return m.applyAuthChange(c.request)
 }
 
 func (m *Machine) applyCompact(request []byte) error {

@@ -5,56 +5,12 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// MaxPrefetchedCommands limits the commands of one Prefetch. Each level of pointers costs one memory latency per call,
-// and only some of the commands have a miss at that level, so it exceeds cacheline.GroupLength (journal/apply-prefetch.md).
-const MaxPrefetchedCommands = mvcc.MaxPrefetchedWrites
-
-// maxPrefetchedTxnBytes bounds the memory of the decoded transactions.
-const maxPrefetchedTxnBytes = 4 << 10
-
-// decodedTxn is the result of decoding message, which is nil if there is no result.
-type decodedTxn struct {
-	message []byte
-	request wire.TxnRequest
-}
-
-// prefetchedTxns passes the transactions that Prefetch has decoded to Apply. It has one element per command.
-type prefetchedTxns struct {
-	elements [MaxPrefetchedCommands]decodedTxn
-	// current belongs to the command that is being applied, or is nil. remaining belongs to the next ones.
-	current   *decodedTxn
-	remaining []decodedTxn
-}
-
-func (p *prefetchedTxns) advanceCommand() {
-	if p.current = nil; len(p.remaining) > 0 {
-		p.current, p.remaining = &p.remaining[0], p.remaining[1:]
-	}
-}
-
-// findRequest returns the decoded form of the current command's message, or nil.
-func (p *prefetchedTxns) findRequest(message []byte) *wire.TxnRequest {
-	if p.current == nil || len(message) == 0 || len(message) != len(p.current.message) || &message[0] != &p.current.message[0] {
-		return nil
-	}
-	return &p.current.request
-}
-
-// Prefetch decodes up to MaxPrefetchedCommands commands, and starts to load the user, first key and lease of each, so that
-// their cache misses overlap. It changes no replicated state. The next calls of Apply must be for these commands, unmodified.
-func (m *Machine) Prefetch(commands [][]byte) {
-	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, MaxPrefetchedCommands), make([]int64, 0, 2*MaxPrefetchedCommands)
-	callers := make([]prefetchedCaller, 0, MaxPrefetchedCommands)
-	m.prefetched.remaining = m.prefetched.elements[:len(commands)]
-	for index, command := range commands {
-		decoded := &m.prefetched.elements[index]
-		decoded.message = nil
-		if _, command = cutWriteNumber(command); len(command) == 0 {
-			continue
-		}
-		name, _, request, _ := decodeCaller(command[1:])
-		key, leaseID := peekRequest(Kind(command[0]), request, decoded)
-		callers = m.callers.prefetchSlot(callers, name, len(key) > 0)
+// prefetchState starts to load the session, caller, first key and lease of each command, so that their cache misses overlap.
+func (m *Machine) prefetchState(commands []command) {
+	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]int64, 0, 2*MaxDecodedCommands)
+	for index := range commands {
+		c := &commands[index]
+		key, leaseID := c.peekRequest()
 		if len(key) > 0 {
 			keyHashes = append(keyHashes, mvcc.HashKey(key))
 		}
@@ -62,31 +18,36 @@ func (m *Machine) Prefetch(commands [][]byte) {
 			leaseIDs = append(leaseIDs, leaseID)
 		}
 	}
-	m.callers.prefetchUsers(callers)
+	m.prefetchSessions(commands)
+	m.callers.prefetchCallers(commands)
 	m.leases.PrefetchLeases(m.store.PrefetchWrites(keyHashes, leaseIDs))
 }
 
-// peekRequest returns zero values for what request lacks.
-func peekRequest(kind Kind, request []byte, decoded *decodedTxn) (key []byte, leaseID int64) {
-	switch kind { //nolint:exhaustive // The other kinds are rare.
-	case KindLeaseRenew:
-		leaseID, _ = wire.DecodeInt(request, wire.LeaseIDField)
-	case KindPut:
-		var put wire.PutRequest
-		_ = put.Decode(request)
-		return put.Key, put.Lease
-	case KindDelete:
-		var deletion wire.DeleteRequest
-		_ = deletion.Decode(request)
-		return deletion.Key, 0
-	case KindTxn:
-		// A regular transaction decodes alike at every cluster version.
-		if len(request) <= maxPrefetchedTxnBytes && decoded.request.Decode(request) == nil && !decoded.request.IsIrregular {
-			decoded.message = request
-			return peekOperations(decoded.request.Success)
+func (m *Machine) prefetchSessions(commands []command) {
+	ids := make([]uint64, 0, MaxDecodedCommands)
+	for index := range commands {
+		if id := commands[index].number.SessionID; id != 0 {
+			ids = append(ids, id)
 		}
 	}
-	return nil, leaseID
+	m.sessions.PrefetchSessions(ids)
+}
+
+// peekRequest returns zero values for what the request lacks.
+func (c *command) peekRequest() (key []byte, leaseID int64) {
+	switch c.kind { //nolint:exhaustive // The other kinds are rare.
+	case KindLeaseRenew, KindLeaseRevoke:
+		return nil, c.leaseID
+	case KindPut:
+		return c.put.Key, c.put.Lease
+	case KindDelete:
+		return c.deletion.Key, 0
+	case KindTxn:
+		if c.isTxnDecoded {
+			return peekOperations(c.txn.Success)
+		}
+	}
+	return nil, 0
 }
 
 func peekOperations(operations []wire.Operation) (key []byte, leaseID int64) {

@@ -11,22 +11,23 @@ import (
 func TestPrefetchChangesNoResult(t *testing.T) {
 	plain, prefetching := buildFleetMachine(t, fleetLeaseCount, true), buildFleetMachine(t, fleetLeaseCount, true)
 	commands := slices.Concat(plain.generateCommands("locks")[:4000], plain.generateCommands("puts")[:40000])
-	// These transactions are decoded by Prefetch, and refused before Apply uses the result.
+	// These transactions are decoded in advance, and refused before apply uses the result.
 	plain.caller = auth.Identity{Name: "carol"}
 	for index := 0; index < len(commands); index += 7 {
 		commands[index] = plain.buildCommand(buildTxn(buildPut("a", 0)))
 	}
 	// Each group reuses the memory of the previous one, as decompressed entries do.
-	var buffers [MaxPrefetchedCommands][]byte
+	var buffers [MaxDecodedCommands][]byte
 	for group := range slices.Chunk(commands, len(buffers)) {
 		for index, command := range group {
 			buffers[index] = append(buffers[index][:0], command...)
 		}
-		prefetching.Prefetch(buffers[:len(group)])
-		for index, command := range group {
+		prefetching.DecodeCommands(buffers[:len(group)])
+		for _, command := range group {
 			var expected, actual Result
 			plain.Apply(command, &expected)
-			if prefetching.Apply(buffers[index], &actual); !bytes.Equal(actual.Response, expected.Response) || actual.Revision != expected.Revision {
+			prefetching.ApplyDecoded(1, func(result *Result) { actual = *result })
+			if !bytes.Equal(actual.Response, expected.Response) || actual.Revision != expected.Revision {
 				t.Fatalf("result of %q is %+v, expected %+v", command, actual, expected)
 			}
 		}

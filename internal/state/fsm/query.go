@@ -71,15 +71,20 @@ func (e *executor) beginRead(options *QueryOptions) (err error) {
 	e.beginRequest(true, options.Budget)
 	e.header, e.omitsHeader = options.Header, options.OmitsHeader
 	state := e.machine.GetAuthState()
-	if e.user = options.user; e.user == nil || options.authVersion != state.Version {
-		e.user, err = state.ResolveUser(options.Identity)
+	user := options.user
+	if user == nil || options.authVersion != state.Version {
+		if user, err = state.ResolveUser(options.Identity); err != nil {
+			e.access = auth.Access{}
+			return err
+		}
 	}
-	return err
+	e.access = user.Access
+	return nil
 }
 
 func (e *executor) beginRangeRead(options *QueryOptions, request *wire.RangeRequest) error {
 	err := e.beginRead(options)
-	if err == nil && !e.user.CanRead(request.Key, request.End) {
+	if err == nil && !e.access.CanRead(request.Key, request.End) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return err

@@ -26,23 +26,13 @@ func AppendWriteNumber(buffer []byte, number wire.WriteNumber) []byte {
 	return wire.AppendWriteNumber(append(buffer, byte(KindNumberedWrite)), number)
 }
 
-// cutWriteNumber returns the number of a KindNumberedWrite and the command that it executes, which is empty
-// if it is malformed. It returns any other command unchanged, with a SessionID of 0.
-func cutWriteNumber(command []byte) (wire.WriteNumber, []byte) {
-	if len(command) == 0 || Kind(command[0]) != KindNumberedWrite {
-		return wire.WriteNumber{}, command
-	}
-	scanner := wire.Scanner{Remaining: command[1:]}
-	number := scanner.ReadWriteNumber()
-	return number, scanner.Remaining
-}
-
 // GetSessions returns the proxies' sessions. The table stays the same across Restore. Any goroutine may call it.
 func (m *Machine) GetSessions() *session.Table { return m.sessions }
 
-// applyNumberedWrite executes command if number is its session's next one. Every replica builds the
+// applyNumberedWrite executes c if its number is its session's next one. Every replica builds the
 // response, because the proxy may request it from any of them. The response has no header.
-func (m *Machine) applyNumberedWrite(number wire.WriteNumber, command []byte, result *Result) {
+func (m *Machine) applyNumberedWrite(c *command, result *Result) {
+	number := c.number
 	var outcome Result
 	switch owner := m.sessions.FindSession(number); {
 	case owner == nil:
@@ -53,7 +43,7 @@ func (m *Machine) applyNumberedWrite(number wire.WriteNumber, command []byte, re
 		outcome = decodeOutcome(owner.FindOutcome(number.Sequence))
 	default:
 		m.executor.omitsHeader = true
-		m.applyCommand(command, &outcome)
+		m.applyCommand(c, &outcome)
 		m.executor.omitsHeader = false
 		m.outcome = appendOutcome(m.outcome[:0], &outcome)
 		m.sessions.RecordOutcome(owner, number, m.outcome, m.GetLogTime())

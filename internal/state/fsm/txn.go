@@ -8,15 +8,15 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-func (m *Machine) applyTxn(message []byte) error {
-	request := m.prefetched.findRequest(message)
-	if request == nil {
+func (m *Machine) applyTxn(c *command) error {
+	request := &c.txn
+	if !c.isTxnDecoded {
 		request = &m.txn
 		decode := request.Decode
 		if m.GetVersion() == Version1 {
 			decode = request.DecodeVersion1
 		}
-		if err := decode(message); err != nil {
+		if err := decode(c.request); err != nil {
 			return err
 		}
 	}
@@ -29,7 +29,7 @@ func (m *Machine) applyTxn(message []byte) error {
 
 // runTxn authorizes, plans and executes a transaction. In a write, only the first two steps can fail.
 func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
-	if !e.user.IsRoot() && !e.isTxnPermitted(request) {
+	if !e.access.IsRoot() && !e.isTxnPermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0

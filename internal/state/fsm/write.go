@@ -10,35 +10,33 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-func (m *Machine) applyPut(message []byte) error {
-	var request wire.PutRequest
-	if err := request.Decode(message); err != nil {
-		return err
+func (m *Machine) applyPut(c *command) error {
+	if c.requestErr != nil {
+		return c.requestErr
 	}
-	e := &m.executor
-	if !e.isPutPermitted(&request) {
+	e, request := &m.executor, &c.put
+	if !e.isPutPermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.transaction = m.store.Begin()
-	err := e.preparePut(&request)
+	err := e.preparePut(request)
 	if e.endPlanning(); err == nil {
-		e.executePut(&request)
+		e.executePut(request)
 	}
 	e.appendHeader(e.transaction.Commit())
 	return err
 }
 
-func (m *Machine) applyDelete(message []byte) error {
-	var request wire.DeleteRequest
-	if err := request.Decode(message); err != nil {
-		return err
+func (m *Machine) applyDelete(c *command) error {
+	if c.requestErr != nil {
+		return c.requestErr
 	}
-	e := &m.executor
-	if !e.isDeletePermitted(&request) {
+	e, request := &m.executor, &c.deletion
+	if !e.isDeletePermitted(request) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.transaction = m.store.Begin()
-	e.executeDelete(&request)
+	e.executeDelete(request)
 	e.appendHeader(e.transaction.Commit())
 	return nil
 }

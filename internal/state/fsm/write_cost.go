@@ -73,32 +73,30 @@ func encodeEstimatedWrite(kind Kind, estimate Cost, request []byte) []byte {
 	return slices.Concat(binary.AppendUvarint([]byte{byte(kind)}, uint64(estimate)), request)
 }
 
-// decodeEstimatedWrite returns a KindPut or KindTxn, or 0 if data is malformed.
+// decodeEstimatedWrite returns a KindPut or KindTxn, or KindEstimatedWrite if data is malformed.
 func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte) {
 	if len(data) == 0 || (Kind(data[0]) != KindPut && Kind(data[0]) != KindTxn) {
-		return 0, 0, nil
+		return KindEstimatedWrite, 0, nil
 	}
 	value, size := binary.Uvarint(data[1:])
 	if size <= 0 || value > uint64(MaxWriteCost) {
-		return 0, 0, nil
+		return KindEstimatedWrite, 0, nil
 	}
 	return Kind(data[0]), Cost(value), data[1+size:]
 }
 
 // applyLimitedWrite applies a KindPut or KindTxn within its cost limit.
-func (m *Machine) applyLimitedWrite(kind Kind, estimate Cost, request []byte) (err error) {
+func (m *Machine) applyLimitedWrite(c *command) (err error) {
+	estimate := c.estimate
 	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.debts.overrun/overrunRefillTime))
 	if m.GetVersion() == Version1 {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
 	e.remainingCost, e.unusedWriteCost = limit, limit
-	switch kind {
-	case KindPut:
-		err = m.applyPut(request)
-	case KindTxn:
-		err = m.applyTxn(request)
-	default:
-		return wire.ErrMalformed
+	if c.kind == KindPut {
+		err = m.applyPut(c)
+	} else {
+		err = m.applyTxn(c)
 	}
 	cost := limit - max(e.unusedWriteCost, 0)
 	m.debts.overrun += time.Duration(max(cost-estimate, 0)) * overrunRefillTime

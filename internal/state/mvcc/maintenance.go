@@ -24,6 +24,8 @@ const (
 
 	// ReclaimMemoryIncrementally gets this fraction of the usual budget, so that it makes progress without writes.
 	incrementalBudgetDivisor = 16
+	// It also gets this fraction of the elapsed time, which covers the paced cleaning.
+	elapsedTimeDivisor = 40
 	// A search reads every slab, so a long expiry starts one only after this many events.
 	expiredEventsPerSearch = 16 << 10
 
@@ -60,6 +62,8 @@ type cleaner struct {
 
 	// pacedDelay is the time until the next paced cleaning.
 	pacedDelay time.Duration
+	// elapsedTime is the time since the previous ReclaimMemoryIncrementally.
+	elapsedTime time.Duration
 
 	source                    *slab
 	sourceOffset, sourceIndex int
@@ -92,7 +96,10 @@ func (s *Store) ReclaimMemoryIncrementally() (hasMore bool) {
 		return s.ReclaimMemory()
 	}
 	budgetPerEvent := costSkipRecord + costExpireRecord + workUnits(catchUpBudgetPerEvent*backlog*backlog)
-	s.runMaintenance(current.limits.maintenanceBudget/incrementalBudgetDivisor + budgetPerEvent*current.takeNewEventCount())
+	usualBudget := current.limits.maintenanceBudget
+	budget := min(usualBudget/incrementalBudgetDivisor+workUnits(current.cleaner.elapsedTime/elapsedTimeDivisor), usualBudget)
+	current.cleaner.elapsedTime = 0
+	s.runMaintenance(budget + budgetPerEvent*current.takeNewEventCount())
 	return false
 }
 
@@ -113,7 +120,8 @@ func (s *Store) runMaintenance(budget workUnits) (hasMore bool) {
 
 // AdvanceTime paces the cleaning that is not urgent. It affects only the memory layout.
 func (s *Store) AdvanceTime(elapsed time.Duration) {
-	if c := &s.state.Load().cleaner; c.pacedDelay > 0 {
+	c := &s.state.Load().cleaner
+	if c.elapsedTime += elapsed; c.pacedDelay > 0 {
 		c.pacedDelay -= elapsed
 		c.isSearchDue = c.isSearchDue || c.pacedDelay <= 0
 	}

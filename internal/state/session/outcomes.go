@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/wire"
 )
 
@@ -44,6 +45,12 @@ func (l *outcomeLog) getRetainedData() []byte {
 		return nil
 	}
 	return l.data[l.offsets[l.firstIndex]:]
+}
+
+func (l *outcomeLog) prefetchEnd() {
+	if cacheline.PrefetchBytes(l.data[len(l.data):cap(l.data)], 1); len(l.offsets) > 0 {
+		cacheline.PrefetchValue(&l.offsets[len(l.offsets)-1])
+	}
 }
 
 // reserveBytes makes room at the end of data. If it returns false, no outcome is left. It leaves

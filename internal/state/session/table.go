@@ -9,13 +9,14 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/cacheline"
+	"quorate/internal/state/slotindex"
 	"quorate/internal/transport/wire"
 )
 
@@ -50,9 +51,10 @@ type Session struct {
 
 // Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.
 type Table struct {
-	// mutex guards the changes of sessionsByID against HasSession.
+	// mutex guards the changes of sessions and indexesByID against HasSession.
 	mutex          sync.RWMutex
-	sessionsByID   map[uint64]*Session
+	sessions       []*Session
+	indexesByID    *slotindex.Index
 	sessionsByName map[Name]*Session
 	accounts       map[string]*account
 	lastID         uint64
@@ -63,7 +65,7 @@ type Table struct {
 
 // NewTable returns a Table without sessions.
 func NewTable() *Table {
-	return &Table{sessionsByID: map[uint64]*Session{}, sessionsByName: map[Name]*Session{}, accounts: map[string]*account{}}
+	return &Table{indexesByID: slotindex.New(), sessionsByName: map[Name]*Session{}, accounts: map[string]*account{}}
 }
 
 // Register ends the previous session of name and returns the ID of a new one, or 0 at a limit.
@@ -75,7 +77,7 @@ func (t *Table) Register(name Name, secret uint64, userName string, logTime time
 		}
 		t.removeSession(previous)
 	}
-	if owner := t.accounts[userName]; len(t.sessionsByID) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
+	if owner := t.accounts[userName]; len(t.sessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
 		return 0
 	}
 	t.lastID++
@@ -94,7 +96,8 @@ func (t *Table) addSession(s *Session, userName string) {
 	t.sessionsByName[s.name] = s
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.sessionsByID[s.id] = s
+	t.indexesByID.Insert(s.id, uint32(len(t.sessions)))
+	t.sessions = append(t.sessions, s)
 }
 
 func (t *Table) removeSession(s *Session) {
@@ -106,12 +109,44 @@ func (t *Table) removeSession(s *Session) {
 	delete(t.sessionsByName, s.name)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.sessionsByID, s.id)
+	index, _ := t.indexesByID.Find(s.id)
+	t.indexesByID.Remove(s.id)
+	lastIndex := len(t.sessions) - 1
+	if last := t.sessions[lastIndex]; last != s {
+		t.indexesByID.Remove(last.id)
+		t.indexesByID.Insert(last.id, index)
+		t.sessions[index] = last
+	}
+	t.sessions = slices.Delete(t.sessions, lastIndex, lastIndex+1)
+}
+
+func (t *Table) findByID(id uint64) *Session {
+	if index, isFound := t.indexesByID.Find(id); isFound {
+		return t.sessions[index]
+	}
+	return nil
+}
+
+// PrefetchSessions starts to load what the next write of each session accesses.
+func (t *Table) PrefetchSessions(ids []uint64) {
+	for _, id := range ids {
+		t.indexesByID.Prefetch(id)
+	}
+	sessions := make([]*Session, 0, 4*cacheline.GroupLength)
+	for _, id := range ids {
+		if s := t.findByID(id); s != nil {
+			cacheline.PrefetchValue(s)
+			sessions = append(sessions, s)
+		}
+	}
+	for _, s := range sessions {
+		s.outcomes.prefetchEnd()
+	}
 }
 
 // FindSession returns the session that number names with the right secret, or nil.
 func (t *Table) FindSession(number wire.WriteNumber) *Session {
-	if s := t.sessionsByID[number.SessionID]; s != nil && s.secret == number.Secret {
+	if s := t.findByID(number.SessionID); s != nil && s.secret == number.Secret {
 		return s
 	}
 	return nil
@@ -156,7 +191,7 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // Numbers are varints.
 func (t *Table) Encode() []byte {
 	data := binary.AppendUvarint(nil, t.lastID)
-	for _, s := range slices.SortedFunc(maps.Values(t.sessionsByID), func(left, right *Session) int { return cmp.Compare(left.id, right.id) }) {
+	for _, s := range slices.SortedFunc(slices.Values(t.sessions), func(left, right *Session) int { return cmp.Compare(left.id, right.id) }) {
 		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, s.id), s.secret)
 		data = binary.AppendUvarint(binary.AppendUvarint(data, s.nextSequence), uint64(s.lastUseTime))
 		data = protowire.AppendString(protowire.AppendBytes(data, s.name[:]), s.account.userName)
@@ -175,7 +210,7 @@ func (t *Table) Restore(data []byte) error {
 		userName := string(scanner.ReadBytes())
 		var isValid bool
 		s.outcomes, isValid = decodeOutcomeLog(scanner.ReadBytes())
-		if scanner.IsMalformed || !isValid || t.sessionsByID[s.id] != nil || t.sessionsByName[s.name] != nil {
+		if scanner.IsMalformed || !isValid || s.id == 0 || t.findByID(s.id) != nil || t.sessionsByName[s.name] != nil {
 			return errors.New("session table is malformed")
 		}
 		t.addSession(s, userName)

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
+)
+
+// entryContent describes an entry of type raft.EntryCommands.
+type entryContent struct {
+	// commandCount excludes the hash reports.
+	commandCount int
+	payloadBytes int
+	hashReports  [][]byte
+}
+
+// entryReader splits entries into commands. It reads ahead, so that the commands of small entries are decoded together.
+type entryReader struct {
+	unreadEntries []raft.Entry
+	decompressed  payloadBuffer
+	// contents and commands belong to the entries that were read last. The elements before each index have been taken.
+	contents                   []entryContent
+	commands                   [][]byte
+	contentIndex, commandIndex int
+}
+
+// takeContent advances to the next entry of type raft.EntryCommands. The commands of the previous one must have been applied.
+func (r *entryReader) takeContent() *entryContent {
+	if r.contentIndex == len(r.contents) {
+		r.readEntries()
+	}
+	r.contentIndex++
+	return &r.contents[r.contentIndex-1]
+}
+
+func (r *entryReader) readEntries() {
+	*r = entryReader{unreadEntries: r.unreadEntries, decompressed: r.decompressed[:0], contents: r.contents[:0], commands: r.commands[:0]}
+	for ; len(r.unreadEntries) > 0 && len(r.commands) < fsm.MaxDecodedCommands; r.unreadEntries = r.unreadEntries[1:] {
+		if r.unreadEntries[0].Type != raft.EntryCommands {
+			continue
+		}
+		payload := r.decompressed.readCommands(&r.unreadEntries[0])
+		content := entryContent{payloadBytes: len(payload)}
+		for len(payload) > 0 {
+			var next command
+			if next, payload = cutCommand(payload); next.isHashReport {
+				content.hashReports = append(content.hashReports, next.data)
+			} else {
+				r.commands = append(r.commands, next.data)
+				content.commandCount++
+			}
+		}
+		r.contents = append(r.contents, content)
+	}
+}
+
+// applyCommands is machine.ApplyDecoded for the next count commands of the current entry.
+func (r *entryReader) applyCommands(machine *fsm.Machine, count int, receiveResult func(*fsm.Result)) {
+	for count > 0 {
+		if machine.GetDecodedCount() == 0 {
+			// Batches of equal length leave no short one, whose cache misses would not overlap.
+			remaining := r.commands[r.commandIndex:]
+			batch := remaining[:len(remaining)/((len(remaining)-1)/fsm.MaxDecodedCommands+1)]
+			machine.DecodeCommands(batch)
+			clear(batch)
+			r.commandIndex += len(batch)
+		}
+		appliedCount := min(count, machine.GetDecodedCount())
+		machine.ApplyDecoded(appliedCount, receiveResult)
+		count -= appliedCount
+	}
+}

@@ -1,0 +1,96 @@
+package auth
+
+import (
+	"unique"
+	"unsafe"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+
+	"quorate/internal/platform/cacheline"
+)
+
+// accessSets is the list of the readable and the writable intervalSet, whose indexes are the values of authpb.Permission_Type.
+type accessSets string
+
+// rootSets is recognized by its length, which no list has.
+const rootSets accessSets = "*"
+
+func buildAccessSets(permissions []Permission) accessSets {
+	return accessSets(encodeList([]byte(buildIntervalSet(permissions, authpb.Permission_READ)), []byte(buildIntervalSet(permissions, authpb.Permission_WRITE))))
+}
+
+func (s accessSets) getSet(access authpb.Permission_Type) intervalSet {
+	return intervalSet(getListElement(string(s), int(access)))
+}
+
+// maxCopiedRoleBytes is the size above which the holders of a role share its sets. Copies would
+// make the memory, and the time of a change of the role, the product of holders and permissions.
+const maxCopiedRoleBytes = 3 << 10
+
+func compileRole(role Role) *Role {
+	if role.sharedSets = ""; role.getBytes() > maxCopiedRoleBytes {
+		role.sharedSets = buildAccessSets(role.Permissions)
+	}
+	return &role
+}
+
+// Access is what a user may do. The zero value permits nothing.
+type Access struct {
+	// copied is the union of the user's small roles. shared has the others, or is nil.
+	copied accessSets
+	shared *[]accessSets
+}
+
+// compileAccess sets the Access of user.
+func (s *State) compileAccess(user *User) {
+	if user.Access = (Access{}); user.HasRole(RootName) {
+		user.copied = rootSets
+		return
+	}
+	var permissions []Permission
+	var shared []accessSets
+	for _, name := range user.Roles {
+		switch role := s.Roles[name]; {
+		case role == nil:
+		case role.sharedSets == "":
+			permissions = append(permissions, role.Permissions...)
+		default:
+			shared, user.shared = append(shared, role.sharedSets), &shared
+		}
+	}
+	user.internedSets = unique.Make(buildAccessSets(permissions))
+	user.copied = user.internedSets.Value()
+}
+
+// IsRoot reports whether the user may do everything.
+func (a Access) IsRoot() bool { return len(a.copied) == len(rootSets) }
+
+// CanRead reports whether the user may read the whole range.
+func (a Access) CanRead(key, end []byte) bool {
+	return a.containsRange(authpb.Permission_READ, key, end)
+}
+
+// CanWrite reports whether the user may write the whole range.
+func (a Access) CanWrite(key, end []byte) bool {
+	return a.containsRange(authpb.Permission_WRITE, key, end)
+}
+
+// containsRange takes a range in etcd's (key, end) convention.
+func (a Access) containsRange(access authpb.Permission_Type, key, end []byte) bool {
+	if len(a.copied) <= len(rootSets) {
+		return a.IsRoot()
+	}
+	for start := unsafe.String(unsafe.SliceData(key), len(key)); ; {
+		limit, isFound := a.copied.getSet(access).findEnd(start)
+		for index := 0; !isFound && a.shared != nil && index < len(*a.shared); index++ {
+			limit, isFound = (*a.shared)[index].getSet(access).findEnd(start)
+		}
+		if !isFound || limit == "" || len(end) == 0 || (!isUnbounded(end) && string(end) <= limit) {
+			return isFound
+		}
+		start = limit
+	}
+}
+
+// PrefetchRanges starts to load what the checks read, if the ranges are few.
+func (a Access) PrefetchRanges() { cacheline.PrefetchString(string(a.copied), 2*cacheline.Bytes) }
