@@ -40,14 +40,14 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 	var stages sync.WaitGroup
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot, StageLogRead} {
 		stages.Go(func() {
-			loop := &eventloop.Loop{}
+			loop, waitForSignal := &eventloop.Loop{}, r.signals[stage].WaitInScheduler
 			if stage == StageStorage || stage == StageApply {
-				loop = threads.BindService()
+				loop, waitForSignal = threads.BindService(), r.signals[stage].Wait
 			}
 			for r.Step(stage) == nil {
 				loop.YieldIfDue(clock.ReadMonotonic())
 				loop.SetPlacement(r.selectPlacement(stage))
-				r.signals[stage].Wait()
+				waitForSignal()
 				if stage == StageStorage {
 					_ = r.waitUntil(r.lifetime, r.periodicSave.mayLogGrow) // Step reports the end of the lifetime.
 				}

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/cores"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/version"
@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 
 // runMember serves under one identity.
 func runMember(ctx context.Context, config Config) (err error) {
-	s := &server{config: config, coreCount: runtime.GOMAXPROCS(0), outputBudget: budget.New(int(config.getOutputBytes()))}
+	s := &server{config: config, coreCount: cores.GetCount(), outputBudget: budget.New(int(config.getOutputBytes()))}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}

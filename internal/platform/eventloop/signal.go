@@ -29,6 +29,7 @@ type Signal struct {
 	state uint32
 	// Interrupt ends the wait that follows PrepareWait. It is nil if the loop uses Wait.
 	Interrupt func()
+	wakeups   chan struct{}
 }
 
 // Notify makes a system call only if the loop is waiting.
@@ -50,6 +51,19 @@ func (s *Signal) Take() bool { return atomic.SwapUint32(&s.state, stateRunning) 
 func (s *Signal) Wait() {
 	if atomic.CompareAndSwapUint32(&s.state, stateRunning, stateWaiting) {
 		_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&s.state)), futexWait, uintptr(stateWaiting), 0, 0, 0)
+	}
+	s.Take()
+}
+
+// WaitInScheduler is Wait for a loop that rarely has work. The runtime takes the processor from a goroutine that
+// stays in a system call for 10 ms, and its monitor thread then wakes about 60 times before it slows down again.
+func (s *Signal) WaitInScheduler() {
+	if s.wakeups == nil {
+		s.wakeups = make(chan struct{}, 1)
+		s.Interrupt = func() { s.wakeups <- struct{}{} }
+	}
+	if s.PrepareWait() {
+		<-s.wakeups
 	}
 	s.Take()
 }

@@ -2,12 +2,13 @@ package memory
 
 import (
 	"context"
-	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/cores"
 )
 
 const (
@@ -74,7 +75,7 @@ func computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes int) int {
 func (r Reservation) StartPrefault(byteCount int64) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(min(byteCount, int64(len(r))*pieceBytes) / hugePageBytes)
-	for range runtime.GOMAXPROCS(0) {
+	for range cores.GetCount() {
 		go func() {
 			for page := remainingCount.Add(-1); page >= 0 && r.populatePage(int(page)*hugePageBytes); {
 				page = remainingCount.Add(-1)

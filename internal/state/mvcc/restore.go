@@ -3,13 +3,13 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
+	"quorate/internal/platform/cores"
 )
 
 // Restore replaces the store's content by image, whose chunks it adopts without copying and
@@ -52,7 +52,7 @@ func restoreState(storeLimits limits, image kv.Image, visitLeased func(KeyID, Ke
 	eventCount := metadata.nextSequence - metadata.firstSequence
 	r := &restorer{
 		state:       newState(storeLimits, metadata.revision, metadata.firstSequence, metadata.nextSequence),
-		workerCount: min(runtime.GOMAXPROCS(0), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
+		workerCount: min(cores.GetCount(), 1+getMaxRecordCount(image.Chunks)/storeLimits.restoreTaskSize),
 		parsedSlabs: make([]parsedSlab, len(image.Chunks)),
 		eventShards: make([]byte, eventCount),
 		eventKeys:   make([]uint32, eventCount),
