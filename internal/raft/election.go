@@ -215,7 +215,7 @@ func (n *Node) handleVoteResponse(m *Message) {
 		return
 	}
 	// The other voters must have saved the admission of an unverified one with their votes.
-	if admission, _ := n.findAdmission(m.From); !m.IsVerified && admission.CampaignTerm < n.term {
+	if admission, _ := findAdmission(n.admissions, m.From); !m.IsVerified && admission.CampaignTerm < n.term {
 		return
 	}
 	n.recordBallot(m)

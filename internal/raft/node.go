@@ -191,6 +191,7 @@ func (n *Node) becomeFollower() {
 func (n *Node) markVerified() {
 	if !n.isVerified {
 		n.isVerified = true
+		n.admissions, n.storage.isFloorDirty = CountVerification(n.admissions, n.config.ID), true
 		// The forced write creates the witness.
 		n.storage.markDirty()
 	}

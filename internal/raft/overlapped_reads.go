@@ -52,16 +52,16 @@ func (n *Node) queryVoters() {
 		}
 	}
 	for offset := range membership.GetQuorumSize() - (membership.CountVoters() - len(otherIDs)) {
-		admission, _ := n.findAdmission(otherIDs[(start+o.rotation+offset)%len(otherIDs)])
+		admission, _ := findAdmission(n.admissions, otherIDs[(start+o.rotation+offset)%len(otherIDs)])
 		n.queueMessage(Message{
 			Type: MessageTermQuery, To: admission.ID, ReadSequence: o.queriedSequence,
-			LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm,
+			LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm, Nonce: admission.VerificationCount,
 		})
 	}
 }
 
 func (n *Node) handleTermQuery(m *Message) {
-	n.recordAdmission(Admission{ID: n.config.ID, Term: m.LogTerm, Index: m.Index, CampaignTerm: m.Epoch})
+	n.recordAdmission(Admission{ID: n.config.ID, Term: m.LogTerm, Index: m.Index, CampaignTerm: m.Epoch, VerificationCount: m.Nonce})
 	n.queueMessage(Message{Type: MessageTermAnswer, To: m.From, Target: m.Incarnation, ReadSequence: m.ReadSequence})
 }
 

@@ -244,7 +244,7 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 		e.addNumbers(record.index, uint64(collectVoters(record.membership)), uint64(len(record.membership)))
 	}
 	for _, admission := range m.admissions {
-		e.addNumbers(uint64(admission.ID), admission.Term, admission.Index, admission.CampaignTerm)
+		e.addNumbers(uint64(admission.ID), admission.Term, admission.Index, admission.CampaignTerm, admission.VerificationCount)
 	}
 	for _, peer := range l.peers {
 		e.addNumbers(uint64(peer.id), peer.matchIndex, peer.admissionIndex)

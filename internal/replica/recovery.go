@@ -156,14 +156,22 @@ func (r *Replica) TrustDisk() error {
 }
 
 // TrustDisk writes the witness of a stopped replica whose disk the operator knows to be current.
-func TrustDisk(fileSystem vfs.FS, dataDirectory string, witness wal.Witness) (err error) {
-	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
+func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, witness wal.Witness) (err error) {
+	config := &Config{FS: fileSystem, DataDirectory: dataDirectory, ClusterID: identity.ClusterID}
+	disk, err := readDisk(config)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
 	if err := disk.checkTrustable(dataDirectory); err != nil {
 		return err
+	}
+	record, err := loadFloor(config)
+	if err != nil {
+		return err
+	}
+	if err := saveFloor(config, record.Floor, raft.CountVerification(record.Admissions, identity.MemberID)); err != nil {
+		return fmt.Errorf("save floor: %w", err)
 	}
 	return witness.Store(disk.log.GetDiskID(), disk.log.GetSequence())
 }

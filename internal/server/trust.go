@@ -41,7 +41,11 @@ func TrustDisk(dataDirectory string, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err = replica.TrustDisk(vfs.OS, dataDirectory, witness); err == nil {
+	identity, err := directory.LoadIdentity()
+	if err != nil {
+		return err
+	}
+	if err = replica.TrustDisk(vfs.OS, dataDirectory, identity, witness); err == nil {
 		logDiskTrust(logger, dataDirectory)
 	}
 	return err

@@ -25,6 +25,16 @@ var consensusMutations = []mutation{
 		selectSchedule("WipedVotersRefuseCandidateOfEarlierMembership"),
 	},
 	{
+		"trusted disk is not announced", "internal/raft/admissions.go",
+		"admission.VerificationCount++", "",
+		selectSchedule("WitnessThatMissedTrustedRunIsRevoked"),
+	},
+	{
+		"isolated follower retransmits a write however late", "internal/raft/proposals.go",
+		"		p.withdrawProposals()", "",
+		selectSchedule("WriteThatTimedOutOnIsolatedFollowerNeverCommits"),
+	},
+	{
 		"witness outlives a run elsewhere", "internal/raft/admissions.go",
 		"&& n.reliesOnWitness", "&& false",
 		selectSchedule("WitnessThatMissedCatchUpElsewhereIsRevoked"),
@@ -41,7 +51,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"stale witness answers a term query", "internal/raft/overlapped_reads.go",
-		"LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm,", "",
+		"LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm, Nonce: admission.VerificationCount,", "",
 		selectSchedule("StaleWitnessConfirmsNoRead"),
 	},
 	{

@@ -238,6 +238,12 @@ func TestLeaderResignsWhenMajorityReboots(t *testing.T) {
 	})
 }
 
+func (n *node) trustDisk() {
+	if err := replica.TrustDisk(n.disk, dataDirectory, raft.Identity{ClusterID: 1, MemberID: n.id}, &n.witness); err != nil {
+		panic(err)
+	}
+}
+
 func TestTrustDiskEndsWaitForMissingMember(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		for _, n := range nodes {
@@ -253,9 +259,7 @@ func TestTrustDiskEndsWaitForMissingMember(t *testing.T) {
 		}
 		for _, n := range survivors {
 			n.killProcess()
-			if err := replica.TrustDisk(n.disk, dataDirectory, &n.witness); err != nil {
-				panic(err)
-			}
+			n.trustDisk()
 			n.startProcess()
 		}
 		s.commitWrites(nodes[0], 1)

@@ -72,3 +72,22 @@ func TestStaleWitnessConfirmsNoRead(t *testing.T) {
 		s.requireNever("a read in the deposed leader's term", reader.submitRead("key").hasSucceeded)
 	})
 }
+
+func TestWitnessThatMissedTrustedRunIsRevoked(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, laggingNode, moved := nodes[0], nodes[1], nodes[2]
+		moved.moveToOtherMachine(moved.swapDisk)
+		moved.trustDisk()
+		moved.startProcess()
+		s.commitWrites(moved, 1)
+		s.runFor(time.Second)
+		s.network.isolateNodes(actionDrop, laggingNode)
+		laggingNode.restartProcess()
+		s.commitWrites(leader, 20)
+		s.network.isolateNodes(actionDrop, leader)
+		s.runFor(10 * time.Millisecond)
+		moved.moveToOtherMachine(moved.swapDisk)
+		moved.startProcess()
+		s.requireLaggingNodeNotElected(leader)
+	})
+}
