@@ -6,7 +6,7 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 var watchMutations = []mutation{
 	{
 		"stopped scan skips a revision", "internal/service/watch/round.go",
-		"s.position = s.scanRevision\n", "s.position = s.scanRevision + 1\n",
+		"return s.scanRevision\n", "return s.scanRevision + 1\n",
 		watchSeeds,
 	},
 	{
@@ -45,7 +45,7 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"feed drops an event without a gap", "internal/service/watch/feed_output.go",
+		"feed drops an event without a gap", "internal/service/watch/feed_events.go",
 		"f.addGap(event.Key, nil)", "f.markDirty()",
 		watchSeeds,
 	},
@@ -60,8 +60,38 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"proxy records no gap for a failover", "internal/proxy/feed/client.go",
-		"[]wire.FeedGap{wire.AllKeysGap}", "nil",
+		"proxy resumes after the first revision that it lacks", "internal/proxy/feed/resume.go",
+		"c.log.revision + 1", "c.log.revision + 2",
+		watchSeeds,
+	},
+	{
+		"rack proxy replays its log before the subscription", "internal/service/watch/feed_replay.go",
+		"max(f.firstScanRevision, 1)", "1",
+		watchSeeds,
+	},
+	{
+		"replay reports the position of the shard", "internal/service/watch/feed_output.go",
+		"cmp.Or(f.replayRevision, owner.position)", "owner.position",
+		watchSeeds,
+	},
+	{
+		"moved watcher is live on a shard that is ahead", "internal/service/watch/move.go",
+		"s.feed != nil || w.nextRevision >= owner.position", "true",
+		watchSeeds,
+	},
+	{
+		"moved feed is live on a shard that is ahead", "internal/service/watch/move.go",
+		"startReplay(formerPosition)", "startReplay(owner.position)",
+		watchSeeds,
+	},
+	{
+		"moved stream misses a revocation", "internal/service/watch/move.go",
+		"\ts.endRevokedWatches()\n", "",
+		watchSeeds,
+	},
+	{
+		"proxy copies a block with a previous value that was not requested", "internal/proxy/feed/block.go",
+		" || (s.hasPrevious && !selector.HasPrevious)", "",
 		watchSeeds,
 	},
 	{

@@ -19,6 +19,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -76,14 +77,20 @@ func openRawWatches(t testing.TB, endpoint *cluster.Endpoint, streamCount int, r
 
 // putManyKeys writes changeCount changes of keyCount keys.
 func putManyKeys(t testing.TB, client *clientv3.Client, prefix string, keyCount, changeCount int) {
-	const keysPerTxn = 100
+	const keysPerTxn, concurrentTxnCount = 100, 32
+	var transactions errgroup.Group
+	transactions.SetLimit(concurrentTxnCount)
 	for firstIndex := 0; firstIndex < changeCount; firstIndex += keysPerTxn {
 		var operations []clientv3.Op
 		for offset := range keysPerTxn {
 			operations = append(operations, clientv3.OpPut(fmt.Sprint(prefix, (firstIndex+offset)%keyCount), "value"))
 		}
-		testutil.RequireResult(client.Txn(t.Context()).Then(operations...).Commit())(t)
+		transactions.Go(func() error {
+			_, err := client.Txn(t.Context()).Then(operations...).Commit()
+			return err
+		})
 	}
+	testutil.RequireNoError(t, transactions.Wait())
 }
 
 // receiveEvents expects eventCount events in one response or its fragments. It does not decode them.

@@ -20,6 +20,7 @@ type pipe struct {
 	world                          *world
 	server, client                 rpc.Receiver
 	serverExecutor, clientExecutor *executor
+	target                         *node
 	windowBytes                    int
 
 	requests [][]byte
@@ -30,6 +31,8 @@ type pipe struct {
 	followingBytes int
 	// partialMessage is what the client has read of an incomplete message.
 	partialMessage []byte
+	// lastBatch is that of the last part.
+	lastBatch *rpc.Batch
 	// finishError is the status that follows parts.
 	finishError                                         error
 	isStalled, isReceivePaused, needsWritable, isClosed bool
@@ -43,7 +46,7 @@ type messagePart struct {
 
 func (w *world) openPipe(target *node, accept rpc.StreamHandler, token string, client rpc.Receiver, clientExecutor *executor, windowBytes int) *pipe {
 	p := &pipe{
-		CallInfo: rpc.NewCallInfo(metadata.Pairs(tokenKey, token, wire.FeedCompressionKey, wire.FeedCompressionZstd), nil), world: w, client: client,
+		CallInfo: rpc.NewCallInfo(metadata.Pairs(tokenKey, token, wire.FeedCompressionKey, wire.FeedCompressionZstd), nil), world: w, client: client, target: target,
 		serverExecutor: pickRandom(w, target.executors...), clientExecutor: clientExecutor, windowBytes: windowBytes,
 	}
 	p.server = accept(&p.serverExecutor.batch, p)
@@ -70,6 +73,7 @@ func (p *pipe) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
 	}
 	p.parts, p.unreadBytes = append(p.parts, messagePart{data, followingBytes == 0}), p.unreadBytes+len(data)
 	p.maxUnreadBytes, p.responseBytes = max(p.maxUnreadBytes, p.unreadBytes), p.responseBytes+len(data)
+	p.lastBatch = batch
 	batch.Defer(p)
 }
 

@@ -79,7 +79,11 @@ func TestUnreadStreamsHoldNoCopyOfLargeValue(t *testing.T) {
 		w.putKeys(1<<20, "a")
 		w.settleWork()
 		clients[0].watches[0].expectOpen(t, 1)
-		// Each of the two shards may use half of its limit.
+		// Each of the two shards may use half of its limit. The cache is emptied once it is idle.
+		withCacheBytes := target.budget.GetReservedBytes()
+		if w.runFor(5 * time.Second); target.budget.GetReservedBytes() >= withCacheBytes {
+			t.Errorf("%d bytes were reserved while the cache was in use, expected more than afterwards", withCacheBytes)
+		}
 		if reservedBytes := target.budget.GetReservedBytes(); reservedBytes == 0 || reservedBytes > watch.GetDefaultLimits(budget.DefaultLimitBytes).HeldBytes {
 			t.Errorf("%d bytes are reserved, expected the held pages only", reservedBytes)
 		}
@@ -266,7 +270,7 @@ func TestQueuedRequestsOfFullStreamsAreBounded(t *testing.T) {
 func TestIdleWatchesNeedNoTimer(t *testing.T) {
 	runAtEachTier(t, func(t *testing.T, w *world, target *node) {
 		w.openClient(target, "", defaultWindowBytes).createWatch(&pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 1})
-		if w.runFor(time.Second); len(w.timers) > 0 {
+		if w.runFor(5 * time.Second); len(w.timers) > 0 {
 			t.Errorf("%d timers run, expected none", len(w.timers))
 		}
 	})
@@ -331,8 +335,8 @@ func TestProxyResumesAllRangesTogether(t *testing.T) {
 	for _, open := range c.watches {
 		open.expectOpen(t, 1)
 	}
-	if len(c.watches) != watchCount || p.feedPipe.requestCount > 2*watchCount+1 {
-		t.Errorf("%d watches resumed with %d requests, expected one subscription and one fetch for each of %d", len(c.watches), p.feedPipe.requestCount, watchCount)
+	if len(c.watches) != watchCount || p.feedPipe.requestCount > watchCount+2 {
+		t.Errorf("%d watches resumed with %d requests, expected one subscription for each of %d, and no fetch", len(c.watches), p.feedPipe.requestCount, watchCount)
 	}
 }
 

@@ -2,12 +2,12 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
 	"sync"
 
-	"quorate/internal/kv"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/wire"
 )
@@ -15,16 +15,26 @@ import (
 // blockOverheadBytes is charged per block, and per gap, in addition to its content.
 const blockOverheadBytes = 128
 
-// block is one update of the feed. Except for its index, it is immutable.
+// block is one update of the feed. Except for its summary and its index, it is immutable.
 type block struct {
 	firstRevision, lastRevision int64
 	// events may start below firstRevision, if they come from an upstream that was behind the log.
 	events []byte
 	gaps   []wire.FeedGap
 
-	// index is sorted by key. The first lagging watcher builds it, so that no other decodes the whole block.
-	index     []indexEntry
-	indexOnce sync.Once
+	// The first lagging watcher that needs summary or index builds it, so that no other decodes the whole block.
+	summary blockSummary
+	// index is sorted by key.
+	index                  []indexEntry
+	summaryOnce, indexOnce sync.Once
+}
+
+// blockSummary describes all events of a block.
+type blockSummary struct {
+	minKey, maxKey                 []byte
+	firstRevision                  int64
+	eventCount                     int
+	hasPut, hasDelete, hasPrevious bool
 }
 
 // indexEntry locates one event and its key in block.events.
@@ -42,11 +52,12 @@ func (b *block) hasGap(selector *watch.Selector) bool {
 	return slices.ContainsFunc(b.gaps, func(gap wire.FeedGap) bool { return selector.OverlapsRange(gap.Key, gap.End) })
 }
 
-// visitEvents visits the events from fromRevision through toRevision, and returns false if visit did.
-func (b *block) visitEvents(reader *wire.EventReader, fromRevision, toRevision int64, visit func(*kv.Event) bool) bool {
+// visitEvents visits the events from fromRevision through toRevision, and returns false if visitor did.
+func (b *block) visitEvents(reader *wire.EventReader, fromRevision, toRevision int64, visitor watch.Visitor) bool {
 	fromRevision = max(fromRevision, b.firstRevision)
-	for *reader = wire.NewEventReader(b.events); reader.Next() && reader.Event.ModRevision <= toRevision; {
-		if reader.Event.ModRevision >= fromRevision && !visit(&reader.Event) {
+	*reader = wire.NewEventReader(b.events)
+	for offset := 0; reader.Next() && reader.Event.ModRevision <= toRevision; offset = reader.GetOffset() {
+		if reader.Event.ModRevision >= fromRevision && !visitor.VisitEvent(&reader.Event, b.events[offset:reader.GetOffset()]) {
 			return false
 		}
 	}
@@ -59,6 +70,30 @@ func (b *block) checkDecoding(reader *wire.EventReader) {
 	if err := reader.GetError(); err != nil {
 		panic(fmt.Sprintf("decode the feed's events through revision %d: %v", b.lastRevision, err))
 	}
+}
+
+func (b *block) buildSummary() {
+	reader, s := wire.NewEventReader(b.events), &b.summary
+	for event := &reader.Event; reader.Next(); s.eventCount++ {
+		if s.eventCount == 0 || bytes.Compare(event.Key, s.minKey) < 0 {
+			s.minKey = event.Key
+		}
+		if bytes.Compare(event.Key, s.maxKey) > 0 {
+			s.maxKey = event.Key
+		}
+		s.firstRevision = cmp.Or(s.firstRevision, event.ModRevision)
+		s.hasPut, s.hasDelete, s.hasPrevious = s.hasPut || !event.IsDelete, s.hasDelete || event.IsDelete, s.hasPrevious || event.Previous.Version != 0
+	}
+	b.checkDecoding(&reader)
+}
+
+// compareEvents reports whether selector receives, from fromRevision on, all of b.events as they are, or none for their types.
+func (b *block) compareEvents(selector *watch.Selector, fromRevision int64) (receivesAll, receivesNone bool) {
+	b.summaryOnce.Do(b.buildSummary)
+	s := &b.summary
+	isAltered := (s.hasPut && selector.ExcludesPut) || (s.hasDelete && selector.ExcludesDelete) || (s.hasPrevious && !selector.HasPrevious)
+	receivesAll = !isAltered && s.firstRevision >= fromRevision && selector.ContainsKey(s.minKey) && selector.ContainsKey(s.maxKey)
+	return receivesAll, (!s.hasPut || selector.ExcludesPut) && (!s.hasDelete || selector.ExcludesDelete)
 }
 
 func (b *block) getKey(entry indexEntry) []byte { return b.events[entry.keyOffset:entry.keyEnd] }

@@ -2,8 +2,8 @@
 // carries each event once. A replica authorizes every watch, and reports a revocation ahead of later events.
 //
 // The updates of the feed form a short log, which the shards of the Hub scan. A watcher that needs more
-// fetches pages of its range. After a failover the Client subscribes again at the current revision, and
-// records the revisions that it missed as a gap, so every range resumes through the same fetches.
+// fetches pages of its range. After a failover the Client subscribes again. The upstream replays
+// the missed revisions, or reports them as a gap if fetches are cheaper.
 package feed
 
 import (
@@ -93,7 +93,7 @@ func New(upstream Upstream, options Options) *Client {
 	}
 	c.subscriptionsByKey, c.subscriptionsByID = map[subscriptionKey]*subscription{}, map[int64]*subscription{}
 	c.ranges, c.fetchesByQuery = map[watch.Selector]*watchedRange{}, map[watch.PageQuery]*fetch{}
-	c.pages.MaxBytes = options.HistoryBytes
+	c.pages = watch.NewPageCache(min(options.HistoryBytes, options.Watch.Limits.HeldBytes), &c.options.Watch)
 	c.Hub = watch.NewHub(c, options.Watch)
 	return c
 }
@@ -122,7 +122,7 @@ func (c *Client) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) {
 }
 
 func (c *Client) sendRefresh(batch *rpc.Batch) {
-	if c.connection != nil && len(c.sentRefreshes) == 0 && len(c.nextRefreshes) > 0 {
+	if c.canSendRequests() && len(c.sentRefreshes) == 0 && len(c.nextRefreshes) > 0 {
 		c.sentRefreshes, c.nextRefreshes = c.nextRefreshes, nil
 		c.sendRequest(batch, &wire.FeedRequest{Kind: wire.FeedRefresh})
 	}
@@ -147,9 +147,10 @@ func (c *Client) Reconnect(batch *rpc.Batch) {
 type connection struct {
 	client    *Client
 	transport rpc.ClientStream
-	// resumeCount is the number of unanswered requests among those that opened the connection.
-	// Until it is 0, the log does not advance and nothing is fetched: no event precedes its authorization.
-	resumeCount   int
+	// unsentGrants were active when the connection was opened, and are not subscribed yet.
+	unsentGrants []*grant
+	// Until hasResumed is set, the log does not advance and nothing is fetched: no event precedes its authorization.
+	hasResumed    bool
 	hasSubscribed bool
 }
 
@@ -163,12 +164,8 @@ func (c *Client) openFeed(batch *rpc.Batch) {
 		c.scheduleRetry()
 		return
 	}
-	c.connection = opened
+	c.connection, opened.unsentGrants = opened, c.listActiveGrants()
 	c.resubscribeGrants(batch)
-	opened.resumeCount = len(c.sentSubscribes)
-	// An upstream proxy may be behind this one, and would not advance without an event.
-	c.nextRefreshes = append(c.nextRefreshes, func(*rpc.Batch) {})
-	c.sendRefresh(batch)
 }
 
 func (c *Client) closeFeed(batch *rpc.Batch) {
@@ -269,7 +266,6 @@ func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
 	}
 	revision := update.Header.Revision
 	c.clusterID, c.knownRevision = cmp.Or(update.Header.ClusterID, c.clusterID), max(c.knownRevision, revision)
-	wasResuming := c.connection.resumeCount > 0
 	for _, id := range update.RevokedIDs {
 		if revoked := c.subscriptionsByID[id]; revoked != nil {
 			c.revokeSubscription(batch, revoked)
@@ -278,11 +274,7 @@ func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
 	for _, reply := range update.Replies[:min(len(update.Replies), len(c.sentSubscribes))] {
 		c.receiveReply(batch, reply, max(revision, c.log.revision)+1)
 	}
-	if c.connection.resumeCount == 0 {
-		if wasResuming {
-			c.retryDelay, update.Events, update.Gaps = 0, nil, []wire.FeedGap{wire.AllKeysGap}
-			c.sendFetches(batch)
-		}
+	if c.connection.hasResumed {
 		c.log.appendBlock(revision, update)
 		c.log.evictBlocks(c.options.HistoryBytes)
 		c.Hub.NotifyChange(batch)

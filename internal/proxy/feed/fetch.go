@@ -13,7 +13,7 @@ const maxBulkFetchCount = 16
 
 // fetchState is the part of a Client that reads pages from the upstream.
 type fetchState struct {
-	pages watch.PageCache
+	pages *watch.PageCache
 	// fetchesByQuery lets watchers at the same position share a fetch.
 	fetchesByQuery            map[watch.PageQuery]*fetch
 	sentFetches               []*fetch
@@ -63,7 +63,7 @@ func (c *Client) selectQueue(f *fetch) *fetchQueue {
 }
 
 func (c *Client) sendFetches(batch *rpc.Batch) {
-	if c.connection != nil && c.connection.resumeCount == 0 {
+	if c.connection != nil && c.connection.hasResumed {
 		c.sendQueue(batch, &c.smallFetches, wire.MaxFeedFetchCount-maxBulkFetchCount)
 		c.sendQueue(batch, &c.bulkFetches, maxBulkFetchCount)
 	}
@@ -130,5 +130,6 @@ func (c *Client) dropFetches(batch *rpc.Batch) {
 	for _, dropped := range slices.Concat(c.smallFetches.unsent, c.bulkFetches.unsent) {
 		c.completeFetch(batch, dropped, nil)
 	}
-	c.smallFetches.unsent, c.bulkFetches.unsent, c.pages = nil, nil, watch.PageCache{MaxBytes: c.pages.MaxBytes}
+	c.smallFetches.unsent, c.bulkFetches.unsent = nil, nil
+	c.pages.ClearPages()
 }

@@ -81,7 +81,7 @@ type watchedRange struct {
 type grant struct {
 	session      *session
 	watchedRange *watchedRange
-	// subscription is nil while the feed is closed.
+	// subscription belongs to a former connection until the current one has resumed the grant.
 	subscription *subscription
 	rangeIndex   int32
 	isInactive   atomic.Bool
@@ -114,7 +114,7 @@ func (r *grantRequest) isLarge() bool {
 	return len(r.selector.Key)+len(r.selector.End) > largeRequestBytes
 }
 
-// sentSubscribe either belongs to request, or resumes subscription on a new connection.
+// sentSubscribe either belongs to request, or resumes subscription on a new connection. The zero value is a wire.FeedResume.
 type sentSubscribe struct {
 	subscription *subscription
 	request      *grantRequest
@@ -157,7 +157,7 @@ func (c *Client) admitLargeRequest(request *grantRequest) bool {
 }
 
 func (c *Client) sendGrantRequest(batch *rpc.Batch, request *grantRequest) {
-	if c.connection == nil || (request.isLarge() && c.isLargeRequestSent) {
+	if !c.canSendRequests() || (request.isLarge() && c.isLargeRequestSent) {
 		c.unsentRequests = append(c.unsentRequests, request)
 		return
 	}
@@ -233,33 +233,6 @@ func (c *Client) listActiveGrants() (grants []*grant) {
 	return grants
 }
 
-// forgetSubscriptions follows the end of a connection.
-func (c *Client) forgetSubscriptions() {
-	for _, sent := range c.sentSubscribes {
-		if sent.request != nil {
-			c.unsentRequests = append(c.unsentRequests, sent.request)
-		}
-	}
-	for _, g := range c.listActiveGrants() {
-		g.subscription = nil
-	}
-	c.sentSubscribes = nil
-	clear(c.subscriptionsByKey)
-	clear(c.subscriptionsByID)
-}
-
-// resubscribeGrants has a new connection authorize every grant again, with its caller's current token.
-func (c *Client) resubscribeGrants(batch *rpc.Batch) {
-	for _, g := range c.listActiveGrants() {
-		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
-		if g.subscription.referenceCount == 1 {
-			g.subscription.referenceCount++
-			c.sendSubscribe(batch, g.subscription, nil)
-		}
-	}
-	c.sendUnsentRequests(batch)
-}
-
 // hasRefusedOldToken reports whether update ends a grant whose caller has received another token since.
 func (c *Client) hasRefusedOldToken(update *wire.FeedResponse) bool {
 	return slices.ContainsFunc(update.RevokedIDs, func(id int64) bool {
@@ -281,7 +254,11 @@ func (c *Client) revokeSubscription(batch *rpc.Batch, revoked *subscription) {
 func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevision int64) {
 	sent := c.sentSubscribes[0]
 	c.sentSubscribes[0] = sentSubscribe{}
-	c.sentSubscribes, c.connection.resumeCount = c.sentSubscribes[1:], max(c.connection.resumeCount-1, 0)
+	if c.sentSubscribes = c.sentSubscribes[1:]; sent.subscription == nil {
+		c.connection.hasResumed, c.retryDelay = true, 0
+		c.sendFetches(batch)
+		return
+	}
 	c.knownRevision = max(c.knownRevision, reply.Revision)
 	request := sent.request
 	if request != nil && request.isLarge() {

@@ -102,7 +102,7 @@ func (r *logReader) ScanEvents(fromRevision, toRevision int64, visitor watch.Vis
 		for _, gap := range blocks[index].gaps {
 			visitor.VisitGap(gap.Key, gap.End)
 		}
-		if !blocks[index].visitEvents(&r.events, fromRevision, toRevision, visitor.VisitEvent) {
+		if !blocks[index].visitEvents(&r.events, fromRevision, toRevision, visitor) {
 			return
 		}
 	}
@@ -139,16 +139,24 @@ func (r *logReader) buildPage(query *watch.PageQuery, blocks []*block, toRevisio
 		if b.hasGap(&query.Selector) {
 			return index > 0
 		}
-		r.offsets = b.findEventOffsets(r.offsets, &query.Selector)
-		for _, offset := range r.offsets {
-			r.events = wire.NewEventReader(b.events[offset:])
-			event := &r.events.Event
-			if r.events.Next() && event.ModRevision >= page.Next.Revision && event.ModRevision <= toRevision && !query.ExcludesType(event) {
-				page.Events = wire.AppendEvent(page.Events, event, query.HasPrevious)
-				page.ByteCount, page.EventCount = len(page.Events), page.EventCount+1
-			}
+		if receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision); receivesAll && b.lastRevision <= toRevision {
+			page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+b.summary.eventCount
+		} else if !receivesNone {
+			r.appendMatchingEvents(b, &query.Selector, toRevision)
 		}
-		page.Next.Revision, page.Cost = min(b.lastRevision, toRevision)+1, page.Cost+blockSearchCost+len(r.offsets)
+		page.ByteCount, page.Next.Revision, page.Cost = len(page.Events), min(b.lastRevision, toRevision)+1, page.Cost+blockSearchCost
 	}
 	return true
+}
+
+func (r *logReader) appendMatchingEvents(b *block, selector *watch.Selector, toRevision int64) {
+	page, event := &r.page, &r.events.Event
+	r.offsets = b.findEventOffsets(r.offsets, selector)
+	for _, offset := range r.offsets {
+		r.events = wire.NewEventReader(b.events[offset:])
+		if r.events.Next() && event.ModRevision >= page.Next.Revision && event.ModRevision <= toRevision && !selector.ExcludesType(event) {
+			page.Events, page.EventCount = wire.AppendEvent(page.Events, event, selector.HasPrevious), page.EventCount+1
+		}
+	}
+	page.Cost += len(r.offsets)
 }

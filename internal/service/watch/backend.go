@@ -72,6 +72,7 @@ type Reader interface {
 	// GetRevisions returns the revision through which the history is complete, which never decreases, and the compaction revision.
 	GetRevisions() (revision, compactRevision int64)
 	// IsReplaced reports whether the Backend now serves another cluster, for which the shard needs a new Reader.
+	// Any shard may call it, even after Close.
 	IsReplaced() bool
 	// ScanEvents visits the events from fromRevision through toRevision in order, or reports gaps in place of some.
 	ScanEvents(fromRevision, toRevision int64, visitor Visitor)
@@ -87,8 +88,9 @@ type Reader interface {
 type Visitor interface {
 	// SelectKeys is an mvcc.KeySelector. A Reader may call it to skip events.
 	SelectKeys(keys [][]byte) (mask uint32)
-	// VisitEvent returns false to end the scan before event. event is valid only during the call.
-	VisitEvent(event *kv.Event) bool
+	// VisitEvent returns false to end the scan before event. encoding is nil, or the result of
+	// wire.AppendEvent with the previous value. Both are valid only during the call.
+	VisitEvent(event *kv.Event, encoding []byte) bool
 	// VisitGap reports that the scan may omit events of the range.
 	VisitGap(key, end []byte)
 }

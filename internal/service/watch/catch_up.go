@@ -22,8 +22,8 @@ const (
 
 // catchUpState is the part of a shard that serves lagging watchers and the fetches of feeds.
 type catchUpState struct {
-	// readyStreams take turns, one page each.
-	readyStreams queue[*stream]
+	// readyBacklogs take turns, one page each. They may include empty ones, whose stream may have left the shard.
+	readyBacklogs queue[*backlog]
 	// retriedReads are repeated at retryTime.
 	retriedReads []*pageRead
 	retryTime    time.Duration
@@ -32,13 +32,14 @@ type catchUpState struct {
 
 // backlog holds the page reads of one stream.
 type backlog struct {
+	stream *stream
 	// queuedReads and loadedReads may include ended reads.
 	queuedReads, loadedReads queue[*pageRead]
 	// readCount counts the reads that have not ended, and waitCount those that are loading or wait for a retry.
 	readCount, waitCount int
 	// transfer, if not nil, excludes all other responses.
 	transfer *transfer
-	// isReady reports whether the stream is in catchUpState.readyStreams.
+	// isReady reports whether the backlog is in catchUpState.readyBacklogs.
 	isReady bool
 }
 
@@ -70,7 +71,7 @@ func (w *watcher) startCatchUp(startTime time.Duration) {
 func (r *pageRead) startRead() {
 	s := r.stream
 	if s.backlog == nil {
-		s.backlog = &backlog{}
+		s.backlog = &backlog{stream: s}
 		s.trackDelay()
 	}
 	s.backlog.readCount++
@@ -96,13 +97,13 @@ func (r *pageRead) endRead() {
 func (s *stream) scheduleBacklog() {
 	if s.backlog != nil && !s.backlog.isReady {
 		s.backlog.isReady = true
-		s.shard.readyStreams.pushBack(s)
+		s.shard.readyBacklogs.pushBack(s.backlog)
 	}
 }
 
 // ReceivePage implements PageWaiter.
 func (r *pageRead) ReceivePage(batch *rpc.Batch, page *Page) {
-	r.stream.shard.postTask(batch, func() { r.resumeRead(page) })
+	r.stream.postTask(batch, func() { r.resumeRead(page) })
 }
 
 // resumeRead ends the wait of r. A nil page repeats the query.
@@ -159,12 +160,12 @@ func (s *shard) advanceLaggingStreams() {
 		}
 		s.retriedReads, s.retryTime = nil, 0
 	}
-	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.readyStreams) > 0; s.remainingCost-- {
-		if ready := s.readyStreams.popFront(); ready.backlog != nil && ready.backlog.isReady {
-			if ready.backlog.isReady = false; ready.advanceBacklog() {
-				ready.scheduleBacklog()
-			} else if ready.backlog != nil {
-				ready.backlog.dropLoadedPages()
+	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.readyBacklogs) > 0; s.remainingCost-- {
+		if ready := s.readyBacklogs.popFront(); ready.readCount > 0 && !ready.stream.isClosed {
+			if ready.isReady = false; ready.stream.advanceBacklog() {
+				ready.stream.scheduleBacklog()
+			} else {
+				ready.dropLoadedPages()
 			}
 		}
 	}

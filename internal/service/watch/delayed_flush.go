@@ -12,6 +12,7 @@ const (
 	// sendsPerDelayedBatch and delayedSendCost bound the socket writes of one turn.
 	sendsPerDelayedBatch = 32
 	delayedSendCost      = 4
+	flushDelayPerWatcher = 2 * time.Microsecond
 )
 
 // delayedFlusher postpones the socket write of small live responses under load. Most of them then
@@ -29,9 +30,14 @@ type delayedBatch struct {
 	sendCount int
 }
 
-// selectLiveBatch returns the batch for one live response with eventBytes of events.
-func (s *shard) selectLiveBatch(eventBytes int) *rpc.Batch {
-	if s.flushDelay == 0 || eventBytes > maxDelayedBytes {
+// selectLiveBatch returns the batch for one response of d. A fan-out of several turns is flushed after
+// about the last of them, because each turn would otherwise write most of the group's connections.
+func (s *shard) selectLiveBatch(d *delivery) *rpc.Batch {
+	delay := s.flushDelay
+	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.TurnCost {
+		delay = max(delay, min(time.Duration(watcherCount)*flushDelayPerWatcher, maxFlushDelay))
+	}
+	if delay == 0 || len(d.events) > maxDelayedBytes {
 		return s.batch
 	}
 	if count := len(s.delayedBatches); count == 0 || s.delayedBatches[count-1].sendCount == sendsPerDelayedBatch {
@@ -39,7 +45,7 @@ func (s *shard) selectLiveBatch(eventBytes int) *rpc.Batch {
 			s.freeBatches = append(s.freeBatches, &delayedBatch{Batch: rpc.Batch{IsDelayed: true}})
 		}
 		added := s.freeBatches[len(s.freeBatches)-1]
-		s.freeBatches, added.flushTime, added.sendCount = s.freeBatches[:len(s.freeBatches)-1], s.now+s.flushDelay, 0
+		s.freeBatches, added.flushTime, added.sendCount = s.freeBatches[:len(s.freeBatches)-1], s.now+delay, 0
 		s.delayedBatches.pushBack(added)
 	}
 	last := s.delayedBatches[len(s.delayedBatches)-1]

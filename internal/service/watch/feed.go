@@ -2,7 +2,6 @@ package watch
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -22,6 +21,10 @@ type feed struct {
 	// ranges has one watcher for each distinct range of the subscriptions.
 	ranges  map[Selector]feedRange
 	callers map[string]feedCaller
+	// firstScanRevision is the highest Approval.FirstScanRevision of the subscriptions.
+	firstScanRevision int64
+	// replayRevision, if not 0, is the feed's next revision, below the shard's position. Rounds skip the feed, and its requests wait.
+	replayRevision int64
 }
 
 type feedSubscription struct {
@@ -70,6 +73,8 @@ func (f *feed) handleMessage(batch *rpc.Batch, message []byte) {
 		r.kind = cancelRequest
 	case wire.FeedRefresh:
 		r.kind = progressRequest
+	case wire.FeedResume:
+		r.kind, r.startRevision = resumeRequest, decoded.From.Revision
 	}
 	f.stream.postRequest(batch, r, len(message), err)
 }
@@ -101,6 +106,9 @@ func (f *feed) answerRequest(r *request) {
 	case progressRequest:
 		f.update.IsRefreshed = true
 		f.markDirty()
+	case resumeRequest:
+		f.update.Replies = append(f.update.Replies, wire.FeedReply{})
+		f.startReplay(r.startRevision)
 	}
 }
 
@@ -128,13 +136,14 @@ func (f *feed) answerSubscribe(r *request) {
 func (f *feed) addSubscription(r *request) {
 	subscribed, caller := f.ranges[r.selector], f.callers[r.token]
 	if subscribed.subscriptionCount++; subscribed.watcher == nil {
-		subscribed.watcher = f.stream.newWatcher(r.selector)
+		subscribed.watcher = f.stream.newWatcher(r)
 		subscribed.watcher.joinLiveWatchers()
 	}
 	if caller.subscriptionCount++; caller.session == nil {
 		caller.token, caller.session = r.token, r.session
 	}
 	f.ranges[subscribed.watcher.group.Selector], f.callers[caller.token] = subscribed, caller
+	f.firstScanRevision = max(f.firstScanRevision, r.approval.FirstScanRevision)
 	f.subscriptions[r.id] = feedSubscription{watcher: subscribed.watcher, grant: r.approval.Grant, token: caller.token}
 }
 
@@ -176,14 +185,4 @@ func (f *feed) revokeSubscriptions() {
 		f.markDirty()
 	}
 	f.update.RevokedIDs = append(f.update.RevokedIDs, revokedIDs...)
-}
-
-func (f *feed) closeFeed() {
-	for _, id := range slices.Sorted(maps.Keys(f.subscriptions)) {
-		f.removeSubscription(id)
-	}
-	f.resetUpdate()
-	f.stream.shard.feedCount--
-	f.stream.shard.releasePage(f.unsentPage)
-	f.unsentPage, f.unsent = nil, nil
 }

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
 
@@ -32,6 +31,8 @@ type feedState struct {
 	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.
 	dirtyFeeds     queue[*feed]
 	roundFeedCount int
+	// roundEvents holds the events that the current round has for any feed.
+	roundEvents []byte
 	// compressed is the encoding of uncompressed. Feeds with the same ranges share that work.
 	uncompressed, compressed []byte
 	// message is the buffer of the update that is being sent.
@@ -40,19 +41,15 @@ type feedState struct {
 
 // feedOutput is the sending half of a feed.
 type feedOutput struct {
-	// lastEventNumber is the scanState.eventNumber of the last event in update.
-	lastEventNumber uint64
+	feedEvents
 	// blockTime is when the transport stopped accepting the feed's data, or 0.
 	blockTime time.Duration
 	// congestionEndTime is congestionDuration after the last blockTime.
 	congestionEndTime time.Duration
 	// hasUpdate reports whether update must be sent, and isDirty whether the feed is in feedState.dirtyFeeds.
 	hasUpdate, isDirty bool
-	eventCount         int
 	// update collects the content of the next message.
 	update wire.FeedResponse
-	// heldEventBytes of update.Events are counted in shard.heldBytes.
-	heldEventBytes int
 	// laggingRangeCount ranges are not live. laggingBounds covers them, and those that were not live since the last update.
 	// Each update reports it as a gap, unless its Key is empty.
 	laggingRangeCount int
@@ -81,51 +78,14 @@ func (f *feed) scheduleFlush() {
 	}
 }
 
-func (s *shard) addFeedEvent(g *group, event *kv.Event) {
-	encoding := s.encodeEvent(event, g.HasPrevious)
-	s.pacer.deliveryCount += len(g.liveWatchers)
-	for _, w := range g.liveWatchers {
-		f := w.stream.feed
-		if f.lastEventNumber == s.eventNumber {
-			continue
-		}
-		if f.lastEventNumber = s.eventNumber; f.appendEvent(encoding) {
-			f.eventCount++
-			f.markDirty()
-		} else {
-			f.addGap(event.Key, nil)
-		}
-	}
-}
-
-// appendEvent returns false if encoding is nil or exceeds a limit. A blocked feed does not shorten the scan.
-func (f *feed) appendEvent(encoding []byte) bool {
-	owner, events := f.stream.shard, &f.update.Events
-	if f.blockTime == 0 {
-		return owner.appendToRound(events, encoding)
-	}
-	if encoding == nil || len(*events)+len(encoding) > owner.limits.BufferBytes || owner.heldBytes >= owner.limits.HeldBytes {
-		return false
-	}
-	*events = append(*events, encoding...)
-	f.holdEvents(len(*events))
-	return true
-}
-
-func (f *feed) holdEvents(byteCount int) {
-	f.stream.shard.heldBytes += byteCount - f.heldEventBytes
-	f.heldEventBytes = byteCount
+func (f *feed) hasGap(key, end []byte) bool {
+	return slices.ContainsFunc(f.update.Gaps, func(gap wire.FeedGap) bool { return bytes.Equal(gap.Key, key) && bytes.Equal(gap.End, end) })
 }
 
 func (f *feed) addGap(key, end []byte) {
-	f.markDirty()
-	gaps := f.update.Gaps
-	containsGap := func(key, end []byte) bool {
-		return slices.ContainsFunc(gaps, func(gap wire.FeedGap) bool { return bytes.Equal(gap.Key, key) && bytes.Equal(gap.End, end) })
-	}
-	switch {
-	case containsGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) || containsGap(key, end):
-	case len(gaps) == maxGapCount || len(key)+len(end) > maxGapBytes:
+	switch f.markDirty(); {
+	case f.hasGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) || f.hasGap(key, end):
+	case len(f.update.Gaps) == maxGapCount || len(key)+len(end) > maxGapBytes:
 		f.update.Gaps = []wire.FeedGap{wire.AllKeysGap}
 	default:
 		f.update.Gaps = append(f.update.Gaps, wire.FeedGap{Key: bytes.Clone(key), End: bytes.Clone(end)})
@@ -159,8 +119,8 @@ func (s *shard) reportCompaction() {
 func (s *shard) flushFeeds() {
 	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
 		f := s.dirtyFeeds.popFront()
-		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed {
-			f.flushFeed()
+		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed && f.flushFeed() && !f.isLive() {
+			f.advanceReplay()
 		}
 	}
 	if s.isRoundComplete() {
@@ -173,6 +133,7 @@ func (f *feed) flushFeed() bool {
 	s, owner := f.stream, f.stream.shard
 	if f.unsent != nil {
 		if f.unsent = f.unsent[s.sendParts(f.unsent, 0):]; len(f.unsent) > 0 {
+			f.holdEvents()
 			return false
 		}
 		owner.releasePage(f.unsentPage)
@@ -182,52 +143,24 @@ func (f *feed) flushFeed() bool {
 		return true
 	}
 	if s.transport.GetWritableBytes() == 0 {
-		if f.holdEvents(len(f.update.Events)); f.blockTime == 0 {
+		if f.holdEvents(); f.blockTime == 0 {
 			f.markBlocked()
 		}
 		return false
 	}
-	if f.updatePosition = owner.position; f.laggingBounds.Key != "" {
+	if f.updatePosition = cmp.Or(f.replayRevision, owner.position); f.laggingBounds.Key != "" {
 		f.addGap([]byte(f.laggingBounds.Key), []byte(f.laggingBounds.End))
 	}
 	if f.laggingRangeCount == 0 {
 		f.laggingBounds = Selector{}
 	}
 	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
-	f.update.Header.Revision = owner.position - 1
+	f.update.Header.Revision = f.updatePosition - 1
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
-	f.resetUpdate()
+	f.dropEvents()
+	f.update, f.hasUpdate = wire.FeedResponse{}, false
 	return f.sendPage(&Page{Events: owner.message, IsTransient: true}, len(owner.message))
-}
-
-// encodeEvents compresses the update's events if another feed has the same ones, or if this one was recently
-// blocked. Otherwise compression costs several times the CPU time of sending the bytes that it saves.
-func (f *feed) encodeEvents() []byte {
-	const compressedBytesPerCostUnit = 128
-	owner, events := f.stream.shard, f.update.Events
-	if !wire.IsCompressible(events) || f.stream.transport.GetMetadata(wire.FeedCompressionKey) != wire.FeedCompressionZstd {
-		return events
-	}
-	if !bytes.Equal(events, owner.uncompressed) {
-		isShared := len(owner.dirtyFeeds) > 0 && bytes.Equal(events, owner.dirtyFeeds[0].update.Events)
-		if !isShared && owner.now >= f.congestionEndTime {
-			return events
-		}
-		owner.uncompressed = append(owner.uncompressed[:0], events...)
-		owner.compressed = wire.AppendCompressedEvents(owner.compressed[:0], events)
-		owner.remainingCost -= len(events) / compressedBytesPerCostUnit
-	}
-	if len(owner.compressed) < len(events) {
-		return owner.compressed
-	}
-	return events
-}
-
-func (f *feed) resetUpdate() {
-	f.holdEvents(0)
-	f.stream.shard.buffers.returnBuffer(f.update.Events)
-	f.update, f.hasUpdate, f.eventCount = wire.FeedResponse{}, false, 0
 }
 
 // sendPage ends a message with the first byteCount bytes of page, and reports whether the transport accepted all of them.

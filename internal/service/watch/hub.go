@@ -31,7 +31,7 @@ type Options struct {
 	StallTimeout time.Duration
 	// ProgressInterval is the period of notices for idle watchers with progress_notify.
 	ProgressInterval time.Duration
-	// Budget is charged for the events that the Hub holds for its streams.
+	// Budget is charged for the events that the Hub holds for its streams, and for its cache.
 	Budget    *budget.Budget
 	Limits    Limits
 	Scheduler Scheduler
@@ -58,7 +58,7 @@ type Hub struct {
 	changeCount atomic.Uint64
 
 	// storePages is shared by the readers of OpenStoreReader.
-	storePages PageCache
+	storePages *PageCache
 
 	// shards is copied on write, under shardMutex.
 	shards     atomic.Pointer[[]*shard]
@@ -70,7 +70,7 @@ func NewHub(backend Backend, options Options) *Hub {
 	options.SetDefaults()
 	h := &Hub{backend: backend, options: options}
 	h.limiter.limits, h.limiter.countByConnection = &h.options.Limits, map[uint64]int{}
-	h.storePages.MaxBytes = options.Limits.HeldBytes
+	h.storePages = NewPageCache(options.Limits.HeldBytes, &h.options)
 	h.shards.Store(&[]*shard{})
 	return h
 }
@@ -97,9 +97,7 @@ func (h *Hub) CheckAvailability() {
 	for _, s := range *h.shards.Load() {
 		s.postTask(nil, func() {
 			for _, open := range slices.Backward(s.streams) {
-				if err := h.checkStream(open.transport); err != nil {
-					open.finishStream(err)
-				}
+				open.checkAvailability()
 			}
 		})
 	}
@@ -111,11 +109,12 @@ func (h *Hub) Stop() {
 	h.CheckAvailability()
 }
 
-func (h *Hub) checkStream(info rpc.CallInfo) error {
-	if h.isStopped.Load() {
-		return rpctypes.ErrGRPCStopped
+func (s *stream) checkAvailability() {
+	if h := s.shard.hub; h.isStopped.Load() {
+		s.finishStream(rpctypes.ErrGRPCStopped)
+	} else if err := h.backend.CheckAvailability(s.transport); err != nil {
+		s.finishStream(err)
 	}
-	return h.backend.CheckAvailability(info)
 }
 
 // findShard creates the shard on first use.

@@ -10,8 +10,8 @@ type Limits struct {
 	// PageBytes bounds a page of more than one event, and FragmentBytes such a fragment.
 	PageBytes, FragmentBytes int
 	// BufferBytes bounds the unsent live events of one group or feed, and RoundBytes those of a shard.
-	// A scan stops at the next revision when an eighth of either is used, which keeps a delivery within
-	// what a stream accepts at once. An event that does not fit is a gap.
+	// A scan stops at the next revision before a quarter of BufferBytes is used, which is what a stream accepts
+	// at once, or at an eighth of RoundBytes. An event that does not fit is a gap.
 	BufferBytes, RoundBytes int
 	// HeldBytes bounds the bytes that a shard keeps for streams that are full, and separately a replica's cache of pages.
 	HeldBytes int

@@ -15,7 +15,7 @@ const (
 	busyFeedInterval    = 10 * time.Millisecond
 	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
 	bulkIntervalPerRate = 100 * time.Nanosecond
-	bulkInterval        = 25 * time.Millisecond
+	bulkInterval        = 50 * time.Millisecond
 	// Above maxUndelayedRate, each delivery per second adds flushDelayPerRate to delayedFlusher.flushDelay.
 	maxUndelayedRate  = 5000
 	flushDelayPerRate = 2 * time.Microsecond

@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"sync"
-
 	"quorate/internal/kv"
 	"quorate/internal/transport/wire"
 )
@@ -64,45 +62,4 @@ func (p *Page) findPrefix(toRevision int64, maxBytes int) eventPrefix {
 			return accepted
 		}
 	}
-}
-
-// PageCache evicts the oldest pages above MaxBytes. It is safe for concurrent use.
-type PageCache struct {
-	MaxBytes int
-
-	mutex     sync.Mutex
-	pages     map[PageQuery]*Page
-	queries   queue[PageQuery]
-	usedBytes int
-}
-
-// GetPage returns nil if query is not cached.
-func (c *PageCache) GetPage(query PageQuery) *Page {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.pages[query]
-}
-
-// AddPage requires that page is not transient.
-func (c *PageCache) AddPage(query PageQuery, page *Page) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.pages[query] != nil {
-		return
-	}
-	if c.pages == nil {
-		c.pages = map[PageQuery]*Page{}
-	}
-	c.pages[query] = page
-	c.queries.pushBack(query)
-	for c.usedBytes += c.getEntryBytes(query); c.usedBytes > c.MaxBytes; {
-		oldest := c.queries.popFront()
-		c.usedBytes -= c.getEntryBytes(oldest)
-		delete(c.pages, oldest)
-	}
-}
-
-func (c *PageCache) getEntryBytes(query PageQuery) int {
-	const overheadBytes = 256
-	return overheadBytes + len(query.Key) + len(query.End) + len(c.pages[query].Events)
 }

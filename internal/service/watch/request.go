@@ -71,6 +71,7 @@ const (
 	createRequest
 	cancelRequest
 	progressRequest
+	resumeRequest
 )
 
 // request is a WatchRequest, or its counterpart on a feed.

@@ -52,6 +52,7 @@ type delivery struct {
 
 // scanState is valid during Reader.ScanEvents.
 type scanState struct {
+	// scanRevision is that of the current event, or the first revision of the scan.
 	scanRevision        int64
 	remainingEventCount int
 	// isScanFull makes the scan stop at the next revision, and isScanStopped reports that it did.
@@ -59,8 +60,8 @@ type scanState struct {
 	// eventNumber identifies the current event among all that the shard has scanned.
 	eventNumber uint64
 	matches     []*group
-	// encodings holds the current event without and with its previous value. An empty one is not encoded yet.
-	encodings [2][]byte
+	// encodings holds the current event without and with its previous value. A nil one is not encoded yet.
+	encodings, encodingBuffers [2][]byte
 }
 
 func (s *shard) isRoundComplete() bool { return len(s.deliveries) == 0 && s.roundFeedCount == 0 }
@@ -78,16 +79,14 @@ func (s *shard) startRound() {
 	s.endPosition, s.compactRevision = revision+1, compactRevision
 	s.checkPermissions()
 
-	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = 0, s.turnCost*eventsPerCostUnit, false, false
-	if s.roundBytes = 0; s.skipsScan {
+	nextPosition := s.endPosition
+	if s.roundBytes, s.roundEvents = 0, s.roundEvents[:0]; s.skipsScan {
 		s.skipsScan = false
 		s.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 	} else if s.position < s.endPosition && !s.index.isEmpty() {
-		s.reader.ScanEvents(s.position, s.endPosition-1, s)
+		nextPosition = s.scanEvents(s.position, s.endPosition-1, s)
 	}
-	if s.position = s.endPosition; s.isScanStopped {
-		s.position = s.scanRevision
-	}
+	s.position = nextPosition
 	if s.compactRevision >= s.position {
 		s.compactRevision = previousCompactRevision
 	} else if s.compactRevision != previousCompactRevision {
@@ -101,28 +100,45 @@ func (s *shard) startRound() {
 	}
 }
 
-// VisitEvent implements Visitor.
-func (s *shard) VisitEvent(event *kv.Event) bool {
+// scanEvents returns the revision before which visitor has stopped through matchEvent, or toRevision + 1.
+func (s *shard) scanEvents(fromRevision, toRevision int64, visitor Visitor) (nextRevision int64) {
+	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = fromRevision, s.turnCost*eventsPerCostUnit, false, false
+	if s.reader.ScanEvents(fromRevision, toRevision, visitor); s.isScanStopped {
+		return s.scanRevision
+	}
+	return toRevision + 1
+}
+
+// matchEvent makes event the current one and finds its matches, or returns false to stop the scan.
+func (s *shard) matchEvent(event *kv.Event, encoding []byte) bool {
 	if event.ModRevision != s.scanRevision {
 		s.scanRevision = event.ModRevision
-		if s.isScanStopped = (s.isScanFull || s.remainingEventCount <= 0) && s.scanRevision > s.position; s.isScanStopped {
+		if s.isScanStopped = s.isScanFull || s.remainingEventCount <= 0; s.isScanStopped {
 			return false
 		}
 	}
-	s.remainingEventCount--
-	if s.matches = s.index.appendMatches(s.matches[:0], event.Key); len(s.matches) == 0 {
-		return true
-	}
+	s.matches = s.index.appendMatches(s.matches[:0], event.Key)
 	s.statistics.matchCount.Add(uint64(len(s.matches)))
-	if s.remainingEventCount -= len(s.matches) - 1; s.hasTooManyMatches() {
+	s.remainingEventCount -= max(len(s.matches), 1)
+	s.eventNumber++
+	if s.encodings = [...][]byte{nil, encoding}; event.Previous.Version == 0 {
+		s.encodings[0] = encoding
+	}
+	return true
+}
+
+// VisitEvent implements Visitor.
+func (s *shard) VisitEvent(event *kv.Event, encoding []byte) bool {
+	if !s.matchEvent(event, encoding) {
+		return false
+	}
+	if s.hasTooManyMatches() {
 		for _, g := range s.matches {
 			g.moveToCatchUp()
 		}
 		s.matches = nil
 		return true
 	}
-	s.eventNumber++
-	s.encodings[0], s.encodings[1] = s.encodings[0][:0], s.encodings[1][:0]
 	// A feed takes an event from its first matching range, and needs the previous value if any of them does.
 	for _, hasPrevious := range [...]bool{true, false} {
 		for _, g := range s.matches {
@@ -149,46 +165,46 @@ func (s *shard) hasTooManyMatches() bool {
 
 // encodeEvent returns nil if event exceeds Limits.BufferBytes.
 func (s *shard) encodeEvent(event *kv.Event, hasPrevious bool) []byte {
-	encoding := &s.encodings[0]
+	index := 0
 	if hasPrevious {
-		encoding = &s.encodings[1]
+		index = 1
 	}
-	if len(*encoding) == 0 {
-		if wire.GetEventSize(event, hasPrevious) > s.limits.BufferBytes {
-			return nil
-		}
-		*encoding = wire.AppendEvent(*encoding, event, hasPrevious)
+	if s.encodings[index] == nil && wire.GetEventSize(event, hasPrevious) <= s.limits.BufferBytes {
+		s.encodingBuffers[index] = wire.AppendEvent(s.encodingBuffers[index][:0], event, hasPrevious)
+		s.encodings[index] = s.encodingBuffers[index]
 	}
-	return *encoding
+	return s.encodings[index]
 }
 
-// appendToRound appends encoding to the buffer of a delivery or a feed, unless it is nil or exceeds a limit.
-func (s *shard) appendToRound(buffer *[]byte, encoding []byte) bool {
-	const fullDivisor = 8
-	if encoding == nil || len(*buffer)+len(encoding) > s.limits.BufferBytes || s.roundBytes+len(encoding) > s.limits.RoundBytes {
-		return false
-	}
-	if *buffer == nil {
-		*buffer = s.buffers.takeBuffer()
-	}
-	*buffer, s.roundBytes = append(*buffer, encoding...), s.roundBytes+len(encoding)
-	if len(*buffer) >= s.limits.BufferBytes/fullDivisor || s.roundBytes >= s.limits.RoundBytes/fullDivisor {
+// hasEventRoom reports whether a delivery or a feed that has bufferBytes may add encoding, which may be nil.
+func (s *shard) hasEventRoom(bufferBytes int, encoding []byte) bool {
+	return encoding != nil && bufferBytes+len(encoding) <= s.limits.BufferBytes && s.roundBytes+len(encoding) <= s.limits.RoundBytes
+}
+
+// admitEvent is hasEventRoom. It ends the scan if one more such event would not leave a stream room for the response's other fields.
+func (s *shard) admitEvent(bufferBytes int, encoding []byte) bool {
+	const streamRoomDivisor, marginDivisor, fullRoundDivisor = 4, 16, 8
+	hasRoom, streamRoomBytes := s.hasEventRoom(bufferBytes, encoding), s.limits.BufferBytes/streamRoomDivisor
+	if hasRoom && (bufferBytes+2*len(encoding) > streamRoomBytes-streamRoomBytes/marginDivisor || s.roundBytes >= s.limits.RoundBytes/fullRoundDivisor) {
 		s.isScanFull = true
 	}
-	return true
+	return hasRoom
 }
 
 func (s *shard) addGroupEvent(g *group, event *kv.Event) {
 	if g.deliveryNumber == 0 {
-		s.deliveries = append(s.deliveries, delivery{group: g, firstRevision: event.ModRevision, remainingCount: math.MaxInt})
+		s.deliveries = append(s.deliveries, delivery{group: g, events: s.buffers.takeBuffer(), firstRevision: event.ModRevision, remainingCount: math.MaxInt})
 		g.deliveryNumber = int32(len(s.deliveries))
 	}
 	d := &s.deliveries[g.deliveryNumber-1]
 	d.eventCount, d.lastRevision = d.eventCount+1, event.ModRevision
 	s.pacer.deliveryCount += len(g.liveWatchers)
-	if !s.appendToRound(&d.events, s.encodeEvent(event, g.HasPrevious)) {
+	encoding := s.encodeEvent(event, g.HasPrevious)
+	if !s.admitEvent(len(d.events), encoding) {
 		g.moveToCatchUp()
+		return
 	}
+	d.events, s.roundBytes = append(d.events, encoding...), s.roundBytes+len(encoding)
 }
 
 // VisitGap implements Visitor.
@@ -199,7 +215,9 @@ func (s *shard) VisitGap(key, end []byte) {
 			continue
 		}
 		for _, w := range g.liveWatchers {
-			w.stream.feed.addGap(key, end)
+			if f := w.stream.feed; f.isLive() {
+				f.addGap(key, end)
+			}
 		}
 	}
 }
@@ -275,7 +293,7 @@ func (w *watcher) sendDelivery(d *delivery) {
 	if w.nextRevision > d.firstRevision {
 		skipped = (&Page{Events: d.events, Next: kv.Position{Revision: owner.position}}).findPrefix(w.nextRevision-1, math.MaxInt)
 	}
-	s.sendResponse(owner.selectLiveBatch(len(d.events)), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
+	s.sendResponse(owner.selectLiveBatch(d), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
 	owner.statistics.eventCount.Add(uint64(d.eventCount - skipped.eventCount))
 	w.nextRevision, w.hasRecentEvents = owner.position, true
 }

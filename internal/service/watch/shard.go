@@ -63,6 +63,7 @@ type shard struct {
 	catchUpState
 	progressState
 	feedState
+	moveState
 	delayedFlusher
 
 	// queuedRequestBytes is the sum of the streams' queuedBytes.
@@ -104,7 +105,7 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	if len(s.streams) == 0 && s.reader != nil {
 		s.reader.Close()
 		s.flushDelayedBatches(math.MaxInt64, math.MaxInt)
-		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
+		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState, s.moveState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}, moveState{}
 		s.statistics.lagReport.Store(nil)
 	}
 	if s.updateReservation(); hasMoreWork {
@@ -143,12 +144,13 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.advanceLaggingStreams()
 	s.checkDelays()
 	s.sendProgressNotices()
+	s.moveStreams()
 	flushTime := s.flushDelayedBatches(s.now, s.limits.TurnCost)
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
 	}
-	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyStreams)+len(s.deferredStreams) > 0 {
+	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams) > 0 {
 		return true
 	}
 	if flushTime != 0 && flushTime <= s.now {
@@ -196,27 +198,36 @@ func (s *shard) checkPermissions() {
 		s.replaceReader()
 	}
 	for _, open := range slices.Backward(s.streams) {
-		if open.feed != nil {
-			open.feed.revokeSubscriptions()
-		} else if slices.ContainsFunc(open.watchers, func(w *watcher) bool { return w.grant.CheckAccess(&w.group.Selector) != nil }) {
-			open.finishStream(ErrPermissionsChanged)
-		}
+		open.endRevokedWatches()
 	}
 }
 
-// replaceReader cuts off all watchers, because revisions of a former cluster mean nothing in its replacement.
+func (s *stream) endRevokedWatches() {
+	if s.feed != nil {
+		s.feed.revokeSubscriptions()
+	} else if slices.ContainsFunc(s.watchers, func(w *watcher) bool { return w.grant.CheckAccess(&w.group.Selector) != nil }) {
+		s.finishStream(ErrPermissionsChanged)
+	}
+}
+
+// endReplacedWatches cuts off all watchers, because revisions of a former cluster mean nothing in its replacement.
+func (s *stream) endReplacedWatches() {
+	if s.feed != nil || s.getTransfer() != nil {
+		s.finishStream(status.Error(codes.Unavailable, replacedReason))
+		return
+	}
+	for _, w := range slices.Backward(s.watchers) {
+		s.shard.statistics.resyncCount.Add(1)
+		w.cutOffWatcher(w.getCursor(), replacedReason)
+	}
+	for _, r := range s.requests {
+		r.minPosition = 0
+	}
+}
+
 func (s *shard) replaceReader() {
 	for _, open := range slices.Backward(s.streams) {
-		if open.feed != nil || open.getTransfer() != nil {
-			open.finishStream(status.Error(codes.Unavailable, replacedReason))
-		}
-		for _, w := range slices.Backward(open.watchers) {
-			s.statistics.resyncCount.Add(1)
-			w.cutOffWatcher(w.getCursor(), replacedReason)
-		}
-		for _, r := range open.requests {
-			r.minPosition = 0
-		}
+		open.endReplacedWatches()
 	}
 	s.reader.Close()
 	s.openReader()

@@ -43,7 +43,7 @@ type retainedView struct {
 
 // OpenStoreReader implements Backend.OpenReader for a replica.
 func (h *Hub) OpenStoreReader(store *mvcc.Store) Reader {
-	r := &storeReader{store: store, limits: &h.options.Limits, cache: &h.storePages}
+	r := &storeReader{store: store, limits: &h.options.Limits, cache: h.storePages}
 	r.view, _ = r.openView(0)
 	r.nextView, _ = r.openView(0)
 	return r
@@ -82,7 +82,8 @@ func (r *storeReader) ScanEvents(fromRevision, toRevision int64, visitor Visitor
 		visitor.VisitGap(key, end)
 		return false
 	}
-	if r.view.ScanHistory(fromRevision, toRevision, skipDeletion, visitor.SelectKeys, visitor.VisitEvent) != nil {
+	visitEvent := func(event *kv.Event) bool { return visitor.VisitEvent(event, nil) }
+	if r.view.ScanHistory(fromRevision, toRevision, skipDeletion, visitor.SelectKeys, visitEvent) != nil {
 		r.resetViews()
 		visitor.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 	}

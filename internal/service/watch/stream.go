@@ -2,7 +2,10 @@ package watch
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,7 +35,10 @@ type stream struct {
 	transport rpc.ServerStream
 	// backlog is nil unless the stream reads pages.
 	backlog *backlog
-	shard   *shard
+	// shard changes under postMutex, while postedCount, the number of tasks that wait for a turn, is 0.
+	shard       *shard
+	postMutex   sync.Mutex
+	postedCount atomic.Int32
 	// Exactly one of session and feed is set.
 	session Session
 	feed    *feed
@@ -44,6 +50,8 @@ type stream struct {
 	// requests are answered in order, because clients match created responses by order.
 	requests    queue[*request]
 	queuedBytes int
+	// nextShard is that of the connection's poller, while the stream waits to move there.
+	nextShard *shard
 	// shardIndex is the index in shard.streams.
 	shardIndex int32
 
@@ -66,27 +74,45 @@ func (h *Hub) AcceptWatchStream(batch *rpc.Batch, transport rpc.ServerStream) rp
 }
 
 func (h *Hub) addStream(batch *rpc.Batch, s *stream) *stream {
-	owner := h.findShard(h.options.Scheduler.GetExecutor(batch), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
-	s.shard = owner
-	owner.postTask(batch, func() {
-		if owner.reader == nil {
-			owner.openReader()
-		}
-		s.shardIndex, owner.streams = int32(len(owner.streams)), append(owner.streams, s)
-		if owner.statistics.streamCount.Add(1); s.feed != nil {
-			owner.feedCount++
-		}
-		if err := h.checkStream(s.transport); err != nil {
-			s.finishStream(err)
-		}
+	s.shard = h.findShard(h.options.Scheduler.GetExecutor(batch), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
+	s.postTask(batch, func() {
+		s.joinShard()
+		s.checkAvailability()
 	})
 	return s
 }
 
+func (s *stream) joinShard() {
+	owner := s.shard
+	if owner.reader == nil {
+		owner.openReader()
+	}
+	s.shardIndex, owner.streams = int32(len(owner.streams)), append(owner.streams, s)
+	if owner.statistics.streamCount.Add(1); s.feed != nil {
+		owner.feedCount++
+	}
+}
+
+// leaveShard moves the shard's last stream to the index of s.
+func (s *stream) leaveShard() {
+	owner := s.shard
+	lastIndex := len(owner.streams) - 1
+	moved := owner.streams[lastIndex]
+	owner.streams[s.shardIndex], moved.shardIndex = moved, s.shardIndex
+	owner.streams[lastIndex] = nil
+	owner.streams = owner.streams[:lastIndex]
+	if owner.statistics.streamCount.Add(-1); s.feed != nil {
+		owner.feedCount--
+	}
+}
+
 // postTask runs task in a turn, unless the stream has ended by then.
 func (s *stream) postTask(batch *rpc.Batch, task func()) {
+	s.postMutex.Lock()
+	defer s.postMutex.Unlock()
+	s.postedCount.Add(1)
 	s.shard.postTask(batch, func() {
-		if !s.isClosed {
+		if s.postedCount.Add(-1); !s.isClosed {
 			task()
 		}
 	})
@@ -167,30 +193,44 @@ func (s *stream) finishStream(err error) {
 	s.removeStream()
 }
 
-// removeStream moves the shard's last stream to the index of s.
+// removeStream may call leaveShard.
 func (s *stream) removeStream() {
+	if s.isClosed {
+		return
+	}
 	owner := s.shard
-	s.isClosed = true
 	for _, r := range s.requests {
 		r.releaseGrant(owner.batch)
 	}
+	s.isClosed, s.requests = true, nil
+	s.addQueuedBytes(-s.queuedBytes)
 	if t := s.getTransfer(); t != nil {
 		owner.releasePage(t.page)
 	}
-	for _, w := range slices.Backward(s.watchers) {
-		w.removeWatcher()
-	}
+	var subscriptionIDs []int64
 	if s.feed != nil {
-		s.feed.closeFeed()
+		s.feed.dropEvents()
+		owner.releasePage(s.feed.unsentPage)
+		subscriptionIDs = slices.Sorted(maps.Keys(s.feed.subscriptions))
 	}
-	s.addQueuedBytes(-s.queuedBytes)
-	s.requests, s.backlog = nil, nil
-	lastIndex := len(owner.streams) - 1
-	moved := owner.streams[lastIndex]
-	owner.streams[s.shardIndex], moved.shardIndex = moved, s.shardIndex
-	owner.streams[lastIndex] = nil
-	owner.streams = owner.streams[:lastIndex]
-	owner.statistics.streamCount.Add(-1)
+	s.removeWatches(subscriptionIDs)
+}
+
+// removeWatches continues in later turns if a closed stream has many watches.
+func (s *stream) removeWatches(subscriptionIDs []int64) {
+	for remainingCount := s.shard.limits.TurnCost; len(subscriptionIDs)+len(s.watchers) > 0; remainingCount-- {
+		switch {
+		case remainingCount == 0:
+			s.shard.postTask(s.shard.batch, func() { s.removeWatches(subscriptionIDs) })
+			return
+		case s.feed != nil:
+			s.feed.removeSubscription(subscriptionIDs[0])
+			subscriptionIDs = subscriptionIDs[1:]
+		default:
+			s.watchers[len(s.watchers)-1].removeWatcher()
+		}
+	}
+	s.leaveShard()
 }
 
 func (r *request) releaseGrant(batch *rpc.Batch) {
@@ -257,7 +297,7 @@ func (s *stream) omitsFirstPrevious(r *request) bool {
 }
 
 func (s *stream) answerRequests() {
-	for len(s.requests) > 0 && s.requests[0].isPrepared && s.getWritableBytes() > 0 {
+	for len(s.requests) > 0 && s.requests[0].isPrepared && (s.feed == nil || s.feed.isLive()) && s.getWritableBytes() > 0 {
 		if s.requests[0].minPosition > s.shard.position {
 			s.shard.nextRoundTime = 0
 			s.waitForRound()
@@ -323,7 +363,7 @@ func (s *stream) answerCreate(r *request) {
 }
 
 func (s *stream) addWatcher(r *request) {
-	owner, w := s.shard, s.newWatcher(r.selector)
+	owner, w := s.shard, s.newWatcher(r)
 	revision, _ := owner.reader.GetRevisions()
 	revision = max(revision, r.approval.Revision)
 	w.grant, w.id, w.nextRevision = r.approval.Grant, r.id, r.startRevision
@@ -340,9 +380,6 @@ func (s *stream) addWatcher(r *request) {
 	}
 	index, _ := s.findWatcher(w.id)
 	s.watchers, s.wasAuthorized = slices.Insert(s.watchers, index, w), true
-	if w.needsNotices {
-		owner.noticeWatcherCount++
-	}
 	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
 	if w.nextRevision >= owner.position {
 		w.joinLiveWatchers()
@@ -374,6 +411,9 @@ func (s *stream) sendControl(revision int64, response wire.WatchResponse) {
 
 // sendResponse sends response with events, and leaves it incomplete if followingBytes is not 0.
 func (s *stream) sendResponse(batch *rpc.Batch, revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
+	if s.isClosed {
+		return
+	}
 	owner := s.shard
 	response.Header = owner.header
 	response.Header.Revision = revision

@@ -51,8 +51,18 @@ type group struct {
 }
 
 // newWatcher returns a watcher that is neither live nor lagging yet.
-func (s *stream) newWatcher(selector Selector) *watcher {
-	key, owner := groupKey{selector, s.feed != nil}, s.shard
+func (s *stream) newWatcher(r *request) *watcher {
+	if len(s.spareWatchers) == 0 {
+		s.spareWatchers = make([]watcher, watchersPerAllocation)
+	}
+	w := &s.spareWatchers[0]
+	w.stream, w.needsNotices, s.spareWatchers = s, r.needsNotices, s.spareWatchers[1:]
+	w.joinGroup(r.selector)
+	return w
+}
+
+func (w *watcher) joinGroup(selector Selector) {
+	key, owner := groupKey{selector, w.stream.feed != nil}, w.stream.shard
 	g := owner.groups[key]
 	if g == nil {
 		if g = (&group{groupKey: key}); owner.groups == nil {
@@ -63,13 +73,9 @@ func (s *stream) newWatcher(selector Selector) *watcher {
 	}
 	g.watcherCount++
 	owner.statistics.watcherCount.Add(1)
-	if len(s.spareWatchers) == 0 {
-		s.spareWatchers = make([]watcher, watchersPerAllocation)
+	if w.group = g; w.needsNotices {
+		owner.noticeWatcherCount++
 	}
-	w := &s.spareWatchers[0]
-	s.spareWatchers = s.spareWatchers[1:]
-	w.stream, w.group = s, g
-	return w
 }
 
 // getCursor returns the lowest revision that may have an undelivered event for w.
@@ -108,7 +114,7 @@ func (w *watcher) leaveLiveWatchers() {
 	}
 }
 
-// leaveGroup undoes newWatcher.
+// leaveGroup undoes joinGroup.
 func (w *watcher) leaveGroup() {
 	owner := w.stream.shard
 	if w.catchUp == nil {
@@ -118,7 +124,9 @@ func (w *watcher) leaveGroup() {
 		delete(owner.groups, w.group.groupKey)
 	}
 	owner.statistics.watcherCount.Add(-1)
-	w.group, w.grant, w.catchUp = nil, nil, nil
+	if w.group, w.catchUp = nil, nil; w.needsNotices {
+		owner.noticeWatcherCount--
+	}
 }
 
 // findWatcher returns the index in s.watchers at which id is or belongs.
@@ -134,11 +142,9 @@ func (w *watcher) removeWatcher() {
 	if w.catchUp != nil {
 		w.catchUp.endRead()
 	}
-	if w.needsNotices {
-		s.shard.noticeWatcherCount--
-	}
 	s.shard.hub.limiter.releaseWatches(s, getWatchWeight(&w.group.Selector, ""))
 	w.grant.ReleaseGrant(s.shard.batch)
+	w.grant = nil
 	w.leaveGroup()
 }
 

@@ -78,6 +78,8 @@ type connection struct {
 	// These fields need no mutex. They are last because most calls do not use them.
 	Peer
 	bufferedInputBytes atomic.Int64
+	// pollerIndex is that of the last HandleNotification.
+	pollerIndex int32
 }
 
 // initializeConnection takes over conn. The caller queues the preface and then calls notifyPollerLocked.
@@ -129,6 +131,7 @@ func (c *connection) HandleNotification(batch *Batch) {
 		c.HandleError(batch, closeError)
 		return
 	}
+	c.deliverMove(batch)
 	c.deliverWritable(batch)
 }
 

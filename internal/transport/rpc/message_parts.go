@@ -7,7 +7,16 @@ import (
 const (
 	// maxPartBytes bounds both one part and the connection's backlog before it, and so the memory for a client that has stopped reading.
 	maxPartBytes = 64 << 10
+	// reducedPartBytes replaces it while the output budget is exhausted.
+	reducedPartBytes = 4 << 10
 )
+
+func (c *connection) getMaxPartBytes() int {
+	if c.server != nil && c.server.isOutputFull() {
+		return reducedPartBytes
+	}
+	return maxPartBytes
+}
 
 // GetWritableBytes implements ServerStream. With a closed window it returns 1: that pending byte causes the callback.
 func (s *stream) GetWritableBytes() int {
@@ -22,7 +31,7 @@ func (s *stream) GetWritableBytes() int {
 		return 0
 	}
 	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
-		return max(min(s.sendWindowBytes, c.sendWindowBytes, maxPartBytes), 1)
+		return max(min(s.sendWindowBytes, c.sendWindowBytes, c.getMaxPartBytes()), 1)
 	}
 	s.needsWritable = true
 	s.enqueueWritableWaiterLocked()
@@ -35,7 +44,7 @@ func (s *stream) hasPendingRoomLocked() bool {
 
 func (s *stream) hasOutputRoomLocked() bool {
 	c := s.connection
-	return c.hasOutputRoomLocked() && (!s.sendsParts || c.output.GetLength()+c.unsentBytes < maxPartBytes)
+	return c.hasOutputRoomLocked() && (!s.sendsParts || c.output.GetLength()+c.unsentBytes < c.getMaxPartBytes())
 }
 
 // EncodePartPrefix returns the prefix of a message that starts with parts, and their size.

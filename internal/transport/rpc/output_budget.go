@@ -9,8 +9,8 @@ const (
 	// maxUndroppableResponseBytes is the size up to which a response is queued even past the
 	// budget: an error would be no smaller, and the stream limit bounds their number.
 	maxUndroppableResponseBytes = 512
-	// While the budget is exhausted, a connection is closed if it holds more than maxStalledOutputBytes
-	// at both ends of a reclaimInterval, and has accepted less than minProgressBytes in between.
+	// While the budget is exhausted, a connection is closed if it holds more than maxStalledOutputBytes, or minProgressBytes
+	// behind a full socket, at both ends of a reclaimInterval, and has accepted less than minProgressBytes in between.
 	reclaimInterval       = time.Second
 	maxStalledOutputBytes = 256 << 10
 	minProgressBytes      = 16 << 10
@@ -55,7 +55,7 @@ func (server *Server) reclaimOutput() {
 	for previousHolders := map[*connection]bool{}; server.isOutputFull(); time.Sleep(reclaimInterval) {
 		holders := map[*connection]bool{}
 		server.updateConnections(func(c *connection) {
-			if c.chargedBytes <= maxStalledOutputBytes {
+			if c.chargedBytes <= maxStalledOutputBytes && (!c.isSocketFull || c.chargedBytes < minProgressBytes) {
 				return
 			}
 			if previousHolders[c] && c.progressBytes < minProgressBytes {

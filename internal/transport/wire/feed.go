@@ -46,6 +46,8 @@ const (
 	FeedRefresh
 	// FeedFetch gets a FeedPage of a subscription's range.
 	FeedFetch
+	// FeedResume gets an empty FeedReply. From the update with that reply on, the feed covers all its ranges from From.Revision.
+	FeedResume
 )
 
 // FeedRequest is a message from a proxy.

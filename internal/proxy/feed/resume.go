@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// FlushBatch continues resubscribeGrants.
+func (n *connection) FlushBatch(batch *rpc.Batch) {
+	c := n.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connection == n {
+		c.resubscribeGrants(batch)
+	}
+}
+
+// resubscribeGrants has a new connection authorize every grant again, with its caller's current token, and then
+// asks for the revisions that the log lacks. It works in turns, because every poller needs the mutex.
+func (c *Client) resubscribeGrants(batch *rpc.Batch) {
+	n := c.connection
+	grantCount := min(len(n.unsentGrants), c.options.Watch.Limits.TurnCost)
+	for _, g := range n.unsentGrants[:grantCount] {
+		if g.isInactive.Load() {
+			continue
+		}
+		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
+		if g.subscription.referenceCount == 1 {
+			g.subscription.referenceCount++
+			c.sendSubscribe(batch, g.subscription, nil)
+		}
+	}
+	if n.unsentGrants = n.unsentGrants[grantCount:]; len(n.unsentGrants) > 0 {
+		c.options.Watch.Scheduler.GetExecutor(&rpc.Batch{}).PostTask(nil, n)
+		return
+	}
+	resume := wire.FeedRequest{Kind: wire.FeedResume}
+	if len(c.ranges) > 0 {
+		resume.From.Revision = c.log.revision + 1
+	}
+	n.unsentGrants = nil
+	c.sendUnsentRequests(batch)
+	c.sentSubscribes = append(c.sentSubscribes, sentSubscribe{})
+	c.sendRequest(batch, &resume)
+	// An upstream proxy may be behind this one, and would not advance without an event.
+	c.nextRefreshes = append(c.nextRefreshes, func(*rpc.Batch) {})
+	c.sendRefresh(batch)
+}
+
+// canSendRequests reports whether the feed is open, and resubscribeGrants has ended.
+func (c *Client) canSendRequests() bool {
+	return c.connection != nil && len(c.connection.unsentGrants) == 0
+}
+
+// forgetSubscriptions follows the end of a connection.
+func (c *Client) forgetSubscriptions() {
+	for _, sent := range c.sentSubscribes {
+		if sent.request != nil {
+			c.unsentRequests = append(c.unsentRequests, sent.request)
+		}
+	}
+	for _, forgotten := range c.subscriptionsByID {
+		forgotten.isRemoved = true
+	}
+	c.sentSubscribes = nil
+	clear(c.subscriptionsByKey)
+	clear(c.subscriptionsByID)
+}

@@ -1,0 +1,129 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/kv"
+	"quorate/internal/transport/wire"
+)
+
+const eventSpanBytes = 8
+
+// eventSpan is a part of feedState.roundEvents. A feed that receives every event of a round has one.
+type eventSpan struct{ offset, endOffset int32 }
+
+// feedEvents holds the events of a feed's next update: those of update.Events, followed by spans.
+type feedEvents struct {
+	// spans is empty between rounds, and spanBytes is the size of its events.
+	spans     []eventSpan
+	spanBytes int
+	// lastEventNumber is the scanState.eventNumber of the last event.
+	lastEventNumber uint64
+	eventCount      int
+	// heldEventBytes of update.Events are counted in shard.heldBytes.
+	heldEventBytes int
+}
+
+func (s *shard) addFeedEvent(g *group, event *kv.Event) {
+	const feedsPerEvent = 32
+	encoding := s.encodeEvent(event, g.HasPrevious)
+	span := eventSpan{int32(len(s.roundEvents)), int32(len(s.roundEvents) + len(encoding))}
+	s.pacer.deliveryCount += len(g.liveWatchers)
+	s.remainingEventCount -= len(g.liveWatchers) / feedsPerEvent
+	isUsed := false
+	for _, w := range g.liveWatchers {
+		f := w.stream.feed
+		if f.lastEventNumber == s.eventNumber || !f.isLive() {
+			continue
+		}
+		if f.lastEventNumber = s.eventNumber; f.admitEvent(encoding) {
+			f.addSpan(span)
+			isUsed = true
+		} else {
+			f.addGap(event.Key, nil)
+		}
+	}
+	if isUsed {
+		s.roundEvents, s.roundBytes = append(s.roundEvents, encoding...), s.roundBytes+len(encoding)
+	}
+}
+
+// admitEvent is shard.admitEvent, except that a blocked feed does not shorten the scan.
+func (f *feed) admitEvent(encoding []byte) bool {
+	owner, bufferBytes := f.stream.shard, len(f.update.Events)+f.spanBytes
+	if f.blockTime != 0 {
+		return owner.hasEventRoom(bufferBytes, encoding)
+	}
+	return owner.admitEvent(bufferBytes, encoding)
+}
+
+func (f *feed) addSpan(span eventSpan) {
+	if lastIndex := len(f.spans) - 1; lastIndex >= 0 && f.spans[lastIndex].endOffset == span.offset {
+		f.spans[lastIndex].endOffset = span.endOffset
+	} else {
+		f.spans = append(f.spans, span)
+		f.stream.shard.roundBytes += eventSpanBytes
+		f.markDirty()
+	}
+	f.spanBytes, f.eventCount = f.spanBytes+int(span.endOffset-span.offset), f.eventCount+1
+}
+
+// copySpans moves the events of the spans to update.Events.
+func (f *feed) copySpans() {
+	owner := f.stream.shard
+	if f.update.Events == nil && len(f.spans) > 0 {
+		f.update.Events = owner.buffers.takeBuffer()
+	}
+	for _, span := range f.spans {
+		f.update.Events = append(f.update.Events, owner.roundEvents[span.offset:span.endOffset]...)
+	}
+	f.spans, f.spanBytes = f.spans[:0], 0
+}
+
+// holdEvents keeps the events of a blocked feed beyond the round, or replaces them with a gap.
+func (f *feed) holdEvents() {
+	owner := f.stream.shard
+	if f.copySpans(); len(f.update.Events) > f.heldEventBytes && owner.heldBytes >= owner.limits.HeldBytes {
+		f.dropEvents()
+		f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
+	}
+	owner.heldBytes += len(f.update.Events) - f.heldEventBytes
+	f.heldEventBytes = len(f.update.Events)
+}
+
+func (f *feed) dropEvents() {
+	owner := f.stream.shard
+	owner.heldBytes -= f.heldEventBytes
+	owner.buffers.returnBuffer(f.update.Events)
+	f.update.Events, f.feedEvents = nil, feedEvents{spans: f.spans[:0]}
+}
+
+// encodeEvents compresses the update's events if another feed has the same ones, or if this one was recently
+// blocked. Otherwise compression costs several times the CPU time of sending the bytes that it saves.
+func (f *feed) encodeEvents() (events []byte) {
+	const compressedBytesPerCostUnit = 128
+	owner := f.stream.shard
+	isShared := len(f.spans) > 0 && len(owner.dirtyFeeds) > 0 && slices.Equal(f.spans, owner.dirtyFeeds[0].spans)
+	if len(f.spans) == 1 && len(f.update.Events) == 0 {
+		events = owner.roundEvents[f.spans[0].offset:f.spans[0].endOffset]
+	} else {
+		f.copySpans()
+		events = f.update.Events
+	}
+	if !wire.IsCompressible(events) || f.stream.transport.GetMetadata(wire.FeedCompressionKey) != wire.FeedCompressionZstd {
+		return events
+	}
+	if !bytes.Equal(events, owner.uncompressed) {
+		if !isShared && owner.now >= f.congestionEndTime {
+			return events
+		}
+		owner.uncompressed = append(owner.uncompressed[:0], events...)
+		owner.compressed = wire.AppendCompressedEvents(owner.compressed[:0], events)
+		owner.remainingCost -= len(events) / compressedBytesPerCostUnit
+	}
+	if len(owner.compressed) < len(events) {
+		return owner.compressed
+	}
+	return events
+}
