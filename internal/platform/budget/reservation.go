@@ -90,17 +90,17 @@ func (r *Reservation) tryGrowLocked(totalBytes, growthFactor int) bool {
 	isLight := clientBytes <= maxLightClientBytes && b.totalClientBytes+addedBytes <= b.GetLimitBytes()
 	if isLight {
 		b.ForceReserve(addedBytes)
-	} else if freeBytes < b.computeHeadroomBytes(clientBytes) || !b.TryReserve(addedBytes) {
+	} else if !IsWithinShare(clientBytes, freeBytes, b.GetLimitBytes()) || !b.TryReserve(addedBytes) {
 		return false
 	}
 	r.recordSizeLocked(totalBytes)
 	return true
 }
 
-// computeHeadroomBytes returns what a client that holds clientBytes must leave free. One client can take half of the
-// budget, a second a tenth, and each further one about 1/17 of what remains above an eighth. See journal/request-costs.md.
-func (b *Budget) computeHeadroomBytes(clientBytes int) int {
-	return b.GetLimitBytes()/8 + min(16*clientBytes, (b.GetLimitBytes()+clientBytes)/4)
+// IsWithinShare reports whether a client may hold clientBytes if that leaves freeBytes of limitBytes. One client can take half
+// of the limit, a second a tenth, and each further one about 1/17 of what remains above an eighth. See journal/request-costs.md.
+func IsWithinShare(clientBytes, freeBytes, limitBytes int) bool {
+	return freeBytes >= limitBytes/8+min(16*clientBytes, (limitBytes+clientBytes)/4)
 }
 
 func (r *Reservation) recordSizeLocked(totalBytes int) {

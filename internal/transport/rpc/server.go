@@ -32,7 +32,7 @@ type ServerOptions struct {
 	// call counts until its handler completes it. The default is 65,536.
 	MaxConcurrentStreams int
 	// MaxBufferedRequestBytes limits the memory for incomplete requests of all connections;
-	// one connection may use half of it. The default is 512 MiB.
+	// one connection may use half of it. The default is the limit of OutputBudget, and at least 16 MiB.
 	MaxBufferedRequestBytes int
 	// OutputBudget is charged with the output that sockets have not accepted. The default is a budget of its own.
 	OutputBudget *budget.Budget
@@ -51,8 +51,8 @@ type ServerOptions struct {
 func (o ServerOptions) ApplyDefaults() ServerOptions {
 	o.MaxMessageBytes = cmp.Or(o.MaxMessageBytes, 4<<20)
 	o.MaxConcurrentStreams = cmp.Or(o.MaxConcurrentStreams, 1<<16)
-	o.MaxBufferedRequestBytes = cmp.Or(o.MaxBufferedRequestBytes, 512<<20)
 	o.OutputBudget = cmp.Or(o.OutputBudget, budget.New(budget.DefaultLimitBytes))
+	o.MaxBufferedRequestBytes = cmp.Or(o.MaxBufferedRequestBytes, max(o.OutputBudget.GetLimitBytes(), 16<<20))
 	o.MaxControlFramesPerSecond = cmp.Or(o.MaxControlFramesPerSecond, 100_000)
 	o.KeepaliveInterval = cmp.Or(o.KeepaliveInterval, 2*time.Minute)
 	o.KeepaliveTimeout = cmp.Or(o.KeepaliveTimeout, 20*time.Second)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
 )
@@ -174,7 +175,9 @@ func (c *connection) reserveInputBytes(byteCount int) bool {
 	}
 	limit := int64(c.limits.maxBufferedInputBytes)
 	connectionBytes, serverBytes := c.bufferedInputBytes.Add(int64(byteCount)), c.server.bufferedInputBytes.Add(int64(byteCount))
-	if connectionBytes > limit/2 || (serverBytes > limit && byteCount > http2.DefaultMaxFrameBytes) {
+	// The shares leave room for the connections that hold little, or only this message.
+	isHeavy := connectionBytes > max(int64(byteCount), limit/64) || connectionBytes > limit/2
+	if (isHeavy && !budget.IsWithinShare(int(connectionBytes), int(limit-serverBytes), int(limit))) || (serverBytes > limit && byteCount > http2.DefaultMaxFrameBytes) {
 		c.releaseInputBytes(byteCount)
 		return false
 	}
