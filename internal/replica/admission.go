@@ -67,6 +67,9 @@ type admissionQueue struct {
 	clientCosts [priorityCount]map[ClientKey]int64
 	isClosed    bool
 	_           cacheline.Padding
+
+	// appliedLongGroups belongs to the apply stage.
+	appliedLongGroups []*ProposalGroup
 }
 
 // admitGroup queues the commands of g that are neither canceled nor refused, and reports whether there are any.
@@ -176,8 +179,17 @@ func (q *admissionQueue) dropCanceledCommands(g *ProposalGroup) {
 	})
 }
 
-// completeGroup releases the capacity of a queued group, and returns the group to its waiter.
+// completeGroup is releaseGroup, except that it defers a long group that the apply stage has applied.
 func (q *admissionQueue) completeGroup(g *ProposalGroup) {
+	if g.entryIndex != 0 && g.isLong() {
+		q.appliedLongGroups = append(q.appliedLongGroups, g)
+	} else {
+		q.releaseGroup(g)
+	}
+}
+
+// releaseGroup releases the capacity of a queued group, and returns the group to its waiter.
+func (q *admissionQueue) releaseGroup(g *ProposalGroup) {
 	q.addCosts(g.costs, -1)
 	if g.isChargedToClients {
 		q.mutex.Lock()
@@ -194,7 +206,7 @@ func (q *admissionQueue) completeGroup(g *ProposalGroup) {
 func (q *admissionQueue) failGroups(err error, groups ...*ProposalGroup) {
 	for _, g := range groups {
 		g.setError(err)
-		q.completeGroup(g)
+		q.releaseGroup(g)
 	}
 }
 

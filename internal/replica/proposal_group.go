@@ -26,7 +26,7 @@ type GroupWaiter interface {
 	BuildSubstitute(index int) []byte
 	// RefuseCommand reports that the command at index will not be proposed. Only ProposeGroup calls it.
 	RefuseCommand(index int, err error)
-	// CompleteGroup is called once, by a stage, when every command that was not refused has its result.
+	// CompleteGroup is called once, on any goroutine, when every command that was not refused has its result.
 	CompleteGroup()
 }
 
@@ -67,13 +67,15 @@ type groupCommand struct {
 
 func (c *groupCommand) isDropped() bool { return c.encodedBytes == 0 }
 
-// HasRoomFor reports whether a command of byteCount bytes should join the group, rather than start the next one.
-func (g *ProposalGroup) HasRoomFor(byteCount int) bool {
+// HasRoomFor reports whether a command of byteCount bytes and cost should join the group, rather than start the next one.
+func (g *ProposalGroup) HasRoomFor(byteCount int, cost fsm.Cost) bool {
 	return len(g.commands) == 0 ||
-		(byteCount < minLargeBytes && !g.isLarge() && len(g.commands) < maxGroupCommands && len(g.payload) < maxGroupBytes)
+		(byteCount < minLargeBytes && cost <= minLongCost && !g.isLarge() && !g.isLong() && len(g.commands) < maxGroupCommands && len(g.payload) < maxGroupBytes)
 }
 
 func (g *ProposalGroup) isLarge() bool { return g.commands[0].encodedBytes >= minLargeBytes }
+
+func (g *ProposalGroup) isLong() bool { return g.commands[0].applyCost > minLongCost }
 
 // AddCommand copies the concatenation of parts into the group, as the command with the next index.
 func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
@@ -86,7 +88,7 @@ func (g *ProposalGroup) AwaitOutcome() { g.awaitsOutcome = true }
 // SetApplyCost sets the estimated work of the command that was added last.
 func (g *ProposalGroup) SetApplyCost(cost fsm.Cost) {
 	// Few commands that take milliseconds may wait, because their time varies and every other write waits behind them.
-	const minLongCost, longCostSurcharge = 4096, 4
+	const longCostSurcharge = 4
 	cost += longCostSurcharge * max(cost-minLongCost, 0)
 	last := &g.commands[len(g.commands)-1]
 	g.costs[last.priority] -= last.getCost()

@@ -57,7 +57,7 @@ func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica
 	r.steps = [StageCount]func() error{
 		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },
 		StageStorage:   r.storage.stepStorage,
-		StageApply:     r.apply.stepApply,
+		StageApply:     r.apply.buildApplyStep(),
 		StageSnapshot:  (&snapshotStage{pipeline: p, log: log, snapshots: snapshots}).stepSnapshot,
 		StageLogRead:   (&logReadStage{pipeline: p, log: log}).stepLogRead,
 	}

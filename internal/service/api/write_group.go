@@ -61,7 +61,7 @@ func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, prior
 	}
 	openGroup := reactor.GetBatchState[*writeGroup](batch)
 	group := *openGroup
-	if group == nil || group.backend != b || !group.commands.HasRoomFor(byteCount) {
+	if group == nil || group.backend != b || !group.commands.HasRoomFor(byteCount, cost) {
 		group = writeGroupPool.Get().(*writeGroup)
 		group.backend, group.executor = b, batch.GetExecutor()
 		*openGroup = group
