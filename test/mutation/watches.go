@@ -5,7 +5,7 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 // watchMutations break the rules of the watch engine and of a proxy's feed.
 var watchMutations = []mutation{
 	{
-		"stopped scan skips a revision", "internal/service/watch/round.go",
+		"stopped scan skips a revision", "internal/service/watch/scan.go",
 		"return s.scanRevision\n", "return s.scanRevision + 1\n",
 		watchSeeds,
 	},
@@ -20,7 +20,7 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"feed omits a previous value that one range needs", "internal/service/watch/round.go",
+		"feed omits a previous value that one range needs", "internal/service/watch/scan.go",
 		"[...]bool{true, false}", "[...]bool{false, true}",
 		watchSeeds,
 	},
@@ -50,8 +50,8 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"feed reports no gap for a lagging range", "internal/service/watch/feed_output.go",
-		"f.laggingBounds.Key != \"\" {", "false {",
+		"feed reports no gap for a private interval", "internal/service/watch/scan.go",
+		"f.privateIntervals.countOverlaps(key, end, 1)+", "",
 		watchSeeds,
 	},
 	{
@@ -76,7 +76,7 @@ var watchMutations = []mutation{
 	},
 	{
 		"moved watcher is live on a shard that is ahead", "internal/service/watch/move.go",
-		"s.feed != nil || w.nextRevision >= owner.position", "true",
+		"w.nextRevision >= owner.position", "true",
 		watchSeeds,
 	},
 	{

@@ -241,9 +241,17 @@ func TestOverlappingRangesLeaveTheScan(t *testing.T) {
 		}
 		other := w.openClient(target, "", defaultWindowBytes).createWatch(newPrefixRequest("a"))
 		w.settleWork()
+		for _, p := range w.pipes {
+			p.requestCount = 0
+		}
 		w.putKeys(1, listKeys("a", keyCount)...)
 		w.settleWork()
 		other.expectOpen(t, keyCount)
+		for _, p := range w.pipes {
+			if p.requestCount > 0 {
+				t.Errorf("a proxy sent %d fetches, expected that its feed carries the events", p.requestCount)
+			}
+		}
 		for index, n := range w.nodes {
 			if matchCount := n.hub.GetStatistics().MatchCount; matchCount > 2*rangeCount {
 				t.Errorf("node %d made %d matches, expected about one for each of %d ranges", index, matchCount, rangeCount)

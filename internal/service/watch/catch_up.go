@@ -206,10 +206,6 @@ func (s *stream) advanceBacklog() bool {
 	case r.hasEnded:
 	case r.fetch != nil:
 		s.feed.answerFetch(r)
-	case s.feed != nil:
-		s.shard.remainingCost -= pageReadCost
-		s.feed.endLaggingRange(r)
-		r.watcher.joinLiveWatchers()
 	default:
 		r.advanceWatcher(writableBytes)
 	}

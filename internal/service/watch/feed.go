@@ -17,6 +17,7 @@ var errTooManyFetches = status.Errorf(codes.ResourceExhausted, "quorate: the lim
 type feed struct {
 	stream *stream
 	feedOutput
+	feedIndex
 	subscriptions map[int64]feedSubscription
 	// ranges has one watcher for each distinct range of the subscriptions.
 	ranges  map[Selector]feedRange
@@ -137,7 +138,7 @@ func (f *feed) addSubscription(r *request) {
 	subscribed, caller := f.ranges[r.selector], f.callers[r.token]
 	if subscribed.subscriptionCount++; subscribed.watcher == nil {
 		subscribed.watcher = f.stream.newWatcher(r)
-		subscribed.watcher.joinLiveWatchers()
+		f.indexRange(subscribed.watcher)
 	}
 	if caller.subscriptionCount++; caller.session == nil {
 		caller.token, caller.session = r.token, r.session
@@ -160,9 +161,6 @@ func (f *feed) removeSubscription(id int64) {
 	subscribed.subscriptionCount--
 	if f.ranges[selector] = subscribed; subscribed.subscriptionCount == 0 {
 		delete(f.ranges, selector)
-		if read := removed.watcher.catchUp; read != nil {
-			f.endLaggingRange(read)
-		}
 		removed.watcher.leaveGroup()
 	}
 	caller.subscriptionCount--

@@ -27,26 +27,29 @@ type feedEvents struct {
 
 func (s *shard) addFeedEvent(g *group, event *kv.Event) {
 	const feedsPerEvent = 32
-	encoding := s.encodeEvent(event, g.HasPrevious)
-	span := eventSpan{int32(len(s.roundEvents)), int32(len(s.roundEvents) + len(encoding))}
-	s.pacer.deliveryCount += len(g.liveWatchers)
 	s.remainingEventCount -= len(g.liveWatchers) / feedsPerEvent
-	isUsed := false
+	encoded := s.encodeEvent(event, g.HasPrevious)
 	for _, w := range g.liveWatchers {
-		f := w.stream.feed
-		if f.lastEventNumber == s.eventNumber || !f.isLive() {
-			continue
-		}
-		if f.lastEventNumber = s.eventNumber; f.admitEvent(encoding) {
-			f.addSpan(span)
-			isUsed = true
-		} else {
-			f.addGap(event.Key, nil)
-		}
+		w.stream.feed.addEvent(event, encoded)
 	}
-	if isUsed {
-		s.roundEvents, s.roundBytes = append(s.roundEvents, encoding...), s.roundBytes+len(encoding)
+}
+
+// addEvent does nothing if the feed already has the scan's current event.
+func (f *feed) addEvent(event *kv.Event, encoded *encodedEvent) {
+	owner := f.stream.shard
+	if f.lastEventNumber == owner.eventNumber || !f.isLive() {
+		return
 	}
+	owner.pacer.deliveryCount++
+	if f.lastEventNumber = owner.eventNumber; !f.admitEvent(encoded.encoding) {
+		f.addGap(event.Key, nil)
+		return
+	}
+	if offset := len(owner.roundEvents); encoded.span.endOffset == 0 {
+		owner.roundEvents, owner.roundBytes = append(owner.roundEvents, encoded.encoding...), owner.roundBytes+len(encoded.encoding)
+		encoded.span = eventSpan{int32(offset), int32(len(owner.roundEvents))}
+	}
+	f.addSpan(encoded.span)
 }
 
 // admitEvent is shard.admitEvent, except that a blocked feed does not shorten the scan.

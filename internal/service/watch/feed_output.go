@@ -28,6 +28,8 @@ var errFeedStalled = status.Error(codes.Unavailable, "quorate: the feed has stop
 // feedState is the part of a shard that sends to feeds.
 type feedState struct {
 	feedCount int
+	// privateFeeds have private intervals.
+	privateFeeds []*feed
 	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.
 	dirtyFeeds     queue[*feed]
 	roundFeedCount int
@@ -50,12 +52,6 @@ type feedOutput struct {
 	hasUpdate, isDirty bool
 	// update collects the content of the next message.
 	update wire.FeedResponse
-	// laggingRangeCount ranges are not live. laggingBounds covers them, and those that were not live since the last update.
-	// Each update reports it as a gap, unless its Key is empty.
-	laggingRangeCount int
-	laggingBounds     Selector
-	// updatePosition is the shard's position at the last update.
-	updatePosition int64
 	// unsent is the remainder of an incomplete message. It lies in unsentPage, which the shard holds.
 	unsent     []byte
 	unsentPage *Page
@@ -89,21 +85,6 @@ func (f *feed) addGap(key, end []byte) {
 		f.update.Gaps = []wire.FeedGap{wire.AllKeysGap}
 	default:
 		f.update.Gaps = append(f.update.Gaps, wire.FeedGap{Key: bytes.Clone(key), End: bytes.Clone(end)})
-	}
-}
-
-func (f *feed) addLaggingRange(lagging *Selector) {
-	f.laggingRangeCount++
-	bounds, end := &f.laggingBounds, cmp.Or(lagging.End, lagging.Key+"\x00")
-	bounds.Key, bounds.End = min(cmp.Or(bounds.Key, lagging.Key), lagging.Key), getLargerEnd(bounds.End, end)
-	f.markDirty()
-}
-
-// endLaggingRange needs no page, because the proxy fetches what the range has missed.
-func (f *feed) endLaggingRange(r *pageRead) {
-	r.endRead()
-	if f.laggingRangeCount--; f.updatePosition < f.stream.shard.position {
-		f.markDirty()
 	}
 }
 
@@ -148,14 +129,8 @@ func (f *feed) flushFeed() bool {
 		}
 		return false
 	}
-	if f.updatePosition = cmp.Or(f.replayRevision, owner.position); f.laggingBounds.Key != "" {
-		f.addGap([]byte(f.laggingBounds.Key), []byte(f.laggingBounds.End))
-	}
-	if f.laggingRangeCount == 0 {
-		f.laggingBounds = Selector{}
-	}
 	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
-	f.update.Header.Revision = f.updatePosition - 1
+	f.update.Header.Revision = cmp.Or(f.replayRevision, owner.position) - 1
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
 	f.dropEvents()

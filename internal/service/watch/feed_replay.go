@@ -52,15 +52,16 @@ func (r *feedReplay) VisitEvent(event *kv.Event, encoding []byte) bool {
 	if !owner.matchEvent(event, encoding) {
 		return false
 	}
-	if owner.hasTooManyMatches() {
+	if owner.isRevisionTooCostly() {
 		f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 		return false
 	}
 	matches := slices.DeleteFunc(owner.matches, func(g *group) bool { return !g.isForFeeds || f.ranges[g.Selector].watcher == nil })
-	if len(matches) == 0 {
+	if len(matches) == 0 && !f.isInPrivateInterval(event.Key) {
 		return true
 	}
-	encoding = owner.encodeEvent(event, slices.ContainsFunc(matches, func(g *group) bool { return g.HasPrevious }))
+	hasPrevious := slices.ContainsFunc(matches, func(g *group) bool { return g.HasPrevious }) || f.privatePreviousIntervals.isInInterval(event.Key)
+	encoding = owner.encodeEvent(event, hasPrevious).encoding
 	if owner.admitEvent(len(f.update.Events), encoding) {
 		f.update.Events, f.eventCount = append(f.update.Events, encoding...), f.eventCount+1
 	} else {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -68,12 +69,26 @@ func (x *rangeIndex) appendOverlaps(matches []*group, key, end []byte) []*group 
 	}
 	// The order of the table is random, and a simulation must be repeatable.
 	slices.SortFunc(matches[offset:], func(left, right *group) int { return cmp.Compare(left.number, right.number) })
-	return x.root.appendOverlaps(matches, key, end)
+	return x.root.appendOverlaps(matches, key, end, math.MaxInt)
 }
 
-func (n *intervalNode) appendOverlaps(matches []*group, key, end []byte) []*group {
-	for ; n != nil && isBelowEnd(key, n.maxEnd); n = n.right {
-		if matches = n.left.appendOverlaps(matches, key, end); !isBelowEnd([]byte(n.key), string(end)) {
+// countOverlaps counts the intervals that overlap the range, but may stop at maxCount.
+func (x *rangeIndex) countOverlaps(key, end []byte, maxCount int) int {
+	return len(x.root.appendOverlaps(nil, key, []byte(getExclusiveEnd(key, end)), maxCount))
+}
+
+// getExclusiveEnd replaces the empty end of a single key.
+func getExclusiveEnd(key, end []byte) string {
+	if len(end) == 0 {
+		return string(key) + "\x00"
+	}
+	return string(end)
+}
+
+// appendOverlaps may stop once matches has maxCount elements.
+func (n *intervalNode) appendOverlaps(matches []*group, key, end []byte, maxCount int) []*group {
+	for ; n != nil && len(matches) < maxCount && isBelowEnd(key, n.maxEnd); n = n.right {
+		if matches = n.left.appendOverlaps(matches, key, end, maxCount); !isBelowEnd([]byte(n.key), string(end)) {
 			break
 		}
 		if isBelowEnd(key, n.end) {
@@ -131,6 +146,20 @@ func (n *intervalNode) removeGroup(removed *group) *intervalNode {
 		n.left = n.left.removeGroup(removed)
 	default:
 		n.right = n.right.removeGroup(removed)
+	}
+	return n.updateMaxEnd()
+}
+
+// pruneOverlaps removes the groups without live watchers whose interval overlaps the range, which must have an end.
+func (n *intervalNode) pruneOverlaps(key []byte, end string) *intervalNode {
+	if n == nil || !isBelowEnd(key, n.maxEnd) {
+		return n
+	}
+	if n.left = n.left.pruneOverlaps(key, end); end == unboundedEnd || n.key < end {
+		n.right = n.right.pruneOverlaps(key, end)
+		if n.groups = slices.DeleteFunc(n.groups, func(g *group) bool { return len(g.liveWatchers) == 0 }); len(n.groups) == 0 {
+			return joinSubtrees(n.left, n.right)
+		}
 	}
 	return n.updateMaxEnd()
 }

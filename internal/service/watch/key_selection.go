@@ -2,6 +2,7 @@ package watch
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"quorate/internal/platform/cacheline"
@@ -20,13 +21,16 @@ type uncoveredRange struct {
 // SelectKeys implements Visitor.
 func (s *shard) SelectKeys(keys [][]byte) (mask uint32) {
 	const skippedKeysPerEvent = 4
+	if s.isRevisionTooCostly() {
+		return 1<<len(keys) - 1
+	}
 	mask = s.index.singleKeys.selectKeys(keys)
 	for index, key := range keys {
-		if mask&(1<<index) == 0 && s.index.isInInterval(key) {
+		if mask&(1<<index) == 0 && (s.index.isInInterval(key) || slices.ContainsFunc(s.privateFeeds, func(f *feed) bool { return f.isInPrivateInterval(key) })) {
 			mask |= 1 << index
 		}
 	}
-	s.remainingEventCount -= (len(keys) - bits.OnesCount32(mask)) / skippedKeysPerEvent
+	s.remainingEventCount -= (len(keys) - bits.OnesCount32(mask)) * (1 + len(s.privateFeeds)) / skippedKeysPerEvent
 	return mask
 }
 

@@ -19,8 +19,10 @@ type Limits struct {
 	OverrunBytes int
 	// TurnCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
 	TurnCost int
-	// MatchCount bounds the live groups that one event matches. More are moved to catch-up, where streams take turns.
+	// MatchCount bounds the groups of Watch streams that one event matches. More are moved to catch-up, where streams take turns.
 	MatchCount int
+	// FeedOverlapCount bounds the intervals of one feed that an event matches in the shard's index; see feedIndex.
+	FeedOverlapCount int
 	// A watch counts once, and once more for each watchUnitBytes of its range and token.
 	WatchesPerConnection, WatchesPerProxy, WatchesPerProcess int
 }
@@ -30,7 +32,7 @@ func GetDefaultLimits(budgetBytes int) Limits {
 	return Limits{
 		PageBytes: 256 << 10, FragmentBytes: 3 << 19,
 		BufferBytes: 256 << 10, RoundBytes: budgetBytes / 64, HeldBytes: budgetBytes / 32,
-		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64,
+		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64, FeedOverlapCount: 8,
 		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: 1 << 21,
 	}
 }

@@ -100,9 +100,12 @@ func (s *stream) completeMove(watchers []*watcher, selectors []Selector, formerR
 	}
 	s.joinShard()
 	for index, w := range watchers {
-		if w.joinGroup(selectors[index]); s.feed != nil || w.nextRevision >= owner.position {
+		switch w.joinGroup(selectors[index]); {
+		case s.feed != nil:
+			s.feed.indexRange(w)
+		case w.nextRevision >= owner.position:
 			w.joinLiveWatchers()
-		} else {
+		default:
 			w.startCatchUp(0)
 		}
 	}

@@ -50,20 +50,6 @@ type delivery struct {
 	remainingCount int
 }
 
-// scanState is valid during Reader.ScanEvents.
-type scanState struct {
-	// scanRevision is that of the current event, or the first revision of the scan.
-	scanRevision        int64
-	remainingEventCount int
-	// isScanFull makes the scan stop at the next revision, and isScanStopped reports that it did.
-	isScanFull, isScanStopped bool
-	// eventNumber identifies the current event among all that the shard has scanned.
-	eventNumber uint64
-	matches     []*group
-	// encodings holds the current event without and with its previous value. A nil one is not encoded yet.
-	encodings, encodingBuffers [2][]byte
-}
-
 func (s *shard) isRoundComplete() bool { return len(s.deliveries) == 0 && s.roundFeedCount == 0 }
 
 func (s *shard) isRoundDue() bool {
@@ -83,7 +69,7 @@ func (s *shard) startRound() {
 	if s.roundBytes, s.roundEvents = 0, s.roundEvents[:0]; s.skipsScan {
 		s.skipsScan = false
 		s.VisitGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
-	} else if s.position < s.endPosition && !s.index.isEmpty() {
+	} else if s.position < s.endPosition && (!s.index.isEmpty() || len(s.privateFeeds) > 0) {
 		nextPosition = s.scanEvents(s.position, s.endPosition-1, s)
 	}
 	s.position = nextPosition
@@ -97,143 +83,6 @@ func (s *shard) startRound() {
 	if s.isPaced {
 		rate := s.pacer.measureRate(s.now)
 		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, s.feedCount), getFlushDelay(rate)
-	}
-}
-
-// scanEvents returns the revision before which visitor has stopped through matchEvent, or toRevision + 1.
-func (s *shard) scanEvents(fromRevision, toRevision int64, visitor Visitor) (nextRevision int64) {
-	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = fromRevision, s.turnCost*eventsPerCostUnit, false, false
-	if s.reader.ScanEvents(fromRevision, toRevision, visitor); s.isScanStopped {
-		return s.scanRevision
-	}
-	return toRevision + 1
-}
-
-// matchEvent makes event the current one and finds its matches, or returns false to stop the scan.
-func (s *shard) matchEvent(event *kv.Event, encoding []byte) bool {
-	if event.ModRevision != s.scanRevision {
-		s.scanRevision = event.ModRevision
-		if s.isScanStopped = s.isScanFull || s.remainingEventCount <= 0; s.isScanStopped {
-			return false
-		}
-	}
-	s.matches = s.index.appendMatches(s.matches[:0], event.Key)
-	s.statistics.matchCount.Add(uint64(len(s.matches)))
-	s.remainingEventCount -= max(len(s.matches), 1)
-	s.eventNumber++
-	if s.encodings = [...][]byte{nil, encoding}; event.Previous.Version == 0 {
-		s.encodings[0] = encoding
-	}
-	return true
-}
-
-// VisitEvent implements Visitor.
-func (s *shard) VisitEvent(event *kv.Event, encoding []byte) bool {
-	if !s.matchEvent(event, encoding) {
-		return false
-	}
-	if s.hasTooManyMatches() {
-		for _, g := range s.matches {
-			g.moveToCatchUp()
-		}
-		s.matches = nil
-		return true
-	}
-	// A feed takes an event from its first matching range, and needs the previous value if any of them does.
-	for _, hasPrevious := range [...]bool{true, false} {
-		for _, g := range s.matches {
-			switch {
-			case g.HasPrevious != hasPrevious || g.ExcludesType(event):
-			case g.isForFeeds:
-				s.addFeedEvent(g, event)
-			default:
-				s.addGroupEvent(g, event)
-			}
-		}
-	}
-	return true
-}
-
-// hasTooManyMatches uses a lower limit once one revision, which a scan cannot divide, has cost many turns.
-func (s *shard) hasTooManyMatches() bool {
-	const maxTurnsPerRevision, strictDivisor = 16, 16
-	if s.remainingEventCount < -maxTurnsPerRevision*s.limits.TurnCost*eventsPerCostUnit {
-		return len(s.matches) > s.limits.MatchCount/strictDivisor
-	}
-	return len(s.matches) > s.limits.MatchCount
-}
-
-// encodeEvent returns nil if event exceeds Limits.BufferBytes.
-func (s *shard) encodeEvent(event *kv.Event, hasPrevious bool) []byte {
-	index := 0
-	if hasPrevious {
-		index = 1
-	}
-	if s.encodings[index] == nil && wire.GetEventSize(event, hasPrevious) <= s.limits.BufferBytes {
-		s.encodingBuffers[index] = wire.AppendEvent(s.encodingBuffers[index][:0], event, hasPrevious)
-		s.encodings[index] = s.encodingBuffers[index]
-	}
-	return s.encodings[index]
-}
-
-// hasEventRoom reports whether a delivery or a feed that has bufferBytes may add encoding, which may be nil.
-func (s *shard) hasEventRoom(bufferBytes int, encoding []byte) bool {
-	return encoding != nil && bufferBytes+len(encoding) <= s.limits.BufferBytes && s.roundBytes+len(encoding) <= s.limits.RoundBytes
-}
-
-// admitEvent is hasEventRoom. It ends the scan if one more such event would not leave a stream room for the response's other fields.
-func (s *shard) admitEvent(bufferBytes int, encoding []byte) bool {
-	const streamRoomDivisor, marginDivisor, fullRoundDivisor = 4, 16, 8
-	hasRoom, streamRoomBytes := s.hasEventRoom(bufferBytes, encoding), s.limits.BufferBytes/streamRoomDivisor
-	if hasRoom && (bufferBytes+2*len(encoding) > streamRoomBytes-streamRoomBytes/marginDivisor || s.roundBytes >= s.limits.RoundBytes/fullRoundDivisor) {
-		s.isScanFull = true
-	}
-	return hasRoom
-}
-
-func (s *shard) addGroupEvent(g *group, event *kv.Event) {
-	if g.deliveryNumber == 0 {
-		s.deliveries = append(s.deliveries, delivery{group: g, events: s.buffers.takeBuffer(), firstRevision: event.ModRevision, remainingCount: math.MaxInt})
-		g.deliveryNumber = int32(len(s.deliveries))
-	}
-	d := &s.deliveries[g.deliveryNumber-1]
-	d.eventCount, d.lastRevision = d.eventCount+1, event.ModRevision
-	s.pacer.deliveryCount += len(g.liveWatchers)
-	encoding := s.encodeEvent(event, g.HasPrevious)
-	if !s.admitEvent(len(d.events), encoding) {
-		g.moveToCatchUp()
-		return
-	}
-	d.events, s.roundBytes = append(d.events, encoding...), s.roundBytes+len(encoding)
-}
-
-// VisitGap implements Visitor.
-func (s *shard) VisitGap(key, end []byte) {
-	for _, g := range s.index.appendOverlaps(nil, key, end) {
-		if !g.isForFeeds {
-			g.moveToCatchUp()
-			continue
-		}
-		for _, w := range g.liveWatchers {
-			if f := w.stream.feed; f.isLive() {
-				f.addGap(key, end)
-			}
-		}
-	}
-}
-
-func (g *group) moveToCatchUp() {
-	for _, w := range slices.Backward(g.liveWatchers) {
-		w.moveToCatchUp()
-	}
-}
-
-func (w *watcher) moveToCatchUp() {
-	w.nextRevision = w.getCursor()
-	w.leaveLiveWatchers()
-	w.startCatchUp(0)
-	if f := w.stream.feed; f != nil {
-		f.addLaggingRange(&w.group.Selector)
 	}
 }
 

@@ -16,7 +16,7 @@ type watcher struct {
 	// group is nil once the watcher is removed.
 	group *group
 	grant Grant
-	// catchUp is nil while the watcher is live, and so in group.liveWatchers at groupIndex.
+	// catchUp is nil while the watcher is live, and so in group.liveWatchers at groupIndex. That of a feed never lags.
 	catchUp *pageRead
 	id      int64
 	// nextRevision is a lower bound of the next revision to deliver; see getCursor.
@@ -109,7 +109,7 @@ func (w *watcher) leaveLiveWatchers() {
 	moved := g.liveWatchers[lastIndex]
 	g.liveWatchers[w.groupIndex], moved.groupIndex = moved, w.groupIndex
 	g.liveWatchers[lastIndex] = nil
-	if g.liveWatchers = g.liveWatchers[:lastIndex]; lastIndex == 0 {
+	if g.liveWatchers = g.liveWatchers[:lastIndex]; lastIndex == 0 && (g.End == "" || !w.stream.shard.defersIntervalRemoval) {
 		w.stream.shard.index.removeGroup(g)
 	}
 }
@@ -117,7 +117,9 @@ func (w *watcher) leaveLiveWatchers() {
 // leaveGroup undoes joinGroup.
 func (w *watcher) leaveGroup() {
 	owner := w.stream.shard
-	if w.catchUp == nil {
+	if f := w.stream.feed; f != nil {
+		f.unindexRange(w)
+	} else if w.catchUp == nil {
 		w.leaveLiveWatchers()
 	}
 	if w.group.watcherCount--; w.group.watcherCount == 0 {
