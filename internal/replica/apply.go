@@ -101,6 +101,9 @@ func (a *applyStage) stepApply() error {
 func (a *applyStage) runApplyTask(task *applyTask) error {
 	switch {
 	case task.snapshot != nil:
+		if a.config.ObserveInstall != nil {
+			defer a.config.ObserveInstall()
+		}
 		return a.restoreMachine(task.snapshot)
 	case task.useCapture != nil:
 		a.captureWaiters = append(a.captureWaiters, task.useCapture)

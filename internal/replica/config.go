@@ -66,6 +66,8 @@ type Config struct {
 
 	// ObserveSync, if set, receives the duration of every WAL write.
 	ObserveSync func(time.Duration)
+	// ObserveInstall, if set, is called when a received snapshot has replaced the state. It must not block.
+	ObserveInstall func()
 	// ObserveMembership, if set, is called after the membership or the floor has changed, before any message that follows from it.
 	ObserveMembership func(raft.LogSummary)
 }

@@ -37,7 +37,7 @@ func (c *Config) fitMemoryLimit() error {
 	}
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, min(replica.DefaultHistoryBytes, c.MemoryLimitBytes/16))
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, min(replica.DefaultSnapshotLogBytes, c.MemoryLimitBytes/32))
-	// A restart loads up to four times SnapshotLogBytes, and a leader retains four times the usual log for a recovering follower.
+	// A restart loads up to four times SnapshotLogBytes, which then shrinks to the retained log.
 	logBytes := 4 * float64(max(c.SnapshotLogBytes, c.getRetainedLogBytes()))
 	stateBytes := float64(c.getHeapLimitBytes()-c.getOutputBytes()-min(maxQueueBytes, c.MemoryLimitBytes/4)) - logBytes
 	fittingQuotaBytes := int64(max(stateBytes*100/statePercent-float64(c.HistoryBytes), 0)) &^ (1<<20 - 1)

@@ -168,6 +168,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		WAL:               wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
 		Snapshots:         snapshot.Options{ObserveLoad: s.prefaultForLoad},
 		ObserveSync:       s.syncLatency.Observe,
+		ObserveInstall:    memory.ScheduleRelease,
 		ObserveMembership: s.recordMembership,
 	})
 	return err

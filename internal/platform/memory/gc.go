@@ -57,6 +57,10 @@ func computeGrowthPercent(liveBytes uint64) int {
 	return int(max(100*minGrowthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
 }
 
+// ScheduleRelease returns a large structure that has just been replaced to the kernel, once its readers have had time to finish.
+// The runtime would take minutes, and keep a tenth more than the heap's goal.
+func ScheduleRelease() { time.AfterFunc(time.Second, debug.FreeOSMemory) }
+
 // isSuspended keeps a second suspension from saving the settings of the first.
 var isSuspended atomic.Bool
 
