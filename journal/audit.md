@@ -283,7 +283,7 @@ responses of two links could lower the revision that a proxy's serializable read
 These remain:
 
 - Without a session, a write that an isolated replica has already proposed commits when the replica returns, 12 s late in the one orphan.
-  Only apply could refuse it, and apply cannot change before the upgrade is finalized.
+  The audit concluded that only apply could refuse it. It was [fixed in the proposer](orphaned-locks.md#without-a-session).
 - Through a proxy, the 60,000 overlapping watches still delay another watch by 1.2 s, and other requests by 0.3 s.
 - An observer or a lock's tracker receives each revision of `NAME/` as one message, outside any budget. This was not measured.
 

@@ -34,6 +34,22 @@ terms and indexes but other content, and a proxy saw the replacement only if the
 splits the cluster if one restarts at the wrong moment. Now only the first seed draws the IDs, and the others join as after a wipe.
 The cost: a cluster in which every identity file is lost needs a restore from a data directory.
 
+## Replicas that are erased in turn
+
+Five machines were each stopped, erased and restarted without a barrier, and the cluster never became ready. The logs were lost, but one schedule
+gives that result with real processes: the first replicas adopt the identity and the floor of one that still runs, which is erased before it has sent an entry.
+They then wait for entries that no disk holds, and the last one waits for their quorum. That wait protects nothing, since erasing all five at once forms a new cluster.
+
+| Option | Why not |
+|---|---|
+| Adopt only from a cluster that can elect a leader | The first replica still adopts from an intact quorum, and 2 GB take 20 s to arrive |
+| Lower the floor and keep the cluster ID | The new cluster would accept a disk of the former one |
+| Leave whenever every log is empty | Five logs that damage has emptied would silently become an empty cluster |
+| **Leave if every member answers, started without data files, and has no entry** | Chosen. The replica removes its identity and discovers again, which equals an erasure a moment later |
+
+A replica that has copied any entry may hold the only copy, so the cluster then waits. So it does for one that restarted after it adopted, because it cannot tell its empty log from a lost one.
+Each of these waits names `quorate snapshot restore` and the way to an empty cluster. A replica in discovery used to say only "waiting for an election".
+
 ## Telling a member that it was removed
 
 A replica cannot tell a removed member from one that was added after its own membership went stale.

@@ -39,7 +39,20 @@ fact. If the leader and another voter die before that, the rest need a majority 
 
 **Removal notices** carry the sender's applied index. A replica believes one only if that is above its own and reaches its floor.
 
-## What remains
+## Without a reboot
 
-Voters of an earlier membership that all return with empty disks or disks of that time, and hear from no current member for a second,
-are in exactly the state of a cluster that lost power at that time. Any protocol that recovers from that also elects here.
+The first version declared one case unsurvivable: all voters of an earlier membership return with empty or old disks and hear from no current member.
+The argument forgot tmpfs. Two founders of a cluster that had grown to five were erased while the other three were down, and formed a new, empty cluster,
+although both machines still had their witnesses. The floor and the voters are now recorded beside the witness, before any message that follows a change of them.
+
+- An old disk starts with the recorded floor. One machine that has not rebooted is enough, because a revival needs every vote.
+- An empty replica forms a new cluster only if every recorded voter answers and is empty. The record applies only under the same `--cluster`,
+  so a smaller cluster in the same directories does not wait for a larger predecessor. The message names the file whose removal ends the wait.
+
+## What no protocol survives
+
+Let M be an earlier membership. In execution 1, the cluster loses power while M is current, and at most a minority of M's disks are lost. In execution 2, the cluster
+goes on to other voters; later all machines of M reboot with the same disk contents as in execution 1, and the messages of all current members are delayed.
+M's replicas have the same flags, disks, empty tmpfs and received messages in both. They must elect in execution 1, so they do in execution 2.
+If all disks are empty, execution 1 is the first start. No wait separates the two, since execution 2 can delay the messages for longer. The hold of 1 s only gives
+a reachable member ten redials.

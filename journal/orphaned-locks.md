@@ -38,6 +38,23 @@ that used it had their answer from another after 612 to 617 ms.
 grow across `concurrency.Mutex` holders. A try-lock that is granted between two queued holders has a higher one, so a waiter watches for
 that and queues again. A contended hand-over in the package therefore takes two commits, against one in the service.
 
+## Without a session
+
+Before an upgrade is finalized, apply cannot order a proxy's writes. With `-founding-build`, one of four runs orphaned a lock, by a write that committed 6 to 12 s after its retry.
+A cut-off replica does not see that the proxy has closed the connection, and there were three ways to be late:
+
+| Path | Fix |
+|---|---|
+| A follower retransmits a proposal when it returns in the same term, even after the request's timeout | After an election timeout it retransmits an empty payload under the same sequence number. Whichever copy the leader appends decides, and a leader of `237f258` needs no change. This also serves direct clients |
+| The write waits for a leader, or is proposed again in a new term | A replica drops an unnumbered write that is 500 ms old. A proxy that still waits sends it again |
+| The retry overtakes within those bounds | The proxy holds later writes while a canceled one is unanswered, and for 2 s after one has lost its connection |
+
+The cost is 2 s without writes per failover, for a proxy that was upgraded before the documented step. Renewals do not wait.
+
+This is a bound in time, and a longer delay in the network or in a paused rack proxy defeats it. Nothing better exists while the leader may be `237f258`: it appends a
+forwarded proposal whenever that arrives, version 1 applies every entry, and the proxy cannot tell a delayed copy from a lost one. It must either wait for ever or risk the order.
+Binding each write to a term would be exact with a leader of this release, but every lost connection would have to force an election.
+
 ## The check
 
 `orphaned-locks` uses each lock name once, because the next call with the same lease would adopt an orphan and hide it. Its first

@@ -49,7 +49,15 @@ A leader now counts a new incarnation only from a round that carried the list, a
 
 An admission that the member never heard of, such as one of a failed campaign, can cost it a valid witness at its next start. That is as safe
 as a reboot, but one simulator seed in 40,000 lost its quorum by it, so replicas also exchange their lists twice per election timeout.
-`trust-disk` on B records no admission, and `237f258` saves none.
+
+`trust-disk` on B involved no peer, and a leader of `237f258` records no admission, so A could return unnoticed at any later time. Each member now also
+counts its own verifications in its admission. `TestWitnessThatMissedTrustedRunIsRevoked` elects a lagging replica without that count.
+
+**What no protocol survives.** Take voters M, n2 and n3. In execution 1, M stops on A, n2 dies, and M restarts on A. In execution 2, M runs on B in between and commits with n2, while n3
+either is down, with `trust-disk` verifying B, or runs `237f258` and lags. A and n3 have the same disks and witnesses in both, apart from an empty entry that a leader of `237f258`
+also appends to advance log time. Execution 1 is a process restart with one member down, so they must elect, and then they do in execution 2.
+A has returned with an old disk together with its witness, and nothing that it can reach knows more: this is the VM snapshot with memory.
+Refusing `trust-disk` on another machine would remove the only way to recover from a moved volume with a voter down, and distrusting witnesses beside `237f258` would stop a rolling upgrade with a voter down.
 
 ## trust-disk
 
