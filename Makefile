@@ -4,6 +4,8 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
 # The tests of internal/bench offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)|/internal/bench$$')
+# Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
+PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
 .PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race lint vet clean
 
@@ -32,7 +34,8 @@ test-compat:
 
 # Unit tests and end-to-end tests with real processes.
 test: bin/etcd bin/etcdctl
-	go test $(QUICK_PACKAGES)
+	go test -timeout 30m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
+	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
 	go test ./internal/bench
 
 # The simulator. For a long run: make test-sim SEEDS=100000
@@ -61,7 +64,7 @@ SEQUENTIAL_TESTS := TestMemoryIsFlatAfterTenMinutesOfFleet|TestReadRangeEqualsFi
 # Each of these tests starts a cluster whose processes use several cores. Instrumented, one bcrypt hash takes about a second.
 PROCESS_RACE_FLAGS = -race -gcflags=golang.org/x/crypto/blowfish=-race=false -p 1 -parallel $$(($$(nproc) / 4 + 1)) -timeout 30m
 test-race: bin/etcd bin/etcdctl
-	go test -race -skip '$(SEQUENTIAL_TESTS)' $(filter quorate/internal/%,$(QUICK_PACKAGES))
+	go test -race -timeout 30m -skip '$(SEQUENTIAL_TESTS)' $(filter quorate/internal/%,$(QUICK_PACKAGES))
 	go test $(PROCESS_RACE_FLAGS) ./test/e2e ./test/proxy ./test/clients ./test/unique
 	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 

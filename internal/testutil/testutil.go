@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"context"
 	"os"
 	"testing"
 	"time"
@@ -12,6 +13,13 @@ const (
 	Timeout      = 60 * time.Second
 	pollInterval = time.Millisecond
 )
+
+// NewContext returns a context for all calls of a test. Its timeout only ends a hang, before `go test` would.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {

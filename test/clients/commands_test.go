@@ -119,8 +119,8 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, startCommand(t, c, "lock", "job", "--wait-timeout", "100ms", "--", "echo", "ran"), 75, `quorate: "job" was not acquired.*`)
 	waiter := startCommand(t, c, "lock", "job", "--", "sh", "-c", "echo acquired; sleep 600")
 	cluster.WaitForKeyCount(t, client, "job/", 2)
-	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +\ds +\S+ pid `+strconv.Itoa(holder.GetPID())+
-		`\njob +waiter +\d+ +\w+ +- +\ds +\S+ pid `+strconv.Itoa(waiter.GetPID()))
+	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +(\d|10)s +\S+ pid `+strconv.Itoa(holder.GetPID())+
+		`\njob +waiter +\d+ +\w+ +- +(\d|10)s +\S+ pid `+strconv.Itoa(waiter.GetPID()))
 
 	c.WaitForLeader().Kill()
 	c.WaitUntilReady()

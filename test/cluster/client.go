@@ -50,14 +50,19 @@ func (c *Cluster) NewClient(endpoints ...string) *clientv3.Client {
 // NewClient returns a stock client of this endpoint only.
 func (e *Endpoint) NewClient() *clientv3.Client { return e.cluster.NewClient(e.ClientAddress) }
 
-// GetStatus calls the Status RPC, with a timeout of one second.
-func (r *Replica) GetStatus() (*clientv3.StatusResponse, error) {
+// GetStatus calls the Status RPC of a replica that must answer.
+func (r *Replica) GetStatus() (*clientv3.StatusResponse, error) { return r.callStatus(Timeout) }
+
+// ProbeStatus is GetStatus for a polling loop, in which the replica may be stopped or paused.
+func (r *Replica) ProbeStatus() (*clientv3.StatusResponse, error) { return r.callStatus(time.Second) }
+
+func (r *Replica) callStatus(timeout time.Duration) (*clientv3.StatusResponse, error) {
 	client, err := clientv3.New(r.cluster.BuildClientConfig(r.ClientAddress))
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return client.Status(ctx, r.ClientAddress)
 }
@@ -68,7 +73,7 @@ func (c *Cluster) FindLeader() (*Replica, error) {
 	var queries sync.WaitGroup
 	for index, replica := range c.Replicas {
 		if replica.IsRunning() {
-			queries.Go(func() { statuses[index], _ = replica.GetStatus() })
+			queries.Go(func() { statuses[index], _ = replica.ProbeStatus() })
 		}
 	}
 	queries.Wait()

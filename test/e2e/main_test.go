@@ -2,7 +2,6 @@
 package e2e
 
 import (
-	"context"
 	"strings"
 	"testing"
 
@@ -12,11 +11,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func newTestContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*cluster.Timeout)
-	t.Cleanup(cancel)
-	return ctx
-}
+var newTestContext = testutil.NewContext
 
 func requireError(t *testing.T, err error, expectedText string) {
 	t.Helper()

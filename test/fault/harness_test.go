@@ -229,7 +229,7 @@ func (h *harness) waitForReason(text string) {
 	cluster.WaitUntil(h.t, fmt.Sprintf("a status contains %q", text), func() error {
 		var reasons []string
 		for _, replica := range h.Replicas {
-			if status, err := replica.GetStatus(); err == nil {
+			if status, err := replica.ProbeStatus(); err == nil {
 				if reasons = append(reasons, status.Errors...); strings.Contains(strings.Join(reasons, "\n"), text) {
 					return nil
 				}

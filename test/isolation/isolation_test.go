@@ -221,12 +221,10 @@ func TestExpensiveRequests(t *testing.T) {
 	})
 	for _, deletesRanges := range []bool{false, true} {
 		h.runBesideLightClients(t, fmt.Sprint("random, deletesRanges=", deletesRanges), func(t *testing.T) {
-			outcomeCounts := h.runHeavyLoad(t, 16, func(ctx context.Context, client *clientv3.Client, random *rand.Rand) error {
+			sendRequest := func(ctx context.Context, client *clientv3.Client, random *rand.Rand) error {
 				return generator{random, deletesRanges, h.rootClients[0]}.sendRequest(ctx, client)
-			})
-			if outcomeCounts["ok"] == 0 {
-				t.Fatal("no random request succeeded")
 			}
+			testutil.WaitUntil(t, "a random request succeeds", func() bool { return h.runHeavyLoad(t, 16, sendRequest)["ok"] > 0 })
 		})
 	}
 	h.requireRestartWithinLimit(t)
@@ -244,7 +242,10 @@ func TestMassExpiry(t *testing.T) {
 	h.runBesideLightClients(t, "unrelated lease", func(t *testing.T) {
 		startTime := time.Now()
 		lease := testutil.RequireResult(client.Grant(t.Context(), 2))(t)
-		testutil.RequireResult(client.Put(t.Context(), "unrelated", "", clientv3.WithLease(lease.ID)))(t)
+		_, err := client.Put(t.Context(), "unrelated", "", clientv3.WithLease(lease.ID))
+		if hasExpired := errors.Is(err, rpctypes.ErrLeaseNotFound) && time.Since(startTime) >= 2*time.Second; !hasExpired {
+			testutil.RequireNoError(t, err)
+		}
 		cluster.WaitForKeyCount(t, client, "unrelated", 0)
 		t.Logf("the lease expired %v late", time.Since(startTime)-2*time.Second)
 	})

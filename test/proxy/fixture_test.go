@@ -1,19 +1,14 @@
 package proxy
 
 import (
-	"context"
 	"regexp"
 	"slices"
-	"testing"
 
+	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-func newContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
-	t.Cleanup(cancel)
-	return ctx
-}
+var newContext = testutil.NewContext
 
 // startTiers starts two rack proxies, and a host proxy behind them.
 func startTiers(c *cluster.Cluster) (host *cluster.Endpoint, racks []*cluster.Endpoint) {

@@ -26,11 +26,7 @@ import (
 
 const loadPrefix = "load/"
 
-func newContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), cluster.Timeout)
-	t.Cleanup(cancel)
-	return ctx
-}
+var newContext = testutil.NewContext
 
 // runDirectAndProxied runs test against a single replica, and against a proxy of one.
 func runDirectAndProxied(t *testing.T, flags []string, test func(*testing.T, *cluster.Cluster, *cluster.Endpoint)) {

@@ -31,7 +31,7 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
-const testTimeout = 30 * time.Second
+const testTimeout = testutil.Timeout
 
 // testService holds the handlers that most tests call.
 type testService struct {
@@ -271,11 +271,7 @@ func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, resp
 	return stream, responses
 }
 
-func newTestContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	t.Cleanup(cancel)
-	return ctx
-}
+var newTestContext = testutil.NewContext
 
 func receiveValue[Value any](t testing.TB, values <-chan Value) Value {
 	t.Helper()
