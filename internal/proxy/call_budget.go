@@ -7,8 +7,8 @@ const (
 	bytesPerCost = 1 << 10
 	// maxClientCost bounds the requests of one client that those of another can queue behind.
 	maxClientCost = 16384
-	// capacityPerCore absorbs the calls that arrive during an election.
-	capacityPerCore = 65536
+	// capacityPerCore absorbs the calls that arrive during an election: 1.5 s of 130,000 a second.
+	capacityPerCore = 196608
 	// clientBucketCount is large enough that a light client rarely shares the account of a heavy one.
 	clientBucketCount = 4096
 )

@@ -1,6 +1,8 @@
 package batchrpc
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +34,12 @@ type Channel struct {
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex   sync.Mutex
 	current atomic.Pointer[channelStream]
-	// waiting is empty while current is set.
-	waiting          []Exchange
+	// waiting is the backlog: the requests that wait for Connect, or for room in the window of current.
+	waiting queue[Exchange]
+	// recoveryDeadline is 0 until the first response that finds a backlog.
+	recoveryDeadline time.Duration
+	// previous, if not nil, has unanswered writes. Apply would refuse all of a backlog that overtook them.
+	previous         *channelStream
 	isFlushScheduled bool
 	counters         ChannelCounters
 }
@@ -51,6 +57,7 @@ type channelStream struct {
 	pending queue[Exchange]
 	firstID uint64
 	pacer   pacer
+	window  window
 
 	// These fields belong to the goroutine that receives messages.
 	decoder  responseState
@@ -73,11 +80,56 @@ func (c *Channel) Send(batch *rpc.Batch, exchange Exchange) {
 func (c *Channel) sendLocked(batch *rpc.Batch, exchange Exchange) {
 	s := c.current.Load()
 	if s == nil {
-		c.waiting = append(c.waiting, exchange)
+		c.waiting.pushItem(exchange)
 		return
 	}
 	request := exchange.GetRequest()
-	s.encoder.appendRequest(&request)
+	if (c.hasBacklogLocked() || s.window.isStalled(batch.GetPollTime())) && !request.IsHarmfulWhenLate() {
+		c.waiting.pushItem(exchange)
+	} else {
+		s.appendRequestLocked(batch, exchange, &request)
+	}
+}
+
+func (c *Channel) hasBacklogLocked() bool { return len(c.waiting.getItems()) > 0 }
+
+// releaseBacklogLocked leaves a backlog only if a response, the end of previous, or Connect will call it again.
+func (c *Channel) releaseBacklogLocked(batch *rpc.Batch) {
+	s := c.current.Load()
+	if s == nil || c.previous != nil {
+		return
+	}
+	isOverloaded := c.recoveryDeadline != 0 && batch.GetPollTime() > c.recoveryDeadline
+	c.waiting.removePrefix(func(exchange Exchange) bool {
+		canSend := isOverloaded || !s.window.isFull()
+		if canSend {
+			request := exchange.GetRequest()
+			s.appendRequestLocked(batch, exchange, &request)
+		}
+		return canSend
+	})
+	if !c.hasBacklogLocked() {
+		c.waiting, c.recoveryDeadline = queue[Exchange]{}, 0
+	}
+}
+
+// replaceBacklogLocked queues exchanges, and sends those that need not or must not wait.
+func (c *Channel) replaceBacklogLocked(batch *rpc.Batch, exchanges []Exchange) {
+	c.waiting, c.recoveryDeadline = queue[Exchange]{}, 0
+	for _, exchange := range exchanges {
+		if s, request := c.current.Load(), exchange.GetRequest(); s != nil && request.IsHarmfulWhenLate() {
+			s.appendRequestLocked(batch, exchange, &request)
+		} else {
+			c.waiting.pushItem(exchange)
+		}
+	}
+	c.releaseBacklogLocked(batch)
+}
+
+func (s *channelStream) appendRequestLocked(batch *rpc.Batch, exchange Exchange, request *Request) {
+	c := s.channel
+	s.window.recordRequest(batch.GetPollTime())
+	s.encoder.appendRequest(request)
 	s.pending.pushItem(exchange)
 	if len(s.encoder.message) >= targetMessageBytes || s.encoder.requestCount == maxMessageRequests {
 		s.sendMessageLocked(batch)
@@ -121,10 +173,7 @@ func (c *Channel) Connect(batch *rpc.Batch, upstream Upstream) {
 	s := &channelStream{channel: c}
 	s.transport = upstream.OpenStream(batch, exchangeMethod, s)
 	c.current.Store(s)
-	for _, exchange := range c.waiting {
-		c.sendLocked(batch, exchange)
-	}
-	c.waiting = nil
+	c.replaceBacklogLocked(batch, c.waiting.getItems())
 }
 
 // Disconnect queues all further requests until Connect.
@@ -135,17 +184,37 @@ func (c *Channel) Disconnect(batch *rpc.Batch) {
 }
 
 func (c *Channel) disconnectLocked(batch *rpc.Batch) {
-	if previous := c.current.Swap(nil); previous != nil {
-		previous.sendMessageLocked(batch)
-		previous.transport.CloseSend(batch)
+	s := c.current.Swap(nil)
+	if s == nil {
+		return
 	}
+	s.sendMessageLocked(batch)
+	s.transport.CloseSend(batch)
+	if !slices.ContainsFunc(s.pending.getItems(), isNumberedWrite) {
+		return
+	}
+	c.previous = s
+	time.AfterFunc(handoverTimeout, func() {
+		var batch rpc.Batch
+		defer batch.Flush()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.previous == s {
+			c.previous = nil
+			c.releaseBacklogLocked(&batch)
+		}
+	})
 }
 
-// FailWaiting gives FormRetry to the requests that wait for Connect.
+func isNumberedWrite(exchange Exchange) bool {
+	return exchange != nil && exchange.GetRequest().Number.SessionID != 0
+}
+
+// FailWaiting gives FormRetry to the requests that have not been sent.
 func (c *Channel) FailWaiting(batch *rpc.Batch) {
 	c.mutex.Lock()
-	failed := c.waiting
-	c.waiting = nil
+	failed := c.waiting.getItems()
+	c.replaceBacklogLocked(batch, nil)
 	c.counters.Finished += uint64(len(failed))
 	c.mutex.Unlock()
 	failExchanges(batch, failed)
@@ -183,7 +252,7 @@ func (s *channelStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	} else if s.channel.isFlushScheduled && !s.isHeld() {
 		s.sendMessageLocked(batch)
 	}
-	s.channel.counters.Finished += uint64(len(s.answered))
+	s.recordResponsesLocked(batch)
 	s.channel.mutex.Unlock()
 	for index := range s.answered {
 		answered := &s.answered[index]
@@ -191,6 +260,15 @@ func (s *channelStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	}
 	clear(s.answered)
 	s.answered = s.answered[:0]
+}
+
+func (s *channelStream) recordResponsesLocked(batch *rpc.Batch) {
+	c, now := s.channel, batch.GetPollTime()
+	c.counters.Finished += uint64(len(s.answered))
+	if s.window.recordResponses(now, len(s.answered)); c.hasBacklogLocked() {
+		c.recoveryDeadline = cmp.Or(c.recoveryDeadline, now+maxRecoveryTime)
+		c.releaseBacklogLocked(batch)
+	}
 }
 
 func (s *channelStream) matchResponsesLocked(message []byte) error {
@@ -203,6 +281,7 @@ func (s *channelStream) matchResponsesLocked(message []byte) error {
 		s.answered, pending[index] = append(s.answered, answeredExchange{pending[index], response}), nil
 		if s.pacer.isSampled(s.decoder.requestID) {
 			s.pacer.finishSample(clock.ReadMonotonic())
+			s.window.recordLatency(time.Duration(s.pacer.latency.Load()))
 		}
 	}
 	s.firstID += uint64(s.pending.removePrefix(func(exchange Exchange) bool { return exchange == nil }))
@@ -218,15 +297,28 @@ func (s *channelStream) HandleClose(batch *rpc.Batch, _ error) {
 	var writes []Exchange
 	c.mutex.Lock()
 	c.current.CompareAndSwap(s, nil)
+	if c.previous == s {
+		c.previous = nil
+	}
+	var backlog []Exchange
 	for _, exchange := range s.pending.getItems() {
 		switch {
 		case exchange == nil:
 		case exchange.GetRequest().Kind.IsWrite():
 			writes = append(writes, exchange)
 		default:
-			c.sendLocked(batch, exchange)
+			backlog = append(backlog, exchange)
 		}
 	}
+	// A session sends all its writes again, so the waiting copies would only precede the missing ones.
+	for _, exchange := range c.waiting.getItems() {
+		if len(writes) > 0 && isNumberedWrite(exchange) {
+			writes = append(writes, exchange)
+		} else {
+			backlog = append(backlog, exchange)
+		}
+	}
+	c.replaceBacklogLocked(batch, backlog)
 	s.pending = queue[Exchange]{}
 	c.counters.Finished += uint64(len(writes))
 	c.mutex.Unlock()
