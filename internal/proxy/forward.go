@@ -24,8 +24,11 @@ const (
 var (
 	txnPool     = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
 	readPool    = sync.Pool{New: func() any { return new(forwardedRead) }}
-	messagePool = sync.Pool{New: func() any { return new([]byte) }}
+	messagePool = sync.Pool{New: func() any { return new(messageParts) }}
 )
+
+// messageParts holds the prefix, the body and the suffix of a response.
+type messageParts [3][]byte
 
 // runAfter calls task on another goroutine.
 func runAfter(delay time.Duration, task func(*rpc.Batch)) {
@@ -113,10 +116,10 @@ func (f *forwardedCall) finishCall(batch *rpc.Batch, response *batchrpc.Response
 		return
 	}
 	f.releaseCall()
-	message := messagePool.Get().(*[]byte)
-	*message = response.AppendMessage((*message)[:0], key)
-	f.call.Reply(batch, *message)
-	messagePool.Put(message)
+	parts := messagePool.Get().(*messageParts)
+	*parts = messageParts{response.AppendPrefix(parts[0][:0], key), response.Body, response.GetSuffix()}
+	f.call.ReplyVectored(batch, parts[:])
+	messagePool.Put(parts)
 }
 
 type forwardedWrite struct{ forwardedCall }

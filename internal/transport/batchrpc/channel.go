@@ -151,10 +151,11 @@ func (c *Channel) FlushBatch(batch *rpc.Batch) {
 	}
 }
 
-// isHeld reports whether the unsent requests must wait. They never do while all others are answered.
+// isHeld reports whether the unsent requests must wait. They never do while so few others
+// are unanswered that the stream is within messagesPerLatency anyway, as that of a host usually is.
 func (s *channelStream) isHeld() bool {
 	unsentCount := s.encoder.requestCount
-	return unsentCount > 0 && len(s.pending.getItems()) > unsentCount && clock.ReadMonotonic() < s.pacer.dueTime
+	return unsentCount > 0 && s.window.unansweredCount-unsentCount >= messagesPerLatency && clock.ReadMonotonic() < s.pacer.dueTime
 }
 
 func (s *channelStream) sendMessageLocked(batch *rpc.Batch) {

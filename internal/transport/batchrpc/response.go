@@ -80,14 +80,28 @@ func (r *Response) GetError() error {
 
 // AppendMessage appends the etcd response of a FormMessage or FormKeyValue. key is that of the request.
 func (r *Response) AppendMessage(buffer, key []byte) []byte {
+	return append(append(r.AppendPrefix(buffer, key), r.Body...), r.GetSuffix()...)
+}
+
+// AppendPrefix appends the part of that response that precedes Body.
+func (r *Response) AppendPrefix(buffer, key []byte) []byte {
 	if buffer = wire.AppendHeader(buffer, r.Header); r.Form == FormMessage {
-		return append(buffer, r.Body...)
+		return buffer
 	}
 	const keyField = 1
 	buffer = protowire.AppendTag(buffer, wire.RangeKeyValuesField, protowire.BytesType)
 	buffer = binary.AppendUvarint(buffer, uint64(1+protowire.SizeBytes(len(key))+len(r.Body)))
-	buffer = protowire.AppendBytes(protowire.AppendTag(buffer, keyField, protowire.BytesType), key)
-	return wire.AppendInt(append(buffer, r.Body...), wire.RangeCountField, 1)
+	return protowire.AppendBytes(protowire.AppendTag(buffer, keyField, protowire.BytesType), key)
+}
+
+var keyValueSuffix = wire.AppendInt(nil, wire.RangeCountField, 1)
+
+// GetSuffix returns the part of that response that follows Body.
+func (r *Response) GetSuffix() []byte {
+	if r.Form == FormMessage {
+		return nil
+	}
+	return keyValueSuffix
 }
 
 // responseState is what both ends of a stream remember of its previous response.
