@@ -69,6 +69,7 @@ func Serve(ctx context.Context, config Config) error {
 	defer config.Pollers.Close()
 	router := rpc.NewRouter()
 	p := New(router, config.Options)
+	router.SetOutputBudget(p.options.OutputBudget)
 	gateway.RegisterHealth(router, p.CheckReady)
 	// Most proxies never see an HTTP request, so they do not pay for the routes.
 	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })

@@ -42,6 +42,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	api.RegisterMaintenance(router, backend)
 	api.RegisterVersion(router, backend, s.transport.CollectPromises, s.config.listCertificates)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
+	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
 	s.locks.RegisterBreak(router, s.config.Logger, backend.GetUserName)
 	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)

@@ -52,17 +52,11 @@ type contender struct {
 
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
 func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, value []byte) (*contender, error) {
-	memory := s.newReservation(ctx)
-	defer memory.ReleaseBytes()
-	// The call holds its request, and the encoded and the proposed form of its write.
-	const copyCount = 3
-	switch err := reserveInSteps(memory, copyCount*getContenderBytes(&mvccpb.KeyValue{Key: name, Value: value})); {
+	switch {
 	case len(name) == 0:
 		return nil, errMissingName
 	case leaseID == 0:
 		return nil, errMissingLease
-	case err != nil:
-		return nil, err
 	case !s.admitCall():
 		return nil, rpctypes.ErrGRPCStopped
 	}

@@ -10,6 +10,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/platform/budget"
+	"quorate/internal/transport/wire"
 )
 
 // generatedStream presents a ServerStream as the blocking grpc.ServerStream of generated code.
@@ -19,19 +22,24 @@ type generatedStream struct {
 	cancel         context.CancelFunc
 	requests       *MessageQueue
 	writableSignal WakeSignal
+	memory         *budget.Reservation
 	// Without acceptsManyRequests the handler never reads a second request, which would stay in memory.
 	acceptsManyRequests, hasRequest bool
 	// batch belongs to the handler's sending goroutine.
 	batch Batch
 }
 
-func adaptGeneratedHandler(implementation any, handler grpc.StreamHandler, acceptsManyRequests bool) StreamHandler {
+func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHandler, acceptsManyRequests bool) StreamHandler {
 	return func(_ *Batch, stream ServerStream) Receiver {
 		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
 		adapter.acceptsManyRequests = acceptsManyRequests
 		adapter.ctx, adapter.cancel = newCallContext(stream)
+		clientID := wire.GetClientID(stream)
 		go func() {
-			err := handler(implementation, adapter)
+			err := m.runCall(clientID, func(memory *budget.Reservation) error {
+				adapter.memory = memory
+				return handler(implementation, adapter)
+			})
 			var batch Batch
 			stream.Finish(&batch, err)
 			batch.Flush()

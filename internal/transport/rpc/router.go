@@ -6,6 +6,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quorate/internal/platform/budget"
 )
 
 // Route is the handler of one method. Exactly one of UnaryHandler and StreamHandler is set.
@@ -25,11 +27,12 @@ type Route struct {
 type Router struct {
 	routes             map[string]Route
 	findUnknownHandler func(method string) StreamHandler
+	generatedMemory    generatedMemory
 }
 
 // NewRouter returns a Router without methods.
 func NewRouter() *Router {
-	return &Router{routes: make(map[string]Route)}
+	return &Router{routes: make(map[string]Route), generatedMemory: generatedMemory{budget: budget.New(budget.DefaultLimitBytes), callCountByClient: map[uint64]int{}}}
 }
 
 // HandleUnary registers a raw unary handler. It replaces any handler of method.
@@ -72,7 +75,7 @@ func (r *Router) RegisterService(description *grpc.ServiceDesc, implementation a
 	addRoute := func(name string, isUnary, acceptsManyRequests bool, handler grpc.StreamHandler) {
 		method := "/" + description.ServiceName + "/" + name
 		if existing, exists := r.routes[method]; !exists || existing.isGenerated {
-			r.routes[method] = Route{StreamHandler: adaptGeneratedHandler(implementation, handler, acceptsManyRequests), IsUnary: isUnary, isGenerated: true}
+			r.routes[method] = Route{StreamHandler: r.generatedMemory.adaptHandler(implementation, handler, acceptsManyRequests), IsUnary: isUnary, isGenerated: true}
 		}
 	}
 	for _, method := range description.Methods {
