@@ -1,8 +1,8 @@
 package fsm
 
 import (
+	"bytes"
 	"math"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,34 +11,44 @@ import (
 	"quorate/internal/state/slotindex"
 )
 
-// caller is all that apply reads of an auth.User.
+// caller is all that apply reads of an auth.User with a short name. It fills one cache line.
 type caller struct {
-	name            string
 	access          auth.Access
 	credentialBound auth.CredentialBound
+	nameLength      uint32
+	namePrefix      [28]byte
 }
 
 // callerTable holds the users of the current auth state that have sent a command in contiguous
 // memory, and gives them IDs, which leases can hold in place of pointers.
 type callerTable struct {
 	state *auth.State
-	// slots maps hashUserName to an index of callers, and usedIDCount counts the IDs of earlier states.
+	// slots maps hashUserName to an index of callers and names, and usedIDCount counts the IDs of earlier states.
 	slots       *slotindex.Index
 	callers     []caller
-	names       *strings.Builder
+	names       []string
 	usedIDCount uint64
 }
 
 func hashUserName(name []byte) uint64 { return xxh3.Hash(name) | 1 }
 
 func (t *callerTable) isCallerAt(slot uint32, c *command) bool {
-	return int(slot) < len(t.callers) && t.callers[slot].name == string(c.name) && t.callers[slot].credentialBound.AdmitsCredential(c.credentialVersion)
+	if int(slot) >= len(t.callers) {
+		return false
+	}
+	switch found := &t.callers[slot]; {
+	case int(found.nameLength) != len(c.name) || !found.credentialBound.AdmitsCredential(c.credentialVersion):
+		return false
+	case len(c.name) <= len(found.namePrefix):
+		return bytes.Equal(found.namePrefix[:len(c.name)], c.name)
+	}
+	return t.names[slot] == string(c.name)
 }
 
 // resolveCaller is state.ResolveUser. It also returns an ID that no other user or auth state has had, or 0.
 func (t *callerTable) resolveCaller(state *auth.State, c *command) (_ auth.Access, id uint32, _ error) {
 	if state != t.state {
-		*t = callerTable{state: state, slots: slotindex.New(), names: new(strings.Builder), usedIDCount: t.usedIDCount + uint64(len(t.callers))}
+		*t = callerTable{state: state, slots: slotindex.New(), usedIDCount: t.usedIDCount + uint64(len(t.callers))}
 	}
 	if !state.IsEnabled {
 		user, _ := state.ResolveUser(auth.Identity{})
@@ -65,9 +75,9 @@ func (t *callerTable) resolveCaller(state *auth.State, c *command) (_ auth.Acces
 }
 
 func (t *callerTable) addCaller(user *auth.User) (slot uint32) {
-	slot, offset := uint32(len(t.callers)), t.names.Len()
-	t.names.WriteString(user.Name)
-	t.callers = append(t.callers, caller{t.names.String()[offset:], user.Access, t.state.GetCredentialBound(user)})
+	added := caller{access: user.Access, credentialBound: t.state.GetCredentialBound(user), nameLength: uint32(len(user.Name))}
+	copy(added.namePrefix[:], user.Name)
+	slot, t.callers, t.names = uint32(len(t.callers)), append(t.callers, added), append(t.names, user.Name)
 	t.slots.Insert(hashUserName([]byte(user.Name)), slot)
 	return slot
 }
@@ -88,9 +98,8 @@ func (t *callerTable) prefetchCallers(commands []command) {
 		cacheline.PrefetchValue(&t.callers[slot])
 	}
 	for index := range commands {
-		hinted := &t.callers[commands[index].callerSlotHint]
-		if cacheline.PrefetchString(hinted.name, 1); commands[index].kind != KindLeaseRenew {
-			hinted.access.PrefetchRanges()
+		if c := &commands[index]; c.kind != KindLeaseRenew {
+			t.callers[c.callerSlotHint].access.PrefetchRanges()
 		}
 	}
 }

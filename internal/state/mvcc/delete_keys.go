@@ -9,7 +9,7 @@ import (
 
 // FindKeyID returns the ID of key, which must exist or have a retained event. Only the writer may call it.
 func (s *Store) FindKeyID(key []byte) KeyID {
-	id, _ := s.state.Load().findKey(key, HashKey(key))
+	id, _ := s.state.Load().findWriterKey(key)
 	return id
 }
 

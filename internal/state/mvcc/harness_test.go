@@ -210,7 +210,7 @@ func checkInvariants(t reporter, s *state) {
 			if b.isDead(index) {
 				deadBytes += int64(size)
 			} else {
-				live = append(live, makeRecordRef(id, index, offset))
+				live = append(live, makeRecordRef(id, index, offset, size))
 			}
 			offset, usedBytes = offset+size, usedBytes+int64(size)
 		}
@@ -227,7 +227,7 @@ func countHashSlots(s *state) (slotCount int64) {
 	for i := range s.hashShards {
 		directory := s.hashShards[i].Load()
 		for j := 0; directory != nil && j < len(directory.segments); {
-			segment := directory.segments[j].Load()
+			segment := directory.segments[j]
 			slotCount += int64(len(segment.slots))
 			j += 1 << (directory.depth - segment.depth)
 		}

@@ -2,9 +2,11 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 )
 
 // The hash index maps keys to key IDs by extendible hashing. The top bits of a key's hash
@@ -17,6 +19,8 @@ const (
 	hashShardCount = 1 << hashShardBits
 	minSegmentSize = 8
 	hashSlotBytes  = 8
+	// The allocator aligns an array whose size is a power of two.
+	slotArrayAlignment = minSegmentSize * hashSlotBytes
 
 	// A slot is tag<<32 | KeyID.
 	emptySlot   = 0
@@ -37,8 +41,27 @@ func getShardIndex(keyHash uint64) int { return int(keyHash >> (64 - hashShardBi
 
 type hashDirectory struct {
 	// depth is the number of tag bits that index segments.
-	depth    uint
-	segments []atomic.Pointer[hashSegment]
+	depth uint
+	// slotArrays point into the slots of each segment, as many bytes past their start as the logarithm of
+	// their length. A lookup thus needs no hashSegment, which would be another cache miss.
+	slotArrays []atomic.Pointer[byte]
+	// Only the writer accesses segments.
+	segments []*hashSegment
+}
+
+func newHashDirectory(depth uint) *hashDirectory {
+	return &hashDirectory{depth, make([]atomic.Pointer[byte], 1<<depth), make([]*hashSegment, 1<<depth)}
+}
+
+func (d *hashDirectory) setSegment(index int, segment *hashSegment) {
+	d.segments[index] = segment
+	d.slotArrays[index].Store((*byte)(unsafe.Add(unsafe.Pointer(&segment.slots[0]), bits.TrailingZeros(uint(len(segment.slots))))))
+}
+
+func (d *hashDirectory) getSlots(tag uint32) []uint64 {
+	tagged := unsafe.Pointer(d.slotArrays[tag>>(32-d.depth)].Load())
+	lengthBits := int(uintptr(tagged) % slotArrayAlignment)
+	return unsafe.Slice((*uint64)(unsafe.Add(tagged, -lengthBits)), 1<<lengthBits)
 }
 
 type hashSegment struct {
@@ -51,12 +74,31 @@ type hashSegment struct {
 }
 
 func (d *hashDirectory) getSegment(tag uint32) *hashSegment {
-	return d.segments[tag>>(32-d.depth)].Load()
+	return d.segments[tag>>(32-d.depth)]
 }
 
 // findKey returns the ID and entry of key, or 0 and nil.
 func (s *state) findKey(key []byte, keyHash uint64) (KeyID, *keyEntry) {
 	return s.findEntry(keyHash, func(head recordRef) bool { return bytes.Equal(decodeKey(s.getRecord(head)), key) })
+}
+
+// foundKey is the writer's last successful lookup. A command usually compares, writes and attaches one key.
+type foundKey struct {
+	id    KeyID
+	entry *keyEntry
+	// key refers to a record. Maintenance, which removes keys and releases slabs, clears it.
+	key []byte
+}
+
+// findWriterKey is findKey for the writer. It hashes key only if necessary.
+func (s *state) findWriterKey(key []byte) (KeyID, *keyEntry) {
+	if last := &s.lastFound; last.entry == nil || !bytes.Equal(last.key, key) {
+		last.id, last.entry = s.findEntry(HashKey(key), func(head recordRef) bool {
+			last.key = decodeKey(s.getRecord(head))
+			return bytes.Equal(last.key, key)
+		})
+	}
+	return s.lastFound.id, s.lastFound.entry
 }
 
 // findRecordKey is findKey for the key of the record at ref. It reads no record unless a tag matches.
@@ -73,7 +115,7 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (Ke
 		return 0, nil
 	}
 	tag := uint32(keyHash)
-	slots := directory.getSegment(tag).slots
+	slots := directory.getSlots(tag)
 	for position := int(tag); ; position++ {
 		slot := atomic.LoadUint64(&slots[position&(len(slots)-1)])
 		if slot == emptySlot {
@@ -91,9 +133,9 @@ func (s *state) findEntry(keyHash uint64, isMatch func(head recordRef) bool) (Ke
 func (s *state) createShard(shardIndex, keyCount int) {
 	slotCount := getSlotCount(keyCount)
 	size := min(slotCount, s.limits.maxSegmentSize)
-	directory := &hashDirectory{uint(bits.Len(uint(slotCount/size)) - 1), make([]atomic.Pointer[hashSegment], slotCount/size)}
+	directory := newHashDirectory(uint(bits.Len(uint(slotCount/size)) - 1))
 	for i := range directory.segments {
-		directory.segments[i].Store(s.allocateSegment(size, directory.depth))
+		directory.setSegment(i, s.allocateSegment(size, directory.depth))
 	}
 	s.hashShards[shardIndex].Store(directory)
 }
@@ -144,7 +186,11 @@ func (s *state) removeHashSlot(keyHash uint64, id KeyID) {
 
 func (s *state) allocateSegment(size int, depth uint) *hashSegment {
 	s.allocatedBytes.Add(int64(size) * hashSlotBytes)
-	return &hashSegment{slots: make([]uint64, size), depth: depth}
+	slots := make([]uint64, size)
+	if uintptr(unsafe.Pointer(&slots[0]))%slotArrayAlignment != 0 {
+		panic(fmt.Sprintf("mvcc: hash slots are at %p, expected a multiple of %d", slots, slotArrayAlignment))
+	}
+	return &hashSegment{slots: slots, depth: depth}
 }
 
 // rebuildSegment replaces the segment of tag by one of a size that suits its keys and
@@ -167,9 +213,9 @@ func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32)
 		}
 	}
 	if halves[0].depth > directory.depth {
-		doubled := &hashDirectory{directory.depth + 1, make([]atomic.Pointer[hashSegment], 2*len(directory.segments))}
+		doubled := newHashDirectory(directory.depth + 1)
 		for i := range doubled.segments {
-			doubled.segments[i].Store(directory.segments[i/2].Load())
+			doubled.setSegment(i, directory.segments[i/2])
 		}
 		directory = doubled
 		shard.Store(directory)
@@ -177,6 +223,6 @@ func (s *state) rebuildSegment(shard *atomic.Pointer[hashDirectory], tag uint32)
 	span := 1 << (directory.depth - old.depth)
 	first := int(tag>>(32-directory.depth)) &^ (span - 1)
 	for i := range span {
-		directory.segments[first+i].Store(halves[2*i/span])
+		directory.setSegment(first+i, halves[2*i/span])
 	}
 }

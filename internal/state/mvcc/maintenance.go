@@ -114,6 +114,7 @@ func (s *Store) runMaintenance(budget workUnits) (hasMore bool) {
 	budget = budget/2 + current.expireEvents(budget-budget/2)
 	budget = current.expireEvents(current.cleanSlabs(budget))
 	current.releaseEpochs()
+	current.lastFound = foundKey{}
 	c := &current.cleaner
 	return budget <= 0 || c.isSearchDue || current.history.firstSequence < current.oldestEpoch.firstSequence || s.HasPendingDeletion()
 }
@@ -256,7 +257,7 @@ func (s *state) cleanRecordGroup(budget workUnits) workUnits {
 		if c.source.isDead(c.sourceIndex) {
 			budget -= costSkipRecord
 		} else {
-			refs[len(keyHashes)] = makeRecordRef(c.source.id, c.sourceIndex, c.sourceOffset)
+			refs[len(keyHashes)] = makeRecordRef(c.source.id, c.sourceIndex, c.sourceOffset, size)
 			keyHashes = append(keyHashes, HashKey(kv.Key))
 			budget -= costMoveRecord + workUnits(size/bytesPerWorkUnit)
 		}

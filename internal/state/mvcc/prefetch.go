@@ -22,16 +22,16 @@ func (s *state) prefetchRecords(refs []recordRef) {
 func (s *state) prefetchHeaders(refs []recordRef) {
 	for _, ref := range refs {
 		if ref != 0 {
-			cacheline.PrefetchBytes(s.getRecord(ref), 2*cacheline.Bytes)
+			cacheline.PrefetchBytes(s.getRecord(ref), min(ref.getPrefetchedBytes(), 2*cacheline.Bytes))
 		}
 	}
 }
 
-// prefetchValues loads the first cache lines of each value, after which the hardware takes over.
+// prefetchValues loads the first cache lines of each value.
 func (s *state) prefetchValues(refs []recordRef) {
 	for _, ref := range refs {
 		if ref.isValue() {
-			cacheline.PrefetchBytes(s.getRecord(ref), 6*cacheline.Bytes)
+			cacheline.PrefetchBytes(s.getRecord(ref), ref.getPrefetchedBytes())
 		}
 	}
 }
@@ -51,7 +51,7 @@ func (s *state) prefetchEvents(sequence, endSequence uint64) {
 func (s *state) prefetchHashSlots(keyHashes []KeyHash) {
 	for _, keyHash := range keyHashes {
 		if directory := s.hashShards[getShardIndex(keyHash)].Load(); directory != nil {
-			slots := directory.getSegment(uint32(keyHash)).slots
+			slots := directory.getSlots(uint32(keyHash))
 			cacheline.PrefetchValue(&slots[int(uint32(keyHash))&(len(slots)-1)])
 		}
 	}
@@ -79,18 +79,13 @@ func (s *state) prefetchEntries(keyHashes []KeyHash, entries []*keyEntry) {
 	}
 }
 
-// prefetchHashes is prefetchEntries, and also loads the entries' heads.
+// prefetchHashes is prefetchEntries, and also loads the entries' heads. findKey compares the key of a tombstone too.
 func (s *state) prefetchHashes(keyHashes []KeyHash, entries []*keyEntry) {
 	s.prefetchEntries(keyHashes, entries)
 	for _, entry := range entries[:len(keyHashes)] {
-		if entry == nil {
-			continue
-		}
-		if head := []recordRef{entry.getHead()}; head[0].isValue() {
-			s.prefetchValues(head)
-		} else {
-			// findKey compares the key of a tombstone too.
-			s.prefetchHeaders(head)
+		if entry != nil {
+			head := entry.getHead()
+			cacheline.PrefetchBytes(s.getRecord(head), head.getPrefetchedBytes())
 		}
 	}
 }

@@ -100,7 +100,13 @@ func (s *state) readValue(ref recordRef, kv *KeyValue) []byte {
 // Get returns the version of key, and whether the key exists.
 func (r *reader) Get(key []byte) (kv KeyValue, found bool) {
 	deletions := r.state.getPendingDeletions()
-	if _, entry := r.state.findKey(key, HashKey(key)); entry != nil {
+	var entry *keyEntry
+	if r.isWriter {
+		_, entry = r.state.findWriterKey(key)
+	} else {
+		_, entry = r.state.findKey(key, HashKey(key))
+	}
+	if entry != nil {
 		if ref := r.state.resolveEntry(entry, r.endSequence); r.state.findHidingDeletion(deletions, ref, r.endSequence) == nil {
 			r.state.readValue(ref, &kv)
 		}

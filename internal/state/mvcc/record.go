@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"quorate/internal/platform/cacheline"
 )
 
 // A record is one immutable version of a key:
@@ -28,22 +30,32 @@ const (
 )
 
 // recordRef locates a record; 0 is no record. From the most significant bit:
-// tombstone flag (1), slab ID (22), index of the record in the slab (20), byte offset (21).
+// tombstone flag (1), slab ID (22), index of the record in the slab (18), size class (2), byte offset (21).
 type recordRef uint64
 
 const (
-	offsetBits      = 21
-	recordIndexBits = 20
-	maxSlabID       = 1<<22 - 1
-	tombstoneFlag   = recordRef(1) << 63
+	offsetBits       = 21
+	recordIndexBits  = 18
+	recordIndexShift = offsetBits + 2
+	slabIDShift      = recordIndexShift + recordIndexBits
+	maxSlabID        = 1<<22 - 1
+	tombstoneFlag    = recordRef(1) << 63
 )
 
-func makeRecordRef(slabID uint32, recordIndex, offset int) recordRef {
-	return recordRef(slabID)<<(recordIndexBits+offsetBits) | recordRef(recordIndex)<<offsetBits | recordRef(offset)
+// lineCountsBySizeClass holds the cache lines to prefetch. After the most, the hardware takes over.
+var lineCountsBySizeClass = [...]int{1, 2, 3, 6}
+
+func makeRecordRef(slabID uint32, recordIndex, offset, size int) recordRef {
+	sizeClass := min((offset%cacheline.Bytes+size-1)/cacheline.Bytes, len(lineCountsBySizeClass)-1)
+	return recordRef(slabID)<<slabIDShift | recordRef(recordIndex)<<recordIndexShift | recordRef(sizeClass)<<offsetBits | recordRef(offset)
 }
 
-func (r recordRef) getSlabID() uint32   { return uint32(r>>(recordIndexBits+offsetBits)) & maxSlabID }
-func (r recordRef) getRecordIndex() int { return int(r>>offsetBits) & (1<<recordIndexBits - 1) }
+func (r recordRef) getPrefetchedBytes() int {
+	return lineCountsBySizeClass[r>>offsetBits&3] * cacheline.Bytes
+}
+
+func (r recordRef) getSlabID() uint32   { return uint32(r>>slabIDShift) & maxSlabID }
+func (r recordRef) getRecordIndex() int { return int(r>>recordIndexShift) & (1<<recordIndexBits - 1) }
 func (r recordRef) getOffset() int      { return int(r) & (1<<offsetBits - 1) }
 func (r recordRef) isTombstone() bool   { return r&tombstoneFlag != 0 }
 

@@ -77,7 +77,7 @@ func (p *slabParser) parseSlab(b *slab) error {
 			parsed.deadBytes += size
 			continue
 		}
-		ref, sequence := makeRecordRef(parsed.id, parsed.recordCount, parsed.usedBytes), decodeSequence(data)
+		ref, sequence := makeRecordRef(parsed.id, parsed.recordCount, parsed.usedBytes, size), decodeSequence(data)
 		if kv.Version == 0 {
 			ref |= tombstoneFlag
 		} else {

@@ -12,6 +12,7 @@ const minSlabBytes = 512
 // slab is a pointer-free array of records. Written bytes never change. Readers access only data.
 type slab struct {
 	data        []byte
+	_           cacheline.Padding
 	id          uint32
 	usedBytes   int
 	recordCount int
@@ -111,7 +112,7 @@ func (s *state) allocateRecord(stream appendStream, size int, sequence uint64) (
 		s.slabs.open[stream] = target
 	}
 	offset := target.usedBytes
-	ref := makeRecordRef(target.id, target.recordCount, offset)
+	ref := makeRecordRef(target.id, target.recordCount, offset, size)
 	target.usedBytes += size
 	target.recordCount++
 	target.lastSequence = max(target.lastSequence, sequence)

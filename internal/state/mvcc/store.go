@@ -77,14 +77,16 @@ type state struct {
 	_ cacheline.Padding
 	// Commit stores committedEndSequence before revision, so a reader that loads them in
 	// the opposite order finds all events of its revision.
-	committedEndSequence atomic.Uint64
-	revision             atomic.Int64
+	committedEndSequence cacheline.Published[uint64]
+	revision             cacheline.Published[int64]
 
-	_                                                 cacheline.Padding
-	liveBytes, historyBytes, allocatedBytes, keyCount atomic.Int64
+	_                                 cacheline.Padding
+	liveBytes, historyBytes, keyCount cacheline.Published[int64]
+	allocatedBytes                    atomic.Int64
 
 	// Only the writer accesses the remaining fields.
-	totals totals
+	totals    totals
+	lastFound foundKey
 	// No reader has pinned an epoch before oldestPinnedEpoch, and no view is open in one before oldestEpoch.
 	oldestEpoch, oldestPinnedEpoch *epoch
 	cleaner                        cleaner

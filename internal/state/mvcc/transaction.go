@@ -43,18 +43,18 @@ func (t *Transaction) Commit() int64 {
 // Put copies key and value into the store and returns the version that it replaced,
 // whose Version is 0 if the key did not exist.
 func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
-	s, keyHash := t.state, HashKey(key)
+	s := t.state
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
 	deletions := s.getPendingDeletions()
 	if deletions != nil {
 		s.saveKeyCounts(deletions, key)
 	}
-	_, entry := s.findKey(key, keyHash)
+	_, entry := s.findWriterKey(key)
 	if entry == nil {
 		id, entry := s.allocateKey(&s.keys.freeIDs)
 		s.totals.addValue(s.appendEvent(entry, &kv, 0), &kv, 1)
-		s.insertHashSlot(keyHash, id)
+		s.insertHashSlot(HashKey(key), id)
 		s.insertTreeKey(key, id, sequence)
 		return previous
 	}
@@ -77,7 +77,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 	s := t.state
 	if len(end) == 0 {
-		_, entry := s.findKey(key, HashKey(key))
+		_, entry := s.findWriterKey(key)
 		if entry == nil || !entry.getHead().isValue() || s.findHidingDeletion(s.getPendingDeletions(), entry.getHead(), t.endSequence) != nil {
 			return 0
 		}
@@ -168,7 +168,8 @@ func (s *Store) Import(kv KeyValue) {
 		current.insertTreeKey(kv.Key, id, 0)
 	} else {
 		var previous KeyValue
-		previousRef := recordRef(entry.head.Swap(uint64(ref)))
+		previousRef := entry.getHead()
+		entry.head.Store(uint64(ref))
 		previousRecord := current.readRecord(previousRef, &previous)
 		current.totals.addValue(previousRecord, &previous, -1)
 		current.markRecordDead(previousRef, len(previousRecord))

@@ -1,0 +1,9 @@
+//go:build !race
+
+#include "textflag.h"
+
+TEXT ·storeRelease(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ value+8(FP), BX
+	MOVQ BX, (AX)
+	RET
