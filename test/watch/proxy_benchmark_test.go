@@ -39,6 +39,12 @@ func BenchmarkProxyRestart(b *testing.B) {
 			}
 		}
 	}
+	// Each creation needs a read barrier, so as many consecutive reads are a lower bound.
+	startTime := time.Now()
+	for range watchCount {
+		testutil.RequireResult(client.Get(b.Context(), "other"))(b)
+	}
+	b.ReportMetric(time.Since(startTime).Seconds(), "reads-s")
 }
 
 // measureLongestCall repeats call for duration.
