@@ -84,6 +84,9 @@ func (g *generatedStream) Context() context.Context { return g.ctx }
 
 func (g *generatedStream) RecvMsg(message any) error {
 	encoded, err := g.requests.PopMessage(g.ctx)
+	if err == nil {
+		err = g.reserveRequest(len(encoded))
+	}
 	if err != nil {
 		return err
 	}
