@@ -100,13 +100,19 @@ func TestFollowerBehindLogInMemoryCatchesUpFromWAL(t *testing.T) {
 	}
 }
 
-func requirePeakMemoryBelow(t *testing.T, replica *cluster.Replica, limitKiB int) {
+func readMemoryKiB(t *testing.T, replica *cluster.Replica, fieldName string) (sizeKiB int) {
 	t.Helper()
 	status := testutil.RequireResult(os.ReadFile(fmt.Sprintf("/proc/%d/status", replica.GetPID())))(t)
-	_, field, _ := strings.Cut(string(status), "VmHWM:")
-	var peakKiB int
-	if _, err := fmt.Sscan(field, &peakKiB); err != nil || peakKiB >= limitKiB {
-		t.Fatalf("peak resident size of %s is %d KiB with error %v, expected below %d", replica.Name, peakKiB, err, limitKiB)
+	_, field, _ := strings.Cut(string(status), fieldName+":")
+	testutil.RequireResult(fmt.Sscan(field, &sizeKiB))(t)
+	return sizeKiB
+}
+
+func requirePeakMemoryBelow(t *testing.T, replica *cluster.Replica, limitKiB int) {
+	t.Helper()
+	peakKiB := readMemoryKiB(t, replica, "VmHWM")
+	if peakKiB >= limitKiB {
+		t.Fatalf("peak resident size of %s is %d KiB, expected below %d", replica.Name, peakKiB, limitKiB)
 	}
 	t.Logf("peak resident size of %s is %d MiB", replica.Name, peakKiB>>10)
 }
@@ -138,4 +144,11 @@ func TestFullClusterStaysWithinMemoryLimit(t *testing.T) {
 	for _, replica := range c.Replicas {
 		requirePeakMemoryBelow(t, replica, limitKiB)
 	}
+	cluster.WaitUntil(t, "the follower has released its former state", func() error {
+		const minReleasedKiB = 64 << 10
+		if releasedKiB := readMemoryKiB(t, follower, "VmHWM") - readMemoryKiB(t, follower, "VmRSS"); releasedKiB < minReleasedKiB {
+			return fmt.Errorf("the resident size is %d KiB below its peak, expected at least %d", releasedKiB, minReleasedKiB)
+		}
+		return nil
+	})
 }

@@ -43,13 +43,14 @@ func countSections(version Version) int {
 
 // Capture is the machine's content at one applied index.
 type Capture struct {
-	store     *mvcc.Capture
-	leases    iter.Seq[*lease.Lease]
-	debts     workDebts
-	authState *auth.State
-	logTime   time.Duration
-	version   Version
-	sessions  []byte
+	store      *mvcc.Capture
+	leases     iter.Seq[*lease.Lease]
+	leaseCount int
+	debts      workDebts
+	authState  *auth.State
+	logTime    time.Duration
+	version    Version
+	sessions   []byte
 
 	tokenExtensions []byte
 }
@@ -60,13 +61,13 @@ func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), debts: m.debts, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
-		tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime())}
+		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime())}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
 func (c *Capture) BuildImage() kv.Image {
 	image := c.store.BuildImage()
-	var records []lease.Record
+	records := make([]lease.Record, 0, c.leaseCount)
 	for target := range c.leases {
 		records = append(records, target.Record)
 	}
@@ -135,6 +136,8 @@ func (m *Machine) restoreStore(image kv.Image, leases *lease.Table) error {
 	if err != nil {
 		return err
 	}
+	// The last transaction is a part of the former store, and would keep all of it alive.
+	m.executor.transaction = nil
 	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0
 	m.leaseCount.Store(int64(leases.GetCount()))
 	m.leaseCosts.Clear()

@@ -99,8 +99,7 @@ func (s *Stream) WriteQueue(queue *ByteQueue, maxBytes int) (isSocketFull bool, 
 // socket does not accept. It returns that rest for WriteQueue, and may modify the slice buffers.
 func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
 	if s.session != nil {
-		unsent.AppendBuffers(buffers)
-		if err = s.session.encryptQueue(&unsent); err == nil {
+		if err = s.session.encryptQueue(&unsent, buffers...); err == nil {
 			_, err = s.WriteQueue(&unsent, math.MaxInt)
 		}
 		return unsent, err

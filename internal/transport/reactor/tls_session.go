@@ -57,19 +57,36 @@ func (s *tlsSession) Write(ciphertext []byte) (int, error) {
 	return len(ciphertext), nil
 }
 
-// encryptQueue replaces the content of queue by ciphertext, preceded by any records that reading produced.
-func (s *tlsSession) encryptQueue(queue *ByteQueue) error {
+// encryptQueue replaces the content of queue by the ciphertext of that content and of buffers, preceded by any records
+// that reading produced. It copies only the buffers that would not fill a record.
+func (s *tlsSession) encryptQueue(queue *ByteQueue, buffers ...[]byte) (err error) {
 	const recordBytes, maxRecordOverheadBytes = 16 << 10, 96
-	plaintext := queue.GetBytes()
+	plaintextBytes := queue.GetLength()
+	for _, buffer := range buffers {
+		plaintextBytes += len(buffer)
+	}
 	s.outputMutex.Lock()
 	s.isEncrypting = true
-	s.output.ReserveBytes(len(plaintext) + (len(plaintext)/recordBytes+1)*maxRecordOverheadBytes)
+	s.output.ReserveBytes(plaintextBytes + (plaintextBytes/recordBytes+1)*maxRecordOverheadBytes)
 	s.outputMutex.Unlock()
-	_, err := s.tlsConn.Write(plaintext)
+	for _, buffer := range buffers {
+		if len(buffer) < recordBytes {
+			queue.AppendBytes(buffer)
+		} else {
+			err = cmp.Or(err, s.encryptBytes(queue.GetBytes()), s.encryptBytes(buffer))
+			queue.ClearBytes()
+		}
+	}
+	err = cmp.Or(err, s.encryptBytes(queue.GetBytes()))
 	queue.ClearBytes()
 	s.outputMutex.Lock()
 	*queue, s.isEncrypting = s.output.TakeBytes(), false
 	s.outputMutex.Unlock()
+	return err
+}
+
+func (s *tlsSession) encryptBytes(plaintext []byte) error {
+	_, err := s.tlsConn.Write(plaintext)
 	return err
 }
 
