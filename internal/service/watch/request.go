@@ -76,7 +76,9 @@ const (
 
 // request is a WatchRequest, or its counterpart on a feed.
 type request struct {
-	kind requestKind
+	// message is a WatchRequest that is not decoded yet.
+	message []byte
+	kind    requestKind
 	// id is the watch ID or the subscription ID.
 	id            int64
 	selector      Selector
@@ -95,26 +97,29 @@ type request struct {
 	approval    Approval
 }
 
-func decodeWatchRequest(message []byte) (*request, error) {
+// decodeMessage does nothing if r has no message.
+func (r *request) decodeMessage() error {
+	if len(r.message) == 0 {
+		return nil
+	}
 	var decoded etcdserverpb.WatchRequest
-	if err := proto.Unmarshal(message, &decoded); err != nil {
-		return nil, status.Errorf(codes.Internal, "decode WatchRequest: %v", err)
+	if err := proto.Unmarshal(r.message, &decoded); err != nil {
+		return status.Errorf(codes.Internal, "decode WatchRequest: %v", err)
 	}
-	switch union := decoded.RequestUnion.(type) {
+	switch r.message = nil; union := decoded.RequestUnion.(type) {
 	case *etcdserverpb.WatchRequest_CreateRequest:
-		return convertCreateRequest(union.CreateRequest), nil
+		r.convertCreateRequest(union.CreateRequest)
 	case *etcdserverpb.WatchRequest_CancelRequest:
-		return &request{kind: cancelRequest, id: union.CancelRequest.GetWatchId()}, nil
+		r.kind, r.id = cancelRequest, union.CancelRequest.GetWatchId()
 	case *etcdserverpb.WatchRequest_ProgressRequest:
-		return &request{kind: progressRequest}, nil
-	default:
-		return &request{}, nil
+		r.kind = progressRequest
 	}
+	return nil
 }
 
-func convertCreateRequest(create *etcdserverpb.WatchCreateRequest) *request {
-	r := &request{
-		kind: createRequest, id: create.WatchId, startRevision: create.StartRevision,
+func (r *request) convertCreateRequest(create *etcdserverpb.WatchCreateRequest) {
+	*r = request{
+		kind: createRequest, id: create.WatchId, startRevision: create.StartRevision, size: r.size,
 		selector:        Selector{Key: string(create.Key), End: string(create.RangeEnd), HasPrevious: create.PrevKv},
 		allowsFragments: create.Fragment, needsNotices: create.ProgressNotify, needsBarrier: create.StartRevision == 0,
 	}
@@ -129,7 +134,6 @@ func convertCreateRequest(create *etcdserverpb.WatchCreateRequest) *request {
 	if r.approval.Err = r.selector.normalizeRange(); r.startRevision < 0 {
 		r.approval.Err = RefusalError(CompactedReason)
 	}
-	return r
 }
 
 // isCredentialRefusal reports whether a new token could prevent err.

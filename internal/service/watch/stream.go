@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -21,7 +22,7 @@ const (
 	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
-	// requestCost is the share of Limits.TurnCost for answering one request.
+	// requestCost is the share of Limits.TurnCost for preparing one request, and for answering it.
 	requestCost = 4
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
@@ -50,6 +51,8 @@ type stream struct {
 	// requests are answered in order, because clients match created responses by order.
 	requests    queue[*request]
 	queuedBytes int
+	// startedCount requests have passed prepareRequest.
+	startedCount int
 	// nextShard is that of the connection's poller, while the stream waits to move there.
 	nextShard *shard
 	// shardIndex is the index in shard.streams.
@@ -123,8 +126,7 @@ func (s *stream) HandleMessage(batch *rpc.Batch, message []byte) {
 		s.feed.handleMessage(batch, message)
 		return
 	}
-	r, err := decodeWatchRequest(message)
-	s.postRequest(batch, r, len(message), err)
+	s.postRequest(batch, &request{message: bytes.Clone(message)}, len(message), nil)
 }
 
 // postRequest enqueues r, or ends the stream if err is not nil.
@@ -137,7 +139,6 @@ func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err
 		r.size = encodedBytes + requestOverheadBytes
 		s.addQueuedBytes(r.size)
 		s.requests.pushBack(r)
-		s.prepareRequest(r)
 		s.answerRequests()
 		s.shard.limitQueuedRequests()
 	})
@@ -202,7 +203,7 @@ func (s *stream) removeStream() {
 	for _, r := range s.requests {
 		r.releaseGrant(owner.batch)
 	}
-	s.isClosed, s.requests = true, nil
+	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
 	if t := s.getTransfer(); t != nil {
 		owner.releasePage(t.page)
@@ -296,7 +297,25 @@ func (s *stream) omitsFirstPrevious(r *request) bool {
 	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision && !s.isVersion1Proxy
 }
 
+// prepareRequests is subject to the turn's cost, so that a poller reads a burst of requests quickly and then serves its other sockets.
+func (s *stream) prepareRequests() {
+	for ; s.startedCount < len(s.requests); s.startedCount++ {
+		if s.shard.remainingCost <= 0 {
+			s.waitForTurn()
+			return
+		}
+		s.shard.remainingCost -= requestCost
+		r := s.requests[s.startedCount]
+		if err := r.decodeMessage(); err != nil {
+			s.finishStream(err)
+			return
+		}
+		s.prepareRequest(r)
+	}
+}
+
 func (s *stream) answerRequests() {
+	s.prepareRequests()
 	for len(s.requests) > 0 && s.requests[0].isPrepared && (s.feed == nil || s.feed.isLive()) && s.getWritableBytes() > 0 {
 		if s.requests[0].minPosition > s.shard.position {
 			s.shard.nextRoundTime = 0
@@ -309,6 +328,7 @@ func (s *stream) answerRequests() {
 		}
 		s.shard.remainingCost -= requestCost
 		r := s.requests.popFront()
+		s.startedCount--
 		s.addQueuedBytes(-r.size)
 		switch {
 		case s.feed != nil:
