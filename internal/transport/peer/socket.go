@@ -21,6 +21,8 @@ const (
 	// maxReadBytesPerPoll keeps one peer's entries from delaying the other peers.
 	maxReadBytesPerPoll = 4 << 20
 	readBufferBytes     = 256 << 10
+	// maxPieceBytes is written at a time, so that its ciphertext is still in the cache and the peer starts to decrypt early.
+	maxPieceBytes = 192 << 10
 	// framePriority is TC_PRIO_INTERACTIVE, the highest SO_PRIORITY that needs no privilege.
 	// The queuing disciplines fq and pfifo_fast send such packets before those of the clients.
 	framePriority = 6
@@ -45,6 +47,7 @@ type socket struct {
 	// queue holds the plaintext that waits for the drainQueue goroutine, which runs while isDraining.
 	queue      reactor.ByteQueue
 	isDraining bool
+	piece      [][]byte
 }
 
 // attachConn takes over conn, and closes the socket when ctx ends.
@@ -118,16 +121,31 @@ func (s *socket) writeParts(parts [][]byte) error {
 		if s.queue.GetLength() > maxQueuedBytes {
 			return errQueueFull
 		}
-		if s.isDraining {
-			s.queue.AppendBuffers(parts)
-			return nil
+		for len(parts) > 0 && !s.isDraining {
+			s.piece, parts = cutPiece(s.piece[:0], parts)
+			unsent, err := s.stream.WriteBuffers(s.piece)
+			if clear(s.piece); err != nil {
+				return err
+			}
+			if s.isDraining = unsent.GetLength() > 0; s.isDraining {
+				go s.drainQueue(unsent)
+			}
 		}
-		unsent, err := s.stream.WriteBuffers(parts)
-		if s.isDraining = unsent.GetLength() > 0; s.isDraining {
-			go s.drainQueue(unsent)
-		}
-		return err
+		s.queue.AppendBuffers(parts)
+		return nil
 	})
+}
+
+// cutPiece moves the first maxPieceBytes of parts to piece.
+func cutPiece(piece, parts [][]byte) (_, remainder [][]byte) {
+	for freeBytes := maxPieceBytes; len(parts) > 0; parts = parts[1:] {
+		if len(parts[0]) > freeBytes {
+			piece, parts[0] = append(piece, parts[0][:freeBytes]), parts[0][freeBytes:]
+			break
+		}
+		piece, freeBytes = append(piece, parts[0]), freeBytes-len(parts[0])
+	}
+	return piece, parts
 }
 
 // drainQueue writes unsent and then the queue, until that is empty.
