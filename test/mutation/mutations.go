@@ -55,6 +55,11 @@ var replicaMutations = []mutation{
 		randomSeeds,
 	},
 	{
+		"WAL recycles a segment that a snapshot links", "internal/storage/wal/segment_pool.go",
+		"linkCount > 1 ||", "linkCount < 0 ||",
+		suite{packagePath: "./internal/replica"},
+	},
+	{
 		"WAL damage passes as a torn tail", "internal/storage/wal/recovery.go",
 		"newest != nil && newest.sequence >", "newest != nil && false && newest.sequence >",
 		suite{packagePath: "./internal/storage/wal"},
