@@ -71,7 +71,7 @@ var watchMutations = []mutation{
 	},
 	{
 		"replay reports the position of the shard", "internal/service/watch/feed_output.go",
-		"cmp.Or(f.replayRevision, owner.position)", "owner.position",
+		"cmp.Or(f.replayRevision, owner.position)", "cmp.Or(owner.position)",
 		watchSeeds,
 	},
 	{

@@ -3,6 +3,7 @@ package watchsim
 import (
 	"testing"
 
+	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
 )
 
@@ -28,6 +29,26 @@ func TestDeliveryFollowsConnectionToAnotherPoller(t *testing.T) {
 		}
 		open.expectOpen(t, 4*moveCount)
 	})
+}
+
+func TestRevocationEndsMovingStream(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(t, seed, watch.Limits{})
+		r := w.addReplica()
+		for range 4 {
+			w.openClient(r.node, "", defaultWindowBytes)
+		}
+		c := w.openClient(r.node, "user", defaultWindowBytes)
+		c.createWatch(newPrefixRequest(protectedKey))
+		w.settleWork()
+		c.pipe.moveConnection()
+		w.runTasks(w.random.IntN(4))
+		w.model.revokePermission("user")
+		w.putKeys(1, protectedKey)
+		if w.settleWork(); c.closeError == nil {
+			t.Fatalf("seed %d: the stream is open, expected its end", seed)
+		}
+	}
 }
 
 // moveConnection gives the server's end to a random poller.
