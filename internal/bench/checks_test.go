@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -225,23 +226,27 @@ func runWithFault(t *testing.T, workload driver.Workload, fault *tamperer, minDu
 
 func TestPermittedFailuresAreCountedWithoutViolation(t *testing.T) {
 	t.Parallel()
-	cases := map[report.Counter]struct {
-		fault    *tamperer
-		duration time.Duration
-	}{
-		report.WatchCutoffs: {cancelFirstWatch(2), time.Second},
-		report.LeasesLost: {&tamperer{changeRequest: func(request proto.Message) bool {
-			_, isRenewal := request.(*pb.LeaseKeepAliveRequest)
-			return !isRenewal
-		}}, 4 * time.Second},
-	}
-	for counter, testCase := range cases {
+	for _, counter := range []report.Counter{report.WatchCutoffs, report.LeasesLost} {
 		t.Run(counter.String(), func(t *testing.T) {
 			t.Parallel()
+			var isMeasuring atomic.Bool
+			fault := cancelFirstWatch(2)
+			if counter == report.LeasesLost {
+				fault = &tamperer{changeRequest: func(request proto.Message) bool {
+					_, isRenewal := request.(*pb.LeaseKeepAliveRequest)
+					return !isRenewal || !isMeasuring.Load()
+				}}
+			}
 			replica := cluster.Start(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
-			options := newOptions(testCase.fault.startProxy(t, replica.ClientAddress))
-			options.Duration = testCase.duration
-			result := runWorkload(t, options, newFleetWith(func(c *fleet.Config) { c.TTL = 2 * time.Second }))
+			options := newOptions(fault.startProxy(t, replica.ClientAddress))
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			options.Duration, options.Progress = cluster.Timeout, progressHook(func(line string) {
+				if isMeasuring.Store(true); strings.Contains(line, counter.String()) && !strings.Contains(line, report.LeasesUnrenewed.String()) {
+					cancel()
+				}
+			})
+			result := testutil.RequireResult(driver.RunWorkload(ctx, "test", options, newFleetWith(func(c *fleet.Config) { c.TTL = 2 * time.Second })))(t)
 			if result.GetCount(counter) == 0 || result.GetViolationCount() > 0 || len(result.ObjectiveMisses) == 0 {
 				t.Fatalf("expected %s, a missed objective and no violation:\n%s", counter, result.FormatSummary())
 			}
