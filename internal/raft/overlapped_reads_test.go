@@ -44,3 +44,30 @@ func TestOfferedReadCountsOnlyLeadersVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestOfferedReadsShareBackupRounds(t *testing.T) {
+	c := newTestCluster(t, 5, false)
+	for _, node := range c.nodes {
+		node.EnableOverlappedReads()
+	}
+	leader, reader := c.getLeader(), c.listFollowers()[0]
+	initialRound := leader.leader.round
+	for range 10 {
+		sequence := reader.RequestReadIndex()
+		if c.deliverMessages(); !reader.isReadConfirmed(sequence) {
+			t.Fatalf("read %d is not confirmed", sequence)
+		}
+	}
+	if roundCount := leader.leader.round - initialRound; roundCount > 1 {
+		t.Errorf("10 reads at one time started %d rounds, expected at most 1", roundCount)
+	}
+	c.isDropped = func(m *Message) bool { return m.Type == MessageTermAnswer }
+	sequence := reader.RequestReadIndex()
+	c.deliverMessages()
+	if delay := leader.GetFlushDelay(); delay <= 0 || delay > backupRoundInterval {
+		t.Fatalf("leader's flush delay is %v, expected up to %v", delay, backupRoundInterval)
+	}
+	if c.advanceTime(backupRoundInterval); !reader.isReadConfirmed(sequence) {
+		t.Error("a read without a term answer is not confirmed after backupRoundInterval")
+	}
+}

@@ -6,6 +6,9 @@ import "time"
 // Batches then grow with the load, and a long round trip does not make reads wait for the previous one.
 const minReadInterval = 200 * time.Microsecond
 
+// backupRoundInterval spaces the rounds that only offered reads wait for. Their followers need them only if a queried voter is slow.
+const backupRoundInterval = 2 * time.Millisecond
+
 // readState numbers this node's own read requests. A confirmation of one request
 // covers all earlier ones, since they arrived before it.
 type readState struct {
@@ -71,14 +74,18 @@ func (n *Node) serveReads() {
 	l := &n.leader
 	hasLease := n.hasLeaderLease()
 	n.enqueueRead(&l.ownReads, n.reads.requestedSequence)
-	n.confirmQueuedReads(&l.ownReads, n.config.ID, hasLease)
+	if n.confirmQueuedReads(&l.ownReads, n.config.ID, hasLease) {
+		l.isRoundNeeded = true
+	}
 	n.confirmRead(l.ownReads.confirmedSequence, l.ownReads.confirmedIndex)
 	for _, peer := range l.peers {
-		n.confirmQueuedReads(&peer.reads, peer.id, hasLease)
+		if n.confirmQueuedReads(&peer.reads, peer.id, hasLease) && (n.findReadOffer(peer).sequence == 0 || !n.deferUntil(l.roundSendTime+backupRoundInterval)) {
+			l.isRoundNeeded = true
+		}
 	}
 }
 
-func (n *Node) confirmQueuedReads(queue *readQueue, requester MemberID, hasLease bool) {
+func (n *Node) confirmQueuedReads(queue *readQueue, requester MemberID, hasLease bool) (needsNewRound bool) {
 	confirmedCount := 0
 	for _, read := range queue.pending {
 		if !hasLease && !n.isRoundConfirmed(read.round, requester) {
@@ -88,9 +95,7 @@ func (n *Node) confirmQueuedReads(queue *readQueue, requester MemberID, hasLease
 		confirmedCount++
 	}
 	queue.pending = queue.pending[:copy(queue.pending, queue.pending[confirmedCount:])]
-	if count := len(queue.pending); count > 0 && queue.pending[count-1].round > n.leader.round {
-		n.leader.isRoundNeeded = true
-	}
+	return len(queue.pending) > 0 && queue.pending[len(queue.pending)-1].round > n.leader.round
 }
 
 // isRoundConfirmed reports whether a majority was still in this term when round started or
