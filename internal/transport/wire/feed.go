@@ -3,13 +3,13 @@ package wire
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
+	"quorate/internal/platform/cores"
 )
 
 // A feed is the one stream on which a proxy receives the events of all its watches. Each subscription
@@ -213,7 +213,7 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 }
 
 var getEventEncoder = sync.OnceValue(func() *zstd.Encoder {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), 4)),
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(min(cores.GetCount(), 4)),
 		zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17))
 	if err != nil {
 		panic(fmt.Sprintf("create zstd encoder: %v", err))
