@@ -17,8 +17,8 @@ const LoopCount = int(StageSnapshot) + 1
 const timerStepsPerElectionTimeout = 100
 
 const (
-	// pacedInterval is the leader's cycle under load. Each cycle costs every replica a wake-up and a WAL sync.
-	pacedInterval = 240 * time.Microsecond
+	// minPacedInterval is the leader's cycle under high load. Each cycle costs every replica a wake-up and a WAL sync.
+	minPacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
 	// busyApplyCommandsPerSecond is the load from which apply gets a core of its own.
@@ -59,7 +59,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 		r.stop(ErrStopped)
 	})
 	defer stopWatching()
-	stages.Go(func() { r.runConsensus(poller, threads.BindService()) })
+	stages.Go(func() { r.runConsensus(poller, threads) })
 	<-r.lifetime.Done()
 	for stage := range StageCount {
 		r.signalStage(stage)
@@ -75,10 +75,11 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 
 // runConsensus wakes for each input while the load is low. Under load the leader runs at a fixed
 // interval and followers wake for its messages only, so that local inputs wake nobody.
-func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
+func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
+	loop := threads.BindService()
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
-	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond}
+	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond, Threads: threads}
 	applyLoad := eventloop.Pacer{MinEventsPerSecond: busyApplyCommandsPerSecond}
 	for r.Step(StageConsensus) == nil {
 		now := clock.ReadMonotonic()
@@ -97,9 +98,9 @@ func (r *Replica) runConsensus(poller Poller, loop *eventloop.Loop) {
 		var timeout time.Duration
 		switch {
 		case isPaced && r.isLeader():
-			pacer.Sleep(pacedInterval)
+			pacer.Sleep(pacer.GetInterval(minPacedInterval))
 		case isPaced:
-			timeout = 2 * pacedInterval
+			timeout = 2 * pacer.GetInterval(minPacedInterval)
 		case signal.PrepareWait():
 			timeout = timerResolution
 		}

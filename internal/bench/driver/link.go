@@ -200,11 +200,14 @@ func (c *Call) completeCall(response []byte, err error) {
 	c.completer.CompleteCall(response, err)
 }
 
-// CountError counts err as a refusal or as an error.
+// CountError counts err as a refusal, as a call that the server's stream limit kept from being sent, or as an error.
 func (s *Shard) CountError(err error) {
-	if IsRefusal(err) {
+	switch {
+	case err == rpc.ErrTooManyCalls: //nolint:errorlint // errors.Is compares status messages by reflection.
+		s.AddCount(report.Dropped, 1)
+	case IsRefusal(err):
 		s.AddCount(report.Refusals, 1)
-	} else {
+	default:
 		s.AddCount(report.Errors, 1)
 		s.Run.Findings.ReportError(err)
 	}

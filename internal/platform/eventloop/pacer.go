@@ -9,8 +9,14 @@ import (
 	"quorate/internal/platform/clock"
 )
 
-// rateWindow is the time over which a Pacer measures the event rate.
-const rateWindow = 20 * time.Millisecond
+const (
+	// rateWindow is the time over which a Pacer measures the event rate.
+	rateWindow = 20 * time.Millisecond
+	// The interval is the time in which eventsPerInterval events arrive, but at most maxInterval or maxOpenLoopInterval.
+	eventsPerInterval   = 3
+	maxInterval         = 400 * time.Microsecond
+	maxOpenLoopInterval = 500 * time.Microsecond
+)
 
 // Pacer switches a loop between waking for each event and running once per interval,
 // as interrupt moderation does. A paced loop trades half an interval of latency
@@ -18,12 +24,15 @@ const rateWindow = 20 * time.Millisecond
 type Pacer struct {
 	// MinEventsPerSecond is the rate at which pacing starts. It ends below half of it.
 	MinEventsPerSecond int
+	// Threads, if not nil, lowers that rate to one event per interval while the load is open-loop.
+	// Pacing then saves wake-ups, and its latency costs no throughput (journal/light-load.md).
+	Threads *Threads
 
-	isPaced         bool
-	eventsPerSecond int
-	windowStartTime time.Duration
-	eventCount      int
-	lastWakeTime    time.Duration
+	isPaced, isOpenLoop bool
+	eventsPerSecond     int
+	windowStartTime     time.Duration
+	eventCount          int
+	lastWakeTime        time.Duration
 }
 
 // RecordEvents counts the events of one iteration and reports whether the loop is paced.
@@ -31,16 +40,40 @@ func (p *Pacer) RecordEvents(now time.Duration, eventCount int) bool {
 	p.eventCount += eventCount
 	if elapsed := now - p.windowStartTime; elapsed >= rateWindow {
 		rate := int(float64(p.eventCount) / elapsed.Seconds())
-		p.eventsPerSecond = rate
-		p.isPaced = rate >= p.MinEventsPerSecond || (p.isPaced && 2*rate >= p.MinEventsPerSecond)
+		minRate := p.MinEventsPerSecond
+		if p.isOpenLoop = p.Threads.isLoadOpenLoop(now); p.isOpenLoop {
+			minRate = int(time.Second / maxOpenLoopInterval)
+		}
+		p.eventsPerSecond, p.isPaced = rate, rate >= minRate || (p.isPaced && 2*rate >= minRate)
 		p.windowStartTime, p.eventCount = now, 0
 	}
 	return p.isPaced
 }
 
-// GetEventInterval returns the recent mean time between two events.
-func (p *Pacer) GetEventInterval() time.Duration {
-	return time.Second / time.Duration(max(p.eventsPerSecond, 1))
+// RecordLoadKind reports what a poller's latest input suggests about its clients.
+func (t *Threads) RecordLoadKind(now time.Duration, isOpenLoop bool) {
+	lastTime := &t.closedLoopTime
+	if isOpenLoop {
+		lastTime = &t.openLoopTime
+	}
+	if now-time.Duration(lastTime.Load()) >= rateWindow {
+		lastTime.Store(int64(now))
+	}
+}
+
+// isLoadOpenLoop is true if some pollers have recently had input, and all of those found it open-loop.
+func (t *Threads) isLoadOpenLoop(now time.Duration) bool {
+	minTime := int64(now - 3*rateWindow)
+	return t != nil && t.openLoopTime.Load() >= minTime && t.closedLoopTime.Load() < minTime
+}
+
+// GetInterval returns the interval for the current rate, but at least minInterval.
+func (p *Pacer) GetInterval(minInterval time.Duration) time.Duration {
+	limit := maxInterval
+	if p.isOpenLoop {
+		limit = maxOpenLoopInterval
+	}
+	return min(max(eventsPerInterval*time.Second/time.Duration(max(p.eventsPerSecond, 1)), minInterval), limit)
 }
 
 // Sleep waits until interval after the end of the previous call.

@@ -50,6 +50,8 @@ type Threads struct {
 	// spareCore has enough idle time to become sharedCore, or is noCore.
 	spareCore         atomic.Int64
 	unrecordedCPUTime atomic.Int64
+	// openLoopTime and closedLoopTime are those of recent calls of RecordLoadKind.
+	openLoopTime, closedLoopTime atomic.Int64
 
 	mutex sync.Mutex
 	// owners maps the ID of each bound thread to its loop.

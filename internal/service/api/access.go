@@ -60,8 +60,8 @@ func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, 
 			return resolution, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		resolution.Claims = claims
-	} else if tlsState := info.GetTLSState(); tlsState != nil && len(tlsState.VerifiedChains) > 0 && !wire.IsRelayedCall(info) {
-		resolution.Identity.Name = tlsState.VerifiedChains[0][0].Subject.CommonName
+	} else if name := info.GetCertificateName(); name != "" && !wire.IsRelayedCall(info) {
+		resolution.Identity.Name = name
 	}
 	resolution.StateVersion = state.Version
 	if resolution.User, err = state.ResolveUser(resolution.Identity); err == nil && isBatched {

@@ -60,6 +60,9 @@ func (c *Caller) VisitMetadata(visit func(key, value string)) {
 	}
 }
 
+// GetCertificateName implements rpc.CallInfo. It is empty, like the TLS state.
+func (*Caller) GetCertificateName() string { return "" }
+
 // GetTLSState implements rpc.CallInfo. It is nil, because a proxy's certificate is not its clients'.
 func (*Caller) GetTLSState() *tls.ConnectionState { return nil }
 

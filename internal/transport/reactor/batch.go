@@ -110,9 +110,21 @@ func (b *Batch) Flush() { b.flushOldest(math.MaxInt) }
 func (b *Batch) flushOldest(maxCount int) {
 	index := 0
 	for ; index < min(len(b.flushers), maxCount); index++ {
+		if index == 0 {
+			b.prefetchFlusher(0)
+		}
+		b.prefetchFlusher(index + 1)
 		b.flushers[index].FlushBatch(b)
 	}
 	b.flushers = slices.Delete(b.flushers, 0, index)
+}
+
+func (b *Batch) prefetchFlusher(index int) {
+	if index < len(b.flushers) {
+		if prefetcher, canPrefetch := b.flushers[index].(FlushPrefetcher); canPrefetch {
+			prefetcher.PrefetchFlush()
+		}
+	}
 }
 
 // Executor runs work where a call arrived. Answering there keeps the connection's

@@ -40,7 +40,7 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 		if threads == nil {
 			g.waitGroup.Go(func() { g.runInScheduler(poller) })
 		} else {
-			g.waitGroup.Go(func() { g.runOnThread(poller, threads.BindPoller(poller.index)) })
+			g.waitGroup.Go(func() { g.runOnThread(poller, threads) })
 		}
 	}
 	return g, nil
@@ -100,10 +100,7 @@ const (
 	// Pacing starts at pacedEventsPerSecond for all pollers together, but not below minPacedEventsPerSecond for one.
 	pacedEventsPerSecond    = 24_000
 	minPacedEventsPerSecond = 5_000
-	// Within these bounds, the interval is the time in which eventsPerInterval events arrive.
-	minPacedInterval  = 150 * time.Microsecond
-	maxPacedInterval  = 400 * time.Microsecond
-	eventsPerInterval = 3
+	minPacedInterval        = 150 * time.Microsecond
 	// Between two polls, a paced poller makes 1/lowPriorityDivisor of its waiting low-priority socket writes, within
 	// these bounds. So a burst of read responses delays neither the requests nor the responses of writes.
 	lowPriorityDivisor   = 4
@@ -111,11 +108,15 @@ const (
 	maxLowPriorityWrites = 2 * maxTurnsPerPoll
 )
 
-func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
-	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond)}
+func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
+	loop := threads.BindPoller(p.index)
+	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond), Threads: threads}
 	var batch Batch
 	for timeout := NoDeadline; !g.isClosing.Load(); {
 		hasMoreWork := p.handleEvents(&batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
+		if p.eventCount != 0 {
+			threads.RecordLoadKind(p.now, p.openLoopDetector.isOpenLoop())
+		}
 		p.isPaced, p.eventCount, timeout = pacer.RecordEvents(p.now, p.eventCount), 0, 0
 		if !p.isPaced {
 			p.lowPriorityBatch.Flush()
@@ -127,7 +128,7 @@ func (g *Group) runOnThread(p *Poller, loop *eventloop.Loop) {
 		if !p.isPaced && p.prepareWait(hasMoreWork) {
 			timeout = NoDeadline
 		} else if p.isPaced && !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
-			pacer.Sleep(min(max(eventsPerInterval*pacer.GetEventInterval(), minPacedInterval), maxPacedInterval))
+			pacer.Sleep(pacer.GetInterval(minPacedInterval))
 		}
 	}
 }

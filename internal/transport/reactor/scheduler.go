@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 )
 
@@ -33,7 +34,8 @@ type scheduler struct {
 	// virtualTime, in bytes, is at least the start time of the latest turn.
 	virtualTime int64
 	// inputDelay is how long the input that is being handled has waited, and 0 between turns.
-	inputDelay time.Duration
+	inputDelay       time.Duration
+	openLoopDetector openLoopDetector
 }
 
 type readyState struct {
@@ -69,6 +71,11 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 	for turnCount, totalBytes := 0, 0; len(p.readySlots) > 0 && turnCount < maxTurnsPerPoll && totalBytes < maxBytesPerPoll; turnCount++ {
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
+		if len(p.readySlots) > 0 {
+			if following := p.slots[p.readySlots[0].value].socket; following != nil {
+				cacheline.PrefetchValue(following)
+			}
+		}
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
@@ -106,6 +113,7 @@ func (s *Socket) getTurnCost(byteCount int) int64 {
 
 func (p *Poller) runTurn(batch *Batch, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
+	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
 	slot.drainTime = 0
 	for remainingEvents = slot.readyEvents; ; {
 		var readBytes int

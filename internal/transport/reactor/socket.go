@@ -3,11 +3,14 @@ package reactor
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/clock"
 )
 
 // MaxUnconsumedBytes is the most that Handler.HandleInput may leave.
@@ -43,12 +46,14 @@ type Socket struct {
 	// IsMovable lets a Group move the socket to a poller with less load.
 	IsMovable bool
 
-	handler Handler
+	handler       Handler
+	handlerRegion memoryRegion
 	// Only the current poller changes poller, and uses unconsumed.
 	poller     atomic.Pointer[Poller]
 	unconsumed ByteQueue
 	// interest holds the epoll events that the handler has asked for.
-	interest atomic.Uint32
+	interest      atomic.Uint32
+	lastWriteTime atomic.Int64
 
 	// mutex orders the epoll_ctl calls. The poller writes the following fields under it, and may read them without.
 	mutex        sync.Mutex
@@ -59,7 +64,7 @@ type Socket struct {
 
 // Attach takes over conn. The poller starts to read at the first Notify.
 func (s *Socket) Attach(conn *Conn, poller *Poller, handler Handler) (err error) {
-	s.handler = handler
+	s.handler, s.handlerRegion = handler, getRegion(reflect.Indirect(reflect.ValueOf(handler)))
 	s.poller.Store(poller)
 	s.interest.Store(readEvents)
 	s.Stream, err = conn.Detach()
@@ -74,8 +79,14 @@ func (s *Socket) Notify() {
 	p.unlockAndWake()
 }
 
+// RecordWrite tells the poller that the handler has just sent output. Any goroutine may call it.
+func (s *Socket) RecordWrite() { s.lastWriteTime.Store(int64(clock.ReadMonotonic())) }
+
 // GetPollTime returns the start time of the poller's iteration. Only the handler's callbacks may call it.
 func (s *Socket) GetPollTime() time.Duration { return s.poller.Load().now }
+
+// GetInputDelay returns how long the current input has waited. Only HandleInput may call it.
+func (s *Socket) GetInputDelay() time.Duration { return s.poller.Load().inputDelay }
 
 // ScheduleTimer ensures that HandleTimer runs soon after wakeTime. Only the handler's callbacks may call it.
 func (s *Socket) ScheduleTimer(wakeTime time.Duration) {
@@ -160,6 +171,7 @@ func (s *Socket) handleEvents(p *Poller, batch *Batch, events uint32) (byteCount
 	if events&(s.interest.Load()&readEvents|unix.EPOLLHUP|unix.EPOLLERR) == 0 {
 		return byteCount, remainingEvents
 	}
+	s.prefetchReadState()
 	offset := copy(p.readBuffer, s.unconsumed.GetBytes())
 	readBytes, isDrained, err := s.ReadAvailable(p.readBuffer[offset:offset+maxReadBytes], p.ciphertextBuffer)
 	if readBytes > 0 {

@@ -33,13 +33,14 @@ func (c *Conn) StartTLS(ctx context.Context, config *tls.Config, newConn func(ne
 }
 
 // Detach closes c, and returns its continuation on a descriptor that the Go runtime's poller does not watch.
-func (c *Conn) Detach() (Stream, error) {
+func (c *Conn) Detach() (stream Stream, err error) {
 	socket := c.Conn
 	if c.session != nil {
 		socket, c.session.isDetached = c.session.Conn, true
+		stream = Stream{session: c.session, footprint: c.session.findFootprint()}
 	}
-	descriptor, err := detachDescriptor(socket)
-	return Stream{descriptor: descriptor, session: c.session}, err
+	stream.descriptor, err = detachDescriptor(socket)
+	return stream, err
 }
 
 // Stream is a connection, with or without TLS, whose operations never block.
@@ -47,6 +48,7 @@ func (c *Conn) Detach() (Stream, error) {
 type Stream struct {
 	descriptor int
 	session    *tlsSession
+	footprint  tlsFootprint
 }
 
 // GetDescriptor returns the socket's file descriptor.

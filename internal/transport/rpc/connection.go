@@ -75,7 +75,7 @@ type connection struct {
 	// endedStreams await their last callback.
 	endedStreams []*stream
 
-	// These fields need no mutex. They are last because most calls do not use them.
+	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer
 	bufferedInputBytes atomic.Int64
 	// pollerIndex is that of the last HandleNotification.

@@ -19,6 +19,7 @@ type readerState struct {
 	lastInputTime       time.Duration
 	keepalivePingTime   time.Duration
 	refusalState
+	throttlingState
 }
 
 // HandleInput implements reactor.Handler.

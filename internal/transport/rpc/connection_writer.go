@@ -6,6 +6,7 @@ import (
 
 	h2 "golang.org/x/net/http2"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
@@ -148,10 +149,17 @@ func (d *delayedFlush) FlushBatch(batch *Batch) {
 	c.mutex.Lock()
 	if c.delayedBatch == batch {
 		c.delayedBatch = nil
+		c.socket.PrefetchWriteState()
 		c.writeOutputLocked()
 	}
 	c.mutex.Unlock()
 }
+
+// PrefetchFlush implements reactor.FlushPrefetcher.
+func (c *connection) PrefetchFlush() { c.socket.PrefetchWriteState() }
+
+// PrefetchFlush leaves out the TLS state, because most delayed flushes write nothing.
+func (d *delayedFlush) PrefetchFlush() { cacheline.PrefetchValue(d) }
 
 // FlushBatch implements Flusher.
 func (c *connection) FlushBatch(*Batch) { c.WriteSocket() }
@@ -221,6 +229,7 @@ func (c *connection) writeUnsent(isNewOutput bool) (isSocketFull bool, err error
 			return false, err
 		}
 	}
+	c.socket.RecordWrite()
 	return c.socket.WriteQueue(&c.unsent, maxWriteBytes)
 }
 

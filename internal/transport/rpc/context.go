@@ -24,15 +24,19 @@ var lastConnectionID atomic.Uint64
 
 // Peer describes the other end of a connection. It is immutable.
 type Peer struct {
-	connectionID  uint64
-	tlsState      *tls.ConnectionState
-	remoteAddress net.Addr
-	remoteHost    string
+	connectionID    uint64
+	certificateName string
+	tlsState        *tls.ConnectionState
+	remoteAddress   net.Addr
+	remoteHost      string
 }
 
 // NewPeer describes a new connection. Both arguments may be nil.
 func NewPeer(remoteAddress net.Addr, tlsState *tls.ConnectionState) Peer {
 	described := Peer{connectionID: lastConnectionID.Add(1), tlsState: tlsState, remoteAddress: remoteAddress}
+	if tlsState != nil && len(tlsState.VerifiedChains) > 0 {
+		described.certificateName = tlsState.VerifiedChains[0][0].Subject.CommonName
+	}
 	if address, isTCP := remoteAddress.(*net.TCPAddr); isTCP {
 		described.remoteHost = address.IP.String()
 	}
@@ -41,6 +45,9 @@ func NewPeer(remoteAddress net.Addr, tlsState *tls.ConnectionState) Peer {
 
 // GetTLSState implements CallInfo.
 func (p *Peer) GetTLSState() *tls.ConnectionState { return p.tlsState }
+
+// GetCertificateName implements CallInfo.
+func (p *Peer) GetCertificateName() string { return p.certificateName }
 
 // GetConnectionID implements CallInfo.
 func (p *Peer) GetConnectionID() uint64 { return p.connectionID }
@@ -64,7 +71,9 @@ func NewCallInfo(callMetadata metadata.MD, tlsState *tls.ConnectionState) CallIn
 
 // CopyCallInfo returns a copy that outlives the call.
 func CopyCallInfo(info CallInfo) *CallDescription {
-	description := &CallDescription{Peer{connectionID: info.GetConnectionID(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost()}, metadata.MD{}}
+	description := &CallDescription{Peer{
+		connectionID: info.GetConnectionID(), certificateName: info.GetCertificateName(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost(),
+	}, metadata.MD{}}
 	info.VisitMetadata(func(key, value string) { description.Metadata.Append(key, value) })
 	return description
 }

@@ -74,11 +74,12 @@ func (c *connection) finishRefusals(batch *Batch) {
 	if c.refusedCount == 0 {
 		return
 	}
+	c.mutex.Lock()
 	if c.refusedStreamID != 0 {
-		c.mutex.Lock()
 		c.sendResetLocked(batch, c.refusedStreamID, h2.ErrCodeNo)
-		c.mutex.Unlock()
 	}
+	c.throttleCallsLocked(batch)
+	c.mutex.Unlock()
 	c.server.router.routes[c.refusedPath.Value].refusalObserver(c.firstRefused, int(c.refusedCount))
 	c.firstRefused.recycleStream()
 	c.refusalState = refusalState{}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 
 	"quorate/internal/testutil"
@@ -14,7 +15,7 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
-// The whole backlog is in a Unix socket before the poller reads it, and the first read takes over a second.
+// The whole backlog is in a Unix socket before the poller reads it, and the first read takes 1.6 s.
 func TestDelayedBacklogIsRefused(t *testing.T) {
 	const callCount, minExecutedCount, maxExecutedCount = 700, 256, 270
 	for _, sendsHeadersAhead := range []bool{false, true} {
@@ -28,7 +29,7 @@ func TestDelayedBacklogIsRefused(t *testing.T) {
 				call.Reply(batch, nil)
 			})
 			service.router.HandleUnary("/test/Sleep", func(batch *Batch, call Call, _ []byte) {
-				time.Sleep(1100 * time.Millisecond)
+				time.Sleep(1600 * time.Millisecond)
 				call.Reply(batch, nil)
 			})
 			service.router.RefuseUnderOverload("/test/Generate", func(firstCall CallInfo, callCount int) {
@@ -74,6 +75,13 @@ func TestDelayedBacklogIsRefused(t *testing.T) {
 			}
 			if executedCount := service.replyCount.Load(); executedCount < minExecutedCount || executedCount > maxExecutedCount || executedCount+refusedCount != callCount {
 				t.Errorf("%d calls were executed and %d refused, expected %d to %d of %d to be executed", executedCount, refusedCount, minExecutedCount, maxExecutedCount, callCount)
+			}
+			if !sendsHeadersAhead {
+				for _, expectedLimit := range []uint32{128, 256} {
+					if limit, _ := readFrameOfType[*h2.SettingsFrame](peer).Value(h2.SettingMaxConcurrentStreams); limit != expectedLimit {
+						t.Errorf("stream limit is %d, expected %d", limit, expectedLimit)
+					}
+				}
 			}
 			testutil.WaitUntil(t, "the observer has counted every refusal", func() bool { return observedCount.Load() == refusedCount })
 		})

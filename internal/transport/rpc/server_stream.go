@@ -116,6 +116,9 @@ func (s *stream) VisitMetadata(visit func(key, value string)) {
 // GetTLSState implements CallInfo.
 func (s *stream) GetTLSState() *tls.ConnectionState { return s.connection.tlsState }
 
+// GetCertificateName implements CallInfo.
+func (s *stream) GetCertificateName() string { return s.connection.certificateName }
+
 // GetConnectionID implements CallInfo.
 func (s *stream) GetConnectionID() uint64 { return s.connection.connectionID }
 

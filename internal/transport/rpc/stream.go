@@ -33,6 +33,8 @@ type CallInfo interface {
 	VisitMetadata(visit func(key, value string))
 	// GetTLSState returns nil for a plaintext connection.
 	GetTLSState() *tls.ConnectionState
+	// GetCertificateName returns the common name of the verified client certificate, or "".
+	GetCertificateName() string
 	// GetConnectionID is equal for the calls of one connection, and unique in the process.
 	GetConnectionID() uint64
 	// GetRemoteHost returns the client's IP address, or "" if it has none.

@@ -51,6 +51,7 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c.isWriting, c.unsentBytes = true, messageBytes
 	c.mutex.Unlock()
 
+	c.socket.RecordWrite()
 	unsent, err := c.socket.WriteBuffers(write.buffers)
 	clear(write.buffers)
 	write.buffers = write.buffers[:0]
