@@ -30,6 +30,13 @@ var (
 // messageParts holds the prefix, the body and the suffix of a response.
 type messageParts [3][]byte
 
+// buildMessageParts returns a value of messagePool. key is that of a Range.
+func buildMessageParts(response *batchrpc.Response, key []byte) *messageParts {
+	parts := messagePool.Get().(*messageParts)
+	*parts = messageParts{response.AppendPrefix(parts[0][:0], key), response.Body, response.GetSuffix()}
+	return parts
+}
+
 // runAfter calls task on another goroutine.
 func runAfter(delay time.Duration, task func(*rpc.Batch)) {
 	time.AfterFunc(delay, func() {
@@ -116,8 +123,7 @@ func (f *forwardedCall) finishCall(batch *rpc.Batch, response *batchrpc.Response
 		return
 	}
 	f.releaseCall()
-	parts := messagePool.Get().(*messageParts)
-	*parts = messageParts{response.AppendPrefix(parts[0][:0], key), response.Body, response.GetSuffix()}
+	parts := buildMessageParts(response, key)
 	f.call.ReplyVectored(batch, parts[:])
 	messagePool.Put(parts)
 }

@@ -5,18 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
+	"quorate/internal/service/keepalive"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
-)
-
-const (
-	// maxSentRenewals of one stream are unanswered at a time. Further ones wait, and withhold its flow-control credit.
-	maxSentRenewals = 256
-	// maxQueuedRenewals ends a stream whose queue grows although its credit is withheld.
-	maxQueuedRenewals = 1 << 17
 )
 
 // keepAliveStreams holds the open LeaseKeepAlive calls.
@@ -25,18 +17,12 @@ type keepAliveStreams struct {
 	streams map[*keepAliveStream]struct{}
 }
 
-// keepAliveStream is a client's LeaseKeepAlive call. It answers in request order, and
-// only with the upstream's response to a renewal that was sent after the request arrived.
+// keepAliveStream is a client's LeaseKeepAlive call. It answers only with the upstream's
+// response to a renewal that was sent after the request arrived.
 type keepAliveStream struct {
-	proxy     *Proxy
-	transport rpc.ServerStream
-
-	mutex  sync.Mutex
+	keepalive.Stream
+	proxy  *Proxy
 	caller batchrpc.Caller
-	// sent holds the renewals that the client has no response to, and queuedIDs the requests that follow them.
-	sent                             []*renewal
-	queuedIDs                        []int64
-	isPaused, isHalfClosed, isClosed bool
 }
 
 type renewal struct {
@@ -44,12 +30,10 @@ type renewal struct {
 	route   *readRoute
 	caller  batchrpc.Caller
 	request []byte
-	// response is nil until the upstream has answered. The stream's mutex guards it.
-	response []byte
+	ordinal uint64
 	// isRepeated marks the second attempt of a renewal whose lent token was refused.
-	isRepeated     bool
-	requestBuffer  [11]byte
-	responseBuffer [64]byte
+	isRepeated    bool
+	requestBuffer [11]byte
 }
 
 func (p *Proxy) acceptKeepAlive(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
@@ -57,7 +41,8 @@ func (p *Proxy) acceptKeepAlive(batch *rpc.Batch, transport rpc.ServerStream) rp
 	if err != nil {
 		return rpc.NewRefusingHandler(err)(batch, transport)
 	}
-	s := &keepAliveStream{proxy: p, transport: transport, caller: caller}
+	s := &keepAliveStream{proxy: p, caller: caller}
+	s.Transport, s.Renewer = transport, s
 	p.keepAlives.mutex.Lock()
 	defer p.keepAlives.mutex.Unlock()
 	p.keepAlives.streams[s] = struct{}{}
@@ -70,96 +55,44 @@ func (k *keepAliveStreams) failAll(batch *rpc.Batch, getError func(requiresLeade
 	streams := slices.Collect(maps.Keys(k.streams))
 	k.mutex.Unlock()
 	for _, s := range streams {
-		s.HandleClose(batch, getError(requiresLeader(s.transport)))
+		s.HandleClose(batch, getError(requiresLeader(s.Transport)))
 	}
-}
-
-func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
-	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch {
-	case s.isClosed:
-	case err != nil:
-		s.finishLocked(batch, err)
-	case len(s.queuedIDs) == maxQueuedRenewals:
-		s.finishLocked(batch, rpctypes.ErrGRPCRequestTooManyRequests)
-	default:
-		s.queuedIDs = append(s.queuedIDs, leaseID)
-		s.advanceLocked(batch)
-	}
-}
-
-func (s *keepAliveStream) HandleHalfClose(batch *rpc.Batch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isHalfClosed = true
-	s.advanceLocked(batch)
-}
-
-func (s *keepAliveStream) HandleWritable(batch *rpc.Batch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.advanceLocked(batch)
 }
 
 func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.finishLocked(batch, err)
-}
-
-// advanceLocked passes on the responses that are next in order, sends queued requests, and adjusts flow control.
-func (s *keepAliveStream) advanceLocked(batch *rpc.Batch) {
-	answeredCount := 0
-	for ; answeredCount < len(s.sent) && s.sent[answeredCount].response != nil; answeredCount++ {
-		s.transport.Send(batch, s.sent[answeredCount].response)
-	}
-	s.sent = slices.Delete(s.sent, 0, answeredCount)
-	for len(s.queuedIDs) > 0 && len(s.sent) < maxSentRenewals && s.transport.IsWritable() {
-		if !s.proxy.renewalCalls.reserveCall(s.caller.ClientID, 0) {
-			// A stream with renewals in flight is only slowed down.
-			if len(s.sent) == 0 {
-				s.finishLocked(batch, s.proxy.recordRefusal())
-			}
-			break
-		}
-		r := &renewal{stream: s, route: s.proxy.selectReadRoute(batch), caller: s.caller}
-		r.request = wire.AppendInt(r.requestBuffer[:0], wire.LeaseIDField, s.queuedIDs[0])
-		s.sent, s.queuedIDs = append(s.sent, r), s.queuedIDs[1:]
-		r.sendLocked(batch)
-	}
-	if hasQueue := len(s.queuedIDs) > 0; hasQueue != s.isPaused {
-		s.isPaused = hasQueue
-		s.transport.SetReceivePaused(batch, hasQueue)
-	}
-	if s.isHalfClosed && len(s.sent)+len(s.queuedIDs) == 0 {
-		s.finishLocked(batch, nil)
-	}
-}
-
-func (s *keepAliveStream) finishLocked(batch *rpc.Batch, err error) {
-	if s.isClosed {
-		return
-	}
-	s.isClosed, s.queuedIDs = true, nil
-	s.transport.Finish(batch, err)
+	s.Mutex.Lock()
+	s.FinishLocked(batch, err)
+	s.Mutex.Unlock()
 	s.proxy.keepAlives.mutex.Lock()
 	defer s.proxy.keepAlives.mutex.Unlock()
 	delete(s.proxy.keepAlives.streams, s)
 }
 
+func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
+	if !s.proxy.renewalCalls.reserveCall(s.caller.ClientID, 0) {
+		// A stream with renewals in flight is only slowed down.
+		if isWaiting, _ := s.GetProgressLocked(); !isWaiting {
+			s.FinishLocked(batch, s.proxy.recordRefusal())
+		}
+		return false
+	}
+	r := &renewal{stream: s, route: s.proxy.selectReadRoute(batch), caller: s.caller, ordinal: ordinal}
+	r.request = wire.AppendInt(r.requestBuffer[:0], wire.LeaseIDField, leaseID)
+	r.sendLocked(batch)
+	return true
+}
+
 func (r *renewal) sendLocked(batch *rpc.Batch) {
-	r.caller.Token = r.stream.proxy.getToken(r.stream.transport)
+	r.caller.Token = r.stream.proxy.getToken(r.stream.Transport)
 	r.route.channel.Send(batch, r)
 }
 
 // sendAgain drops the renewal of a client that has gone, which must not extend its lease any further.
 func (r *renewal) sendAgain(batch *rpc.Batch) {
 	s := r.stream
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	if s.IsFinishedLocked() {
 		s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
 	} else {
 		r.sendLocked(batch)
@@ -180,19 +113,14 @@ func (r *renewal) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) 
 		runAfter(retryDelay, r.sendAgain)
 		return
 	default:
-		if err = response.GetError(); !r.isRepeated && s.proxy.identity.isRefused(s.transport, err) {
+		if err = response.GetError(); !r.isRepeated && s.proxy.identity.isRefused(s.Transport, err) {
 			r.isRepeated = true
 			s.proxy.identity.replaceToken(batch, r.caller.Token, r.sendAgain)
 			return
 		}
 	}
 	s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err != nil {
-		s.finishLocked(batch, err)
-		return
-	}
-	r.response = response.AppendMessage(r.responseBuffer[:0], nil)
-	s.advanceLocked(batch)
+	parts := buildMessageParts(response, nil)
+	s.CompleteRenewal(batch, r.ordinal, parts[:], err)
+	messagePool.Put(parts)
 }

@@ -52,18 +52,14 @@ func (m *keepAliveMonitor) scheduleCheck() {
 func (m *keepAliveMonitor) checkStreams() {
 	var streams []*keepAliveStream
 	m.mutex.Lock()
-	if m.backend.isCutOff() || !m.backend.replica.IsAvailable() {
+	if m.backend.isImpaired() {
 		streams = slices.Collect(maps.Keys(m.streams))
 	}
 	m.scheduleCheck()
 	m.mutex.Unlock()
 	var batch rpc.Batch
 	for _, s := range streams {
-		s.mutex.Lock()
-		if !s.isFinished {
-			s.finishIfStalled(&batch, s.first != nil)
-		}
-		s.mutex.Unlock()
+		s.finishIfStalled(&batch, false)
 		batch.Flush()
 	}
 }
@@ -73,15 +69,20 @@ func (b *Backend) isCutOff() bool {
 	return !b.replica.HasLeader() && b.replica.GetBarrierAge() > b.options.ElectionTimeout*3/2
 }
 
-// finishIfStalled requires s.mutex. As on etcd, an idle stream ends only if it requires a leader.
-func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasRequest bool) (isFinished bool) {
+func (b *Backend) isImpaired() bool { return b.isCutOff() || !b.replica.IsAvailable() }
+
+// finishIfStalled ends an idle stream only if it requires a leader, as etcd does.
+func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasNewRequest bool) {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	b := s.backend
+	isWaiting, progressTime := s.GetProgressLocked()
 	switch isAvailable := b.replica.IsAvailable(); {
-	case !isAvailable && !b.replica.HasLeader() && requiresLeader(s.stream):
-		s.finishStream(batch, rpctypes.ErrGRPCNoLeader)
-	case hasRequest && b.isCutOff(),
-		!isAvailable && s.first != nil && clock.ReadMonotonic()-s.first.proposalTime > b.options.ElectionTimeout:
-		s.finishStream(batch, rpctypes.ErrGRPCUnhealthy)
+	case s.IsFinishedLocked():
+	case !isAvailable && !b.replica.HasLeader() && requiresLeader(s.Transport):
+		s.FinishLocked(batch, rpctypes.ErrGRPCNoLeader)
+	case (hasNewRequest || isWaiting) && b.isCutOff(),
+		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.options.ElectionTimeout:
+		s.FinishLocked(batch, rpctypes.ErrGRPCUnhealthy)
 	}
-	return s.isFinished
 }

@@ -1,0 +1,141 @@
+// Package keepalive implements the ordering and flow control of a LeaseKeepAlive call, for replicas and proxies.
+package keepalive
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// maxStartedRenewals of one stream are unanswered at a time. Further ones wait, and withhold its flow-control credit.
+	maxStartedRenewals = 1024
+	// maxQueuedRenewals ends a stream whose queue grows although its credit is withheld.
+	maxQueuedRenewals = 1 << 17
+)
+
+// Renewer renews the leases of a Stream.
+type Renewer interface {
+	// StartRenewalLocked reports whether CompleteRenewal will follow for ordinal.
+	// If not, it is called again after the next completion or AdvanceLocked.
+	StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool
+}
+
+// Stream answers the requests of a call in their order. A Renewer embeds it, and adds HandleClose to be an rpc.Receiver.
+type Stream struct {
+	Transport rpc.ServerStream
+	Renewer   Renewer
+
+	// Mutex guards the following fields, and is held in the methods that end in Locked.
+	Mutex sync.Mutex
+	// queuedIDs holds the requests that are not started.
+	queuedIDs                   []int64
+	startedCount, answeredCount uint64
+	// earlyResponses holds, by ordinal, the responses that have overtaken another.
+	earlyResponses map[uint64][]byte
+	// progressTime is that of the last response, or of the first request after all were answered.
+	progressTime                       time.Duration
+	isPaused, isHalfClosed, isFinished bool
+}
+
+// HandleMessage implements rpc.Receiver.
+func (s *Stream) HandleMessage(batch *rpc.Batch, message []byte) {
+	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	switch {
+	case s.isFinished:
+	case err != nil:
+		s.FinishLocked(batch, err)
+	case len(s.queuedIDs) == maxQueuedRenewals:
+		s.FinishLocked(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	case len(s.queuedIDs) > 0 || !s.tryStartLocked(batch, leaseID):
+		s.queuedIDs = append(s.queuedIDs, leaseID)
+		s.AdvanceLocked(batch)
+	}
+}
+
+// HandleHalfClose implements rpc.Receiver.
+func (s *Stream) HandleHalfClose(batch *rpc.Batch) {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	s.isHalfClosed = true
+	s.AdvanceLocked(batch)
+}
+
+// HandleWritable implements rpc.Receiver.
+func (s *Stream) HandleWritable(batch *rpc.Batch) {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	s.AdvanceLocked(batch)
+}
+
+// tryStartLocked fails while the client does not read its responses, which bounds their memory.
+func (s *Stream) tryStartLocked(batch *rpc.Batch, leaseID int64) bool {
+	if s.isFinished || s.startedCount-s.answeredCount == maxStartedRenewals || !s.Transport.IsWritable() ||
+		!s.Renewer.StartRenewalLocked(batch, leaseID, s.startedCount) {
+		return false
+	}
+	if s.startedCount == s.answeredCount {
+		s.progressTime = batch.GetPollTime()
+	}
+	s.startedCount++
+	return true
+}
+
+// AdvanceLocked starts queued requests, adjusts flow control, and ends a stream that is done.
+func (s *Stream) AdvanceLocked(batch *rpc.Batch) {
+	for len(s.queuedIDs) > 0 && s.tryStartLocked(batch, s.queuedIDs[0]) {
+		s.queuedIDs = s.queuedIDs[1:]
+	}
+	hasQueue := len(s.queuedIDs) > 0
+	if hasQueue != s.isPaused {
+		s.isPaused = hasQueue
+		s.Transport.SetReceivePaused(batch, hasQueue)
+	}
+	if s.isHalfClosed && !hasQueue && s.startedCount == s.answeredCount {
+		s.FinishLocked(batch, nil)
+	}
+}
+
+// CompleteRenewal sends a copy of response in its turn, or ends the stream if err is not nil.
+func (s *Stream) CompleteRenewal(batch *rpc.Batch, ordinal uint64, response [][]byte, err error) {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	switch {
+	case err != nil:
+		s.FinishLocked(batch, err)
+	case ordinal != s.answeredCount:
+		if s.earlyResponses == nil {
+			s.earlyResponses = map[uint64][]byte{}
+		}
+		s.earlyResponses[ordinal] = bytes.Join(response, nil)
+	default:
+		s.Transport.Send(batch, response...)
+		for s.answeredCount++; s.earlyResponses[s.answeredCount] != nil; s.answeredCount++ {
+			s.Transport.Send(batch, s.earlyResponses[s.answeredCount])
+			delete(s.earlyResponses, s.answeredCount)
+		}
+		s.progressTime = batch.GetPollTime()
+		s.AdvanceLocked(batch)
+	}
+}
+
+// GetProgressLocked reports whether a started renewal is unanswered, and if so, since when the client has had no response.
+func (s *Stream) GetProgressLocked() (isWaiting bool, progressTime time.Duration) {
+	return s.startedCount > s.answeredCount, s.progressTime
+}
+
+// FinishLocked ends the stream with the status of err, unless it has ended.
+func (s *Stream) FinishLocked(batch *rpc.Batch, err error) {
+	s.isFinished, s.queuedIDs = true, nil
+	s.Transport.Finish(batch, err)
+}
+
+// IsFinishedLocked reports whether FinishLocked has been called.
+func (s *Stream) IsFinishedLocked() bool { return s.isFinished }
