@@ -213,7 +213,7 @@ func TestExpensiveRequests(t *testing.T) {
 			return id
 		})
 		_, err := client.Put(t.Context(), "refused", "", clientv3.WithLease(leaseIDs[0]))
-		requireRefusal(t, err, "limit of 100000 keys")
+		requireRefusal(t, err, "limit of 50000 keys")
 		h.runCounted(t, len(leaseIDs), len(leaseIDs), func(client *clientv3.Client, index int) error {
 			_, err := client.Revoke(t.Context(), leaseIDs[index])
 			return err

@@ -14,9 +14,10 @@ import (
 
 // A lease's keys are deleted in one revision, and an expiry cannot be refused. So from cluster
 // version 2 on, a command cannot attach a key to a lease that has reached one of these limits.
+// A full lease takes about 25 ms to end, and every replica may propose one revocation at the same time.
 const (
-	MaxLeaseKeyCount = 100_000
-	maxLeaseKeyBytes = 32 << 20
+	MaxLeaseKeyCount = 50_000
+	maxLeaseKeyBytes = 16 << 20
 )
 
 // leaseCostResolution is the step in which Machine.leaseCosts changes.
