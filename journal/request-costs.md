@@ -60,9 +60,59 @@ Two tiers of fixed size let two slow reads block all others, and only a plain li
 response is measured and then written from the same views.
 
 - With strict turns, all of a client's queued reads would start, and hold memory, before any ends. A read's first 64 slices therefore overtake most of its client's queue.
-- A view that outlives a compaction retained history without bound. The writer now revokes it. gRPC cannot send a status inside a message, so the client sees a reset.
+- A view that outlives a compaction retained history without bound. The writer now revokes it. gRPC cannot send a status inside a message, so the replica pads the message
+  and each open nested one with an unknown field, and then sends the status. The padding must be valid protobuf, because a client decodes the message first.
+  A proxy must therefore wait for the status before it passes on the last bytes, or its client would get a short list as a success.
 - In a profile at seven times the fleet's rate, verifying the token and finding the user took 2.8 s beside 3.7 s for the reads themselves. A proxy's caller now keeps the result.
   Reading 64 keys at one revision with that user took 434, 800 and 268 ns per key beside a saturated writer, against 457, 614 and 575 (`BenchmarkPointRead`): within the noise.
+
+## One budget, in shares
+
+Nine limits had grown beside the output budget: the requests of large reads, two counts of `RangeStream` calls, parked responses, lock queues, JSON bodies, JSON watch
+chunks, incomplete requests, and each large read's own headroom. One connection could exhaust the counts and the JSON budgets, and two the incomplete requests.
+Blocked calls of generated handlers, such as `Authenticate`, had no limit in bytes. Now one rule decides: the more a client holds, the more it must leave free.
+
+| What a client with c bytes leaves free, beyond 1/8 of the limit L | First, second and third greedy client | Greedy clients until no 192 KiB part fits in 512 MiB |
+|---|---|---|
+| c | 7/16, 7/32, 7/64 | About 11 |
+| min(16c, 3L/8), as large reads had | 1/2, 1/45, 1/48 | About 70 |
+| **min(16c, (L + c)/4)** | 1/2, 1/10, 1/50 | About 65 |
+
+These are computed, and `TestHeavyClientsLeaveRoomForOthers` checks the last row.
+
+- With one threshold, a client's queued requests would take its whole share, and its running reads would fail. A request is admitted only if the client could hold twice as much.
+- Wrong guess: a JSON watch chunk costs its length. Unread streams then took 779 MiB, and 330 MiB at four times the length. It counts eight times.
+- Incomplete requests use the rule but their own counter. On the common one, unread responses would end a proxy's batch stream.
+
+## Locks and elections
+
+`Leader` read all data under `NAME/` and dropped it as it arrived, which still took 2.1 GB for 300 calls. `keys_only` cannot help, because it also omits the lease that
+identifies a contender. An extension field of `RangeRequest` now selects contenders in the replica's scan. A server that ignores it returns a superset, so the result is right either way.
+A queue's watch is filtered part by part.
+
+A proxy has no credentials with which to withdraw a waiter whose access has ended:
+
+| Option | Verdict |
+|---|---|
+| Accept the revoked token | It does not show that its user ever had access to the key |
+| A ticket on request, for anyone who may write the key | A user could collect tickets for others' locks, and break them after the revocation |
+| **A signed receipt in the put's response** | It proves authorship of one version, and needs no further round trip. There is none while auth is off, because there is no signing key |
+
+## Auth data
+
+Each holder of a role had its own compiled copy of the permissions, so memory and the time of a change were holders times permissions. Holders now share a role of
+over eight intervals. Apply hashes a whole role at each change, hence the limit of 4 MiB.
+
+## Replicas that fall behind
+
+With replicas on their own cores, the copying transactions delayed one replica's light client by 59 ms and another's by 358 ms. Admission counts only the proposer's
+own backlog, so the fastest replica set the pace for all. A long command now keeps its capacity, and its response, until apply has been idle for as long as it was busy.
+Refusing would hit a sequential client, and delaying the proposal would hold up a proxy's whole session.
+
+Five revocations of 100,000 scattered keys took 40 to 55 ms each among ten million keys, and every replica admits one at once: 233 ms with three replicas.
+Prefetching the entries and last events (91 ms against 94 on a busy machine) and also the tree's leaves (105 ms) gained nothing. The limit is now 50,000 keys.
+
+A stall of 1.3 s on one replica was not the product's: its consensus thread spent 841 ms in one step with no CPU time and no context switch, on a host that stole a quarter of the CPU.
 
 ## Result
 
