@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -67,24 +66,20 @@ func (m *Machine) Capture() *Capture {
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
 func (c *Capture) BuildImage() kv.Image {
 	image := c.store.BuildImage()
-	records := make([]lease.Record, 0, c.leaseCount)
-	for target := range c.leases {
-		records = append(records, target.Record)
-	}
-	slices.SortFunc(records, func(left, right lease.Record) int { return cmp.Compare(left.ID, right.ID) })
 	var sections [sectionCount][]byte
-	for _, record := range records {
-		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], record)
+	sections[leaseSection] = make([]byte, 0, c.leaseCount*lease.RecordBytes)
+	for target := range c.leases {
+		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], target.Record)
 	}
 	sections[debtSection] = c.debts.encodeDebts()
 	sections[authSection] = c.authState.Encode()
 	sections[sessionSection] = c.sessions
 	sections[tokenExtensionSection] = c.tokenExtensions
-	metadata := binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))
+	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
 	for _, section := range sections[:countSections(c.version)] {
-		metadata = protowire.AppendBytes(metadata, section)
+		parts = append(parts, protowire.AppendVarint(nil, uint64(len(section))), section)
 	}
-	image.Metadata = append(metadata, image.Metadata...)
+	image.Metadata = slices.Concat(append(parts, image.Metadata)...)
 	return image
 }
 

@@ -57,8 +57,8 @@ func computeDeadline(ttlSeconds int64, logTime time.Duration) time.Duration {
 	return logTime + min(time.Duration(ttlSeconds)*time.Second, math.MaxInt64-logTime)
 }
 
-// recordBytes is the length of an encoded Record: ID, TTL and deadline as little-endian 64-bit integers.
-const recordBytes = 24
+// RecordBytes is the length of an encoded Record: ID, TTL and deadline as little-endian 64-bit integers.
+const RecordBytes = 24
 
 // AppendRecord appends the encoding of record.
 func AppendRecord(buffer []byte, record Record) []byte {
@@ -76,6 +76,6 @@ func decodeRecord(data []byte) Record {
 }
 
 func (r Record) computeHash() uint64 {
-	var buffer [recordBytes]byte
+	var buffer [RecordBytes]byte
 	return xxh3.Hash(AppendRecord(buffer[:0], r))
 }

@@ -43,11 +43,11 @@ func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
 
 // DecodeTable returns a table with no attached keys from a sequence of encoded records.
 func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
-	if len(data)%recordBytes != 0 {
-		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), recordBytes)
+	if len(data)%RecordBytes != 0 {
+		return nil, fmt.Errorf("decode leases: length %d is not a multiple of %d", len(data), RecordBytes)
 	}
 	table := NewTable(getKey)
-	for encoded := range slices.Chunk(data, recordBytes) {
+	for encoded := range slices.Chunk(data, RecordBytes) {
 		record := decodeRecord(encoded)
 		if record.ID == 0 || record.TTLSeconds < 0 || table.Find(record.ID) != nil {
 			return nil, fmt.Errorf("decode leases: ID %x is zero, occurs twice or has a negative TTL", record.ID)

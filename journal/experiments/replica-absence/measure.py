@@ -53,7 +53,7 @@ def run_fleet(bench_path, system, output_directory, freeze_list, *bench_argument
     while process.poll() is None and "deliveries/s |" not in read_text(progress_path):
         time.sleep(0.1)
     replicas, start_time, resume_seconds, second = find_replicas(process.pid), time.monotonic(), {}, 0
-    peaks = {}
+    peaks, cycle_counts = {}, []
     try:
         while process.poll() is None:
             for role, start, duration in freezes:
@@ -64,9 +64,10 @@ def run_fleet(bench_path, system, output_directory, freeze_list, *bench_argument
                     resume_seconds[second + int(duration)] = replicas[name]
             if second in resume_seconds:
                 os.kill(resume_seconds.pop(second), signal.SIGCONT)
-            if second % 3 == 0:
+            if second % 5 == 0:
                 print(second, *(f"{read_counter(pid, 'status', 'VmRSS') >> 10}/{read_counter(pid, 'io', 'write_bytes') >> 20}" for pid in replicas.values()), flush=True)
             peaks.update({name: read_counter(pid, "status", "VmHWM") >> 10 or peaks.get(name) for name, pid in replicas.items()})
+            cycle_counts.append(sum(read_text(f"{output_directory}/q-run1-{name}.log").count("\ngc ") for name in replicas))
             second += 1
             time.sleep(max(start_time + second - time.monotonic(), 0))
     finally:
@@ -75,6 +76,7 @@ def run_fleet(bench_path, system, output_directory, freeze_list, *bench_argument
     for name, peak_mib in peaks.items():
         log = read_text(f"{output_directory}/q-run1-{name}.log")
         print(name, "peak", peak_mib, "installs", log.count("installing a snapshot"), "saves", log.count("snapshot saved"))
+    print("collections:", *(later - earlier for earlier, later in zip(cycle_counts, cycle_counts[1:])))
     timeline = json.loads(read_text(f"{output_directory}/q-run1-workload{1 + bench_arguments.count('+')}.json"))["timeline"]
     for name in ("lock", "read"):
         print(name, "p99:", *(f"{interval['p99_ms'].get(name, 0):.0f}" for interval in timeline))
