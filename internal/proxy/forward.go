@@ -181,7 +181,9 @@ func (f *forwardedCall) startRead(batch *rpc.Batch, isSerializable bool) {
 
 // FlushBatch sends the read.
 func (r *forwardedRead) FlushBatch(batch *rpc.Batch) {
-	if len(r.request) > maxBatchedReadBytes || r.call.GetMetadata(separateMetadataKey) != "" {
+	// Only a batch lets a serializable read see the proxy's own writes.
+	isLarge := !r.isSerializable && !r.caller.RequiresBarrier && r.proxy.largeReads.expectsLargeResponse(r.caller.ClientID)
+	if isLarge || len(r.request) > maxBatchedReadBytes || r.call.GetMetadata(separateMetadataKey) != "" {
 		r.readSeparately(batch)
 	} else {
 		r.route.channel.Send(batch, r)
@@ -233,8 +235,9 @@ func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 			return
 		}
 		if !r.isSerializable && response.Form != batchrpc.FormError {
-			r.route.recordProgress()
+			r.proxy.recordProgress(batch, r.route)
 		}
+		r.proxy.largeReads.recordResponse(r.caller.ClientID, len(response.Body))
 		r.finishCall(batch, response, r.key)
 		*r = forwardedRead{forwardedCall: forwardedCall{request: r.request[:0]}}
 		readPool.Put(r)

@@ -29,6 +29,8 @@ type mergedRequest struct {
 	request    batchrpc.Request
 	caller     batchrpc.Caller
 	budget     *callBudget
+	// route is set for a renewal, whose response needs a quorum.
+	route *readRoute
 }
 
 var mergedRequestPool = sync.Pool{New: func() any { return new(mergedRequest) }}
@@ -73,7 +75,8 @@ func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
 	case m.request.Kind.IsWrite():
 		p.writeRoute.channel.Send(batch, m)
 	default:
-		p.selectReadRoute(batch).channel.Send(batch, m)
+		m.route = p.selectReadRoute(batch)
+		m.route.channel.Send(batch, m)
 	}
 }
 
@@ -107,6 +110,9 @@ func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *bat
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
 func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	if m.route != nil && response.Form == batchrpc.FormMessage {
+		m.downstream.proxy.recordProgress(batch, m.route)
+	}
 	if kind := m.request.Kind; kind == batchrpc.KindRange || kind == batchrpc.KindReadTxn {
 		m.downstream.stream.RespondToRead(batch, m.id, *response)
 	} else {

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/lock"
 	"quorate/internal/transport/batchrpc"
@@ -78,6 +79,7 @@ type Proxy struct {
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
 	separateCalls                  *separateCallSlots
+	largeReads                     largeReadPredictor
 	relayCounts                    [clientBucketCount]atomic.Int32
 	// writeRevision is the highest revision of an acknowledged write.
 	writeRevision                 atomic.Int64
@@ -85,8 +87,8 @@ type Proxy struct {
 	connectionCount, refusalCount atomic.Uint64
 }
 
-// New returns a Proxy that handles every method of router. Calls make progress while Run is running.
-func New(router *rpc.Router, options Options) *Proxy {
+// New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
+func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, error) {
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -94,7 +96,11 @@ func New(router *rpc.Router, options Options) *Proxy {
 	p := &Proxy{options: options, separateCalls: newSeparateCallSlots(options.OutputBudget.GetLimitBytes())}
 	p.initializeState()
 	for index := range options.CoreCount {
-		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index})
+		probeTimer, err := eventloop.NewTimer(ctx)
+		if err != nil {
+			return nil, err
+		}
+		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index, probeTimer: probeTimer})
 	}
 	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, rpc.NewWakeSignal()
 	nameHash := sha256.Sum256([]byte(options.Name))
@@ -109,7 +115,7 @@ func New(router *rpc.Router, options Options) *Proxy {
 	}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
-	return p
+	return p, nil
 }
 
 func (p *Proxy) registerHandlers(router *rpc.Router) {

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
 
 const (
-	// 2 × probeInterval + suspicionTimeout + switchDelay bounds the time on a frozen or cut-off upstream.
+	// 1.5 × probeInterval + suspicionTimeout + switchDelay bounds the time on a frozen or cut-off upstream.
 	probeInterval    = 200 * time.Millisecond
 	suspicionTimeout = 300 * time.Millisecond
 	// statusInterval is the time between probes while answered requests prove that the upstream works.
@@ -41,8 +42,10 @@ func addJitter(mean time.Duration) time.Duration {
 type readRoute struct {
 	pollerIndex int
 	channel     batchrpc.Channel
-	// hasProgress is set by each response that needed a quorum, and cleared every probeInterval.
-	hasProgress atomic.Bool
+	// The times are of clock.ReadMonotonic. progressTime is that of a response that needed a quorum, at
+	// most probeInterval/2 before the last one. statusTime is that of the last probe, or 0 if it failed.
+	progressTime, statusTime atomic.Int64
+	probeTimer               *eventloop.Timer
 
 	mutex sync.Mutex
 	link  *link
@@ -68,9 +71,15 @@ func (p *Proxy) selectReadRoute(batch *rpc.Batch) *readRoute {
 	return selected
 }
 
-func (r *readRoute) recordProgress() {
-	if !r.hasProgress.Load() {
-		r.hasProgress.Store(true)
+// recordProgress postpones the probe of route, because a response has proved that its upstream has a quorum.
+func (p *Proxy) recordProgress(batch *rpc.Batch, route *readRoute) {
+	now := int64(batch.GetPollTime())
+	if now-route.progressTime.Load() < int64(probeInterval/2) {
+		return
+	}
+	route.progressTime.Store(now)
+	if p.recordSuccess(); now-route.statusTime.Load() < int64(statusInterval) {
+		route.probeTimer.Reset(probeInterval * 3 / 2)
 	}
 }
 
@@ -160,34 +169,33 @@ func (m *connectionManager) maintainLink(ctx context.Context) {
 func (m *connectionManager) monitorLink(ctx context.Context) {
 	probeCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current, statusTime := m.current, clock.ReadMonotonic()
+	current, probeTimer := m.current, m.route.probeTimer
 	m.probe = pendingProbe{}
-	probeTimer, suspicionTimer := time.NewTimer(rand.N(probeInterval)), time.NewTimer(math.MaxInt64)
-	rebalanceTimer := time.NewTimer(m.selectRebalanceDelay())
+	probeTimer.Reset(rand.N(probeInterval))
+	suspicionTimer, rebalanceTimer := time.NewTimer(math.MaxInt64), time.NewTimer(m.selectRebalanceDelay())
 	for m.current == current {
 		select {
-		case <-probeTimer.C:
-			if m.route.hasProgress.Swap(false) && !m.isSuspect && clock.ReadMonotonic()-statusTime < statusInterval {
-				m.recordSuccess()
-				probeTimer.Reset(probeInterval)
-				continue
+		case <-probeTimer.Expirations:
+			if m.probe.results == nil {
+				suspicionTimer.Reset(suspicionTimeout)
+				m.probe = m.startProbe(probeCtx, current)
 			}
-			suspicionTimer.Reset(suspicionTimeout)
-			m.probe = m.startProbe(probeCtx, current)
 		case err := <-m.probe.results:
 			m.probe = pendingProbe{}
 			suspicionTimer.Stop()
 			probeTimer.Reset(probeInterval)
+			m.route.statusTime.Store(0)
 			if m.setSuspect(ctx, err != nil); err == nil {
-				statusTime = clock.ReadMonotonic()
+				m.route.statusTime.Store(int64(clock.ReadMonotonic()))
 				m.recordStatus(ctx, m.route, current.status.Load())
 			}
 		case <-suspicionTimer.C:
 			// On a congested network the probe is late although responses arrive. A search would only add load.
-			hasProgress := m.probe.isBehindBacklog(probeCtx) || m.route.hasProgress.Swap(false)
-			if m.setSuspect(ctx, !hasProgress); hasProgress {
+			isBusy := m.probe.isBehindBacklog(probeCtx)
+			if isBusy {
 				m.recordSuccess()
 			}
+			m.setSuspect(ctx, !isBusy && clock.ReadMonotonic()-time.Duration(m.route.progressTime.Load()) > suspicionTimeout+probeInterval/2)
 			suspicionTimer.Reset(suspicionTimeout)
 		case <-rebalanceTimer.C:
 			m.readRate.measureRate(&m.route.channel)
@@ -198,7 +206,7 @@ func (m *connectionManager) monitorLink(ctx context.Context) {
 		case candidate := <-m.candidates:
 			m.stopSearch()
 			if m.isSuspect {
-				if probeTimer.Stop(); m.probe.results == nil {
+				if m.probe.results == nil {
 					m.probe = m.startProbe(probeCtx, current)
 				}
 				m.considerFailover(ctx, candidate)
@@ -324,7 +332,11 @@ func (m *connectionManager) startSearch(ctx context.Context) {
 	if m.isSuspect {
 		search = m.findReplacement
 	}
-	go func() { deliverLink(ctx, candidates, search(ctx, current)) }()
+	go func() {
+		if found := search(ctx, current); found != nil || ctx.Err() == nil {
+			deliverLink(ctx, candidates, found)
+		}
+	}()
 }
 
 func (m *connectionManager) stopSearch() {

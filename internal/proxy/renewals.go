@@ -108,7 +108,7 @@ func (r *renewal) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) 
 	var err error
 	switch response.Form {
 	case batchrpc.FormMessage:
-		r.route.recordProgress()
+		s.proxy.recordProgress(batch, r.route)
 	case batchrpc.FormRetry:
 		runAfter(retryDelay, r.sendAgain)
 		return

@@ -138,6 +138,7 @@ func canRepeatCall(path string, attemptCount int, err error) bool {
 func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error) {
 	switch identity := c.proxy.identity; {
 	case err == nil:
+		c.proxy.largeReads.recordResponse(c.clientID, len(message))
 		c.call.Reply(batch, message)
 		c.releaseCall(batch)
 	case c.attemptCount < maxAttempts && identity.isRefused(c.call, err):

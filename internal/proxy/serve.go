@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/memory"
 	"quorate/internal/service/gateway"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
@@ -67,8 +68,16 @@ func Serve(ctx context.Context, config Config) error {
 		return errors.Join(err, clientListener.Close())
 	}
 	defer config.Pollers.Close()
+	// The upstream connection outlives ctx, because draining calls need it.
+	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	defer stopProxy()
 	router := rpc.NewRouter()
-	p := New(router, config.Options)
+	p, err := New(proxyCtx, router, config.Options)
+	if err != nil {
+		return errors.Join(err, clientListener.Close())
+	}
 	router.SetOutputBudget(p.options.OutputBudget)
 	gateway.RegisterHealth(router, p.CheckReady)
 	// Most proxies never see an HTTP request, so they do not pay for the routes.
@@ -81,17 +90,13 @@ func Serve(ctx context.Context, config Config) error {
 		AllowedHosts:  append([]string{config.Listen}, config.AllowedHosts...),
 	})
 
-	// The upstream connection outlives ctx, because draining calls need it.
-	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
-	var waitGroup sync.WaitGroup
-	defer waitGroup.Wait()
-	defer stopProxy()
 	waitGroup.Go(func() { p.Run(proxyCtx) })
 	p.identity.waitForFirstToken(ctx)
 	serveErrors := make(chan error, 1)
 	waitGroup.Go(func() { serveErrors <- server.Serve(clientListener) })
 	healthServer.SetHandler(handler)
 	config.Logger.Info("serving clients", "address", config.Listen)
+	go memory.CollapsePages()
 	select {
 	case err = <-serveErrors:
 	case <-ctx.Done():

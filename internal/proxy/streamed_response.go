@@ -40,6 +40,7 @@ type streamedResponse struct {
 // streamResponse completes the call. source must hold a full chunk.
 func (c *separateCall) streamResponse(source *upstreamResponse) {
 	s := streamedResponse{separateCall: c, source: source}
+	c.proxy.largeReads.recordResponse(c.clientID, source.totalBytes)
 	var encodedHeader []byte
 	s.header, encodedHeader = s.readHeader()
 	s.bodyBytes = source.totalBytes - len(encodedHeader)

@@ -69,6 +69,11 @@ func (w *Writer) AppendHeaders(streamID uint32, block []byte, flags http2.Flags)
 func (w *Writer) AppendData(streamID uint32, data []byte) {
 	const trailerBytes = 128
 	if len(data) > w.MaxFrameBytes {
+		// More large messages usually follow a second one, and doubling the queue for them would copy each again.
+		const bulkQueueBytes = 256 << 10
+		if length := w.queue.GetLength(); length > w.MaxFrameBytes {
+			w.queue.ReserveBytes(bulkQueueBytes - length)
+		}
 		w.queue.ReserveBytes(len(data) + (len(data)/w.MaxFrameBytes+1)*FrameHeaderBytes + trailerBytes)
 	}
 	for len(data) > 0 {

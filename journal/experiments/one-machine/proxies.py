@@ -27,19 +27,19 @@ def start_bench(flags, system, workload):
 
 
 def measure_idle_proxy(system):
-    for flags in ("", "--host-proxy relay"):
+    for flags in ("", "--host-proxy relay --login password"):
         output = start_bench(f"{IDLE} {flags}", system, "fleet --scale 0.02 --data-scale 0.001 --warmup 1s --duration 3s").stdout.read()
         print(system, flags, re.findall(r"host prox.*; (.* µs)", output) or output[-300:])
 
 
 def measure_failover(system):
-    """Prints the read and lock p99 of each second in ms, and the counters."""
+    """Prints the p99 of reads, locks and send lag of each second in ms, and the counters."""
     with tempfile.TemporaryDirectory() as output_directory:
         for line in start_bench(f"{FAILOVER} --output-dir {output_directory}", system, FAILOVER_LOAD).stdout:
             if match := re.match(r"replicas \[(.*)\]", line):
                 process_ids = [int(text) for text in match[1].split()]
             elif "p99 ms:" in line:
-                print("/".join(re.findall(r"(?:read|lock) (\d+)", line)), end=" ")
+                print("/".join(re.findall(r"(?:read|lock|send_lag) (\d+)", line)), end=" ")
             elif re.search("refusals|checks|rror", line):
                 print(line.strip())
             if line.split()[:1] == ["0s"]:
