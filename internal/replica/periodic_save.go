@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/storage/snapshot"
-	"quorate/internal/storage/wal"
 )
 
 const (
@@ -23,9 +22,8 @@ const (
 )
 
 // ComputeRetainedWALBytes returns the wal.Options.RetainedBytes with which the WAL stays within the same limit as during saves.
-// That limit has room for two more segments than the one that is being written and the spare.
 func ComputeRetainedWALBytes(snapshotLogBytes int64) int64 {
-	return 4*max(snapshotLogBytes, minSaveUnitBytes) + 2*wal.DefaultSegmentBytes
+	return 4 * max(snapshotLogBytes, minSaveUnitBytes)
 }
 
 // logVolume holds running totals of three measures of the log. Each can be far above the others.

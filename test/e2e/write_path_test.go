@@ -73,9 +73,14 @@ func TestWALStaysWithinItsLimit(t *testing.T) {
 	t.Parallel()
 	const maxWALBytes = 4*(32<<20) + 192<<20
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", "32MiB", "--history-size", "128MiB"}})
-	testutil.RequireNoError(t, putConcurrently(newTestContext(t), c.NewClient(), 32, 1000, 20, strings.Repeat("x", 500_000)))
-	// Released segments stay for reuse, so the final size is the peak.
-	if walBytes := countDirectoryBytes(filepath.Join(c.Replicas[0].DataDirectory, "wal")); walBytes == 0 || walBytes > maxWALBytes {
+	var walBytes int64
+	ctx, client, result := newTestContext(t), c.NewClient(), make(chan error, 1)
+	go func() { result <- putConcurrently(ctx, client, 32, 1000, 20, strings.Repeat("x", 500_000)) }()
+	for ; len(result) == 0; time.Sleep(10 * time.Millisecond) {
+		walBytes = max(walBytes, countDirectoryBytes(filepath.Join(c.Replicas[0].DataDirectory, "wal")))
+	}
+	testutil.RequireNoError(t, <-result)
+	if walBytes == 0 || walBytes > maxWALBytes {
 		t.Fatalf("WAL has %d bytes, expected 1 to %d", walBytes, maxWALBytes)
 	}
 }

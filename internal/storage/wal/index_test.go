@@ -61,3 +61,14 @@ func TestLinkedSegmentIsNeverOverwritten(t *testing.T) {
 		t.Fatal("the linked segment changed")
 	}
 }
+
+func TestReleaseOfManySegmentsKeepsOneFreeFile(t *testing.T) {
+	memory := newMemory(1)
+	log, _ := openLog(t, memory, raft.Position{})
+	for _, entry := range makeEntries(1, 100, 1, 100) {
+		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
+	}
+	if log.Release(100); len(memory.ListAllFiles()) != 3 {
+		t.Fatalf("the files are %v, expected the current, a spare and a free segment", memory.ListAllFiles())
+	}
+}

@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// DefaultSegmentBytes is the default of Options.SegmentBytes.
-	DefaultSegmentBytes     = 32 << 20
+	defaultSegmentBytes     = 32 << 20
 	maxExtendedSegmentBytes = 48 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 16 << 20
@@ -31,7 +30,7 @@ var errNotPrepared = errors.New("WAL is not prepared")
 
 // Options configures a log.
 type Options struct {
-	// SegmentBytes is the size to which segment files grow.
+	// SegmentBytes is the size to which segment files grow. The default is 32 MiB.
 	SegmentBytes int64
 	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
 	RetainedBytes int64
@@ -69,7 +68,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, Recovered{}, err
 	}
-	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, DefaultSegmentBytes)))
+	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
 	numbers := parseNumbers(names, segmentSuffix)
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
@@ -221,9 +220,10 @@ func (l *Log) writeBatch(b *batch) error {
 		return l.err
 	}
 	batchBytes := b.getEncodedBytes()
-	limitBytes := min(l.current.sizeBytes, l.pool.maxSegmentBytes)
+	// A recycled file that was once extended is filled again, because all of it counts toward Options.RetainedBytes.
+	limitBytes := min(l.current.sizeBytes, max(l.pool.maxSegmentBytes, maxExtendedSegmentBytes))
 	if l.pool.recordBatch(batchBytes) {
-		limitBytes = l.pool.maxSegmentBytes
+		limitBytes = max(limitBytes, l.pool.maxSegmentBytes)
 	}
 	// Without a spare segment the batch extends the current file, which is slower than an overwrite
 	// but faster than a wait. Past maxExtendedSegmentBytes it waits, because only whole segments are released.

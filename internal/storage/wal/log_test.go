@@ -182,6 +182,7 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 func TestReleasedSegmentsAreRecycled(t *testing.T) {
 	memory := newMemory(1)
 	log, _ := openLog(t, memory, raft.Position{})
+	log.retainedBytes = 3 * int(testOptions.SegmentBytes)
 	creationCount := 0
 	memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
 		if operation == vfs.OperationCreate {

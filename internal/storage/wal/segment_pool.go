@@ -22,7 +22,8 @@ const (
 
 	// Segment sizes double from firstSpareBytes, so that a small log uses little disk.
 	firstSpareBytes = 1 << 20
-	maxFreeCount    = 32
+	// A log that has reached Options.RetainedBytes frees one segment for each new one.
+	maxFreeCount = 1
 	// fillBytesPerSecond paces the zero fill. A faster log extends its current file meanwhile.
 	fillBytesPerSecond = 32 << 20
 	retryInterval      = time.Second
