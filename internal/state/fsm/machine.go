@@ -296,10 +296,13 @@ func (m *Machine) applyAuthChange(request []byte) error {
 // BuildCompactionCommand returns the command that brings the history within historyBudgetBytes,
 // or nil if it is. It compacts a sixteenth further, so that compactions are infrequent.
 func (m *Machine) BuildCompactionCommand(historyBudgetBytes int64) []byte {
-	if m.store.FindCompactionRevision(historyBudgetBytes) == 0 {
+	if m.store.GetSizes().HistoryBytes <= historyBudgetBytes {
 		return nil
 	}
 	revision := m.store.FindCompactionRevision(historyBudgetBytes - historyBudgetBytes/16)
+	if revision == 0 {
+		return nil
+	}
 	return AppendCommand(nil, KindAutoCompact, auth.Identity{}, wire.AppendInt(nil, wire.CompactRevisionField, revision))
 }
 

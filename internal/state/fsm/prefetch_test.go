@@ -2,10 +2,17 @@ package fsm
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/authpb"
+
 	"quorate/internal/state/auth"
+	"quorate/internal/transport/wire"
 )
 
 func TestPrefetchChangesNoResult(t *testing.T) {
@@ -34,5 +41,69 @@ func TestPrefetchChangesNoResult(t *testing.T) {
 	}
 	if actual, expected := prefetching.GetHash(), plain.GetHash(); actual != expected {
 		t.Fatalf("hash is %x, expected %x", actual, expected)
+	}
+}
+
+// The state on which a command depends may change between its decoding and its execution.
+func TestBatchesMatchSingleCommandsAcrossAuthAndSessionChanges(t *testing.T) {
+	random, longPrefix := rand.New(rand.NewPCG(5, 6)), strings.Repeat("host.", 8)
+	names := []string{"alice", "alicia", longPrefix + "1", longPrefix + "2"}
+	single, batching := newTestMachine(t), newTestMachine(t)
+	for _, m := range []*testMachine{single, batching} {
+		m.enableAuth()
+		m.changeAuth(auth.Change{Operation: auth.GrantPermission, Role: "jobs", Permission: auth.Permission{Type: authpb.Permission_READWRITE, Key: []byte("0"), End: []byte("8")}})
+	}
+	generateCommand := func() (command []byte) {
+		name, number := names[random.IntN(len(names))], wire.WriteNumber{SessionID: 1 + random.Uint64N(20), Secret: random.Uint64N(2)}
+		switch choice := random.IntN(1000); {
+		case choice == 0:
+			return BuildVersionCommand(Version2)
+		case choice < 4:
+			return AppendCommand(nil, KindRegisterSession, auth.Identity{Name: auth.RootName}, binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{byte(choice)}, 16), number.Secret))
+		case choice < 40:
+			operations := []auth.Operation{auth.AddUser, auth.AddUser, auth.GrantRole, auth.GrantRole, auth.GrantRole, auth.RevokeRole, auth.DeleteUser}
+			change := auth.Change{Operation: operations[choice%len(operations)], User: name, Role: "jobs"}
+			return AppendCommand(nil, KindAuthChange, auth.Identity{Name: auth.RootName}, change.Encode())
+		}
+		if owner := single.sessions.FindSession(number); owner != nil {
+			number.Sequence = max(owner.GetNextSequence()+random.Uint64N(3), 1) - 1
+			command = AppendWriteNumber(nil, number)
+		}
+		single.caller = auth.Identity{Name: name, CredentialVersion: single.GetAuthState().Version - random.Uint64N(4)}
+		return append(command, single.buildCommand(generateWrite(random))...)
+	}
+	formatResult := func(result *Result) string {
+		result.Deferred.Close()
+		return fmt.Sprintf("%x at revision %d with error %v", result.Response, result.Revision, result.Err)
+	}
+	for range 600 {
+		var commands [][]byte
+		var expected, actual []string
+		for range 1 + random.IntN(MaxDecodedCommands) {
+			command, result := generateCommand(), new(Result)
+			single.Apply(command, result)
+			commands, expected = append(commands, command), append(expected, formatResult(result))
+		}
+		batching.DecodeCommands(commands)
+		batching.ApplyDecoded(len(commands), func(result *Result) { actual = append(actual, formatResult(result)) })
+		if !slices.Equal(actual, expected) || batching.GetHash() != single.GetHash() {
+			t.Fatalf("results are %q with hash %x, expected %q with %x", actual, batching.GetHash(), expected, single.GetHash())
+		}
+	}
+	if revision := single.store.GetRevision(); revision < 1000 {
+		t.Fatalf("revision is %d, expected at least 1000", revision)
+	}
+}
+
+func TestCallerSlotHintOfAnotherUserGrantsNothing(t *testing.T) {
+	for _, prefix := range []string{"host", strings.Repeat("host.", 8)} {
+		m := newTestMachine(t)
+		m.enableAuth()
+		m.changeAuth(auth.Change{Operation: auth.AddUser, User: prefix + "1"})
+		for _, name := range []string{prefix + "1", prefix + "2", prefix, prefix + "1\x00"} {
+			if _, _, err := m.callers.resolveCaller(m.GetAuthState(), &command{name: []byte(name)}); (err == nil) != (name == prefix+"1") {
+				t.Errorf("resolving %q returned %v, expected success only for %q", name, err, prefix+"1")
+			}
+		}
 	}
 }

@@ -119,6 +119,26 @@ func TestIncrementalMaintenanceSpreadsCompaction(t *testing.T) {
 	}
 }
 
+func TestIncrementalMaintenanceStaysNearWriteRateUnderLoad(t *testing.T) {
+	const eventCount, writesPerStep = 100_000, 256
+	store, key := New(), []byte("key")
+	for range eventCount {
+		putKey(store, key, key)
+	}
+	store.ReclaimMemoryIncrementally()
+	checkError(t, "Compact", store.Compact(store.GetRevision()), nil)
+	for h := &store.state.Load().history; h.firstSequence < eventCount/2; {
+		for range writesPerStep {
+			putKey(store, key, key)
+		}
+		previousSequence := h.firstSequence
+		store.ReclaimMemoryIncrementally()
+		if expiredCount := h.firstSequence - previousSequence; expiredCount < writesPerStep || expiredCount > 2*writesPerStep {
+			t.Fatalf("%d events expired after %d writes, expected 1 to 2 per write", expiredCount, writesPerStep)
+		}
+	}
+}
+
 func TestLargeValueIsCollectedAfterEarlierViewCloses(t *testing.T) {
 	h, key, value := newHarness(t, defaultLimits), []byte("large"), bytes.Repeat([]byte("v"), 3<<20)
 	putKey(h.store, key, value)

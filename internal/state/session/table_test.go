@@ -84,3 +84,18 @@ func TestSessionNeedsItsSecretAndExpiresWhenIdle(t *testing.T) {
 		t.Error("the idle session was not removed")
 	}
 }
+
+func TestReplacedSessionsLeaveOthersFindable(t *testing.T) {
+	table := NewTable()
+	var numbers [7]wire.WriteNumber
+	for step := range uint64(100) {
+		index := int(step * step / 3 % uint64(len(numbers)))
+		previous := numbers[index]
+		numbers[index] = wire.WriteNumber{SessionID: table.Register(buildName(index), step, "", 0), Secret: step}
+		for _, number := range append(numbers[:], previous) {
+			if expected := number != previous && number.SessionID != 0; table.HasSession(number) != expected {
+				t.Fatalf("step %d: HasSession(%+v) is not %v", step, number, expected)
+			}
+		}
+	}
+}
