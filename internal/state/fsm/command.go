@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -20,21 +21,22 @@ type Kind byte
 
 // The values are part of the log format. Each comment names the encoding of the request.
 const (
-	KindPut             Kind = iota + 1 // etcdserverpb.PutRequest
-	KindDelete                          // etcdserverpb.DeleteRangeRequest
-	KindTxn                             // etcdserverpb.TxnRequest
-	KindCompact                         // etcdserverpb.CompactionRequest
-	KindLeaseGrant                      // etcdserverpb.LeaseGrantRequest, with a nonzero ID
-	KindLeaseRevoke                     // etcdserverpb.LeaseRevokeRequest
-	KindLeaseRenew                      // etcdserverpb.LeaseKeepAliveRequest
-	KindAutoCompact                     // etcdserverpb.CompactionRequest, from the leader, without a caller
-	KindAuthChange                      // auth.Change
-	KindRaiseVersion                    // the cluster version as a varint, without a caller
-	KindEstimatedWrite                  // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
-	KindRegisterSession                 // a session.Name and a secret (8 bytes); the response is the session's ID as a varint, or 0 at a limit
-	KindRefusal                         // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
-	KindExtendToken                     // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
-	KindNumberedWrite                   // instead of the caller and the request: a wire.WriteNumber and a command of another kind
+	KindPut              Kind = iota + 1 // etcdserverpb.PutRequest
+	KindDelete                           // etcdserverpb.DeleteRangeRequest
+	KindTxn                              // etcdserverpb.TxnRequest
+	KindCompact                          // etcdserverpb.CompactionRequest
+	KindLeaseGrant                       // etcdserverpb.LeaseGrantRequest, with a nonzero ID
+	KindLeaseRevoke                      // etcdserverpb.LeaseRevokeRequest
+	KindLeaseRenew                       // etcdserverpb.LeaseKeepAliveRequest
+	KindAutoCompact                      // etcdserverpb.CompactionRequest, from the leader, without a caller
+	KindAuthChange                       // auth.Change
+	KindRaiseVersion                     // the cluster version as a varint, without a caller
+	KindEstimatedWrite                   // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
+	KindRegisterSession                  // a session.Name and a secret (8 bytes); the response is the session's ID as a varint, or 0 at a limit
+	KindRefusal                          // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
+	KindExtendToken                      // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
+	KindConditionalWrite                 // a condition, and the request of its put or delete
+	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind
 )
 
 // AppendCommand appends the command that executes request on behalf of identity.
@@ -51,7 +53,7 @@ const maxDecodedTxnBytes = 4 << 10
 
 // command is a decoded command. Decoding depends on no state, so it can precede the earlier commands.
 type command struct {
-	// kind is that of the inner command of a KindNumberedWrite or a valid KindEstimatedWrite.
+	// kind is that of the inner command of a KindNumberedWrite or of a valid KindEstimatedWrite or KindConditionalWrite.
 	kind Kind
 	// isMalformed means that the command has no kind or no valid caller.
 	isMalformed bool
@@ -69,9 +71,10 @@ type command struct {
 	requestErr error
 	leaseID    int64
 	estimate   Cost
-	txn        wire.TxnRequest
+	condition  condition
 	put        wire.PutRequest
 	deletion   wire.DeleteRequest
+	txn        wire.TxnRequest
 }
 
 func (c *command) getIdentity() auth.Identity {
@@ -103,8 +106,11 @@ func (c *command) decodeCommand(data []byte) {
 		c.credentialVersion = scanner.ReadVarint()
 	}
 	c.request, c.isMalformed, c.estimate = scanner.Remaining, scanner.IsMalformed, MaxWriteCost
-	if c.kind == KindEstimatedWrite {
+	if c.condition.kind = 0; c.kind == KindEstimatedWrite {
 		c.kind, c.estimate, c.request = decodeEstimatedWrite(c.request)
+	} else if c.kind == KindConditionalWrite {
+		c.condition, c.request = cutCondition(c.request)
+		c.kind = cmp.Or(c.condition.kind, c.kind)
 	}
 	switch c.kind { //nolint:exhaustive // The other kinds are rare, and decode their request when they are applied.
 	case KindLeaseRenew, KindLeaseRevoke:

@@ -3,6 +3,7 @@ package fsm
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/wire"
 )
@@ -20,7 +21,16 @@ type Write struct {
 	Kind    Kind
 	Request []byte
 	// Cost is an estimate from the local state. The proposer uses it to bound the work that waits for apply.
-	Cost Cost
+	Cost      Cost
+	condition condition
+}
+
+// AppendPrefix appends the part of the write's command that precedes Request.
+func (w Write) AppendPrefix(buffer []byte, identity auth.Identity) []byte {
+	if buffer = AppendCommand(buffer, w.Kind, identity, nil); w.Kind == KindConditionalWrite {
+		return appendCondition(buffer, w.condition)
+	}
+	return buffer
 }
 
 // estimator adds up the cost of one write.
@@ -35,19 +45,19 @@ type estimator struct {
 // PreparePut returns the Write for request, whose encoding is message. Any goroutine may call the Prepare methods.
 func (m *Machine) PreparePut(request *wire.PutRequest, message []byte) (Write, error) {
 	if !request.IgnoresValue {
-		return Write{KindPut, message, operationCost}, nil
+		return Write{Kind: KindPut, Request: message, Cost: operationCost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{KindPut, message, e.estimatePut(request)})
+	return m.finishEstimate(e, Write{Kind: KindPut, Request: message, Cost: e.estimatePut(request)})
 }
 
 // PrepareDelete is PreparePut for a DeleteRangeRequest.
 func (m *Machine) PrepareDelete(request *wire.DeleteRequest, message []byte) (Write, error) {
 	if len(request.End) == 0 {
-		return Write{KindDelete, message, operationCost}, nil
+		return Write{Kind: KindDelete, Request: message, Cost: operationCost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{KindDelete, message, e.estimateDelete(request)})
+	return m.finishEstimate(e, Write{Kind: KindDelete, Request: message, Cost: e.estimateDelete(request)})
 }
 
 // PrepareTxn is PreparePut for a TxnRequest.
@@ -57,10 +67,13 @@ func (m *Machine) PrepareTxn(request *wire.TxnRequest, message []byte) (Write, e
 		if request.ElementCount > 2*wire.MaxTxnOperations && m.store.HasPendingDeletion() {
 			cost *= hiddenKeyCostFactor
 		}
-		return Write{KindTxn, message, cost}, nil
+		if split, operation := splitConditionalWrite(request, message); split.kind != 0 && m.GetVersion() >= Version2 {
+			return Write{Kind: KindConditionalWrite, Request: operation, Cost: cost, condition: split}, nil
+		}
+		return Write{Kind: KindTxn, Request: message, Cost: cost}, nil
 	}
 	e := &estimator{store: m.store}
-	return m.finishEstimate(e, Write{KindTxn, message, e.estimateTxn(request)})
+	return m.finishEstimate(e, Write{Kind: KindTxn, Request: message, Cost: e.estimateTxn(request)})
 }
 
 // PrepareRevoke is PreparePut for a LeaseRevokeRequest.
@@ -68,13 +81,13 @@ func (m *Machine) PrepareRevoke(message []byte) (Write, error) {
 	id, err := wire.DecodeInt(message, wire.LeaseIDField)
 	published, _ := m.leaseCosts.Load(id)
 	cost, _ := published.(Cost)
-	return Write{KindLeaseRevoke, message, cost + leaseCostResolution/2}, err
+	return Write{Kind: KindLeaseRevoke, Request: message, Cost: cost + leaseCostResolution/2}, err
 }
 
 // PrepareCompaction is PreparePut for a CompactionRequest.
 func PrepareCompaction(message []byte) (Write, error) {
 	_, err := wire.DecodeInt(message, wire.CompactRevisionField)
-	return Write{KindCompact, message, compactionCost}, err
+	return Write{Kind: KindCompact, Request: message, Cost: compactionCost}, err
 }
 
 func (m *Machine) finishEstimate(e *estimator, write Write) (Write, error) {

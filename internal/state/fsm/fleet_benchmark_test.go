@@ -149,7 +149,7 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 		number.Sequence++
 		number.FirstUnanswered = number.Sequence &^ 15
 	}
-	return append(buffer, g.buildCommand(request)...)
+	return append(buffer, g.prepareCommand(request)...)
 }
 
 // applyStep builds one response in five, like one of five replicas.

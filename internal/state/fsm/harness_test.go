@@ -15,8 +15,9 @@ import (
 // testMachine applies commands on behalf of caller and fails the test on unexpected errors.
 type testMachine struct {
 	*Machine
-	t      testing.TB
-	caller auth.Identity
+	t           testing.TB
+	caller      auth.Identity
+	preparedTxn wire.TxnRequest
 }
 
 func newTestMachine(t testing.TB) *testMachine {
@@ -63,6 +64,26 @@ func (m *testMachine) buildCommand(request proto.Message) []byte {
 		kind = KindLeaseRenew
 	}
 	return AppendCommand(nil, kind, m.caller, marshalMessage(m.t, request))
+}
+
+// prepareCommand is buildCommand in the form that a proposer selects.
+func (m *testMachine) prepareCommand(request proto.Message) []byte {
+	if _, isTxn := request.(*pb.TxnRequest); !isTxn {
+		return m.buildCommand(request)
+	}
+	return m.prepareEncodedTxn(marshalMessage(m.t, request))
+}
+
+// prepareEncodedTxn returns nil if the proposer refuses message.
+func (m *testMachine) prepareEncodedTxn(message []byte) []byte {
+	if m.preparedTxn.Decode(message) != nil {
+		return nil
+	}
+	write, err := m.PrepareTxn(&m.preparedTxn, message)
+	if err != nil {
+		return nil
+	}
+	return append(write.AppendPrefix(make([]byte, 0, len(message)+32), m.caller), write.Request...)
 }
 
 func (m *testMachine) applyRequest(request proto.Message) []byte {

@@ -88,12 +88,13 @@ type Machine struct {
 	commands [MaxDecodedCommands]command
 
 	// Scratch space of the command being applied.
-	executor executor
-	callerID uint32
-	keyIDs   []mvcc.KeyID
-	txn      wire.TxnRequest
-	outcome  []byte
-	result   Result
+	executor    executor
+	callerID    uint32
+	keyIDs      []mvcc.KeyID
+	txn         wire.TxnRequest
+	conditional conditionalTxn
+	outcome     []byte
+	result      Result
 }
 
 // New returns an empty machine.
@@ -241,8 +242,11 @@ func (m *Machine) executeCommand(c *command) (err error) {
 	case KindPut, KindTxn:
 		return m.applyLimitedWrite(c)
 	case KindDelete:
+		if c.condition.kind != 0 {
+			return m.applyLimitedWrite(c)
+		}
 		return m.applyDelete(c)
-	case KindEstimatedWrite:
+	case KindEstimatedWrite, KindConditionalWrite:
 		return wire.ErrMalformed
 	case KindLeaseGrant:
 		return m.applyLeaseGrant(c.request)

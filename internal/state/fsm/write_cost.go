@@ -93,7 +93,7 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
 	e.remainingCost, e.unusedWriteCost = limit, limit
-	if c.kind == KindPut {
+	if c.kind == KindPut && c.condition.kind == 0 {
 		err = m.applyPut(c)
 	} else {
 		err = m.applyTxn(c)

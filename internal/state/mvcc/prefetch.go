@@ -151,6 +151,14 @@ func (s *state) prefetchExpiry(sequence, endSequence uint64) {
 	}
 	s.prefetchHeaders(tombstones)
 	s.prefetchHeaders(values)
+	for _, ref := range values {
+		if ref == 0 {
+			continue
+		}
+		if bitmap := s.slabs.table.getElement(uint64(ref.getSlabID())).deadRecords; ref.getRecordIndex()/8 < len(bitmap) {
+			cacheline.PrefetchValue(&bitmap[ref.getRecordIndex()/8])
+		}
+	}
 	keyHashes := make([]KeyHash, 0, expiryGroupLength)
 	for _, ref := range tombstones {
 		keyHashes = append(keyHashes, HashKey(decodeKey(s.getRecord(ref))))

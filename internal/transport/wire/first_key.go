@@ -36,3 +36,20 @@ func FindFirstTxnKey(request []byte) []byte {
 	}
 	return nil
 }
+
+// FindFirstSuccess returns the request of the first operation in a transaction's success branch, or nil.
+// It follows the rule that a oneof keeps its last member, but merges no messages.
+func FindFirstSuccess(request []byte) (operation []byte) {
+	for reader := NewReader(request); reader.Next(); {
+		if reader.Tag != 2<<3|BytesType {
+			continue
+		}
+		for member := NewReader(reader.Bytes); member.Next(); {
+			if member.Tag&7 == BytesType && member.Tag>>3 <= uint64(OperationTxn) {
+				operation = member.Bytes
+			}
+		}
+		break
+	}
+	return operation
+}
