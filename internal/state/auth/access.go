@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"strings"
 	"unique"
 	"unsafe"
 
@@ -36,9 +38,24 @@ func compileRole(role Role) *Role {
 
 // Access is what a user may do. The zero value permits nothing.
 type Access struct {
-	// copied is the union of the user's small roles. shared has the others, or is nil.
+	// copied describes the user's small roles: the result of encodePrefixes, then their accessSets. shared has the other roles, or is nil.
 	copied accessSets
 	shared *[]accessSets
+}
+
+// encodePrefixes returns the first few permissions that are short key prefixes, which decide most checks with one comparison.
+// Each is: length (1 byte) | authpb.Permission_Type (1 byte) | prefix. A length of 0 ends them.
+func encodePrefixes(permissions []Permission) (encoded []byte) {
+	const maxEncodedBytes = 2 * cacheline.Bytes
+	for _, p := range permissions {
+		last := len(p.Key) - 1
+		if last >= 0 && len(encoded)+len(p.Key) < maxEncodedBytes && len(p.End) == len(p.Key) && bytes.HasPrefix(p.End, p.Key[:last]) && p.End[last] > p.Key[last] {
+			if _, isKnownType := authpb.Permission_Type_name[int32(p.Type)]; isKnownType {
+				encoded = append(append(encoded, byte(len(p.Key)), byte(p.Type)), p.Key...)
+			}
+		}
+	}
+	return append(encoded, 0)
 }
 
 // compileAccess sets the Access of user.
@@ -58,7 +75,7 @@ func (s *State) compileAccess(user *User) {
 			shared, user.shared = append(shared, role.sharedSets), &shared
 		}
 	}
-	user.internedSets = unique.Make(buildAccessSets(permissions))
+	user.internedSets = unique.Make(accessSets(encodePrefixes(permissions)) + buildAccessSets(permissions))
 	user.copied = user.internedSets.Value()
 }
 
@@ -80,8 +97,16 @@ func (a Access) containsRange(access authpb.Permission_Type, key, end []byte) bo
 	if len(a.copied) <= len(rootSets) {
 		return a.IsRoot()
 	}
-	for start := unsafe.String(unsafe.SliceData(key), len(key)); ; {
-		limit, isFound := a.copied.getSet(access).findEnd(start)
+	start, remaining := unsafe.String(unsafe.SliceData(key), len(key)), a.copied
+	for remaining[0] != 0 {
+		prefixEnd, granted := 2+int(remaining[0]), authpb.Permission_Type(remaining[1])
+		if len(end) == 0 && (granted == authpb.Permission_READWRITE || granted == access) && strings.HasPrefix(start, string(remaining[2:prefixEnd])) {
+			return true
+		}
+		remaining = remaining[prefixEnd:]
+	}
+	for {
+		limit, isFound := remaining[1:].getSet(access).findEnd(start)
 		for index := 0; !isFound && a.shared != nil && index < len(*a.shared); index++ {
 			limit, isFound = (*a.shared)[index].getSet(access).findEnd(start)
 		}

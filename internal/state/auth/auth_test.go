@@ -64,7 +64,7 @@ func TestIntervalSetMatchesKeyByKeyCheck(t *testing.T) {
 			expected = expected && (isGranted || !containsKey(request, key))
 		}
 		copiedCount := random.IntN(len(permissions) + 1)
-		union := Access{copied: buildAccessSets(permissions[:copiedCount]), shared: new([]accessSets)}
+		union := Access{copied: accessSets(encodePrefixes(permissions[:copiedCount])) + buildAccessSets(permissions[:copiedCount]), shared: new([]accessSets)}
 		for role := range slices.Chunk(permissions[copiedCount:], 1+random.IntN(2)) {
 			*union.shared = append(*union.shared, buildAccessSets(role))
 		}
