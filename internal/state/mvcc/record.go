@@ -92,23 +92,44 @@ func encodeRecord(record []byte, sequence uint64, kv *KeyValue) {
 }
 
 // decodeRecord decodes the record at the start of data into kv, and returns its size,
-// or 0 if it is malformed.
+// or 0 if it is malformed. It does without a decoder, whose fields would not stay in registers.
 func decodeRecord(data []byte, kv *KeyValue) int {
-	d := decoder{data: data, offset: sequenceBytes}
-	kv.Key = d.readBytes()
-	kv.ModRevision = int64(d.readUvarint())
-	kv.Version = int64(d.readUvarint())
-	if kv.Version == 0 {
+	keyLength, offset := decodeUvarint(data, sequenceBytes)
+	kv.Key, offset = decodeBytes(data, offset, keyLength)
+	modRevision, offset := decodeUvarint(data, offset)
+	version, offset := decodeUvarint(data, offset)
+	if kv.ModRevision, kv.Version = int64(modRevision), int64(version); version == 0 {
 		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil
 	} else {
-		kv.CreateRevision = kv.ModRevision - int64(d.readUvarint())
-		kv.Lease = int64(d.readUvarint())
-		kv.Value = d.readBytes()
+		var age, lease, valueLength uint64
+		age, offset = decodeUvarint(data, offset)
+		lease, offset = decodeUvarint(data, offset)
+		kv.CreateRevision, kv.Lease = int64(modRevision-age), int64(lease)
+		valueLength, offset = decodeUvarint(data, offset)
+		kv.Value, offset = decodeBytes(data, offset, valueLength)
 	}
-	if d.isMalformed {
-		return 0
+	return max(offset, 0)
+}
+
+// malformedOffset is the end of a malformed value, and of every value that is decoded from there.
+const malformedOffset = -1
+
+func decodeUvarint(data []byte, offset int) (value uint64, endOffset int) {
+	for shift := uint(0); uint(offset) < uint(len(data)); offset, shift = offset+1, shift+7 {
+		next := data[offset]
+		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
+			return value, offset + 1
+		}
 	}
-	return d.offset
+	return 0, malformedOffset
+}
+
+func decodeBytes(data []byte, offset int, length uint64) (value []byte, endOffset int) {
+	if offset < 0 || length > uint64(len(data)-offset) {
+		return nil, malformedOffset
+	}
+	endOffset = offset + int(length)
+	return data[offset:endOffset:endOffset], endOffset
 }
 
 // decodeKey returns the key of the valid record at the start of data.
@@ -133,25 +154,14 @@ type decoder struct {
 }
 
 func (d *decoder) readUvarint() (value uint64) {
-	for offset, shift := d.offset, uint(0); offset < len(d.data); offset, shift = offset+1, shift+7 {
-		next := d.data[offset]
-		value |= uint64(next&0x7f) << (shift & 63)
-		if next < 0x80 {
-			d.offset = offset + 1
-			return value
-		}
-	}
-	d.isMalformed = true
-	return 0
+	value, d.offset = decodeUvarint(d.data, d.offset)
+	d.isMalformed = d.isMalformed || d.offset == malformedOffset
+	return value
 }
 
-func (d *decoder) readBytes() []byte {
+func (d *decoder) readBytes() (value []byte) {
 	length := d.readUvarint()
-	if d.isMalformed || length > uint64(len(d.data)-d.offset) {
-		d.isMalformed = true
-		return nil
-	}
-	start := d.offset
-	d.offset += int(length)
-	return d.data[start:d.offset:d.offset]
+	value, d.offset = decodeBytes(d.data, d.offset, length)
+	d.isMalformed = d.isMalformed || d.offset == malformedOffset
+	return value
 }
