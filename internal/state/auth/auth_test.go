@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/kv"
 )
 
 func applyChanges(t testing.TB, state *State, changes ...Change) *State {
@@ -175,5 +177,32 @@ func BenchmarkAuthorizeRead(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestKeyCheckMatchesRangesOfAnyLength(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	generateKey := func() []byte {
+		key := make([]byte, 1+random.IntN(3))
+		for index := range key {
+			key[index] = byte(random.IntN(3) - 1)
+		}
+		return key
+	}
+	for range 20000 {
+		role, key := &Role{Name: "jobs"}, generateKey()
+		var expected [4]bool
+		for range 3 {
+			if p := (Permission{Type: authpb.Permission_Type(random.IntN(len(expected))), Key: generateKey(), End: generateKey()}); p.isValid() {
+				role.Permissions, expected[p.Type] = append(role.Permissions, p), expected[p.Type] || kv.IsKeyInRange(key, p.Key, p.End)
+			}
+		}
+		user := User{Roles: []string{role.Name}}
+		(&State{Roles: map[string]*Role{role.Name: role}}).compileAccess(&user)
+		for access, actual := range []bool{user.CanRead(key, nil), user.CanWrite(key, nil)} {
+			if actual != (expected[access] || expected[authpb.Permission_READWRITE]) {
+				t.Fatalf("permissions %v grant access %d to %v: %v, expected the opposite", role.Permissions, access, key, actual)
+			}
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/transport/wire"
 )
@@ -69,26 +70,57 @@ func cutCondition(data []byte) (_ condition, operation []byte) {
 	return condition{Kind(data[0]), data[1], data[2], data[3] != 0, int64(number)}, data[conditionHeaderBytes+size:]
 }
 
-// conditionalTxn is the memory of the transaction that a conditional write stands for.
-type conditionalTxn struct {
-	request          wire.TxnRequest
-	compares         [1]wire.Compare
-	success, failure [1]wire.Operation
+// applyConditionalWrite is applyTxn for the transaction that c stands for.
+func (m *Machine) applyConditionalWrite(c *command) error {
+	e := &m.executor
+	key, _ := c.peekRequest()
+	switch {
+	case c.requestErr != nil:
+		return c.requestErr
+	case !e.access.CanRead(key, nil), c.kind == KindPut && !e.isPutPermitted(&c.put), c.kind == KindDelete && !e.isDeletePermitted(&c.deletion):
+		return rpctypes.ErrGRPCPermissionDenied
+	}
+	e.transaction = m.store.Begin()
+	selectedKind, err := e.planConditionalWrite(c, key)
+	if e.endPlanning(); err == nil && selectedKind != 0 {
+		e.executeConditionalWrite(c, key, selectedKind)
+	}
+	e.appendHeader(e.transaction.Commit())
+	return err
 }
 
-func (t *conditionalTxn) expandCommand(c *command) *wire.TxnRequest {
-	key, _ := c.peekRequest()
-	compare := &t.compares[0]
-	compare.Key, compare.Number = key, c.condition.number
-	compare.Target, compare.Result = pb.Compare_CompareTarget(c.condition.target), pb.Compare_CompareResult(c.condition.result)
-	if c.kind == KindPut {
-		t.success[0].Kind, t.success[0].Put = wire.OperationPut, c.put
-	} else {
-		t.success[0].Kind, t.success[0].Delete = wire.OperationDelete, c.deletion
+// planConditionalWrite returns the kind of the operation that the condition selects, or 0 for none.
+func (e *executor) planConditionalWrite(c *command, key []byte) (wire.OperationKind, error) {
+	current, _ := e.transaction.Get(key)
+	compare := wire.Compare{Target: pb.Compare_CompareTarget(c.condition.target), Result: pb.Compare_CompareResult(c.condition.result), Number: c.condition.number}
+	switch isSuccess := e.chargeCost(keyCompareCost) && matchesCompare(&compare, &current); {
+	case isSuccess && c.kind == KindPut:
+		return wire.OperationPut, e.preparePut(&c.put)
+	case isSuccess && e.chargeCost(operationCost):
+		return wire.OperationDelete, nil
+	case c.condition.readsOnFailure && e.chargeCost(operationCost):
+		return wire.OperationRange, nil
 	}
-	t.request = wire.TxnRequest{Compares: t.compares[:], Success: t.success[:]}
-	if c.condition.readsOnFailure {
-		t.failure[0].Kind, t.failure[0].Range.Key, t.request.Failure = wire.OperationRange, key, t.failure[:]
+	return 0, e.err
+}
+
+func (e *executor) executeConditionalWrite(c *command, key []byte, kind wire.OperationKind) {
+	if e.operationCount++; e.isResponding {
+		e.response = wire.AppendBool(e.response, wire.TxnSucceededField, kind != wire.OperationRange)
 	}
-	return &t.request
+	listOffset := e.beginMessage(wire.TxnResponsesField)
+	responseOffset := e.beginMessage(byte(kind))
+	switch {
+	case kind == wire.OperationPut:
+		e.executePut(&c.put)
+	case kind == wire.OperationDelete:
+		e.executeDelete(&c.deletion)
+	case e.isResponding:
+		e.scanOrDefer(kind, &wire.RangeRequest{Key: key})
+	}
+	if e.isResponding {
+		e.response = wire.AppendHeader(e.response, wire.Header{Revision: e.transaction.GetRevision()})
+	}
+	e.endMessage(responseOffset)
+	e.endMessage(listOffset)
 }

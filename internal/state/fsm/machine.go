@@ -88,13 +88,12 @@ type Machine struct {
 	commands [MaxDecodedCommands]command
 
 	// Scratch space of the command being applied.
-	executor    executor
-	callerID    uint32
-	keyIDs      []mvcc.KeyID
-	txn         wire.TxnRequest
-	conditional conditionalTxn
-	outcome     []byte
-	result      Result
+	executor executor
+	callerID uint32
+	keyIDs   []mvcc.KeyID
+	txn      wire.TxnRequest
+	outcome  []byte
+	result   Result
 }
 
 // New returns an empty machine.

@@ -10,12 +10,7 @@ import (
 
 func (m *Machine) applyTxn(c *command) error {
 	request := &c.txn
-	if c.condition.kind != 0 {
-		if c.requestErr != nil {
-			return c.requestErr
-		}
-		request = m.conditional.expandCommand(c)
-	} else if !c.isTxnDecoded {
+	if !c.isTxnDecoded {
 		request = &m.txn
 		decode := request.Decode
 		if m.GetVersion() == Version1 {

@@ -85,7 +85,7 @@ func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte
 	return Kind(data[0]), Cost(value), data[1+size:]
 }
 
-// applyLimitedWrite applies a KindPut or KindTxn within its cost limit.
+// applyLimitedWrite applies a put, a transaction or a conditional write within its cost limit.
 func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	estimate := c.estimate
 	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.debts.overrun/overrunRefillTime))
@@ -93,9 +93,12 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
 	e.remainingCost, e.unusedWriteCost = limit, limit
-	if c.kind == KindPut && c.condition.kind == 0 {
+	switch {
+	case c.condition.kind != 0:
+		err = m.applyConditionalWrite(c)
+	case c.kind == KindPut:
 		err = m.applyPut(c)
-	} else {
+	default:
 		err = m.applyTxn(c)
 	}
 	cost := limit - max(e.unusedWriteCost, 0)

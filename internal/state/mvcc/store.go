@@ -83,6 +83,7 @@ type state struct {
 	_                                 cacheline.Padding
 	liveBytes, historyBytes, keyCount cacheline.Published[int64]
 	allocatedBytes                    atomic.Int64
+	_                                 cacheline.Padding
 
 	// Only the writer accesses the remaining fields.
 	totals    totals
