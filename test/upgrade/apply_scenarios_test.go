@@ -19,12 +19,33 @@ var applyScenarios = []struct {
 	name string
 	run  func(*logRecorder)
 }{
-	{"random requests", func(l *logRecorder) { l.applyRandomEntries(func() { l.applyRequest(l.drawRequest()) }) }},
+	{"random requests", (*logRecorder).applyRandomRequests},
 	{"unusual encodings", func(l *logRecorder) { l.applyRandomEntries(l.applyUnusualEncoding) }},
 	{"auth", (*logRecorder).applyAuthScenario},
 	{"mass expiry", (*logRecorder).applyMassExpiry},
 	{"large ranges", (*logRecorder).applyLargeRanges},
 	{"large values", (*logRecorder).applyLargeValues},
+}
+
+func (l *logRecorder) applyRandomRequests() {
+	l.applyRandomEntries(func() { l.applyRequest(l.drawRequest()) })
+	if l.machine.GetVersion() >= fsm.Version2 {
+		l.applyRandomEntries(func() {
+			l.applyRequest(l.drawRequest())
+			l.applyConditionalWrite()
+		})
+	}
+}
+
+// applyConditionalWrite encodes the condition itself, so that a change of its layout changes the digest.
+func (l *logRecorder) applyConditionalWrite() {
+	kind, operation := fsm.KindPut, l.encodeRequest(l.drawPut())
+	if l.drawChance(3) {
+		kind, operation = fsm.KindDelete, l.encodeRequest(&pb.DeleteRangeRequest{Key: l.drawKey()})
+	}
+	targets := []pb.Compare_CompareTarget{pb.Compare_VERSION, pb.Compare_CREATE, pb.Compare_MOD, pb.Compare_LEASE}
+	condition := []byte{byte(kind), byte(targets[l.random.IntN(len(targets))]), byte(l.random.IntN(4)), byte(l.random.IntN(2)), byte(l.random.IntN(3))}
+	l.applyEncoded(fsm.KindConditionalWrite, append(condition, operation...))
 }
 
 func (l *logRecorder) applyRandomEntries(applyCommand func()) {

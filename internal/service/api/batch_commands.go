@@ -114,7 +114,7 @@ func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
 	case c.isNumbered() && err != nil:
 		b.deferCommand(batch, client, replica.PriorityNormal, c, 0, c.buildRefusal(err))
 	case c.isNumbered():
-		prefix := fsm.AppendCommand(fsm.AppendWriteNumber(make([]byte, 0, 96), c.Number), write.Kind, identity, nil)
+		prefix := write.AppendPrefix(fsm.AppendWriteNumber(make([]byte, 0, 128), c.Number), identity)
 		b.deferCommand(batch, client, replica.PriorityNormal, c, write.Cost, prefix, write.Request)
 	case err != nil:
 		c.failCopy(batch, err)

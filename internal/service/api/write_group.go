@@ -48,7 +48,7 @@ func (b *Backend) deferRequest(batch *rpc.Batch, client replica.ClientKey, waite
 	if write.Kind == fsm.KindLeaseRenew {
 		priority = replica.PriorityHigh
 	}
-	b.deferCommand(batch, client, priority, waiter, write.Cost, fsm.AppendCommand(make([]byte, 0, 64), write.Kind, identity, nil), write.Request)
+	b.deferCommand(batch, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)
 }
 
 // deferCommand copies the concatenation of parts, and proposes it when batch is flushed. The input that the
