@@ -19,6 +19,8 @@ const (
 	// maxTurnsPerPoll and maxBytesPerPoll bound the work between two flushes.
 	maxTurnsPerPoll = 64
 	maxBytesPerPoll = 2 * maxReadBytes
+	// A socket with read priority may read priorityReadFactor times as much, so that its responses share the socket writes.
+	priorityReadFactor = 8
 	// Input that has waited for minPauseDuration, as in a paused process, can hold a request and its cancellation.
 	// One turn reads up to maxPausedReadBytes of it, so that the flush does not start such a request.
 	minPauseDuration   = 100 * time.Millisecond
@@ -81,7 +83,7 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		if socket := slot.socket; socket != nil {
 			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 			byteCount, remainingEvents := p.runTurn(batch, slot)
-			totalBytes += byteCount
+			totalBytes += socket.getPollCost(byteCount)
 			p.eventCount++
 			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount)
 			if remainingEvents&unix.EPOLLIN == 0 {
@@ -102,6 +104,13 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		}
 	}
 	p.inputDelay = 0
+}
+
+func (s *Socket) getPollCost(byteCount int) int {
+	if s.HasReadPriority {
+		return byteCount / priorityReadFactor
+	}
+	return byteCount
 }
 
 func (s *Socket) getTurnCost(byteCount int) int64 {
