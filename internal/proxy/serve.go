@@ -26,6 +26,9 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
+// heapLimitPercent of the memory limit leaves room for socket buffers.
+const heapLimitPercent = 80
+
 // Config holds the flags of `quorate proxy`, which docs/proxy.md describes.
 type Config struct {
 	Options
@@ -68,6 +71,10 @@ func Serve(ctx context.Context, config Config) error {
 		return errors.Join(err, clientListener.Close())
 	}
 	defer config.Pollers.Close()
+	if config.CoreCount > 1 {
+		// A cycle marks every watch, and competes with the pollers meanwhile. A host proxy has few, and keeps a small heap.
+		go memory.TuneCollector(ctx, memory.ReadLimitBytes()*heapLimitPercent/100)
+	}
 	// The upstream connection outlives ctx, because draining calls need it.
 	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
 	var waitGroup sync.WaitGroup

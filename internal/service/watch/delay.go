@@ -66,6 +66,9 @@ func (s *shard) checkDelays() {
 	s.revisionSamples = append(s.revisionSamples, revisionSample{s.now, revision})
 
 	report := &lagReport{maxDelay: s.getDelay(s.position)}
+	if previous := s.statistics.lagReport.Load(); previous != nil {
+		report.watchers = make([]LaggingWatcher, 0, len(previous.watchers))
+	}
 	if report.maxDelay >= timeout {
 		s.skipsScan = true
 	}
