@@ -105,17 +105,21 @@ func (h *harness) newHeavyClient(t *testing.T, endpoint *cluster.Endpoint, optio
 	return client
 }
 
+func retryUnderOverload(send func() error) (err error) {
+	for err = rpctypes.ErrTooManyRequests; err == rpctypes.ErrTooManyRequests; { //nolint:errorlint // The client returns this value.
+		err = send()
+	}
+	return err
+}
+
 // runCounted calls send for each index below count, and repeats a call that is refused for overload.
 func (h *harness) runCounted(t *testing.T, count, concurrency int, send func(client *clientv3.Client, index int) error) {
 	t.Helper()
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for index := range count {
-		group.Go(func() (err error) {
-			for err = rpctypes.ErrTooManyRequests; err == rpctypes.ErrTooManyRequests; { //nolint:errorlint // The client returns this value.
-				err = send(h.heavyClients[index%len(h.heavyClients)], index)
-			}
-			return err
+		group.Go(func() error {
+			return retryUnderOverload(func() error { return send(h.heavyClients[index%len(h.heavyClients)], index) })
 		})
 	}
 	testutil.RequireNoError(t, group.Wait())

@@ -99,7 +99,7 @@ func TestExpensiveRequests(t *testing.T) {
 	})
 	h.runBesideLightClients(t, "range compares in writes", func(t *testing.T) {
 		send := buildTxnSender(append(buildRangeCompares(), clientv3.OpPut("refused", ""))...)
-		requireRefusal(t, send(t.Context(), client, nil), "write cost limit")
+		requireRefusal(t, retryUnderOverload(func() error { return send(t.Context(), client, nil) }), "write cost limit")
 		h.runHeavyLoad(t, 16, send)
 		cluster.WaitForKeyCount(t, client, "refused", 0)
 	})
@@ -169,18 +169,21 @@ func TestExpensiveRequests(t *testing.T) {
 	h.runBesideLightClients(t, "elections", func(t *testing.T) {
 		// The large values are under the name.
 		name, election := []byte("large"), v3electionpb.NewElectionClient(client.ActiveConnection())
-		leaseIDs := buildList(2, func(int) clientv3.LeaseID { return testutil.RequireResult(client.Grant(t.Context(), 3600))(t).ID })
-		testutil.RequireResult(election.Campaign(t.Context(), &v3electionpb.CampaignRequest{Name: name, Lease: int64(leaseIDs[0])}))(t)
+		root := h.rootClients[0]
+		leader := &v3electionpb.CampaignRequest{Name: name, Lease: int64(testutil.RequireResult(root.Grant(t.Context(), 3600))(t).ID)}
+		testutil.RequireResult(v3electionpb.NewElectionClient(root.ActiveConnection()).Campaign(t.Context(), leader))(t)
 		h.runCounted(t, 300, 300, func(*clientv3.Client, int) error {
 			_, err := v3electionpb.NewElectionClient(h.proxiedClient.ActiveConnection()).Leader(t.Context(), &v3electionpb.LeaderRequest{Name: name})
 			return rpctypes.Error(err)
 		})
-		campaign := &v3electionpb.CampaignRequest{Name: name, Lease: int64(leaseIDs[1]), Value: make([]byte, 1<<20)}
+		value := make([]byte, 1<<20)
 		h.runHeavyLoad(t, min(*keyCount/640, 1500), func(ctx context.Context, _ *clientv3.Client, _ *rand.Rand) error {
-			_, err := election.Campaign(ctx, campaign)
+			lease, err := client.Grant(ctx, 3600)
+			if err == nil {
+				_, err = election.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name, Lease: int64(lease.ID), Value: value})
+			}
 			return err
 		})
-		testutil.RequireResult(client.Revoke(t.Context(), leaseIDs[1]))(t)
 	})
 	h.runBesideLightClients(t, "lease lists", func(t *testing.T) {
 		h.runCounted(t, min(*keyCount/16, 60_000), 256, func(client *clientv3.Client, _ int) error {
