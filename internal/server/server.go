@@ -95,7 +95,7 @@ func runMember(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer s.healthServer.Close()
-	peerListener, err := net.Listen("tcp", config.ListenPeer)
+	peerListener, err := reactor.ListenTCP(config.ListenPeer)
 	if err != nil {
 		return fmt.Errorf("--listen-peer: %w", err)
 	}
@@ -181,7 +181,7 @@ func (s *server) prefaultForLoad(snapshotBytes int64) {
 }
 
 func (s *server) listenForClients() (net.Listener, error) {
-	clientListener, err := net.Listen("tcp", s.config.ListenClient)
+	clientListener, err := reactor.ListenTCP(s.config.ListenClient)
 	if err != nil {
 		return nil, fmt.Errorf("--listen-client: %w", err)
 	}

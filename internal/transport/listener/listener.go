@@ -17,6 +17,7 @@ import (
 
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/reactor"
 )
 
 // Security is the protection of one listener.
@@ -97,7 +98,7 @@ func (s Security) Listen(address string) (net.Listener, error) {
 		if err := s.CheckExposure(address); err != nil {
 			return nil, err
 		}
-		return net.Listen("tcp", address)
+		return reactor.ListenTCP(address)
 	}
 	path = strings.TrimPrefix(path, "//")
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"quorate/internal/transport/reactor"
 )
 
 // dialTCP starts another attempt every half Options.Timeout, which sends a SYN sooner than the kernel would
@@ -17,7 +19,7 @@ func (t *Transport) dialTCP(address string) (net.Conn, error) {
 	defer cancel()
 	outcomes, returned := make(chan outcome), make(chan struct{})
 	defer close(returned)
-	dialer := net.Dialer{Timeout: t.options.Timeout * 3 / 2}
+	dialer := net.Dialer{Timeout: t.options.Timeout * 3 / 2, Control: reactor.SetCongestionControl}
 	for {
 		go func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)

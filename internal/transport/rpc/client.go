@@ -56,7 +56,7 @@ func Dial(ctx context.Context, address string, options ClientOptions) (*ClientCo
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
 		network, target, authority = "unix", strings.TrimPrefix(path, "//"), "localhost"
 	}
-	dialer := net.Dialer{LocalAddr: options.LocalAddress}
+	dialer := net.Dialer{LocalAddr: options.LocalAddress, Control: reactor.SetCongestionControl}
 	socket, err := dialer.DialContext(ctx, network, target)
 	if err != nil {
 		return nil, err
