@@ -20,11 +20,6 @@ type followerState struct {
 	hasLeaderResigned bool
 	reads             overlappedReads
 
-	// pacer takes its round trip time from the read request timedSequence, if that is not zero.
-	pacer            sendPacer
-	timedSequence    uint64
-	timedRequestTime time.Duration
-
 	// rejection, if its IsRejected is set, holds the fields of the next response.
 	rejection    Message
 	lastResponse responseSummary
@@ -132,9 +127,6 @@ func (n *Node) flushFollower() {
 	if f.admissionIndex != 0 && savedMatchIndex >= f.admissionIndex && (f.isUnanimous || n.commitIndex >= f.admissionIndex) {
 		n.markVerified()
 	}
-	if n.deferUntil(f.pacer.getSendTime()) {
-		return
-	}
 	summary := responseSummary{
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
 		isBacklogged:   n.log.countBytes(n.appliedIndex, n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
@@ -143,9 +135,6 @@ func (n *Node) flushFollower() {
 	proposals := n.takeProposalsToForward()
 	if summary == f.lastResponse && !f.rejection.IsRejected && len(proposals) == 0 {
 		return
-	}
-	if f.timedSequence == 0 && summary.readSequence > max(f.lastResponse.readSequence, n.reads.confirmedSequence) {
-		f.timedSequence, f.timedRequestTime = summary.readSequence, n.now.Boot
 	}
 	response := f.rejection
 	f.rejection, f.lastResponse = Message{}, summary
@@ -156,5 +145,4 @@ func (n *Node) flushFollower() {
 	response.ReadSequence = summary.readSequence
 	n.queueMessage(response)
 	n.queryVoters()
-	f.pacer.recordSend(n.now.Boot)
 }

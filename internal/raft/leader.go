@@ -92,11 +92,7 @@ func (n *Node) flushLeader() {
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
 	for _, peer := range l.peers {
-		if messageCount := len(n.messages); !n.deferUntil(peer.pacer.getSendTime()) {
-			if n.replicateLog(peer); len(n.messages) > messageCount {
-				peer.pacer.recordSend(n.now.Boot)
-			}
-		}
+		n.replicateLog(peer)
 	}
 	if membership := n.log.getMembership(); n.commitIndex >= n.log.getMembershipIndex() {
 		l.peers = slices.DeleteFunc(l.peers, func(peer *progress) bool {

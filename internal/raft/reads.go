@@ -51,10 +51,6 @@ func (n *Node) GetConfirmedRead() (sequence, index uint64) {
 }
 
 func (n *Node) confirmRead(sequence, index uint64) {
-	if f := &n.follower; f.timedSequence != 0 && sequence >= f.timedSequence {
-		f.timedSequence = 0
-		f.pacer.recordRoundTrip(n.now.Boot - f.timedRequestTime)
-	}
 	if sequence > n.reads.confirmedSequence {
 		n.reads.confirmedSequence, n.reads.confirmedIndex = sequence, index
 	}
@@ -120,3 +116,17 @@ func (n *Node) hasLeaderLease() bool {
 	}
 	return n.now.Boot < getQuorumValue(n, n.now.Boot+1, func(peer *progress) time.Duration { return peer.leaseEndTime })
 }
+
+// deferUntil reports whether sendTime is in the future, and then asks the driver for a Flush at that time.
+func (n *Node) deferUntil(sendTime time.Duration) bool {
+	if sendTime <= n.now.Boot {
+		return false
+	}
+	if n.flushTime <= n.now.Boot || sendTime < n.flushTime {
+		n.flushTime = sendTime
+	}
+	return true
+}
+
+// GetFlushDelay returns the time after which the driver should take another step even without an input, or zero if no message may be waiting.
+func (n *Node) GetFlushDelay() time.Duration { return max(n.flushTime-n.now.Boot, 0) }

@@ -33,7 +33,6 @@ type progress struct {
 	// isDown is true from ReportPeerDown until the next response.
 	isDown bool
 	reads  readQueue
-	pacer  sendPacer
 
 	logRead  logReadState
 	snapshot snapshotTransfer
@@ -80,11 +79,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 	// A response that was sent while unverified carries no promise or confirmation, however late it arrives.
 	if m.IsVerified && m.Round >= peer.minVerifiedRound {
 		peer.isVerified = true
-		// Only a new round is answered at once.
-		if m.Round > peer.round {
-			peer.round = m.Round
-			peer.pacer.recordRoundTrip(n.now.Boot - m.SendTime)
-		}
+		peer.round = max(peer.round, m.Round)
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
 	} else if !m.IsVerified && peer.needsAdmission(m.Round) {

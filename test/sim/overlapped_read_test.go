@@ -76,28 +76,3 @@ func TestUnverifiedTermAnswerDoesNotConfirmRead(t *testing.T) {
 		s.requireNever("the follower of a deposed leader served the read", reader.submitRead("key").hasSucceeded)
 	})
 }
-
-func TestMessagesArePacedByRoundTripTime(t *testing.T) {
-	const roundTripTime, roundTripCount, maxMessagesPerRoundTrip = 4 * time.Millisecond, 20, 5
-	runScenario(t, fiveReplicas, func(s *scenario, nodes []*node) {
-		s.network.minDelay, s.network.maxDelay = roundTripTime/2, time.Microsecond
-		s.runFor(10 * time.Second)
-		var messageCounts [maxNodeCount][maxNodeCount]int
-		s.filter = func(m *raft.Message) linkAction {
-			if m.Type == raft.MessageAppend || m.Type == raft.MessageAppendResponse {
-				if messageCounts[m.From][m.To]++; messageCounts[m.From][m.To] > roundTripCount*maxMessagesPerRoundTrip {
-					reportViolation("schedule", "n%d sent n%d over %d messages per round trip", m.From, m.To, maxMessagesPerRoundTrip)
-				}
-			}
-			return actionDeliver
-		}
-		var lastWrite *operation
-		for endTime := s.now + roundTripCount*roundTripTime; s.now < endTime; s.runFor(roundTripTime / 20) {
-			drawElement(s.random, nodes...).submitRead("key")
-			lastWrite = drawElement(s.random, nodes...).submitWrite(&write{key: "key"})
-		}
-		if s.filter = nil; !s.runUntil(4*roundTripTime, lastWrite.hasSucceeded) {
-			reportViolation("schedule", "the last write waited for an unrelated step")
-		}
-	})
-}
