@@ -29,7 +29,7 @@ type mergedRequest struct {
 	request    batchrpc.Request
 	caller     batchrpc.Caller
 	budget     *callBudget
-	// route is set for a renewal, whose response needs a quorum.
+	// route is set for a renewal on a readRoute, whose response needs a quorum.
 	route *readRoute
 }
 
@@ -75,8 +75,9 @@ func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
 	case m.request.Kind.IsWrite():
 		p.writeRoute.channel.Send(batch, m)
 	default:
-		m.route = p.selectReadRoute(batch)
-		m.route.channel.Send(batch, m)
+		var channel *batchrpc.Channel
+		channel, m.route = p.selectRenewalChannel(batch)
+		channel.Send(batch, m)
 	}
 }
 
@@ -110,7 +111,7 @@ func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *bat
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
 func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
-	if m.route != nil && response.Form == batchrpc.FormMessage {
+	if response.Form == batchrpc.FormMessage {
 		m.downstream.proxy.recordProgress(batch, m.route)
 	}
 	if kind := m.request.Kind; kind == batchrpc.KindRange || kind == batchrpc.KindReadTxn {

@@ -38,7 +38,7 @@ func addJitter(mean time.Duration) time.Duration {
 	return mean/2 + rand.N(mean+1)
 }
 
-// readRoute carries the reads and renewals of one poller to one upstream.
+// readRoute carries the reads of one poller to one upstream.
 type readRoute struct {
 	pollerIndex int
 	channel     batchrpc.Channel
@@ -71,8 +71,11 @@ func (p *Proxy) selectReadRoute(batch *rpc.Batch) *readRoute {
 	return selected
 }
 
-// recordProgress postpones the probe of route, because a response has proved that its upstream has a quorum.
+// recordProgress postpones the probe of route, because a response has proved that its upstream has a quorum. route may be nil.
 func (p *Proxy) recordProgress(batch *rpc.Batch, route *readRoute) {
+	if route == nil {
+		return
+	}
 	now := int64(batch.GetPollTime())
 	if now-route.progressTime.Load() < int64(probeInterval/2) {
 		return

@@ -76,7 +76,7 @@ func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, or
 		}
 		return false
 	}
-	r := &renewal{stream: s, route: s.proxy.selectReadRoute(batch), caller: s.caller, ordinal: ordinal}
+	r := &renewal{stream: s, caller: s.caller, ordinal: ordinal}
 	r.request = wire.AppendInt(r.requestBuffer[:0], wire.LeaseIDField, leaseID)
 	r.sendLocked(batch)
 	return true
@@ -84,7 +84,9 @@ func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, or
 
 func (r *renewal) sendLocked(batch *rpc.Batch) {
 	r.caller.Token = r.stream.proxy.getToken(r.stream.Transport)
-	r.route.channel.Send(batch, r)
+	var channel *batchrpc.Channel
+	channel, r.route = r.stream.proxy.selectRenewalChannel(batch)
+	channel.Send(batch, r)
 }
 
 // sendAgain drops the renewal of a client that has gone, which must not extend its lease any further.

@@ -3,8 +3,10 @@ package proxy
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -24,10 +26,26 @@ type writeRoute struct {
 	channel batchrpc.Channel
 	// leaderChanges is signaled when the proxy's status names another leader.
 	leaderChanges rpc.WakeSignal
+	hasLeader     atomic.Bool
 
 	mutex sync.Mutex
 	// leader and connected, the link of channel, may be nil.
 	leader, connected *link
+}
+
+// selectRenewalChannel returns the channel of the writes if it leads to the leader, which saves a round trip.
+// A renewal must not wait behind writes, so while they are slow it returns the channel of a readRoute, and that route.
+func (p *Proxy) selectRenewalChannel(batch *rpc.Batch) (*batchrpc.Channel, *readRoute) {
+	route, writes := p.selectReadRoute(batch), &p.writeRoute.channel
+	if p.writeRoute.hasLeader.Load() {
+		// A follower takes about twice as long for a renewal as for a read.
+		const maxLatencyRatio = 3
+		now := clock.ReadMonotonic()
+		if readLatency, _ := route.channel.EstimateLatency(now); !writes.IsCongested(now, maxLatencyRatio*readLatency) {
+			return writes, nil
+		}
+	}
+	return &route.channel, route
 }
 
 // selectLink connects the channel to the best link.
@@ -62,6 +80,7 @@ func (r *writeRoute) usesLink(l *link) bool {
 func (r *writeRoute) setLeader(leader *link) {
 	r.mutex.Lock()
 	r.leader = leader
+	r.hasLeader.Store(leader != nil)
 	r.mutex.Unlock()
 	r.selectLink()
 }

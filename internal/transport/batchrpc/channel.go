@@ -239,6 +239,18 @@ func (c *Channel) EstimateLatency(now time.Duration) (latency time.Duration, isM
 	return disconnectedLatency, true
 }
 
+// IsCongested reports whether a new request would wait to be sent, or follow requests that take over maxLatency.
+func (c *Channel) IsCongested(now, maxLatency time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s := c.current.Load()
+	if s == nil || c.hasBacklogLocked() || !s.transport.IsWritable() {
+		return true
+	}
+	latency, _ := s.pacer.estimateLatency(now)
+	return latency > maxLatency && len(s.pending.getItems()) > 0
+}
+
 // GetCounters returns the totals since the Channel's creation.
 func (c *Channel) GetCounters() ChannelCounters {
 	c.mutex.Lock()
