@@ -12,6 +12,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [cluster-version](cluster-version.md) | Changing how entries apply without a divergence; rollback and finalizing |
 | | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
+| | [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
 | | [exhaustive-search](exhaustive-search.md) | What the tests excluded, and a search over the Raft core |

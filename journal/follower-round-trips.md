@@ -31,6 +31,8 @@ Wrong guess: the three extra messages were expected to cost throughput on loopba
 
 ## Pacing
 
+It was [removed later](network-latency.md#raft-pacing).
+
 A token bucket per link allows four sends per measured round trip, with a burst that lets a lone request through. It is off
 below a round trip of 1 ms. The first threshold was 0.6 ms, which a loaded loopback reaches: 500 writers and 500 readers
 each lost 3-4%, within the range of the runs.

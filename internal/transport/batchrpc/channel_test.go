@@ -2,7 +2,9 @@ package batchrpc
 
 import (
 	"testing"
+	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -107,4 +109,29 @@ func TestBacklogBehindLostWritesIsNotSent(t *testing.T) {
 	if sentCount := len(connectFakeUpstream(t, &batch, &channel).listUnanswered(&batch)); sentCount != 0 || countsByForm[FormRetry] != backlogCount {
 		t.Fatalf("%d puts were sent and %d were returned, expected 0 and %d", sentCount, countsByForm[FormRetry], backlogCount)
 	}
+}
+
+func (*fakeUpstream) IsWritable() bool { return true }
+
+func TestChannelIsCongestedOnlyWhileRequestsWait(t *testing.T) {
+	var batch rpc.Batch
+	var channel Channel
+	requireCongestion := func(state string, elapsed time.Duration, expected bool) {
+		t.Helper()
+		if isCongested := channel.IsCongested(clock.ReadMonotonic()+elapsed, time.Hour); isCongested != expected {
+			t.Errorf("IsCongested is %t %s, expected %t", isCongested, state, expected)
+		}
+	}
+	requireCongestion("without an upstream", 0, true)
+	upstream := connectFakeUpstream(t, &batch, &channel)
+	sendBacklog(&batch, &channel)
+	requireCongestion("with a backlog", 0, true)
+	for channel.GetCounters().Finished < backlogCount {
+		upstream.answerRequests(&batch)
+	}
+	requireCongestion("after all responses", 2*time.Hour, false)
+	channel.Send(&batch, countingExchange{Request{Kind: KindPut, Caller: &Caller{}}, map[Form]int{}})
+	upstream.listUnanswered(&batch)
+	requireCongestion("behind a recent request", 0, false)
+	requireCongestion("behind a slow request", 2*time.Hour, true)
 }
