@@ -2,7 +2,6 @@ package clients
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -112,9 +111,7 @@ func TestExamples(t *testing.T) {
 		watcher.Resume()
 		watcher.WaitForLog("map[config/c:3]")
 		if !slices.ContainsFunc(c.Replicas, func(replica *cluster.Replica) bool {
-			response := testutil.RequireResult(c.NewHTTPClient().Get(replica.GetURL("/metrics")))(t)
-			defer response.Body.Close()
-			return regexp.MustCompile(`quorate_watch_cut_offs_total{reason="compacted"} [1-9]`).Match(testutil.RequireResult(io.ReadAll(response.Body))(t))
+			return regexp.MustCompile(`quorate_watch_cut_offs_total{reason="compacted"} [1-9]`).Match(replica.FetchPage("/metrics"))
 		}) {
 			t.Error("no replica cut off a watch, expected the watcher to list the keys again after that")
 		}

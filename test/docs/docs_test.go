@@ -89,3 +89,12 @@ func TestServerFlagsAreDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestArchitectureNamesEveryPackage(t *testing.T) {
+	names := findCaptures(t, "`(\\w+)`", readFiles(t, "docs/architecture.md"))
+	for _, filePath := range listFiles(t, "internal/*/*.go", "internal/*/*/*.go") {
+		if directory := path.Dir(filePath); !strings.HasPrefix(directory, "internal/bench/") && !slices.Contains(names, path.Base(directory)) {
+			t.Fatalf("docs/architecture.md does not name %s", directory)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"regexp"
 	"strconv"
 	"testing"
@@ -17,9 +16,7 @@ import (
 func readLiveBytes(t *testing.T, c *cluster.Cluster) (liveBytes int) {
 	var profile []byte
 	for range 2 {
-		response := testutil.RequireResult(c.NewHTTPClient().Get(c.Replicas[0].GetURL("/debug/pprof/heap?gc=1&debug=1")))(t)
-		profile = testutil.RequireResult(io.ReadAll(response.Body))(t)
-		response.Body.Close()
+		profile = c.Replicas[0].FetchPage("/debug/pprof/heap?gc=1&debug=1")
 	}
 	for _, match := range regexp.MustCompile(`# (?:HeapAlloc|Stack) = (\d+)`).FindAllSubmatch(profile, -1) {
 		liveBytes += testutil.RequireResult(strconv.Atoi(string(match[1])))(t)

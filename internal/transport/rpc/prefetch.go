@@ -23,5 +23,5 @@ func (s *stream) PrefetchState() {
 	cacheline.PrefetchValue(s)
 	c := s.connection
 	cacheline.Prefetch(unsafe.Pointer(c))
-	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.Peer)+unsafe.Offsetof(c.Peer.tlsState))
+	cacheline.PrefetchRange(unsafe.Pointer(c), unsafe.Offsetof(c.mutex), unsafe.Offsetof(c.tlsState))
 }
