@@ -7,19 +7,15 @@ import (
 	"quorate/internal/raft"
 )
 
-const (
-	// maxProposalBytes bounds a proposal of several groups.
-	maxProposalBytes = 256 << 10
-	// maxLargeInflightBytes bounds the large commands that are proposed and not committed. Further ones wait here, where
-	// other clients' commands overtake them, instead of in the disks' and the network's queues.
-	maxLargeInflightBytes = 6 << 20
-)
+// maxProposalBytes bounds a proposal of several groups.
+const maxProposalBytes = 256 << 10
 
 // proposal describes the groups that will become one log entry.
 type proposal struct {
 	id         raft.ProposalID
 	groupCount int
 	largeBytes int
+	startTime  time.Duration
 	deadline   time.Duration
 	// abandonedCosts are those of groups that timed out. The node still holds their commands.
 	abandonedCosts priorityCosts
@@ -31,9 +27,11 @@ type proposer struct {
 	// waiting holds the groups that are in no proposal, in the order of arrival.
 	waiting []*ProposalGroup
 	// proposals and proposed, which holds their groups, are in the order of the log.
-	proposals          []proposal
-	proposed           []*ProposalGroup
-	largeInflightBytes int
+	proposals   []proposal
+	proposed    []*ProposalGroup
+	largeWindow largeWindow
+	// stepTime is the time of the current consensus step.
+	stepTime time.Duration
 
 	// mayCompress is set from cluster version 2.
 	mayCompress bool
@@ -53,7 +51,8 @@ func newProposer(admission *admissionQueue) *proposer {
 func (p *proposer) takeArrivals() { p.waiting = p.admission.takeArrivals(p.waiting) }
 
 // proposeWaiting must follow takeArrivals and the clock sample. deadline applies to the new arrivals.
-func (p *proposer) proposeWaiting(node *raft.Node, deadline time.Duration) {
+func (p *proposer) proposeWaiting(node *raft.Node, now, deadline time.Duration) {
+	p.stepTime = now
 	// Proposals that are lost must be proposed again before any later command.
 	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || node.MayFollow(p.proposals[0].id)) {
 		p.selectReadyGroups(deadline)
@@ -84,7 +83,7 @@ func (p *proposer) selectReadyGroups(deadline time.Duration) {
 			p.admission.completeGroup(g)
 			return true
 		}
-		p.largeInflightBytes += g.countLargeBytes()
+		p.largeWindow.inflightBytes += g.countLargeBytes()
 		p.ready = append(p.ready, g)
 		return true
 	})
@@ -98,7 +97,7 @@ func (g *ProposalGroup) countLargeBytes() int {
 }
 
 func (p *proposer) mustDelay(g *ProposalGroup) bool {
-	if g.isLarge() && p.largeInflightBytes >= maxLargeInflightBytes {
+	if g.isLarge() && p.largeWindow.isFull() {
 		return true
 	}
 	return len(p.delayedClients) > 0 && slices.ContainsFunc(g.commands, func(c groupCommand) bool {
@@ -110,7 +109,7 @@ func (p *proposer) mustDelay(g *ProposalGroup) bool {
 // proposePrefix makes one proposal of the first groupCount groups.
 func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (groupCount int) {
 	first := groups[0]
-	next := proposal{groupCount: 1, largeBytes: first.countLargeBytes(), deadline: first.deadline}
+	next := proposal{groupCount: 1, largeBytes: first.countLargeBytes(), startTime: p.stepTime, deadline: first.deadline}
 	payload := first.payload
 	for _, g := range groups[1:] {
 		if first.entryType != raft.EntryCommands || g.entryType != raft.EntryCommands ||
@@ -139,7 +138,7 @@ func (p *proposer) removeProposals(count int, groups []*ProposalGroup) []*Propos
 	groupCount := 0
 	for _, removed := range p.proposals[:count] {
 		groupCount += removed.groupCount
-		p.largeInflightBytes -= removed.largeBytes
+		p.largeWindow.inflightBytes -= removed.largeBytes
 		p.admission.addCosts(removed.abandonedCosts, -1)
 	}
 	groups = append(groups, p.proposed[:groupCount]...)
@@ -168,6 +167,7 @@ func (p *proposer) takeCommitted(entry *raft.Entry, groups []*ProposalGroup) []*
 		p.requeueLost(id.Term + 1)
 		return groups
 	}
+	p.largeWindow.recordCommit(p.proposals[0].largeBytes, p.stepTime-p.proposals[0].startTime)
 	start := len(groups)
 	groups = p.removeProposals(1, groups)
 	for _, g := range groups[start:] {
