@@ -191,7 +191,13 @@ func (r *forwardedRead) FlushBatch(batch *rpc.Batch) {
 }
 
 func (r *forwardedRead) readSeparately(batch *rpc.Batch) {
-	r.proxy.forwardSeparately(batch, r.call, r.kind.GetMethod(), r.request, len(r.request))
+	r.proxy.forwardSeparately(batch, r.call, r.kind.GetMethod(), bytes.Clone(r.request), len(r.request))
+	r.recycleRead()
+}
+
+func (r *forwardedRead) recycleRead() {
+	*r = forwardedRead{forwardedCall: forwardedCall{request: r.request[:0]}}
+	readPool.Put(r)
 }
 
 func (r *forwardedRead) GetRequest() batchrpc.Request {
@@ -239,7 +245,6 @@ func (r *forwardedRead) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 		}
 		r.proxy.largeReads.recordResponse(r.caller.ClientID, len(response.Body))
 		r.finishCall(batch, response, r.key)
-		*r = forwardedRead{forwardedCall: forwardedCall{request: r.request[:0]}}
-		readPool.Put(r)
+		r.recycleRead()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,9 +57,30 @@ type link struct {
 	// status is that of the last successful probe.
 	status         atomic.Pointer[batchrpc.Status]
 	referenceCount atomic.Int64
-	// usable is canceled by abandonLink. The calls that can be repeated elsewhere then end.
-	usable       context.Context
-	cancelUsable context.CancelFunc
+	isAbandoned    atomic.Bool
+
+	mutex        sync.Mutex
+	movableCalls map[movableCall]struct{}
+}
+
+// movableCall is a call that another upstream may be able to complete.
+type movableCall interface {
+	// leaveAbandonedLink runs on a goroutine of its own.
+	leaveAbandonedLink()
+}
+
+func (l *link) addMovableCall(call movableCall) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.movableCalls[call] = struct{}{}; l.isAbandoned.Load() {
+		go call.leaveAbandonedLink()
+	}
+}
+
+func (l *link) removeMovableCall(call movableCall) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.movableCalls, call)
 }
 
 // acquireReference returns l, or nil if l is nil or accepts no more calls.
@@ -73,7 +95,7 @@ func (l *link) acquireReference() *link {
 func (l *link) releaseReference() {
 	switch {
 	case l.referenceCount.Add(-1) > 0:
-	case l.isAbandoned():
+	case l.isAbandoned.Load():
 		l.conn.Abort()
 	default:
 		l.conn.Close()
@@ -86,12 +108,15 @@ func (l *link) isSameProcess(other *link) bool {
 	return own.Header.MemberID == others.Header.MemberID && own.Tier == others.Tier && (own.Tier == replicaTier || l.endpoint.address == other.endpoint.address)
 }
 
-func (l *link) isAbandoned() bool { return l.usable.Err() != nil }
-
 // abandonLink follows a failover. The upstream may only be slow, so the calls that cannot be repeated stay.
 // If it is frozen, it must find the cancellation of the others together with their requests, or else a reset.
 func (l *link) abandonLink() {
-	l.cancelUsable()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isAbandoned.Store(true)
+	for call := range l.movableCalls {
+		go call.leaveAbandonedLink()
+	}
 	go func() {
 		for sampler := newBacklogSampler(l.conn); !l.isDone(); {
 			time.Sleep(stalledTransferTimeout)
@@ -106,7 +131,7 @@ func (l *link) abandonLink() {
 
 // convertCallError distinguishes a call that abandonLink has ended from one that its client has canceled.
 func (l *link) convertCallError(err error) error {
-	if status.Code(err) == codes.Canceled && l.isAbandoned() {
+	if status.Code(err) == codes.Canceled && l.isAbandoned.Load() {
 		return errLinkAbandoned
 	}
 	return err
@@ -129,37 +154,47 @@ func (l *link) isDone() bool {
 // openStream starts a call that holds a reference until it ends. The caller holds another.
 func (l *link) openStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	l.referenceCount.Add(1)
-	return l.conn.OpenStream(batch, method, closeObserver{receiver, func(error) { l.releaseReference() }})
+	return l.conn.OpenStream(batch, method, linkReceiver{receiver, l})
+}
+
+type linkReceiver struct {
+	rpc.Receiver
+	link *link
+}
+
+func (r linkReceiver) HandleClose(batch *rpc.Batch, err error) {
+	r.Receiver.HandleClose(batch, err)
+	r.link.releaseReference()
 }
 
 // OpenStream implements batchrpc.Upstream.
 func (l *link) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	open, endStream := context.WithCancel(l.usable)
-	stream := l.openStream(batch, method, closeObserver{receiver, func(err error) {
-		// The failure of a batch stream closes the link, so that its owner connects again.
-		if endStream(); err != nil && !l.isAbandoned() && !l.isDone() {
-			l.conn.Close()
-		}
-	}})
-	context.AfterFunc(open, func() { cancelStream(stream) })
-	return stream
+	call := &batchCall{Receiver: receiver, link: l}
+	call.stream = l.openStream(batch, method, call)
+	l.addMovableCall(call)
+	return call.stream
+}
+
+// batchCall is the stream of a batchrpc.Channel. Its failure closes the link, so that its owner connects again.
+type batchCall struct {
+	rpc.Receiver
+	link   *link
+	stream rpc.ClientStream
+}
+
+func (c *batchCall) leaveAbandonedLink() { cancelStream(c.stream) }
+
+func (c *batchCall) HandleClose(batch *rpc.Batch, err error) {
+	if c.link.removeMovableCall(c); err != nil && !c.link.isAbandoned.Load() && !c.link.isDone() {
+		c.link.conn.Close()
+	}
+	c.Receiver.HandleClose(batch, err)
 }
 
 func cancelStream(stream rpc.ClientStream) {
 	var batch rpc.Batch
 	stream.Cancel(&batch)
 	batch.Flush()
-}
-
-// closeObserver calls observeClose before its Receiver's HandleClose.
-type closeObserver struct {
-	rpc.Receiver
-	observeClose func(error)
-}
-
-func (o closeObserver) HandleClose(batch *rpc.Batch, err error) {
-	o.observeClose(err)
-	o.Receiver.HandleClose(batch, err)
 }
 
 // resolveEndpoints returns every address of names.
@@ -241,8 +276,7 @@ func (p *Proxy) connectLink(ctx context.Context, target endpoint, pollerIndex in
 	if err != nil {
 		return nil, err
 	}
-	l := &link{conn: conn, endpoint: target}
-	l.usable, l.cancelUsable = context.WithCancel(context.Background())
+	l := &link{conn: conn, endpoint: target, movableCalls: map[movableCall]struct{}{}}
 	l.referenceCount.Store(1)
 	if err := p.probeLink(ctx, l); err != nil {
 		l.releaseReference()

@@ -58,27 +58,29 @@ func (p *Proxy) admitCaller(info rpc.CallInfo) (batchrpc.Caller, error) {
 type methodCache struct {
 	mutex   sync.Mutex
 	methods map[string]*rpc.Method
-	key     []byte
+	// key and pairs are scratch memory.
+	key   []byte
+	pairs []string
 }
 
 // getMethod returns the upstream method for a call to path, with token and the call's other metadata.
 func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*rpc.Method, error) {
-	pairs := []string{
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pairs = append(c.pairs[:0],
 		wire.ProxiedMetadataKey, "true", separateMetadataKey, strconv.FormatUint(getWorkerBucket(info), 10),
 		rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info),
-	}
+	)
 	info.VisitMetadata(func(key, value string) {
 		switch key {
 		case wire.ProxiedMetadataKey, wire.OriginMetadataKey, separateMetadataKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger:
 		default:
-			pairs = append(pairs, key, value)
+			c.pairs = append(c.pairs, key, value)
 		}
 	})
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	// Lengths make the key unambiguous for binary values.
 	c.key = protowire.AppendString(c.key[:0], path)
-	for _, text := range pairs {
+	for _, text := range c.pairs {
 		c.key = protowire.AppendString(c.key, text)
 	}
 	if len(c.key) > maxMetadataBytes {
@@ -89,7 +91,7 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*
 		if c.methods == nil || len(c.methods) >= maxCachedMethods {
 			c.methods = map[string]*rpc.Method{}
 		}
-		method = rpc.NewMethod(path, pairs...)
+		method = rpc.NewMethod(path, c.pairs...)
 		c.methods[string(c.key)] = method
 	}
 	return method, nil

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"context"
 	"sync"
 	"sync/atomic"
 
@@ -27,8 +26,9 @@ type relay struct {
 	openCount *atomic.Int32
 
 	mutex sync.Mutex
-	// upstream is nil while there is no link.
+	// upstream is nil between attempts.
 	upstream rpc.ClientStream
+	link     *link
 	// requests holds the client's messages until they are sent, and afterwards while isRepeatable.
 	requests [][]byte
 	// isRepeatable is set while the call has at most one small request, and no response.
@@ -72,8 +72,9 @@ func (r *relay) openUpstream(batch *rpc.Batch) error {
 	if r.isClosed {
 		return nil
 	}
-	r.attemptCount++
-	r.upstream = l.openStream(batch, method, relayResponses{r, l, context.AfterFunc(l.usable, r.leaveAbandonedLink)})
+	r.link, r.attemptCount = l, r.attemptCount+1
+	r.upstream = l.openStream(batch, method, relayResponses{r})
+	l.addMovableCall(r)
 	for _, request := range r.requests {
 		r.upstream.Send(batch, request)
 	}
@@ -90,7 +91,7 @@ func (r *relay) openUpstream(batch *rpc.Batch) error {
 func (r *relay) leaveAbandonedLink() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isRepeatable && r.upstream != nil {
+	if r.isRepeatable && r.upstream != nil && r.link.isAbandoned.Load() {
 		cancelStream(r.upstream)
 	}
 }
@@ -135,11 +136,7 @@ func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
 	}
 }
 
-type relayResponses struct {
-	relay        *relay
-	link         *link
-	stopFailover func() bool
-}
+type relayResponses struct{ relay *relay }
 
 func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
 	r := s.relay
@@ -160,11 +157,11 @@ func (s relayResponses) HandleWritable(batch *rpc.Batch) {
 }
 
 func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
-	s.stopFailover()
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err = s.link.convertCallError(err); r.isRepeatable && canRepeatCall(r.path, r.attemptCount, err) {
+	r.link.removeMovableCall(r)
+	if err = r.link.convertCallError(err); r.isRepeatable && canRepeatCall(r.path, r.attemptCount, err) {
 		r.upstream = nil
 		go r.connectUpstream()
 	} else {

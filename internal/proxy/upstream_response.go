@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"context"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -27,34 +26,36 @@ var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the ups
 
 // upstreamResponse is one attempt of a separateCall. It receives the response in chunks, without assembling its message.
 type upstreamResponse struct {
-	link    *link
-	changes rpc.WakeSignal
+	link        *link
+	isResumable bool
 
-	mutex  sync.Mutex
-	stream rpc.ClientStream
+	mutex sync.Mutex
+	// changes is signaled when takeChunk can return.
+	changes sync.Cond
+	stream  rpc.ClientStream
 	// owner handles the end of a response of at most one chunk. It is nil while a goroutine takes the chunks.
-	owner *separateCall
-	// stopFailover is nil for a call that cannot be repeated.
-	stopFailover             func() bool
+	owner                    *separateCall
 	prefix                   [messagePrefixBytes]byte
 	prefixBytes              int
 	totalBytes, missingBytes int
 	// All chunks but the last are full.
-	chunks   []reactor.ByteQueue
-	isClosed bool
-	err      error
+	chunks     []reactor.ByteQueue
+	firstChunk [1]reactor.ByteQueue
+	isClosed   bool
+	err        error
 }
 
 // openResponse takes over the caller's reference to l. owner is c or nil.
 func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Method, request []byte, owner *separateCall) *upstreamResponse {
-	r := &upstreamResponse{link: l, changes: rpc.NewWakeSignal(), owner: owner}
+	r := &upstreamResponse{link: l, isResumable: c.isResumable(), owner: owner}
+	r.changes.L, r.chunks = &r.mutex, r.firstChunk[:0]
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stream = l.conn.OpenStream(batch, method, r)
 	r.stream.Send(batch, request)
 	r.stream.CloseSend(batch)
 	if isRepeatableByMethod[c.path] {
-		r.stopFailover = context.AfterFunc(l.usable, func() { r.leaveAbandonedLink(c.isResumable()) })
+		l.addMovableCall(r)
 	}
 	if c.response.Store(r); c.isCanceled.Load() {
 		r.stream.Cancel(batch)
@@ -63,12 +64,12 @@ func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Metho
 }
 
 // leaveAbandonedLink cancels the call if another upstream can complete it.
-func (r *upstreamResponse) leaveAbandonedLink(isResumable bool) {
+func (r *upstreamResponse) leaveAbandonedLink() {
 	var batch rpc.Batch
 	defer batch.Flush()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.owner == nil && !isResumable {
+	if r.owner == nil && !r.isResumable {
 		return
 	}
 	for previousMissingBytes := -1; r.owner == nil && r.missingBytes != previousMissingBytes; {
@@ -111,7 +112,7 @@ func (r *upstreamResponse) addChunkLocked(batch *rpc.Batch) {
 		go r.owner.streamResponse(r)
 		r.owner = nil
 	case len(r.chunks) == 2:
-		r.changes.NotifyWaiter()
+		r.changes.Signal()
 	case len(r.chunks) == maxUnpausedChunks+1:
 		r.stream.SetReceivePaused(batch, true)
 	}
@@ -126,15 +127,13 @@ func (r *upstreamResponse) HandleClose(batch *rpc.Batch, err error) {
 	if err == nil && (r.prefixBytes < messagePrefixBytes || r.missingBytes > 0) {
 		err = errIncompleteResponse
 	}
-	if r.stopFailover != nil {
-		r.stopFailover()
-	}
+	r.link.removeMovableCall(r)
 	r.isClosed, r.err = true, r.link.convertCallError(err)
 	owner := r.owner
 	r.mutex.Unlock()
 	r.link.releaseReference()
-	if r.changes.NotifyWaiter(); owner != nil {
-		message, err := r.takeChunk()
+	if r.changes.Signal(); owner != nil {
+		message, err := r.firstChunk[0].TakeBytes(), r.err
 		owner.handleResult(batch, message.GetBytes(), err)
 		message.ClearBytes()
 	}
@@ -147,9 +146,7 @@ func (r *upstreamResponse) takeChunk() (chunk reactor.ByteQueue, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for len(r.chunks) < 2 && !r.isClosed {
-		r.mutex.Unlock()
-		<-r.changes
-		r.mutex.Lock()
+		r.changes.Wait()
 	}
 	if len(r.chunks) > 0 {
 		chunk = r.chunks[0].TakeBytes()
