@@ -28,6 +28,7 @@ type valueWriter struct {
 func startValueWriter(t *testing.T, version fsm.Version) *valueWriter {
 	config := newTestConfig()
 	config.InitialMembership[0].InitialVersion = uint32(version)
+	config.Random = rand.New(rand.NewPCG(1, 2))
 	config.SnapshotLogBytes, config.HistoryBytes, config.WAL.SegmentBytes = 2<<20, 4<<20, 512<<10
 	return &valueWriter{startReplica(t, config), config.FS.(*vfs.Memory), rand.NewChaCha8([32]byte{}), map[string][]byte{}}
 }
@@ -104,6 +105,23 @@ func TestReferencedValuesSurvivePowerLossAtEveryDirectoryChange(t *testing.T) {
 	}
 	if linkCount < 10 {
 		t.Fatalf("snapshots linked %d segments, expected at least 10", linkCount)
+	}
+}
+
+func TestSegmentsReturnToWALAfterCompaction(t *testing.T) {
+	w, creationCount := startValueWriter(t, fsm.Version2), 0
+	for index := range 160 {
+		if w.putValue(fmt.Sprint(index%5), 250_000); index == 60 {
+			w.disk.SetFaultHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationCreate && strings.Contains(path, WALDirectoryName) {
+					creationCount++
+				}
+				return nil
+			})
+		}
+	}
+	if w.checkValuesAfterPowerLoss(); creationCount > 12 {
+		t.Fatalf("the WAL created %d files for 50 segments, expected at most 12", creationCount)
 	}
 }
 

@@ -45,6 +45,7 @@ func readDisk(config *Config) (*diskState, error) {
 	case disk.saved != nil:
 		base = disk.saved.Position
 	}
+	config.WAL.TakeFreeFile = disk.snapshots.MoveUnusedSource
 	disk.log, disk.recovered, err = wal.Open(config.FS, filepath.Join(config.DataDirectory, WALDirectoryName), config.WAL, base)
 	if err != nil {
 		return nil, fmt.Errorf("open WAL: %w", err)

@@ -112,6 +112,9 @@ func (s *Store) linkSources(pending *PendingSave) sourceSet {
 		if budgetBytes < 0 || usage.path != "" && s.fileSystem.Link(usage.path, s.getBlobPath(fileNumber)) != nil {
 			delete(set.usages, fileNumber)
 			delete(set.fileNumbers, usage.path)
+		} else if usage.path != "" {
+			s.recycler.linkedNumbers[fileNumber] = true
+			s.recycler.newLinkCount++
 		}
 	}
 	return set

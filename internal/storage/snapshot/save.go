@@ -105,6 +105,7 @@ func (s *Store) CompleteSave(ctx context.Context, pending *PendingSave, exchange
 		return err
 	}
 	s.recordSavedSnapshot(manifest, pending.keys)
+	s.keepUnusedSources(isReferenced)
 	s.removeBlobs(ctx, schedule, func(fileNumber uint64) bool { return !isReferenced[fileNumber] })
 	return nil
 }

@@ -65,6 +65,7 @@ type Store struct {
 	savedIndex uint64
 	// savedChunks holds its chunks, and those that interrupted saves have synced since.
 	savedChunks map[chunkKey]blobInfo
+	recycler    sourceRecycler
 }
 
 // Open returns the store in directory, which it creates if necessary.
@@ -80,6 +81,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, error) 
 	s := &Store{
 		fileSystem: fileSystem, directory: directory, observeLoad: options.ObserveLoad,
 		bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond), savedChunks: map[chunkKey]blobInfo{},
+		recycler: sourceRecycler{linkedNumbers: map[uint64]bool{}},
 	}
 	for _, name := range names {
 		s.lastFileNumber = max(s.lastFileNumber, parseFileNumber(name))

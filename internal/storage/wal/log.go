@@ -34,6 +34,8 @@ type Options struct {
 	SegmentBytes int64
 	// RetainedBytes is the size of the sealed segments up to which obsolete ones are kept for ReadEntries.
 	RetainedBytes int64
+	// TakeFreeFile, if set, may move a former segment of this log to path, once nothing else needs that file.
+	TakeFreeFile func(path string) (isMoved bool)
 }
 
 // Log is an open write-ahead log. Prepare, Append, Reset and Close must not run concurrently.
@@ -70,6 +72,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 	}
 	segmentBytes := vfs.RoundUpToBlock(int(cmp.Or(options.SegmentBytes, defaultSegmentBytes)))
 	l := &Log{pool: newSegmentPool(fileSystem, directory, segmentBytes, names), err: errNotPrepared, retainedBytes: int(options.RetainedBytes)}
+	l.pool.takeFreeFile = options.TakeFreeFile
 	numbers := parseNumbers(names, segmentSuffix)
 	scans, err := l.scanSegments(numbers, snapshotPosition.Index)
 	if err != nil {

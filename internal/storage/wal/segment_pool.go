@@ -62,6 +62,7 @@ type segmentPool struct {
 	fileSystem      vfs.FS
 	directory       string
 	maxSegmentBytes int
+	takeFreeFile    func(path string) (isMoved bool)
 
 	// Only maintenance uses these fields once it has started.
 	// lastNumber is at least the segment number of every batch in every file.
@@ -238,6 +239,9 @@ func (p *segmentPool) prepareSpare(ctx context.Context) (*segmentFile, error) {
 	freeNumber := number
 	var spare *segmentFile
 	var err error
+	if len(p.freeNumbers) == 0 && p.takeFreeFile != nil && p.takeFreeFile(p.getPath(number, freeSuffix)) {
+		p.freeNumbers = append(p.freeNumbers, number)
+	}
 	if len(p.freeNumbers) > 0 {
 		// If a crash kept the rename below but lost the one to freeSuffix, the file would
 		// have two segment names, and releasing the obsolete one would overwrite live data.
