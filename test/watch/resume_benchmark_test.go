@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -113,8 +114,38 @@ func (*resumeCounter) HandleHalfClose(*rpc.Batch)    {}
 func (*resumeCounter) HandleWritable(*rpc.Batch)     {}
 func (*resumeCounter) HandleClose(*rpc.Batch, error) {}
 
+// latencyProbe starts its operation every millisecond, whether or not the earlier ones have ended.
+type latencyProbe struct {
+	operation clientv3.Op
+	mutex     sync.Mutex
+	latencies []time.Duration
+}
+
+func (p *latencyProbe) sendRequests(b *testing.B, client *clientv3.Client, isDone *atomic.Bool) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for ; !isDone.Load(); time.Sleep(time.Millisecond) {
+		startTime := time.Now()
+		requests.Go(func() {
+			if _, err := client.Do(b.Context(), p.operation); err != nil {
+				b.Error(err)
+			}
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.latencies = append(p.latencies, time.Since(startTime))
+		})
+	}
+}
+
+func (p *latencyProbe) reportLatencies(b *testing.B, name string) {
+	slices.Sort(p.latencies)
+	for _, percent := range []int{50, 99, 100} {
+		b.ReportMetric(p.latencies[(len(p.latencies)-1)*percent/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percent))
+	}
+}
+
 // BenchmarkResumeStreams measures how long 30,000 streams of four watches take to catch up from a million revisions
-// behind on five replicas, and the latency of another client's puts meanwhile. It uses mutual TLS, with auth on.
+// behind on five replicas, and the latency of another client's requests meanwhile. It uses mutual TLS, with auth on.
 func BenchmarkResumeStreams(b *testing.B) {
 	const hostCount, streamsPerHost, pollerCount = 1500, 20, 6
 	c, client := startSecureCluster(b)
@@ -128,11 +159,13 @@ func BenchmarkResumeStreams(b *testing.B) {
 	history := &resumeHistory{b: b, revisions: map[string][]int64{}, slots: make(chan struct{}, 1000)}
 	history.writeChanges(conns[0], 1_020_000)
 	method := rpc.NewMethod(pb.Watch_Watch_FullMethodName)
-	var putLatencies []time.Duration
+	puts, reads := latencyProbe{operation: clientv3.OpPut("other", "")}, latencyProbe{operation: clientv3.OpGet("other")}
 	for b.Loop() {
 		b.StopTimer()
-		var hosts, writer sync.WaitGroup
-		start, streams, eventCount := make(chan struct{}), make([]rpc.ClientStream, hostCount*streamsPerHost), int64(0)
+		var counters []*resumeCounter
+		// The requests are encoded in advance, so that this process does not delay the probes.
+		var batches [pollerCount]rpc.Batch
+		streams, eventCount := make([]rpc.ClientStream, hostCount*streamsPerHost), int64(0)
 		for host, conn := range conns {
 			counter := &resumeCounter{done: make(chan struct{})}
 			var requests [streamsPerHost][][]byte
@@ -146,35 +179,29 @@ func BenchmarkResumeStreams(b *testing.B) {
 				}
 			}
 			eventCount += counter.remainingCount.Load()
-			hosts.Go(func() {
-				<-start
-				var batch rpc.Batch
-				for index := range requests {
-					streams[host*streamsPerHost+index] = conn.OpenStream(&batch, method, counter)
-					for _, request := range requests[index] {
-						streams[host*streamsPerHost+index].Send(&batch, request)
-					}
+			counters = append(counters, counter)
+			for index := range requests {
+				streams[host*streamsPerHost+index] = conn.OpenStream(&batches[host%pollerCount], method, counter)
+				for _, request := range requests[index] {
+					streams[host*streamsPerHost+index].Send(&batches[host%pollerCount], request)
 				}
-				batch.Flush()
-				<-counter.done
-			})
-		}
-		var isDone atomic.Bool
-		writer.Go(func() {
-			for <-start; !isDone.Load(); time.Sleep(time.Millisecond) {
-				startTime := time.Now()
-				if _, err := client.Put(b.Context(), "other", ""); err != nil {
-					b.Error(err)
-				}
-				putLatencies = append(putLatencies, time.Since(startTime))
 			}
-		})
+		}
+		runtime.GC()
+		var isDone atomic.Bool
+		var senders sync.WaitGroup
+		senders.Go(func() { puts.sendRequests(b, client, &isDone) })
+		senders.Go(func() { reads.sendRequests(b, client, &isDone) })
 		b.StartTimer()
-		close(start)
-		hosts.Wait()
+		for index := range batches {
+			senders.Go(batches[index].Flush)
+		}
+		for _, counter := range counters {
+			<-counter.done
+		}
 		b.StopTimer()
 		isDone.Store(true)
-		writer.Wait()
+		senders.Wait()
 		var batch rpc.Batch
 		for _, stream := range streams {
 			stream.Cancel(&batch)
@@ -183,8 +210,6 @@ func BenchmarkResumeStreams(b *testing.B) {
 		b.ReportMetric(float64(eventCount), "deliveries")
 		b.StartTimer()
 	}
-	slices.Sort(putLatencies)
-	b.ReportMetric(putLatencies[len(putLatencies)/2].Seconds()*1000, "put-p50-ms")
-	b.ReportMetric(putLatencies[len(putLatencies)*99/100].Seconds()*1000, "put-p99-ms")
-	b.ReportMetric(putLatencies[len(putLatencies)-1].Seconds()*1000, "put-max-ms")
+	puts.reportLatencies(b, "put")
+	reads.reportLatencies(b, "read")
 }

@@ -160,15 +160,16 @@ func (s *shard) advanceLaggingStreams() {
 		}
 		s.retriedReads, s.retryTime = nil, 0
 	}
-	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.readyBacklogs) > 0; s.remainingCost-- {
-		if ready := s.readyBacklogs.popFront(); ready.readCount > 0 && !ready.stream.isClosed {
-			if ready.isReady = false; ready.stream.advanceBacklog() {
-				ready.stream.scheduleBacklog()
-			} else {
-				ready.dropLoadedPages()
-			}
+	serveQueue(s, &s.readyBacklogs, func(ready *backlog) {
+		if ready.readCount == 0 || ready.stream.isClosed {
+			return
 		}
-	}
+		if ready.isReady = false; ready.stream.advanceBacklog() {
+			ready.stream.scheduleBacklog()
+		} else {
+			ready.dropLoadedPages()
+		}
+	})
 }
 
 func (b *backlog) dropLoadedPages() {

@@ -42,11 +42,10 @@ func (s *shard) answerWaitingStreams() {
 		}
 		s.waitingStreams, s.waitPosition = nil, s.position
 	}
-	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.deferredStreams) > 0; s.remainingCost-- {
-		open := s.deferredStreams.popFront()
+	serveQueue(s, &s.deferredStreams, func(open *stream) {
 		open.isDeferred = false
 		open.answerRequests()
-	}
+	})
 }
 
 // answerProgress sends one response for all watches of s, if one is needed and all of them have caught up.

@@ -16,8 +16,13 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// reservationStepBytes is the granularity with which a shard charges the budget.
-const reservationStepBytes = 256 << 10
+const (
+	// reservationStepBytes is the granularity with which a shard charges the budget.
+	reservationStepBytes = 256 << 10
+	timePerCostUnit      = time.Microsecond
+	// The tasks of a turn may use 1/taskCostDivisor of Limits.TurnCost. Further requests join progressState.deferredStreams.
+	taskCostDivisor = 4
+)
 
 // ErrPermissionsChanged is retried by clients: each watch is then authorized again, and only the forbidden ones fail.
 var ErrPermissionsChanged = status.Error(codes.Unavailable, "quorate: permissions changed; create the watches again")
@@ -50,7 +55,8 @@ type shard struct {
 	// remainingCost is the part of turnCost that the current kind of work has not used.
 	turnCost, remainingCost int
 	// yieldTime is when the previous turn ended, if it left work. Otherwise it is 0.
-	yieldTime time.Duration
+	yieldTime        time.Duration
+	previousWaitCost int
 	// timerTimes lists the running timers, the earliest last.
 	timerTimes []time.Duration
 
@@ -93,8 +99,8 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	s.inboxMutex.Unlock()
 
 	s.batch, s.now, s.header = batch, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
-	s.turnCost = s.getTurnCost()
-	s.remainingCost, s.yieldTime = s.turnCost, 0
+	s.planTurn()
+	s.remainingCost = 1 + s.limits.TurnCost/taskCostDivisor
 	for _, task := range tasks {
 		if task != nil {
 			task()
@@ -123,14 +129,31 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	}
 }
 
-// getTurnCost lets a shard that is behind work for about as long as the poller's other work took since its last turn.
-// With a fixed cost, the share of the watches would shrink as the poller's load grows.
-func (s *shard) getTurnCost() int {
-	const timePerCostUnit, maxCostFactor = time.Microsecond, 32
-	if s.yieldTime == 0 {
-		return s.limits.TurnCost
+// planTurn lets a shard that is behind work for about as long as the poller's other work takes between its turns.
+// With a fixed cost, the share of the watches would shrink as the poller's load grows. A single long wait may be a stall.
+func (s *shard) planTurn() {
+	const maxCostFactor = 32
+	var waitCost int
+	if s.yieldTime != 0 {
+		waitCost = int((s.now - s.yieldTime) / timePerCostUnit)
 	}
-	return min(max(int((s.now-s.yieldTime)/timePerCostUnit), s.limits.TurnCost), maxCostFactor*s.limits.TurnCost)
+	s.turnCost = max(min(waitCost, s.previousWaitCost, maxCostFactor*s.limits.TurnCost), s.limits.TurnCost)
+	s.previousWaitCost, s.yieldTime = waitCost, 0
+}
+
+// serveQueue calls serve for the elements of pending, for the turn's cost or half of its time. The time
+// of requests and pages varies severalfold with cache misses, and the poller's other requests wait meanwhile.
+func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Element)) {
+	if len(*pending) == 0 {
+		return
+	}
+	scheduler := s.hub.options.Scheduler
+	endTime := scheduler.GetTime() + time.Duration(s.turnCost)*timePerCostUnit/2
+	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(*pending) > 0; s.remainingCost-- {
+		if serve(pending.popFront()); scheduler.GetTime() > endTime {
+			return
+		}
+	}
 }
 
 // serveStreams reports whether work remains that needs no event and no timer.
