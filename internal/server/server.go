@@ -246,8 +246,9 @@ func (s *server) serveClients(ctx context.Context) error {
 }
 
 // startPollers leaves a quarter of the cores to the replica's loops, and at most one each.
+// Two cores are shared by all loops, because one poller would leave most of the second idle.
 func (s *server) startPollers(ctx context.Context) (err error) {
-	pollerCount := max(s.coreCount*3/4, s.coreCount-replica.LoopCount, 1)
+	pollerCount := max(s.coreCount*3/4, s.coreCount-replica.LoopCount, min(s.coreCount, 2))
 	s.threads = eventloop.NewThreads(ctx, eventloop.ThreadOptions{
 		CoreCount: s.coreCount, PollerCount: pollerCount, ServiceLoopCount: replica.LoopCount, IsPinned: s.config.PinThreads && pollerCount > 1,
 	})
