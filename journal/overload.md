@@ -81,6 +81,36 @@ Ordering the waiters by the failures of their connection, host and user made tha
 ties went to the oldest, and bcrypt now really had a quarter of the cores. The unit test had no such case. Ties now alternate between the oldest and the newest: 105, 78 and 186 ms.
 Clients that share the user and the host, and open a connection per guess, remain indistinguishable from a correct one.
 
+## Direct clients at several times the capacity
+
+Direct clients [lost thousands of leases](release-comparison.md#overload-without-proxies). There were four causes:
+
+- At most 75% was refused, so the backlog grew without bound.
+- The sketch counted admitted calls with a half-life shorter than a round of the connections. Each turn therefore began as a light client.
+- A refusal went through a stream, the metrics, the handler and the log limiter.
+- The delay covered only the receive buffer, and refusals shortened it, while most of the backlog was in the client's send buffer.
+
+A call is now refused from its `HEADERS` frame. The delay keeps its peak until the socket is drained, and is at least a quarter of the backlog's age.
+Three replicas shared one core, with 600 TLS connections and auth; one run each. The peak is about 190,000 requests/s.
+
+| Variant | Offered, thousands a second | Answered | Lock p99, s | Leases lost |
+|---|---|---|---|---|
+| Before | 729 | 68% of its peak | 11-12 | 6,349 |
+| Refusal from the headers, up to 99% | 729 | 17 | 3.6 | 0 |
+| **Plus a lower stream limit** from a delay of 1.5 s | 729 | 131 | 1.7 | 0 |
+| The same, where the delay stayed below 1.5 s | 429 | 80 | 1.2 | 0 |
+
+Refusals alone cannot keep 80% of the peak. In a profile of the second row's build, `recvfrom` had 28% of the core and TLS 13%, because each call is a packet and a record
+of its own. Parsing, deciding and encoding the refusals had 8%. That is about 1.2 µs per refused call against 5.2 µs per answered one, so at three times
+the peak, receiving alone takes over half of the core.
+
+Only a call that is not sent costs nothing, and the stream limit achieves that. It is still the last resort, although the generator's figures would look better
+with it from the start: that client fails such a call at once, but grpc-go queues it until its deadline, together with lease grants and new keepalive streams.
+That reasoning is from grpc-go's behavior at the limit; the stock client cannot generate this load on one machine.
+
+The first test of this sent 200,000 calls through our client, and found that half were executed. That client queues the `DATA` frames of a large burst behind all its `HEADERS`,
+which are then read without a delay. Such a request is now judged again when it arrives.
+
 ## A saturated network
 
 Everything ran in one network namespace whose loopback was limited to 30 Mbit/s (`tbf`), with three replicas and `fleet --scale 0.05`

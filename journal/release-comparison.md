@@ -37,10 +37,12 @@ Pooling that call's buffers took a rack proxy from 9.1 to 13.3 thousand lists, 5
 | Its steal, cores | 1.1, 1.8, 1.2 | 0.2, 0.3, 0.5 |
 | 60,000 connections | 528, 416, 481 | 328, 428, 1,147 |
 
-One generator drove both, so its larger lag probably comes from the new build, perhaps through more and smaller packets. That was not tested.
+We guessed that the new build sent more and smaller packets. It sends 5% more, but the cause was the instrument: the virtual disk interrupts only core 31,
+and a pinned shard of the generator was on it in 16 of 17 runs. With a shard forced onto that core, the lock p99 was 334 ms and the send lag 317 ms.
+With none there, the same build had 8.2 and 6.5 ms, against 18.3 and 7.4 ms for `237f258`. Why the old build saturated that shard less was not measured.
 The new build always ran first, which may explain its steal.
 
 ## Overload without proxies
 
 Three replicas on one core were offered 729,000 requests/s. The new build lost 6,349 leases on the idle machine, and 5,533 and 7,325 on the saturated one, where the old build lost none
-in either run. Its write p99 was 11 to 12 s against 9 to 10 s, with a TTL of 10 s. An earlier run, whose core answered more, lost none. The cause was not isolated.
+in either run. Its write p99 was 11 to 12 s against 9 to 10 s, with a TTL of 10 s. An earlier run, whose core answered more, lost none. [overload](overload.md#direct-clients-at-several-times-the-capacity) has the causes.
