@@ -20,6 +20,7 @@ func TestComputeGrowthPercent(t *testing.T) {
 func TestComputePrefaultEnd(t *testing.T) {
 	for _, test := range []struct{ offsetMiB, heapMiB, growthMiB, expectedMiB, endMiB int }{
 		{3000, 3000, 20, 4200, 3040}, {4190, 3000, 20, 4200, 4200}, {140, 100, 20, 1400, 150}, {100, 100, 4, 1400, 100},
+		{3000, 3000, 2, 4200, 3004}, {3062, 3000, 2, 4200, 3064}, {3000, 3000, 0, 4200, 3000},
 	} {
 		if actual := computePrefaultEnd(test.offsetMiB<<20, test.heapMiB<<20, test.growthMiB<<20, test.expectedMiB<<20) >> 20; actual != test.endMiB {
 			t.Errorf("%+v: the result is %d MiB", test, actual)

@@ -15,7 +15,10 @@ const (
 	prefaultInterval = 50 * time.Millisecond
 	// minBulkGrowthBytes is the growth per prefaultInterval from which the heap is being loaded.
 	minBulkGrowthBytes = 5 << 20
-	hugePageBytes      = 2 << 20
+	// A heap of minLeadHeapBytes that grows more slowly, as while the history fills, keeps leadBytes resident ahead of it.
+	minLeadHeapBytes = 1 << 30
+	leadBytes        = 64 << 20
+	hugePageBytes    = 2 << 20
 )
 
 // PrefaultHeap makes the reserved memory resident before the heap grows into it, until ctx ends.
@@ -63,10 +66,13 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 // computePrefaultEnd limits the lead to half of the heap, so that a small store stays
 // small, and the work to twice the growth, so that it ends with the load.
 func computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes int) int {
-	if growthBytes < minBulkGrowthBytes {
-		return offset
+	switch {
+	case growthBytes >= minBulkGrowthBytes:
+		return min(offset+2*growthBytes, expectedBytes, heapBytes+heapBytes/2)
+	case heapBytes >= minLeadHeapBytes:
+		return min(offset+2*growthBytes, heapBytes+leadBytes)
 	}
-	return min(offset+2*growthBytes, expectedBytes, heapBytes+heapBytes/2)
+	return offset
 }
 
 // StartPrefault makes the first byteCount reserved bytes resident in the background, on all cores. It precedes a load
