@@ -271,7 +271,8 @@ func TestUnanimousLeaderOutlastsSlowSnapshotTransfer(t *testing.T) {
 		leader, laggingNode, wiped := nodes[0], nodes[1], nodes[2]
 		laggingNode.rebootMachine()
 		s.commitWrites(leader, 5)
-		s.setFilter(actionHold, func(m *raft.Message) bool { return m.Type == raft.MessageSnapshot })
+		// The lagging node could otherwise catch up from the leader's WAL.
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.Type == raft.MessageSnapshot || len(m.Entries) > 0 })
 		s.deposeLeader()
 		wiped.restartWithDisk(s.newEmptyDisk())
 		laggingNode.startProcess()
