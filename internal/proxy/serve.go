@@ -140,7 +140,7 @@ func startPollers(ctx context.Context, coreCount int) (*reactor.Group, error) {
 
 func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 	mux := http.NewServeMux()
-	gateway.Register(mux, grpcbridge.NewLocalConn(router), p.options.OutputBudget, p.CheckReady)
+	gateway.Register(mux, grpcbridge.NewLocalConn(router), p.options.OutputBudget, p.options.CoreCount, p.CheckReady)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(p.watches.Hub.BuildCollectors()...)

@@ -127,7 +127,7 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 		}
 		return rpc.NewRefusingHandler(api.ErrUnverified)
 	})
-	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, getReason)
+	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, 1, getReason)
 	monitor.RegisterWaitingUI(mux, getReason)
 	return s.newClientServer(router, mux, nil)
 }

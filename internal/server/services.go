@@ -48,7 +48,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	s.locks.RegisterWithdraw(router, backend.VerifyReceipt)
 	gateway.RegisterHealth(router, checkReady)
 
-	gateway.Register(mux, localConn, s.outputBudget, checkReady)
+	gateway.Register(mux, localConn, s.outputBudget, s.coreCount, checkReady)
 	monitor.Register(router, mux, monitor.Sources{
 		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
 		Peers: s.transport, LocalConn: localConn, ListCertificates: s.config.listCertificates, QuotaBytes: s.config.QuotaBytes,

@@ -48,9 +48,10 @@ var streamRequestTypes = map[string]proto.Message{
 
 // Register adds the JSON API, /version, /health, /readyz and /livez to mux. The API calls conn,
 // which must pass on the identity in a call's context, as grpcbridge.NewLocalConn does.
-func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, checkReady ReadinessCheck) {
-	dataConn := transcodingConn{conn, outputBudget}
-	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn), outputBudget: outputBudget}
+func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, coreCount int, checkReady ReadinessCheck) {
+	slots := make(coreSlots, max(coreCount/2, 1))
+	dataConn := transcodingConn{conn, outputBudget, slots}
+	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn), outputBudget: outputBudget, slots: slots}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
@@ -96,6 +97,7 @@ type jsonAPI struct {
 	conn         grpc.ClientConnInterface
 	mux          *runtime.ServeMux
 	outputBudget *budget.Budget
+	slots        coreSlots
 }
 
 // serveRequest serves request as if its URL had path.

@@ -34,14 +34,16 @@ type writerKey struct{}
 type transcodingConn struct {
 	grpc.ClientConnInterface
 	outputBudget *budget.Budget
+	slots        coreSlots
 }
 
 func (c transcodingConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{newReservation(ctx, c.outputBudget), ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
+	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{c.slots, newReservation(ctx, c.outputBudget), ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
 }
 
 // unaryReceiver implements grpcbridge.RawResponse.
 type unaryReceiver struct {
+	slots    coreSlots
 	memory   *budget.Reservation
 	writer   *messageWriter
 	response proto.Message
@@ -61,25 +63,29 @@ func (r *unaryReceiver) ReceiveMessage(message []byte) error {
 func (r *unaryReceiver) ReceiveParts(response rpc.PartialResponse) error {
 	var buffer []byte
 	return r.writeResponse(&transcoder{receivePart: func(part *[]byte) error {
-		return response.WritePart(func(data []byte) {
-			buffer = append(buffer[:0], data...)
-			*part = buffer
+		return r.slots.runWithoutSlot(func() error {
+			return response.WritePart(func(data []byte) {
+				buffer = append(buffer[:0], data...)
+				*part = buffer
+			})
 		})
 	}}, response.TotalBytes)
 }
 
 // writeResponse relies on net/http to cancel the call after a write error.
 func (r *unaryReceiver) writeResponse(t *transcoder, byteCount int) error {
+	r.slots.acquireSlot()
+	defer r.slots.releaseSlot()
 	writer := r.writer.ResponseWriter
 	writer.Header().Set("Content-Type", marshaler.ContentType(r.response))
-	controller, output := http.NewResponseController(writer), bufio.NewWriterSize(writer, maxDecodedResponseBytes)
+	controller, output := http.NewResponseController(writer), bufio.NewWriterSize(yieldingWriter{writer, r.slots}, maxDecodedResponseBytes)
 	t.output, t.err = output, controller.SetWriteDeadline(computeTransferDeadline(byteCount))
 	if t.convertMessage(r.response.ProtoReflect().Descriptor(), byteCount); t.err == nil {
 		t.err = cmp.Or(output.Flush(), controller.SetWriteDeadline(time.Time{}))
 	} else if document, err := marshaler.Marshal(status.Convert(t.err).Proto()); err == nil {
 		// The truncated document is invalid with or without this line. The connection closes next, so errors do not matter.
 		t.writeText("\n", string(document), "\n")
-		_ = cmp.Or(output.Flush(), controller.Flush())
+		_ = cmp.Or(output.Flush(), r.slots.runWithoutSlot(controller.Flush))
 	}
 	r.writer.isBypassed, r.writer.isTruncated = true, t.err != nil
 	return t.err

@@ -34,7 +34,7 @@ func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		stream, err = a.conn.NewStream(ctx, &etcdserverpb.Watch_ServiceDesc.Streams[0], etcdserverpb.Watch_Watch_FullMethodName)
 	}
-	output := &chunkWriter{writer: writer, memory: newReservation(request.Context(), a.outputBudget)}
+	output := &chunkWriter{writer: writer, slots: a.slots, memory: newReservation(request.Context(), a.outputBudget)}
 	defer output.releaseChunk()
 	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
 	if err == nil {
@@ -68,7 +68,11 @@ func forwardWatchRequests(body io.Reader, stream grpc.ClientStream) {
 }
 
 func forwardWatchResponses(stream grpc.ClientStream, output *chunkWriter) error {
-	converter := transcoder{receivePart: func(part *[]byte) error { return stream.RecvMsg(part) }, output: output}
+	output.slots.acquireSlot()
+	defer output.slots.releaseSlot()
+	converter := transcoder{output: output, receivePart: func(part *[]byte) error {
+		return output.slots.runWithoutSlot(func() error { return stream.RecvMsg(part) })
+	}}
 	descriptor := (*etcdserverpb.WatchResponse)(nil).ProtoReflect().Descriptor()
 	for output.err == nil {
 		output.writeString(`{"result":`)
@@ -83,6 +87,7 @@ func forwardWatchResponses(stream grpc.ClientStream, output *chunkWriter) error 
 
 // chunkWriter makes each document one HTTP chunk, as messageWriter does, unless its client's share of the budget is exhausted.
 type chunkWriter struct {
+	slots                        coreSlots
 	writer                       http.ResponseWriter
 	memory                       *budget.Reservation
 	chunk                        []byte
@@ -105,6 +110,8 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 func (w *chunkWriter) writeString(text string) { _, _ = w.Write([]byte(text)) }
 
 func (w *chunkWriter) writeChunk(isInsideDocument bool) {
+	w.slots.releaseSlot()
+	defer w.slots.acquireSlot()
 	if _, w.err = w.writer.Write(w.chunk); w.err == nil {
 		w.err = http.NewResponseController(w.writer).Flush()
 	}

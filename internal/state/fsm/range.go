@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"runtime"
+	"slices"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -123,11 +125,11 @@ func (e *executor) appendCandidates() {
 	for index := 0; index < len(scan.candidates) && e.chargeCost(0); index++ {
 		e.appendRangeKey(&scan.request, &scan.candidates[index])
 	}
-	clear(scan.candidates)
-	scan.candidates = scan.candidates[:0]
 	if cap(scan.candidates) > maxRetainedCandidates {
 		scan.candidates = nil
 	}
+	clear(scan.candidates)
+	scan.candidates = scan.candidates[:0]
 }
 
 // addCandidate keeps at most the limit, so a top-N query needs O(N) memory.
@@ -145,13 +147,25 @@ func (e *executor) addCandidate(keyValue *kv.KeyValue) {
 		if !e.reserveMemory(capacity * candidateBytes) {
 			return
 		}
-		s.candidates = append(make([]kv.KeyValue, 0, capacity), s.candidates...)
+		s.growCandidates(capacity)
 	}
 	if s.candidates = append(s.candidates, *keyValue); int64(len(s.candidates)) == s.limit {
 		for index := len(s.candidates)/2 - 1; index >= 0; index-- {
 			e.siftCandidateDown(index)
 		}
 	}
+}
+
+// growCandidates copies in steps. The runtime cannot preempt a copy, so a collection that starts meanwhile would stop all goroutines until its end.
+func (s *rangeScan) growCandidates(capacity int) {
+	const candidatesPerStep = 8 << 10
+	grown := make([]kv.KeyValue, 0, capacity)
+	for step := range slices.Chunk(s.candidates, candidatesPerStep) {
+		if grown = append(grown, step...); len(step) == candidatesPerStep {
+			runtime.Gosched()
+		}
+	}
+	s.candidates = grown
 }
 
 func (e *executor) siftCandidateDown(index int) {
