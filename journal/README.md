@@ -20,7 +20,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Disk | [wal](wal.md) | How to write and sync; a torn tail against damage; the witness |
 | | [witness-binding](witness-binding.md) | Keeping a second or restored witness from accepting an old disk |
 | | [import](import.md) | Copying etcd with its auth; tokens after a restore |
-| | [snapshots](snapshots.md) | Incremental files and pacing |
+| | [snapshots](snapshots.md) | Incremental files, pacing, and writing large values once |
+| | [catch-up-from-wal](catch-up-from-wal.md) | Memory and catch-up of a replica that was away |
 | | [restart](restart.md) | Bounding the log to replay, indexing a snapshot, and page faults |
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |
 | | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
