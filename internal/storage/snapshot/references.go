@@ -36,6 +36,10 @@ type sourceInfo struct {
 	EndOffset   int    `json:"endOffset"`
 }
 
+func (s sourceInfo) isInvalid() bool {
+	return s.StartOffset < 0 || s.EndOffset <= s.StartOffset || s.EndOffset > s.FileBytes || (s.StartOffset|s.EndOffset)%vfs.BlockBytes != 0
+}
+
 // DurableValue is a slice of a chunk whose bytes are also at Location, in a file that never changes while it has another hard link.
 type DurableValue struct {
 	Content  []byte

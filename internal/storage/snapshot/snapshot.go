@@ -125,8 +125,8 @@ func decodeHeader(magic string, content []byte) (*description, error) {
 		return nil, fmt.Errorf("%w: description lists no metadata", ErrDamaged)
 	}
 	for index, blob := range d.Blobs {
-		if blob.Length < 0 {
-			return nil, fmt.Errorf("%w: blob %d has length %d", ErrDamaged, index, blob.Length)
+		if blob.Length < 0 || slices.ContainsFunc(blob.Sources, sourceInfo.isInvalid) {
+			return nil, fmt.Errorf("%w: blob %d has length %d and sources %v", ErrDamaged, index, blob.Length, blob.Sources)
 		}
 	}
 	return d, nil
