@@ -128,8 +128,8 @@ func (w throttledWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// startThrottledRelay returns an address whose connections each receive at most 8 MB/s from targetAddress.
-func startThrottledRelay(t *testing.T, targetAddress string) string {
+// startThrottledRelay returns an address whose connections each receive at most 32 KiB per interval from targetAddress.
+func startThrottledRelay(t *testing.T, targetAddress string, interval time.Duration) string {
 	listener := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
@@ -138,7 +138,7 @@ func startThrottledRelay(t *testing.T, targetAddress string) string {
 				defer dialer.Close()
 				if target, err := net.Dial("tcp", targetAddress); err == nil {
 					go copyThroughGates(target, dialer, nil)
-					_, _ = io.Copy(throttledWriter{dialer, 4 * time.Millisecond}, target)
+					_, _ = io.Copy(throttledWriter{dialer, interval}, target)
 				}
 			}()
 		}
@@ -151,7 +151,7 @@ func TestProxyOnSaturatedLinkKeepsItsReplica(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	replica := c.Replicas[0]
 	directAddress := replica.ClientAddress
-	replica.ClientAddress = startThrottledRelay(t, directAddress)
+	replica.ClientAddress = startThrottledRelay(t, directAddress, 4*time.Millisecond)
 	proxy := c.StartProxy()
 	replica.ClientAddress = directAddress
 	client := proxy.NewClient()
