@@ -15,7 +15,9 @@ const (
 	// The interval is the time in which eventsPerInterval events arrive, but at most maxInterval or maxOpenLoopInterval.
 	eventsPerInterval   = 3
 	maxInterval         = 400 * time.Microsecond
-	maxOpenLoopInterval = 500 * time.Microsecond
+	maxOpenLoopInterval = 600 * time.Microsecond
+	// From minOpenLoopEventsPerSecond on, a paced loop wakes less often than one that wakes for each event.
+	minOpenLoopEventsPerSecond = 2000
 )
 
 // Pacer switches a loop between waking for each event and running once per interval,
@@ -24,7 +26,7 @@ const (
 type Pacer struct {
 	// MinEventsPerSecond is the rate at which pacing starts. It ends below half of it.
 	MinEventsPerSecond int
-	// Threads, if not nil, lowers that rate to one event per interval while the load is open-loop.
+	// Threads, if not nil, lowers that rate while the load is open-loop.
 	// Pacing then saves wake-ups, and its latency costs no throughput (journal/light-load.md).
 	Threads *Threads
 
@@ -42,7 +44,7 @@ func (p *Pacer) RecordEvents(now time.Duration, eventCount int) bool {
 		rate := int(float64(p.eventCount) / elapsed.Seconds())
 		minRate := p.MinEventsPerSecond
 		if p.isOpenLoop = p.Threads.isLoadOpenLoop(now); p.isOpenLoop {
-			minRate = int(time.Second / maxOpenLoopInterval)
+			minRate = minOpenLoopEventsPerSecond
 		}
 		p.eventsPerSecond, p.isPaced = rate, rate >= minRate || (p.isPaced && 2*rate >= minRate)
 		p.windowStartTime, p.eventCount = now, 0
