@@ -126,7 +126,7 @@ func (g *mixGenerator) generatePut() *pb.PutRequest {
 }
 
 func (g *mixGenerator) appendCommand(buffer []byte) []byte {
-	worker := g.random.IntN(g.writeMix.leaseCount)
+	worker := g.random.IntN(g.leaseCount)
 	g.caller = g.identities[worker%mixUserCount]
 	var request proto.Message
 	switch choice := g.random.IntN(g.renewalWeight + g.lockWeight + g.putWeight + g.swapWeight); {
