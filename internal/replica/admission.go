@@ -191,16 +191,22 @@ func (q *admissionQueue) completeGroup(g *ProposalGroup) {
 // releaseGroup releases the capacity of a queued group, and returns the group to its waiter.
 func (q *admissionQueue) releaseGroup(g *ProposalGroup) {
 	q.addCosts(g.costs, -1)
-	if g.isChargedToClients {
-		q.mutex.Lock()
-		for index := range g.commands {
-			if c := &g.commands[index]; !c.isDropped() {
-				q.refundClientLocked(c)
-			}
-		}
-		q.mutex.Unlock()
+	if g.isChargedToClients && len(g.commands) > 1 {
+		g.refundingQueue = q
+	} else if g.isChargedToClients {
+		q.refundClients(g)
 	}
 	g.waiter.CompleteGroup()
+}
+
+func (q *admissionQueue) refundClients(g *ProposalGroup) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index := range g.commands {
+		if c := &g.commands[index]; !c.isDropped() {
+			q.refundClientLocked(c)
+		}
+	}
 }
 
 func (q *admissionQueue) failGroups(err error, groups ...*ProposalGroup) {

@@ -111,9 +111,12 @@ func (r steppedReplica) proposePuts(client ClientKey, priority Priority, count, 
 	return r.proposeGroup(newTestGroup().addCommands(client, priority, count, put))
 }
 
-// requireNoPendingCost checks that every admitted command has been refunded.
-func (r steppedReplica) requireNoPendingCost() {
+// requireNoPendingCost checks that every admitted command has been refunded, once completedGroups are reset as their waiter must.
+func (r steppedReplica) requireNoPendingCost(completedGroups ...*testGroup) {
 	r.t.Helper()
+	for _, g := range completedGroups {
+		g.Reset()
+	}
 	for priority := range priorityCount {
 		if cost, clientCount := r.admission.pendingCosts[priority].Load(), len(r.admission.clientCosts[priority]); cost != 0 || clientCount != 0 {
 			r.t.Fatalf("priority %d has pending cost %d and %d charged clients, expected 0", priority, cost, clientCount)

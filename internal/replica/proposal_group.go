@@ -45,6 +45,8 @@ type ProposalGroup struct {
 	costs priorityCosts
 	// isChargedToClients means that admission has charged commands individually.
 	isChargedToClients bool
+	// refundingQueue is set if Reset refunds those charges, so that the apply stage does not compete with the pollers for the mutex.
+	refundingQueue *admissionQueue
 	// deadline is zero until the consensus stage has seen the group.
 	deadline time.Duration
 	// awaitsOutcome exempts the group from its deadline while it is proposed.
@@ -107,8 +109,11 @@ func (g *ProposalGroup) extendPayload(client ClientKey, priority Priority, paylo
 // GetResult returns the outcome of the command at index, after CompleteGroup. It is valid until Reset.
 func (g *ProposalGroup) GetResult(index int) *fsm.Result { return &g.commands[index].result }
 
-// Reset empties a group that is not pending, and keeps its buffers unless they are large.
+// Reset empties a group that is not pending, and keeps its buffers unless they are large. It must follow the completion of several commands.
 func (g *ProposalGroup) Reset() {
+	if g.refundingQueue != nil {
+		g.refundingQueue.refundClients(g)
+	}
 	if cap(g.payload) > 2*maxGroupBytes {
 		g.payload = nil
 	}

@@ -23,15 +23,17 @@ func TestHeavyClientsDoNotDisplaceLightClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startReplica(t, newTestConfig())
-			refusalCount := 0
-			for group := range load.clientCount * load.groupCount {
-				refusalCount += len(r.proposePuts(ClientKey(1+group/load.groupCount), load.priority, load.groupSize, load.valueBytes).refusals)
+			refusalCount, groups := 0, make([]*testGroup, load.clientCount*load.groupCount)
+			for group := range groups {
+				groups[group] = r.proposePuts(ClientKey(1+group/load.groupCount), load.priority, load.groupSize, load.valueBytes)
+				refusalCount += len(groups[group].refusals)
 			}
 			if refusalCount == 0 {
 				t.Fatal("no command of a heavy client was refused")
 			}
 			for _, priority := range []Priority{PriorityNormal, PriorityHigh} {
-				if refusals := r.proposePuts(lightClient, priority, 8, 100).refusals; len(refusals) > 0 {
+				groups = append(groups, r.proposePuts(lightClient, priority, 8, 100))
+				if refusals := groups[len(groups)-1].refusals; len(refusals) > 0 {
 					t.Fatalf("light client at priority %d has refusals %v, expected none", priority, refusals)
 				}
 			}
@@ -40,7 +42,7 @@ func TestHeavyClientsDoNotDisplaceLightClient(t *testing.T) {
 			if revision := r.GetMachine().GetStore().GetRevision(); revision != expectedRevision {
 				t.Fatalf("revision is %d, expected %d", revision, expectedRevision)
 			}
-			r.requireNoPendingCost()
+			r.requireNoPendingCost(groups...)
 		})
 	}
 }
@@ -76,7 +78,7 @@ func TestCanceledCommandIsNotProposed(t *testing.T) {
 
 func TestSubstituteTakesPositionOfRefusedCommand(t *testing.T) {
 	r := startReplica(t, newTestConfig())
-	r.proposePuts(1, PriorityNormal, int(capacities[PriorityNormal]/minCommandCost), 8)
+	filling := r.proposePuts(1, PriorityNormal, int(capacities[PriorityNormal]/minCommandCost), 8)
 	put := encodePut(t, &pb.PutRequest{Key: []byte("key")})
 	g := newTestGroup().addCommands(lightClient, PriorityNormal, 1, put).addCommands(1, PriorityNormal, 1, put).addCommands(lightClient, PriorityNormal, 1, put)
 	g.substitute = encodePut(t, &pb.PutRequest{Key: []byte("substitute")})
@@ -85,7 +87,7 @@ func TestSubstituteTakesPositionOfRefusedCommand(t *testing.T) {
 	if keyCount := r.GetMachine().GetStore().GetSizes().KeyCount; len(g.refusals) > 0 || keyCount != 2 || g.GetResult(1).Revision != g.GetResult(0).Revision+1 {
 		t.Fatalf("refusals are %v, keyCount is %d and results are %+v, expected the substitute between the other commands", g.refusals, keyCount, g.commands)
 	}
-	r.requireNoPendingCost()
+	r.requireNoPendingCost(filling, g)
 }
 
 func TestTimedOutProposalHoldsCapacityUntilItCommits(t *testing.T) {
