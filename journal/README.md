@@ -27,6 +27,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
 | | [write-path](write-path.md) | Proposing in groups, fair admission, and what limits the write rate |
 | | [apply-prefetch](apply-prefetch.md) | Cache misses in apply: nil checks, tombstones and the length of a prefetch |
+| | [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
 | | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |
 | | [auth-tokens](auth-tokens.md) | Signed tokens, and permission checks without a lock |
 | | [memory-settings](memory-settings.md) | Collector pacing and huge pages |

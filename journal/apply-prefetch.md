@@ -35,7 +35,7 @@ Each of the last two changes is within the noise, so both were removed. That was
 
 The total gain is 17% of the time. The same gain on the fleet's 1.9 µs would give 1.6 µs; 750,000 writes/s need 1.33 µs.
 
-## Not tried
+## Left for [later](apply-time.md)
 
 Shares of the same 31.6 s: prefetching users and their permissions (13%, five levels of pointers), `updateTreeCounts`
 (4%, not prefetched), `cutWriteNumber` (3%, called twice), and the map of sessions (2%).
