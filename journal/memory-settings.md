@@ -77,3 +77,33 @@ hold slices of slabs and rely on the collector, so one missed reference count wo
 The formula in [the manual](../docs/configuration.md#memory) counts the state twice. A follower that restarts behind the retained log loads its own
 state and then receives the leader's, so with a smaller factor a full cluster could never repair one. With `--memory-limit 1GiB`, a full quota of 100 KB values and such a
 transfer, the replicas peaked at 388 to 454 MiB.
+
+## The arena, decided
+
+A second [prototype](experiments/slab-arena.patch) reuses slabs at once and counts no references, so it bounds what an arena could gain. One replica, direct with mutual TLS and auth,
+saturating 512 B puts, 256 MiB of history and no snapshots. Four alternating runs, with 2.5 to 5.3 cores of steal:
+
+| | Heap | Arena |
+|---|---|---|
+| µs of CPU per put | 19.7, 18.8, 18.9, 19.9 | 18.8, 17.2, 18.8, 18.7 |
+| p99, ms | 24, 19, 23, 27 | 20, 22, 21, 23 |
+| Resident MiB | 799-817 | 811-835 |
+| Collections | 9-10 | 5-6 |
+| Share of the profile: marking; allocating and writing records | 0.45%; 2.1% | 0.28%; 4.4% |
+
+The arena's runs took 5% less CPU time, but each also had less steal than its partner, and the profile shows no gain in the code that changed. It saves no memory, because log entries need the same headroom.
+Under `fleet`, slabs are only 20 to 25% of the allocation, and log entries 37 to 42%. **Slabs stay on the heap**, where a response or a snapshot cannot outlive its bytes.
+
+## What the collector costs
+
+| Profile between machines, aggregated | Marking | Sweeping | Assists |
+|---|---|---|---|
+| `--rate 10`, 60,000 leases, two runs | 0.3%, 0.7% | 0.2% | 0.01% |
+| 600,000 leases | 1.6% | 0.3% | No sample |
+
+A local replica allocated 24 to 30 MB/s at 210,000 writes a second, so with 2 GB it collects about every 20 s. Leases are no longer among the objects. What remains is the tree's leaves, and about six objects
+per direct watch stream: with 300,000 streams on a replica, a cycle took 0.3 to 0.6 s on four busy cores. Lagging watchers triple the allocation.
+
+Merging a leaf's slots into its node would remove a quarter of the tree's objects, an estimated 0.1% of the CPU time, and was not built. The effect of a cycle on the p99 was not resolved on that machine.
+
+A heap of 1 GiB or more now also keeps 64 MiB resident ahead of slow growth. The loops otherwise take the first touch of each huge page while the history fills. Its gain was not measured.

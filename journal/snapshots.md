@@ -34,7 +34,7 @@ one write; below 128 KiB the difference is within the noise. The defaults are 8 
 A fixed rate would let the log grow without bound under a heavier load. So a save runs at the higher of
 the default rate and the rate that finishes it in 20 s: the rate follows the amount of new data.
 That rate was later restricted to the time in which the save is behind the writes: see [loop-scheduling](loop-scheduling.md).
-[restart](restart.md) has the present schedule.
+[restart](restart.md) has the next schedule, and [the last section](#one-schedule) the present one.
 
 A transfer to a peer interrupts a paced save. The synced chunks are kept and the next save resumes, since
 a follower that keeps asking for snapshots could otherwise prevent every save, and the log would never shrink.
@@ -61,10 +61,46 @@ one that lags. Stopping the WAL at a fixed size would stall it for the rest of t
 
 The third row was a surprise. On a saturated disk the next segment is late, so the current one grows. It was then recycled at that size, and grew again, to 245 MB.
 
-The lost throughput is inherent: a WAL that is shorter than the history means that every value is written twice. 4 KiB puts fell from 82,000 to 65,000 a second.
+The lost throughput seemed inherent: a WAL that is shorter than the history means that every value is written twice. 4 KiB puts fell from 82,000 to 65,000 a second.
 A leader commits at most 16 MiB beyond its own WAL, since the followers would otherwise carry the load on while its writes wait.
 
 Reclamation, compaction and the snapshot trigger count the bytes that commands *write*. A put that keeps a 1 MiB value is a command of a few bytes,
 so a replay applied thousands of them before it reclaimed anything.
 
 A received snapshot only interrupted the periodic save, which could resume first and hold the store for its 30 s. It now ends that save.
+
+## Writing large values once
+
+That was wrong. Compression was not the cause either: large commands skip it. `237f258` was faster because its saves lagged, so that most values were compacted before they were written again.
+
+| Design | Verdict |
+|---|---|
+| A limit of 4 GiB | Matches `237f258` by restoring its fault |
+| Leave the history out of snapshots | A replayed transaction may read an old revision. Not built |
+| **Refer to the values in the WAL** | A hard link keeps the segment, so the manifest's rename still commits everything, and the link count tells the WAL not to overwrite it, also after a crash |
+
+Apply finds each large value in its entry and compares the bytes, so no command format is involved. The chunk's checksum covers the reassembled content.
+Only sealed segments are linked, because recovery may overwrite a damaged last batch. A save waits up to a second for that, since it would otherwise copy an eighth of the values.
+
+Thousands of puts a second on five replicas with three cores each and one disk, direct, with mutual TLS and auth. Each row's three runs alternated with those of `237f258`, which follow the slash.
+
+| Build | 64 KiB, first second | 1 MiB | 64 KiB, full history |
+|---|---|---|---|
+| `b7dbc42` (medians) | 4.1 / 5.8 | 0.26 / 0.34 | |
+| Links | 4.9, 4.6, 4.6 / 2.0, 5.5, 4.8 | 0.35, 0.34, 0.34 / 0.22, 0.37, 0.33 | 4.8, 4.5, 4.5 / 3.7, 5.5, 5.6 |
+| ... and peer frames encrypted without a copy, 192 KiB at a time | 5.3, 4.8, 5.3 / 2.9, 5.2, 5.1 | 0.36, 0.42, 0.40 / 0.22, 0.36, 0.38 | 4.7, 4.8, 5.1 / 4.5, 5.4, 6.1 |
+
+The first run of `237f258` was always the machine's first, and paid for the first touch of its memory. A window of 32 MiB for large commands instead of 6 changed nothing (5.2, 5.3, 5.0).
+With a full history, each linked segment was removed and a new one extended. The snapshot now returns them to the WAL.
+
+## One schedule
+
+A save followed both the log's growth and the replay time, which it sampled every 250 ms. At high rates each sample made megabytes due at once, and they were written with eight parallel writes of 1 MiB.
+Replay time is now a third measure of growth, and the save follows growth in writes of 64 KiB. It ends within 0.75 of the setting instead of 1.5, which keeps the replay short.
+
+That saves follow each other closely is not a cost in itself. At 310,000 writes a second one takes 4.3 to 5.7 s of every 7, and each record is written once: about 6 MB/s beside 12 of WAL.
+Longer intervals would save only the metadata, and lengthen the replay. Profiles between machines at `--rate 10` gave snapshots 0.7 and 1.2% of the replicas' CPU time, and 1.7% with 600,000 leases.
+
+Half of the latter was building the image, which sorted the leases and grew three copies. `BenchmarkBuildImage` fell from 239-284 ms and 111 MB to 50-64 ms and 29 MB, on a busy machine.
+
+One replica on eight cores of that machine, killed after 100 s of that load with 2 GB and a full history, was ready again after 7.4 and 6.4 s, with 3.8 GiB resident.

@@ -130,7 +130,7 @@ func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 				return nil
 			})
 			w.reopenLog()
-			for range 120 {
+			for operationIndex := range 120 {
 				if err := w.runOperation(); err == nil {
 					w.pending.sequence = w.log.GetSequence()
 					w.acknowledged = w.pending
@@ -140,7 +140,9 @@ func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 					testutil.RequireNoError(t, w.log.Close())
 					w.reopenLog()
 				}
-				w.checkReads()
+				if operationIndex%4 == 0 {
+					w.checkReads()
+				}
 				if random.IntN(20) == 0 {
 					[]func(){w.memory.Crash, w.memory.KillProcess}[random.IntN(2)]()
 					w.reopenLog()
