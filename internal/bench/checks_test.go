@@ -199,6 +199,10 @@ func TestEachCheckFailsOnItsFault(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			result := runWithFault(t, testCase.workload, testCase.fault, max(testCase.duration, time.Second), testCase.isFinalCheck)
+			// A run can end before the fault has had an effect.
+			for duration := 2 * time.Second; testCase.isFinalCheck && result.GetViolationCount() == 0 && duration <= maxDoubledDuration; duration *= 2 {
+				result = runWithFault(t, testCase.workload, testCase.fault, duration, true)
+			}
 			if result.Violations[testCase.expected] == 0 {
 				t.Fatalf("expected a violation of %s:\n%s", testCase.expected, result.FormatSummary())
 			}

@@ -18,6 +18,8 @@ import (
 	"quorate/test/cluster"
 )
 
+const maxDoubledDuration = 10 * time.Second
+
 func newOptions(endpoints ...string) driver.Options {
 	return driver.Options{
 		Endpoints: endpoints, Client: driver.LeanClient, Duration: time.Second, DrainTimeout: cluster.Timeout,
@@ -49,10 +51,27 @@ func runWorkload(t *testing.T, options driver.Options, workload driver.Workload)
 	return result
 }
 
+// runCleanWorkload doubles the duration while it is too short for one of counters. No run may have a failure.
+func runCleanWorkload(t *testing.T, options driver.Options, workload driver.Workload, counters ...report.Counter) {
+	t.Helper()
+	for ; ; options.Duration *= 2 {
+		result := runWorkload(t, options, workload)
+		isZero := func(counter report.Counter) bool { return result.GetCount(counter) == 0 }
+		if hasFailure(result) || options.Duration > maxDoubledDuration || !slices.ContainsFunc(append(counters, report.Requests), isZero) {
+			requireCleanResult(t, result, counters...)
+			return
+		}
+	}
+}
+
+func hasFailure(result *report.Result) bool {
+	return result.GetViolationCount()+result.GetCount(report.Errors)+result.GetCount(report.LeasesLost) > 0
+}
+
 // requireCleanResult requires that nothing failed, and that each of counters is positive.
 func requireCleanResult(t *testing.T, result *report.Result, counters ...report.Counter) {
 	t.Helper()
-	if result.GetViolationCount()+result.GetCount(report.Errors)+result.GetCount(report.LeasesLost) > 0 {
+	if hasFailure(result) {
 		t.Fatalf("expected no violation, error or lost lease:\n%s", result.FormatSummary())
 	}
 	for _, counter := range append(counters, report.Requests) {
@@ -70,7 +89,7 @@ func TestSingleOperationsPassWithEveryClient(t *testing.T) {
 		for _, options.Client = range []driver.ClientKind{driver.LeanClient, driver.BatchClient, driver.StockClient, driver.JSONClient} {
 			if operation.Name != "echo" && (options.Client != driver.JSONClient || operation.SupportsJSON) {
 				t.Run(operation.Name+"/"+string(options.Client), func(t *testing.T) {
-					requireCleanResult(t, runWorkload(t, options, newSmallSingle(operation.Name)))
+					runCleanWorkload(t, options, newSmallSingle(operation.Name))
 				})
 			}
 		}
@@ -93,7 +112,7 @@ func TestEchoServersReturnEveryRequest(t *testing.T) {
 			go func() { _ = serve(listener) }()
 			options, workload := newOptions(listener.Addr().String()), newSmallSingle("echo")
 			options.Client, workload.RatePerSecond = driver.EchoClient, 1000
-			requireCleanResult(t, runWorkload(t, options, workload))
+			runCleanWorkload(t, options, workload)
 		})
 	}
 }
@@ -104,8 +123,8 @@ func TestBroadcastPassesDirectlyAndThroughProxy(t *testing.T) {
 	workload := newSmallBroadcast()
 	// Values of this size make the checker trim its log.
 	workload.ValueBytes, workload.ChangesPerSecond = 4096, 400
-	requireCleanResult(t, runWorkload(t, newOptions(c.GetEndpoints()...), workload), report.Deliveries)
-	requireCleanResult(t, runWorkload(t, newOptions(c.StartProxy().ClientAddress), newSmallBroadcast()), report.Deliveries)
+	runCleanWorkload(t, newOptions(c.GetEndpoints()...), workload, report.Deliveries)
+	runCleanWorkload(t, newOptions(c.StartProxy().ClientAddress), newSmallBroadcast(), report.Deliveries)
 }
 
 func TestFleetScenariosPass(t *testing.T) {
@@ -168,7 +187,7 @@ func TestFleetAuthenticatesWithPassword(t *testing.T) {
 	}
 	options := newOptions(c.GetEndpoints()...)
 	options.User, options.Password = "root", "secret"
-	requireCleanResult(t, runWorkload(t, options, newSmallFleet()), report.Deliveries)
+	runCleanWorkload(t, options, newSmallFleet(), report.Deliveries)
 }
 
 // progressHook is called with the progress line of each second.
