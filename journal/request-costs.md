@@ -108,13 +108,29 @@ over eight intervals. Apply hashes a whole role at each change, hence the limit 
 With replicas on their own cores, the copying transactions delayed one replica's light client by 59 ms and another's by 358 ms. Admission counts only the proposer's
 own backlog, so the fastest replica set the pace for all. A long command now keeps its capacity, and its response, until apply has been idle for as long as it was busy.
 Refusing would hit a sequential client, and delaying the proposal would hold up a proxy's whole session.
+On an idle machine, alternately: 2,196, 49 and 41 ms on `422eeb4`, and 26, 34 and 28 ms on `bd4e9ed`, which has other changes too.
 
 Five revocations of 100,000 scattered keys took 40 to 55 ms each among ten million keys, and every replica admits one at once: 233 ms with three replicas.
 Prefetching the entries and last events (91 ms against 94 on a busy machine) and also the tree's leaves (105 ms) gained nothing. The limit is now 50,000 keys.
 
 A stall of 1.3 s on one replica was not the product's: its consensus thread spent 841 ms in one step with no CPU time and no context switch, on a host that stole a quarter of the CPU.
 
-## Result
+## Other delays
+
+| Cause | Change | Longest light request, before and after |
+|---|---|---|
+| Every JSON list transcoded on its own goroutine, and the loops yield to the same run queue | Half of the cores transcode at a time | 166, 140, 111 ms; 10, 6, 7 ms |
+| Presumably: a sort copies and clears up to 160 MB of candidates without preemption, and a collection waits for that | It copies in steps | 67, 221, 160 ms; 40, 47, 87 ms. One replica alone showed no difference, so the cause is unproven |
+| 6 MiB of large commands per replica are a long queue on a slow disk | The window follows the commit latency | With a target of 25 ms: 158, 253, 395 ms; 116, 155, 320 ms, for 18% fewer puts. The target is 50 ms, whose cost in puts was not measured |
+
+Large values can still leave one follower behind, by 0.8 to 1.5 s at worst: the window sees only the majority's latency. A lag flag from the leader could pace all
+proposers, but a slow or recovering follower would then limit everyone's large writes. It was not built.
+
+The light clients first shared their process with the heavy ones, and all replicas shared their cores. Once they were separated, the 251 ms beside `LeaseLeases`
+and the 0.3 s beside proxied scans did not recur. The scan of the leases also had no time slices, and now has.
+[Performance](../docs/performance.md#isolation) has the current figures.
+
+## The first result
 
 The longest latency of a client that writes, reads and renews beside each load. Three replicas and all clients share 14 cores of an
 AMD EPYC VM, directly and without TLS or auth. Each figure is one run:
