@@ -209,6 +209,8 @@ func (c *Cluster) StartProxyTo(endpoints []string, flags ...string) *Endpoint {
 	proxy := c.newEndpoint(fmt.Sprintf("proxy%d", c.proxyCount), fmt.Sprintf("%s.%d", c.subnet, 100+c.proxyCount), "proxy")
 	proxy.Arguments = slices.Concat(proxy.Arguments, []string{"--listen", proxy.ClientAddress}, c.BuildClientFlags(endpoints...), flags)
 	proxy.CommandPrefix = c.ProxyCommandPrefix
+	// An inherited GOMAXPROCS would change the default of --cores, and so the number of upstream connections.
+	proxy.Environment = []string{"GOMAXPROCS="}
 	proxy.Start()
 	proxy.WaitUntilReady()
 	return &proxy
