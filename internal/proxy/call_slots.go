@@ -8,7 +8,7 @@ import (
 )
 
 // maxSeparateCallsPerWorker keeps one worker from holding the whole output budget. Further calls wait.
-const maxSeparateCallsPerWorker = 16
+const maxSeparateCallsPerWorker = 48
 
 // getWorkerBucket identifies the connection on which a separate or relayed call reached its first proxy.
 // Such a call lasts as long as its worker likes, so the workers of one host must not share a limit.

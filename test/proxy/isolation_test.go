@@ -68,7 +68,7 @@ func TestUnreadListsDelayNoOtherWorker(t *testing.T) {
 		testutil.RequireResult(client.Put(ctx, fmt.Sprint("a", index), strings.Repeat("v", 1<<20)))(t)
 	}
 	conn := dialWithSmallWindow(t, host.ClientAddress)
-	for range 16 {
+	for range 48 {
 		list := testutil.RequireResult(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName))(t)
 		testutil.RequireNoError(t, list.SendMsg(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}))
 		testutil.RequireResult(list.Header())(t)

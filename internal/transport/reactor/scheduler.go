@@ -85,7 +85,7 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 			byteCount, remainingEvents := p.runTurn(batch, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			p.eventCount++
-			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount)
+			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount, len(p.readySlots))
 			if remainingEvents&unix.EPOLLIN == 0 {
 				slot.readyTime = p.now
 			}
@@ -113,9 +113,10 @@ func (s *Socket) getPollCost(byteCount int) int {
 	return byteCount
 }
 
-func (s *Socket) getTurnCost(byteCount int) int64 {
+// getTurnCost gives a socket with read priority at least as many turns as the other ready sockets together, up to turnCostBytes of them.
+func (s *Socket) getTurnCost(byteCount, otherReadyCount int) int64 {
 	if s.HasReadPriority {
-		return turnCostBytes
+		return int64(max(turnCostBytes/(otherReadyCount+1), 1))
 	}
 	return int64(turnCostBytes + byteCount)
 }

@@ -10,7 +10,7 @@ import (
 
 // minVectoredBytes is the size from which a response saves more by avoiding
 // the copy into output than by sharing a system call with other responses.
-const minVectoredBytes = 48 << 10
+const minVectoredBytes = 16 << 10
 
 // vectoredWrite lists the buffers of one system call. Several shorter calls would delay the loops
 // on the same core less, but make TCP BBR stall the connection (journal/single-operations.md).
