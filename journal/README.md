@@ -46,6 +46,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
 | | [watch-memory](watch-memory.md) | Large events for streams that do not read |
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
+| | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
+| | [large-responses](large-responses.md) | Large reads and lists through a proxy |
 | | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |

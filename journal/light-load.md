@@ -42,6 +42,16 @@ apply: 6.6 to 6.8 cores. The p99 of 35 to 41 ms in those runs says little, becau
 
 60 proxies at 115 requests/s each, plaintext, one run: a byte relay 105 µs per request, the proxy 153 µs, that of `237f258` 162 µs.
 With one core, its poller waits in the runtime's network poller and makes only raw system calls, so an event wakes one thread.
-With TLS, 56% of its time is in system calls, and the rest is spread thinly over code that runs with cold caches. The target of 1.3 times the relay is missed.
+With TLS, 56% of its time is in system calls, and the rest is spread thinly over code that runs with cold caches.
+
+A trace shows no system call to remove: an event takes three polls, one read and one write, as in the relay. Two changes remained. Each build ran beside the others on the same
+busy cores, with 12 proxies, TLS and auth. The relay passes its workers' TLS through, so it encrypts nothing.
+
+| µs per request | Three runs | Against the relay |
+|---|---|---|
+| Relay | 177, 206, 163 | |
+| Proxy | 245, 264, 239 | 1.39, 1.28, 1.47 |
+| With the program and the heap on huge pages, for 4 MiB more memory | 227, 252, 229 | 1.28, 1.22, 1.41 |
+| And with the probe on a `timerfd`, which responses postpone. A runtime timer woke two threads five times a second | 219, 242, 217 | 1.24, 1.18, 1.33 |
 
 The first relay cost 380 µs, twice the proxy. It blocked in `epoll_wait`, and each return woke the runtime's monitor thread for a burst of short sleeps.
