@@ -47,6 +47,35 @@ A third poller on the service core gained nothing with 600 connections per repli
 |---|---|---|
 | 16.0, 15.7, 12.7 | 14.7, 11.7, 18.4 | 17.6, 18.8, 20.5 |
 
+### All 60,000 connections
+
+Five replicas on 15 cores, scale 1, mutual TLS and auth; one 5 s run each, with at most 0.3 core of steal. The variants are in [a patch](experiments/poller-variants.patch).
+
+| Variant | Read p50 / p99, ms | Watch p99, ms | Cores |
+|---|---|---|---|
+| Plaintext echo, 344,000 requests/s | 0.08 / 0.9 | | 7.2 |
+| The same at 490,000, which has as many data packets as the fleet with its deliveries | 0.11 / 6.8 | | 9.2 |
+| **As built** | 99 / 229 | 397 | 12.8 |
+| Delayed watch writes run when the poller is idle, or on another goroutine | 58 / 226 | 344 | 13.7 |
+| Plus watch turns of a fifth of the poller's time, instead of half | 20 / 108 | 1,376 | 13.3 |
+| Plus short watch turns and a third poller instead | 20 / 106 | 557 | 13.7 |
+
+TCP alone takes 9.2 of the 15 cores, so the kernel does not rule out the target of 25 ms. It leaves 17 µs per request for TLS, Raft, the WAL and all else, with cold caches.
+The variants only move delay from the requests to the watches, and none meets either target, so none was kept.
+
+With 3,000 connections the same variants, and offloading writes from 100 sockets on, showed no gain. Those runs had 0.1 to 3.6 cores of steal, which decided the result:
+the lock p99 was 5.3 to 8.4 ms up to 0.3 core, and 10 to 28 ms above.
+
+### Cache misses under TLS
+
+With 600 connections per replica, `crypto/tls` had 9.3% of a replica's time and finding the certificate's user 3.4%, nearly all in dependent cache misses.
+A stream now prefetches its session, ciphers and input buffer, whose addresses it finds by reflection, and the connection keeps the certificate's name.
+The shares fell to 7.0%, with the prefetches, and 1.7% (one profile each). The effect on `fleet`'s latency was below the noise.
+A record layer of our own would save more, and was not built: it would replace reviewed cryptographic code.
+
+An idle connection with mutual TLS holds 12.0 to 12.3 KB of heap after a collection, and 14.4 to 14.8 KB with a watch and a keepalive stream
+(`TestIdleConnectionStaysWithinMemoryLimit`). The earlier 42 KiB of resident memory included the handshakes' garbage.
+
 ## What each trick gains
 
 | Mechanism | With | Without | Decision |
