@@ -40,3 +40,9 @@ two requests, and the replicas' packet rate was the same at every load. Only a l
 A follower that continued after 12 s proposed the renewals in its sockets, and dead workers' leases lived another TTL. Treating the stream's
 end as a cancellation fixed the test but not the cluster: under load that end waits behind flow control. Counting the socket's end of file was not enough
 either, probably because it waits behind unsent bytes too. The proxy now resets the connection.
+
+## Prefetching callers
+
+With a user per host, each read followed four cold pointers: the caller, its resolution, the user and its permissions. That was a third of the time after the barrier.
+Prefetching them level by level for 64 reads took that phase from 3.2-3.8 s of CPU to 2.4-2.9 s, and a replica from 3.2-3.3 µs per request to 2.9-3.1
+(one replica, `fleet --client batch --read-factor 3`, 200 MB, mutual TLS and auth, three alternating runs).

@@ -7,7 +7,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
+	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/batchrpc"
@@ -117,6 +119,7 @@ func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
 		l.resetResponseLimit()
 		keyHashes := l.keyHashes
 		for reads := range slices.Chunk(l.reads, maxReadsPerGroup) {
+			prefetchCallers(reads)
 			b.store.PrefetchKeys(keyHashes[:len(reads)])
 			keyHashes = keyHashes[len(reads):]
 			l.answerReads(batch, reads)
@@ -126,6 +129,23 @@ func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
 	clear(l.reads)
 	*l = readList{reads: l.reads[:0], keyHashes: l.keyHashes[:0], bodies: l.bodies[:0]}
 	readListPool.Put(l)
+}
+
+// prefetchCallers follows the pointers from each caller to its permissions one level at a time, so that the cache misses overlap.
+func prefetchCallers(reads []batchedRequest) {
+	resolutions := make([]*auth.Resolution, 0, maxReadsPerGroup)
+	for index := range reads {
+		if resolution := reads[index].Caller.GetResolution(); resolution != nil {
+			cacheline.PrefetchValue(resolution)
+			resolutions = append(resolutions, resolution)
+		}
+	}
+	for _, resolution := range resolutions {
+		cacheline.PrefetchValue(&resolution.User.Access)
+	}
+	for _, resolution := range resolutions {
+		resolution.User.PrefetchRanges()
+	}
 }
 
 func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {

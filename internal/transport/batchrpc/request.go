@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/wire"
 )
 
@@ -155,6 +156,7 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 			return nil, errMessageSize
 		}
 		request := Request{Kind: Kind(kind), Caller: d.callers[handle]}
+		cacheline.PrefetchValue(request.Caller)
 		if request.Kind.IsWrite() {
 			request.Number = scanner.ReadWriteNumber()
 		}
