@@ -59,3 +59,50 @@ A fleet write takes 55 to 57% of its earlier time. The goal was half.
 The budget now grows with the square of the reclaimable bytes, so it settles where it matches the work. The first version starved the paced cleaning at low rates,
 which the test of flat memory caught; elapsed time now pays for that.
 
+**Bursts.** With all that, reads on separate machines still waited 30 ms for apply at the 99th percentile on the leader. Page faults, the collector and snapshot captures were the suspects.
+A [trace](experiments/apply-trace.patch) of one local replica at rate 10 showed otherwise. Slab allocation took 2 to 7 ms per second, and a capture about 1 ms.
+Most seconds' longest step, 15 to 50 ms, applied 10,000 to 28,000 commands that had committed at once. Every read then waited for all of them, although none had been answered.
+
+The leader now commits only 5 ms of log time or 64 KiB beyond its applied index. Delaying a commit is always safe, and the writes wait for apply either way.
+A window in bytes or entries alone was rejected by arithmetic: it would limit puts of 1 KiB to one window per cycle.
+On a busy disk at rate 7, the median of each second's longest step fell from 3,000 to 1,250 commands (one run each). On an idle machine it changes nothing measurable (below).
+It does not help if the commands also *arrive* within 5 ms.
+
+In those steps apply also spent up to a fifth of its time completing groups, for which it took the pollers' admission mutex. The pollers now refund their clients' charges themselves.
+
+Not changed: the first renewals after a capture copy the lease table's pages, 4 MB for 60,000 leases.
+
+## Result
+
+Three alternating runs on a machine that ran nothing else, direct with mutual TLS and auth. The first run of each earlier build had a busy host.
+
+| `fleet --client batch --rate 10 --read-factor 0.1 --data-scale 0.25`, three replicas of 6 cores, 96 MiB of history | `44dcf37` | Without the window | `53249c4` |
+|---|---|---|---|
+| CPU seconds of the three apply threads in their profiles | 18.9, 18.8, 18.7 | 14.3, 14.1, 13.6 | 13.7, 13.3, 13.5 |
+| Read p50, ms | 15.8, 7.0, 7.6 | 4.1, 3.1, 2.2 | 2.7, 2.4, 2.3 |
+| Read p99 | 62, 33, 41 | 30, 29, 18 | 26, 17, 22 |
+| The generator's send lag, p99 | 24, 13, 13 | 18, 20, 6 | 17, 7, 8 |
+
+The thread takes 72% of its earlier time, not the benchmark's 56%. It also decompresses, wakes pollers and writes their results. It now waits less, so its batches are probably shorter too.
+
+| Five replicas on 15 cores: thousands a second / p99 in ms | `237f258` | `53249c4` |
+|---|---|---|
+| `txn --value-size 16 --clients 8000`; 7% of the compares fail | 384 / 101, 458 / 139, 475 / 90 (another series) | 956 / 32, 933 / 24, 1,025 / 61 |
+| `txn --keys 20000` | 182 / 16.9, 199 / 11.8, 201 / 7.9 | 237 / 6.8, 234 / 6.7, 260 / 6.0 |
+| `put --keys 20000` | 178 / 50, 272 / 6.3, 274 / 5.5 | 249 / 6.7, 252 / 6.7, 266 / 6.0 |
+
+The first row was 675 to 754 before the last four changes of the first table, and 841 to 923 without the window, in a build with the trace. Its 3 s do not fill the history.
+
+## What gained nothing
+
+| Design | `fleet`, ns per command |
+|---|---|
+| One permission check for a single-key transaction, found by comparing its keys ([patch](experiments/apply-single-key-check.patch)) | 1186 → 1180, 1120 → 1120 |
+| A 512 KiB cache of recently written keys before the hash index ([patch](experiments/apply-recent-keys.patch)) | Apply 1145 → 1082, but reclamation 200 → 264 |
+| A tree search without branches ([patch](experiments/apply-branchless-search.patch)) | 1076 → 1120, 1149 → 1182, 1145 → 1246 |
+| 128 commands per batch | 1076 → 1088, 1149 → 1160, 1145 → 1176 |
+| Keeping the record that a compare has decoded | 1106 → 1109, 1253 → 1285 |
+| Profile-guided optimization, mostly from profiles of earlier builds | 1276 → 1277, 1346 → 1363 |
+
+A decoding stage on another core was not built. Decompression and decoding are now 11% of the thread, and a decoded command is five lines that apply would fetch from that core.
+A lock's key stays in the ordered index while its tombstone is retained, so only the counts change, which is 7%.
