@@ -287,7 +287,7 @@ func (p *Proxy) connectLink(ctx context.Context, target endpoint, pollerIndex in
 
 // probeLink returns nil if the upstream of l can serve linearizable reads.
 func (p *Proxy) probeLink(ctx context.Context, l *link) error {
-	response, err := l.conn.CallAndWait(ctx, probeMethod, nil)
+	response, err := l.callWithinStreamLimit(ctx, probeMethod)
 	if err != nil {
 		return err
 	}

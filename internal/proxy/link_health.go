@@ -2,7 +2,9 @@ package proxy
 
 import (
 	"context"
+	"errors"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
@@ -32,6 +34,16 @@ func (s *backlogSampler) hasBacklog() bool {
 	return byteCount >= minBacklogBytes
 }
 
+// callWithinStreamLimit makes a call without a request. It waits while an overloaded upstream allows no further stream.
+func (l *link) callWithinStreamLimit(ctx context.Context, method *rpc.Method) ([]byte, error) {
+	for {
+		response, err := l.conn.CallAndWait(ctx, method, nil)
+		if !errors.Is(err, rpc.ErrTooManyCalls) || !clock.SleepUnlessDone(ctx, sampleInterval) {
+			return response, err
+		}
+	}
+}
+
 var echoMethod = rpc.NewMethod(batchrpc.ExchangeMethod)
 
 // startEcho returns a context that ends when the upstream has ended an empty batch stream, for which it needs no quorum.
@@ -40,7 +52,7 @@ func (l *link) startEcho(ctx context.Context) context.Context {
 	echo, finishEcho := context.WithCancel(ctx)
 	go func() {
 		defer finishEcho()
-		_, _ = l.conn.CallAndWait(ctx, echoMethod, nil) // The stream has no response.
+		_, _ = l.callWithinStreamLimit(ctx, echoMethod) // The stream has no response.
 	}()
 	return echo
 }

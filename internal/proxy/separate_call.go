@@ -143,6 +143,9 @@ func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error)
 		c.releaseCall(batch)
 	case c.attemptCount < maxAttempts && identity.isRefused(c.call, err):
 		identity.replaceToken(batch, c.token, c.FlushBatch)
+	case errors.Is(err, rpc.ErrTooManyCalls):
+		c.attemptCount--
+		runAfter(retryDelay, c.FlushBatch)
 	case c.canRepeat(err):
 		batch.Defer(c)
 	default:

@@ -70,7 +70,8 @@ func (c loadConnection) HandleResponse(batch *rpc.Batch, _ []byte, err error) {
 	switch {
 	case err == nil:
 		c.successCount.Add(1)
-	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
+	// A saturated proxy also lowers the stream limit, at which this client refuses the call itself.
+	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), errors.Is(err, rpc.ErrTooManyCalls):
 		c.refusalCount.Add(1)
 	default:
 		c.failure.CompareAndSwap(nil, &err)
