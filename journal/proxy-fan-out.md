@@ -104,3 +104,30 @@ The timers allow 450 to 700 ms, so the old version's shorter times were suspicio
 
 Rejected by reasoning: counting any response as a sign of health, because a cut-off replica still answers serializable reads; and a second
 connection for probes, which doubles the replicas' connections and misses a failure of the first one.
+
+## One machine's share through both tiers
+
+On 40 load machines of 8 vCPUs, `broadcast` reached 708 million deliveries/s. Each machine has 75 host proxies, a rack proxy and a generator, and must make 30 million.
+`run-local --topology deployed --proxies 1 -- broadcast --hosts 75 --direct-share 0.975` reproduces that on 8 cores, with mutual TLS and auth.
+
+The bound is 1.6 GB/s through 1,500 Unix sockets. A bare loop on one thread, which has no wake-ups, needs:
+
+| Bytes per write | Interval, ms | Cores to write | Cores to read |
+|---|---|---|---|
+| 13,250 | 12.5 | 0.80 | 0.95 |
+| 26,500 | 25 | 0.58 | 0.78 |
+| 53,000 | 50 | 0.37 | 0.51 |
+
+| Cores; two runs each unless noted | Host proxies | Rack proxy | Generator | Million deliveries/s | Watch p99, ms |
+|---|---|---|---|---|---|
+| Before, idle machine | 3.07, 2.71 | 0.38, 0.36 | 2.2 | 30 | 67, 62 |
+| After | 1.80, 1.74 | 0.20, 0.20 | 2.0 | 30 | 77, 78 |
+| Before, a third of the machine's time stolen, one run | 3.56 | 0.36 | 1.7 | 25.5 | 2,048 |
+| After | 2.62 | 0.22 | 1.6 | 29.8 | 281 |
+
+The generator's figure includes all 20,000 puts a second. Comparing deliveries is 5% of it, and socket reads are half. Four changes, which were not measured apart:
+
+- Rounds last up to 50 ms and 60 KiB, instead of 25 ms and 32 KiB.
+- Feeds refer to one buffer per round. With a copy each, 75 feeds filled a rack proxy's round at 14 KB.
+- A lagging watcher copies whole blocks. Each used to decode and encode every event, so a host proxy that fell behind did that work 20 times.
+- The live scan forwards an event's encoding. It still decodes the event to match it; both together were 6% of a host proxy.

@@ -33,7 +33,7 @@ event, so the search now jumps by the difference of revisions.
 | 3,000 idle watches after a proxy restart, plaintext | 1.11, 1.04, 1.04 s | |
 
 The second row misses its target of 1 s. etcd's Go client creates one watch at a time, and each takes a round trip to a replica for its
-authorization. Answering before that would save most of the time, and would report `created` for a forbidden watch.
+authorization; see [the bound](#the-bound-for-a-restarted-proxy).
 
 ## The proxy
 
@@ -49,3 +49,45 @@ took longer than the interval that it covered, and so the next pass was longer. 
 
 In the same change a watcher's first page became small (16 KiB), with 4,080 such fetches in flight and 16 full ones. Before, 256 fetches of
 either size shared one queue. Its own gain was not measured.
+
+## Replay
+
+With 600,000 workers the watch p99 was 477 ms. The global put and the collector were the suspects. The cause was rebalancing: when a rack proxy changed its replica,
+it subscribed 60,000 watches under a mutex that every poller needs, and then sent all of them through catch-up.
+
+So the feed got the cursor of the first plan after all, but only where a scan is cheaper than the fetches: up to 64 revisions per range. A rack proxy replays its log,
+gaps included, so it merges no fetches. Subscriptions are now also added and removed in turns. A second feed that overlaps the first would avoid even the pause, but not after a crash.
+
+One rack's share is `fleet --scale 0.25 --data-scale 0.01 --rate 0.3` through one proxy of 3 cores, with mutual TLS and auth, on an idle machine. Each cell is the p99 of 12 s, in ms:
+
+| | Read | Watch | Global put |
+|---|---|---|---|
+| Before, with two changes of replica | 46 | 332 | 406 |
+| Before, with none | 2.3 | 12 | 18 |
+| After, with none | 2.0, 2.1 | 14, 13 | 31, 29 |
+
+With the feed's replica shut down, the worst second had a read p99 of 87 ms and a watch p99 of 655 before, and 7 and 87 after, in one run each.
+At `--scale 0.2 --rate 4 --read-factor 0.1` through four proxies, with the leader killed, the worst second's watch p99 was 112 ms before and 25 after. How many feeds were on that leader was not recorded.
+
+The proxy's collector marked 51 MiB for 67-89 ms every 13 s on a busy machine. A proxy with several cores now lets its heap grow by 256 MiB instead of 50. That gain was not measured.
+
+## Other clients during a resume
+
+The benchmark sent one put at a time, so a stall counted once. It now starts a put and a read every millisecond. A trace of the turns showed that requests and
+pages cost over three times their estimate, so a poller that had stalled for 12 ms took a turn of 44 ms. They are now bounded by time, and a turn grows only after two long waits.
+Decoding requests in turns, by itself, gained nothing: a put p99 of 74 ms against 72 in the former benchmark.
+
+| Idle machine, mutual TLS and auth, two runs | Time, s | Put p99, ms | Read p99, ms | Longest request, ms |
+|---|---|---|---|---|
+| Before | 0.72, 0.53 | 170, 113 | 209, 112 | 264, 166 |
+| After | 0.52, 0.57 | 20, 21 | 21, 22 | 37, 35 |
+
+The percentiles cover only that half second, and miss the objective. The likely remainder is its start, when each poller reads 3,000 new streams in their order of arrival.
+
+## The bound for a restarted proxy
+
+With five replicas, mutual TLS and auth, 3,000 idle watches take 1.7 s, including the client's handshake and login. 3,000 consecutive reads of the same client take 1.37 s, and each creation needs the same barrier.
+The target of 1 s is out of reach unless a proxy answers before the replica does.
+
+It could, if each reply named the caller's whole permitted range: the proxy would report `created` for further ranges inside it, and hold their events until the replica agrees.
+A watch that is requested just after a revocation would then be created before its stream ends. The simulator checks that this never happens, so it was not built.

@@ -133,3 +133,51 @@ later second at 61-65 ms, whose cause was not found.
   to catch-up, where streams take turns. A limit on overlaps at creation was rejected: one client's ranges would get another's refused.
 - **Lateness counted from creation** cut off a watcher at 89 of 96 large events on a busy machine. Restarting the timeout when such a watcher halves its lag
   cut it off at 75 of 96: the large events were all in the older half of the revisions. The timeout now restarts at each new minimum of the lag.
+
+## The scan at ten times the load
+
+Behind 40 rack proxies at `--rate 10`, shards took 19% of a replica's CPU time: 10% for four scans of every event, and 8% for zstd.
+
+- **Compression** ran at 100 MB/s on bytes that one proxy read, to save about 1 ns per byte of encryption and sending. It now runs only for
+  events that several feeds share, and for a feed that was blocked in the last minute. S2 was rejected on paper: it still costs more than it saves.
+- **Matching** followed seven pointers for each hit, each a cache miss. The scan now looks up 16 keys at a time in an open hash table, and decodes only the selected
+  events. It remembers the uncovered range that most keys fall in, which saves the descent of the interval tree.
+  `-bench FeedScan` went from 219 and 202 ns per event to 144 and 206 on an idle machine, and from 698 to 303 on a busy one.
+- **One shard for all feeds** would scan once, but would put a fifth of a core and every resubscription on one poller. It was not built.
+
+## Overlapping ranges
+
+`go test ./test/watch -bench Overlapping`: 60,000 filtered watches of one client, and transactions of 1,600 puts that they all match. Longest delays in ms, one run in plaintext on an idle machine:
+
+| | Direct: read; watch | Through a proxy: read; watch |
+|---|---|---|
+| A feed's ranges move to catch-up, and the proxy fetches each | 48; 24 | 138; 575 |
+| Private intervals, and one pass over the tree to remove groups | 26; 23 | 67; 73 |
+
+A feed needs each event once, so it needs no list of its matching ranges. An interval that overlaps eight others of its feed goes in a private tree, which answers in one descent.
+That replaced the lagging ranges of feeds. What remains is the one turn that moves 60,000 watchers to catch-up.
+
+## A large fan-out
+
+A turn sends about 512 responses and then writes their connections. If a group's watchers are not in the order of their connections, 5,000 of them on 250 connections take
+ten writes per connection. Such a group now uses the delayed flush, and takes one. Sorting the watchers would do the same without a delay, but stalls a turn.
+On loopback, where packets are cheap, one rack's share of 600,000 workers showed only the cost: a p99 of 29-31 ms instead of 18 for the global put, and a read p99 of 2.0-2.1 instead of 2.3.
+It stays because packets were the first limit [between machines](topologies.md#across-a-network).
+
+## Two cores
+
+One poller spent 75% of its core on encryption and system calls while the second core idled. Direct, with mutual TLS and auth:
+
+| Million deliveries/s | Busy machine, one run | Idle machine, three runs of 2 s |
+|---|---|---|
+| `237f258` | | 25.5, 25.1, 23.3 |
+| One poller | 15.4 | |
+| Two pollers | 22.7 | 39.9, 37.9, 38.8, of 40 offered |
+| 16 cores, one run | | 260 |
+
+On the busy machine two pollers also gave 52% more gets and 20% more puts. That lowers every ratio of 16 cores to 2. A goroutine for bulk writes alone would have kept the ratios, and helped only watches.
+
+## Moves
+
+A stream follows its connection once it is idle. The new shard can be ahead, so watchers then catch up and a feed is [replayed](watch-catch-up.md#replay).
+Moving only to a shard that is behind would need neither, but a busy shard is always the one behind. A stream with over 4,096 watches stays, because indexing them stalls both pollers. The gain was not measured.

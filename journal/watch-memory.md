@@ -33,3 +33,10 @@ Peak resident MiB before and after the event, from `go test ./test/watch -run 'U
 | A million deleted keys, 300 unread watchers, 100 reading | 6,000 | 200 → 315 | | 24 → 39 |
 
 In the last row the test logs up to 5 s for a put and its delivery, while its own process receives 5 GB. Puts from another process took at most 19 ms meanwhile.
+
+## The budget
+
+The page cache reserves from the output budget, and gives way when that is full. It is emptied when idle, because a reservation of nearly the whole budget would otherwise wait for ever.
+
+A stalled watch connection holds at most 128 KiB, and only connections above 256 KiB were closed when the budget was exhausted. So enough connections exceeded any budget.
+One with a full socket is now closed from 16 KiB on.
