@@ -1,0 +1,28 @@
+# Tests on a slow machine
+
+## Problem
+
+Two tests that passed on an idle machine failed in CI. To find the others, every suite ran on 18 cores that other work held at load averages
+of 50 to 280, mostly at a lower priority than that work. The process tests also ran on two of those cores, and with `GOMAXPROCS=32`.
+
+## Failures
+
+| Test | Cause | Fix |
+|---|---|---|
+| proxy: `ElectionCallsHoldNoDataUnderTheirName`, `LargeResponsesStreamThroughBothTiers` | One context of 60 s bounded all calls of a test | `testutil.NewContext` has five minutes. Each wait keeps its 60 s |
+| bench: `PermittedFailuresAreCountedWithoutViolation` | Leases of 2 s expired during setup, while the test dropped the renewals that would have reported it | It drops renewals only while measuring, and runs until the loss is counted |
+| bench: `SingleOperationsPassWithEveryClient` | No request completed within 0.5 s | A run without input for a check is repeated with twice the duration. Each run must be clean |
+| compat: Kubernetes' `TestCompact` | It polls 100 ms for two commits | 3 s, in the temporary copy |
+| Six tests of proxies | An inherited `GOMAXPROCS` set `--cores` | The harness clears it |
+| The mutation "unanimous leader resigns during catch-up" | Not speed: its schedule held only snapshots, and a follower now catches up from the WAL | It holds entries too |
+
+Reading found more: a `Status` call had 1 s including its TLS handshake, two isolation tests needed a request to complete within 2 or 3 s,
+a cache check assumed a punctual renewal, and a pattern accepted only one digit of a TTL of 10 s.
+
+`make test` itself was much of the load. By default, 32 cores run 32 packages with 32 tests each, and each test starts up to eight processes. The packages
+that start processes now run after the others, with at most 50 tests at a time on 32 cores.
+
+## Unchanged
+
+`ConstantLeaderTransfers` took 21 and 32 s of its 60 s at a load average near 200. That limit is its only check of the transfers' speed, so it stays.
+Tests that keep a leader or a lease across their steps still assume that no process stalls for an election timeout or a TTL.
