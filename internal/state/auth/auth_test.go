@@ -206,3 +206,17 @@ func TestKeyCheckMatchesRangesOfAnyLength(t *testing.T) {
 		}
 	}
 }
+
+// An import keeps the empty ranges that older versions of etcd accepted.
+func TestEmptyRangeAffectsNoOtherPermission(t *testing.T) {
+	role := &Role{Name: "jobs"}
+	for _, bounds := range []string{"df", "mc", "xz"} {
+		role.Permissions = append(role.Permissions, Permission{Key: []byte(bounds[:1]), End: []byte(bounds[1:])})
+	}
+	state := BuildState(Settings{}, map[string]*User{"alice": {Name: "alice", Roles: []string{role.Name}}}, map[string]*Role{role.Name: role})
+	for key, expected := range map[string]bool{"c": false, "e": true, "g": false, "m": false, "y": true} {
+		if actual := state.Users["alice"].CanRead([]byte(key), nil); actual != expected {
+			t.Errorf("CanRead(%q) is %t, expected %t", key, actual, expected)
+		}
+	}
+}

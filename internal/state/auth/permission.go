@@ -44,6 +44,8 @@ func mergeIntervals(permissions []Permission, access authpb.Permission_Type) []i
 			end = append(slices.Clip(permission.Key), 0)
 		} else if isUnbounded(end) {
 			end = nil
+		} else if bytes.Compare(end, permission.Key) <= 0 {
+			continue // An import can contain empty ranges, whose bounds would not ascend.
 		}
 		intervals = append(intervals, interval{begin: permission.Key, end: end})
 	}
