@@ -47,7 +47,7 @@ func splitConditionalWrite(request *wire.TxnRequest, message []byte) (_ conditio
 func isPlainRead(operation *wire.Operation, key []byte) bool {
 	read := &operation.Range
 	return operation.Kind == wire.OperationRange && bytes.Equal(read.Key, key) &&
-		read.Revision == 0 && !read.HasRevisionFilters() && !read.IsKeysOnly && !read.IsCountOnly
+		read.Revision == 0 && !read.HasRevisionFilters() && !read.IsKeysOnly && !read.IsCountOnly && read.Selection == wire.SelectAllKeys
 }
 
 func appendCondition(buffer []byte, c condition) []byte {

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/transport/wire"
 )
 
 // generateConditionalTxn returns a conditional write of one key, or a transaction that differs from one in a few fields.
@@ -31,6 +33,10 @@ func generateConditionalTxn(random *rand.Rand) *pb.TxnRequest {
 			Key: drawKey(key), RangeEnd: drawKey(nil), Limit: drawRareNumber(), Revision: drawRareNumber(), MaxModRevision: drawRareNumber(),
 			SortTarget: pb.RangeRequest_SortTarget(drawRareNumber()), Serializable: isRare(), KeysOnly: isRare(), CountOnly: isRare(),
 		},
+	}
+	if isRare() {
+		selection := append(protowire.AppendTag(nil, wire.KeySelectionField, protowire.VarintType), byte(wire.SelectContenders))
+		operations[2].ProtoReflect().SetUnknown(selection)
 	}
 	compare := []*pb.Compare{
 		{TargetUnion: &pb.Compare_Version{Version: random.Int64N(4) - 1}},
