@@ -23,7 +23,9 @@ const (
 func (n *Node) limitToCommitWindow(savedIndex uint64) uint64 {
 	appliedIndex := max(n.appliedIndex, n.log.baseIndex)
 	getLogTime := func(index uint64) time.Duration { return n.log.getSlot(index).entry.LogTime }
-	if savedIndex <= max(n.commitIndex, appliedIndex) || getLogTime(savedIndex)-getLogTime(appliedIndex) > maxWithheldSpan {
+	// Log time advances only with entries, so an idle leader adds the time since its last one.
+	idleTime := n.now.Raw - n.lastEntryTime
+	if savedIndex <= max(n.commitIndex, appliedIndex) || getLogTime(savedIndex)-getLogTime(appliedIndex)+idleTime > maxWithheldSpan {
 		return savedIndex
 	}
 	endTime := getLogTime(appliedIndex+1) + commitWindowSpan

@@ -50,3 +50,13 @@ func TestCommitWindowExemptsShortAndLongBacklogs(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleLeaderWithStalledApplyCommitsWithheldEntries(t *testing.T) {
+	leader := saveBacklog(t, 150, time.Millisecond)
+	leader.Flush()
+	now := leader.now.Boot + maxWithheldSpan
+	leader.SetTime(Time{Boot: now, Raw: now})
+	if leader.Flush(); leader.commitIndex != leader.log.lastIndex {
+		t.Errorf("commitIndex is %d after %v, expected %d", leader.commitIndex, maxWithheldSpan, leader.log.lastIndex)
+	}
+}
