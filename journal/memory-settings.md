@@ -107,3 +107,8 @@ per direct watch stream: with 300,000 streams on a replica, a cycle took 0.3 to 
 Merging a leaf's slots into its node would remove a quarter of the tree's objects, an estimated 0.1% of the CPU time, and was not built. The effect of a cycle on the p99 was not resolved on that machine.
 
 A heap of 1 GiB or more now also keeps 64 MiB resident ahead of slow growth. The loops otherwise take the first touch of each huge page while the history fills. Its gain was not measured.
+
+## Soak of `8a62380`
+
+Two replicas, direct with mutual TLS and auth, held 2 GB for 6,000 workers and took 77,000 writes a second for 33 minutes. They reached 4,475 and 4,500 MiB after 15 minutes, as the history filled,
+and ended at 4,491 and 4,500 MiB.

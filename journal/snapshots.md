@@ -89,9 +89,11 @@ Thousands of puts a second on five replicas with three cores each and one disk, 
 | `b7dbc42` (medians) | 4.1 / 5.8 | 0.26 / 0.34 | |
 | Links | 4.9, 4.6, 4.6 / 2.0, 5.5, 4.8 | 0.35, 0.34, 0.34 / 0.22, 0.37, 0.33 | 4.8, 4.5, 4.5 / 3.7, 5.5, 5.6 |
 | ... and peer frames encrypted without a copy, 192 KiB at a time | 5.3, 4.8, 5.3 / 2.9, 5.2, 5.1 | 0.36, 0.42, 0.40 / 0.22, 0.36, 0.38 | 4.7, 4.8, 5.1 / 4.5, 5.4, 6.1 |
+| **... and segments returned to the WAL** (`c0d3c90`) | 5.0, 4.8, 4.7 / 5.4, 4.6, 4.9 | 0.40, 0.38, 0.36 / 0.34, 0.35, 0.35 | 5.7, 5.5, 6.0 / 5.3, 5.4, 5.5 |
 
-The first run of `237f258` was always the machine's first, and paid for the first touch of its memory. A window of 32 MiB for large commands instead of 6 changed nothing (5.2, 5.3, 5.0).
+In the two middle rows, the first run of `237f258` was the machine's first, and paid for the first touch of its memory. A window of 32 MiB for large commands instead of 6 changed nothing (5.2, 5.3, 5.0).
 With a full history, each linked segment was removed and a new one extended. The snapshot now returns them to the WAL.
+With three replicas on a disk that other jobs used, the last build's medians were 7 to 47% above those of `237f258`, but one first second had only 1,255 puts. Its cause was not found.
 
 ## One schedule
 
