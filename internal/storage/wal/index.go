@@ -13,6 +13,8 @@ import (
 const (
 	// extentBytes is the length at which an extent takes no further batch.
 	extentBytes = 512 << 10
+	// maxReadBytes excludes a batch that would overflow a peer's send queue. Recovery from damage writes the whole log as one batch.
+	maxReadBytes = 32 << 20
 	// MinLocatedBytes is the length of Entry.Data from which LocateData finds an entry.
 	MinLocatedBytes = 2 << 10
 )
@@ -124,14 +126,14 @@ func (x *logIndex) findExtent(index uint64) (_ extent, lastIndex uint64, isFound
 }
 
 // ReadEntries returns about extentBytes of durable entries, from firstIndex to at most maxIndex.
-// It returns none if the log does not hold firstIndex. No write may replace these entries meanwhile.
+// It returns none if the log does not hold firstIndex, or its extent exceeds maxReadBytes. No write may replace these entries meanwhile.
 func (l *Log) ReadEntries(firstIndex, maxIndex uint64) ([]raft.Entry, error) {
 	l.readMutex.Lock()
 	defer l.readMutex.Unlock()
 	l.indexMutex.Lock()
 	found, lastIndex, isFound := l.index.findExtent(firstIndex)
 	l.indexMutex.Unlock()
-	if !isFound {
+	if !isFound || found.endOffset-found.startOffset > maxReadBytes {
 		return nil, nil
 	}
 	path := l.pool.getPath(found.segmentNumber, segmentSuffix)

@@ -72,3 +72,11 @@ func TestReleaseOfManySegmentsKeepsOneFreeFile(t *testing.T) {
 		t.Fatalf("the files are %v, expected the current, a spare and a free segment", memory.ListAllFiles())
 	}
 }
+
+func TestReadEntriesOmitsBatchThatNoPeerConnectionCouldQueue(t *testing.T) {
+	log, _ := openLog(t, newMemory(1), raft.Position{})
+	testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, makeEntries(1, 33, 1, 1<<20)))
+	if entries := testutil.RequireResult(log.ReadEntries(1, 99))(t); len(entries) > 0 {
+		t.Errorf("ReadEntries returned %d entries of 1 MiB, expected none", len(entries))
+	}
+}
