@@ -40,11 +40,12 @@ func mergeIntervals(permissions []Permission, access authpb.Permission_Type) []i
 			continue
 		}
 		end := permission.End
-		if len(end) == 0 {
+		switch {
+		case len(end) == 0:
 			end = append(slices.Clip(permission.Key), 0)
-		} else if isUnbounded(end) {
+		case isUnbounded(end):
 			end = nil
-		} else if bytes.Compare(end, permission.Key) <= 0 {
+		case bytes.Compare(end, permission.Key) <= 0:
 			continue // An import can contain empty ranges, whose bounds would not ascend.
 		}
 		intervals = append(intervals, interval{begin: permission.Key, end: end})
