@@ -86,7 +86,10 @@ func newChecker(c *cluster) checker {
 }
 
 func (k *checker) registerWrite(w *write) {
-	w.value = fmt.Sprint("v", len(k.writes))
+	w.name = fmt.Sprint("v", len(k.writes))
+	if w.value = w.name; k.cluster.config.hasLargeValues {
+		w.value += drawValuePadding(k.cluster.random)
+	}
 	k.writes[w.value] = w
 	if w.isDelete && strings.HasPrefix(w.key, lockPrefix) {
 		k.releasedTokens[w.guardRevision] = true
@@ -254,7 +257,7 @@ func (k *checker) checkGuard(w *write, revision int64, hasSucceeded bool) {
 	}
 	if hasSucceeded != (actualRevision == w.guardRevision) {
 		reportViolation(checkerName, "write %s conditional on revision %d of %s has success %t, but the key is %+v at revision %d",
-			w.value, w.guardRevision, w.guardKey, hasSucceeded, guard, revision)
+			w.name, w.guardRevision, w.guardKey, hasSucceeded, guard, revision)
 	}
 }
 

@@ -30,6 +30,8 @@ type clusterConfig struct {
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool
 	initialVersion             fsm.Version
+	// hasLargeValues makes values long and incompressible, so that snapshots link WAL segments.
+	hasLargeValues bool
 	// schedules holds those between which each process switches. Without any, it keeps the initial one.
 	schedules []replica.Schedule
 }

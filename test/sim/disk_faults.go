@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
@@ -93,7 +94,17 @@ func (f *faultInjector) damageDisk(target *node) {
 	if err != nil {
 		panic(err)
 	}
+	target.mayHaveDamage = true
 	f.loseDisk(target, disk)
+}
+
+// checkDamagedFiles finds damage that the replica caused itself, which a repair by its peers would hide.
+func (n *node) checkDamagedFiles() {
+	for _, path := range n.disk.ListAllFiles() {
+		if !n.mayHaveDamage && strings.HasSuffix(path, ".damaged") {
+			reportViolation(checkerDurability, "n%d has %s, although no fault damaged its disk", n.id, path)
+		}
+	}
 }
 
 func (f *faultInjector) damageContent(content []byte) []byte {

@@ -34,6 +34,8 @@ type node struct {
 	// hasLostData is set from the loss of synced data until the replica is verified again.
 	hasLostData bool
 	hasSavedLog bool
+	// mayHaveDamage stays set once a fault has damaged any of the node's disks.
+	mayHaveDamage bool
 	// otherDisk and otherWitness stay on the machine on which the member last ran before this one.
 	otherDisk    *vfs.Memory
 	otherWitness wal.MemoryWitness
@@ -89,6 +91,9 @@ func (n *node) replaceDisk(disk *vfs.Memory) {
 func (n *node) checkIO(operation vfs.Operation) error {
 	if n.isDying {
 		return errProcessDied
+	}
+	if operation == vfs.OperationLink {
+		n.cluster.counters["hard link"]++
 	}
 	if n.interceptIO == nil {
 		return nil
@@ -154,6 +159,7 @@ func (n *node) startProcess() {
 	}
 	n.replica, n.startTime = opened, c.now
 	c.checker.checkWitness(n)
+	n.checkDamagedFiles()
 	c.checker.observeAppliedState(n)
 	c.network.reportConnections(n)
 	if n.reachesCurrentMember = n.reachesCurrentMember && n.hasLostData; n.reachesCurrentMember {

@@ -110,9 +110,9 @@ type write struct {
 	// onApplied, if set, receives the revision if the write is acknowledged as performed.
 	onApplied func(revision int64)
 
-	// value is unique within a run.
-	value      string
-	isRejected bool
+	// name is unique within a run, and starts value.
+	name, value string
+	isRejected  bool
 	// revision is set once the history contains the put.
 	revision int64
 }
@@ -133,7 +133,7 @@ func (n *node) submitWrite(w *write) *operation {
 		}
 		request.Compare = []*pb.Compare{compare}
 	}
-	return n.submitCommand("write "+w.value+" to "+w.key, fsm.KindTxn, request, func(o *operation) {
+	return n.submitCommand("write "+w.name+" to "+w.key, fsm.KindTxn, request, func(o *operation) {
 		var response pb.TxnResponse
 		o.decodeResponse(&response)
 		o.revision = response.GetHeader().GetRevision()

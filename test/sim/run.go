@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ const (
 	// livenessTimeout bounds each step of the recovery once all faults have ended.
 	livenessTimeout = 30 * time.Second
 	pollInterval    = 50 * time.Millisecond
+	// The seeds from firstLargeValueSeed on set clusterConfig.hasLargeValues.
+	firstLargeValueSeed = 1_000_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -36,10 +39,23 @@ func drawConfig(random *rand.Rand) clusterConfig {
 	}
 }
 
+func drawValuePadding(random *rand.Rand) string {
+	padding := []byte{' '}
+	for range random.IntN(drawElement(random, 4<<10, segmentBytes, segmentBytes)) / 8 {
+		padding = binary.LittleEndian.AppendUint64(padding, random.Uint64())
+	}
+	return string(padding)
+}
+
 // runSeed simulates a workload under random faults and then the recovery. It returns the first violation.
 func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := newCluster(random, drawConfig(random), trace)
+	config := drawConfig(random)
+	if seed >= firstLargeValueSeed {
+		config.hasLargeValues, config.initialVersion = true, drawElement(random, config.initialVersion, fsm.NewestVersion)
+		config.snapshotLogBytes, config.historyBytes = drawElement[int64](random, 1, 4)*segmentBytes, drawElement[int64](random, 2, 8)*segmentBytes
+	}
+	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
 		duration := time.Duration(drawElement(random, 6, 12, 24)) * c.config.electionTimeout

@@ -35,7 +35,8 @@ func getTraceWriter() io.Writer {
 	return nil
 }
 
-func TestRandomSeeds(t *testing.T) {
+// runSeeds returns the sums of the runs' counters.
+func runSeeds(t *testing.T, startSeed, runCount uint64) map[string]int {
 	var startedCount atomic.Uint64
 	var failureCount atomic.Int64
 	var workers sync.WaitGroup
@@ -43,8 +44,8 @@ func TestRandomSeeds(t *testing.T) {
 	counters := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
-				seed := *firstSeed + offset
+			for offset := startedCount.Add(1) - 1; offset < runCount && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+				seed := startSeed + offset
 				c, err := runSeed(seed, getTraceWriter())
 				if err != nil {
 					failureCount.Add(1)
@@ -60,6 +61,18 @@ func TestRandomSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
+	return counters
+}
+
+func TestSeedsWithLargeValues(t *testing.T) {
+	const runCount = 24
+	if counters := runSeeds(t, firstLargeValueSeed, runCount); !t.Failed() && counters["hard link"] == 0 {
+		t.Errorf("%d seeds produced no hard link", runCount)
+	}
+}
+
+func TestRandomSeeds(t *testing.T) {
+	counters := runSeeds(t, *firstSeed, *seedCount)
 	if t.Failed() || *seedCount < 500 {
 		return
 	}
