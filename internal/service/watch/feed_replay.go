@@ -19,7 +19,7 @@ func (f *feed) isLive() bool { return f.replayRevision == 0 && !f.stream.isClose
 func (f *feed) startReplay(fromRevision int64) {
 	f.dropEvents()
 	f.update.Gaps = nil
-	if f.markDirty(); fromRevision < max(f.firstScanRevision, 1) {
+	if f.markDirty(); len(f.ranges) == 0 || fromRevision < max(f.firstScanRevision, 1) {
 		f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 	} else if fromRevision < f.stream.shard.position {
 		f.replayRevision = fromRevision
@@ -45,7 +45,18 @@ func (f *feed) advanceReplay() {
 
 func (r *feedReplay) SelectKeys(keys [][]byte) uint32 { return r.stream.shard.SelectKeys(keys) }
 
-func (r *feedReplay) VisitGap(key, end []byte) { (*feed)(r).addGap(key, end) }
+// VisitGap omits a gap outside the feed's ranges, because it names keys that the feed may lack the permission to read.
+func (r *feedReplay) VisitGap(key, end []byte) {
+	f := (*feed)(r)
+	if f.hasGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) {
+		return
+	}
+	if f.overlapsPrivateInterval(key, end) || slices.ContainsFunc(r.stream.shard.index.appendOverlaps(nil, key, end), f.isInGroup) {
+		f.addGap(key, end)
+	}
+}
+
+func (f *feed) isInGroup(g *group) bool { return g.isForFeeds && f.ranges[g.Selector].watcher != nil }
 
 func (r *feedReplay) VisitEvent(event *kv.Event, encoding []byte) bool {
 	f, owner := (*feed)(r), r.stream.shard
@@ -56,7 +67,7 @@ func (r *feedReplay) VisitEvent(event *kv.Event, encoding []byte) bool {
 		f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 		return false
 	}
-	matches := slices.DeleteFunc(owner.matches, func(g *group) bool { return !g.isForFeeds || f.ranges[g.Selector].watcher == nil })
+	matches := slices.DeleteFunc(owner.matches, func(g *group) bool { return !f.isInGroup(g) })
 	if len(matches) == 0 && !f.isInPrivateInterval(event.Key) {
 		return true
 	}
@@ -65,7 +76,7 @@ func (r *feedReplay) VisitEvent(event *kv.Event, encoding []byte) bool {
 	if owner.admitEvent(len(f.update.Events), encoding) {
 		f.update.Events, f.eventCount = append(f.update.Events, encoding...), f.eventCount+1
 	} else {
-		r.VisitGap(event.Key, nil)
+		f.addGap(event.Key, nil)
 	}
 	return true
 }

@@ -193,10 +193,14 @@ func (s *shard) addGap(key, end []byte, reported wire.FeedGap) {
 		}
 	}
 	for _, f := range s.privateFeeds {
-		if f.privateIntervals.countOverlaps(key, end, 1)+f.privatePreviousIntervals.countOverlaps(key, end, 1) > 0 {
+		if f.overlapsPrivateInterval(key, end) {
 			addFeedGap(f)
 		}
 	}
+}
+
+func (f *feed) overlapsPrivateInterval(key, end []byte) bool {
+	return f.privateIntervals.countOverlaps(key, end, 1)+f.privatePreviousIntervals.countOverlaps(key, end, 1) > 0
 }
 
 // moveGroupsToCatchUp requires that all groups overlap the range. It returns those of feeds, which stay live.
