@@ -196,6 +196,9 @@ func (r *forwardedRead) readSeparately(batch *rpc.Batch) {
 }
 
 func (r *forwardedRead) recycleRead() {
+	if cap(r.request) > maxBatchedReadBytes {
+		r.request = nil
+	}
 	*r = forwardedRead{forwardedCall: forwardedCall{request: r.request[:0]}}
 	readPool.Put(r)
 }

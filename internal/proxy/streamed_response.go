@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (s *streamedResponse) getChunk() []byte {
 
 func (s *streamedResponse) writeChunk(write func([]byte)) error {
 	chunk := s.getChunk()
-	for s.attemptCount = 1; s.canRepeat(s.nextErr); chunk = s.getChunk() {
+	for s.attemptCount = 1; s.canRepeat(s.nextErr) && !errors.Is(s.nextErr, errResponseChanged); chunk = s.getChunk() {
 		s.next.ClearBytes()
 		if err := s.resumeResponse(); err != nil {
 			s.next.ClearBytes()

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -56,8 +57,8 @@ func TestObserversOfLargeValuesAreRefusedAtTheLimit(t *testing.T) {
 	for count := 0; count <= 64 && observeErr == nil; count++ {
 		_, observeErr = testutil.RequireResult(heavy.Observe(ctx, &v3electionpb.LeaderRequest{Name: campaign.Name}))(t).Recv()
 	}
-	if status.Code(observeErr) != codes.ResourceExhausted {
-		t.Errorf("Observe returned %v, expected a refusal", observeErr)
+	if status.Code(observeErr) != codes.ResourceExhausted || !regexp.MustCompile(`output memory limit of 64 MiB|too many requests`).MatchString(observeErr.Error()) {
+		t.Errorf("Observe returned %v, expected a refusal that names its limit", observeErr)
 	}
 	// Every admitted call waits, so the first result is a refusal.
 	const campaignCount = 12

@@ -9,13 +9,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -175,4 +178,31 @@ func TestPausedReplicaFailsNoRelayedStream(t *testing.T) {
 	checkStream(testutil.RequireResult(kv.RangeStream(ctx, request))(t))
 	paused.Resume()
 	checkStream(started)
+}
+
+func TestLargeTxnWhoseKeysHaveChangedIsRepeatedOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount = 24
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	rack := c.StartProxy()
+	host := c.StartProxyTo([]string{rack.ClientAddress})
+	readResponseCount := func() int {
+		match := regexp.MustCompile(`quorate_request_duration_seconds_count{.*Txn"} (\d+)`).FindSubmatch(c.Replicas[0].FetchPage("/metrics"))
+		return testutil.RequireResult(strconv.Atoi(string(match[1])))(t)
+	}
+	putLargeValues(t, host.ClientAddress, keyCount)
+	ctx, list := newContext(t), &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}}
+	txn := testutil.RequireResult(dialWithSmallWindow(t, host.ClientAddress).NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Txn_FullMethodName, grpc.MaxCallRecvMsgSize(1<<30)))(t)
+	testutil.RequireNoError(t, txn.SendMsg(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: list}}}))
+	testutil.RequireResult(txn.Header())(t)
+	testutil.RequireResult(c.NewClient().Put(ctx, buildLargeKey(0), string(make([]byte, largeValueBytes))))(t)
+	previousCount := readResponseCount()
+	rack.Kill()
+	rack.Start()
+	if txn.RecvMsg(new(pb.TxnResponse)) == nil {
+		t.Error("Txn succeeded, expected an error because the part that was sent has changed")
+	}
+	if count := readResponseCount() - previousCount; count > 1 {
+		t.Errorf("the replica started %d further responses, expected at most 1", count)
+	}
 }
