@@ -27,6 +27,8 @@ const (
 	maxConcurrentBackups = 2
 )
 
+var errTooManyBackups = status.Errorf(codes.ResourceExhausted, "etcdserver: too many requests: the replica already serves its limit of %d backups", maxConcurrentBackups)
+
 // RegisterMaintenance adds etcd's Maintenance service and the usage methods to router.
 func RegisterMaintenance(router *rpc.Router, backend *Backend) {
 	MeasureTrafficMethod.RegisterHandler(router, backend.measureTraffic)
@@ -206,7 +208,7 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	case s.backupSlots <- struct{}{}:
 		defer func() { <-s.backupSlots }()
 	default:
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return errTooManyBackups
 	}
 	captured, err := s.backend.replica.CaptureSnapshot(stream.Context())
 	if err != nil {
