@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// backlogFactor times Config.MaxInflightBytes limits the committed entries that wait to be applied.
+// backlogFactor times Config.MaxInflightBytes limits the committed entries that wait to be applied or saved.
 const backlogFactor = 8
 
 // followerState is valid for one term.
@@ -18,17 +18,21 @@ type followerState struct {
 	admissionIndex    uint64
 	isUnanimous       bool
 	hasLeaderResigned bool
+	isThrottled       bool
 	reads             overlappedReads
 
 	// rejection, if its IsRejected is set, holds the fields of the next response.
 	rejection    Message
 	lastResponse responseSummary
+	// reportedCommitIndex is the Commit of the latest response.
+	reportedCommitIndex uint64
 }
 
 // responseSummary holds the values whose change is worth a response.
 type responseSummary struct {
 	matchIndex, round, readSequence          uint64
 	isVerified, isBacklogged, isApplyStalled bool
+	hasApplyLag                              bool
 }
 
 // followLeader records contact with the leader of the current term, and reports whether it still leads.
@@ -65,6 +69,7 @@ func (n *Node) handleAppend(m *Message) {
 		n.raiseFloor(Floor{CommitIndex: m.Commit})
 	}
 	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
+	f.isThrottled = m.NeedsThrottling
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
@@ -129,20 +134,21 @@ func (n *Node) flushFollower() {
 	}
 	summary := responseSummary{
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
-		isBacklogged:   n.log.countBytes(n.appliedIndex, n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
+		isBacklogged:   n.log.countBytes(min(n.appliedIndex, n.storage.savedIndex), n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
 		isApplyStalled: n.isStalledBefore(n.commitIndex),
+		hasApplyLag:    n.isVersion2 && n.exceedsLag(n.appliedIndex, n.commitIndex, applyLagFactor),
 	}
 	proposals := n.takeProposalsToForward()
-	if summary == f.lastResponse && !f.rejection.IsRejected && len(proposals) == 0 {
+	if summary == f.lastResponse && n.log.countBytes(f.reportedCommitIndex, n.commitIndex) <= n.config.MaxInflightBytes/4 && !f.rejection.IsRejected && len(proposals) == 0 {
 		return
 	}
 	response := f.rejection
-	f.rejection, f.lastResponse = Message{}, summary
+	f.rejection, f.lastResponse, f.reportedCommitIndex = Message{}, summary, n.commitIndex
 	response.Type, response.To, response.Proposals = MessageAppendResponse, n.leaderID, proposals
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
 	response.Commit, response.IsApplyStalled = n.commitIndex, summary.isApplyStalled
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
-	response.ReadSequence = summary.readSequence
+	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
 	n.queueMessage(response)
 	n.queryVoters()
 }

@@ -20,8 +20,8 @@ type testCluster struct {
 
 type testNode struct {
 	*Node
-	applied               []Entry
-	isPaused, isDiskStuck bool
+	applied                             []Entry
+	isPaused, isDiskStuck, isApplyStuck bool
 	// The disk holds the applied entries after releasedIndex.
 	releasedIndex uint64
 }
@@ -89,7 +89,9 @@ func (c *testCluster) stepNode(node *testNode) (isBusy bool) {
 		isBusy = true
 	}
 	node.applied = node.TakeCommittedEntries(node.applied)
-	node.ReportApplied(node.commitIndex)
+	if !node.isApplyStuck {
+		node.ReportApplied(node.commitIndex)
+	}
 	if read, isNeeded := node.TakeLogRead(); isNeeded {
 		var entries []Entry
 		if read.FirstIndex > node.releasedIndex {

@@ -20,6 +20,9 @@ type leaderState struct {
 	isRoundNeeded bool
 	ownReads      readQueue
 
+	// isThrottling is true while some peer needs it: see updateThrottling.
+	isThrottling bool
+
 	// acceptedSequences holds the last accepted proposal of each incarnation.
 	acceptedSequences map[Incarnation]uint64
 
@@ -91,6 +94,7 @@ func (n *Node) flushLeader() {
 		l.round++
 		l.roundSendTime, l.isRoundNeeded = n.now.Boot, false
 	}
+	n.updateThrottling()
 	for _, peer := range l.peers {
 		n.replicateLog(peer)
 	}

@@ -62,10 +62,12 @@ type Message struct {
 	IsRejected bool
 	// Epoch is echoed by a rejected append, and changes whenever the leader rewinds.
 	Epoch uint64
-	// IsBacklogged asks the leader to withhold entries until the follower has applied more.
+	// IsBacklogged asks the leader to withhold entries until the follower has applied and saved more.
 	IsBacklogged bool
 	// IsApplyStalled reports that the follower cannot answer renewals. The first release ignores it.
 	IsApplyStalled bool
+	// NeedsThrottling reports that the follower's apply lags, or asks a follower to delay its large proposals. It exists from cluster version 2.
+	NeedsThrottling bool
 
 	// Round and SendTime are set by the leader and echoed by followers. Voters echo a candidate's SendTime.
 	Round    uint64

@@ -25,8 +25,8 @@ const (
 
 var errMalformedMessage = errors.New("message is truncated or malformed")
 
-func (m *Message) listFlags() [7]*bool {
-	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty, &m.IsApplyStalled}
+func (m *Message) listFlags() [8]*bool {
+	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty, &m.IsApplyStalled, &m.NeedsThrottling}
 }
 
 func (m *Message) listNumbers() [12]*uint64 {

@@ -30,7 +30,8 @@ type Config struct {
 	UseLeaderLease bool
 	// RetainedLogBytes is the size of the applied entries that stay in memory. Older ones need a LogRead.
 	RetainedLogBytes int64
-	// MaxInflightBytes limits the entries sent to one follower and not yet saved by it.
+	// MaxInflightBytes limits the entries sent to one follower and not yet saved by it. From cluster
+	// version 2 it excludes those that the follower knows to be committed: see backlogFactor.
 	MaxInflightBytes int64
 	Random           *rand.Rand
 }
@@ -59,8 +60,9 @@ const (
 
 // Node is one member's consensus state. It is not safe for concurrent use.
 type Node struct {
-	config Config
-	now    Time
+	config     Config
+	now        Time
+	isVersion2 bool
 
 	term       uint64
 	vote       MemberID
@@ -117,6 +119,9 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n.startElectionTimer()
 	return n
 }
+
+// EnableVersion2 must not be called before every member supports cluster version 2.
+func (n *Node) EnableVersion2() { n.isVersion2 = true }
 
 // SetTime sets the time of the inputs that follow.
 func (n *Node) SetTime(now Time) { n.now = now }

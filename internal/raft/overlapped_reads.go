@@ -21,14 +21,13 @@ type overlappedReads struct {
 	rotationSequence uint64
 }
 
-// EnableOverlappedReads must not be called before every member supports cluster version 2.
-func (n *Node) EnableOverlappedReads() { n.reads.isOverlapEnabled = !n.config.UseLeaderLease }
+func (n *Node) mayOverlapReads() bool { return n.isVersion2 && !n.config.UseLeaderLease }
 
 // findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's admissions and voters:
 // the membership is committed at the read's index, and the peer has saved it.
 func (n *Node) findReadOffer(peer *progress) pendingRead {
 	pending := peer.reads.pending
-	if !n.reads.isOverlapEnabled || len(pending) == 0 || peer.matchIndex < n.leader.lastAdmissionIndex ||
+	if !n.mayOverlapReads() || len(pending) == 0 || peer.matchIndex < n.leader.lastAdmissionIndex ||
 		min(pending[len(pending)-1].index, peer.matchIndex, n.commitIndex) < n.log.getMembershipIndex() {
 		return pendingRead{}
 	}
@@ -38,7 +37,7 @@ func (n *Node) findReadOffer(peer *progress) pendingRead {
 // queryVoters asks the voters that follow this node in the membership, so that the followers share the work.
 func (n *Node) queryVoters() {
 	o := &n.follower.reads
-	if !n.reads.isOverlapEnabled || !n.isVerified || n.reads.requestedSequence <= max(o.queriedSequence, n.reads.confirmedSequence) {
+	if !n.mayOverlapReads() || !n.isVerified || n.reads.requestedSequence <= max(o.queriedSequence, n.reads.confirmedSequence) {
 		return
 	}
 	o.queriedSequence = n.reads.requestedSequence

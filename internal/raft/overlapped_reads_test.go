@@ -13,7 +13,7 @@ func TestOfferedReadCountsOnlyLeadersVoters(t *testing.T) {
 	} {
 		c := newTestCluster(t, 5, false)
 		for _, node := range c.nodes {
-			node.EnableOverlappedReads()
+			node.EnableVersion2()
 		}
 		leader, reader, removed := c.getLeader(), c.listFollowers()[0], c.listFollowers()[3]
 		removeVoterIf := func(isRequested bool) {
@@ -48,7 +48,7 @@ func TestOfferedReadCountsOnlyLeadersVoters(t *testing.T) {
 func TestOfferedReadsShareBackupRounds(t *testing.T) {
 	c := newTestCluster(t, 5, false)
 	for _, node := range c.nodes {
-		node.EnableOverlappedReads()
+		node.EnableVersion2()
 	}
 	leader, reader := c.getLeader(), c.listFollowers()[0]
 	initialRound := leader.leader.round

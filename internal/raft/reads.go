@@ -12,7 +12,6 @@ const backupRoundInterval = 2 * time.Millisecond
 // readState numbers this node's own read requests. A confirmation of one request
 // covers all earlier ones, since they arrived before it.
 type readState struct {
-	isOverlapEnabled                  bool
 	requestTime                       time.Duration
 	requestedSequence                 uint64
 	confirmedSequence, confirmedIndex uint64

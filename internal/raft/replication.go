@@ -20,10 +20,15 @@ type progress struct {
 	matchIndex, sentIndex uint64
 	// sentTerm is the term of the entry at sentIndex, or zero if it is not known.
 	sentTerm uint64
-	// rewindIndex is where the flow-control window starts while matchIndex is lower.
-	rewindIndex                  uint64
+	// minWindowStart is where the flow-control window starts while matchIndex is lower.
+	minWindowStart               uint64
 	epoch                        uint64
 	isBacklogged, isApplyStalled bool
+	hasApplyLag                  bool
+	// isThrottled is the NeedsThrottling of the latest append.
+	isThrottled bool
+	// throttlingDeadline ends the time in which large proposals may wait for this peer.
+	throttlingDeadline time.Duration
 
 	sentCommitIndex, sentRound, sentReadSequence, sentOfferedSequence uint64
 	round                                                             uint64
@@ -45,11 +50,11 @@ type snapshotTransfer struct {
 }
 
 func (p *progress) rewindSentIndex(index uint64) {
-	p.sentIndex, p.sentTerm, p.rewindIndex = index, 0, index
+	p.sentIndex, p.sentTerm, p.minWindowStart = index, 0, index
 	p.epoch++
 }
 
-func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.rewindIndex) }
+func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.minWindowStart) }
 
 // needsAdmission applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
 func (p *progress) needsAdmission(round uint64) bool {
@@ -72,7 +77,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		}
 		// Nothing that another incarnation acknowledged is known to be on this one's disk.
 		*peer = progress{
-			id: peer.id, incarnation: m.Incarnation, sentIndex: peer.sentIndex, rewindIndex: peer.rewindIndex,
+			id: peer.id, incarnation: m.Incarnation, sentIndex: peer.sentIndex, minWindowStart: peer.minWindowStart,
 			epoch: peer.epoch, sentRound: peer.sentRound, snapshot: peer.snapshot, minVerifiedRound: minVerifiedRound,
 		}
 	}
@@ -92,7 +97,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
 	}
 	peer.isDown = false
-	peer.isBacklogged, peer.isApplyStalled = m.IsBacklogged, m.IsApplyStalled
+	peer.isBacklogged, peer.isApplyStalled, peer.hasApplyLag = m.IsBacklogged, m.IsApplyStalled, m.NeedsThrottling
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {
 		index := n.log.findPossibleMatch(m.Index, m.LogTerm)
@@ -105,6 +110,10 @@ func (n *Node) handleAppendResponse(m *Message) {
 	// Committed entries match whether or not the peer has saved them, as after a snapshot.
 	if knownIndex := max(peer.matchIndex, m.Commit); knownIndex > peer.sentIndex {
 		peer.rewindSentIndex(min(knownIndex, n.log.lastIndex))
+	}
+	// The peer applies committed entries before it saves them, so its reads need not wait for its disk. IsBacklogged bounds them.
+	if n.isVersion2 && m.IsVerified {
+		peer.minWindowStart = max(peer.minWindowStart, min(m.Commit, peer.sentIndex))
 	}
 	for _, proposal := range m.Proposals {
 		n.acceptProposal(m.Incarnation, proposal)
@@ -129,7 +138,7 @@ func (n *Node) replicateLog(peer *progress) {
 		n.entryBuffer = n.log.copyEntries(n.entryBuffer, peer.sentIndex, lastIndex)
 		n.sendAppend(peer, n.entryBuffer[start:])
 	}
-	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence ||
+	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence || peer.isThrottled != n.leader.isThrottling ||
 		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) || peer.sentOfferedSequence < n.findReadOffer(peer).sequence {
 		n.sendAppend(peer, nil)
 	}
@@ -139,7 +148,7 @@ func (n *Node) replicateLog(peer *progress) {
 func (n *Node) sendAppend(peer *progress, entries []Entry) {
 	m := Message{
 		Type: MessageAppend, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex, Entries: entries,
-		Round: n.leader.round, SendTime: n.now.Boot,
+		Round: n.leader.round, SendTime: n.now.Boot, NeedsThrottling: n.leader.isThrottling,
 		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
 		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
 	}
@@ -161,7 +170,7 @@ func (n *Node) sendAppend(peer *progress, entries []Entry) {
 	if last := len(entries) - 1; last >= 0 {
 		peer.sentIndex, peer.sentTerm = entries[last].Index, entries[last].Term
 	}
-	peer.sentCommitIndex = n.commitIndex
+	peer.sentCommitIndex, peer.isThrottled = n.commitIndex, m.NeedsThrottling
 	peer.sentRound, peer.sentReadSequence = m.Round, m.ReadSequence
 	n.queueMessage(m)
 }

@@ -108,7 +108,7 @@ func (s *searchState) restartProcess(m *searchMachine) {
 	config := m.config
 	config.Incarnation = Incarnation{s.startCount}
 	m.Node = *NewNode(config, m.disk, Time{Boot: s.now, Raw: s.now})
-	m.EnableOverlappedReads()
+	m.EnableVersion2()
 }
 
 // copyFrom shares the unused capacity of source's append-only slices, so source must not change while s is in use.

@@ -60,17 +60,22 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 	if s.isWriting || (!s.isDirty && s.issuedIndex == n.log.lastIndex) {
 		return Write{}, false
 	}
+	// A backlog is saved in several writes, which bounds the driver's buffer. A write that a vote may wait for holds the whole log.
+	lastIndex := n.log.lastIndex
+	if !s.isDirty && n.role != roleLeader {
+		lastIndex = max(s.issuedIndex+1, n.log.findIndexWithinBytes(s.issuedIndex, 2*n.config.MaxInflightBytes))
+	}
 	write := Write{
 		// After a crash during this write, the entries that it replaces may remain,
 		// so the commit index covers only what was saved before.
 		HardState:  HardState{Term: n.term, Vote: n.vote, Commit: min(n.commitIndex, s.savedIndex)},
 		Snapshot:   s.pendingSnapshot,
-		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, n.log.lastIndex),
+		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, lastIndex),
 		IsVerified: n.isVerified, IsWitnessStale: s.isWitnessStale,
 		HasFloor: s.isFloorDirty, Floor: n.floor, Admissions: n.admissions,
 	}
 	s.isFloorDirty, s.isWitnessStale, s.writeAdmissions = false, false, n.admissions
-	s.issuedIndex, s.writeIndex = n.log.lastIndex, n.log.lastIndex
+	s.issuedIndex, s.writeIndex = lastIndex, lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
 	s.isWriting, s.writeStartTime = true, n.now.Boot
 	s.writeMessages, s.nextMessages = s.nextMessages, nil

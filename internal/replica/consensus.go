@@ -59,7 +59,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
 	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version2 {
-		c.node.EnableOverlappedReads()
+		c.node.EnableVersion2()
 		c.proposer.mayCompress = true
 	}
 

@@ -16,9 +16,20 @@ type largeWindow struct {
 	inflightBytes int
 	// growthBytes is the window's size above minLargeWindowBytes.
 	growthBytes int
+	// isClosed is set while a follower outside the majority needs time to save its backlog.
+	isClosed bool
 }
 
-func (w *largeWindow) isFull() bool { return w.inflightBytes >= minLargeWindowBytes+w.growthBytes }
+func (w *largeWindow) isFull() bool {
+	return w.isClosed || w.inflightBytes >= minLargeWindowBytes+w.growthBytes
+}
+
+// setClosed also shrinks a closed window, so that the waiting commands do not follow in one burst.
+func (w *largeWindow) setClosed(isClosed bool) {
+	if w.isClosed = isClosed; isClosed {
+		w.growthBytes = 0
+	}
+}
 
 // recordCommit changes the size by half in each round trip.
 func (w *largeWindow) recordCommit(largeBytes int, latency time.Duration) {

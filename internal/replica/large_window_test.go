@@ -28,3 +28,13 @@ func TestLargeWindowFollowsBandwidth(t *testing.T) {
 		}
 	}
 }
+
+func TestClosedLargeWindowReopensAtMinimumSize(t *testing.T) {
+	window := largeWindow{growthBytes: maxLargeWindowBytes - minLargeWindowBytes}
+	if window.setClosed(true); !window.isFull() {
+		t.Fatal("a closed window admits a command, expected none")
+	}
+	if window.setClosed(false); window != (largeWindow{}) || window.isFull() {
+		t.Fatalf("the reopened window is %+v, expected an open one of the minimum size", window)
+	}
+}

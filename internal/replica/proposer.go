@@ -53,6 +53,7 @@ func (p *proposer) takeArrivals() { p.waiting = p.admission.takeArrivals(p.waiti
 // proposeWaiting must follow takeArrivals and the clock sample. deadline applies to the new arrivals.
 func (p *proposer) proposeWaiting(node *raft.Node, now, deadline time.Duration) {
 	p.stepTime = now
+	p.largeWindow.setClosed(node.ShouldDelayLargeProposals())
 	// Proposals that are lost must be proposed again before any later command.
 	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || node.MayFollow(p.proposals[0].id)) {
 		p.selectReadyGroups(deadline)
