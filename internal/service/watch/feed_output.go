@@ -33,6 +33,8 @@ type feedState struct {
 	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.
 	dirtyFeeds     queue[*feed]
 	roundFeedCount int
+	// hasReplayedInRound postpones further replays until the round's other feeds are flushed.
+	hasReplayedInRound bool
 	// roundEvents holds the events that the current round has for any feed.
 	roundEvents []byte
 	// compressed is the encoding of uncompressed. Feeds with the same ranges share that work.
@@ -101,11 +103,21 @@ func (s *shard) flushFeeds() {
 	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
 		f := s.dirtyFeeds.popFront()
 		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed && f.flushFeed() && !f.isLive() {
-			f.advanceReplay()
+			f.continueReplay()
 		}
 	}
 	if s.isRoundComplete() {
-		s.roundBytes = 0
+		s.roundBytes, s.hasReplayedInRound = 0, false
+	}
+}
+
+// continueReplay keeps the length of a round independent of the number of replays, whose scans can each take a turn.
+func (f *feed) continueReplay() {
+	if owner := f.stream.shard; owner.hasReplayedInRound && owner.roundFeedCount > 0 {
+		f.scheduleFlush()
+	} else {
+		owner.hasReplayedInRound = true
+		f.advanceReplay()
 	}
 }
 

@@ -1,0 +1,45 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+func TestReplaysDelayNoLiveWatcher(t *testing.T) {
+	const feedCount, revisionCount, keysPerRevision, maxTurnCount = 200, 100, 100, 4
+	h := newHarness(t, Options{})
+	live := h.openStream()
+	live.createWatch(&createMessage{Key: []byte("a")})
+	var keys []string
+	for index := range keysPerRevision {
+		keys = append(keys, fmt.Sprint("b", index))
+	}
+	for range revisionCount {
+		h.putKeys(nil, keys...)
+	}
+	h.runUntilIdle()
+	resume := wire.FeedRequest{Kind: wire.FeedResume}
+	resume.From.Revision = 2
+	for range feedCount {
+		receiver := h.hub.AcceptFeed(nil, discardingStream{&fakeStream{harness: h}})
+		receiver.HandleMessage(nil, (&wire.FeedRequest{Kind: wire.FeedSubscribe, Key: "b", End: "c"}).Append(nil))
+		receiver.HandleMessage(nil, resume.Append(nil))
+	}
+	for range 30 {
+		live.takeResponses()
+		h.now += bulkInterval
+		h.putKeys(nil, "a")
+		var batch rpc.Batch
+		turnCount := 0
+		for ; len(live.flushed) == 0; h.tasks, turnCount = h.tasks[1:], turnCount+1 {
+			h.tasks[0].FlushBatch(&batch)
+			batch.Flush()
+		}
+		if turnCount > maxTurnCount {
+			t.Fatalf("the event took %d turns, expected at most %d", turnCount, maxTurnCount)
+		}
+	}
+}
