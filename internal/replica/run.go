@@ -21,8 +21,8 @@ const (
 	minPacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
-	// busyApplyCommandsPerSecond is the load from which apply gets a core of its own.
-	busyApplyCommandsPerSecond = 160_000
+	// busyApplyCommandsPerSecond is the load from which apply gets a core of its own. Below it, the other loops would lose more than apply gains.
+	busyApplyCommandsPerSecond = 320_000
 )
 
 // Poller is the receiving side of a Transport.
