@@ -66,7 +66,9 @@ Most seconds' longest step, 15 to 50 ms, applied 10,000 to 28,000 commands that 
 The leader now commits only 5 ms of log time or 64 KiB beyond its applied index. Delaying a commit is always safe, and the writes wait for apply either way.
 A window in bytes or entries alone was rejected by arithmetic: it would limit puts of 1 KiB to one window per cycle.
 On a busy disk at rate 7, the median of each second's longest step fell from 3,000 to 1,250 commands (one run each). On an idle machine it changes nothing measurable (below).
-It does not help if the commands also *arrive* within 5 ms.
+Between machines, the leader's reads' p99 wait for apply fell from 17 and 37 ms to 0.7 and 0.3 ms, in windows of 4 s. Followers still wait 6 to 24 ms:
+their longest steps hold several windows, and on one of them another thread took a quarter of apply's time.
+The window does not help if the commands also *arrive* within 5 ms.
 
 In those steps apply also spent up to a fifth of its time completing groups, for which it took the pollers' admission mutex. The pollers now refund their clients' charges themselves.
 
@@ -92,6 +94,19 @@ The thread takes 72% of its earlier time, not the benchmark's 56%. It also decom
 | `put --keys 20000` | 178 / 50, 272 / 6.3, 274 / 5.5 | 249 / 6.7, 252 / 6.7, 266 / 6.0 |
 
 The first row was 675 to 754 before the last four changes of the first table, and 841 to 923 without the window, in a build with the trace. Its 3 s do not fill the history.
+
+## Saturating puts
+
+Two earlier changes had slowed puts of 256 B: compressing payloads that shrink little, and moving consensus onto the pollers' cores from 160,000 commands/s.
+Thousands a second, on three replicas of three cores beside other load. The second series was noisier, and does not confirm the gain of the threshold alone. The p99s, 8 to 46 ms, were noise.
+
+| Variant | Five alternating runs | Four more |
+|---|---|---|
+| `237f258` | 214, 213, 210, 215, 207 | 184, 205, 207, 189 |
+| Neither change | 203, 224, 197, 208, 199 | 189, 191, 174, 211 |
+| No compression | 237, 228, 249, 222, 215 | |
+| Apply's own core from 400,000; in the second series from 320,000 | 229, 239, 231, 226, 236 | 198, 191, 172, 109 |
+| **From 320,000, and compression must save a quarter or pauses for 8 proposals** | | 225, 214, 211, 127 |
 
 ## What gained nothing
 

@@ -16,6 +16,8 @@ const (
 	compressedMarker = 1
 	// minCompressedBytes is the size below which a payload fits one packet and one WAL block anyway.
 	minCompressedBytes = 1 << 10
+	// skippedCompressionCount proposals are not compressed after one that did not shrink enough.
+	skippedCompressionCount = 8
 )
 
 func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] == compressedMarker }
@@ -23,14 +25,14 @@ func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] =
 // payloadBuffer backs the results of its methods.
 type payloadBuffer []byte
 
-// compressPayload returns commands itself unless compression saves an eighth. It overwrites the buffer.
+// compressPayload returns commands itself unless compression saves a quarter. It overwrites the buffer.
 func (b *payloadBuffer) compressPayload(commands []byte) []byte {
 	if len(commands) < minCompressedBytes {
 		return commands
 	}
 	*b = slices.Grow(append((*b)[:0], compressedMarker), s2.MaxEncodedLen(len(commands)))
 	block := s2.Encode((*b)[1:cap(*b)], commands)
-	if len(block) > len(commands)-len(commands)/8 {
+	if len(block) > len(commands)-len(commands)/4 {
 		return commands
 	}
 	return (*b)[:1+len(block)]
@@ -52,4 +54,16 @@ func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
 		panic(fmt.Sprintf("decompress entry %d: %v", entry.Index, err))
 	}
 	return (*b)[offset:]
+}
+
+func (p *proposer) compressIfUseful(commands []byte) []byte {
+	if p.remainingSkipCount > 0 {
+		p.remainingSkipCount--
+		return commands
+	}
+	payload := p.compressed.compressPayload(commands)
+	if len(commands) >= minCompressedBytes && !isCompressed(payload) {
+		p.remainingSkipCount = skippedCompressionCount
+	}
+	return payload
 }

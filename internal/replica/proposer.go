@@ -35,6 +35,8 @@ type proposer struct {
 
 	// mayCompress is set from cluster version 2.
 	mayCompress bool
+	// remainingSkipCount is the number of proposals until the next attempt at compression.
+	remainingSkipCount int
 
 	// Scratch space of proposeWaiting.
 	ready          []*ProposalGroup
@@ -127,7 +129,7 @@ func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (grou
 	}
 	// Large values would occupy the consensus stage for milliseconds, and are often compressed already.
 	if p.mayCompress && first.entryType == raft.EntryCommands && next.largeBytes == 0 {
-		payload = p.compressed.compressPayload(payload)
+		payload = p.compressIfUseful(payload)
 	}
 	next.id = node.Propose(first.entryType, payload)
 	p.proposals, p.proposed = append(p.proposals, next), append(p.proposed, groups[:next.groupCount]...)
