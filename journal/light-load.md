@@ -38,6 +38,32 @@ The new build has other changes too, among them follower reads that send more me
 The p99 is under half of etcd's. The CPU is 39% of etcd's, not a third. At scale 0.1 a replica needs more than one core, so sharing does not
 apply: 6.6 to 6.8 cores. The p99 of 35 to 41 ms in those runs says little, because the stock generator's own send lag was 15 to 19 ms.
 
+## Fewer messages, and pacing for open-loop clients
+
+Peer messages were a third of the time. A follower's read needs four, but each also started a broadcast of the leader, with eight more, as a backup.
+Those broadcasts are now at least 2 ms apart. The snapshot stage now waits in the Go scheduler, because its futex wait kept waking the runtime's monitor thread; that was not measured alone.
+
+Pacing saves more, but lowers the throughput of a client that waits for each response. So it starts early only if most input arrives 1.5 ms or more after its socket's last output.
+Five replicas with three cores each, direct, mutual TLS and auth, stock client, 3 s runs. Most variants are in [a patch](experiments/poller-variants.patch).
+
+| Scale | Variant | Cores | Read p50, ms | Lock p99, ms |
+|---|---|---|---|---|
+| 0.02 | etcd 3.7.4 | 8.10 | 2.4 | 11.6 |
+| | A broadcast for each read | 3.19 | 0.80 | 6.8 |
+| | **Spaced broadcasts**, six runs | 2.58-2.90, median 2.89 | 0.64-0.78 | 2.9-7.0, median 3.8 |
+| | Plus the consensus step for a read on its poller | 2.96 | 0.78 | 3.0 |
+| | Plus `goyield` | 2.72 | 0.72 | 3.0 |
+| | Plus the leader's own reads asking only a majority | 2.89 | 0.74 | 3.1 |
+| | Plus `SCHED_BATCH` | 2.73 | 0.69 | 2.6 |
+| | Plus pacing at 350 µs | 2.36 | 1.53 | 4.0 |
+| 0.1 | etcd 3.7.4 | 13.15 | 104 | 224 |
+| | Spaced broadcasts, with 1.1 cores of steal | 6.63 | 1.1 | 43 |
+| | Plus pacing at 500 µs | 4.59, 4.35 | 2.1 | 45, 42 |
+| | **Plus pacing at 600 µs** | 4.14, 3.77 | 2.2 | 38, 33 |
+
+At scale 0.1 the CPU is 29 to 31% of etcd's, and the generator's send lag is half of the p99. At 0.02 it is 32 to 36%. Pacing there would give 29%, and double
+the median to save a tenth of a core per replica, so it is off below 2,000 events a second. The other variants are within the noise.
+
 ## A host proxy
 
 60 proxies at 115 requests/s each, plaintext, one run: a byte relay 105 µs per request, the proxy 153 µs, that of `237f258` 162 µs.

@@ -91,14 +91,14 @@ Direct clients [lost thousands of leases](release-comparison.md#overload-without
 - The delay covered only the receive buffer, and refusals shortened it, while most of the backlog was in the client's send buffer.
 
 A call is now refused from its `HEADERS` frame. The delay keeps its peak until the socket is drained, and is at least a quarter of the backlog's age.
-Three replicas shared one core, with 600 TLS connections and auth; one run each. The peak is about 190,000 requests/s.
+Three replicas shared one core, with 600 TLS connections and auth. The peak is about 190,000 requests/s.
 
 | Variant | Offered, thousands a second | Answered | Lock p99, s | Leases lost |
 |---|---|---|---|---|
 | Before | 729 | 68% of its peak | 11-12 | 6,349 |
 | Refusal from the headers, up to 99% | 729 | 17 | 3.6 | 0 |
-| **Plus a lower stream limit** from a delay of 1.5 s | 729 | 131 | 1.7 | 0 |
-| The same, where the delay stayed below 1.5 s | 429 | 80 | 1.2 | 0 |
+| **Plus a lower stream limit** from a delay of 1.5 s | 729 | 131, 143 | 1.7, 1.6 | 0, 0 |
+| The same, where the delay mostly stayed below 1.5 s | 429 | 80, 115 | 1.2, 1.3 | 0, 0 |
 
 Refusals alone cannot keep 80% of the peak. In a profile of the second row's build, `recvfrom` had 28% of the core and TLS 13%, because each call is a packet and a record
 of its own. Parsing, deciding and encoding the refusals had 8%. That is about 1.2 µs per refused call against 5.2 µs per answered one, so at three times

@@ -46,3 +46,19 @@ The new build always ran first, which may explain its steal.
 
 Three replicas on one core were offered 729,000 requests/s. The new build lost 6,349 leases on the idle machine, and 5,533 and 7,325 on the saturated one, where the old build lost none
 in either run. Its write p99 was 11 to 12 s against 9 to 10 s, with a TTL of 10 s. An earlier run, whose core answered more, lost none. [overload](overload.md#direct-clients-at-several-times-the-capacity) has the causes.
+
+## `c0d3c90` against `237f258`
+
+Three alternating runs, direct, with at most 0.4 core of steal. The fleet had 3,000 connections and 20 MB, and ran for 5 s.
+
+| | New | Old |
+|---|---|---|
+| `fleet`: lock p99, ms | 11.2, 13.2, 7.3 | 14.8, 15.2, 13.8 |
+| Read p99 | 17.7, 20.7, 10.0 | 25.0, 23.3, 20.0 |
+| Watch p99 | 35, 40, 30 | 43, 45, 41 |
+| Replica cores | **13.4, 13.3, 13.1** | 12.7, 12.5, 12.4 |
+| `keepalive`, thousands a second | 479, 527, 491 | 497, 503, 492 |
+| `put`, stock client | 143, 156, 149 | 154, 154, 149 |
+| `put`, JSON | **61, 62, 61** | 61, 63, 64 |
+| `get` on one replica with 2 cores | 713, 682, 738 | 463, 510, 523 |
+| Its cores | **1.9, 2.0, 1.9** | 1.1, 1.0, 1.1 |
