@@ -2,6 +2,8 @@ package watch
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,8 +19,12 @@ import (
 )
 
 func logInAsRoot(t testing.TB, c *cluster.Cluster, endpoint *cluster.Endpoint) *clientv3.Client {
+	return logInAsUser(t, c, endpoint, "root")
+}
+
+func logInAsUser(t testing.TB, c *cluster.Cluster, endpoint *cluster.Endpoint, userName string) *clientv3.Client {
 	config := c.BuildClientConfig(endpoint.ClientAddress)
-	config.Username, config.Password = "root", "password"
+	config.Username, config.Password = userName, "password"
 	client := testutil.RequireResult(clientv3.New(config))(t)
 	t.Cleanup(func() { client.Close() })
 	return client
@@ -60,5 +66,44 @@ func TestWatchSurvivesAuthEnableTokenExpiryAndRackRestart(t *testing.T) {
 		rack.Kill()
 		rack.Start()
 		host.WaitUntilReady()
+	}
+}
+
+func TestResumingClientReceivesPermissionDeniedOnlyForForbiddenWatch(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	admin, ctx := c.NewClient(), newContext(t)
+	testutil.RequireResult(admin.UserAdd(ctx, "root", "password"))(t)
+	testutil.RequireResult(admin.UserGrantRole(ctx, "root", "root"))(t)
+	addReader(t, admin, "a", "b")
+	testutil.RequireResult(admin.AuthEnable(ctx))(t)
+	admin = logInAsRoot(t, c, &c.Replicas[0].Endpoint)
+	client := logInAsUser(t, c, c.StartProxy(), "reader")
+	var channels []clientv3.WatchChan
+	for index := range 200 {
+		channels = append(channels, client.Watch(ctx, fmt.Sprint("a", index), clientv3.WithRev(1)))
+	}
+	// The proxy still holds the range of both prefixes, so it may acknowledge the watch of "b" early.
+	testutil.RequireResult(admin.RoleRevokePermission(ctx, "reader", "b", "c"))(t)
+	for _, key := range []string{"b", "c"} {
+		if response := <-client.Watch(ctx, key, clientv3.WithRev(1)); !strings.Contains(fmt.Sprint(response.Err()), "permission denied") {
+			t.Fatalf("the watch of %q received %+v, expected permission denied", key, response)
+		}
+	}
+	putManyKeys(t, admin, "a", len(channels), len(channels))
+	for index, channel := range channels {
+		if response := <-channel; len(response.Events) != 1 {
+			t.Fatalf("watch %d received %+v, expected one event", index, response)
+		}
+	}
+}
+
+// addReader adds the user and the role "reader", with read permission for prefixes.
+func addReader(t testing.TB, admin *clientv3.Client, prefixes ...string) {
+	testutil.RequireResult(admin.UserAdd(t.Context(), "reader", "password"))(t)
+	testutil.RequireResult(admin.RoleAdd(t.Context(), "reader"))(t)
+	testutil.RequireResult(admin.UserGrantRole(t.Context(), "reader", "reader"))(t)
+	for _, prefix := range prefixes {
+		testutil.RequireResult(admin.RoleGrantPermission(t.Context(), "reader", prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermRead)))(t)
 	}
 }

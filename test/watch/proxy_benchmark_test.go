@@ -18,8 +18,9 @@ import (
 func BenchmarkProxyRestart(b *testing.B) {
 	const watchCount = 3000
 	c, direct := startSecureCluster(b)
+	addReader(b, direct, "idle/")
 	proxy := c.StartProxy()
-	client := logInAsRoot(b, c, proxy)
+	client := logInAsUser(b, c, proxy, "reader")
 	var channels []clientv3.WatchChan
 	for index := range watchCount {
 		channels = append(channels, client.Watch(b.Context(), fmt.Sprint("idle/", index)))
@@ -39,10 +40,10 @@ func BenchmarkProxyRestart(b *testing.B) {
 			}
 		}
 	}
-	// Each creation needs a read barrier, so as many consecutive reads are a lower bound.
+	// Each creation needs a read barrier, so as many consecutive reads show the cost of waiting for each.
 	startTime := time.Now()
 	for range watchCount {
-		testutil.RequireResult(client.Get(b.Context(), "other"))(b)
+		testutil.RequireResult(client.Get(b.Context(), "idle/"))(b)
 	}
 	b.ReportMetric(time.Since(startTime).Seconds(), "reads-s")
 }

@@ -130,7 +130,12 @@ func (f *feed) answerSubscribe(r *request) {
 		s.finishStream(err)
 		return
 	}
-	f.update.Replies = append(f.update.Replies, wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal)})
+	reply := wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal)}
+	if err == nil {
+		permitted := f.findReportedRange(r)
+		reply.PermittedKey, reply.PermittedEnd = permitted.Key, permitted.End
+	}
+	f.update.Replies = append(f.update.Replies, reply)
 	f.markDirty()
 }
 

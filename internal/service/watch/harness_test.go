@@ -219,3 +219,5 @@ func (s *fakeStream) expectResponses(count int) []*pb.WatchResponse {
 	}
 	return responses
 }
+
+func (*harness) FindPermittedRange(string) Selector { return Selector{} }

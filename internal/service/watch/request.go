@@ -95,6 +95,8 @@ type request struct {
 	isPrepared  bool
 	minPosition int64
 	approval    Approval
+	// isAcknowledged means that the created response for id was sent early, and that the watchLimiter counts the watch.
+	isAcknowledged bool
 }
 
 // decodeMessage does nothing if r has no message.
