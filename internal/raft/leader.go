@@ -171,7 +171,7 @@ func (n *Node) advanceCommitIndex() {
 	// A leader whose disk is slower than the majority would otherwise fall behind without bound, in ever larger writes, and resign.
 	index = min(index, n.log.findIndexWithinBytes(n.storage.savedIndex, 2*n.config.MaxInflightBytes))
 	if index >= n.leader.termStartIndex {
-		n.commitIndex = max(n.commitIndex, n.limitToCommitWindow(index))
+		n.commitIndex = max(n.commitIndex, index)
 	}
 }
 
