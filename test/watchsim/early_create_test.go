@@ -115,3 +115,27 @@ func TestReplacedClusterCutsOffEarlyCreatedWatch(t *testing.T) {
 	w.settleWork()
 	acknowledged.expectEnd(t, "replaced")
 }
+
+func TestPendingProgressResponsePreventsEarlyCreate(t *testing.T) {
+	w := newWorld(t, 1, watch.Limits{})
+	r := w.addReplica()
+	w.putKeys(0, listKeys("d/", 1100)...)
+	c := w.openResumingClient(r.node)
+	c.createWatch(newPrefixRequest("d/"))
+	w.runFor(time.Millisecond)
+	// The pending deletion delays the progress response until the next request is in the queue.
+	r.defersMaintenance = true
+	w.deleteRange("d/", "d0")
+	c.requestProgress()
+	w.runFor(time.Millisecond)
+	w.blockBarriers()
+	resumed := c.resumeWatch("a", "")
+	for hasMore := true; hasMore; {
+		hasMore = r.store.ReclaimMemory()
+	}
+	if w.settleWork(); c.progressRevision == 0 {
+		t.Fatal("received no progress response")
+	}
+	w.releaseBarriers()
+	resumed.expectOpen(t, 2)
+}
