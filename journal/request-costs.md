@@ -121,14 +121,40 @@ A stall of 1.3 s on one replica was not the product's: its consensus thread spen
 |---|---|---|
 | Every JSON list transcoded on its own goroutine, and the loops yield to the same run queue | Half of the cores transcode at a time | 166, 140, 111 ms; 10, 6, 7 ms |
 | Presumably: a sort copies and clears up to 160 MB of candidates without preemption, and a collection waits for that | It copies in steps | 67, 221, 160 ms; 40, 47, 87 ms. One replica alone showed no difference, so the cause is unproven |
-| 6 MiB of large commands per replica are a long queue on a slow disk | The window follows the commit latency | With a target of 25 ms: 158, 253, 395 ms; 116, 155, 320 ms, for 18% fewer puts. The target is 50 ms, whose cost in puts was not measured |
-
-Large values can still leave one follower behind, by 0.8 to 1.5 s at worst: the window sees only the majority's latency. A lag flag from the leader could pace all
-proposers, but a slow or recovering follower would then limit everyone's large writes. It was not built.
+| 6 MiB of large commands per replica are a long queue on a slow disk | The window follows the commit latency | With a target of 25 ms: 158, 253, 395 ms; 116, 155, 320 ms, for 18% fewer puts. The target is 50 ms, whose [cost in puts](#a-follower-behind-large-writes) is within the noise |
 
 The light clients first shared their process with the heavy ones, and all replicas shared their cores. Once they were separated, the 251 ms beside `LeaseLeases`
 and the 0.3 s beside proxied scans did not recur. The scan of the leases also had no time slices, and now has.
 [Performance](../docs/performance.md#isolation) has the current figures.
+
+## A follower behind large writes
+
+Large values left one follower behind, by 0.8 to 1.5 s at worst, because the window sees only the majority's latency. Traces of each replica's indexes, every 50 ms, showed two causes:
+
+- The leader sent at most 8 MiB beyond a follower's saved index, and a saturating load keeps about that much unsaved. Any slower sync, or a WAL write that waits for a snapshot,
+  then stopped the entries that its reads needed, although it may apply them unsaved.
+- With ten million keys, a follower at times receives and applies slowly for 200 to 500 ms, with little unsaved. A collection or first-touch page faults are the suspects; neither was confirmed.
+
+The options ran with 64 writers of 500 KB, and a sleep of 5 ms per MB in one follower's WAL writes, on three cores per replica of a busy machine:
+
+| Each row adds to the previous one | Longest light request, ms |
+|---|---|
+| Before | 2,044 |
+| Committed entries leave the in-flight window, and the follower bounds them at 64 MiB | 1,686: the buffer fills |
+| Large proposals wait while a follower has 24 MiB to save | 265 |
+| The proposers' windows reopen at their minimum | 166, 217, 318. In the last, the follower lagged in receiving |
+| **They also wait for 16 MiB to receive or to apply** | 40, 34, 32, but on seven cores per replica of an idle machine |
+
+A deadline from the follower's last current moment excludes a recovering one and ends the wait for a stalled one. The price is that a follower that is
+steadily slow, but drops below the limits every half election timeout, sets the rate of large writes: 185 MiB/s with the sleep, against about 500.
+
+Without the sleep, ten million keys gave 116, 234 and 66 ms, against 769. In the second run a follower's trace has a gap of up to 93 ms, so it may have counted as frozen;
+it fell 91 entries behind. Lower limits and a longer tolerance of silence were not tried.
+
+| Thousand puts a second; five replicas, direct, alternately | `237f258` | Now | With a fixed window of 6 MiB |
+|---|---|---|---|
+| 64 KiB | 2.73, 5.35, 5.04 | 5.97, 5.37, 5.32 | 5.74, 5.49, 5.71 |
+| 1 MiB | 0.251, 0.317, 0.323 | 0.409, 0.384, 0.381 | 0.409, 0.378, 0.364 |
 
 ## The first result
 
