@@ -81,12 +81,17 @@ type valueWorkload struct {
 	// changes merges the events of all watchers.
 	changes      map[int64]valueVersion
 	lastRevision atomic.Int64
+	// rootToken is empty without auth. A certificate identifies no user through a proxy.
+	rootToken string
 }
 
 func (a *extendedAudit) startValueWorkload() (checkValues func()) {
 	w := &valueWorkload{extendedAudit: a, sentKeys: map[uint64]string{}, changes: map[int64]valueVersion{}}
 	initial, err := a.client.Get(a.ctx, valuePrefix)
 	testutil.RequireNoError(a.t, err)
+	if *useRandomAuth {
+		w.rootToken = testutil.RequireResult(a.client.Authenticate(a.ctx, "root", userPassword))(a.t).Token
+	}
 	watchContext, stopWatchers := context.WithCancel(context.Background())
 	a.t.Cleanup(stopWatchers)
 	positions := make([]atomic.Int64, len(a.clients))
@@ -183,7 +188,14 @@ func (w *valueWorkload) recordObservation(observation valueObservation, key stri
 
 func (w *valueWorkload) postJSON(client *http.Client, index int, path string, request map[string]any, decode func([]byte) error) error {
 	body, _ := json.Marshal(request)
-	response, err := client.Post(w.endpoints[index].GetURL(path), "application/json", bytes.NewReader(body))
+	post, err := http.NewRequestWithContext(context.Background(), http.MethodPost, w.endpoints[index].GetURL(path), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	if post.Header.Set("Content-Type", "application/json"); w.endpoints[index] == w.proxy && w.rootToken != "" {
+		post.Header.Set("Authorization", w.rootToken)
+	}
+	response, err := client.Do(post)
 	if err != nil {
 		return err
 	}
