@@ -123,7 +123,7 @@ func (f *feed) answerSubscribe(r *request) {
 	if err == nil && !isRepeated {
 		f.addSubscription(r)
 	} else {
-		r.releaseGrant(s.shard.batch)
+		s.releaseRequest(r)
 	}
 	refusal, isRefusal := errors.AsType[RefusalError](err)
 	if err != nil && !isRefusal {

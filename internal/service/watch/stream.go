@@ -204,9 +204,7 @@ func (s *stream) removeStream() {
 	}
 	owner := s.shard
 	for _, r := range s.requests {
-		if r.releaseGrant(owner.batch); r.isAcknowledged {
-			owner.hub.limiter.releaseWatches(s, 1)
-		}
+		s.releaseRequest(r)
 	}
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
@@ -239,9 +237,13 @@ func (s *stream) removeWatches(subscriptionIDs []int64) {
 	s.leaveShard()
 }
 
-func (r *request) releaseGrant(batch *rpc.Batch) {
+// releaseRequest is for a request that adds no watcher.
+func (s *stream) releaseRequest(r *request) {
 	if r.approval.Grant != nil {
-		r.approval.Grant.ReleaseGrant(batch)
+		r.approval.Grant.ReleaseGrant(s.shard.batch)
+	}
+	if r.isAcknowledged {
+		s.shard.hub.limiter.releaseWatches(s, 1)
 	}
 }
 
@@ -285,7 +287,7 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 	}
 	r.isPrepared, r.approval, r.minPosition = true, approval, approval.FirstScanRevision
 	if s.isClosed {
-		r.releaseGrant(s.shard.batch)
+		s.releaseRequest(r)
 		return
 	}
 	if s.approvalTime = s.shard.now; s.omitsFirstPrevious(r) {
@@ -348,7 +350,7 @@ func (s *stream) answerRequests() {
 			s.needsProgress = true
 			s.answerProgress()
 		default:
-			r.releaseGrant(s.shard.batch)
+			s.releaseRequest(r)
 		}
 	}
 	s.answerProgress()
@@ -378,7 +380,7 @@ func (s *stream) answerCreate(r *request) {
 		s.addWatcher(r)
 		return
 	}
-	r.releaseGrant(s.shard.batch)
+	s.releaseRequest(r)
 	switch _, isRefusal := errors.AsType[RefusalError](err); {
 	case !isRefusal:
 		s.finishStream(err)
