@@ -56,6 +56,19 @@ func (t *Threads) recordUsage(now, cpuTime time.Duration) {
 	}
 	defer t.mutex.Unlock()
 	t.packing.recordUsage(now, time.Duration(t.unrecordedCPUTime.Swap(0)))
+	t.placeLoopsLocked()
+}
+
+// SpreadLoops ends the sharing of a core without waiting for the interval's end. A poller calls it while it is far behind.
+func (t *Threads) SpreadLoops(now time.Duration) {
+	if t.cores != nil && t.mutex.TryLock() {
+		defer t.mutex.Unlock()
+		t.packing = packingPolicy{startTime: now, averageUsage: initialSpreadUsage}
+		t.placeLoopsLocked()
+	}
+}
+
+func (t *Threads) placeLoopsLocked() {
 	sharedCore := noCore
 	if t.packing.isPacked {
 		sharedCore = int(t.spareCore.Load())

@@ -30,3 +30,17 @@ func TestLoopsShareCoreOnlyUnderLightLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestSpreadLoopsTakesEffectWithinInterval(t *testing.T) {
+	threads := &Threads{cores: []int{0, 1}}
+	if threads.recordUsage(packingInterval, 0); threads.sharedCore == noCore {
+		t.Fatal("idle loops share no core")
+	}
+	threads.SpreadLoops(packingInterval + time.Millisecond)
+	for index := range time.Duration(3) {
+		if threads.sharedCore != noCore {
+			t.Fatalf("sharedCore is %d after %d intervals, expected noCore", threads.sharedCore, index)
+		}
+		threads.recordUsage((index+3)*packingInterval, 0)
+	}
+}

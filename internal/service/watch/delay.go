@@ -12,8 +12,10 @@ const maxDelayCheckInterval = 250 * time.Millisecond
 
 // delayState is the part of a shard that bounds how late a watcher may be.
 type delayState struct {
-	// delayedStreams includes every stream that has a backlog or is a blocked feed.
-	delayedStreams []*stream
+	// Every stream that has a backlog or is a blocked feed is in delayedStreams, or in the running check's uncheckedStreams.
+	delayedStreams, uncheckedStreams queue[*stream]
+	// pendingReport collects the result of that check.
+	pendingReport *lagReport
 	// delayCheckTime is the time of the next check, or 0.
 	delayCheckTime time.Duration
 	// revisionSamples has one element per check, for about the last stall timeout.
@@ -42,13 +44,30 @@ func (s *shard) getDelay(revision int64) time.Duration {
 
 // checkDelays cuts off the watchers that are late by the stall timeout, and publishes the lagReport.
 func (s *shard) checkDelays() {
-	if s.now < s.delayCheckTime {
+	if s.pendingReport == nil && s.now >= s.delayCheckTime {
+		s.startDelayCheck()
+	}
+	if s.pendingReport == nil {
 		return
 	}
-	s.delayedStreams = slices.DeleteFunc(s.delayedStreams, func(delayed *stream) bool {
-		delayed.isDelayTracked = !delayed.isClosed && (delayed.backlog != nil || (delayed.feed != nil && delayed.feed.blockTime != 0))
-		return !delayed.isDelayTracked
+	revision, _ := s.reader.GetRevisions()
+	serveQueue(s, &s.uncheckedStreams, func(delayed *stream) {
+		if delayed.isDelayTracked = false; delayed.isClosed || (delayed.backlog == nil && (delayed.feed == nil || delayed.feed.blockTime == 0)) {
+			return
+		}
+		if delayed.trackDelay(); delayed.feed != nil {
+			delayed.feed.checkDelay(s.pendingReport)
+		} else {
+			delayed.checkDelay(s.pendingReport, revision)
+		}
 	})
+	if len(s.uncheckedStreams) == 0 {
+		s.statistics.lagReport.Store(s.pendingReport)
+		s.pendingReport = nil
+	}
+}
+
+func (s *shard) startDelayCheck() {
 	if len(s.delayedStreams) == 0 && s.position == s.endPosition {
 		if s.delayCheckTime != 0 {
 			s.delayState = delayState{}
@@ -72,14 +91,7 @@ func (s *shard) checkDelays() {
 	if report.maxDelay >= timeout {
 		s.skipsScan = true
 	}
-	for _, delayed := range s.delayedStreams {
-		if delayed.feed != nil {
-			delayed.feed.checkDelay(report)
-		} else {
-			delayed.checkDelay(report, revision)
-		}
-	}
-	s.statistics.lagReport.Store(report)
+	s.pendingReport, s.uncheckedStreams, s.delayedStreams = report, s.delayedStreams, nil
 }
 
 func (s *stream) checkDelay(report *lagReport, revision int64) {

@@ -173,7 +173,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
 	}
-	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams) > 0 {
+	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams)+len(s.uncheckedStreams) > 0 {
 		return true
 	}
 	if flushTime != 0 && flushTime <= s.now {

@@ -114,6 +114,9 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	var batch Batch
 	for timeout := NoDeadline; !g.isClosing.Load(); {
 		hasMoreWork := p.handleEvents(&batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
+		if p.hasBurst() {
+			threads.SpreadLoops(p.now)
+		}
 		if p.eventCount != 0 {
 			threads.RecordLoadKind(p.now, p.openLoopDetector.isOpenLoop())
 		}

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,7 +35,10 @@ type scheduler struct {
 	// readySlots holds slot indexes by the virtual start time of their next turn.
 	readySlots priorityQueue[int32]
 	// virtualTime, in bytes, is at least the start time of the latest turn.
-	virtualTime int64
+	virtualTime   int64
+	meanTurnBytes int
+	// allowsOvertaking is the result of hasBurst after the latest turn.
+	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between turns.
 	inputDelay       time.Duration
 	openLoopDetector openLoopDetector
@@ -62,15 +66,26 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 	slot := &p.slots[slotIndex]
 	if slot.readyEvents == 0 {
 		slot.readyTime, slot.markTime, slot.markedBytes, slot.peakDelay = p.now, p.now, 0, 0
+		startTime := max(slot.virtualFinishTime, p.virtualTime)
+		if p.allowsOvertaking && slot.socket != nil && events == unix.EPOLLIN && slot.socket.getUnreadBytes() <= maxSmallInputBytes {
+			startTime = min(startTime, p.readySlots[0].key-1)
+		}
+		p.readySlots.pushEntry(startTime, slotIndex)
 		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
-		p.readySlots.pushEntry(max(slot.virtualFinishTime, p.virtualTime), slotIndex)
 		p.virtualTime += max(turnCostBytes/int64(len(p.readySlots)), 1)
 	}
 	slot.readyEvents |= events
 }
 
 func (p *Poller) serveReadySockets(batch *Batch) {
+	var burstEndTime time.Duration
 	for turnCount, totalBytes := 0, 0; len(p.readySlots) > 0 && turnCount < maxTurnsPerPoll && totalBytes < maxBytesPerPoll; turnCount++ {
+		if p.hasBurst() {
+			now := clock.ReadMonotonic()
+			if burstEndTime = cmp.Or(burstEndTime, now+maxBurstPollDuration); now > burstEndTime {
+				break
+			}
+		}
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
 		if len(p.readySlots) > 0 {
@@ -84,7 +99,9 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 			byteCount, remainingEvents := p.runTurn(batch, slot)
 			totalBytes += socket.getPollCost(byteCount)
-			p.eventCount++
+			if p.eventCount++; !socket.HasReadPriority {
+				p.recordTurnBytes(byteCount)
+			}
 			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount, len(p.readySlots))
 			if remainingEvents&unix.EPOLLIN == 0 {
 				slot.readyTime = p.now
@@ -98,12 +115,11 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		} else if slot.readyEvents != 0 {
 			p.readySlots.pushEntry(slot.virtualFinishTime, next.value)
 			if slot.markedBytes <= 0 {
-				unreadBytes, _ := unix.IoctlGetUint32(slot.socket.descriptor, unix.SIOCINQ)
-				slot.markedBytes, slot.markTime, slot.peakDelay = int32(unreadBytes), p.now, max(slot.peakDelay, p.now-slot.markTime)
+				slot.markedBytes, slot.markTime, slot.peakDelay = slot.socket.getUnreadBytes(), p.now, max(slot.peakDelay, p.now-slot.markTime)
 			}
 		}
 	}
-	p.inputDelay = 0
+	p.inputDelay, p.allowsOvertaking = 0, p.hasBurst()
 }
 
 func (s *Socket) getPollCost(byteCount int) int {

@@ -101,6 +101,25 @@ func TestLightSocketOvertakesBackloggedOnes(t *testing.T) {
 	}
 }
 
+func TestSmallRequestOvertakesBurst(t *testing.T) {
+	poller := newTestPoller(t)
+	light := connectHandler(t, poller)
+	var burstHandlers []*recordingHandler
+	for range 3 * maxTurnsPerPoll {
+		burstHandlers = append(burstHandlers, connectHandler(t, poller))
+	}
+	for _, handler := range burstHandlers {
+		handler.sendInput(0, 4000)
+	}
+	for burstHandlers[10].byteCount == 0 {
+		poller.Poll(new(Batch), 0)
+	}
+	light.sendInput(0, 10)
+	if poller.Poll(new(Batch), 0); light.byteCount != 10 {
+		t.Fatalf("the small request waits behind %d ready sockets", len(poller.readySlots))
+	}
+}
+
 func TestEndOfInputFollowsInputOfTheSameEvent(t *testing.T) {
 	poller := newTestPoller(t)
 	handler := connectHandler(t, poller)
