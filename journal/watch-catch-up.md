@@ -32,8 +32,8 @@ event, so the search now jumps by the difference of revisions.
 | 30,000 direct streams, 7.5 million events, five replicas, mutual TLS, auth | 0.79, 0.50, 0.69 s | 29, 8, 9 ms; 111, 33, 43 ms |
 | 3,000 idle watches after a proxy restart, plaintext | 1.11, 1.04, 1.04 s | |
 
-The second row misses its target of 1 s. etcd's Go client creates one watch at a time, and each takes a round trip to a replica for its
-authorization; see [the bound](#the-bound-for-a-restarted-proxy).
+The second row missed its target of 1 s. etcd's Go client creates one watch at a time, and each took a round trip to a replica for its
+authorization; see [the remedy](#a-restarted-proxy).
 
 ## The proxy
 
@@ -82,12 +82,35 @@ Decoding requests in turns, by itself, gained nothing: a put p99 of 74 ms agains
 | Before | 0.72, 0.53 | 170, 113 | 209, 112 | 264, 166 |
 | After | 0.52, 0.57 | 20, 21 | 21, 22 | 37, 35 |
 
-The percentiles cover only that half second, and miss the objective. The likely remainder is its start, when each poller reads 3,000 new streams in their order of arrival.
+The percentiles cover only that half second. A log of the wall and CPU time of each long phase of a poller then found four more causes:
 
-## The bound for a restarted proxy
+| Cause | Evidence | Change |
+|---|---|---|
+| An idle replica's loops [share one core](light-load.md), and spread only after an interval | Wall time twice the CPU time for the first 50 ms | A burst of input spreads them at once |
+| A poller read 150 sockets of new streams in their order of arrival, 64 between polls | Iterations of 5 ms of CPU | In a burst it polls every 300 µs, and input of up to 1 KiB goes first |
+| The check for late watchers visited all of them in one turn | 2-5 ms on every poller, every 250 ms | It runs in turns |
+| The first touch of a huge page, on a VM that returns free memory to its host | Steps of about 10 ms of CPU | None |
 
-With five replicas, mutual TLS and auth, 3,000 idle watches take 1.7 s, including the client's handshake and login. 3,000 consecutive reads of the same client take 1.37 s, and each creation needs the same barrier.
-The target of 1 s is out of reach unless a proxy answers before the replica does.
+| Idle machine, three alternating runs | Time, s | Put p99, ms | Read p99, ms | Longest request, ms |
+|---|---|---|---|---|
+| Before | 0.94, 0.64, 0.69 | 89, 22, 24 | 96, 28, 26 | 116, 43, 50 |
+| The three changes | 0.67, 0.64, 0.77 | 7.9, 6.3, 6.4 | 7.4, 5.1, 4.9 | 22, 9, 25 |
 
-It could, if each reply named the caller's whole permitted range: the proxy would report `created` for further ranges inside it, and hold their events until the replica agrees.
-A watch that is requested just after a revocation would then be created before its stream ends. The simulator checks that this never happens, so it was not built.
+Reads still miss 5 ms in two runs. Each change's own gain was lost in the noise of a busy machine. Saturated gets and puts on 150 to 300 connections
+kept their median throughput within the range of three runs, although one run of small puts was 30% lower.
+
+On that busy machine the page faults dominated: the read p99 was 28-55 ms, and 5.4-7.6 ms with 900 MiB prefaulted, which a small store should not pay for.
+Keeping up to 64 MiB resident ahead of heaps from 128 MiB, instead of from 1 GiB, gave 28 and 39 ms. Turning the collector off gained nothing.
+
+## A restarted proxy
+
+With five replicas, mutual TLS and auth, 3,000 idle watches took 1.7 s, including the client's handshake and login. As many consecutive reads take 1.4-1.7 s, and each creation needs the same barrier.
+So `created` must precede the authorization. The watches now take 0.76, 0.72 and 0.80 s.
+
+- **Acknowledging every create** turns each refusal into the end of the stream, and the Go client would repeat it for ever. So a reply names the permitted range around its key,
+  and only ranges inside it are acknowledged early, for 100 ms. An upstream at half of a watch limit names none, for the same reason.
+- **A watcher that holds back its events** would need a check in every path that sends. Instead the request stays in the stream's queue, and the watcher does not exist before the approval.
+  Only a progress response for the whole stream could still reach it, so a pending one prevents early acknowledgments. The random schedules missed that mutation; a scenario catches it.
+
+The price is that a watch requested just after a revocation can be created before its stream ends. The simulator used to forbid that. It now requires that such a watch receives no event and no progress.
+Streams with fewer than 64 watches gain little, and keep the exact refusal.
