@@ -21,6 +21,8 @@ RACK = f"--topology aggregated --proxies 1 {PROXY_CORES}"
 # A proxy per connection, on a Unix socket.
 HOST = f"--topology deployed --proxies 0 {PROXY_CORES}"
 SHARED_CORE = "--replicas 3 --server-cores 18 --client-cores 19-31"
+ONE_REPLICA = "--topology direct --replicas 1 --client-cores 16-31 --server-cores"
+SATURATING_GET = "get --keys 20000 --connections 195 --clients 8000"
 OVERLOAD = "--scale 0.2 --data-scale 0.01 --warmup 1s"
 SHORT = "--duration 1s --warmup 0.3s"
 MEDIUM = "--value-size 65536 --clients 100 --keys 200"
@@ -46,16 +48,23 @@ GROUPS = {
     "clients": (DIRECT, SHORT, CLIENTS),
     "txn": (DIRECT, "--duration 3s --warmup 0.5s", {"txn": "txn --value-size 16 --clients 8000"}),
     "fleet": (DIRECT, "", {"fleet": "fleet --duration 10s --warmup 3s"}),
-    "fleet200M": (DIRECT, "", {"fleet": "fleet --data-scale 0.1 --duration 10s --warmup 3s --pin-shards=false"}),
-    "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.1 --duration 13s --scenario mass-expiry --scenario-delay 1s --pin-shards=false"}),
-    "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.1 --duration 8s --warmup 2s"}),
+    "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.01 --duration 13s --scenario mass-expiry --scenario-delay 1s --warmup 1s"}),
+    "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.01 --duration 5s --warmup 2s"}),
+    # The system is echo-server.
+    "echo": ("--server-cores 0-14 --client-cores 15-31 --processes 4", "", {"echo": "echo --connections 60000 --requests-per-second 344000 --duration 3s"}),
+    **{f"cores{core_count}": (f"{ONE_REPLICA} 0-{core_count - 1}", "--duration 1.5s --warmup 0.5s", {
+        "get": SATURATING_GET, "broadcast": f"broadcast --hosts {70 * core_count}",
+    }) for core_count in (2, 16)},
+    **{f"batch{core_count}": (f"{ONE_REPLICA} 0-{core_count - 1}", "--duration 1.5s --warmup 0.5s", {
+        "get": f"{SATURATING_GET} --client batch --clients 30000",
+    }) for core_count in (2, 16)},
     "light": (DIRECT, "--client stock --data-scale 0.002 --duration 5s", {"0.02": "fleet --scale 0.02"}),
     "tenth": (DIRECT, "--client stock --data-scale 0.01 --duration 5s", {"0.1": "fleet --scale 0.1"}),
     "overload": (f"--topology direct {SHARED_CORE}", OVERLOAD, {
-        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 3), (3, 3), (4, 3), (12, 12))
+        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 2), (3, 2), (4, 2), (12, 12))
     }),
     "rackOverload": (RACK, OVERLOAD, {
-        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 3), (3, 3), (6, 12))
+        f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 2), (3, 2), (4, 2), (12, 12))
     }),
 }
 
@@ -65,13 +74,13 @@ def format_number(value):
 
 
 def format_result(path, label):
-    """Returns thousands per second and the p99s in ms. For fleet it adds replica cores, the largest RSS in MiB and steal."""
+    """Returns thousands per second and the p99s in ms. For fleet it adds replica cores, the largest RSS in MiB and steal; otherwise steal from 0.3 core on."""
     if not os.path.exists(path):
         return "failed"
     with open(path) as file:
         result = json.load(file)
     counters, latencies, seconds = result["counters"], result["latencies"], result["duration_seconds"]
-    counter_name = {"watch": "deliveries", "lock": "acquisitions", "lock1": "acquisitions"}.get(label, "requests")
+    counter_name = {"watch": "deliveries", "broadcast": "deliveries", "lock": "acquisitions", "lock1": "acquisitions"}.get(label, "requests")
     text = format_number(counters[counter_name] / seconds / 1000)
     if result["has_objective"]:
         for name in ("read", "write", "lock", "watch", "expiry_delay", "send_lag"):
@@ -85,6 +94,8 @@ def format_result(path, label):
                 text += f"\n {name} " + " ".join(f"{interval['p99_ms'].get(name, 0):.1f}" for interval in result["timeline"])
     else:
         text += "/" + format_number(max((value["p99_ms"] for name, value in latencies.items() if name != "send_lag"), default=0))
+        if result["steal_seconds"] / seconds >= 0.3:
+            text += f" st{result['steal_seconds'] / seconds:.1f}"
     for name in ("refusals", "errors", "dropped", "leases_lost"):
         if counters[name]:
             text += f" {name}={counters[name]}"
