@@ -74,7 +74,7 @@ def format_number(value):
 
 
 def format_result(path, label):
-    """Returns thousands per second and the p99s in ms. For fleet it adds replica cores, the largest RSS in MiB and steal; otherwise steal from 0.3 core on."""
+    """Returns thousands per second and the p99s in ms, and where relevant the replicas' cores, the largest RSS in MiB and the cores of steal."""
     if not os.path.exists(path):
         return "failed"
     with open(path) as file:
@@ -82,11 +82,12 @@ def format_result(path, label):
     counters, latencies, seconds = result["counters"], result["latencies"], result["duration_seconds"]
     counter_name = {"watch": "deliveries", "broadcast": "deliveries", "lock": "acquisitions", "lock1": "acquisitions"}.get(label, "requests")
     text = format_number(counters[counter_name] / seconds / 1000)
+    replica_cores = sum(server["cpu_seconds"] for server in result["servers"]) / seconds
     if result["has_objective"]:
         for name in ("read", "write", "lock", "watch", "expiry_delay", "send_lag"):
             if name in latencies:
                 text += f" {name[:2]}{format_number(latencies[name]['p99_ms'])}"
-        text += f" cpu{sum(server['cpu_seconds'] for server in result['servers']) / seconds:.2f}"
+        text += f" cpu{replica_cores:.2f}"
         text += f" rss{max(server['resident_bytes'] for server in result['servers']) >> 20} st{result['steal_seconds'] / seconds:.2f}"
         text += " missed" if result["objective_misses"] else " met"
         if os.environ.get("PRINT_TIMELINE"):
@@ -94,6 +95,8 @@ def format_result(path, label):
                 text += f"\n {name} " + " ".join(f"{interval['p99_ms'].get(name, 0):.1f}" for interval in result["timeline"])
     else:
         text += "/" + format_number(max((value["p99_ms"] for name, value in latencies.items() if name != "send_lag"), default=0))
+        if len(result["servers"]) == 1 or label == "echo":
+            text += f" cpu{replica_cores:.1f}"
         if result["steal_seconds"] / seconds >= 0.3:
             text += f" st{result['steal_seconds'] / seconds:.1f}"
     for name in ("refusals", "errors", "dropped", "leases_lost"):
