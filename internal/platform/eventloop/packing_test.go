@@ -37,10 +37,10 @@ func TestSpreadLoopsTakesEffectWithinInterval(t *testing.T) {
 		t.Fatal("idle loops share no core")
 	}
 	threads.SpreadLoops(packingInterval + time.Millisecond)
-	for index := range time.Duration(3) {
+	for index := range 3 {
 		if threads.sharedCore != noCore {
 			t.Fatalf("sharedCore is %d after %d intervals, expected noCore", threads.sharedCore, index)
 		}
-		threads.recordUsage((index+3)*packingInterval, 0)
+		threads.recordUsage(time.Duration(index+3)*packingInterval, 0)
 	}
 }
