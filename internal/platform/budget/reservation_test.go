@@ -75,3 +75,20 @@ func TestSmallWaiterOvertakesLargeOne(t *testing.T) {
 		t.Errorf("WaitForBytes returned %v after the release, expected nil", err)
 	}
 }
+
+func TestCanceledWaiterUnblocksSuccessor(t *testing.T) {
+	budget := New(DefaultLimitBytes)
+	startWaiter := func(ctx context.Context, hasRoom bool) <-chan bool {
+		isGranted, expectedCount := make(chan bool, 1), budget.waiterCount.Load()+1
+		go func() { isGranted <- budget.waitForGrant(ctx, 1, func() bool { return hasRoom }) }()
+		for budget.waiterCount.Load() != expectedCount {
+			runtime.Gosched()
+		}
+		return isGranted
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	first, second := startWaiter(ctx, false), startWaiter(t.Context(), true)
+	if cancel(); <-first || budget.waiterCount.Load() != 0 || !<-second {
+		t.Fatalf("waiterCount is %d after the cancellation, expected 0 and a grant for only the second waiter", budget.waiterCount.Load())
+	}
+}
