@@ -63,9 +63,10 @@ func (r *unaryReceiver) ReceiveMessage(message []byte) error {
 func (r *unaryReceiver) ReceiveParts(response rpc.PartialResponse) error {
 	var buffer []byte
 	return r.writeResponse(&transcoder{receivePart: func(part *[]byte) error {
+		buffer = buffer[:0]
 		return r.slots.runWithoutSlot(func() error {
 			return response.WritePart(func(data []byte) {
-				buffer = append(buffer[:0], data...)
+				buffer = append(buffer, data...)
 				*part = buffer
 			})
 		})

@@ -11,7 +11,7 @@ type PartialResponse struct {
 	TotalBytes int
 	// Timeout limits the whole transfer. The call is reset afterwards.
 	Timeout time.Duration
-	// WritePart passes the next bytes to write, which copies them and does not block.
+	// WritePart passes the next bytes to one or more calls of write, which copies them and does not block.
 	// It is called until TotalBytes are written. An error ends the call, and is its status if it comes with the last bytes.
 	WritePart func(write func(part []byte)) error
 }
