@@ -53,7 +53,8 @@ test-mutation:
 	go run ./test/mutation
 
 # Every fuzz target, with one worker each. For a long run: make test-fuzz FUZZ_TIME=10m
-FUZZ_TIME ?= 2s
+# The default is a count, because Go's fuzzer sometimes reports the end of a duration as the failure "context deadline exceeded".
+FUZZ_TIME ?= 2000x
 test-fuzz:
 	grep -r -o --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | sed -E 's|/[^/]*:func | |' | \
 		xargs -n 2 -P "$$(nproc)" sh -c 'go test "$$0" -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZ_TIME) -parallel 1'
