@@ -63,12 +63,16 @@ which the test of flat memory caught; elapsed time now pays for that.
 A [trace](experiments/apply-trace.patch) of one local replica at rate 10 showed otherwise. Slab allocation took 2 to 7 ms per second, and a capture about 1 ms.
 Most seconds' longest step, 15 to 50 ms, applied 10,000 to 28,000 commands that had committed at once. Every read then waited for all of them, although none had been answered.
 
-The leader now commits only 5 ms of log time or 64 KiB beyond its applied index. Delaying a commit is always safe, and the writes wait for apply either way.
+With [a commit window](experiments/commit-window.patch), the leader committed only 5 ms of log time or 64 KiB beyond its applied index. Delaying a commit is always safe, and the writes wait for apply either way.
 A window in bytes or entries alone was rejected by arithmetic: it would limit puts of 1 KiB to one window per cycle.
 On a busy disk at rate 7, the median of each second's longest step fell from 3,000 to 1,250 commands (one run each). On an idle machine it changes nothing measurable (below).
 Between machines, the leader's reads' p99 wait for apply fell from 17 and 37 ms to 0.7 and 0.3 ms, in windows of 4 s. Followers still wait 6 to 24 ms:
 their longest steps hold several windows, and on one of them another thread took a quarter of apply's time.
 The window does not help if the commands also *arrive* within 5 ms.
+
+The window was then removed. At the full rate 10, writes queued for 65 ms in a leader whose apply was 55% busy, which suggested that apply waited for consensus after each window.
+That is not proven: on other machines, writes had a p50 of 20 ms with the window, 20 without it, and 41-45 without it on a leader with 1.8 cores of steal.
+No run showed a gain for clients, and proxies send few reads to the leader, so the simpler code stayed.
 
 In those steps apply also spent up to a fifth of its time completing groups, for which it took the pollers' admission mutex. The pollers now refund their clients' charges themselves.
 

@@ -48,3 +48,23 @@ The committed form returns them to the reads' stream while writes are slow, so t
 | 16 batches | 15.6 / 31; 14.1 / 31 | The same |
 | 12 batches; deployed, scale 0.3 | 13.1 / 25; 12.8 / 26 | 13.4 / 25; 12.6 / 27 |
 | Threads not bound to cores (BBR) | 15.2 / 42 | 13.6 / 29; 14.0 / 37 |
+
+## At the full size
+
+34 or 36 load machines, 2 GB; [the manual](../docs/performance.md#on-separate-machines) has the last set of machines. Its rate runs are of `5ca889a`, and the others of `0666286`.
+
+| Build, rate 10 | Read | Write | Watch p99 | µs per request |
+|---|---|---|---|---|
+| `c99bf63` | 18 / 37 | 19 / 52 | 48 | 3.8 |
+| `583cccf`, other machines; in the second run one generator lagged | 21 / 53; 25 / 114 | 63 / 168; 94 / 200 | 174; 210 | 3.6; 3.7 |
+| `b11da1f`, the last machines | 22 / 62 | 20 / 50 | 96 | 3.8 |
+
+- The machines decide more than the rate does. Rate 1 was slower than rate 3 a minute earlier, because the leader had 1.9 cores of steal instead of 0.1.
+- The machines refused a higher `RLIMIT_NICE`, so the loops ran without the priority that `deploy/quorate.service` gives them.
+- In the ten minutes at rate 10, all refusals fell in the first 50 s, while some reads took 2-4 s and the echo from one replica had a p99 of 96 ms.
+  A proxy avoids a slow replica for new reads, but leaves those that it has sent there. Sending them again elsewhere was not tried. One generator also stopped for 16 s.
+- **Unexplained:** after the first leader kill, the new leader received nothing from two followers for a second and resigned. The kernel of each had counted one more retransmission timeout than the new leader's.
+  Wrong guess: the small receive window of a connection that had carried only short messages. A bare TCP burst after such traffic took 39-47 ms, and 32-35 with a larger buffer.
+- A leader that was cut off caused refusals, and a frozen one did not. The gap was 0.3 s longer, which at 70,000 requests/s probably exceeded a rack proxy's limit of calls.
+- An erased replica had not received its 3 GB after 70 s at rate 7, when the power loss ended the trial. The leader's machine never sent more than 110 MB/s in any run.
+- `broadcast` printed 1.3 billion deliveries/s for 1.2 billion offered, presumably because lagging machines counted their backlog. The host proxies took 128 of 272 vCPUs.
