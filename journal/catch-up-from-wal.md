@@ -45,3 +45,15 @@ A replica that is behind the WAL too, or whose leader has restarted since, still
 
 With retention, the directory reached 940 MiB against a limit of 704. A bulk load extends files to 48 MiB. They were then reused only up to 32 MiB, and the surplus files piled up in
 the free list. A file is now filled again, and one free file is kept.
+
+## A transfer that outlasted the WAL
+
+Between machines at 300,000 writes a second, an erased replica's snapshot of 3.2 GB took over 70 s, because the leader's link was nearly full. The WAL covered 45 s, so no transfer could succeed.
+
+| Design | Verdict |
+|---|---|
+| Always keep 16 times `--snapshot-log-size` | Every replica would hold 2 GiB that it rarely needs. Not built |
+| Keep the follower's entries without a limit | A follower that responds but never catches up would fill the leader's disk. Not built |
+| **Pin the follower's entries, up to 16 times the setting** | The pinned index follows its acknowledgments, so the WAL shrinks during the catch-up |
+
+The case is reproduced in the simulator. It was not measured again between machines.

@@ -1,5 +1,9 @@
 package raft
 
+// pinTimeoutFactor times Config.ElectionTimeout without a response ends a peer's effect on GetPinnedIndex.
+// It exceeds the limit of isResponsive, so that a delay on a saturated link does not cost another snapshot.
+const pinTimeoutFactor = 10
+
 // LogRead asks the driver for saved entries that a peer needs and that have left the leader's memory.
 type LogRead struct {
 	To MemberID
@@ -36,6 +40,19 @@ func (n *Node) mayReadLogFor(peer *progress) bool {
 	}
 	return !read.isPending && !peer.isBacklogged && read.inflightBytes <= n.config.MaxInflightBytes/4 &&
 		peer.sentIndex > read.missingIndex && peer.sentIndex < n.getMaxReadIndex()
+}
+
+// GetPinnedIndex returns the first saved entry that a peer needs to catch up after its snapshot, or zero if none does.
+func (n *Node) GetPinnedIndex() (pinnedIndex uint64) {
+	for _, peer := range n.leader.peers {
+		if peer.snapshot.minIndex == 0 || n.now.Boot-peer.responseTime >= pinTimeoutFactor*n.config.ElectionTimeout {
+			continue
+		}
+		if index := max(peer.snapshot.minIndex, peer.matchIndex); pinnedIndex == 0 || index < pinnedIndex {
+			pinnedIndex = index
+		}
+	}
+	return pinnedIndex
 }
 
 // TakeLogRead returns a read that the driver performs and then passes to ReportLogRead.

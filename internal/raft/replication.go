@@ -47,6 +47,8 @@ type snapshotTransfer struct {
 	isNeeded, isSending bool
 	// retryTime is the earliest start of another transfer.
 	retryTime time.Duration
+	// minIndex is at most the index of the latest snapshot. It is zero once the peer has reached the log in memory.
+	minIndex uint64
 }
 
 func (p *progress) rewindSentIndex(index uint64) {
@@ -125,6 +127,9 @@ func (n *Node) replicateLog(peer *progress) {
 	// The size of the unacknowledged entries is known only while all of them are in memory.
 	isInMemory := peer.getWindowStart() >= n.log.baseIndex
 	transfer := &peer.snapshot
+	if peer.matchIndex >= n.log.baseIndex {
+		transfer.minIndex = 0
+	}
 	mayRepair := !isInMemory && !transfer.isSending && n.isResponsive(peer)
 	peer.logRead.isNeeded = mayRepair && n.mayReadLogFor(peer)
 	transfer.isNeeded = mayRepair && peer.sentIndex < n.log.baseIndex && peer.sentIndex <= peer.logRead.missingIndex && n.now.Boot >= transfer.retryTime
@@ -180,7 +185,7 @@ func (n *Node) sendAppend(peer *progress, entries []Entry) {
 func (n *Node) TakeSnapshotRequest() (Message, bool) {
 	for _, peer := range n.leader.peers {
 		if peer.snapshot.isNeeded {
-			peer.snapshot = snapshotTransfer{isSending: true}
+			peer.snapshot = snapshotTransfer{isSending: true, minIndex: n.appliedIndex}
 			return n.addSender(Message{Type: MessageSnapshot, To: peer.id}), true
 		}
 	}
@@ -191,7 +196,7 @@ func (n *Node) TakeSnapshotRequest() (Message, bool) {
 func (n *Node) ReportSnapshotSent(header *Message) {
 	if peer := n.leader.findPeer(header.To); peer != nil && header.Term == n.term {
 		// On success the peer's next response moves sentIndex, well before retryTime.
-		peer.snapshot = snapshotTransfer{retryTime: n.now.Boot + n.config.ElectionTimeout}
+		peer.snapshot = snapshotTransfer{retryTime: n.now.Boot + n.config.ElectionTimeout, minIndex: peer.snapshot.minIndex}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/storage/wal"
 )
 
 const noDeadline = -1
@@ -19,6 +20,7 @@ const minBackgroundBytes = 128 << 10
 // consensusStage owns the Raft node.
 type consensusStage struct {
 	*pipeline
+	log *wal.Log
 	// flushDelay is the latest result of raft.Node.GetFlushDelay.
 	flushDelay atomic.Int64
 
@@ -30,6 +32,8 @@ type consensusStage struct {
 	reads    requestedReads
 	// receivedSnapshot is the latest accepted snapshot, until a write names it.
 	receivedSnapshot *snapshot.Snapshot
+	// pinnedIndex is the latest argument of log.SetPinnedIndex.
+	pinnedIndex uint64
 
 	status            raft.Status
 	leaderChangeCount uint64

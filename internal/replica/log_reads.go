@@ -24,6 +24,10 @@ func (s *logReadStage) stepLogRead() error {
 }
 
 func (c *consensusStage) dispatchLogReads() {
+	if index := c.node.GetPinnedIndex(); index != c.pinnedIndex {
+		c.pinnedIndex = index
+		c.log.SetPinnedIndex(index)
+	}
 	for read, isNeeded := c.node.TakeLogRead(); isNeeded; read, isNeeded = c.node.TakeLogRead() {
 		c.logReads.pushTasks(read)
 		c.signalStage(StageLogRead)

@@ -52,7 +52,7 @@ type Replica struct {
 func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica {
 	p := newPipeline(config)
 	p.periodicSave.getWALBytes = log.GetAppendedBytes
-	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
+	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, log: log, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
 	r.storage = &storageStage{pipeline: p, log: log, snapshots: snapshots, reportSaved: r.consensus.reportSaved}
 	r.steps = [StageCount]func() error{
 		StageConsensus: func() error { r.consensus.advanceConsensus(); return nil },

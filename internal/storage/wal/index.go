@@ -48,6 +48,7 @@ type logIndex struct {
 	extents       []extent
 	largeEntries  []locatedEntry
 	lastIndex     uint64
+	pinnedIndex   uint64
 }
 
 // addBatch records that b lies at offset in a file that had fileBytes before b was written.
@@ -101,12 +102,18 @@ func (x *logIndex) markObsolete(index uint64) {
 }
 
 // dropSegments drops obsolete segments until those before the last take at most retainedBytes, and returns their numbers.
+// A pinned segment is dropped only above pinnedRetentionFactor times retainedBytes.
 func (x *logIndex) dropSegments(retainedBytes int) (numbers []uint64) {
+	sealedBytes := 0
 	for _, segment := range x.segments[:len(x.segments)-1] {
-		retainedBytes -= segment.fileBytes
+		sealedBytes += segment.fileBytes
 	}
-	for ; x.obsoleteCount > 0 && retainedBytes < 0; x.obsoleteCount-- {
-		retainedBytes += x.segments[0].fileBytes
+	for ; x.obsoleteCount > 0 && sealedBytes > retainedBytes; x.obsoleteCount-- {
+		isPinned := x.pinnedIndex != 0 && x.pinnedIndex < x.segments[1].firstIndex
+		if isPinned && sealedBytes <= pinnedRetentionFactor*retainedBytes {
+			break
+		}
+		sealedBytes -= x.segments[0].fileBytes
 		numbers, x.segments = append(numbers, x.segments[0].number), x.segments[1:]
 	}
 	x.extents = slices.DeleteFunc(x.extents, func(e extent) bool { return e.segmentNumber < x.segments[0].number })

@@ -80,3 +80,50 @@ func TestReadEntriesOmitsBatchThatNoPeerConnectionCouldQueue(t *testing.T) {
 		t.Errorf("ReadEntries returned %d entries of 1 MiB, expected none", len(entries))
 	}
 }
+
+// writePinnedLog returns a log that retains 3 segments of 8 entries, with index 20 pinned and a snapshot at entryCount.
+func writePinnedLog(t *testing.T, entryCount int) (*vfs.Memory, *Log) {
+	memory := newMemory(1)
+	log, _ := openLog(t, memory, raft.Position{})
+	log.retainedBytes = 3 * int(testOptions.SegmentBytes)
+	log.SetPinnedIndex(20)
+	for _, entry := range makeEntries(1, entryCount, 1, 100) {
+		testutil.RequireNoError(t, log.Append(raft.HardState{Term: 1}, []raft.Entry{entry}))
+		log.Release(entry.Index)
+	}
+	return memory, log
+}
+
+func requireFirstReadableIndex(t *testing.T, log *Log, firstIndex uint64) {
+	t.Helper()
+	for index, expectedCount := range map[uint64]int{firstIndex - 1: 0, firstIndex: 1} {
+		if entries := testutil.RequireResult(log.ReadEntries(index, index))(t); len(entries) != expectedCount {
+			t.Errorf("ReadEntries(%d) returned %d entries, expected %d", index, len(entries), expectedCount)
+		}
+	}
+}
+
+func TestPinnedSegmentsAreDroppedAsPinnedIndexAdvances(t *testing.T) {
+	_, log := writePinnedLog(t, 100)
+	requireFirstReadableIndex(t, log, 17)
+	log.SetPinnedIndex(40)
+	requireFirstReadableIndex(t, log, 33)
+	log.SetPinnedIndex(41)
+	requireFirstReadableIndex(t, log, 41)
+	log.SetPinnedIndex(0)
+	requireFirstReadableIndex(t, log, 73)
+}
+
+func TestPinnedSegmentsStayWithinTheirLimit(t *testing.T) {
+	_, log := writePinnedLog(t, 201)
+	requireFirstReadableIndex(t, log, 201-pinnedRetentionFactor*3*8)
+}
+
+func TestRecoveryRemovesPinnedSegmentsWithoutReadingThem(t *testing.T) {
+	memory, log := writePinnedLog(t, 100)
+	testutil.RequireNoError(t, log.Close())
+	log, _ = openLog(t, memory, raft.Position{Index: 100, Term: 1})
+	if log.GetAppendedBytes() > testOptions.SegmentBytes || len(memory.ListAllFiles()) > 3 {
+		t.Fatalf("recovery read %d bytes and left the files %v, expected at most one segment and 3 files", log.GetAppendedBytes(), memory.ListAllFiles())
+	}
+}

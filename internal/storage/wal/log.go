@@ -24,6 +24,8 @@ const (
 	maxExtendedSegmentBytes = 48 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that is kept between appends.
 	maxRetainedBufferBytes = 16 << 20
+	// pinnedRetentionFactor times Options.RetainedBytes replaces that limit for the segments that SetPinnedIndex names.
+	pinnedRetentionFactor = 4
 )
 
 var errNotPrepared = errors.New("WAL is not prepared")
@@ -281,6 +283,15 @@ func (l *Log) recordDurableBatch(b *batch, batchBytes int) {
 func (l *Log) Release(index uint64) {
 	l.indexMutex.Lock()
 	l.index.markObsolete(index)
+	l.indexMutex.Unlock()
+	l.recycleSegments()
+}
+
+// SetPinnedIndex keeps the entries from index on readable, within pinnedRetentionFactor times Options.RetainedBytes.
+// Zero pins none. The pin is not durable. The call does not wait for the disk, and must not precede Prepare.
+func (l *Log) SetPinnedIndex(index uint64) {
+	l.indexMutex.Lock()
+	l.index.pinnedIndex = index
 	l.indexMutex.Unlock()
 	l.recycleSegments()
 }
