@@ -54,6 +54,9 @@ type Stream struct {
 // GetDescriptor returns the socket's file descriptor.
 func (s *Stream) GetDescriptor() int { return s.descriptor }
 
+// IsEncrypted reports whether the connection uses TLS.
+func (s *Stream) IsEncrypted() bool { return s.session != nil }
+
 // ReadAvailable makes one system call and stores plaintext in buffer, also if it returns an error. isDrained means that
 // epoll reports any further input. With TLS, buffer and scratch must be equally long, and longer than maxHeldBytes.
 func (s *Stream) ReadAvailable(buffer, scratch []byte) (byteCount int, isDrained bool, err error) {
@@ -82,7 +85,12 @@ func (s *Stream) Encrypt(queue *ByteQueue) error {
 	if s.session == nil {
 		return nil
 	}
-	return s.session.encryptQueue(queue)
+	return s.session.encryptQueue(ByteQueue{}, queue)
+}
+
+// AppendCiphertext encrypts buffers, and appends the result to queue, which holds bytes for WriteQueue. It requires TLS.
+func (s *Stream) AppendCiphertext(queue *ByteQueue, buffers [][]byte) error {
+	return s.session.encryptQueue(queue.TakeBytes(), queue, buffers...)
 }
 
 // WriteQueue sends up to maxBytes of queue, which must not be empty, and removes what the socket accepted.
@@ -101,7 +109,7 @@ func (s *Stream) WriteQueue(queue *ByteQueue, maxBytes int) (isSocketFull bool, 
 // socket does not accept. It returns that rest for WriteQueue, and may modify the slice buffers.
 func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
 	if s.session != nil {
-		if err = s.session.encryptQueue(&unsent, buffers...); err == nil {
+		if err = s.AppendCiphertext(&unsent, buffers); err == nil {
 			_, err = s.WriteQueue(&unsent, math.MaxInt)
 		}
 		return unsent, err

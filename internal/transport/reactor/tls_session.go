@@ -57,9 +57,9 @@ func (s *tlsSession) Write(ciphertext []byte) (int, error) {
 	return len(ciphertext), nil
 }
 
-// encryptQueue replaces the content of queue by the ciphertext of that content and of buffers, preceded by any records
+// encryptQueue replaces the content of queue by the ciphertext of that content and of buffers, preceded by earlierCiphertext and by any records
 // that reading produced. It copies only the buffers that would not fill a record.
-func (s *tlsSession) encryptQueue(queue *ByteQueue, buffers ...[]byte) (err error) {
+func (s *tlsSession) encryptQueue(earlierCiphertext ByteQueue, queue *ByteQueue, buffers ...[]byte) (err error) {
 	const recordBytes, maxRecordOverheadBytes = 16 << 10, 96
 	plaintextBytes := queue.GetLength()
 	for _, buffer := range buffers {
@@ -67,6 +67,11 @@ func (s *tlsSession) encryptQueue(queue *ByteQueue, buffers ...[]byte) (err erro
 	}
 	s.outputMutex.Lock()
 	s.isEncrypting = true
+	if earlierCiphertext.GetLength() > 0 {
+		earlierCiphertext.AppendBytes(s.output.GetBytes())
+		s.output.ClearBytes()
+		s.output = earlierCiphertext
+	}
 	s.output.ReserveBytes(plaintextBytes + (plaintextBytes/recordBytes+1)*maxRecordOverheadBytes)
 	s.outputMutex.Unlock()
 	for _, buffer := range buffers {

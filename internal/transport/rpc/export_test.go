@@ -87,3 +87,13 @@ func NewWaitingReceiver() (Receiver, <-chan struct{}) {
 	receiver := &waitingReceiver{done: make(chan struct{})}
 	return receiver, receiver.done
 }
+
+// BindUnsentBytes returns a function that reads the size of the bytes that wait for the socket of call.
+func BindUnsentBytes(call Call) func() int {
+	c := call.(*stream).connection
+	return func() int {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.unsentBytes
+	}
+}

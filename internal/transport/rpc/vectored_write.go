@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"sync"
 
 	h2 "golang.org/x/net/http2"
@@ -11,6 +12,13 @@ import (
 // minVectoredBytes is the size from which a response saves more by avoiding
 // the copy into output than by sharing a system call with other responses.
 const minVectoredBytes = 16 << 10
+
+// Encryption copies a response in any case, so the ciphertext of one below maxCoalescedResponseBytes waits for the
+// flush, to share its system call. The waiting ciphertext stays within maxCoalescedBytes, so that one more such response fits its buffer.
+const (
+	maxCoalescedResponseBytes = 48 << 10
+	maxCoalescedBytes         = maxWriteBytes - 64<<10
+)
 
 // vectoredWrite lists the buffers of one system call. Several shorter calls would delay the loops
 // on the same core less, but make TCP BBR stall the connection (journal/single-operations.md).
@@ -29,11 +37,11 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 	c := s.connection
 	return bodyBytes >= minVectoredBytes && bodyBytes <= maxDirectOutputBytes &&
 		messageHeaderBytes+bodyBytes <= min(s.sendWindowBytes, c.sendWindowBytes) &&
-		!c.isWriting && !c.isWriteBlocked && c.unsentBytes == 0 && c.lingerDeadline == 0 &&
+		!c.isWriting && !c.isWriteBlocked && (c.unsentBytes == 0 || c.socket.IsEncrypted()) && c.lingerDeadline == 0 &&
 		len(c.blockedStreamIDs) == 0 && c.output.GetLength() < writableOutputBytes
 }
 
-// writeVectoredResponseLocked writes the queued output, the message and the trailers with one system call,
+// writeVectoredResponseLocked writes the queued output, the message and the trailers with at most one system call,
 // and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
 func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
@@ -48,11 +56,10 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	c.piggybackProbeAckLocked()
 	trailingOutput := c.output.TakeBytes()
 	write.addBuffer(trailingOutput.GetBytes())
-	c.isWriting, c.unsentBytes = true, messageBytes
+	c.isWriting, c.unsentBytes = true, c.unsentBytes+messageBytes
 	c.mutex.Unlock()
 
-	c.socket.RecordWrite()
-	unsent, err := c.socket.WriteBuffers(write.buffers)
+	isSocketFull, err := c.writeBuffers(write.buffers, messageBytes < maxCoalescedResponseBytes)
 	clear(write.buffers)
 	write.buffers = write.buffers[:0]
 	vectoredWritePool.Put(write)
@@ -60,14 +67,33 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	trailingOutput.ClearBytes()
 
 	c.mutex.Lock()
-	c.unsent, c.unsentBytes = unsent, unsent.GetLength()
-	c.isWriting, c.isWriteBlocked = false, c.unsentBytes > 0
+	c.isWriting, c.isWriteBlocked, c.unsentBytes = false, isSocketFull, c.unsent.GetLength()
 	if err != nil {
 		c.requestCloseLocked(err)
 	}
 	// Another goroutine may have left its output to this writer. The flush of batch sends it.
 	c.scheduleFlushLocked(batch)
 	c.finishWriteLocked()
+}
+
+// writeBuffers leaves in c.unsent what it does not send. The caller must have set c.isWriting.
+func (c *connection) writeBuffers(buffers [][]byte, mayCoalesce bool) (isSocketFull bool, err error) {
+	c.socket.RecordWrite()
+	if !c.socket.IsEncrypted() {
+		c.unsent, err = c.socket.WriteBuffers(buffers)
+		return c.unsent.GetLength() > 0, err
+	}
+	if waitingBytes := c.unsent.GetLength(); waitingBytes > 0 {
+		// Doubling the queue for further responses would copy each again.
+		c.unsent.ReserveBytes(maxWriteBytes - waitingBytes)
+	}
+	if err = c.socket.AppendCiphertext(&c.unsent, buffers); err == nil {
+		if mayCoalesce && c.unsent.GetLength() <= maxCoalescedBytes {
+			return false, nil
+		}
+		_, err = c.socket.WriteQueue(&c.unsent, math.MaxInt)
+	}
+	return c.unsent.GetLength() > 0, err
 }
 
 func (w *vectoredWrite) addBuffer(buffer []byte) {

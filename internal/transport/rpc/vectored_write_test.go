@@ -63,3 +63,36 @@ func checkRepliesToStalledPeer(t *testing.T, server *testServer) {
 		}
 	}
 }
+
+// Every size class of response follows waiting ciphertext, which must reach the socket first.
+func TestEncryptedResponsesShareSocketWrite(t *testing.T) {
+	serverTLS, _ := getTestTLSConfigs()
+	server := startTestServer(t, listener.Options{TLSConfig: serverTLS})
+	conn := server.dialNative(t, ClientOptions{})
+	for _, followingBytes := range []int{20, MinVectoredBytes + 1, 100_000, MaxDirectOutputBytes + 1} {
+		// The poller also writes the socket, as for a PING, so one attempt may find no waiting ciphertext.
+		testutil.WaitUntil(t, "two responses wait for the flush", func() (isCoalesced bool) {
+			byteCounts := append([]int{MinVectoredBytes, 30_001}, slices.Repeat([]int{followingBytes}, 10)...)
+			var calls []Call
+			var results []<-chan callResult
+			for range byteCounts {
+				results = append(results, startCall(conn, NewMethod("/test/Hold"), nil))
+				calls = append(calls, receiveValue(t, server.heldCalls))
+			}
+			getUnsentBytes := BindUnsentBytes(calls[0])
+			runBatch(func(batch *Batch) {
+				for index, call := range calls {
+					if call.Reply(batch, makePayload(byteCounts[index])); index == 1 {
+						isCoalesced = getUnsentBytes() > byteCounts[0]+byteCounts[1]
+					}
+				}
+			})
+			for index, byteCount := range byteCounts {
+				result := receiveValue(t, results[index])
+				testutil.RequireNoError(t, result.err)
+				requireBytes(t, result.response, makePayload(byteCount))
+			}
+			return isCoalesced
+		})
+	}
+}
