@@ -36,3 +36,16 @@ The wrong guess was that the goroutines caused the loss. Most of it was small so
 | `lock` | 0.21, 0.23, 0.22 / 0.17, 0.20, 0.21 | 0.23, 0.20, 0.27 / 0.22, 0.25, 0.20 |
 
 For the lock, a stream with fewer than four unanswered requests is no longer paced. The pacer could hold an Unlock behind the previous holder's next Lock.
+
+## One socket write for several lists
+
+On an idle machine, `a167c5f` still served only 16,600 lists a second through a one-core rack proxy, against 23,400. Each response from 16 KiB had its own `sendto`,
+and system calls took 50% of the proxy's profile, against 31%. With TLS, the ciphertext of a response below 48 KiB now waits for the flush, up to 192 KiB per connection.
+
+| Medians of six alternating runs on a busy machine | Thousand lists a second | Proxy CPU per list, µs |
+|---|---|---|
+| `237f258` | 11.1 | 65 |
+| Before | 11.8 | 79 |
+| **Shared writes** | 16.4 | 58 |
+
+Restoring the threshold of 48 KiB with TLS gained nothing (10.4 against 12.1 thousand, four runs), presumably because it restores the copy too.
