@@ -128,3 +128,17 @@ Everything ran in one network namespace whose loopback was limited to 30 Mbit/s 
 
 The target of no lost lease is missed. Once round trips took seconds, proxies gave up working connections, and their dials and probes timed out.
 A replica refuses nothing here: its queue is not in its own sockets' input, and a refusal is a packet like an answer.
+
+## A one-core rack proxy past its peak
+
+Unsolved. On a busy machine, `2f991ef` answered 113,000 requests/s near its peak, but far fewer of 249,000 offered for 10 to 12 s, with TLS and auth.
+The core was saturated by receiving and refusing calls, half of it in system calls, and the stream limit withheld at most 2% of them.
+
+| Variant | Answered, thousands a second | Renewal p99, s | Leases lost of 12,000 |
+|---|---|---|---|
+| **Unchanged** | 21, 31, 40 | 9.7, 2.5, 2.6 | 1, 0, 0 |
+| At most 75% refused | 11 | 9.9 | 2,653 |
+| The stream limit from a delay of 1 s | 46, 60 | 7.2, 2.4 | 0, 0 |
+| From 0.6 s | 70, 61 | 2.9, 3.9 | 0, 0 |
+
+An earlier stream limit was not adopted: it does not reach 80% of the peak either, and its cost to grpc-go's clients was not measured.
