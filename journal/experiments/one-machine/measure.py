@@ -63,6 +63,7 @@ GROUPS = {
     "overload": (f"--topology direct {SHARED_CORE}", OVERLOAD, {
         f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 2), (3, 2), (4, 2), (12, 12))
     }),
+    "overload3x": (f"--topology direct {SHARED_CORE}", OVERLOAD, {"reads6x": "fleet --read-factor 6 --duration 12s"}),
     "rackOverload": (RACK, OVERLOAD, {
         f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 2), (3, 2), (4, 2), (12, 12))
     }),
