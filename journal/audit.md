@@ -5,6 +5,7 @@ faults, and checked the records. No run showed a wrong answer, a lost acknowledg
 One wrong answer was reproduced across two builds; see [findings](#findings).
 A later hour of random faults executed one write twice; see [the repeat after its fix](#repeat-on-a272114).
 Later audits cover [buffer reuse](#buffer-reuse-73a65fb-to-8101072) and [incremental reclamation](#incremental-reclamation-7974e63).
+The latest runs are [on `4fc7c5d`](#recorded-runs-after-44dcf37).
 
 ## Promises and their checks
 
@@ -378,3 +379,108 @@ direct, with mutual TLS, auth and 2.4 GiB of data. The generator shared the mach
 | 55 | 296,000 | 3-6 s | 78 ms | 0 | 0 | 0 | 16,915 |
 
 No replica reported a differing state hash.
+
+## Consensus, storage and apply after `44dcf37`
+
+The audit read every change to the production code of `raft`, `replica`, `storage`, `state`, `server`, `platform` and `transport/peer` through `fdc05f6`. It found no way to lose data.
+All four findings came from reading. Each has a test that failed before its fix.
+
+| Finding | Effect | Test |
+|---|---|---|
+| Flattened permissions assumed ascending bounds, but an import does not validate ranges | An inverted range denied keys that another permission granted, so a version 1 entry could apply differently from `237f258`. It granted nothing extra | auth: `EmptyRangeAffectsNoOtherPermission` |
+| Catch-up returned a whole WAL batch, and recovery from damage rewrites the log as one batch | By reading, a batch above 64 MiB overflows the peer's send queue at each attempt. One above 32 MiB now causes a snapshot | wal: `ReadEntriesOmitsBatchThatNoPeerConnectionCouldQueue` |
+| The commit window's limit of 200 ms was in log time, which advances only with entries | An idle leader without leases withheld commits for as long as its apply stage stalled | None now: the window was removed later |
+| The short form of a conditional write dropped its read's selection of contenders | The response differed from the transaction's. The state did not | fsm: `ConditionalWriteAppliesLikeItsTransaction` |
+
+The simulator had two gaps. No value was large enough for a snapshot to link a WAL segment, and no checker looked for files that a replica had damaged itself, which its peers repair.
+Seeds from 1,000,000,000 on now write large values, and every start checks for damage that no fault caused. They catch a WAL that recycles a linked segment.
+
+Suspicions that were wrong:
+
+- Apply's read-ahead could decompress 64 large entries at once. Large commands are never compressed.
+- A delayed proposal could commit after its predecessor's empty copy. All empty copies travel in one message.
+- Release stores could let the writer free a slab too early. The epoch changes by a full atomic store, and arm64 uses `sync/atomic` throughout. Nothing was run on arm64.
+
+Changed tests are as strict as before, or their mechanism is gone (the token bucket, `Budget.Reserve`, pacing by replay time). The exception was `CanceledWaiterUnblocksSuccessor` in `budget`, which is restored. The test of log retention during a transfer has a replacement that reads the WAL.
+`ReleasedSegmentsAreRecycled` now sets a retention, as the server does. The version 2 digests changed with the lease limit and conditional writes; those of version 1 did not.
+
+| Run at `b11da1f` | Result |
+|---|---|
+| 4,000 usual seeds, 1,200 with large values, and the scripted schedules | No violation |
+| Three processes on loopback, 7 GB of conditional writes of up to 700 KB, and 51 faults: pauses, kills of one or all, empty disks, lost witnesses. Then a restore from a copied data directory | 593 snapshots, no damage, every acknowledged value present, equal hashes |
+
+## Proxies, services and transport after `44dcf37`
+
+Another model that wrote none of the code read the changes to `proxy`, `service`, `transport`, `platform/budget` and the generator's checks through `4fc7c5d`,
+against [the promises](#promises-and-their-checks) and those of `docs/guarantees.md`, `proxy.md` and `load-limits.md`. It wrote the fixes below. Each has a test that failed before it.
+
+| Promise | Input | Result | Test |
+|---|---|---|---|
+| Permissions | A client opens a feed and resumes from an old revision | The gaps named keys outside its ranges: the bounds of large deletes and, on a proxy, the keys of large values. No value leaked | watchsim: `ReplayNamesNoKeyOutsideItsSubscriptions` |
+| JSON answers like gRPC; isolation | A JSON range of over 248 KiB through a proxy | The response never ended, and its goroutine looped forever. Other calls took up to 1 s | test/proxy: `LargeJSONResponsePassesThroughProxy` |
+| Watchers delay no others | 200 feeds replay at once | A live watcher's event took 147 turns; now at most 4 | watch: `ReplaysDelayNoLiveWatcher` |
+| Bounded memory | Reads with requests of 1 MiB beside small ones | Small reads kept the pooled buffers, outside the call budget | proxy: `RecycledReadKeepsNoLargeBuffer` |
+| | A large Txn's keys change during a failover | It was repeated four times, and three of the streams were not canceled | test/proxy: `LargeTxnWhoseKeysHaveChangedIsRepeatedOnce` |
+| Stated limits | A watch is acknowledged early and then refused | It counted toward the process's limit for good | watchsim: `RefusedEarlyCreateReleasesWatchLimit` |
+
+Five came from reading. The JSON bug had passed the reading and four extended runs. With auth, the audit's JSON requests to the proxy had no identity and were all refused;
+without auth, their timeouts counted as unknown outcomes. Once those requests had a token, 3 of 20 short runs failed because a watcher of large values stayed behind.
+The wrong guess was CPU contention. A profile of the proxy showed the loop.
+
+Reading found no way to forge a withdrawal's receipt or to use it on a later version of the key, no mixed response after a resumed Range, no padded response that ends with OK,
+no write that the backlog reorders, and no gap after a replay or a move. The generator's checks of answers and deliveries did not change.
+
+These remain, and follow from the code:
+
+- The metadata that tells a proxy's clients apart is not authenticated. One connection can therefore claim as many shares of the output budget as many connections can.
+- A gap names the bounds of a large delete to a feed whose range overlaps only a part of it.
+
+### Changed tests after `44dcf37`
+
+No checker of the fault suite became weaker.
+
+| Test | Change | Assessment |
+|---|---|---|
+| test/proxy: `LargeResponsesStreamThroughBothTiers` | Its proxies have `GOGC=100` | With the defaults, the rack proxy's peak was 253, 276 and 277 MiB after 6, 24 and 64 concurrent lists of 96 MiB, and the host proxy's 73 MiB |
+| test/proxy: `ObserversOfLargeValuesAreRefusedAtTheLimit` | Checked only the code of the refusal | Again requires the text of a limit |
+| test/watch: overload | Counts the client's own refusal at a lowered stream limit | That call was never sent. Writes of the stock client still need a response or etcd's refusal |
+| watchsim: authorization | Allows an early `created` after a revocation | Any event or progress for that watch is now a violation |
+| Many | A whole test has 5 minutes instead of 1 | The leases of package `client`'s tests still outlast it |
+| compat: Kubernetes' `TestCompact` | 3 s instead of 100 ms | It no longer bounds that latency |
+
+## Recorded runs after `44dcf37`
+
+All have five replicas, mutual TLS and both proxy tiers on one machine of 32 cores, which other test suites shared. *Extended* is `-extended -auth -proxy-processors 3 -run Extended`.
+*Upgrade* is `-auth -run 'RandomFaults|RackProxy' -duration 4m -seed 102 -founding-build` of `237f258`. Two counts are for the two read modes.
+
+| Commit | Run | Faults | Result |
+|---|---|---|---|
+| `601ec58` | Extended, read-index, 150 s, seed 301 | 17 | Passed |
+| `f1b0431`, with `-race` | The same with `-tls` instead of `-auth`, 120 s, seed 304 | 7 | Passed, no race |
+| `f1b0431` | Upgrade, `RandomFaults` only; two trials of 25 s with 2 GB | 29, 29; 3 | Passed |
+| `0f3833e` | Extended with one proxy core, lease mode, 15 s, 20 times | 2 or 3 each | **3 failed**: the JSON bug above |
+| `0666286` | Extended, 8 minutes, seed 311 | 54, 53 | Passed: 177,000 reads, 84,000 writes and 3.8 million deliveries recorded; 133,000 large values compared |
+| `0666286` | Upgrade | 32, 32 | Passed, with no orphaned lock |
+| `0666286` | `-tls`, every scenario | | All 48 passed |
+| `4fc7c5d` | Extended, 4 minutes, seed 314 | 28, 28 | Passed |
+| `4fc7c5d` | Upgrade | 33, 33 | Passed, with no orphaned lock |
+| `4fc7c5d` | `-tls`, every scenario | | All 48 passed |
+
+### At the fleet's full size
+
+These extended runs add `-scale 1 -serve-flags '--history-size 1GiB' -replica-processors 3`: 60,000 workers and 2 GB, with the disk images on tmpfs. The first two also have `-fault-interval 5s`.
+The 3,000 hosts are spread over the replicas, a rack proxy and a host proxy, so about a seventh start behind both tiers.
+
+| Commit | Mode, seed | `-fleet-flags` | Seconds | Faults | Mean requests/s served | Send lag p99 | Lost leases | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| `0666286` | read-index, 312 | `--shards 8` | 453 | 12 | 203,000 | 107 s | **10** | 0 |
+| `0666286` | read-index, 312 | `--shards 14` | 407 | 11 | 233,000 | 5.5 s | 0 | 0 |
+| `4fc7c5d` | lease, 313 | `--shards 8 --rate 0.4` | 329 | 20 | 103,000 | 1.6 s | 0 | 0 |
+
+The machine could not sustain the full rate of about 340,000 requests/s: the first two runs served 300,000 or more in 20% and 30% of their seconds. They say nothing about latency.
+
+**The first run failed.** The generator described eight of its ten lost leases. For each, the next renewal was first due 10 to 18 s after the last acknowledged grant or renewal
+was sent, which is after the TTL. So a response had taken most of the TTL to reach the worker. At least four were seen to end over a minute after the last fault, while the send lag was 7 s and growing.
+The likely cause is the saturated generator, but a delay in an overloaded proxy or replica was not excluded. The second run changed the generator, so it does not show that the first would pass.
+
+Not audited: wall-clock jumps, memory over time, performance targets, and a finalization under faults.
