@@ -22,8 +22,10 @@ const (
 type Controller struct {
 	// refusalCredit spreads the refusals evenly over the calls.
 	refusalCredit float64
-	admittedCount int
-	decayTime     time.Duration
+	// admittedCount measures a rate, so its half-life does not follow the delay.
+	admittedCount     int
+	admittedDecayTime time.Duration
+	decayTime         time.Duration
 	// rows is a count-min sketch of the calls by client. It is nil until the first overload.
 	rows *[len(hashMultipliers)]sketchRow
 }
@@ -45,9 +47,12 @@ func (c *Controller) ShouldRefuseCall(now, inputDelay, upstreamDelay time.Durati
 	if c.rows == nil {
 		c.rows = new([len(hashMultipliers)]sketchRow)
 	}
+	if halvingCount := (now - c.admittedDecayTime) / minCountHalfLife; halvingCount > 0 {
+		c.admittedDecayTime, c.admittedCount = now, c.admittedCount>>halvingCount
+	}
 	// A connection is read about once per delay, and its count must last until its next turn.
 	if halvingCount := (now - c.decayTime) / max(minCountHalfLife, delay); halvingCount > 0 {
-		c.decayTime, c.admittedCount = now, c.admittedCount>>halvingCount
+		c.decayTime = now
 		for index := range c.rows {
 			c.rows[index].decayCounts(uint64(halvingCount))
 		}

@@ -64,3 +64,15 @@ func TestLighterClientsAreRefusedIfDelayKeepsGrowing(t *testing.T) {
 		}
 	}
 }
+
+func TestLowRateIsNotRefusedAtAnyDelay(t *testing.T) {
+	const callInterval = time.Second / 400
+	for _, delay := range []time.Duration{2 * minRefusalDelay, 2 * time.Second, 10 * time.Second} {
+		var controller Controller
+		for now := time.Duration(0); now < time.Minute; now += callInterval {
+			if controller.ShouldRefuseCall(now, delay, 0, 1) {
+				t.Fatalf("the call at %v was refused with a delay of %v, expected no refusal at one call per %v", now, delay, callInterval)
+			}
+		}
+	}
+}
