@@ -51,7 +51,7 @@ The committed form returns them to the reads' stream while writes are slow, so t
 
 ## At the full size
 
-34 or 36 load machines, 2 GB; [the manual](../docs/performance.md#on-separate-machines) has the last set of machines. Its rate runs are of `5ca889a`, and the others of `0666286`.
+32 to 36 load machines, 2 GB; [the manual](../docs/performance.md#on-separate-machines) has the last set of machines. Its rate runs are of `5ca889a`, and the others of `0666286`.
 
 | Build, rate 10 | Read | Write | Watch p99 | µs per request |
 |---|---|---|---|---|
@@ -68,3 +68,5 @@ The committed form returns them to the reads' stream while writes are slow, so t
 - A leader that was cut off caused refusals, and a frozen one did not. The gap was 0.3 s longer, which at 70,000 requests/s probably exceeded a rack proxy's limit of calls.
 - An erased replica had not received its 3 GB after 70 s at rate 7, when the power loss ended the trial. The leader's machine never sent more than 110 MB/s in any run.
 - `broadcast` printed 1.3 billion deliveries/s for 1.2 billion offered, presumably because lagging machines counted their backlog. The host proxies took 128 of 272 vCPUs.
+- A deployed run of 15 s printed "objective: met" only because it followed `broadcast`, and its idle echo had a p99 of 110 ms. Its watch p99 was 48 ms. Why the 30 minutes had 81 is not known.
+- At rate 4 the watch p99 was 37 ms including the leader's kill. From 2 s after it, the worst machine's p99 was 37-82 ms in each second.

@@ -142,3 +142,9 @@ The core was saturated by receiving and refusing calls, half of it in system cal
 | From 0.6 s | 70, 61 | 2.9, 3.9 | 0, 0 |
 
 An earlier stream limit was not adopted: it does not reach 80% of the peak either, and its cost to grpc-go's clients was not measured.
+
+## Needless refusals of large puts
+
+The count of admitted calls, below which nothing is refused, shared the half-life of the clients' counts, and that follows the delay. Under the race detector, 32 writers of 500 KB
+kept a socket busy for 2 s and reached the count at a low rate. `WALStaysWithinItsLimit` failed in 10 of 10 concurrent runs. With a fixed half-life it passed 8 of 8.
+Scaling the threshold with the delay instead also stopped the refusal of a burst after a stall. The overload figures above precede this change.
