@@ -12,6 +12,7 @@ import (
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/single"
 	"quorate/internal/bench/topology"
+	"quorate/internal/platform/clock"
 )
 
 const (
@@ -65,6 +66,6 @@ func measureIdleEcho(ctx context.Context, endpoints []string, seed uint64) (*rep
 	if err != nil {
 		return nil, fmt.Errorf("measure the idle echo: %w", err)
 	}
-	driver.SleepUnlessDone(ctx, idleEchoMargin)
+	clock.SleepUnlessDone(ctx, idleEchoMargin)
 	return result.Latencies[report.Read.String()], nil
 }

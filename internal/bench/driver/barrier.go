@@ -23,7 +23,7 @@ func (r *Run) waitAtBarrier(ctx context.Context, name string, value []byte, inte
 	if _, err := r.Control.CallMethod(ctx, Put, codec.AppendPut(nil, codec.AppendKey(nil, prefix, r.Options.ProcessIndex), value, 0)); err != nil {
 		return nil, fmt.Errorf("enter barrier %q: %w", name, err)
 	}
-	for deadline := clock.ReadMonotonic() + barrierTimeout; ; SleepUnlessDone(ctx, interval) {
+	for deadline := clock.ReadMonotonic() + barrierTimeout; ; clock.SleepUnlessDone(ctx, interval) {
 		response, err := r.Control.ReadRange(ctx, codec.NewPrefixRange(prefix))
 		switch {
 		case err != nil:
@@ -47,7 +47,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 		if lateness := time.Since(startTime); lateness > 0 {
 			return fmt.Errorf("setup ended %v after the start time", lateness.Round(time.Millisecond))
 		}
-		SleepUnlessDone(ctx, time.Until(startTime))
+		clock.SleepUnlessDone(ctx, time.Until(startTime))
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func RetryTransientErrors(ctx context.Context, call func(context.Context) error)
 		cancel()
 		code := status.Code(err)
 		isTransient := code == codes.Unavailable || code == codes.DeadlineExceeded || IsRefusal(err)
-		if !isTransient || clock.ReadMonotonic() > deadline || !SleepUnlessDone(ctx, minRetryDelay) {
+		if !isTransient || clock.ReadMonotonic() > deadline || !clock.SleepUnlessDone(ctx, minRetryDelay) {
 			return err
 		}
 	}
@@ -150,7 +150,7 @@ func (c *Control) PreloadDataset(ctx context.Context, dataset Dataset) error {
 			_, err := c.CallMethod(ctx, Put, codec.AppendPut(nil, marker, []byte(strconv.Itoa(dataset.Count)), 0))
 			return err
 		}
-		SleepUnlessDone(ctx, probeInterval)
+		clock.SleepUnlessDone(ctx, probeInterval)
 	}
 }
 

@@ -127,7 +127,7 @@ func (r *Run) probeEndpoint(target *endpoint) {
 	// Probes overlap, because etcd may never answer one that it received during an election.
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for SleepUnlessDone(r.ctx, probeInterval) {
+	for clock.SleepUnlessDone(r.ctx, probeInterval) {
 		probes.Go(func() {
 			ctx, cancel := context.WithTimeout(dialer.attachToken(r.ctx), attemptTimeout)
 			defer cancel()
@@ -147,7 +147,7 @@ func (r *Run) detectFrozenEndpoints() {
 		activeIntervalCount int
 	}
 	lastAnswers := slices.Repeat([]answer{{time: clock.ReadMonotonic()}}, len(r.endpoints.endpoints))
-	for SleepUnlessDone(r.ctx, probeInterval) {
+	for clock.SleepUnlessDone(r.ctx, probeInterval) {
 		current := answer{clock.ReadMonotonic(), activeIntervalCount}
 		for index, target := range r.endpoints.endpoints {
 			last := &lastAnswers[index]

@@ -95,7 +95,7 @@ func (l *Link) maintainConnection(ctx context.Context, dialer *dialer, hostIndex
 		if clock.ReadMonotonic()-dialTime > maxRetryDelay {
 			retryDelay = minRetryDelay
 		} else {
-			SleepUnlessDone(ctx, rand.N(retryDelay))
+			clock.SleepUnlessDone(ctx, rand.N(retryDelay))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 	}
@@ -135,7 +135,7 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 	})
 	run := l.Shard.Run
 	run.goroutines.Go(func() {
-		SleepUnlessDone(run.ctx, closeDelay)
+		clock.SleepUnlessDone(run.ctx, closeDelay)
 		connection.closeConnection()
 	})
 }

@@ -145,7 +145,7 @@ func (r *Run) WaitUntilZero(ctx context.Context, timeout time.Duration, getCount
 		if minSum < 0 || sum < minSum {
 			minSum, progressTime = sum, now
 		}
-		if sum == 0 || now-progressTime > timeout || !SleepUnlessDone(ctx, pollInterval) {
+		if sum == 0 || now-progressTime > timeout || !clock.SleepUnlessDone(ctx, pollInterval) {
 			return sum
 		}
 	}
@@ -160,16 +160,6 @@ func (r *Run) WaitForSetup(ctx context.Context, subject string, getCount func(*S
 		return fmt.Errorf("setup ended with %d %s not ready; errors: %v", count, subject, r.Findings.GetErrorCounts())
 	}
 	return nil
-}
-
-// SleepUnlessDone waits for duration and returns true, or returns false when ctx ends.
-func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 // MeasureLoad runs the warm-up and the measurement, and then waits for outstanding requests.
@@ -239,7 +229,7 @@ func (r *Run) runIntervals(ctx context.Context, start, end time.Duration, visit 
 	previousEnd := start
 	for deadline := start; deadline < end && ctx.Err() == nil; {
 		deadline = min(deadline+time.Second, end)
-		SleepUnlessDone(ctx, origin+deadline-clock.ReadMonotonic())
+		clock.SleepUnlessDone(ctx, origin+deadline-clock.ReadMonotonic())
 		intervalEnd := clock.ReadMonotonic() - origin
 		outstandingCount := r.collectMeasurements(recorder)
 		interval := recorder.BuildInterval(intervalEnd.Seconds())

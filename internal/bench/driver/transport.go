@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/bench/echo"
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
@@ -158,7 +159,7 @@ func (r *Run) startAuthentication(ctx context.Context) error {
 		return fmt.Errorf("authenticate as %q: %w", r.Options.User, err)
 	}
 	r.goroutines.Go(func() {
-		for SleepUnlessDone(r.ctx, tokenRefreshInterval) {
+		for clock.SleepUnlessDone(r.ctx, tokenRefreshInterval) {
 			if err := r.Control.fetchToken(r.ctx); err != nil {
 				r.Findings.ReportError(err)
 			}

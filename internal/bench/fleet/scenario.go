@@ -51,7 +51,7 @@ func (f *fleet) runScenario(ctx context.Context, scenario scenario) error {
 	if scenario.isSingleRequest && f.run.Options.ProcessIndex != 0 {
 		return nil
 	}
-	if !driver.SleepUnlessDone(ctx, f.run.Options.Warmup+f.ScenarioDelay) {
+	if !clock.SleepUnlessDone(ctx, f.run.Options.Warmup+f.ScenarioDelay) {
 		return fmt.Errorf("the measurement ended before scenario %s began", f.Scenario)
 	}
 	f.run.Logf("scenario %s begins", f.Scenario)

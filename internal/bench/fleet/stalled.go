@@ -8,6 +8,7 @@ import (
 	"quorate/internal/bench/codec"
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
+	"quorate/internal/platform/clock"
 )
 
 const (
@@ -46,7 +47,7 @@ func stallStreams(ctx context.Context, f *fleet) error {
 			watchers[s.Index] = append(watchers[s.Index], w)
 		}
 	})
-	if !driver.SleepUnlessDone(ctx, f.StallDuration) {
+	if !clock.SleepUnlessDone(ctx, f.StallDuration) {
 		return fmt.Errorf("the measurement ended within the stall duration of %v", f.StallDuration)
 	}
 	// The streams resume one per shard at a time, so that their backlog does not delay the other traffic.

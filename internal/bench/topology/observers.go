@@ -15,6 +15,7 @@ import (
 	"quorate/internal/bench/driver"
 	"quorate/internal/bench/report"
 	"quorate/internal/launcher"
+	"quorate/internal/platform/clock"
 )
 
 const (
@@ -48,7 +49,7 @@ func scrapeUsage(ctx context.Context, address string, tlsConfig *tls.Config) (re
 	var previousTime time.Time
 	var coveredDuration time.Duration
 	var scrapeErr error
-	for isRunning := true; isRunning; isRunning = driver.SleepUnlessDone(ctx, scrapeInterval) {
+	for isRunning := true; isRunning; isRunning = clock.SleepUnlessDone(ctx, scrapeInterval) {
 		page, err := launcher.FetchPage(ctx, address, "/metrics", tlsConfig)
 		if err != nil {
 			scrapeErr = err
@@ -99,7 +100,7 @@ func (d *Deployment) observeProfiles(ctx context.Context, _ *report.Result) erro
 		targets = append(targets, profileTarget{launcher.FormatMemberName(index), address, d.options.TLSConfig})
 	}
 	duration := max(min(d.options.Duration-time.Second, maxProfileDuration).Truncate(time.Second), time.Second)
-	if !driver.SleepUnlessDone(ctx, d.options.Duration-time.Second-duration) {
+	if !clock.SleepUnlessDone(ctx, d.options.Duration-time.Second-duration) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), duration+driver.SetupTimeout)
