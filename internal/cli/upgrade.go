@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -29,8 +28,8 @@ func newUpgradeCommand() *cobra.Command {
 			switch {
 			case err != nil:
 				return err
-			case info.SupportedVersion == fsm.Version1:
-				return errors.New("the endpoint runs a release that supports only cluster version 1: upgrade it")
+			case info.SupportedVersion < fsm.NewestVersion:
+				return fmt.Errorf("the endpoint runs a release that supports cluster version %d, expected %d: upgrade it", info.SupportedVersion, fsm.NewestVersion)
 			case options.isJSON:
 				return printJSON(command.OutOrStdout(), info)
 			}

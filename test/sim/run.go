@@ -27,7 +27,7 @@ func drawConfig(random *rand.Rand) clusterConfig {
 	timeout := drawElement(random, 500*time.Millisecond, time.Second, time.Second, 2*time.Second)
 	return clusterConfig{
 		replicaCount: drawElement(random, 1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5), electionTimeout: timeout,
-		initialVersion: drawElement(random, fsm.Version1, fsm.NewestVersion),
+		initialVersion: drawElement(random, fsm.Version1, fsm.Version2, fsm.NewestVersion, fsm.NewestVersion),
 		schedules:      drawElement(random, nil, []replica.Schedule{replica.SchedulePaced}, []replica.Schedule{replica.ScheduleImmediate, replica.SchedulePaced}),
 		useLeaderLease: random.IntN(2) == 0, hasClockDrift: random.IntN(2) == 0,
 		historyBytes:     drawElement[int64](random, 0, 2000),

@@ -102,15 +102,15 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	third.Stop()
 	third.CommandPrefix = previous
 	third.Start()
-	third.WaitForLog("identity.json has format version 2")
+	third.WaitForLog("identity.json has format version 3")
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog("supports cluster version 1, expected 2")
+	first.WaitForLog("supports cluster version 1, expected 3")
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {
-			t.Fatal("the previous release serves a cluster of version 2")
+			t.Fatal("the previous release serves a cluster of version 3")
 		}
 		if strings.Contains(err.Error(), "not ready") {
 			return nil

@@ -37,6 +37,9 @@ func countSections(version Version) int {
 	if version == Version1 {
 		return authSection + 1
 	}
+	if version == Version2 {
+		return debtSection + 1
+	}
 	return sectionCount
 }
 
