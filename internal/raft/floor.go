@@ -59,6 +59,22 @@ func (n *Node) commitThroughFloor() {
 	}
 }
 
+// contradictsFloor reports whether the append m conflicts with an entry that the floor has committed.
+//
+// A floor names the term in which its entry was created, which may be lower than the term in which it committed.
+// So a leader of this node's term or a later one may lack the entry. That leader is deposed and can commit nothing.
+func (n *Node) contradictsFloor(m *Message) bool {
+	// Logs that differ at one index differ at all later ones, so the last common index decides.
+	index, term := min(m.Index+uint64(len(m.Entries)), n.floor.Index, n.commitIndex), m.LogTerm
+	if index < max(m.Index, n.log.baseIndex) {
+		return false
+	}
+	if index > m.Index {
+		term = m.Entries[index-m.Index-1].Term
+	}
+	return term != n.log.getTerm(index)
+}
+
 // raiseFloorFromLog must precede the messages that follow a change of the log or the commit index.
 func (n *Node) raiseFloorFromLog() {
 	if n.log.getMembershipIndex() > n.floor.Index {

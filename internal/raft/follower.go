@@ -61,7 +61,7 @@ func (n *Node) getPromise() time.Duration {
 }
 
 func (n *Node) handleAppend(m *Message) {
-	if !n.followLeader(m) {
+	if n.contradictsFloor(m) || !n.followLeader(m) {
 		return
 	}
 	f := &n.follower

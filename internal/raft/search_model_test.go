@@ -61,7 +61,7 @@ type searchMachine struct {
 type searchState struct {
 	now      time.Duration
 	machines []searchMachine
-	// messages are in flight. They are lost when another step begins.
+	// messages were sent in the latest exchange. The next exchange of the same step delivers those to connected nodes.
 	messages []Message
 	// committedTerms holds the term of each entry that any node has committed, and membership is the one after them.
 	committedTerms []uint64
@@ -141,7 +141,9 @@ func (s *searchState) copyFrom(source *searchState) {
 // of slowID, if that is not zero, completes no write. It reports whether another call would do anything.
 func (s *searchState) exchangeMessages(connected nodeSet, slowID MemberID) (isBusy bool) {
 	for index := range s.messages {
-		s.getMachine(s.messages[index].To).HandleMessage(&s.messages[index])
+		if message := &s.messages[index]; connected.hasNode(message.To) {
+			s.getMachine(message.To).HandleMessage(message)
+		}
 	}
 	s.messages = s.messages[:0]
 	for index := range s.machines {
@@ -156,13 +158,11 @@ func (s *searchState) exchangeMessages(connected nodeSet, slowID MemberID) (isBu
 			s.checkSafety(m)
 		}
 		for _, message := range m.TakeMessages() {
-			if connected.hasNode(message.To) {
-				message.Entries = slices.Clone(message.Entries)
-				s.messages = append(s.messages, message)
-			}
+			message.Entries = slices.Clone(message.Entries)
+			s.messages, isBusy = append(s.messages, message), isBusy || connected.hasNode(message.To)
 		}
 	}
-	return len(s.messages) > 0
+	return isBusy
 }
 
 func (s *searchState) runUntilIdle(connected nodeSet) {

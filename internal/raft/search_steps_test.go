@@ -188,13 +188,7 @@ func (s *searchState) loseDisk(m *searchMachine, disk RecoveredState) {
 	}) {
 		return
 	}
-	for _, id := range intactVoters.listIDs() {
-		voter := s.getMachine(id)
-		voter.ReportPeerConnected(m.config.ID)
-		for _, message := range voter.TakeMessages() {
-			m.HandleMessage(&message)
-		}
-	}
+	s.announceFloors(intactVoters, newNodeSet(m.config.ID))
 	m.saveWrite()
 }
 
@@ -221,6 +215,47 @@ func (s *searchState) checkReads(scratch *searchState) {
 					panic(fmt.Sprintf("linearizability violated at node %d, connected to %v: read index is %d, expected %d", id, connected.listIDs(), readIndex, committedIndex))
 				}
 			}
+		}
+	}
+}
+
+// checkDeposedLeaders lets each node whose log conflicts with a leader's campaign in every set of nodes without that leader.
+// All nodes then announce their floors, and s.messages reach the nodes outside the set. It overwrites scratch.
+func (s *searchState) checkDeposedLeaders(scratch *searchState) {
+	all := s.getAllNodes()
+	for _, leaderID := range all.listIDs() {
+		for _, rivalID := range all.listIDs() {
+			leader, rival := s.getMachine(leaderID), s.getMachine(rivalID)
+			if index := min(leader.log.lastIndex, rival.log.lastIndex); leader.role != roleLeader || leader.log.getTerm(index) == rival.log.getTerm(index) {
+				continue
+			}
+			for connected := nodeSet(1); connected <= all; connected++ {
+				if !connected.hasNode(rivalID) || connected.hasNode(leaderID) {
+					continue
+				}
+				scratch.copyFrom(s)
+				// A first campaign may only teach the candidate a higher term.
+				for range 2 {
+					scratch.beginStep(searchStep{id: rivalID, kind: stepLateCampaign})
+					scratch.runUntilIdle(connected)
+				}
+				scratch.announceFloors(all, all)
+				scratch.messages = append(scratch.messages, s.messages...)
+				scratch.runUntilIdle(all &^ connected)
+			}
+		}
+	}
+}
+
+// announceFloors delivers what senders tell recipients on a new connection.
+func (s *searchState) announceFloors(senders, recipients nodeSet) {
+	for _, senderID := range senders.listIDs() {
+		sender := s.getMachine(senderID)
+		for _, id := range (recipients &^ newNodeSet(senderID)).listIDs() {
+			sender.ReportPeerConnected(id)
+		}
+		for _, message := range sender.TakeMessages() {
+			s.getMachine(message.To).HandleMessage(&message)
 		}
 	}
 }

@@ -28,6 +28,7 @@ var searchRoots = []searchRoot{
 	{name: "2 voters", initialVoterCount: 2, extraDepth: 1},
 	{name: "2 voters and a learner", initialVoterCount: 2, joinerCount: 1},
 	{name: "3 voters", initialVoterCount: 3},
+	{name: "3 voters and a learner", initialVoterCount: 3, joinerCount: 1},
 	{name: "3 voters after 1", initialVoterCount: 2, joinerCount: 2, removedID: 2, promotionCount: 2},
 	{name: "4 voters and a learner", initialVoterCount: 4, joinerCount: 1, extraDepth: -1},
 	{name: "5 voters after 2", initialVoterCount: 2, joinerCount: 3, promotionCount: 3, extraDepth: -1},
@@ -118,6 +119,7 @@ func (r *searcher) exploreStep(parent *searchState, step searchStep, remainingDe
 		if isNew {
 			r.stateCount.Add(1)
 			s.checkReads(&r.scratch)
+			s.checkDeposedLeaders(&r.scratch)
 		}
 		if isDeeper {
 			s.checkAvailability(&r.scratch)

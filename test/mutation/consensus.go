@@ -75,6 +75,11 @@ var consensusMutations = []mutation{
 		selectSchedule("PromotedVoterCountsAfterIdleClusterRestarts"),
 	},
 	{
+		"deposed leader's append contradicts the floor", "internal/raft/follower.go",
+		"n.contradictsFloor(m) || ", "",
+		exhaustiveSearch,
+	},
+	{
 		"sole voter skips the restart hold", "internal/raft/election.go",
 		"committed := n.log.getMembershipAt(n.commitIndex);", "committed := n.log.getMembership();",
 		exhaustiveSearch,
