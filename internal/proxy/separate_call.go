@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -155,7 +156,7 @@ func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error)
 
 func (c *separateCall) failCall(batch *rpc.Batch, err error) {
 	if c.path == batchrpc.FetchMethod {
-		err = batchrpc.ErrResponseLost
+		err = outcome.ErrResponseLost
 	}
 	c.call.Fail(batch, err)
 	c.releaseCall(batch)

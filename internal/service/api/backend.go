@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
@@ -118,9 +119,8 @@ func (b *Backend) newHeader(revision int64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: header.ClusterID, MemberId: header.MemberID, Revision: header.Revision, RaftTerm: header.Term}
 }
 
-// ErrUnverified has the one text after which etcd's Go client also retries a write,
-// on another endpoint. That is safe, because the request was not proposed.
-var ErrUnverified = status.Error(codes.Unavailable, "there is no connection available")
+// ErrUnverified makes etcd's Go client repeat the request, which was not proposed, on another endpoint.
+var ErrUnverified = status.Error(codes.Unavailable, outcome.NotProposedText)
 
 // admitCall refuses every call on an unverified replica, and a require-leader call while there is no leader.
 func (b *Backend) admitCall(info rpc.CallInfo) error {

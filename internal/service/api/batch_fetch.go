@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
@@ -40,7 +41,7 @@ func (s *proxyService) parkResponse(client uint64, header wire.Header, result *f
 	defer parked.mutex.Unlock()
 	if err := response.memory.SetBytes(byteCount); err != nil {
 		response.Deferred.Close()
-		return batchrpc.NewErrorResponse(newDroppedResponseError(err))
+		return batchrpc.NewErrorResponse(outcome.ErrResponseDropped)
 	}
 	ticket := rand.Text()
 	parked.responses[ticket] = response
@@ -66,6 +67,6 @@ func (s *proxyService) handleFetch(batch *rpc.Batch, call rpc.Call, ticket []byt
 	if response, exists := s.parkedResponses.takeResponse(string(ticket)); exists {
 		(&pendingWrite{backend: s.backend, call: call}).completeCommand(batch, &response.Result)
 	} else {
-		call.Fail(batch, batchrpc.ErrResponseLost)
+		call.Fail(batch, outcome.ErrResponseLost)
 	}
 }

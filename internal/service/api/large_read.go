@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
@@ -109,7 +110,7 @@ func (r *largeRead) runQuery(run func(*fsm.Query) error) error {
 
 func (r *largeRead) describeError(err error) error {
 	if err != nil && r.followsWrite && !errors.Is(err, context.Canceled) {
-		return newDroppedResponseError(err)
+		return outcome.ErrResponseDropped
 	}
 	return err
 }
@@ -164,10 +165,10 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 			return context.Canceled
 		}
 		if err = query.StreamResponse(evaluate, limits, writePart); status.Code(err) == codes.ResourceExhausted {
-			err = r.describeError(err)
 			// Padding fails only if the call has ended.
 			_ = query.PadResponse(writePart)
 		}
+		err = r.describeError(err)
 	})
 	remainingBytes := totalBytes
 	call.ReplyInParts(rpc.PartialResponse{

@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
@@ -15,11 +13,6 @@ import (
 
 // maxPooledBufferBytes is the capacity above which a request buffer is not reused.
 const maxPooledBufferBytes = 16 << 10
-
-// newDroppedResponseError returns an error that differs from a refusal, after which a client may repeat the write.
-func newDroppedResponseError(cause error) error {
-	return status.Error(codes.ResourceExhausted, "quorate: the request was applied, but its response was dropped: "+status.Convert(cause).Message())
-}
 
 // pendingWrite is a unary call that waits for its proposal.
 type pendingWrite struct {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
 )
@@ -24,8 +24,6 @@ const (
 	baseTransferTimeout       = 30 * time.Second
 	minTransferBytesPerSecond = 1 << 20
 )
-
-var errResponseDropped = status.Error(codes.ResourceExhausted, "quorate: the request was executed, but its response exceeds the output memory limit")
 
 // writerKey is the context key of a call's *messageWriter.
 type writerKey struct{}
@@ -54,7 +52,7 @@ func (r *unaryReceiver) ReceiveMessage(message []byte) error {
 		return proto.Unmarshal(message, r.response)
 	}
 	if r.memory.SetBytes(len(message)) != nil {
-		return errResponseDropped
+		return outcome.ErrResponseDropped
 	}
 	defer r.memory.ReleaseBytes()
 	return r.writeResponse(&transcoder{part: message, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}, len(message))

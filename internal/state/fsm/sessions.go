@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/state/session"
 	"quorate/internal/transport/wire"
 )
@@ -16,10 +17,7 @@ var (
 	ErrSequenceGap    = status.Error(codes.Unavailable, "quorate: an earlier write of the session is missing")
 )
 
-var (
-	errOutcomeDropped  = status.Error(codes.Unavailable, "quorate: the outcome of the request is unknown: its session exceeded the limit of stored outcomes")
-	errResponseDropped = status.Errorf(codes.Unavailable, "quorate: the request was applied, but its response of over %d bytes was lost in a failover", session.MaxOutcomeBytes)
-)
+var errOutcomeDropped = status.Error(codes.Unavailable, "quorate: the outcome of the request is unknown: its session exceeded the limit of stored outcomes")
 
 // AppendWriteNumber starts a KindNumberedWrite. The caller then appends the command that it executes.
 func AppendWriteNumber(buffer []byte, number wire.WriteNumber) []byte {
@@ -66,7 +64,7 @@ func appendOutcome(buffer []byte, result *Result) []byte {
 	case result.Err != nil:
 		return wire.AppendStatus(buffer, result.Err)
 	case result.Deferred != nil || len(result.Response) > session.MaxOutcomeBytes:
-		return wire.AppendStatus(buffer, errResponseDropped)
+		return wire.AppendStatus(buffer, outcome.ErrResponseLost)
 	}
 	return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
 }

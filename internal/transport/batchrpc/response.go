@@ -43,9 +43,6 @@ type Response struct {
 	Body   []byte
 }
 
-// ErrResponseLost is the error of a write whose FormSeparate response cannot be fetched.
-var ErrResponseLost = status.Error(codes.Unavailable, "quorate: the request was applied, but its large response was lost")
-
 // NewRangeResponse returns the shortest form of a RangeResponse without a header. isSingleKey is set if the request has no range end.
 func NewRangeResponse(header wire.Header, message []byte, isSingleKey bool) Response {
 	if outer := wire.NewReader(message); isSingleKey && outer.Next() && outer.Tag == wire.RangeKeyValuesField<<3|wire.BytesType {

@@ -24,7 +24,6 @@ var (
 	// errCallTimedOut ends a call that may still take effect. etcd's Go client would repeat even a write after DeadlineExceeded.
 	errCallTimedOut     = status.Error(codes.Unavailable, "etcdserver: request timed out")
 	ErrShuttingDown     = status.Error(codes.Unavailable, "rpc: server is shutting down")
-	errResponseDropped  = status.Error(codes.Unavailable, "rpc: call was executed, but its response was dropped: unread responses exceed the output memory limit")
 	errInputBudget      = status.Error(codes.ResourceExhausted, "rpc: call was not executed: too many bytes of incomplete requests")
 	errHeaderListSize   = status.Errorf(codes.ResourceExhausted, "rpc: header list exceeds %d bytes", http2.MaxHeaderListBytes)
 	errFlowControl      = status.Error(codes.Internal, "rpc: peer violated stream flow control")

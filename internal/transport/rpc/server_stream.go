@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
@@ -44,7 +45,7 @@ func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 	isServerFull := c.server.isOutputFull()
 	_, responseBytes := encodeMessagePrefix(parts)
 	if isServerFull && responseBytes > maxDirectOutputBytes {
-		parts, err = nil, errResponseDropped
+		parts, err = nil, outcome.ErrResponseDropped
 	}
 	staged := stageLargeMessage(parts...)
 	c.mutex.Lock()
@@ -53,7 +54,7 @@ func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 		return
 	}
 	if s.shouldDropResponseLocked(responseBytes, isServerFull) {
-		err = errResponseDropped
+		err = outcome.ErrResponseDropped
 	}
 	if err == nil && s.canWriteVectoredLocked(responseBytes) {
 		s.writeVectoredResponseLocked(batch, parts)
