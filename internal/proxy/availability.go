@@ -143,7 +143,8 @@ func (p *Proxy) handleProbe(batch *rpc.Batch, call rpc.Call, request []byte) {
 	case own.Tier == 0 || p.getTimeSinceSuccess() > unhealthyTimeout:
 		call.Fail(batch, p.getUnavailableError(false))
 	default:
-		own.Tier, own.Load = own.Tier+1, p.load.MeasureLoad(clock.ReadMonotonic())
+		own.Tier++
+		own.Load, own.ReadLatency = p.load.MeasureLoad(clock.ReadMonotonic())
 		call.Reply(batch, own.Encode())
 	}
 }

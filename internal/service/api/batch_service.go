@@ -62,7 +62,8 @@ func (b *Backend) buildBarrierHandler(respond func(rpc.CallInfo) ([]byte, error)
 
 func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 	b := s.backend
-	response := batchrpc.Status{Header: b.getHeader(0), LogTime: b.machine.GetLogTime(), Tier: 1, Load: s.load.MeasureLoad(clock.ReadMonotonic())}
+	response := batchrpc.Status{Header: b.getHeader(0), LogTime: b.machine.GetLogTime(), Tier: batchrpc.ReplicaTier}
+	response.Load, response.ReadLatency = s.load.MeasureLoad(clock.ReadMonotonic())
 	if state := b.machine.GetAuthState(); state.IsEnabled {
 		response.AuthEpoch = int64(state.EnableVersion)
 	}

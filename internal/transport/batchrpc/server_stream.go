@@ -3,6 +3,7 @@ package batchrpc
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/transport/rpc"
 )
@@ -35,6 +36,9 @@ type ServerStream struct {
 	isFlushScheduled, isPaused bool
 	// backlogBytes were queued since the transport was last seen to be writable.
 	backlogBytes int
+	// One read at a time is timed for the meter. timedReadTime is when it reached the socket, or 0.
+	timedReadID   uint64
+	timedReadTime time.Duration
 }
 
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
@@ -67,7 +71,10 @@ func (s *ServerStream) RespondToRead(batch *rpc.Batch, requestID uint64, respons
 }
 
 func (s *ServerStream) respondLocked(batch *rpc.Batch, requestID uint64, response *Response) {
-	s.unansweredCount--
+	if s.unansweredCount--; requestID == s.timedReadID && s.timedReadTime != 0 {
+		s.meter.recordReadLatency(max(batch.GetPollTime()-s.timedReadTime, 0))
+		s.timedReadTime = 0
+	}
 	s.backlogBytes += len(response.Body)
 	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
 		s.sendMessageLocked(batch)
@@ -119,7 +126,9 @@ func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
 		return
 	}
 	s.mutex.Lock()
-	s.unansweredCount += len(requests)
+	if s.unansweredCount += len(requests); s.timedReadTime == 0 && len(requests) > 0 && requests[0].Kind == KindRange {
+		s.timedReadID, s.timedReadTime = s.nextID, batch.GetPollTime()-batch.GetInputDelay()
+	}
 	s.mutex.Unlock()
 	s.meter.recordRequests(requests)
 	s.handler.HandleRequests(batch, s.nextID, requests)

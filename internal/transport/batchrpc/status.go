@@ -8,6 +8,9 @@ import (
 	"quorate/internal/transport/wire"
 )
 
+// ReplicaTier is the Status.Tier of a replica.
+const ReplicaTier = 1
+
 // Status is the response of wire.ProbeMethod.
 type Status struct {
 	Header wire.Header
@@ -16,14 +19,19 @@ type Status struct {
 	// Tier is 1 for a replica, and one more than its upstream's for a proxy.
 	// It is 0 for a replica of a release without the batch protocol.
 	Tier int64
-	// Load is that of a LoadMeter.
-	Load int64
+	// Load and ReadLatency are those of a LoadMeter.
+	Load        int64
+	ReadLatency time.Duration
 	// AuthEpoch changes whenever all tokens become invalid. It is 0 while auth is disabled.
 	AuthEpoch int64
 	// LeaderAddress is empty while the cluster grants no sessions, because unnumbered writes must not change their path.
 	LeaderAddress string
 	// MemberAddresses holds the client address of each replica.
 	MemberAddresses []string
+	// Zone is the --zone of the answering process.
+	Zone string
+	// ProxyID tells apart the proxies behind one address. It is 0 for a replica, which has a member ID.
+	ProxyID int64
 }
 
 const (
@@ -33,6 +41,9 @@ const (
 	statusAuthEpochField
 	statusLeaderField
 	statusMemberField
+	statusReadLatencyField
+	statusZoneField
+	statusProxyIDField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -49,7 +60,8 @@ func (s *Status) Encode() []byte {
 	for _, address := range s.MemberAddresses {
 		message = wire.AppendBytes(message, statusMemberField, []byte(address))
 	}
-	return message
+	message = wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency))
+	return wire.AppendInt(wire.AppendBytes(message, statusZoneField, []byte(s.Zone)), statusProxyIDField, s.ProxyID)
 }
 
 // DecodeStatus is the inverse of Encode.
@@ -74,6 +86,12 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.LeaderAddress = string(reader.Bytes)
 		case statusMemberField<<3 | wire.BytesType:
 			s.MemberAddresses = append(s.MemberAddresses, string(reader.Bytes))
+		case statusReadLatencyField<<3 | wire.VarintType:
+			s.ReadLatency = time.Duration(min(reader.Varint, uint64(time.Hour)))
+		case statusZoneField<<3 | wire.BytesType:
+			s.Zone = string(reader.Bytes)
+		case statusProxyIDField<<3 | wire.VarintType:
+			s.ProxyID = int64(reader.Varint)
 		}
 	}
 	return s, reader.GetError()
@@ -96,6 +114,16 @@ type LoadMeter struct {
 	mutex      sync.Mutex
 	sampleTime time.Duration
 	rate       int64
+	// The sums cover the reads that were timed since sampleTime. readLatency is the result of the previous interval.
+	latencySum, squaredLatencySum float64
+	readLatency                   time.Duration
+}
+
+// recordReadLatency weights each sample by its length, because a stream times one read at a time.
+func (m *LoadMeter) recordReadLatency(latency time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.latencySum, m.squaredLatencySum = m.latencySum+float64(latency), m.squaredLatencySum+float64(latency)*float64(latency)
 }
 
 func (m *LoadMeter) recordRequests(requests []Request) {
@@ -108,12 +136,13 @@ func (m *LoadMeter) recordRequests(requests []Request) {
 	m.cost.Add(int64(cost))
 }
 
-// MeasureLoad returns the recent load. now is a monotonic time.
-func (m *LoadMeter) MeasureLoad(now time.Duration) int64 {
+// MeasureLoad returns the recent load, and the mean time that reads spent in this process and its upstreams. now is a monotonic time.
+func (m *LoadMeter) MeasureLoad(now time.Duration) (load int64, readLatency time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if elapsed := now - m.sampleTime; elapsed >= loadInterval {
 		m.rate, m.sampleTime = int64(float64(m.cost.Swap(0))/elapsed.Seconds()), now
+		m.readLatency, m.latencySum, m.squaredLatencySum = time.Duration(m.squaredLatencySum/max(m.latencySum, 1)), 0, 0
 	}
-	return m.rate + StreamLoad*m.streamCount.Load()
+	return m.rate + StreamLoad*m.streamCount.Load(), m.readLatency
 }

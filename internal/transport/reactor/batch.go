@@ -81,6 +81,14 @@ func (b *Batch) RecordUpstreamResponse(startTime time.Duration) {
 	}
 }
 
+// GetInputDelay returns how long the input that is being handled has waited for b's poller.
+func (b *Batch) GetInputDelay() time.Duration {
+	if b.poller == nil {
+		return 0
+	}
+	return b.poller.inputDelay
+}
+
 // GetPollTime is clock.ReadMonotonic, but on a poller returns the start of its iteration, which is cheaper.
 func (b *Batch) GetPollTime() time.Duration {
 	if b.poller == nil {

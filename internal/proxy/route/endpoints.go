@@ -1,0 +1,94 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/transport/batchrpc"
+)
+
+const (
+	// The delay after a failure of an endpoint doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = time.Second
+	// replacementOutage outlasts an election, in which no endpoint can show that the known cluster still exists.
+	replacementOutage = 2 * time.Second
+)
+
+// Endpoint is one address of an upstream.
+type Endpoint struct {
+	// Name is the HOST:PORT that the upstream's certificate must match, and Address is one of its resolutions.
+	Name, Address string
+	// MemberAddress is the advertised address of a member that resolves to Address, or "".
+	MemberAddress string
+	// IsDiscovered marks an address that only a member advertises. On this machine it may lead elsewhere.
+	IsDiscovered bool
+}
+
+// endpointState is what outlasts the connections to an Endpoint.
+type endpointState struct {
+	Endpoint
+	// clusterID is the result of the latest probe, or 0 if that failed.
+	clusterID   uint64
+	zone        string
+	isZoneKnown bool
+
+	retryTime, retryDelay             time.Duration
+	avoidanceEndTime, avoidancePeriod time.Duration
+}
+
+// SetEndpoints replaces the addresses for new connections.
+func (r *Router) SetEndpoints(endpoints []Endpoint) {
+	previous := r.endpoints
+	r.endpoints = nil
+	for _, endpoint := range endpoints {
+		state := new(endpointState)
+		if index := slices.IndexFunc(previous, func(e *endpointState) bool { return e.Address == endpoint.Address }); index >= 0 {
+			state = previous[index]
+		}
+		state.Endpoint, r.endpoints = endpoint, append(r.endpoints, state)
+	}
+}
+
+func (r *Router) delayEndpoint(e *endpointState) {
+	e.retryDelay = min(max(2*e.retryDelay, minRetryDelay), maxRetryDelay)
+	e.retryTime = r.now + r.addJitter(e.retryDelay)
+}
+
+// selectEndpoint returns a random eligible endpoint, in the proxy's zone if possible, or nil.
+func (r *Router) selectEndpoint(isEligible func(*endpointState) bool) *endpointState {
+	var local, remote []*endpointState
+	for _, e := range r.endpoints {
+		switch {
+		case r.now < e.retryTime || !isEligible(e):
+		case r.isInOtherZone(e):
+			remote = append(remote, e)
+		default:
+			local = append(local, e)
+		}
+	}
+	for _, endpoints := range [][]*endpointState{local, remote} {
+		if len(endpoints) > 0 {
+			return endpoints[r.options.Random.IntN(len(endpoints))]
+		}
+	}
+	return nil
+}
+
+// isClusterReplaced tells a restore, which takes over the configured endpoints while the known cluster
+// is gone, from another cluster at a few of their addresses. Moving to that one would give locks two holders.
+func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
+	configuredCount, replacedCount := 0, 0
+	for _, e := range r.endpoints {
+		if e.IsDiscovered {
+			continue
+		}
+		if configuredCount++; e.clusterID == status.Header.ClusterID {
+			replacedCount++
+		}
+	}
+	// A proxy upstream has applied this rule itself, so one of two suffices.
+	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.Tier != batchrpc.ReplicaTier)
+	isUnanimous := !slices.ContainsFunc(r.endpoints, func(e *endpointState) bool { return e.clusterID != status.Header.ClusterID })
+	return hasMajority && (isUnanimous || r.Outage >= replacementOutage)
+}

@@ -1,0 +1,196 @@
+package route
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/transport/batchrpc"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+const (
+	// idleProbeInterval applies to an active upstream without reads, which would otherwise reveal its failure.
+	idleProbeInterval = 250 * time.Millisecond
+	// statusInterval bounds the age of the leader's address, the loads and the standby's latency.
+	statusInterval = time.Second
+	// minProbeInterval applies to a candidate, and to the upstreams that are compared with a silent one.
+	minProbeInterval = 5 * time.Millisecond
+	// requestedProbeInterval limits the probes that stalled requests cause.
+	requestedProbeInterval = 20 * time.Millisecond
+	// A probe that takes overdueTime starts the search for other upstreams, and the outage if there are none.
+	overdueTime = 300 * time.Millisecond
+
+	// An upstream is stalled, or has failed, when another has answered that many consecutive probes during one of its own, and that
+	// time has passed. The counts exclude a pause of this process. Leaving a stalled upstream cancels nothing, so that verdict can be early.
+	stalledProbeCount, minStallTime  = 3, 30 * time.Millisecond
+	failedProbeCount, minFailureTime = 10, 600 * time.Millisecond
+
+	// latencySmoothing is the number of probes over which the latency is averaged.
+	latencySmoothing = 4
+	// minLateness exceeds the jitter of a healthy machine's scheduler.
+	minLateness = 5 * time.Millisecond
+	// maxTier ends a cycle of proxies, whose tiers would grow without bound.
+	maxTier = 4
+)
+
+var (
+	errOutdated   = errors.New("the upstream's release has no batch protocol; upgrade the replicas first, then rack proxies, then host proxies")
+	errNotAMember = errors.New("the advertised address does not lead to a replica")
+)
+
+// Upstream stands for the connections to one process.
+type Upstream struct {
+	*endpointState
+	// Status is that of the last successful probe. It is nil while the upstream is being connected.
+	Status *batchrpc.Status
+	// IsStalled means that its unanswered writes should be sent again elsewhere. It lasts until the probe is answered.
+	IsStalled bool
+
+	hasFailed, isProbing, isProbeRequested bool
+	// probeTime is the start of the latest probe, and answerTime the end of the latest completed one.
+	probeTime, answerTime time.Duration
+	// overtakingCounts holds, for each other upstream, the probes that it has answered during the pending one.
+	overtakingCounts map[*Upstream]int
+	latency          time.Duration
+	// readCount is that of Traffic at probeTime.
+	readCount uint64
+	// roleTime is when the upstream was last in use.
+	roleTime time.Duration
+}
+
+// GetPendingProbeTime returns the start of the pending probe, or 0.
+func (u *Upstream) GetPendingProbeTime() time.Duration {
+	if u == nil || !u.isProbing {
+		return 0
+	}
+	return u.probeTime
+}
+
+func (u *Upstream) getProbeAge(now time.Duration) time.Duration {
+	return now - cmp.Or(u.GetPendingProbeTime(), now)
+}
+
+func (u *Upstream) isUsable() bool { return u.Status != nil && !u.IsStalled && !u.hasFailed }
+
+// getExpectedLatency adds the time that reads spend in the upstream, because a probe bypasses their queues.
+func (u *Upstream) getExpectedLatency() time.Duration { return u.latency + u.Status.ReadLatency }
+
+func (u *Upstream) getLateThreshold() time.Duration { return 2*u.getExpectedLatency() + minLateness }
+
+func (u *Upstream) requestProbe() {
+	if u != nil && !u.isProbing {
+		u.isProbeRequested = true
+	}
+}
+
+// startProbes starts those that are due, and returns the time of the next.
+func (r *Router) startProbes() (nextTime time.Duration) {
+	nextTime = never
+	for _, u := range r.upstreams {
+		if !u.isProbing && r.now >= r.getProbeDueTime(u) {
+			u.isProbing, u.isProbeRequested, u.probeTime, u.readCount = true, false, r.now, r.traffic.ReadCount
+			r.network.Probe(u)
+		}
+	}
+	for _, u := range r.upstreams {
+		if u.isProbing {
+			nextTime = min(nextTime, r.now+overdueTime/2)
+		} else {
+			nextTime = min(nextTime, r.getProbeDueTime(u))
+		}
+	}
+	return nextTime
+}
+
+func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
+	interval := statusInterval
+	switch {
+	case u == r.candidate:
+		interval = 2 * minProbeInterval
+	case u.isProbeRequested:
+		interval = requestedProbeInterval
+	case r.lateScore > 0 || !r.hasRole(u) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
+		interval = idleProbeInterval
+	}
+	dueTime := u.answerTime + interval
+	for _, silent := range r.upstreams {
+		if silent.isProbing && silent.Status != nil && (silent == r.Active || silent == r.Writes || silent.IsStalled) {
+			// The interval grows with the silence, so that a long election costs few probes.
+			dueTime = min(dueTime, max(silent.probeTime+u.latency+minLateness, u.answerTime+max(minProbeInterval, (u.answerTime-silent.probeTime)/8)))
+		}
+	}
+	return dueTime
+}
+
+// HandleProbe receives the result of Network.Connect or Network.Probe, whose round trip took latency. It returns why u is not usable, or nil.
+func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.Status, latency time.Duration, err error) error {
+	if r.now = now; !slices.Contains(r.upstreams, u) {
+		return nil
+	}
+	u.isProbing, u.IsStalled, u.answerTime, u.overtakingCounts, u.clusterID = false, false, now, nil, 0
+	if u.hasFailed = err != nil; u.hasFailed && u.Status != nil {
+		u.isProbeRequested = r.Outage < overdueTime
+		return err
+	}
+	if err == nil {
+		err = r.checkStatus(u, status)
+	}
+	if err != nil {
+		r.removeUpstream(u, true)
+		return err
+	}
+	// One probe that waited for an election must not make the upstream look slow for long.
+	sample := min(latency, overdueTime)
+	u.latency = sample + (cmp.Or(u.latency, sample)-sample)*(latencySmoothing-1)/latencySmoothing
+	u.Status, u.zone, u.isZoneKnown, u.retryDelay, r.Outage = status, status.Zone, true, 0, 0
+	if r.Status == nil || u == r.Active || r.Active == nil || (status.Tier == r.Status.Tier && status.Header.Term > r.Status.Header.Term) {
+		r.Status = status
+	}
+	r.recordOvertaking(u)
+	r.recordProbeLatency(u, latency)
+	r.recordCandidateProbe(u, latency)
+	return nil
+}
+
+func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
+	switch u.clusterID = status.Header.ClusterID; {
+	case status.Tier == 0:
+		return errOutdated
+	case status.Tier > maxTier:
+		return fmt.Errorf("upstream is behind %d proxies; check --endpoints for a cycle", status.Tier-batchrpc.ReplicaTier)
+	case u.IsDiscovered && status.Tier != batchrpc.ReplicaTier:
+		return errNotAMember
+	case u.clusterID == r.ClusterID:
+		return nil
+	case r.ClusterID != 0 && !r.isClusterReplaced(status):
+		return fmt.Errorf("the upstream belongs to cluster %x, expected %x", u.clusterID, r.ClusterID)
+	}
+	for _, former := range slices.Clone(r.upstreams) {
+		if former != u && former.Status != nil {
+			r.removeUpstream(former, true)
+		}
+	}
+	r.ClusterID, r.Status = u.clusterID, nil
+	return nil
+}
+
+// recordOvertaking judges the upstreams whose probes were already pending when winner's started.
+func (r *Router) recordOvertaking(winner *Upstream) {
+	for _, u := range r.upstreams {
+		if !u.isProbing || u.Status == nil || u.probeTime > winner.probeTime {
+			continue
+		}
+		if u.overtakingCounts == nil {
+			u.overtakingCounts = map[*Upstream]int{}
+		}
+		u.overtakingCounts[winner]++
+		count, silence := u.overtakingCounts[winner], r.now-u.probeTime
+		u.hasFailed = u.hasFailed || (count >= failedProbeCount && silence >= minFailureTime)
+		u.IsStalled = u.IsStalled || (count >= stalledProbeCount && silence >= minStallTime<<r.backoffLevel)
+	}
+}

@@ -1,0 +1,92 @@
+package route
+
+import (
+	"time"
+
+	"quorate/internal/transport/batchrpc"
+)
+
+const (
+	// A proxy with busyReadRate reads per second, or outside its zone, rebalances urgentFactor times as often.
+	busyReadRate = 2000
+	urgentFactor = 5
+	// loadMargin keeps the noise of the loads from moving proxies.
+	loadMargin = 1.08
+	// A candidate must answer trialProbeCount consecutive probes about as fast as the active upstream. A slow one, or
+	// one that is still catching up, has the lowest load. The trials also return the load to a recovered upstream gradually.
+	trialProbeCount = 50
+	trialTolerance  = 25 * time.Millisecond
+)
+
+// rebalancer compares the active upstream with a random other one.
+type rebalancer struct {
+	// candidate is nil between trials.
+	candidate        *Upstream
+	passedProbeCount int
+	rebalanceTime    time.Duration
+	// The rates, per second, end at rateTime, when the traffic was rated.
+	readRate, writeRate float64
+	rateTime            time.Duration
+	rated               Traffic
+}
+
+// startRebalancing starts a trial if one is due, and returns the time of the next.
+func (r *Router) startRebalancing() (nextTime time.Duration) {
+	if elapsed := r.now - r.rateTime; elapsed >= statusInterval/2 {
+		r.readRate = float64(r.traffic.ReadCount-r.rated.ReadCount) / elapsed.Seconds()
+		r.writeRate = float64(r.traffic.WriteCount-r.rated.WriteCount) / elapsed.Seconds()
+		r.rateTime, r.rated = r.now, r.traffic
+	}
+	if r.Active == nil || r.candidate != nil {
+		return never
+	}
+	if r.now < r.rebalanceTime {
+		return r.rebalanceTime
+	}
+	interval, isInOtherZone := r.options.RebalanceInterval, r.isInOtherZone(r.Active.endpointState)
+	if isInOtherZone || r.readRate >= busyReadRate {
+		interval /= urgentFactor
+	}
+	r.rebalanceTime = r.now + r.addJitter(interval)
+	target := r.selectEndpoint(func(e *endpointState) bool {
+		return e.Address != r.Active.Address && r.now >= e.avoidanceEndTime && (isInOtherZone || !r.isInOtherZone(e))
+	})
+	if target == nil {
+		return r.rebalanceTime
+	}
+	if r.candidate, r.passedProbeCount = r.findUpstream(target), 0; r.candidate == nil {
+		r.candidate = r.connectEndpoint(target)
+	}
+	r.Active.requestProbe()
+	return never
+}
+
+func (r *Router) recordCandidateProbe(u *Upstream, latency time.Duration) {
+	if u != r.candidate {
+		return
+	}
+	r.passedProbeCount++
+	if r.Active == nil || !r.isImprovement(u) || latency+u.Status.ReadLatency > r.Active.getLateThreshold()+trialTolerance {
+		r.candidate = nil
+	}
+}
+
+func (r *Router) hasCandidatePassed() bool {
+	return r.candidate != nil && r.passedProbeCount >= trialProbeCount
+}
+
+// isImprovement prefers the proxy's zone, and otherwise an upstream that would still have the lower load after the move.
+func (r *Router) isImprovement(u *Upstream) bool {
+	if u.Status.Tier > r.Active.Status.Tier {
+		return false
+	}
+	if isActiveRemote := r.isInOtherZone(r.Active.endpointState); isActiveRemote != r.isInOtherZone(u.endpointState) {
+		return isActiveRemote
+	}
+	ownLoad := r.readRate + float64(batchrpc.StreamLoad*r.options.ReadStreamCount)
+	if r.Writes == r.Active && !r.isLeader(r.Active.endpointState) {
+		// The streams of writes and of renewals move too.
+		ownLoad += batchrpc.WriteLoad*r.writeRate + 2*batchrpc.StreamLoad
+	}
+	return loadMargin*(float64(u.Status.Load)+ownLoad) < float64(r.Active.Status.Load)
+}
