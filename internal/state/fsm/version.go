@@ -16,8 +16,9 @@ type Version uint32
 const (
 	// Version1 applies to a log until an entry raises the version.
 	Version1 Version = 1
-	// Version2 and Version3 are described in docs/architecture.md.
+	// Version2 is described in docs/architecture.md.
 	Version2 Version = 2
+	// Version3 is described there too.
 	Version3 Version = 3
 	// NewestVersion is the highest version that this release supports, and that of a new cluster.
 	NewestVersion = Version3

@@ -66,7 +66,9 @@ func (s *state) allocateKey(pool *keyIDPool) (KeyID, *keyEntry) {
 		(*pool)[top], *pool = nil, (*pool)[:top]
 	}
 	entry := s.getEntry(batch[0])
-	*entry = keyEntry{}
+	// View.GetByID may read the entry of a released ID.
+	entry.head.Store(0)
+	entry.lastEvent.Store(0)
 	return batch[0], entry
 }
 

@@ -107,11 +107,16 @@ func (r *reader) Get(key []byte) (kv KeyValue, found bool) {
 		_, entry = r.state.findKey(key, HashKey(key))
 	}
 	if entry != nil {
-		if ref := r.state.resolveEntry(entry, r.endSequence); r.state.findHidingDeletion(deletions, ref, r.endSequence) == nil {
-			r.state.readValue(ref, &kv)
-		}
+		r.readEntry(deletions, entry, &kv)
 	}
 	return kv, kv.Version != 0
+}
+
+// readEntry leaves kv zero if the key does not exist. It reads no tombstone, whose slab may be released once its key is.
+func (r *reader) readEntry(deletions deletionList, entry *keyEntry, kv *KeyValue) {
+	if ref := r.state.resolveEntry(entry, r.endSequence); r.state.findHidingDeletion(deletions, ref, r.endSequence) == nil {
+		r.state.readValue(ref, kv)
+	}
 }
 
 // parseRange converts a range with a nonempty end from etcd's convention.

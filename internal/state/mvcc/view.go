@@ -114,10 +114,11 @@ func (v *View) Get(key []byte) (kv KeyValue, found bool) {
 	return kv, found
 }
 
-// GetByID is Get for a key that had id at some time since the view was opened.
+// GetByID is Get for any id that the store has assigned. The view retains the IDs of its own keys only:
+// that of a key which a pending deletion hides may be released or reused, and then finds nothing.
 func (v *View) GetByID(id KeyID) (kv KeyValue, found bool) {
-	v.runRead(func() { kv, found = v.reader.Get(v.state.getKey(id)) })
-	return kv, found
+	v.runRead(func() { v.readEntry(v.state.getPendingDeletions(), v.state.getEntry(id), &kv) })
+	return kv, kv.Version != 0
 }
 
 // Scan visits the keys of the range in ascending order until visit returns false.
