@@ -68,7 +68,13 @@ A replica cannot tell a removed member from one that was added after its own mem
 | The backup's revision plus a constant | Restoring the same file twice repeats every token |
 | Plus a random amount | The second restore is lower than the first half of the time |
 | Plus the Unix time | Restoring an older file after a chain of restores goes backwards |
-| **The Unix time in microseconds** | Chosen. It fits in 53 bits until 2255. It needs a correct clock, so an implausible one is refused |
+| The Unix time in microseconds | Chosen first, because it fits in 53 bits. That was the wrong bound: Lua's cjson prints 14 digits, and a watch from `1.7994001910711e+15` skipped three of four events |
+| 100,000 per second since 2026 | 14 digits for 31 years, but a cluster can make 850,000 changes a second, so a second restore could repeat tokens |
+| The backup's revision plus its age in microseconds | Restoring a newer file after an older one goes backwards |
+| **Microseconds since 2026** | Chosen. It has 14 digits until March 2029. It needs a correct clock, so an implausible one is refused |
+
+Earlier releases cannot read data of cluster version 3, so only that data is certain not to have been restored at the Unix time. Older data keeps the former rule.
+The gateway refuses a rounded revision or ID, so a longer revision costs such a client an error and no event.
 
 This is the only use of wall time, and it is in an offline command.
 

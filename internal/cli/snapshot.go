@@ -122,7 +122,7 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	options := &restoreOptions{}
 	addMemberFlags(command.Flags(), &options.target.Name, &options.target.DataDirectory, &options.cluster)
 	command.Flags().Int64Var(&options.revision, "revision", 0,
-		"first revision; it must exceed every fencing token ever issued (default: the Unix time in microseconds)")
+		"first revision; it must exceed every fencing token ever issued (default: derived from the clock)")
 	return options
 }
 
@@ -143,7 +143,7 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	}
 	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), Revision: o.revision, KeyCount: machine.GetStore().GetSizes().KeyCount}
 	if result.Revision == 0 {
-		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, time.Now()); err != nil {
+		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, machine.GetVersion(), time.Now()); err != nil {
 			return err
 		}
 	}

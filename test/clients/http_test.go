@@ -94,6 +94,34 @@ func TestJSONGateway(t *testing.T) {
 	h.expectResponse("/v3/kv/put", formatKeyRequest("other"), http.StatusForbidden, "permission denied")
 }
 
+func TestJSONGatewayRefusesRoundedRevisionsAndIDs(t *testing.T) {
+	t.Parallel()
+	h := newHTTPClient(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}))
+	const watchBody = `{"create_request":{"key":"YQ==","start_revision" : %s}}`
+	for _, number := range []string{"1.7994001910711e+15", `"1.7994001910711E15"`, "3.21234e+13"} {
+		for path, body := range map[string]string{
+			"/v3/watch":           watchBody,
+			"/v3/kv/range":        `{"key":"YQ==","minModRevision":%s}`,
+			"/v3/kv/txn":          `{"compare":[{"key":"YQ==","target":"CREATE","create_revision":%s}]}`,
+			"/v3/kv/compaction":   `{"revision":%s}`,
+			"/v3/lease/keepalive": `{"ID":%s}`,
+			"/v3/election/resign": `{"leader":{"rev":%s}}`,
+		} {
+			h.expectResponse(path, fmt.Sprintf(body, number), http.StatusBadRequest, "may be rounded")
+		}
+	}
+	h.expectResponse("/v3/kv/range", `{"key":"YQ==","limit":1e9,"min_mod_revision":1e3,"max_mod_revision":1.234567e6}`, http.StatusOK, `"header"`)
+
+	// MultiReader hides the length, so the body is a stream.
+	body := io.MultiReader(strings.NewReader(fmt.Sprintf(watchBody, "1.7994001910711e+15")))
+	response, err := h.client.Post(h.endpoint.GetURL("/v3/watch"), "application/json", body)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if text := testutil.RequireResult(io.ReadAll(response.Body))(t); !bytes.Contains(text, []byte("may be rounded")) {
+		t.Errorf("response to a streamed request is %s, expected an error about rounding", text)
+	}
+}
+
 func TestJSONGatewayUsesClientCertificate(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})

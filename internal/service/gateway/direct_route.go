@@ -37,7 +37,7 @@ func (a *jsonAPI) serveDirectly(ctx context.Context, writer *messageWriter, requ
 		}
 	}
 	message, response := route.request.ProtoReflect().New().Interface(), route.response.ProtoReflect().New().Interface()
-	if marshaler.UnmarshalOptions.Unmarshal(body, message) != nil {
+	if checkExactNumbers(body) != nil || marshaler.UnmarshalOptions.Unmarshal(body, message) != nil {
 		return false
 	}
 	err := a.conn.Invoke(ctx, route.method, message, response)

@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/platform/budget"
@@ -34,11 +33,6 @@ const maxBodyBytes = 8 << 20
 
 // apiPrefixes includes the prefixes of etcd 3.2 and 3.3, which some libraries still use by default.
 var apiPrefixes = []string{"/v3/", "/v3beta/", "/v3alpha/"}
-
-var marshaler = &runtime.JSONPb{
-	MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
-	UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-}
 
 // streamRequestTypes holds a request of each bidirectional method, by path.
 var streamRequestTypes = map[string]proto.Message{

@@ -10,6 +10,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -27,8 +28,8 @@ const (
 
 // serveWatch replaces the generated handler, which holds three copies of each response for a client that does not read.
 func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithCancel(grpcbridge.WithResponseParts(request.Context()))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(grpcbridge.WithResponseParts(request.Context()))
+	defer cancel(nil)
 	var stream grpc.ClientStream
 	ctx, err := runtime.AnnotateContext(ctx, a.mux, request, etcdserverpb.Watch_Watch_FullMethodName)
 	if err == nil {
@@ -38,8 +39,11 @@ func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	defer output.releaseChunk()
 	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
 	if err == nil {
-		go forwardWatchRequests(request.Body, stream)
+		go forwardWatchRequests(request.Body, stream, cancel)
 		err = forwardWatchResponses(stream, output)
+	}
+	if cause := context.Cause(ctx); status.Code(cause) == codes.InvalidArgument {
+		err = cause
 	}
 	if errors.Is(err, io.EOF) {
 		return
@@ -57,11 +61,17 @@ func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	}
 }
 
-// forwardWatchRequests stops at the first invalid request, as the generated handler does.
-func forwardWatchRequests(body io.Reader, stream grpc.ClientStream) {
-	decoder := marshaler.NewDecoder(body)
-	for request := new(etcdserverpb.WatchRequest); decoder.Decode(request) == nil && stream.SendMsg(request) == nil; {
-		request.Reset()
+// forwardWatchRequests calls cancel at an invalid request, whose sender would otherwise wait without an answer.
+func forwardWatchRequests(body io.Reader, stream grpc.ClientStream, cancel context.CancelCauseFunc) {
+	for decoder := marshaler.NewDecoder(body); ; {
+		request := new(etcdserverpb.WatchRequest)
+		err := decoder.Decode(request)
+		if err != nil && !errors.Is(err, io.EOF) {
+			cancel(status.Error(codes.InvalidArgument, err.Error()))
+		}
+		if err != nil || stream.SendMsg(request) != nil {
+			break
+		}
 	}
 	// The response stream reports the call's status.
 	_ = stream.CloseSend()

@@ -44,6 +44,7 @@ func (i Importer) ImportState(ctx context.Context) (*fsm.Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("copy etcd's snapshot, which needs the root role: %w", err)
 	}
+	machine.RaiseVersion(fsm.NewestVersion)
 	authState := machine.GetAuthState()
 	copied := sourceRevisions{machine.GetStore().GetRevision(), authState.Revision, authState.IsEnabled}
 	// etcd takes a snapshot without a read barrier.

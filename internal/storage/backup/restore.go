@@ -20,8 +20,8 @@ import (
 // maxRevision leaves room for more changes than any cluster makes.
 const maxRevision = 1 << 62
 
-// earliestPlausibleTime tells an unset clock from a working one.
-var earliestPlausibleTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+// revisionEpoch precedes every restore, so it also tells an unset clock from a working one.
+var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Target is the one member of a new cluster that receives the state. The
 // other members start with empty data directories and copy it from this one.
@@ -40,16 +40,24 @@ func (t Target) Validate() error {
 	return datadir.CheckEmpty(t.DataDirectory)
 }
 
-// ChooseRevision returns the first revision of a cluster that is restored at now: the Unix time in microseconds.
+// ChooseRevision returns the first revision of a cluster that is restored at now: the microseconds
+// since revisionEpoch, which until March 2029 fit the 14 digits that Lua's cjson prints (journal/cluster-identity.md).
 //
 // A fixed increment would repeat fencing tokens when one backup is restored twice, and nothing but the
 // clock orders two such restores. A cluster that averages under a million changes a second stays below
 // the clock, so each restore starts above everything that any earlier cluster issued.
-func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
-	if now.Before(earliestPlausibleTime) || now.UnixMicro() <= savedRevision {
+//
+// Releases before cluster version 3 count from 1970. So does a restore of state that one of them
+// can have restored already, or whose revision shows that it descends from such a restore.
+func ChooseRevision(savedRevision int64, savedVersion fsm.Version, now time.Time) (int64, error) {
+	revision := now.Sub(revisionEpoch).Microseconds()
+	if savedVersion < fsm.Version3 || savedRevision >= max(revision, revisionEpoch.UnixMicro()) {
+		revision = now.UnixMicro()
+	}
+	if now.Before(revisionEpoch) || revision <= savedRevision {
 		return 0, fmt.Errorf("the clock (%s) gives no revision safely above %d: correct it, or pass --revision", now.Format(time.RFC3339), savedRevision)
 	}
-	return now.UnixMicro(), nil
+	return revision, nil
 }
 
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.

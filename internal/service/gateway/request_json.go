@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/encoding/protojson"
+)
+
+// minRoundedNumber is the first integer that a common format rounds: C's %g prints six digits.
+const minRoundedNumber = 1e6
+
+var (
+	marshaler = &exactMarshaler{runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}}
+	// exactFieldPattern matches the names of the fields that hold a revision or an ID, in both of protojson's spellings.
+	exactFieldPattern = regexp.MustCompile(`^(\w*[rR]evision|rev|lease|\w*ID)$`)
+	exponentPattern   = regexp.MustCompile(`^\d+(?:\.(\d+))?[eE]\+?(\d+)$`)
+)
+
+// exactMarshaler is etcd's JSON mapping, except that its decoder applies checkExactNumbers.
+type exactMarshaler struct{ runtime.JSONPb }
+
+func (m *exactMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+	decoder := json.NewDecoder(reader)
+	return runtime.DecoderFunc(func(request any) error {
+		var document json.RawMessage
+		if err := decoder.Decode(&document); err != nil {
+			return err
+		}
+		if err := checkExactNumbers(document); err != nil {
+			return err
+		}
+		return m.Unmarshal(document, request)
+	})
+}
+
+// checkExactNumbers refuses a revision or an ID whose notation omits its last digits, as in 1.7994001910711e+15.
+// protojson accepts that, with or without quotes, and a watch from such a revision would skip events.
+func checkExactNumbers(document []byte) error {
+	const delimiters = " \t\r\n\""
+	for {
+		before, after, isFound := bytes.Cut(document, []byte{':'})
+		if !isFound {
+			return nil
+		}
+		document = bytes.TrimLeft(after, delimiters)
+		number := document[:len(document)-len(bytes.TrimLeft(document, "0123456789.eE+"))]
+		if !bytes.ContainsAny(number, "eE") || !isNumberRounded(number) {
+			continue
+		}
+		before = bytes.TrimRight(before, delimiters)
+		if name := before[bytes.LastIndexByte(before, '"')+1:]; exactFieldPattern.Match(name) {
+			return fmt.Errorf("%s is %s, which omits digits and may be rounded: send all of its digits, as a string", name, number)
+		}
+	}
+}
+
+func isNumberRounded(number []byte) bool {
+	match := exponentPattern.FindSubmatch(number)
+	if match == nil {
+		return false
+	}
+	// Both functions return their largest value on overflow.
+	value, _ := strconv.ParseFloat(string(number), 64)
+	exponent, _ := strconv.Atoi(string(match[2]))
+	return value >= minRoundedNumber && exponent > len(match[1])
+}
