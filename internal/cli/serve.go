@@ -54,6 +54,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenPeer, "listen-peer", defaultPeerAddress, "address for other replicas")
 	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
 	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
+	flags.Var((*zoneFlag)(&config.Zone), "zone", "failure domain of this replica, such as its availability zone")
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "silence of the leader after which an election starts")

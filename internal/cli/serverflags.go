@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
@@ -76,6 +78,23 @@ func (f choiceFlag) Set(text string) error {
 		return fmt.Errorf("expected %s", strings.Join(f.choices, " or "))
 	}
 	*f.value = text
+	return nil
+}
+
+// zoneFlag is the name of a zone, or "" for none.
+type zoneFlag string
+
+const maxZoneBytes = 63
+
+func (z *zoneFlag) Type() string   { return "name" }
+func (z *zoneFlag) String() string { return string(*z) }
+
+func (z *zoneFlag) Set(text string) error {
+	name := strings.TrimSpace(text)
+	if len(name) > maxZoneBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return r == ',' || !unicode.IsPrint(r) }) {
+		return fmt.Errorf("expected one zone name of at most %d bytes, with printable characters other than commas", maxZoneBytes)
+	}
+	*z = zoneFlag(name)
 	return nil
 }
 

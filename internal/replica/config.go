@@ -49,6 +49,8 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 
+	// Zone is the failure domain of the replica, or "".
+	Zone            string
 	ElectionTimeout time.Duration
 	// UseLeaderLease saves the quorum round of reads. It is off by default because a hypervisor
 	// that freezes every clock makes it unsafe; turn it on where that cannot happen and the

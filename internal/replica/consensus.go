@@ -193,6 +193,7 @@ func (c *consensusStage) dispatchOwnGroups(entries []raft.Entry) {
 // runHousekeeping enforces request timeouts and renews the periodic read barrier.
 func (c *consensusStage) runHousekeeping(now time.Duration) {
 	c.nextHousekeepingTime = now + min(c.config.ElectionTimeout, time.Second)/10
+	c.startTime.CompareAndSwap(0, int64(now))
 	barrierTime := time.Duration(c.barrierTime.Load())
 	c.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*c.config.ElectionTimeout)
 	c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})

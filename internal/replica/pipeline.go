@@ -49,6 +49,8 @@ type pipeline struct {
 	// expiryDeadline is the log time at which the next lease may expire, or noDeadline.
 	expiryDeadline atomic.Int64
 	appliedVersion atomic.Uint32
+	// startTime is that of the first consensus step.
+	startTime atomic.Int64
 	// barrierTime is the request time of the latest successful periodic read barrier.
 	barrierTime       atomic.Int64
 	appliedMembership atomic.Pointer[raft.Membership]

@@ -49,6 +49,9 @@ func (r *Replica) SummarizeLog() raft.LogSummary {
 	return r.consensus.node.SummarizeLog()
 }
 
+// GetZone returns Config.Zone.
+func (r *Replica) GetZone() string { return r.config.Zone }
+
 // GetTerm returns the current Raft term.
 func (r *Replica) GetTerm() uint64 { return r.term.Load() }
 
@@ -60,9 +63,13 @@ func (r *Replica) GetMembersAndLeader() (raft.Membership, raft.MemberID) {
 // HasLeader reports whether the replica knows a leader.
 func (r *Replica) HasLeader() bool { return r.leaderID.Load() != 0 }
 
-// GetBarrierAge returns the time since the start of the latest periodic read barrier that succeeded.
-func (r *Replica) GetBarrierAge() time.Duration {
-	return r.config.Clock.ReadSample().Boot - time.Duration(r.barrierTime.Load())
+// GetLeaderlessDuration returns zero if the replica knows a leader. Otherwise it returns the time
+// since the start of the latest periodic read barrier that succeeded, or since the first consensus step.
+func (r *Replica) GetLeaderlessDuration() time.Duration {
+	if r.HasLeader() || r.startTime.Load() == 0 {
+		return 0
+	}
+	return r.config.Clock.ReadSample().Boot - time.Duration(max(r.barrierTime.Load(), r.startTime.Load()))
 }
 
 // IsVerified reports whether the replica's disk is known to be current.

@@ -29,6 +29,7 @@ type Config struct {
 	Name             string
 	DataDirectory    string
 	WitnessDirectory string
+	Zone             string
 
 	ListenClient    string
 	ListenPeer      string

@@ -159,6 +159,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		DataDirectory:     s.config.DataDirectory,
 		Witness:           witness,
 		Transport:         s.transport,
+		Zone:              s.config.Zone,
 		Logger:            s.config.Logger,
 		ElectionTimeout:   s.config.ElectionTimeout,
 		UseLeaderLease:    s.config.UseLeaderLease,

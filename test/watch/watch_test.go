@@ -180,3 +180,26 @@ func TestIsolatedReplicaEndsStreams(t *testing.T) {
 	heal()
 	resuming.waitForEvents(t, 10)
 }
+
+func TestElectionIsInvisibleToRequireLeaderWatches(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--election-timeout", "10s"}})
+	leader := c.WaitForLeader()
+	followers := c.ListReplicasExcept(leader)
+	client, ctx := followers[0].NewClient(), clientv3.WithRequireLeader(newContext(t))
+	existing := client.Watch(ctx, "a", clientv3.WithRev(2))
+
+	// The election lasts as long as the pause.
+	followers[1].Pause()
+	leader.Kill()
+	followers[0].WaitForLog("leader lost")
+	added, onNewStream := client.Watch(ctx, "a", clientv3.WithRev(2)), followers[0].NewClient().Watch(ctx, "a", clientv3.WithRev(2))
+	testutil.RequireResult(client.Get(ctx, "a", clientv3.WithSerializable()))(t)
+	followers[1].Resume()
+	testutil.RequireResult(client.Put(ctx, "a", "1"))(t)
+	for _, responses := range []clientv3.WatchChan{existing, added, onNewStream} {
+		if response := <-responses; len(response.Events) != 1 {
+			t.Errorf("received %+v with error %v, expected one event", response, response.Err())
+		}
+	}
+}

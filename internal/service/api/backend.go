@@ -122,9 +122,9 @@ func (b *Backend) newHeader(revision int64) *pb.ResponseHeader {
 // ErrUnverified makes etcd's Go client repeat the request, which was not proposed, on another endpoint.
 var ErrUnverified = status.Error(codes.Unavailable, outcome.NotProposedText)
 
-// admitCall refuses every call on an unverified replica, and a require-leader call while there is no leader.
+// admitCall refuses every call on an unverified replica, and a require-leader call on one that is cut off. During an election such a call waits.
 func (b *Backend) admitCall(info rpc.CallInfo) error {
-	if !b.replica.HasLeader() && requiresLeader(info) {
+	if b.isCutOff() && requiresLeader(info) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	if !b.replica.IsVerified() {

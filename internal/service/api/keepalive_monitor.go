@@ -66,7 +66,12 @@ func (m *keepAliveMonitor) checkStreams() {
 
 // isCutOff reports whether the replica has had no quorum for longer than an election takes, and knows no leader.
 func (b *Backend) isCutOff() bool {
-	return !b.replica.HasLeader() && b.replica.GetBarrierAge() > b.options.ElectionTimeout*3/2
+	return b.replica.GetLeaderlessDuration() > b.options.ElectionTimeout*3/2
+}
+
+// hasLostLeader selects when require-leader streams end. The timeout is etcd's, and hides elections with several rounds.
+func (b *Backend) hasLostLeader() bool {
+	return b.replica.GetLeaderlessDuration() >= 3*b.options.ElectionTimeout
 }
 
 func (b *Backend) isImpaired() bool { return b.isCutOff() || !b.replica.IsAvailable() }
@@ -79,7 +84,7 @@ func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasNewRequest bool) 
 	isWaiting, progressTime := s.GetProgressLocked()
 	switch isAvailable := b.replica.IsAvailable(); {
 	case s.IsFinishedLocked():
-	case !isAvailable && !b.replica.HasLeader() && requiresLeader(s.Transport):
+	case b.hasLostLeader() && requiresLeader(s.Transport):
 		s.FinishLocked(batch, rpctypes.ErrGRPCNoLeader)
 	case (hasNewRequest || isWaiting) && b.isCutOff(),
 		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.options.ElectionTimeout:

@@ -68,17 +68,15 @@ func (s *watchService) monitorAvailability(ctx context.Context) {
 
 // CheckAvailability uses "no leader" only on request, because etcd's Go client does not resume watches after it.
 func (s *watchService) CheckAvailability(info rpc.CallInfo) error {
-	if err := s.backend.admitCall(info); err != nil {
-		return err
-	}
-	switch r := s.backend.replica; {
-	case r.IsAvailable():
-		return nil
-	case !r.HasLeader() && requiresLeader(info):
+	switch b := s.backend; {
+	case b.hasLostLeader() && requiresLeader(info):
 		return rpctypes.ErrGRPCNoLeader
-	default:
+	case !b.replica.IsVerified():
+		return ErrUnverified
+	case !b.replica.IsAvailable():
 		return rpctypes.ErrGRPCUnhealthy
 	}
+	return nil
 }
 
 func (s *watchService) GetHeader() wire.Header       { return s.backend.getHeader(0) }
