@@ -18,6 +18,8 @@ import (
 const (
 	// keyWatchDelay saves a lock that is held briefly the watch of its own key.
 	keyWatchDelay = 100 * time.Millisecond
+	// repeatDelay is the interval between the attempts of a transaction that a server keeps failing.
+	repeatDelay = 100 * time.Millisecond
 	// maxWithdrawalWait is how long a call's error waits for the deletion of its key, which continues afterwards.
 	maxWithdrawalWait = time.Second
 )
@@ -28,7 +30,7 @@ var (
 	errTokenOvertaken = errors.New("a try-lock overtook the waiter")
 )
 
-// acquireLock queues again with a new lease or token if an attempt outlasts either.
+// acquireLock queues again with a new lease or token if an attempt outlasts either, or the cluster.
 func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait bool) (*Lock, error) {
 	if name == "" {
 		return nil, errEmptyName
@@ -57,14 +59,14 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 		case <-released:
 		case <-time.After(maxWithdrawalWait):
 		}
-		if !isUnconfirmed && !errors.Is(err, errTokenOvertaken) {
+		if !isUnconfirmed && !errors.Is(err, errTokenOvertaken) && !errors.Is(err, ErrClusterChanged) {
 			return nil, err
 		}
 	}
 }
 
 func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) error {
-	ctx, cancel := joinContexts(ctx, l.ctx)
+	ctx, cancel := joinContexts(l.session.cluster.bindContext(ctx), l.ctx)
 	defer cancel(nil)
 	if err := l.enqueueKey(ctx, value); err != nil {
 		return err
@@ -179,14 +181,17 @@ func (l *Lock) watchOwnKey() {
 	}
 }
 
-// repeatTransaction sends idempotent operations until it has a response. isAmbiguous is that of sendRequest.
+// repeatTransaction sends idempotent operations until it has a response. isAmbiguous reports whether an earlier attempt may still take effect.
 func (c *Client) repeatTransaction(ctx context.Context, operations ...clientv3.Op) (response *clientv3.TxnResponse, isAmbiguous bool, err error) {
 	for {
 		response, err = c.Txn(ctx).Then(operations...).Commit()
 		if !errors.Is(err, ErrOutcomeUnknown) {
 			return response, isAmbiguous, err
 		}
-		if isAmbiguous = true; !sleepUnlessDone(ctx, moveDelay) {
+		if ctx.Err() == nil && !isTransient(err) {
+			return nil, true, err
+		}
+		if isAmbiguous = true; !sleepUnlessDone(ctx, repeatDelay) {
 			return nil, true, context.Cause(ctx)
 		}
 	}

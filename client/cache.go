@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -17,10 +18,12 @@ const (
 	maxProgressAge = 3 * progressInterval
 )
 
-// Cache is a local copy of the keys under a prefix. It is always their exact state at one revision, which never decreases.
+// Cache is a local copy of the keys under a prefix. It is always their exact state at one revision, which never decreases within one cluster.
 type Cache struct {
 	client        *Client
 	key, rangeEnd string
+	// cluster is the one whose revision the cache shows.
+	cluster *cluster
 
 	mutex    sync.RWMutex
 	values   map[string]string
@@ -53,7 +56,11 @@ type Snapshot struct {
 // NewCache reads the keys under prefix, and follows their changes until ctx ends or the Client is closed.
 func (c *Client) NewCache(ctx context.Context, prefix string) (*Cache, error) {
 	cache := &Cache{client: c, key: cmp.Or(prefix, "\x00"), rangeEnd: clientv3.GetPrefixRangeEnd(prefix), changed: make(chan struct{})}
-	if err := cache.listKeys(ctx); err != nil {
+	err := cache.listKeys(ctx)
+	if errors.Is(err, ErrClusterChanged) {
+		err = cache.listKeys(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	go cache.followChanges(ctx)
@@ -92,12 +99,12 @@ func (c *Cache) followChanges(ctx context.Context) {
 	defer cancel(nil)
 	for err := error(nil); ; err = c.listKeys(ctx) {
 		if err == nil {
-			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true}
+			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true, overlapsRevision: true}
 			w.handleEvents = func(events []*mvccpb.Event) bool {
 				c.applyEvents(events, w.revision)
 				return false
 			}
-			err = c.client.connection.runWatcher(ctx, w)
+			err = c.client.connection.runWatcher(c.cluster.bindContext(ctx), w)
 		}
 		c.mutex.Lock()
 		c.err = err
@@ -109,6 +116,11 @@ func (c *Cache) followChanges(ctx context.Context) {
 }
 
 func (c *Cache) listKeys(ctx context.Context) error {
+	source, err := c.client.connection.waitForCluster(ctx)
+	if err != nil {
+		return err
+	}
+	c.cluster, ctx = source, source.bindContext(ctx)
 	values, startTime := map[string]string{}, readClock()
 	var revision int64
 	for key, hasMore := c.key, true; hasMore; {

@@ -1,7 +1,7 @@
 // Package client provides sessions, locks, elections and a cache on etcd's v3 API. It works with Quorate and with etcd.
 //
 // A Lock's context ends before another holder can start, a call that fails leaves no lock
-// behind, and a Client leaves an endpoint that has stopped answering in under a second.
+// behind, and a Client leaves a server that is slow or has stopped answering in under a second.
 package client
 
 import (
@@ -32,8 +32,10 @@ var (
 	ErrLeaseUnconfirmed = errors.New("no lease renewal was acknowledged in time")
 	// ErrLeaseEnded means that the cluster no longer has the lease.
 	ErrLeaseEnded = errors.New("the lease expired or was revoked")
-	// ErrOutcomeUnknown means that a write got no answer, and may have been applied or may still be.
+	// ErrOutcomeUnknown means that a write got no definite answer. It may have been applied, or may still be, at most once.
 	ErrOutcomeUnknown = errors.New("the write may or may not have been applied")
+	// ErrClusterChanged means that another cluster, such as a restored one, has replaced the one that issued a lease, a token or a revision.
+	ErrClusterChanged = errors.New("the endpoints now belong to another cluster")
 	// ErrNoLeader means that an election has no candidate.
 	ErrNoLeader = errors.New("the election has no leader")
 	// ErrClosed is the cause of a context that Close or Unlock ended.
@@ -45,7 +47,10 @@ type Config struct {
 	// Endpoints are replicas or proxies, as HOST, HOST:PORT, a URL or unix:PATH.
 	// An element may list several, separated by commas or spaces.
 	Endpoints []string
-	// TLS is nil for plaintext, or for the system's CAs with https:// endpoints.
+	// CAFile, CertFile and KeyFile name PEM files, and any of them enables TLS, as does an https:// endpoint.
+	// They are read for each new connection, so a rotation needs no restart. The default CAs are the system's.
+	CAFile, CertFile, KeyFile string
+	// TLS is a fixed configuration to use instead of those files.
 	TLS *tls.Config
 	// Username and Password are empty if auth is disabled or a certificate names the user.
 	Username, Password string
@@ -104,7 +109,7 @@ func (c *Client) Close() error {
 	}
 	c.sessions = nil
 	c.mutex.Unlock()
-	defer c.connection.closeEndpoints()
+	defer c.connection.cancel(ErrClosed)
 	return closers.Wait()
 }
 

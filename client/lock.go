@@ -119,10 +119,10 @@ func (l *Lock) GetLease() clientv3.LeaseID {
 	return l.session.GetLease()
 }
 
-// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost.
+// Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or ErrClusterChanged.
 // After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
 func (l *Lock) Commit(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	response, err := l.session.client.Txn(ctx).If(compareCreateRevision(l.Key, l.Token)).Then(operations...).Commit()
+	response, err := l.session.client.Txn(l.session.cluster.bindContext(ctx)).If(compareCreateRevision(l.Key, l.Token)).Then(operations...).Commit()
 	if err == nil && !response.Succeeded {
 		return nil, l.markLost()
 	}

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 )
 
 // A session's schedule, as fractions of the TTL since it sent the last acknowledged grant or renewal.
@@ -30,6 +29,7 @@ const releaseTimeout = 5 * time.Second
 // Session is a lease that is renewed until Close. Keys that are written with clientv3.WithLease(session.GetLease()) end with it.
 type Session struct {
 	client  *Client
+	cluster *cluster
 	leaseID int64
 	ttl     time.Duration
 	// renewalSendTime is the readClock time at which the last acknowledged grant or renewal was sent.
@@ -45,9 +45,10 @@ type Session struct {
 func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 	s := &Session{client: c, finished: make(chan struct{})}
 	// The lease of an unanswered attempt has no keys, and expires.
-	_, err := c.connection.sendRequest(ctx, true, func(ctx context.Context, endpoint *grpc.ClientConn) error {
+	err := c.connection.sendRequest(ctx, true, func(ctx context.Context, l *link) error {
+		s.cluster = l.cluster
 		s.renewalSendTime.Store(int64(readClock()))
-		response, err := etcdserverpb.NewLeaseClient(endpoint).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
+		response, err := etcdserverpb.NewLeaseClient(l).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: c.ttlSeconds})
 		s.leaseID, s.ttl = response.GetID(), time.Duration(response.GetTTL())*time.Second
 		return err
 	})
@@ -60,7 +61,7 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 		return nil, ErrClosed
 	}
 	c.sessions[s] = struct{}{}
-	s.ctx, s.cancel = context.WithCancelCause(c.connection.ctx)
+	s.ctx, s.cancel = context.WithCancelCause(s.cluster.ctx)
 	go s.maintainLease()
 	go func() {
 		for sleepUnlessDone(s.ctx, min(s.scaleTTL(pollFraction), s.getTimeUntil(stopFraction))) {
@@ -74,7 +75,7 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 func (s *Session) GetLease() clientv3.LeaseID { return clientv3.LeaseID(s.leaseID) }
 
 // Context returns a context that ends 30% of the TTL before the lease can expire.
-// context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded or ErrClosed.
+// context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded, ErrClusterChanged or ErrClosed.
 func (s *Session) Context() context.Context { return sessionContext{s.ctx, s} }
 
 // GetRemainingTTL returns the time until the lease can expire, counted from when its last acknowledged renewal was sent.
@@ -128,11 +129,14 @@ func (s *Session) maintainLease() {
 			s.cancel(ErrLeaseEnded)
 		} else {
 			// After any error, the loop tries again until the deadline.
-			_, _ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
+			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
 		}
 	}
 	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
-		_, s.revokeErr = c.connection.sendRequest(c.connection.ctx, true, s.sendRevocation)
+		// In another cluster, the same ID may be another client's lease.
+		if err := c.connection.sendRequest(s.cluster.ctx, true, s.sendRevocation); !errors.Is(err, ErrClusterChanged) {
+			s.revokeErr = err
+		}
 	}
 	c.mutex.Lock()
 	delete(c.sessions, s)
@@ -141,8 +145,8 @@ func (s *Session) maintainLease() {
 	close(s.finished)
 }
 
-func (s *Session) sendRenewal(ctx context.Context, endpoint *grpc.ClientConn) error {
-	stream, err := etcdserverpb.NewLeaseClient(endpoint).LeaseKeepAlive(ctx)
+func (s *Session) sendRenewal(ctx context.Context, l *link) error {
+	stream, err := etcdserverpb.NewLeaseClient(l).LeaseKeepAlive(ctx)
 	if err != nil {
 		return err
 	}
@@ -160,9 +164,9 @@ func (s *Session) sendRenewal(ctx context.Context, endpoint *grpc.ClientConn) er
 	return err
 }
 
-func (s *Session) sendRevocation(ctx context.Context, endpoint *grpc.ClientConn) error {
-	_, err := etcdserverpb.NewLeaseClient(endpoint).LeaseRevoke(ctx, &etcdserverpb.LeaseRevokeRequest{ID: s.leaseID})
-	if hasText(err, rpctypes.ErrLeaseNotFound) {
+func (s *Session) sendRevocation(ctx context.Context, l *link) error {
+	_, err := etcdserverpb.NewLeaseClient(l).LeaseRevoke(ctx, &etcdserverpb.LeaseRevokeRequest{ID: s.leaseID})
+	if hasStatus(err, rpctypes.ErrGRPCLeaseNotFound) {
 		return nil
 	}
 	return err

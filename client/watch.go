@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -28,10 +27,30 @@ type watcher struct {
 	key, rangeEnd []byte
 	// revision is the one up to which all changes were handled.
 	revision int64
-	// needsProgress requests a progress notice at every progressInterval, and probes an endpoint that does not send it.
+	// needsProgress requests a progress notice at every progressInterval, and looks for another link if it is late.
 	needsProgress bool
+	// overlapsRevision requests revision again, because etcd sends no progress notice to a watch that starts in the future.
+	overlapsRevision bool
 	// handleEvents receives whole revisions, or no events for a progress notice. It returns true to end the watch.
 	handleEvents func(events []*mvccpb.Event) (isDone bool)
+}
+
+// Watch calls handleEvents with every change after revision to key, or to the range up to rangeEnd if that is not empty: in order,
+// once, and with whole revisions, also across failovers. It returns the first error of handleEvents or the cause of ctx's end,
+// or else rpctypes.ErrCompacted or ErrClusterChanged if changes can no longer be delivered.
+func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func([]*mvccpb.Event) error) error {
+	var handlerErr error
+	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true, handleEvents: func(events []*mvccpb.Event) bool {
+		if len(events) > 0 {
+			handlerErr = handleEvents(events)
+		}
+		return handlerErr != nil
+	}}
+	// revision comes from the cluster that the client has used so far, even if that is unreachable now.
+	if err := c.connection.runWatcher(c.connection.selector.current.Load().cluster.bindContext(ctx), w); err != nil {
+		return rpctypes.Error(err)
+	}
+	return handlerErr
 }
 
 // runWatcher returns rpctypes.ErrCompacted if changes can no longer be delivered.
@@ -41,25 +60,27 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	if !w.needsProgress {
 		ctx = metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true")
 	}
-	return c.retryAttempts(ctx, func(r *route) (bool, error) {
-		return false, c.sendOnRoute(ctx, r, func(ctx context.Context, endpoint *grpc.ClientConn) error {
-			return w.followStream(ctx, endpoint, func() { c.startProbe(r) })
-		})
+	return c.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
+		ctx, cancel := joinContexts(ctx, l.ctx)
+		defer cancel(nil)
+		return w.followStream(ctx, l, c.selector)
 	})
 }
 
-func (w *watcher) followStream(ctx context.Context, endpoint *grpc.ClientConn, startProbe func()) error {
-	stream, err := etcdserverpb.NewWatchClient(endpoint).Watch(ctx)
+func (w *watcher) followStream(ctx context.Context, l *link, links *selector) error {
+	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
 	if err != nil {
 		return err
 	}
-	// etcd sends no progress notice to a watch that starts in the future, so the last revision is requested again.
-	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: w.revision, ProgressNotify: true}
+	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: w.revision + 1, ProgressNotify: true}
+	if w.overlapsRevision {
+		create.StartRevision--
+	}
 	// Recv reports the cause of a failed Send.
 	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}})
 	responseSignal := make(chan struct{}, 1)
 	if w.needsProgress {
-		go requestProgress(ctx, stream, responseSignal, startProbe)
+		go requestProgress(ctx, stream, responseSignal, links)
 	}
 	for isCreated := false; ; {
 		response, err := stream.Recv()
@@ -71,7 +92,7 @@ func (w *watcher) followStream(ctx context.Context, endpoint *grpc.ClientConn, s
 		case response.CompactRevision > 0:
 			return rpctypes.ErrCompacted
 		case response.Canceled:
-			return status.Error(codes.PermissionDenied, "watch canceled: "+response.CancelReason)
+			return convertCancelReason(response.CancelReason)
 		case !isCreated:
 			isCreated = response.Created
 			continue
@@ -84,6 +105,19 @@ func (w *watcher) followStream(ctx context.Context, endpoint *grpc.ClientConn, s
 			return nil
 		}
 	}
+}
+
+// convertCancelReason returns the status whose text a canceled watch reports.
+func convertCancelReason(reason string) error {
+	if refusal := status.Error(codes.ResourceExhausted, reason); isTransient(refusal) {
+		return refusal
+	}
+	for _, known := range slices.Concat(tokenErrors, []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCRequestTooManyRequests}) {
+		if reason == known.Error() || reason == rpctypes.ErrorDesc(known) {
+			return known
+		}
+	}
+	return status.Error(codes.PermissionDenied, "watch canceled: "+reason)
 }
 
 func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) (isDone bool) {
@@ -103,14 +137,17 @@ func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) (isDone b
 	return w.handleEvents(events)
 }
 
-func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient, responseSignal <-chan struct{}, startProbe func()) {
+func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient, responseSignal <-chan struct{}, links *selector) {
 	request := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{ProgressRequest: &etcdserverpb.WatchProgressRequest{}}}
-	for stream.Send(request) == nil && sleepUnlessDone(ctx, probeDelay) {
+	// A server ignores the request of a watch that is catching up, so it is repeated at a growing interval.
+	for delay := links.getSearchDelay(); stream.Send(request) == nil && sleepUnlessDone(ctx, delay); {
 		select {
 		case <-responseSignal:
-			sleepUnlessDone(ctx, progressInterval-probeDelay)
+			sleepUnlessDone(ctx, progressInterval-delay)
+			delay = links.getSearchDelay()
 		default:
-			startProbe()
+			links.requestSearch()
+			delay = min(2*delay, progressInterval)
 		}
 	}
 }

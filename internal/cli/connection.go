@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -22,7 +21,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/client"
 	"quorate/internal/service/api"
+	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
 )
 
@@ -70,37 +71,13 @@ func (o *connectionOptions) addTransportFlags(flags *pflag.FlagSet, defaultEndpo
 	flags.StringVar(&o.keyFile, "key", "", "PEM `file` of the client certificate's private key")
 }
 
-// loadTransport returns the endpoints as HOST:PORT, and their TLS configuration or nil for plaintext.
-func (o *connectionOptions) loadTransport() ([]string, *tls.Config, error) {
+// loadTransport returns the endpoints as HOST:PORT, and a loader of their TLS configuration or nil for plaintext.
+func (o *connectionOptions) loadTransport() (addresses []string, loadTLSConfig func() (*tls.Config, error), err error) {
 	addresses, isHTTPS, err := netaddr.ParseEndpoints(o.endpoints)
-	if err != nil {
-		return nil, nil, err
+	if files := (certs.Files{Certificate: o.certFile, Key: o.keyFile, TrustedCA: o.caFile}); err == nil && (isHTTPS || files.IsEnabled()) {
+		loadTLSConfig, err = certs.NewClientLoader(files)
 	}
-	if !isHTTPS && o.caFile == "" && o.certFile == "" && o.keyFile == "" {
-		return addresses, nil, nil
-	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if o.caFile != "" {
-		pemBytes, err := os.ReadFile(o.caFile)
-		if err != nil {
-			return nil, nil, fmt.Errorf("read --cacert: %w", err)
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(pemBytes) {
-			return nil, nil, fmt.Errorf("--cacert %s contains no PEM certificate", o.caFile)
-		}
-	}
-	if (o.certFile == "") != (o.keyFile == "") {
-		return nil, nil, errors.New("--cert and --key must be given together")
-	}
-	if o.certFile != "" {
-		certificate, err := tls.LoadX509KeyPair(o.certFile, o.keyFile)
-		if err != nil {
-			return nil, nil, fmt.Errorf("load --cert %q and --key %q: %w", o.certFile, o.keyFile, err)
-		}
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	return addresses, config, nil
+	return addresses, loadTLSConfig, err
 }
 
 // resolvePassword completes o.password from --user name:password or a terminal prompt.
@@ -122,22 +99,46 @@ func (o *connectionOptions) resolvePassword() error {
 	return err
 }
 
-// prepareConnection checks the flags, completes the password, and returns the result of loadTransport.
-func (o *connectionOptions) prepareConnection() ([]string, *tls.Config, error) {
-	addresses, tlsConfig, err := o.loadTransport()
-	if err != nil {
-		return nil, nil, err
-	}
+// prepareConnection checks --timeout and completes the password.
+func (o *connectionOptions) prepareConnection() error {
 	if o.timeout <= 0 {
-		return nil, nil, fmt.Errorf("--timeout is %v, expected a positive duration such as 5s", o.timeout)
+		return fmt.Errorf("--timeout is %v, expected a positive duration such as 5s", o.timeout)
 	}
-	return addresses, tlsConfig, o.resolvePassword()
+	return o.resolvePassword()
+}
+
+// openLibraryClient returns a client for a command that runs for long, which the caller must close. Unlike
+// etcd's, it leaves a slow server, notices another cluster, and reads the TLS files for each connection.
+func (o *connectionOptions) openLibraryClient(ttl time.Duration) (*client.Client, error) {
+	if err := o.prepareConnection(); err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{
+		Endpoints: []string{o.endpoints}, CAFile: o.caFile, CertFile: o.certFile, KeyFile: o.keyFile, Username: o.user, Password: o.password, TTL: ttl,
+	})
+}
+
+// runWithLibraryClient is runWithClient for the result of openLibraryClient.
+func (o *connectionOptions) runWithLibraryClient(run func(store *client.Client) error) error {
+	store, err := o.openLibraryClient(0)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return o.explainError(run(store))
 }
 
 // openClient returns a client that the caller must close. The client outlives ctx,
 // so that a command can release what it holds after a signal.
 func (o *connectionOptions) openClient(ctx context.Context) (*clientv3.Client, error) {
-	addresses, tlsConfig, err := o.prepareConnection()
+	addresses, loadTLSConfig, err := o.loadTransport()
+	var tlsConfig *tls.Config
+	if err == nil && loadTLSConfig != nil {
+		tlsConfig, err = loadTLSConfig()
+	}
+	if err == nil {
+		err = o.prepareConnection()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,20 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/concurrency"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
-	"google.golang.org/grpc/status"
 
 	"quorate/client"
-	"quorate/internal/platform/clock"
+	"quorate/internal/service/lock/layout"
 )
 
 type leaderJSON struct {
@@ -42,23 +41,19 @@ func newElectCommand() *cobra.Command {
 			}
 			return options.runCampaign(command, arguments[0], arguments[1])
 		}
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			election := v3electionpb.NewElectionClient(client.ActiveConnection())
-			request := &v3electionpb.LeaderRequest{Name: []byte(arguments[0])}
+		return options.runWithLibraryClient(func(store *client.Client) error {
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
-			// An observer retries for ever, so this call also reports a wrong endpoint for it.
-			response, err := election.Leader(ctx, request)
-			isVacant := status.Convert(err).Message() == concurrency.ErrElectionNoLeader.Error()
-			switch {
-			case err != nil && !isVacant:
+			switch leader, err := store.GetLeader(ctx, arguments[0]); {
+			case err != nil && !errors.Is(err, client.ErrNoLeader):
 				return err
 			case *isObserver:
-				return options.observeLeaders(command, election, request)
-			case isVacant:
+				return options.observeLeaders(command, store, layout.Name(arguments[0]))
+			case err != nil:
 				return reportFailure(command, exitConditionFailed, "election %q has no leader", arguments[0])
+			default:
+				return options.printLeader(command.OutOrStdout(), &mvccpb.KeyValue{Key: []byte(leader.Key), Value: []byte(leader.Value), CreateRevision: leader.Token})
 			}
-			return options.printLeader(command.OutOrStdout(), response.Kv)
 		})
 	}
 	return command
@@ -82,29 +77,38 @@ func (o *holderOptions) runCampaign(command *cobra.Command, name, value string) 
 	})
 }
 
-// observeLeaders reopens the stream when a replica fails, and does not repeat the last line then.
-func (o *holderOptions) observeLeaders(command *cobra.Command, election v3electionpb.ElectionClient, request *v3electionpb.LeaderRequest) error {
-	ctx := command.Context()
-	var last *mvccpb.KeyValue
-	for {
-		stream, err := election.Observe(ctx, request)
-		for err == nil {
-			var response *v3electionpb.LeaderResponse
-			if response, err = stream.Recv(); err != nil {
-				break
-			}
-			if response.Kv.CreateRevision != last.GetCreateRevision() || response.Kv.ModRevision != last.GetModRevision() {
-				last = response.Kv
-				err = o.printLeader(command.OutOrStdout(), last)
-			}
-		}
-		if ctx.Err() == nil && !isUnavailable(err) {
-			return err
-		}
-		if !clock.SleepUnlessDone(ctx, retryInterval) {
-			return nil
+// observeLeaders follows the queue itself, because a call of Observe cannot resume after a failover.
+func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Client, name layout.Name) (err error) {
+	contenders := map[string]*mvccpb.KeyValue{}
+	updateContender := func(keyValue *mvccpb.KeyValue) {
+		if delete(contenders, string(keyValue.Key)); name.IsContender(keyValue) {
+			contenders[string(keyValue.Key)] = keyValue
 		}
 	}
+	var printed *mvccpb.KeyValue
+	printChangedLeader := func() error {
+		if previous := printed; len(contenders) > 0 {
+			if printed = slices.MinFunc(slices.Collect(maps.Values(contenders)), layout.CompareContenders); printed != previous {
+				return o.printLeader(command.OutOrStdout(), printed)
+			}
+		}
+		return nil
+	}
+	query := rangeQuery{key: string(name) + "/", isPrefix: true}
+	if query.revision, err = o.scanRange(command.Context(), store, query, updateContender); err == nil {
+		err = printChangedLeader()
+	}
+	if err != nil {
+		return err
+	}
+	return followRange(command, store, query, func(events []*mvccpb.Event) (err error) {
+		for index, event := range events {
+			if updateContender(event.Kv); index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision {
+				err = cmp.Or(err, printChangedLeader())
+			}
+		}
+		return err
+	})
 }
 
 func (o *holderOptions) printLeader(output io.Writer, leader *mvccpb.KeyValue) error {

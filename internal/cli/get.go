@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/client"
 )
 
 const pageKeyCount = 10000
@@ -24,6 +26,7 @@ type getOptions struct {
 	*connectionOptions
 	query      rangeQuery
 	isKeysOnly bool
+	isRaw      bool
 }
 
 func newGetCommand() *cobra.Command {
@@ -40,22 +43,26 @@ func newGetCommand() *cobra.Command {
 	command.Flags().Int64Var(&options.query.revision, "revision", 0, "read at this past revision")
 	command.Flags().Uint32Var(&options.query.limit, "limit", 0, "print at most this many keys")
 	command.Flags().BoolVar(&options.isKeysOnly, "keys-only", false, "omit the values")
+	command.Flags().BoolVar(&options.isRaw, "raw", false, "print exactly the value's bytes, without a newline")
+	for _, name := range []string{"prefix", "keys-only", "json"} {
+		command.MarkFlagsMutuallyExclusive("raw", name)
+	}
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if options.query.revision < 0 {
 			return fmt.Errorf("--revision is %d, expected 0 or more", options.query.revision)
 		}
 		options.query.key = arguments[0]
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runGet(command, client) })
+		return options.runWithLibraryClient(func(store *client.Client) error { return options.runGet(command, store) })
 	}
 	return command
 }
 
-func (o *getOptions) runGet(command *cobra.Command, client *clientv3.Client) (err error) {
+func (o *getOptions) runGet(command *cobra.Command, store *client.Client) (err error) {
 	// Flush returns the error of any earlier write.
 	output := bufio.NewWriter(command.OutOrStdout())
 	result, keyCount := getResultJSON{Keys: []keyValueJSON{}}, 0
-	result.Revision, err = o.scanRange(command.Context(), client, o.query, func(keyValue *mvccpb.KeyValue) {
+	result.Revision, err = o.scanRange(command.Context(), store, o.query, func(keyValue *mvccpb.KeyValue) {
 		keyCount++
 		switch {
 		case o.isJSON:
@@ -64,6 +71,8 @@ func (o *getOptions) runGet(command *cobra.Command, client *clientv3.Client) (er
 			fmt.Fprintln(output, quoteUnprintable(keyValue.Key))
 		case o.query.isPrefix:
 			fmt.Fprintf(output, "%s\t%s\n", quoteUnprintable(keyValue.Key), quoteUnprintable(keyValue.Value))
+		case o.isRaw:
+			fmt.Fprintf(output, "%s", keyValue.Value)
 		default:
 			fmt.Fprintf(output, "%s\n", keyValue.Value)
 		}
@@ -85,12 +94,16 @@ type rangeQuery struct {
 	limit    uint32
 }
 
-// scanRange visits the keys of query in order, reading pages at one revision, which it returns.
-func (o *connectionOptions) scanRange(ctx context.Context, client *clientv3.Client, query rangeQuery, visit func(*mvccpb.KeyValue)) (int64, error) {
-	startKey, endKey := query.key, ""
-	if query.isPrefix {
-		startKey, endKey = max(query.key, "\x00"), clientv3.GetPrefixRangeEnd(query.key)
+func (q rangeQuery) getBounds() (startKey, endKey string) {
+	if q.isPrefix {
+		return max(q.key, "\x00"), clientv3.GetPrefixRangeEnd(q.key)
 	}
+	return q.key, ""
+}
+
+// scanRange visits the keys of query in order, reading pages at one revision, which it returns.
+func (o *connectionOptions) scanRange(ctx context.Context, client clientv3.KV, query rangeQuery, visit func(*mvccpb.KeyValue)) (int64, error) {
+	startKey, endKey := query.getBounds()
 	for visitedCount := int64(0); ; {
 		pageLimit := int64(pageKeyCount)
 		if query.limit > 0 {

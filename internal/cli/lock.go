@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -59,7 +61,7 @@ func newLockCommand() *cobra.Command {
 	return command
 }
 
-// superviseChild runs child in a process group of its own, and ends that group before the lease can expire.
+// superviseChild runs child in a process group of its own. That group ends before the lock is released or can expire.
 func superviseChild(command *cobra.Command, holder *client.Lock, ttl time.Duration, child *exec.Cmd) error {
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Env = append(os.Environ(),
@@ -75,18 +77,30 @@ func superviseChild(command *cobra.Command, holder *client.Lock, ttl time.Durati
 	// The kernel sends Pdeathsig when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	// Under nohup, SIGHUP stays ignored.
+	ctx, stopSignals := signal.NotifyContext(command.Context(), slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGQUIT}, signal.Ignored)...)
+	defer stopSignals()
+	// A zombie is still a member of its group, and the init process of a container may never reap it.
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("become a subreaper: %w", err)
+	}
 	if err := child.Start(); err != nil {
 		return reportFailure(command, exitCommandNotFound, "%v", err)
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- child.Wait() }()
+	if err := killGroupAtExit(child.Process.Pid); err != nil {
+		signalGroup(child, syscall.SIGKILL)
+		return fmt.Errorf("bind the command's process group to this process: %w", err)
+	}
+	exited := make(chan exitCodeError, 1)
+	go reapChildren(child.Process.Pid, exited)
 
-	for interrupted := command.Context().Done(); ; {
+	for interrupted := ctx.Done(); ; {
 		select {
-		case err := <-exited:
+		case exitCode := <-exited:
 			// Err checks the deadline again, because this process may have been paused while child ran.
 			if holder.Context().Err() == nil {
-				return convertExitError(err)
+				stopGroup(holder, ttl, child)
+				return exitCode
 			}
 		case <-interrupted:
 			interrupted = nil
@@ -108,8 +122,9 @@ func stopGroup(holder *client.Lock, ttl time.Duration, child *exec.Cmd) {
 		time.Sleep(groupPollInterval)
 		isRunning = signalGroup(child, 0)
 	}
-	if isRunning {
-		signalGroup(child, syscall.SIGKILL)
+	// A member that is in a system call completes it first.
+	for signalGroup(child, syscall.SIGKILL) && time.Now().Before(graceDeadline.Add(minRemainingTTL)) {
+		time.Sleep(groupPollInterval)
 	}
 }
 
@@ -124,13 +139,34 @@ func restoreForegroundGroup() {
 	_ = unix.IoctlSetPointerInt(syscall.Stdin, unix.TIOCSPGRP, syscall.Getpgrp())
 }
 
-func convertExitError(err error) error {
-	exitErr, ok := errors.AsType[*exec.ExitError](err)
-	if !ok {
+// reapChildren reaps this process's children, including adopted ones, and sends the exit code of childID to exited.
+func reapChildren(childID int, exited chan<- exitCodeError) {
+	for {
+		var waitStatus syscall.WaitStatus
+		switch processID, err := syscall.Wait4(-1, &waitStatus, 0, nil); {
+		case errors.Is(err, syscall.ECHILD):
+			return
+		case processID == childID && waitStatus.Signaled():
+			exited <- exitCodeError(signalExitCodeBase + waitStatus.Signal())
+		case processID == childID:
+			exited <- exitCodeError(waitStatus.ExitStatus())
+		}
+	}
+}
+
+// killGroupAtExit makes the kernel send SIGKILL to a process group when this process ends, even by SIGKILL. Pdeathsig
+// reaches only the direct child. The exit closes both ends of a pipe, and closing one signals the owner of the other.
+func killGroupAtExit(groupID int) error {
+	var pipeEnds [2]int
+	if err := unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC); err != nil {
 		return err
 	}
-	if waitStatus := exitErr.Sys().(syscall.WaitStatus); waitStatus.Signaled() {
-		return exitCodeError(signalExitCodeBase + waitStatus.Signal())
+	for _, pipeEnd := range pipeEnds {
+		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {
+				return err
+			}
+		}
 	}
-	return exitCodeError(exitErr.ExitCode())
+	return nil
 }

@@ -32,7 +32,10 @@ type acquireFunc func(locks *client.Client, ctx context.Context, name string) (*
 
 // runAsHolder acquires the lock name, calls run, and releases the lock. Renewals continue after a signal, until run returns.
 func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire acquireFunc, run func(*client.Lock) error) error {
-	locks, err := o.openLockClient()
+	if err := checkTTL(o.ttl); err != nil {
+		return err
+	}
+	locks, err := o.openLibraryClient(o.ttl)
 	if err != nil {
 		return err
 	}
@@ -62,17 +65,6 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	default:
 		return fmt.Errorf("acquire %q: %w", name, err)
 	}
-}
-
-func (o *holderOptions) openLockClient() (*client.Client, error) {
-	if err := checkTTL(o.ttl); err != nil {
-		return nil, err
-	}
-	addresses, tlsConfig, err := o.prepareConnection()
-	if err != nil {
-		return nil, err
-	}
-	return client.New(client.Config{Endpoints: addresses, TLS: tlsConfig, Username: o.user, Password: o.password, TTL: o.ttl})
 }
 
 func checkTTL(ttl time.Duration) error {

@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"runtime"
@@ -38,16 +36,21 @@ func newProxyCommand() *cobra.Command {
 			}
 			config.Logger = logging.buildLogger()
 			config.HistoryBytes, config.DisablesCompression = int(historyBytes), compression == "none"
-			endpoints, tlsConfig, err := connection.loadTransport()
+			endpoints, loadTLSConfig, err := connection.loadTransport()
 			if err != nil {
 				return err
 			}
 			if config.LendsIdentity && connection.certFile == "" {
 				return errors.New("--lend-identity needs --cert and --key, whose common name is the user")
 			}
-			if config.Endpoints = endpoints; tlsConfig != nil {
+			if config.Endpoints = endpoints; loadTLSConfig != nil {
 				config.BuildTLSConfig = func(endpoint string) *tls.Config {
-					return connection.reloadTLSConfig(endpoint, tlsConfig, config.Logger)
+					tlsConfig, err := loadTLSConfig()
+					if err != nil {
+						config.Logger.Warn("cannot reload the TLS files", "error", err)
+					}
+					tlsConfig.ServerName, _, _ = net.SplitHostPort(endpoint)
+					return tlsConfig
 				}
 			}
 			if config.CoreCount < 1 {
@@ -83,15 +86,4 @@ func newProxyCommand() *cobra.Command {
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to every client")
 	logging.addFlags(flags)
 	return command
-}
-
-// reloadTLSConfig reads the TLS files again, so that a rotation needs no restart. It uses initial while they are invalid.
-func (o *connectionOptions) reloadTLSConfig(endpoint string, initial *tls.Config, logger *slog.Logger) *tls.Config {
-	_, config, err := o.loadTransport()
-	if err != nil {
-		logger.Warn("cannot reload the TLS files", "error", err)
-	}
-	config = cmp.Or(config, initial).Clone()
-	config.ServerName, _, _ = net.SplitHostPort(endpoint)
-	return config
 }

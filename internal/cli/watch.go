@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/client"
 )
 
 type watchOptions struct {
@@ -27,7 +29,7 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch KEY",
 		Short: "Print each change to a key or a prefix",
 		Long: "Print each change to a key or a prefix, once and in revision order, also across a failover.\n" +
-			"The exit code is 3 if changes have left the history and can no longer be delivered.",
+			"The exit code is 3 if changes have left the history, or if another cluster has replaced this one.",
 		Example: "  quorate watch --prefix config/ --after-revision 42",
 		Args:    requireArguments(1, 1),
 	}
@@ -40,52 +42,57 @@ func newWatchCommand() *cobra.Command {
 		if options.afterRevision < 0 {
 			return fmt.Errorf("--after-revision is %d, expected 0 or more", options.afterRevision)
 		}
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runWatch(command, client, arguments[0]) })
+		return options.runWithLibraryClient(func(store *client.Client) error { return options.runWatch(command, store, arguments[0]) })
 	}
 	return command
 }
 
-func (o *watchOptions) runWatch(command *cobra.Command, client *clientv3.Client, key string) error {
-	ctx := command.Context()
+var errEventCountReached = errors.New("--count changes were printed")
+
+func (o *watchOptions) runWatch(command *cobra.Command, store *client.Client, key string) error {
 	// A watch retries for ever, so a read reports a wrong endpoint or a missing permission first.
-	currentRevision, err := o.scanRange(ctx, client, rangeQuery{key: key, isPrefix: o.isPrefix, limit: 1}, func(*mvccpb.KeyValue) {})
+	query := rangeQuery{key: key, isPrefix: o.isPrefix, limit: 1}
+	currentRevision, err := o.scanRange(command.Context(), store, query, func(*mvccpb.KeyValue) {})
 	if err != nil {
 		return err
 	}
-	lastRevision := currentRevision
-	if command.Flags().Changed("after-revision") {
-		lastRevision = o.afterRevision
-	}
-	watchOptions := []clientv3.OpOption{clientv3.WithRev(lastRevision + 1), clientv3.WithProgressNotify()}
-	if o.isPrefix {
-		watchOptions = append(watchOptions, clientv3.WithPrefix())
+	if query.revision = currentRevision; command.Flags().Changed("after-revision") {
+		query.revision = o.afterRevision
 	}
 	var eventCount uint64
-	for response := range client.Watch(ctx, key, watchOptions...) {
-		for _, event := range response.Events {
+	return followRange(command, store, query, func(events []*mvccpb.Event) error {
+		for _, event := range events {
 			if err := o.printEvent(command.OutOrStdout(), event); err != nil {
 				return err
 			}
-			lastRevision = event.Kv.ModRevision
 			if eventCount++; eventCount == o.maxEventCount {
-				return nil
+				return errEventCountReached
 			}
 		}
-		if response.CompactRevision > 0 {
-			return reportFailure(command, exitWatchCutOff, "watch cut off after revision %d: later changes were compacted or were read too slowly\n"+
-				"  read the keys again with `quorate get --json`, and pass its revision to --after-revision", lastRevision)
-		}
-		if err := response.Err(); err != nil && ctx.Err() == nil {
-			return err
-		}
-	}
-	if ctx.Err() != nil {
 		return nil
-	}
-	return errors.New("the server canceled the watch: check that the user may still read the keys")
+	})
 }
 
-func (o *watchOptions) printEvent(output io.Writer, event *clientv3.Event) (err error) {
+// followRange passes the changes after query.revision to handleEvents until the command is interrupted, and reports a cut-off.
+func followRange(command *cobra.Command, store *client.Client, query rangeQuery, handleEvents func([]*mvccpb.Event) error) error {
+	startKey, endKey := query.getBounds()
+	err := store.Watch(command.Context(), startKey, endKey, query.revision, func(events []*mvccpb.Event) error {
+		query.revision = events[len(events)-1].Kv.ModRevision
+		return handleEvents(events)
+	})
+	switch {
+	case command.Context().Err() != nil || errors.Is(err, errEventCountReached):
+		return nil
+	case errors.Is(err, rpctypes.ErrCompacted):
+		err = errors.New("later changes were compacted or were read too slowly")
+	case !errors.Is(err, client.ErrClusterChanged):
+		return err
+	}
+	return reportFailure(command, exitWatchCutOff, "watch cut off after revision %d: %v\n"+
+		"  read the keys again with `quorate get --json`, and pass its revision to `quorate watch --after-revision`", query.revision, err)
+}
+
+func (o *watchOptions) printEvent(output io.Writer, event *mvccpb.Event) (err error) {
 	isPut := event.Type == mvccpb.Event_PUT
 	switch {
 	case o.isJSON:

@@ -131,6 +131,44 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
 }
 
+func TestLockCommandStopsProcessGroupHoweverItEnds(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	// With signal 0, the command itself exits and leaves the worker in the background.
+	holders := map[syscall.Signal]*cluster.Process{}
+	for _, signal := range []syscall.Signal{0, syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGKILL} {
+		holders[signal] = startCommand(t, c, "lock", signal.String(), "--ttl", "5s", "--", "sh", "-c",
+			`trap "" TERM; sleep 600 & trap - TERM; echo "$! started"; [ "$0" = 0 ] || wait`, strconv.Itoa(int(signal)))
+	}
+	successors := map[syscall.Signal]*cluster.Process{}
+	for signal, holder := range holders {
+		holder.WaitForLog("started")
+		workerID, _, _ := strings.Cut(holder.ReadLog(), " ")
+		successors[signal] = startCommand(t, c, "lock", signal.String(), "--", "sh", "-c", `! grep -s "^State:.[^Z]" "/proc/$0/status"`, workerID)
+		if signal != 0 {
+			cluster.WaitForKeyCount(t, c.NewClient(), signal.String()+"/", 2)
+		}
+		holder.SendSignal(signal)
+	}
+	for _, successor := range successors {
+		expectExit(t, successor, 0, "")
+	}
+}
+
+func TestGetPrintsExactBytes(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	for _, value := range []string{"\x00\xff", "line\n", ""} {
+		put := cluster.BuildCommand(t.Context(), nil, "put", "key", "-", "--endpoints", c.GetEndpoints()[0])
+		put.Stdin = strings.NewReader(value)
+		testutil.RequireNoError(t, put.Run())
+		get := cluster.BuildCommand(t.Context(), nil, "get", "key", "--raw", "--endpoints", c.GetEndpoints()[0])
+		if output := string(testutil.RequireResult(get.Output())(t)); output != value {
+			t.Errorf("output is %q, expected %q", output, value)
+		}
+	}
+}
+
 func TestPutDoesNotInheritLockTTL(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

@@ -3,13 +3,11 @@ package certs
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 )
@@ -53,14 +51,7 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 // reloadFiles keeps the previous credentials if the new ones are invalid, as
 // they are between the replacement of a certificate and that of its key.
 func (s *Store) reloadFiles() (hasChanged bool, err error) {
-	contents := make([][]byte, 3)
-	for index, path := range []string{s.files.Certificate, s.files.Key, s.files.TrustedCA} {
-		if path != "" {
-			var readErr error
-			contents[index], readErr = os.ReadFile(path)
-			err = cmp.Or(err, readErr)
-		}
-	}
+	contents, err := s.files.readContents()
 	if slices.EqualFunc(contents, s.contents, bytes.Equal) {
 		return false, nil
 	}
@@ -68,15 +59,9 @@ func (s *Store) reloadFiles() (hasChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	certificate, trustedCAs, err := s.files.parseContents(contents)
 	if err != nil {
-		return false, fmt.Errorf("load %s and %s: %w", s.files.Certificate, s.files.Key, err)
-	}
-	var trustedCAs *x509.CertPool
-	if s.files.TrustedCA != "" {
-		if trustedCAs = x509.NewCertPool(); !trustedCAs.AppendCertsFromPEM(contents[2]) {
-			return false, fmt.Errorf("%s holds no PEM certificate", s.files.TrustedCA)
-		}
+		return false, err
 	}
 	s.certificate, s.trustedCAs = certificate, trustedCAs
 	return true, nil

@@ -2,7 +2,6 @@ package certs
 
 import (
 	"crypto/x509"
-	"encoding/pem"
 	"os"
 	"slices"
 )
@@ -22,11 +21,7 @@ func (f Files) ReadExpiringCertificates() (own, trustedCA *x509.Certificate) {
 func readCertificatesByExpiry(path string) (certificates []*x509.Certificate) {
 	// A Store logs a file that is unreadable or invalid.
 	content, _ := os.ReadFile(path)
-	for block, remaining := pem.Decode(content); block != nil; block, remaining = pem.Decode(remaining) {
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
-			certificates = append(certificates, certificate)
-		}
-	}
+	certificates, _ = parseCertificates(content)
 	slices.SortFunc(certificates, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
 	return certificates
 }

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// pingInterval is the shortest that grpc-go allows.
+	pingInterval = 10 * time.Second
+	pingTimeout  = 5 * time.Second
+)
+
+// cluster holds what is valid in one cluster only.
+type cluster struct {
+	// id is 0 until a response has carried it.
+	id atomic.Uint64
+	// ctx ends with ErrClusterChanged or ErrClosed.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// token is nil before a login, and empty while auth is disabled.
+	token atomic.Pointer[string]
+}
+
+// acceptID reports whether id is that of the cluster, or absent.
+func (c *cluster) acceptID(id uint64) bool {
+	return id == 0 || c.id.CompareAndSwap(0, id) || c.id.Load() == id
+}
+
+func (c *cluster) newMismatchError(address string, id uint64) error {
+	return status.Errorf(codes.Unavailable, "%s belongs to cluster %x, expected cluster %x", address, id, c.id.Load())
+}
+
+type clusterContextKey struct{}
+
+// bindContext returns a context whose requests fail with ErrClusterChanged instead of going to another cluster.
+func (c *cluster) bindContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, clusterContextKey{}, c)
+}
+
+// link is one network connection, and so one server. It never reconnects, because the next
+// server at the same address may belong to another cluster. It implements grpc.ClientConnInterface.
+type link struct {
+	address string
+	channel *grpc.ClientConn
+	// clusterID is what the server reported in its first answer, which sets isIdentified.
+	clusterID    uint64
+	isIdentified bool
+	// cluster and ctx are set before the link becomes the current one. ctx ends when the client leaves the link.
+	cluster *cluster
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// isBroken is true once the link can start no further request.
+	isBroken  atomic.Bool
+	callCount atomic.Int64
+}
+
+func newLink(address string, security credentials.TransportCredentials) (*link, error) {
+	target := address
+	if !isUnixSocket(address) {
+		target = "passthrough:///" + address
+	}
+	channel, err := grpc.NewClient(target, grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: security}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %q: %w", address, err)
+	}
+	return &link{address: address, channel: channel}, nil
+}
+
+func isUnixSocket(address string) bool { return strings.HasPrefix(address, "unix:") }
+
+// singleUseCredentials fails every handshake after the first. A dialer could do that too, but would disable HTTPS_PROXY.
+type singleUseCredentials struct {
+	credentials.TransportCredentials
+	isUsed atomic.Bool
+}
+
+func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if c.isUsed.Swap(true) {
+		return nil, nil, errors.New("the previous connection has ended")
+	}
+	return c.TransportCredentials.ClientHandshake(ctx, authority, socket)
+}
+
+func (l *link) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	l.callCount.Add(1)
+	defer l.callCount.Add(-1)
+	var server peer.Peer
+	switch err := l.channel.Invoke(ctx, method, request, response, grpc.Peer(&server)); {
+	case err == nil:
+		return l.checkClusterID(response)
+	case server.Addr == nil:
+		return l.convertUnsentError(ctx, err)
+	default:
+		return err
+	}
+}
+
+func (l *link) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := l.channel.NewStream(ctx, description, method)
+	if err != nil {
+		return nil, l.convertUnsentError(ctx, err)
+	}
+	l.callCount.Add(1)
+	context.AfterFunc(stream.Context(), func() { l.callCount.Add(-1) })
+	return linkStream{stream, l}, nil
+}
+
+func (l *link) convertUnsentError(ctx context.Context, err error) error {
+	if ctx.Err() == nil && status.Code(err) != codes.DeadlineExceeded {
+		l.isBroken.Store(true)
+	}
+	return newRefusalError(status.Convert(err).Message())
+}
+
+// checkClusterID notices a proxy that has moved to another cluster.
+func (l *link) checkClusterID(response any) error {
+	message, hasHeader := response.(interface {
+		GetHeader() *etcdserverpb.ResponseHeader
+	})
+	if !hasHeader || l.cluster == nil || l.cluster.acceptID(message.GetHeader().GetClusterId()) {
+		return nil
+	}
+	l.isBroken.Store(true)
+	return l.cluster.newMismatchError(l.address, message.GetHeader().GetClusterId())
+}
+
+type linkStream struct {
+	grpc.ClientStream
+	link *link
+}
+
+func (s linkStream) RecvMsg(response any) error {
+	if err := s.ClientStream.RecvMsg(response); err != nil {
+		return err
+	}
+	return s.link.checkClusterID(response)
+}
