@@ -65,7 +65,7 @@ func runCleanWorkload(t *testing.T, options driver.Options, workload driver.Work
 }
 
 func hasFailure(result *report.Result) bool {
-	return result.GetViolationCount()+result.GetCount(report.Errors)+result.GetCount(report.LeasesLost) > 0
+	return result.GetViolationCount()+result.GetCount(report.Errors)+result.GetCount(report.Timeouts)+result.GetCount(report.LeasesLost) > 0
 }
 
 // requireCleanResult requires that nothing failed, and that each of counters is positive.

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/bench/report"
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 )
@@ -200,13 +202,15 @@ func (c *Call) completeCall(response []byte, err error) {
 	c.completer.CompleteCall(response, err)
 }
 
-// CountError counts err as a refusal, as a call that the server's stream limit kept from being sent, or as an error.
+// CountError counts err as a refusal, as a timeout, as a call that the server's stream limit kept from being sent, or as an error.
 func (s *Shard) CountError(err error) {
 	switch {
 	case err == rpc.ErrTooManyCalls: //nolint:errorlint // errors.Is compares status messages by reflection.
 		s.AddCount(report.Dropped, 1)
 	case IsRefusal(err):
 		s.AddCount(report.Refusals, 1)
+	case errors.Is(err, context.DeadlineExceeded) || status.Code(err) == codes.DeadlineExceeded:
+		s.AddCount(report.Timeouts, 1)
 	default:
 		s.AddCount(report.Errors, 1)
 		s.Run.Findings.ReportError(err)
@@ -214,9 +218,9 @@ func (s *Shard) CountError(err error) {
 }
 
 // IsRefusal reports whether err means that the server rejected a request as overload, without executing it.
-// It ignores the status code, because etcd 3.7.4 sends Unknown where its API defines ResourceExhausted.
+// It accepts etcd's text with any code, because etcd 3.7.4 sends Unknown where its API defines ResourceExhausted.
 func IsRefusal(err error) bool {
-	return err != nil && status.Convert(err).Message() == "etcdserver: too many requests"
+	return outcome.IsOverload(err) || err != nil && status.Convert(err).Message() == "etcdserver: too many requests"
 }
 
 // ScheduleRetry runs timer after a short random delay.

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	etcdcredentials "go.etcd.io/etcd/client/v3/credentials"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
@@ -17,11 +18,19 @@ import (
 )
 
 // NewStockClient returns etcd's Go client. tlsConfig is nil for plaintext.
-func NewStockClient(endpoints []string, tlsConfig *tls.Config) (*clientv3.Client, error) {
+func NewStockClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
-		DialOptions: []grpc.DialOption{grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))},
+		DialOptions: append(options, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))),
 	})
+}
+
+// NewHostClient returns etcd's Go client with the identity of the host hostIndex, for its proxy or else for all endpoints.
+func (r *Run) NewHostClient(hostIndex int) (*clientv3.Client, error) {
+	dialer := r.getDialer(hostIndex)
+	bundle := etcdcredentials.NewPerRPCCredentialBundle()
+	bundle.UpdateAuthToken(dialer.credentials.Load().caller.Token)
+	return NewStockClient(dialer.endpoints.getResponsiveAddresses(), dialer.tlsConfig, grpc.WithPerRPCCredentials(bundle.PerRPCCredentials()))
 }
 
 // stockTransport sends already encoded messages through the connection of etcd's

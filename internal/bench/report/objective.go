@@ -37,7 +37,7 @@ func (r *Result) findObjectiveMisses() []string {
 	if p99 := r.GetLatency(GlobalWatch).P99; p99 > globalWatchP99Limit {
 		misses = append(misses, fmt.Sprintf("%s p99 %.2f ms > %d ms", GlobalWatch, p99, globalWatchP99Limit))
 	}
-	for _, counter := range []Counter{Errors, Refusals, Dropped, WatchCutoffs, LeasesLost} {
+	for _, counter := range []Counter{Errors, Refusals, Timeouts, Dropped, WatchCutoffs, LeasesLost} {
 		if count := r.GetCount(counter); count > 0 {
 			misses = append(misses, fmt.Sprintf("%s %d", counter, count))
 		}

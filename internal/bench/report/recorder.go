@@ -16,6 +16,8 @@ const (
 	Write
 	Lock
 	Renewal
+	// BulkWrite has the large transactions of the bulk workload, which are not in Write.
+	BulkWrite
 	Watch
 	// GlobalWatch has the deliveries of the fleet's global put if its scale is above 1. Otherwise they are in Watch.
 	GlobalWatch
@@ -29,7 +31,7 @@ const (
 )
 
 var latencyNames = [latencyCount]string{
-	"read", "write", "lock", "renewal", "watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
+	"read", "write", "lock", "renewal", "bulk_write", "watch", "global_watch", "watch_resume", "expiry_delay", "scenario", "send_lag", "idle_echo",
 }
 
 func (l Latency) String() string { return latencyNames[l] }
@@ -45,12 +47,20 @@ const (
 	WatchBytes
 	Acquisitions
 	Releases
+	// Offered counts the scheduled requests of a workload that retries, without the retries.
+	Offered
+	// BulkBytes counts the values of acknowledged bulk writes.
+	BulkBytes
 	// Refusals counts requests that the server rejected as overload, without executing them.
 	Refusals
+	// Timeouts counts requests whose deadline passed.
+	Timeouts
 	// Errors counts all other failed requests, and requests still unanswered after the drain timeout.
 	Errors
 	// Dropped counts requests that were not sent because too many were outstanding.
 	Dropped
+	// BulkFailures counts the failed bulk writes, which are in no other counter.
+	BulkFailures
 	Reconnects
 	// WatchCutoffs counts watches that the server canceled with a compact revision.
 	WatchCutoffs
@@ -64,8 +74,8 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "refusals", "errors",
-	"dropped", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost", "leases_unrenewed",
+	"requests", "deliveries", "watch_bytes", "acquisitions", "releases", "offered", "bulk_bytes", "refusals", "timeouts", "errors",
+	"dropped", "bulk_failures", "reconnects", "watch_cutoffs", "stalled_cutoffs", "leases_lost", "leases_unrenewed",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -42,6 +42,9 @@ type Result struct {
 	// AllowanceMilliseconds is added to each latency limit of the objective, as is three times the p99 of IdleEcho.
 	AllowanceMilliseconds float64 `json:"allowance_ms"`
 
+	// Burst is set by the burst workload.
+	Burst *BurstSchedule `json:"burst,omitempty"`
+
 	// The next fields derive from those above.
 	RequestsPerSecond   float64  `json:"requests_per_second"`
 	DeliveriesPerSecond float64  `json:"deliveries_per_second"`
@@ -160,7 +163,7 @@ func MergeResults(results []*Result) (*Result, error) {
 	first := results[0]
 	merged := &Result{
 		Workload: first.Workload, Topology: first.Topology, Arguments: first.Arguments,
-		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds,
+		HasObjective: first.HasObjective, AllowanceMilliseconds: first.AllowanceMilliseconds, Burst: first.Burst,
 	}
 	recorder := NewRecorder()
 	findings := &Findings{violations: map[Violation]int64{}, errorCounts: map[string]int64{}}

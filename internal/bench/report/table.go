@@ -31,7 +31,7 @@ var tableColumns = []struct {
 	{"server µs/request", func(r *Result) float64 { return r.ComputeCost(r.Servers).MicrosecondsPerRequest }},
 	{"RSS MiB", func(r *Result) float64 { return r.ComputeCost(r.Servers).MaxResidentMiB }},
 	{"failed", func(r *Result) float64 {
-		return float64(r.GetCount(Errors) + r.GetCount(Refusals) + r.GetCount(Dropped))
+		return float64(r.GetCount(Errors) + r.GetCount(Refusals) + r.GetCount(Timeouts) + r.GetCount(Dropped))
 	}},
 	{"violations", func(r *Result) float64 { return float64(r.GetViolationCount()) }},
 }
