@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
-	"maps"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -100,7 +98,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
 	var passwordHash []byte
-	if user := state.Users[request.Name]; user != nil {
+	if user := state.Users.Find(request.Name); user != nil {
 		passwordHash = user.PasswordHash
 	}
 	if err := s.passwords.checkPassword(ctx, request.Name, passwordHash, request.Password); err != nil {
@@ -191,7 +189,7 @@ func (s *authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthUserListResponse{Header: s.backend.newHeader(0), Users: slices.Sorted(maps.Keys(caller.state.Users))}, nil
+	return &pb.AuthUserListResponse{Header: s.backend.newHeader(0), Users: caller.state.Users.ListNames()}, nil
 }
 
 func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*pb.AuthRoleListResponse, error) {
@@ -199,7 +197,7 @@ func (s *authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthRoleListResponse{Header: s.backend.newHeader(0), Roles: slices.Sorted(maps.Keys(caller.state.Roles))}, nil
+	return &pb.AuthRoleListResponse{Header: s.backend.newHeader(0), Roles: caller.state.Roles.ListNames()}, nil
 }
 
 // UserGet is open to root and to the user itself.
@@ -211,7 +209,7 @@ func (s *authService) UserGet(ctx context.Context, request *pb.AuthUserGetReques
 	if !caller.user.IsRoot() && caller.user.Name != request.Name {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
-	user := caller.state.Users[request.Name]
+	user := caller.state.Users.Find(request.Name)
 	if user == nil {
 		return nil, rpctypes.ErrGRPCUserNotFound
 	}
@@ -227,7 +225,7 @@ func (s *authService) RoleGet(ctx context.Context, request *pb.AuthRoleGetReques
 	if !caller.user.IsRoot() && !caller.user.HasRole(request.Role) {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
-	role := caller.state.Roles[request.Role]
+	role := caller.state.Roles.Find(request.Role)
 	if role == nil {
 		return nil, rpctypes.ErrGRPCRoleNotFound
 	}

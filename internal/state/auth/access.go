@@ -67,7 +67,7 @@ func (s *State) compileAccess(user *User) {
 	var permissions []Permission
 	var shared []accessSets
 	for _, name := range user.Roles {
-		switch role := s.Roles[name]; {
+		switch role := s.Roles.Find(name); {
 		case role == nil:
 		case role.sharedSets == "":
 			permissions = append(permissions, role.Permissions...)

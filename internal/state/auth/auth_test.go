@@ -86,10 +86,10 @@ func TestChangeLeavesPreviousStateIntact(t *testing.T) {
 		{Operation: GrantPermission, Role: "jobs", Permission: Permission{Type: authpb.Permission_WRITE, Key: []byte("a"), End: []byte("c")}},
 	} {
 		next := applyChanges(t, previous, change)
-		if next.Users["alice"].CanRead([]byte("b"), nil) {
+		if next.Users.Find("alice").CanRead([]byte("b"), nil) {
 			t.Errorf("%s: the user kept the permission", change.Operation)
 		}
-		if !previous.Users["alice"].CanRead([]byte("b"), nil) || string(previous.Encode()) != encoded {
+		if !previous.Users.Find("alice").CanRead([]byte("b"), nil) || string(previous.Encode()) != encoded {
 			t.Fatalf("%s modified the previous state", change.Operation)
 		}
 		decoded, err := DecodeState(next.Encode())
@@ -198,7 +198,7 @@ func TestKeyCheckMatchesRangesOfAnyLength(t *testing.T) {
 			}
 		}
 		user := User{Roles: []string{role.Name}}
-		(&State{Roles: map[string]*Role{role.Name: role}}).compileAccess(&user)
+		BuildState(Settings{}, nil, map[string]*Role{role.Name: role}).compileAccess(&user)
 		for access, actual := range []bool{user.CanRead(key, nil), user.CanWrite(key, nil)} {
 			if actual != (expected[access] || expected[authpb.Permission_READWRITE]) {
 				t.Fatalf("permissions %v grant access %d to %v: %v, expected the opposite", role.Permissions, access, key, actual)
@@ -215,7 +215,7 @@ func TestEmptyRangeAffectsNoOtherPermission(t *testing.T) {
 	}
 	state := BuildState(Settings{}, map[string]*User{"alice": {Name: "alice", Roles: []string{role.Name}}}, map[string]*Role{role.Name: role})
 	for key, expected := range map[string]bool{"c": false, "e": true, "g": false, "m": false, "y": true} {
-		if actual := state.Users["alice"].CanRead([]byte(key), nil); actual != expected {
+		if actual := state.Users.Find("alice").CanRead([]byte(key), nil); actual != expected {
 			t.Errorf("CanRead(%q) is %t, expected %t", key, actual, expected)
 		}
 	}

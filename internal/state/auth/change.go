@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -55,12 +54,13 @@ func DecodeChange(data []byte) (Change, error) {
 }
 
 // ApplyChange returns the state after change, or etcd's error. It does not check the caller's permission.
+// It may run concurrently with readers of s, but not with itself.
 func (s *State) ApplyChange(change Change) (*State, error) {
 	if s.isRedundant(change) {
 		return s, nil
 	}
 	next := *s
-	next.Users, next.Roles = maps.Clone(s.Users), maps.Clone(s.Roles)
+	next.Users.tree, next.Roles.tree, next.grants = s.Users.tree.Clone(), s.Roles.tree.Clone(), s.grants.Clone()
 	next.Version++
 	if change.Operation != Enable {
 		next.Revision++
@@ -73,7 +73,7 @@ func (s *State) ApplyChange(change Change) (*State, error) {
 }
 
 func (s *State) isRedundant(change Change) bool {
-	user := s.Users[change.User]
+	user := s.Users.Find(change.User)
 	return (change.Operation == Enable && s.IsEnabled) || (change.Operation == Disable && !s.IsEnabled) ||
 		(change.Operation == GrantRole && user != nil && user.HasRole(change.Role))
 }
@@ -98,7 +98,7 @@ func (s *State) applyInPlace(change Change) error {
 }
 
 func (s *State) enableAuth(signingKey []byte) error {
-	switch root := s.Users[RootName]; {
+	switch root := s.Users.Find(RootName); {
 	case root == nil:
 		return rpctypes.ErrGRPCRootUserNotExist
 	case !root.IsRoot():
@@ -112,7 +112,7 @@ func (s *State) addUser(change Change) error {
 	switch {
 	case change.User == "":
 		return rpctypes.ErrGRPCUserEmpty
-	case s.Users[change.User] != nil:
+	case s.Users.Find(change.User) != nil:
 		return rpctypes.ErrGRPCUserAlreadyExist
 	}
 	s.putUser(User{Name: change.User, PasswordHash: change.PasswordHash, HasNoPassword: change.HasNoPassword, PasswordVersion: s.Version})
@@ -124,13 +124,16 @@ func (s *State) changeUser(change Change) error {
 	if s.IsEnabled && change.User == RootName && removesRoot {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
-	if s.Users[change.User] == nil {
+	if s.Users.Find(change.User) == nil {
 		return rpctypes.ErrGRPCUserNotFound
 	}
-	user := *s.Users[change.User]
+	user := *s.Users.Find(change.User)
 	switch change.Operation {
 	case DeleteUser:
-		replaceEntry(s, s.Users, user.Name, nil)
+		for _, role := range user.Roles {
+			s.grants.Delete(roleGrant{role, user.Name})
+		}
+		s.Users.replaceEntry(s, user.Name, nil)
 		return nil
 	case ChangePassword:
 		user.PasswordVersion = s.Version
@@ -138,16 +141,18 @@ func (s *State) changeUser(change Change) error {
 			user.PasswordHash = change.PasswordHash
 		}
 	case GrantRole:
-		if change.Role != RootName && s.Roles[change.Role] == nil {
+		if change.Role != RootName && s.Roles.Find(change.Role) == nil {
 			return rpctypes.ErrGRPCRoleNotFound
 		}
 		user.Roles = append(slices.Clone(user.Roles), change.Role)
 		slices.Sort(user.Roles)
+		s.grants.ReplaceOrInsert(roleGrant{change.Role, user.Name})
 	case RevokeRole:
 		if !user.HasRole(change.Role) {
 			return rpctypes.ErrGRPCRoleNotGranted
 		}
 		user.Roles = removeName(user.Roles, change.Role)
+		s.grants.Delete(roleGrant{change.Role, user.Name})
 	}
 	s.putUser(user)
 	return nil
@@ -161,10 +166,10 @@ func (s *State) addRole(name string) error {
 	switch {
 	case name == "":
 		return rpctypes.ErrGRPCRoleEmpty
-	case s.Roles[name] != nil:
+	case s.Roles.Find(name) != nil:
 		return rpctypes.ErrGRPCRoleAlreadyExist
 	}
-	replaceEntry(s, s.Roles, name, &Role{Name: name})
+	s.Roles.replaceEntry(s, name, &Role{Name: name})
 	return nil
 }
 
@@ -173,7 +178,7 @@ func (s *State) changeRole(change Change) error {
 		(change.Operation == GrantPermission && !change.Permission.isValid()) {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
-	previous := s.Roles[change.Role]
+	previous := s.Roles.Find(change.Role)
 	if previous == nil {
 		return rpctypes.ErrGRPCRoleNotFound
 	}
@@ -195,20 +200,18 @@ func (s *State) changeRole(change Change) error {
 	if role != nil {
 		role = compileRole(*role)
 	}
-	replaceEntry(s, s.Roles, change.Role, role)
+	s.Roles.replaceEntry(s, change.Role, role)
 	s.updateRoleHolders(change.Role)
 	return nil
 }
 
 // updateRoleHolders recompiles the users that hold a changed role, and revokes it if it was deleted.
 func (s *State) updateRoleHolders(role string) {
-	for _, holder := range slices.Collect(maps.Values(s.Users)) {
-		if !holder.HasRole(role) {
-			continue
-		}
+	for _, holder := range s.listRoleHolders(role) {
 		user := *holder
-		if s.Roles[role] == nil {
+		if s.Roles.Find(role) == nil {
 			user.Roles = removeName(user.Roles, role)
+			s.grants.Delete(roleGrant{role, user.Name})
 		}
 		s.putUser(user)
 	}

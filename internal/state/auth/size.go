@@ -18,6 +18,9 @@ var errEntryTooLarge = status.Errorf(codes.InvalidArgument, "quorate: the user o
 // GetBytes returns the size of all users and roles, which counts toward the quota.
 func (s *State) GetBytes() int64 { return s.byteCount }
 
+// GetChangedBytes returns a running total whose growth is proportional to the work of ApplyChange.
+func (s *State) GetChangedBytes() int64 { return s.changedBytes }
+
 func (u *User) getBytes() int64 {
 	byteCount := entryOverheadBytes + len(u.Name) + len(u.PasswordHash) + len(u.copied) + len(u.Roles)*elementOverheadBytes
 	for _, role := range u.Roles {
@@ -39,7 +42,7 @@ func (r *Role) getBytes() int64 {
 // CheckGrowth reports whether change adds data. It returns an error if that would go to a user or role that is full.
 // Only the proposer calls it, so the limit does not affect how a log applies.
 func (s *State) CheckGrowth(change Change) (addsData bool, err error) {
-	switch user, role := s.Users[change.User], s.Roles[change.Role]; change.Operation {
+	switch user, role := s.Users.Find(change.User), s.Roles.Find(change.Role); change.Operation {
 	case GrantRole:
 		if user != nil && user.getBytes() >= maxEntryBytes {
 			return true, errEntryTooLarge

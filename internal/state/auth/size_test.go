@@ -22,7 +22,7 @@ func TestHoldersShareLargeRole(t *testing.T) {
 	added := Permission{Key: []byte("added")}
 	granted := applyChanges(t, state, Change{Operation: GrantPermission, Role: role.Name, Permission: added})
 	revoked := applyChanges(t, granted, Change{Operation: RevokePermission, Role: role.Name, Permission: added})
-	if !granted.Users["7"].CanRead(added.Key, nil) || granted.Users["7"].CanWrite(added.Key, nil) || revoked.Users["7"].CanRead(added.Key, nil) {
+	if !granted.Users.Find("7").CanRead(added.Key, nil) || granted.Users.Find("7").CanWrite(added.Key, nil) || revoked.Users.Find("7").CanRead(added.Key, nil) {
 		t.Error("the access of a holder does not follow its role")
 	}
 	if granted.GetBytes() <= state.GetBytes() || revoked.GetBytes() != state.GetBytes() {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"unique"
 
+	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -73,13 +74,17 @@ type Settings struct {
 // State is the whole auth state. Its JSON encoding is part of the snapshot format.
 type State struct {
 	Settings
-	Users map[string]*User `json:"users"`
-	Roles map[string]*Role `json:"roles"`
+	Users Directory[*User] `json:"users"`
+	Roles Directory[*Role] `json:"roles"`
 
+	// grants indexes the users by their roles.
+	grants *btree.BTreeG[roleGrant]
 	// hash is the XOR of the hashes of Settings and of every user and role.
 	hash uint64
 	// byteCount is the sum of getBytes over all users and roles.
 	byteCount int64
+	// changedBytes is the same sum over all that were added or removed on the way to this state.
+	changedBytes int64
 }
 
 // NewState returns the state of a new cluster, with auth disabled.
@@ -89,7 +94,11 @@ func NewState() *State {
 
 // DecodeState decodes the result of Encode.
 func DecodeState(data []byte) (*State, error) {
-	var decoded State
+	var decoded struct {
+		Settings
+		Users map[string]*User `json:"users"`
+		Roles map[string]*Role `json:"roles"`
+	}
 	if err := json.Unmarshal(data, &decoded); err != nil {
 		return nil, fmt.Errorf("decode auth state: %w", err)
 	}
@@ -102,14 +111,27 @@ func DecodeState(data []byte) (*State, error) {
 
 // BuildState returns the state with the given content.
 func BuildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
-	state := &State{Settings: settings, Users: map[string]*User{}, Roles: map[string]*Role{}, hash: computeHash(&settings)}
+	state := &State{Settings: settings, Users: newDirectory[*User](), Roles: newDirectory[*Role](), grants: newGrantIndex(), hash: computeHash(&settings)}
 	for name, role := range roles {
-		replaceEntry(state, state.Roles, name, compileRole(*role))
+		state.Roles.replaceEntry(state, name, compileRole(*role))
 	}
 	for _, user := range users {
 		state.putUser(*user)
+		for _, role := range user.Roles {
+			state.grants.ReplaceOrInsert(roleGrant{role, user.Name})
+		}
 	}
 	return state
+}
+
+// ReplaceSigningKey returns the state with another key for tokens, if it has one.
+func (s *State) ReplaceSigningKey(signingKey []byte) *State {
+	next := *s
+	if s.IsEnabled {
+		next.SigningKey = signingKey
+		next.hash ^= computeHash(&s.Settings) ^ computeHash(&next.Settings)
+	}
+	return &next
 }
 
 // Encode returns the state's snapshot form.
@@ -143,7 +165,7 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 	if identity.Name == "" {
 		return nil, rpctypes.ErrGRPCUserEmpty
 	}
-	user := s.Users[identity.Name]
+	user := s.Users.Find(identity.Name)
 	if identity.CredentialVersion == 0 {
 		if user == nil {
 			return nil, rpctypes.ErrGRPCPermissionDenied
@@ -157,26 +179,7 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 // putUser stores user with the permissions of its roles compiled. The state must not be published yet.
 func (s *State) putUser(user User) {
 	s.compileAccess(&user)
-	replaceEntry(s, s.Users, user.Name, &user)
-}
-
-type userOrRole interface {
-	*User | *Role
-	getBytes() int64
-}
-
-// replaceEntry sets entries[name], or deletes it if entry is nil, and updates the hash and size of state.
-func replaceEntry[Entry userOrRole](state *State, entries map[string]Entry, name string, entry Entry) {
-	if previous := entries[name]; previous != nil {
-		state.hash ^= computeHash(previous)
-		state.byteCount -= previous.getBytes()
-		delete(entries, name)
-	}
-	if entry != nil {
-		state.hash ^= computeHash(entry)
-		state.byteCount += entry.getBytes()
-		entries[name] = entry
-	}
+	s.Users.replaceEntry(s, user.Name, &user)
 }
 
 func computeHash[Value *Settings | *User | *Role](value Value) uint64 {

@@ -120,7 +120,7 @@ func BenchmarkPointRead(b *testing.B) {
 			query, options := m.NewQuery(), &QueryOptions{Identity: m.caller, Budget: UnlimitedBudget, OmitsHeader: true}
 			for index := 0; b.Loop(); index++ {
 				if isGrouped && index%64 == 0 {
-					options.SetCaller(auth.Resolution{Claims: auth.Claims{Identity: m.caller}, User: state.Users[m.caller.Name], StateVersion: state.Version})
+					options.SetCaller(auth.Resolution{Claims: auth.Claims{Identity: m.caller}, User: state.Users.Find(m.caller.Name), StateVersion: state.Version})
 					query.ReleaseResponse()
 					query.PinRevision()
 				}

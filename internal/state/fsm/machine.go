@@ -27,6 +27,9 @@ const (
 	commandTime        = time.Microsecond
 	timePerCost        = 100 * time.Nanosecond
 	bytesPerNanosecond = 2
+	// An auth change also takes these, per auth.State.GetChangedBytes.
+	authChangeTime  = 15 * time.Microsecond
+	timePerAuthByte = 5 * time.Nanosecond
 )
 
 // MaxDecodedCommands limits the commands of one DecodeCommands. Each level of pointers costs one memory latency per call,
@@ -283,6 +286,7 @@ func (m *Machine) applyCompact(request []byte) error {
 }
 
 func (m *Machine) applyAuthChange(request []byte) error {
+	m.replayTime += authChangeTime
 	change, err := auth.DecodeChange(request)
 	if err != nil {
 		return wire.ErrMalformed
@@ -291,6 +295,7 @@ func (m *Machine) applyAuthChange(request []byte) error {
 	if err != nil {
 		return err
 	}
+	m.replayTime += time.Duration(next.GetChangedBytes()-m.GetAuthState().GetChangedBytes()) * timePerAuthByte
 	m.authState.Store(next)
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil

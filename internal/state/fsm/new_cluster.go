@@ -11,20 +11,11 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 	m.RaiseVersion(NewestVersion)
 	m.store.AdvanceRevision(revision)
 	m.GetSessions().RemoveAll()
-	m.ReplaceAuthState(replaceSigningKey(m.GetAuthState(), signingKey))
+	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))
 }
 
 // RemoveCredentials drops what a restore does not need, and what would let the reader of a
 // backup act in the running cluster: the key that signs tokens, and the secrets of sessions.
 func (c *Capture) RemoveCredentials(unusedSigningKey []byte) {
-	c.authState, c.sessions = replaceSigningKey(c.authState, unusedSigningKey), nil
-}
-
-func replaceSigningKey(state *auth.State, signingKey []byte) *auth.State {
-	if !state.IsEnabled {
-		return state
-	}
-	settings := state.Settings
-	settings.SigningKey = signingKey
-	return auth.BuildState(settings, state.Users, state.Roles)
+	c.authState, c.sessions = c.authState.ReplaceSigningKey(unusedSigningKey), nil
 }
