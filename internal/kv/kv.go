@@ -30,6 +30,9 @@ type Image struct {
 	// Chunks hold the bulk of the data. A chunk with the same first byte address
 	// and length as one of the previously saved or loaded image is not written again.
 	Chunks [][]byte
+	// ReadRedactedChunk is set only for a backup, which holds its result instead of Chunks[index].
+	// The result has the same length, and is valid until the next call.
+	ReadRedactedChunk func(index int) []byte
 }
 
 // IsKeyInRange reports whether key lies in a range in etcd's convention:

@@ -157,8 +157,7 @@ func (r *Replica) CaptureSnapshot(ctx context.Context) (*snapshot.Snapshot, erro
 	r.enqueueApplyTask(applyTask{useCapture: func(state *capturedState) { captured <- state }})
 	select {
 	case state := <-captured:
-		state.capture.RemoveCredentials([]byte(rand.Text()))
-		return state.buildSnapshot(), nil
+		return &snapshot.Snapshot{Position: state.position, Membership: state.membership, Image: state.capture.BuildBackupImage([]byte(rand.Text()))}, nil
 	case <-r.lifetime.Done():
 		return nil, ErrStopped
 	}

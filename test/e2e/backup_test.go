@@ -110,6 +110,21 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 	}
 }
 
+func TestBackupOmitsCompactedValue(t *testing.T) {
+	t.Parallel()
+	c, path := cluster.Start(t, cluster.Options{ReplicaCount: 1}), filepath.Join(t.TempDir(), "backup")
+	client := c.NewClient()
+	putValue(t, client, "kept", "kept value")
+	putValue(t, client, "deleted", "deleted value")
+	revision := testutil.RequireResult(client.Delete(t.Context(), "deleted"))(t).Header.Revision
+	testutil.RequireResult(client.Compact(t.Context(), revision))(t)
+	requireOutput(t, "saved", c.RunQuorate, "snapshot", "save", path)
+	if content := string(testutil.RequireResult(os.ReadFile(path))(t)); strings.Contains(content, "deleted value") || !strings.Contains(content, "kept value") {
+		t.Errorf("backup is %q, expected only the kept value", content)
+	}
+	requireOutput(t, "checksum  ok", cluster.RunQuorate, "snapshot", "inspect", path)
+}
+
 func TestRestoreRefusesBadInputBeforeWriting(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

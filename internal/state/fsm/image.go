@@ -67,8 +67,10 @@ func (m *Machine) Capture() *Capture {
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
-func (c *Capture) BuildImage() kv.Image {
-	image := c.store.BuildImage()
+func (c *Capture) BuildImage() kv.Image { return c.extendImage(c.store.BuildImage()) }
+
+// extendImage adds the header and the sections to the store's image.
+func (c *Capture) extendImage(image kv.Image) kv.Image {
 	var sections [sectionCount][]byte
 	sections[leaseSection] = make([]byte, 0, c.leaseCount*lease.RecordBytes)
 	for target := range c.leases {

@@ -1,6 +1,9 @@
 package fsm
 
-import "quorate/internal/state/auth"
+import (
+	"quorate/internal/kv"
+	"quorate/internal/state/auth"
+)
 
 // ReplaceAuthState sets the users and roles of a machine that is not yet part of a cluster.
 func (m *Machine) ReplaceAuthState(state *auth.State) { m.authState.Store(state) }
@@ -14,8 +17,9 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))
 }
 
-// RemoveCredentials drops what a restore does not need, and what would let the reader of a
+// BuildBackupImage is BuildImage without compacted data, and without what would let the reader of a
 // backup act in the running cluster: the key that signs tokens, and the secrets of sessions.
-func (c *Capture) RemoveCredentials(unusedSigningKey []byte) {
+func (c *Capture) BuildBackupImage(unusedSigningKey []byte) kv.Image {
 	c.authState, c.sessions = c.authState.ReplaceSigningKey(unusedSigningKey), nil
+	return c.extendImage(c.store.BuildBackupImage())
 }

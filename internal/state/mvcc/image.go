@@ -30,6 +30,8 @@ type imageMetadata struct {
 type Capture struct {
 	metadata imageMetadata
 	chunks   [][]byte
+	// compactSequence is the first event of the compaction revision or a later one.
+	compactSequence uint64
 }
 
 // Capture records the current content, in time proportional to the number of slabs. See HasPendingDeletion.
@@ -46,7 +48,8 @@ func (s *Store) Capture() *Capture {
 			hash:            current.getHash(),
 			deadRecords:     make([][]byte, 0, slabs.lastID),
 		},
-		chunks: make([][]byte, 0, slabs.lastID),
+		chunks:          make([][]byte, 0, slabs.lastID),
+		compactSequence: current.epoch.Load().firstSequence,
 	}
 	for id := uint64(1); id <= uint64(slabs.lastID); id++ {
 		if b := slabs.table.getElement(id); b != nil && b.deadBytes < b.usedBytes {

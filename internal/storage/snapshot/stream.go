@@ -39,9 +39,14 @@ func GetStreamSize(s *Snapshot) int64 {
 // Write writes s as a stream, for a peer or a backup file. Each chunk is one call of w.Write.
 func Write(w io.Writer, s *Snapshot) error {
 	digest := sha256.New()
-	for _, part := range listStreamParts(s) {
+	// The header and the metadata precede the chunks.
+	const firstChunkPart = 2
+	for index, part := range listStreamParts(s) {
 		if len(part) == 0 {
 			continue
+		}
+		if chunkIndex := index - firstChunkPart; s.Image.ReadRedactedChunk != nil && chunkIndex >= 0 && chunkIndex < len(s.Image.Chunks) {
+			part = s.Image.ReadRedactedChunk(chunkIndex)
 		}
 		if _, err := io.MultiWriter(w, digest).Write(part); err != nil {
 			return fmt.Errorf("write snapshot stream: %w", err)
