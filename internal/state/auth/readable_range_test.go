@@ -7,7 +7,7 @@ import (
 )
 
 func TestFindReadableRange(t *testing.T) {
-	state := &State{Roles: map[string]*Role{
+	state := BuildState(Settings{}, nil, map[string]*Role{
 		"small": compileRole(Role{Permissions: []Permission{
 			{authpb.Permission_READ, []byte("b"), []byte("c")},
 			{authpb.Permission_READWRITE, []byte("c"), []byte("d")},
@@ -17,7 +17,7 @@ func TestFindReadableRange(t *testing.T) {
 			{authpb.Permission_READ, []byte("x"), []byte{0}},
 			{authpb.Permission_WRITE, make([]byte, maxCopiedRoleBytes+1), nil},
 		}}),
-	}}
+	})
 	user := &User{Roles: []string{"large", "small"}}
 	state.compileAccess(user)
 	for key, expected := range map[string][2]string{"a": {}, "b": {"b", "d"}, "c1": {"b", "d"}, "d": {}, "y": {"x", "\x00"}} {

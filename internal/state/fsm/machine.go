@@ -28,8 +28,8 @@ const (
 	timePerCost        = 100 * time.Nanosecond
 	bytesPerNanosecond = 2
 	// An auth change also takes these, per auth.State.GetChangedBytes.
-	authChangeTime  = 15 * time.Microsecond
-	timePerAuthByte = 5 * time.Nanosecond
+	authChangeTime  = 20 * time.Microsecond
+	timePerAuthByte = 10 * time.Nanosecond
 )
 
 // MaxDecodedCommands limits the commands of one DecodeCommands. Each level of pointers costs one memory latency per call,
