@@ -3,21 +3,16 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"fmt"
 	"io"
-	"math"
 	"strconv"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"quorate/internal/service/lock"
-	"quorate/internal/transport/wire"
 )
 
 type lockJSON struct {
@@ -30,10 +25,7 @@ type lockJSON struct {
 }
 
 // lockListing is the locks under a prefix at one revision.
-type lockListing struct {
-	states           []lock.State
-	remainingSeconds map[int64]int64
-}
+type lockListing lock.Listing
 
 func newLocksCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -53,38 +45,27 @@ func newLocksCommand() *cobra.Command {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
-			listing, err := fetchLocks(ctx, client, prefix)
+			listing, err := lock.ListLocks(ctx, client.ActiveConnection(), prefix)
 			if err != nil {
 				return err
 			}
 			if options.isJSON {
-				return printJSON(command.OutOrStdout(), listing.convertToJSON())
+				return printJSON(command.OutOrStdout(), lockListing(listing).convertToJSON())
 			}
-			return listing.printTable(command.OutOrStdout())
+			return lockListing(listing).printTable(command.OutOrStdout())
 		})
 	}
 	return command
 }
 
-func fetchLocks(ctx context.Context, client *clientv3.Client, prefix string) (lockListing, error) {
-	request := &etcdserverpb.RangeRequest{Key: []byte(max(prefix, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))}
-	var response etcdserverpb.RangeResponse
-	err := client.ActiveConnection().Invoke(ctx, wire.ListLeasedKeysMethod, request, &response, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	if err != nil {
-		return lockListing{}, err
-	}
-	remainingSeconds, err := wire.DecodeRemainingTTLs(response.ProtoReflect().GetUnknown())
-	return lockListing{states: lock.GroupKeys(response.Kvs), remainingSeconds: remainingSeconds}, err
-}
-
 func (l lockListing) convertToJSON() []lockJSON {
-	converted := make([]lockJSON, len(l.states))
-	for index, state := range l.states {
+	converted := make([]lockJSON, len(l.States))
+	for index, state := range l.States {
 		converted[index] = lockJSON{
 			Name:                quoteUnprintable(state.Name),
 			IsQueued:            state.IsQueued,
 			FencingToken:        state.Holder.CreateRevision,
-			RemainingTTLSeconds: l.remainingSeconds[state.Holder.Lease],
+			RemainingTTLSeconds: l.RemainingSeconds[state.Holder.Lease],
 			Holder:              convertKeyValue(state.Holder, true),
 			Waiters:             []keyValueJSON{},
 		}
@@ -101,9 +82,9 @@ func (l lockListing) printTable(output io.Writer) error {
 	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tTTL\tOWNER")
 	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%ds\t%.60s\n", quoteUnprintable(name), kind, key.CreateRevision,
-			formatLease(key.Lease), waiterCount, l.remainingSeconds[key.Lease], quoteUnprintable(key.Value))
+			formatLease(key.Lease), waiterCount, l.RemainingSeconds[key.Lease], quoteUnprintable(key.Value))
 	}
-	for _, state := range l.states {
+	for _, state := range l.States {
 		kind := "key"
 		if state.IsQueued {
 			kind = "queue"

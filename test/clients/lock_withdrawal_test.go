@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -65,5 +66,29 @@ func TestReceiptDeletesOnlyItsOwnWrite(t *testing.T) {
 			t.Fatalf("%s: error is %v, expected %v", step.name, err, step.expectedCode)
 		}
 		cluster.WaitForKeyCount(t, worker, "jobs/", step.expectedKeyCount)
+	}
+}
+
+func TestWaiterBehindAnotherUserEndsWithItsAccess(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	enableAuth(t, c.NewClient())
+	for index, address := range []string{c.Replicas[0].ClientAddress, c.StartProxy().ClientAddress} {
+		root, worker, name := logInUser(t, c, "root", address), logInUser(t, c, "worker", address), fmt.Sprint("jobs/", index)
+		testutil.RequireResult(root.UserGrantRole(ctx, "worker", "worker"))(t)
+		testutil.RequireResult(callLock(ctx, root, name, grantLease(t, root)))(t)
+		startWaiter(t, ctx, root, name, grantLease(t, root))
+		revoked := startWaiter(t, ctx, worker, name, grantLease(t, worker))
+		// A revocation before the call's first token renewal would end it by that renewal.
+		time.Sleep(time.Second / 2)
+		if index == 0 {
+			testutil.RequireResult(root.UserRevokeRole(ctx, "worker", "worker"))(t)
+		} else {
+			testutil.RequireResult(root.UserDelete(ctx, "worker"))(t)
+		}
+		if err := (<-revoked).err; err == nil || ctx.Err() != nil {
+			t.Fatalf("error at %s is %v, expected a refusal before the deadline", address, err)
+		}
+		cluster.WaitForKeyCount(t, root, name+"/", 2)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"quorate/internal/service/lock/layout"
@@ -82,6 +83,7 @@ func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderReques
 }
 
 // Observe sends the current leader, and then each new leader and proclaimed value in order.
+// It fails with etcd's compaction error if it may have missed one.
 func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	if len(request.Name) == 0 {
 		return errMissingName
@@ -101,8 +103,18 @@ type leaderObserver struct {
 }
 
 func (o *leaderObserver) resetQueue(current *queue) error {
+	if o.queue != nil && !o.isContinuedBy(current) {
+		return rpctypes.ErrGRPCCompacted
+	}
 	o.queue = current
 	return o.sendChangedLeader()
+}
+
+// isContinuedBy reports whether the last known leader also leads current, and has proclaimed at most once since.
+func (o *leaderObserver) isContinuedBy(current *queue) bool {
+	previous, next := o.queue.getHolder(), current.getHolder()
+	return previous != nil && next != nil && o.queue.header.ClusterId == current.header.ClusterId &&
+		layout.CompareContenders(previous, next) == 0 && next.Version <= previous.Version+1
 }
 
 func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error {

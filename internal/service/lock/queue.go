@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/grpcbridge"
@@ -100,13 +101,14 @@ func (q *queue) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvc
 
 // queueFollower keeps a queue up to date.
 type queueFollower interface {
+	// resetQueue replaces the queue. After the first call, the changes since the previous queue are unknown.
 	resetQueue(current *queue) error
 	// applyRevision receives all events of one revision.
 	applyRevision(header *etcdserverpb.ResponseHeader, events []*mvccpb.Event) error
 }
 
 // followQueue passes the queue of name and then its changes to follower, until
-// ctx ends or an error occurs. It reads the queue anew after a cut-off.
+// ctx ends or an error occurs. It reads the queue anew only after a cut-off.
 func (s *Service) followQueue(ctx context.Context, name layout.Name, selection wire.KeySelection, follower queueFollower) error {
 	reader := &contenderReader{name: name, selection: selection, memory: s.newReservation(ctx)}
 	defer reader.memory.ReleaseBytes()
@@ -118,28 +120,78 @@ func (s *Service) followQueue(ctx context.Context, name layout.Name, selection w
 		if err := follower.resetQueue(current); err != nil {
 			return err
 		}
-		// Unavailable asks for a new watch, as after a change of permissions. If the cause persists, the read reports it.
-		if err := s.watchQueue(ctx, current, reader, follower); isUnavailable(err) {
-			time.Sleep(retryInterval)
-		} else if err != nil {
+		if err := s.watchUntilCutOff(ctx, current, reader, follower); err != nil {
 			return err
 		}
 	}
+}
+
+// watchUntilCutOff resumes the watch after Unavailable. It returns nil when the changes after current are no longer available.
+func (s *Service) watchUntilCutOff(ctx context.Context, current *queue, reader *contenderReader, follower queueFollower) error {
+	for {
+		if err := s.watchQueue(ctx, current, reader, follower); !isUnavailable(err) {
+			return err
+		}
+		clock.SleepUnlessDone(ctx, retryInterval)
+		// If the cause persists, the read reports it.
+		if header, err := s.confirmAccess(ctx, current.name); err != nil || header.ClusterId != current.header.ClusterId {
+			return err
+		}
+	}
+}
+
+// confirmAccess makes a linearizable read that needs the permission to follow the queue of name.
+func (s *Service) confirmAccess(ctx context.Context, name layout.Name) (*etcdserverpb.ResponseHeader, error) {
+	request := name.NewRangeRequest()
+	request.CountOnly = true
+	response, err := s.kv.Range(ctx, request)
+	return response.GetHeader(), err
+}
+
+// watchAccess returns an error when the caller may no longer read the queue of name, or when ctx ends.
+// Its watch excludes all events, and a revocation ends it.
+func (s *Service) watchAccess(ctx context.Context, name layout.Name) error {
+	const recheckInterval = time.Second
+	filters := []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT, etcdserverpb.WatchCreateRequest_NODELETE}
+	for {
+		watchCtx, cancel := context.WithCancel(ctx)
+		stream, err := s.startWatch(watchCtx, name, &etcdserverpb.WatchCreateRequest{Filters: filters})
+		for response := new(etcdserverpb.WatchResponse); err == nil && !response.Canceled; {
+			response, err = stream.Recv()
+		}
+		cancel()
+		if _, err := s.confirmAccess(ctx, name); err != nil && !isTransient(err) {
+			return err
+		}
+		if !clock.SleepUnlessDone(ctx, recheckInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// startWatch opens a stream, and sends request for the range of name.
+func (s *Service) startWatch(ctx context.Context, name layout.Name, request *etcdserverpb.WatchCreateRequest) (etcdserverpb.Watch_WatchClient, error) {
+	stream, err := s.watch.Watch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys := name.NewRangeRequest()
+	request.Key, request.RangeEnd = keys.Key, keys.RangeEnd
+	// RecvMsg reports the cause of a failed Send.
+	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: request}})
+	return stream, nil
 }
 
 // watchQueue returns nil when the watch is cut off.
 func (s *Service) watchQueue(ctx context.Context, current *queue, reader *contenderReader, follower queueFollower) error {
 	ctx, cancel := context.WithCancel(grpcbridge.WithResponseParts(ctx))
 	defer cancel()
-	stream, err := s.watch.Watch(metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true"))
+	ctx = metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true")
+	stream, err := s.startWatch(ctx, current.name, &etcdserverpb.WatchCreateRequest{StartRevision: current.header.Revision + 1})
 	if err != nil {
 		return err
 	}
-	keys, startRevision := current.name.NewRangeRequest(), current.header.Revision+1
-	// RecvMsg reports the cause of a failed Send.
-	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
-		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: startRevision},
-	}})
+	reader.incompleteField = nil
 	for {
 		response, err := reader.receiveEvents(stream, current)
 		switch {

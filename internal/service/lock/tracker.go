@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -47,6 +48,14 @@ func newWaiter(key string, createRevision, modRevision int64) *waiter {
 // waitUntilDecided returns the waiter's decision, and calls handleSuccessor at its successorSignal.
 // Each decision is final for one write of a key, so a lagging tracker is late but never wrong.
 func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSuccessor func() error) error {
+	// The tracker may have another caller's credentials, and then does not notice that this caller's access ends.
+	accessCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(shortCallDuration, func() {
+		if err := s.watchAccess(accessCtx, c.name); accessCtx.Err() == nil {
+			c.failCall(err)
+		}
+	}).Stop()
 	for {
 		t, isCreator := s.retainTracker(ctx, c.name)
 		isTrackerStopped, err := t.waitForDecision(ctx, newWaiter(string(c.key), c.createRevision, c.header.Revision), handleSuccessor)

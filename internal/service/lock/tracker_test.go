@@ -81,7 +81,7 @@ func isDecidedIn(state map[string]*mvccpb.KeyValue, w *waiter) bool {
 }
 
 func TestGroupKeys(t *testing.T) {
-	states := GroupKeys([]*mvccpb.KeyValue{
+	states := groupKeys([]*mvccpb.KeyValue{
 		{Key: []byte("job/a"), Lease: 10, CreateRevision: 5},
 		{Key: []byte("job/b"), Lease: 11, CreateRevision: 4},
 		{Key: []byte("plain")},

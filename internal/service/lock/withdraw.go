@@ -22,8 +22,8 @@ import (
 const (
 	// sharedKeyDelay is the time in which another waiting call can adopt a shared key before it is deleted.
 	sharedKeyDelay = 4 * reclaimDelay
-	// firstTokenRenewalDelay exempts short calls from token renewals.
-	firstTokenRenewalDelay = 250 * time.Millisecond
+	// shortCallDuration exempts short calls from token renewals and from watchAccess.
+	shortCallDuration = 250 * time.Millisecond
 )
 
 // withdrawKey deletes the key of a failed call, unless another call has adopted it or may hold the lock with it.
@@ -101,7 +101,7 @@ func isTransient(err error) bool {
 // keepTokenAlive uses the caller's auth token until ctx ends, so that it does not expire while the call waits.
 // It calls failCall if the token becomes invalid. The caller stops the returned timer.
 func (s *Service) keepTokenAlive(ctx context.Context, failCall context.CancelCauseFunc) *time.Timer {
-	return time.AfterFunc(firstTokenRenewalDelay, func() {
+	return time.AfterFunc(shortCallDuration, func() {
 		for delay := time.Duration(0); clock.SleepUnlessDone(ctx, delay); {
 			var lifetime durationpb.Duration
 			err := s.conn.Invoke(ctx, wire.RenewTokenMethod, &emptypb.Empty{}, &lifetime)
@@ -111,7 +111,7 @@ func (s *Service) keepTokenAlive(ctx context.Context, failCall context.CancelCau
 			if !isTransient(err) && lifetime.AsDuration() == 0 {
 				return
 			}
-			delay = max(lifetime.AsDuration()/4, firstTokenRenewalDelay)
+			delay = max(lifetime.AsDuration()/4, shortCallDuration)
 		}
 	})
 }
