@@ -25,8 +25,6 @@ type Upstream interface {
 	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 }
 
-var exchangeMethod = rpc.NewMethod(ExchangeMethod)
-
 // Channel sends requests to one upstream at a time. If a stream ends, its unanswered writes get FormRetry,
 // and its other requests are sent again. The zero value queues requests until Connect. The caller bounds
 // the unanswered requests. Its methods are safe for concurrent use.

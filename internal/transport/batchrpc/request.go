@@ -17,7 +17,7 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// The package name in each path versions the protocol.
+// The methods are the same in every Version.
 const (
 	// ExchangeMethod is the stream of requests and responses.
 	ExchangeMethod = "/quorate.v2.Proxy/Exchange"

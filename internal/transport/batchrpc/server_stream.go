@@ -19,7 +19,9 @@ type Handler interface {
 type ServerStream struct {
 	// Transport is the call.
 	Transport rpc.ServerStream
-	meter     *LoadMeter
+	// Version is the newest that both ends support.
+	Version Version
+	meter   *LoadMeter
 
 	isHalfClosed atomic.Bool
 
@@ -45,6 +47,7 @@ type ServerStream struct {
 func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
 	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
 		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
+		s.Version = readStreamVersion(transport)
 		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s

@@ -28,6 +28,8 @@ type Status struct {
 	LeaderAddress string
 	// MemberAddresses holds the client address of each replica.
 	MemberAddresses []string
+	// Version is the newest that both the upstream and this program support. Encode ignores it, and states CurrentVersion.
+	Version Version
 	// Zone is the --zone of the answering process.
 	Zone string
 	// ProxyID tells apart the proxies behind one address. It is 0 for a replica, which has a member ID.
@@ -41,6 +43,7 @@ const (
 	statusAuthEpochField
 	statusLeaderField
 	statusMemberField
+	statusVersionField
 	statusReadLatencyField
 	statusZoneField
 	statusProxyIDField
