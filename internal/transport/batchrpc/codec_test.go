@@ -111,3 +111,15 @@ func TestRangeResponseIsRebuiltWithHeaderAndKey(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNegotiatesVersion(t *testing.T) {
+	for message, expected := range map[string]Version{
+		"":                           Version1,
+		string(new(Status).Encode()): CurrentVersion,
+		string(wire.AppendInt(nil, statusVersionField, 99)): CurrentVersion,
+	} {
+		if actual := testutil.RequireResult(DecodeStatus([]byte(message)))(t).Version; actual != expected {
+			t.Errorf("version of status %x is %d, expected %d", message, actual, expected)
+		}
+	}
+}

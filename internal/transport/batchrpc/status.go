@@ -60,6 +60,7 @@ func (s *Status) Encode() []byte {
 	message := wire.AppendInt(wire.AppendHeader(nil, s.Header), statusLogTimeField, int64(s.LogTime))
 	message = wire.AppendInt(wire.AppendInt(message, statusTierField, s.Tier), statusLoadField, s.Load)
 	message = wire.AppendBytes(wire.AppendInt(message, statusAuthEpochField, s.AuthEpoch), statusLeaderField, []byte(s.LeaderAddress))
+	message = wire.AppendInt(message, statusVersionField, int64(CurrentVersion))
 	for _, address := range s.MemberAddresses {
 		message = wire.AppendBytes(message, statusMemberField, []byte(address))
 	}
@@ -69,7 +70,7 @@ func (s *Status) Encode() []byte {
 
 // DecodeStatus is the inverse of Encode.
 func DecodeStatus(message []byte) (*Status, error) {
-	s := new(Status)
+	s := &Status{Version: Version1}
 	reader := wire.NewReader(message)
 	for reader.Next() {
 		switch reader.Tag {
@@ -87,6 +88,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.AuthEpoch = int64(reader.Varint)
 		case statusLeaderField<<3 | wire.BytesType:
 			s.LeaderAddress = string(reader.Bytes)
+		case statusVersionField<<3 | wire.VarintType:
+			s.Version = negotiateVersion(reader.Varint)
 		case statusMemberField<<3 | wire.BytesType:
 			s.MemberAddresses = append(s.MemberAddresses, string(reader.Bytes))
 		case statusReadLatencyField<<3 | wire.VarintType:
