@@ -57,7 +57,7 @@ type applyStage struct {
 }
 
 func newApplyStage(p *pipeline) *applyStage {
-	a := &applyStage{pipeline: p, machine: fsm.New()}
+	a := &applyStage{pipeline: p, machine: fsm.NewWithStore(p.config.Store)}
 	a.machine.SetIdentity(p.config.ClusterID, uint64(p.config.MemberID))
 	a.subscribers.Store(new([]func()))
 	return a

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/storage/wal"
@@ -48,6 +49,8 @@ type Config struct {
 	Clock  clock.Clock
 	Random *rand.Rand
 	Logger *slog.Logger
+	// Store must be empty.
+	Store *mvcc.Store
 
 	// Zone is the failure domain of the replica, or "".
 	Zone            string
@@ -81,6 +84,7 @@ func (c *Config) applyDefaults() {
 	if c.Random == nil {
 		c.Random = rand.New(systemRandomSource{})
 	}
+	c.Store = cmp.Or(c.Store, mvcc.New())
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)

@@ -21,7 +21,7 @@ const minBackgroundBytes = 128 << 10
 type consensusStage struct {
 	*pipeline
 	log *wal.Log
-	// flushDelay is the latest result of raft.Node.GetFlushDelay.
+	// flushDelay is the time until the next step is due, or zero.
 	flushDelay atomic.Int64
 
 	// mutex guards all later fields.
@@ -32,6 +32,8 @@ type consensusStage struct {
 	reads    requestedReads
 	// receivedSnapshot is the latest accepted snapshot, until a write names it.
 	receivedSnapshot *snapshot.Snapshot
+	// longGroups were taken from delayedGroups, and are not due yet.
+	longGroups []*ProposalGroup
 	// pinnedIndex is the latest argument of log.SetPinnedIndex.
 	pinnedIndex uint64
 
@@ -82,7 +84,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.node.AdvanceLogTime(time.Duration(expiryDeadline), appliedIndex)
 	}
 	c.node.Flush()
-	c.flushDelay.Store(int64(c.node.GetFlushDelay()))
+	c.flushDelay.Store(int64(c.releaseLongGroups(now.Boot, c.node.GetFlushDelay())))
 
 	c.publishMembership()
 	c.sendMessages()

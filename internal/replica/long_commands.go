@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// minLongCost is the fsm.Cost above which a command takes milliseconds to apply.
@@ -27,7 +30,7 @@ func (d *applyDutyCycle) recordStep(startTime, endTime time.Duration) (delay tim
 func (a *applyStage) buildApplyStep() func() error {
 	var dutyCycle applyDutyCycle
 	return func() error {
-		var startTime, delay time.Duration
+		var startTime, endTime, delay time.Duration
 		// Reading this clock takes system calls.
 		mayHaveLongGroup := a.admission.pendingCosts[PriorityNormal].Load() > minLongCost*bytesPerApplyCost
 		if mayHaveLongGroup {
@@ -35,11 +38,14 @@ func (a *applyStage) buildApplyStep() func() error {
 		}
 		err := a.stepApply()
 		if mayHaveLongGroup {
-			delay = dutyCycle.recordStep(startTime, a.config.Clock.ReadSample().Boot)
+			endTime = a.config.Clock.ReadSample().Boot
+			delay = dutyCycle.recordStep(startTime, endTime)
 		}
 		for _, group := range a.admission.appliedLongGroups {
 			if delay > 0 {
-				time.AfterFunc(delay, func() { a.admission.releaseGroup(group) })
+				group.deadline = endTime + delay
+				a.delayedGroups.pushTasks(group)
+				a.signalStage(StageConsensus)
 			} else {
 				a.admission.releaseGroup(group)
 			}
@@ -47,4 +53,21 @@ func (a *applyStage) buildApplyStep() func() error {
 		a.admission.appliedLongGroups = nil
 		return err
 	}
+}
+
+// releaseLongGroups completes the delayed groups that are due at now. It returns
+// the time until the next one or flushDelay, whichever is shorter. Zero means neither.
+func (c *consensusStage) releaseLongGroups(now, flushDelay time.Duration) time.Duration {
+	arrivals := c.delayedGroups.takeAll()
+	c.longGroups = slices.DeleteFunc(append(c.longGroups, arrivals...), func(group *ProposalGroup) bool {
+		remaining := group.deadline - now
+		if remaining <= 0 {
+			c.admission.releaseGroup(group)
+		} else if flushDelay == 0 || remaining < flushDelay {
+			flushDelay = remaining
+		}
+		return remaining <= 0
+	})
+	clear(arrivals)
+	return flushDelay
 }

@@ -39,7 +39,9 @@ func (v logVolume) countBytesSince(start logVolume) int64 {
 
 // periodicSave is the state of the periodic snapshot that several stages use.
 type periodicSave struct {
-	getWALBytes  func() int64
+	getWALBytes func() int64
+	// wakeStorage is called whenever mayLogGrow may have become true.
+	wakeStorage  func()
 	appliedBytes atomic.Int64
 	// replayTime is the apply stage's latest result of fsm.Machine.GetReplayTime.
 	replayTime atomic.Int64
@@ -77,14 +79,16 @@ func (s *periodicSave) supersedeSave(index uint64) {
 	s.interruptSave()
 }
 
-// limitGrowth couples the log to one attempt at the save that began at start, until growthLimit is cleared.
-func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) snapshot.ProgressExchange {
-	unitBytes := max(snapshotLogBytes, minSaveUnitBytes)
+// limitGrowth couples the log to one attempt at the save that began at start, until removeGrowthLimit.
+func (s *periodicSave) limitGrowth(start logVolume, unitBytes int64) snapshot.ProgressExchange {
 	endBytes := unitBytes * saveGrowthPercent / 100
 	firstBytes := min(s.getLogVolume().countBytesSince(start), endBytes-1)
 	limit := &growthLimit{startWALBytes: start.walBytes}
 	exchangeProgress := func(completedShare float64) float64 {
-		limit.maxBytes.Store(firstBytes + int64(completedShare*float64(endBytes-firstBytes)) + unitBytes*maxSaveLagPercent/100)
+		previousBytes := limit.maxBytes.Swap(firstBytes + int64(completedShare*float64(endBytes-firstBytes)) + unitBytes*maxSaveLagPercent/100)
+		if s.getWALBytes()-limit.startWALBytes > previousBytes {
+			s.wakeStorage()
+		}
 		return min(float64(s.getLogVolume().countBytesSince(start)-firstBytes)/float64(endBytes-firstBytes), 1)
 	}
 	exchangeProgress(0)
@@ -92,9 +96,17 @@ func (s *periodicSave) limitGrowth(start logVolume, snapshotLogBytes int64) snap
 	return exchangeProgress
 }
 
-// mayLogGrow is false while the storage stage's driver must wait for a save. It ignores
+func (s *periodicSave) removeGrowthLimit() {
+	s.growthLimit.Store(nil)
+	s.wakeStorage()
+}
+
+// mayLogGrow is false while the storage stage must wait for a save. It ignores
 // appliedBytes, which a leader goes on increasing while its own WAL waits.
 func (s *periodicSave) mayLogGrow() bool {
 	limit := s.growthLimit.Load()
 	return limit == nil || s.getWALBytes()-limit.startWALBytes <= limit.maxBytes.Load()
 }
+
+// IsLogWaitingForSave reports whether WAL writes wait for a snapshot that is behind its schedule.
+func (r *Replica) IsLogWaitingForSave() bool { return !r.periodicSave.mayLogGrow() }

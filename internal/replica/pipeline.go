@@ -32,9 +32,11 @@ type pipeline struct {
 	applyTasks     taskQueue[applyTask]
 	// committedGroups receives this replica's groups before applyTasks receives their entries.
 	committedGroups taskQueue[*ProposalGroup]
-	snapshotTasks   taskQueue[snapshotTask]
-	logReads        taskQueue[raft.LogRead]
-	periodicSave    periodicSave
+	// delayedGroups returns applied groups to the consensus stage, which completes them at their deadline.
+	delayedGroups taskQueue[*ProposalGroup]
+	snapshotTasks taskQueue[snapshotTask]
+	logReads      taskQueue[raft.LogRead]
+	periodicSave  periodicSave
 	// spareEntries returns the buffers of apply tasks to the consensus stage.
 	spareEntries chan []raft.Entry
 

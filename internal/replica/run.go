@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -48,9 +49,6 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 				loop.YieldIfDue(clock.ReadMonotonic())
 				loop.SetPlacement(r.selectPlacement(stage))
 				waitForSignal()
-				if stage == StageStorage {
-					_ = r.waitUntil(r.lifetime, r.periodicSave.mayLogGrow) // Step reports the end of the lifetime.
-				}
 			}
 		})
 	}
@@ -127,6 +125,7 @@ func (r *Replica) Close() error {
 	r.stop(ErrStopped)
 	r.consensus.failReads(ErrStopped)
 	r.consensus.proposer.failAll()
+	r.consensus.releaseLongGroups(math.MaxInt64, 0)
 	r.apply.failOwnGroups()
 	r.apply.notifySubscribers()
 	return r.storage.log.Close()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -111,8 +112,8 @@ func (s *snapshotStage) stepSnapshot() error {
 	}
 	unsaved.AddReferences(locateValues(s.log, s.loggedValues))
 	s.loggedValues = nil
-	exchangeProgress := s.periodicSave.limitGrowth(s.startVolume, s.config.SnapshotLogBytes)
-	defer s.periodicSave.growthLimit.Store(nil)
+	exchangeProgress := s.periodicSave.limitGrowth(s.startVolume, max(s.config.SnapshotLogBytes, cmp.Or(s.config.WAL.SegmentBytes, minSaveUnitBytes)))
+	defer s.periodicSave.removeGrowthLimit()
 	startTime := clock.ReadMonotonic()
 	if err := s.snapshots.CompleteSave(ctx, unsaved, exchangeProgress); err != nil {
 		if ctx.Err() != nil {

@@ -46,7 +46,7 @@ func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
 func TestWALGrowthFollowsSaveProgress(t *testing.T) {
 	const snapshotLogBytes = 100 << 20
 	var walBytes int64
-	save := periodicSave{getWALBytes: func() int64 { return walBytes }}
+	save := periodicSave{getWALBytes: func() int64 { return walBytes }, wakeStorage: func() {}}
 	exchangeProgress := save.limitGrowth(logVolume{}, snapshotLogBytes)
 	for _, step := range []struct {
 		walBytes                 int64

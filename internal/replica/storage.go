@@ -26,6 +26,9 @@ type storageStage struct {
 
 // stepStorage never retries: after a failed sync, the kernel may have dropped the unsaved pages.
 func (s *storageStage) stepStorage() error {
+	if !s.periodicSave.mayLogGrow() {
+		return nil
+	}
 	tasks := s.writes.takeAll()
 	defer clear(tasks)
 	for index := range tasks {

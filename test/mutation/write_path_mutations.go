@@ -6,6 +6,26 @@ func selectReplicaTest(name string) suite {
 
 var writePathMutations = []mutation{
 	{
+		"lease query reads the key of a released ID", "internal/state/mvcc/view.go",
+		"v.readEntry(v.state.getPendingDeletions(), v.state.getEntry(id), &kv)", "kv, _ = v.reader.Get(v.state.getKey(id))",
+		randomSeeds,
+	},
+	{
+		"lease query sees later changes of a lease's keys", "internal/state/lease/table.go",
+		"t.snapshotCount++", "",
+		randomSeeds,
+	},
+	{
+		"conditional write ignores its number", "internal/state/fsm/conditional.go",
+		"Number: c.condition.number}", "Number: 0}",
+		randomSeeds,
+	},
+	{
+		"WAL keeps waiting after a save", "internal/replica/replica.go",
+		"p.signals[StageStorage].Notify", "func() {}",
+		randomSeeds,
+	},
+	{
 		"periodic save resumes before a received snapshot", "internal/replica/periodic_save.go",
 		"s.receivedIndex.Store(index)", "",
 		selectReplicaTest("ReceivedSnapshotEndsPeriodicSave"),

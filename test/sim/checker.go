@@ -60,9 +60,10 @@ type checker struct {
 
 	leaders       map[uint64]leaderIdentity
 	appliedStates map[uint64]appliedState
-	// appliedIndex is the highest of any replica, and membership is the one at that index.
-	appliedIndex uint64
-	membership   raft.Membership
+	// appliedIndex is the highest of any replica, and the next two fields are those at that index.
+	appliedIndex   uint64
+	appliedLogTime time.Duration
+	membership     raft.Membership
 	// voterSets holds the voters of every applied membership.
 	voterSets [][]raft.MemberID
 	// floorMessage carries the highest floor that any node has sent.
@@ -136,14 +137,17 @@ func (k *checker) checkSingleLeader(m *raft.Message) {
 func (k *checker) observeAppliedState(n *node) {
 	status, machine := n.replica.GetStatus(), n.replica.GetMachine()
 	k.version = max(k.version, machine.GetVersion())
-	actual := appliedState{machine.GetHash(), machine.GetStore().GetRevision(), machine.GetLogTime()}
-	if expected, isKnown := k.appliedStates[status.AppliedIndex]; !isKnown {
-		k.appliedStates[status.AppliedIndex] = actual
-	} else if actual != expected {
-		reportViolation(checkerStateHash, "n%d has state %+v at index %d, expected %+v", n.id, actual, status.AppliedIndex, expected)
+	// GetHash would complete a pending range delete. A later step does that.
+	if !machine.GetStore().HasPendingDeletion() {
+		actual := appliedState{machine.GetHash(), machine.GetStore().GetRevision(), machine.GetLogTime()}
+		if expected, isKnown := k.appliedStates[status.AppliedIndex]; !isKnown {
+			k.appliedStates[status.AppliedIndex] = actual
+		} else if actual != expected {
+			reportViolation(checkerStateHash, "n%d has state %+v at index %d, expected %+v", n.id, actual, status.AppliedIndex, expected)
+		}
 	}
 	if status.AppliedIndex > k.appliedIndex {
-		k.appliedIndex = status.AppliedIndex
+		k.appliedIndex, k.appliedLogTime = status.AppliedIndex, machine.GetLogTime()
 		k.recordMembership(status.Membership)
 	}
 }
@@ -189,7 +193,7 @@ func (k *checker) checkCompletedOperations() {
 		k.cluster.counters["successful operation"]++
 		o.checkSuccess(o)
 		k.checkMajorityContact(o)
-		if o.readKey == "" {
+		if o.evaluate == nil {
 			k.checkLogTimeProgress(o)
 		}
 	}
@@ -200,7 +204,7 @@ func (k *checker) checkCompletedOperations() {
 // its success. A read under the leader lease may use messages that are one promise older.
 func (k *checker) checkMajorityContact(o *operation) {
 	minSendTime, contactCount := o.sendTime, 1
-	if o.readKey != "" && k.cluster.config.useLeaderLease {
+	if o.evaluate != nil && k.cluster.config.useLeaderLease {
 		minSendTime -= k.cluster.config.electionTimeout
 	}
 	for _, peer := range k.cluster.nodes {
@@ -216,13 +220,6 @@ func (k *checker) checkMajorityContact(o *operation) {
 func (k *checker) checkRevisionBounds(o *operation, minRevision int64) {
 	if o.revision < minRevision || o.revision > k.history.getLastRevision() {
 		reportViolation(checkerLinearizability, "%s returned revision %d, expected %d to %d", o.description, o.revision, minRevision, k.history.getLastRevision())
-	}
-}
-
-func (k *checker) checkRead(o *operation) {
-	k.checkRevisionBounds(o, o.minRevision)
-	if actual, expected := convertKeyValue(&o.keyValue), k.history.getVersion(o.readKey, o.revision); actual != expected {
-		reportViolation(checkerLinearizability, "%s returned %+v at revision %d, expected %+v", o.description, actual, o.revision, expected)
 	}
 }
 

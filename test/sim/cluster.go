@@ -32,6 +32,8 @@ type clusterConfig struct {
 	initialVersion             fsm.Version
 	// hasLargeValues makes values long and incompressible, so that snapshots link WAL segments.
 	hasLargeValues bool
+	// hasBatches adds writes and reads of many keys, on stores that treat them as large.
+	hasBatches bool
 	// schedules holds those between which each process switches. Without any, it keeps the initial one.
 	schedules []replica.Schedule
 }
@@ -45,6 +47,8 @@ type cluster struct {
 	events eventQueue
 	// eventCount orders the events of equal time.
 	eventCount uint64
+	// slowSavesUntil is the time before which saving a snapshot takes simulated time.
+	slowSavesUntil time.Duration
 	// trace, if not nil, receives the faults, messages, results and replica logs.
 	trace io.Writer
 

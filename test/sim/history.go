@@ -61,19 +61,27 @@ func (k *checker) observeHistory(n *node) {
 		if err := store.ReadHistory(firstRevision, lastRevision, nil, func(*mvcc.Event) bool { return false }); !errors.Is(err, mvcc.ErrCompacted) {
 			reportViolation(checkerWatches, "n%d read revision %d below compaction revision %d with error %v", n.id, firstRevision, compactRevision, err)
 		}
-		firstRevision = compactRevision
 	}
-	n.observedRevision = lastRevision
+	if err := k.observeRevisions(n, store.ReadHistory, compactRevision); err != nil {
+		reportViolation(checkerWatches, "n%d cannot read revisions %d to %d: %v", n.id, firstRevision, lastRevision, err)
+	}
+}
+
+// observeRevisions reads the revisions of n that are new and not below compactRevision.
+func (k *checker) observeRevisions(n *node, readHistory func(first, last int64, _ mvcc.RangeFilter, visit func(*mvcc.Event) bool) error, compactRevision int64) error {
+	firstRevision, lastRevision := max(n.observedRevision+1, 2, compactRevision), n.replica.GetMachine().GetStore().GetRevision()
 	if firstRevision > lastRevision {
-		return
+		n.observedRevision = lastRevision
+		return nil
 	}
 	var events []mvcc.Event
-	if err := store.ReadHistory(firstRevision, lastRevision, nil, func(event *mvcc.Event) bool {
+	if err := readHistory(firstRevision, lastRevision, nil, func(event *mvcc.Event) bool {
 		events = append(events, *event)
 		return true
 	}); err != nil {
-		reportViolation(checkerWatches, "n%d cannot read revisions %d to %d: %v", n.id, firstRevision, lastRevision, err)
+		return err
 	}
+	n.observedRevision = lastRevision
 	for revision := firstRevision; revision <= lastRevision; revision++ {
 		count := 0
 		for count < len(events) && events[count].ModRevision == revision {
@@ -85,6 +93,7 @@ func (k *checker) observeHistory(n *node) {
 	if len(events) > 0 {
 		reportViolation(checkerWatches, "n%d delivered revision %d out of order", n.id, events[0].ModRevision)
 	}
+	return nil
 }
 
 func (k *checker) observeRevision(n *node, revision int64, events []mvcc.Event, hasPreviousVersions bool) {
@@ -122,7 +131,7 @@ func (k *checker) checkNewRevision(changes []change) {
 		return
 	}
 	w := k.writes[first.current.value]
-	if len(changes) != 1 || w == nil || w.key != first.key || w.revision != 0 || w.isRejected {
+	if w == nil || (w.isBatch && !isBatchChange(changes)) || (!w.isBatch && len(changes) != 1) || w.key != first.key || w.revision != 0 || w.isRejected {
 		reportViolation(checkerRevisions, "changes %+v do not match exactly one pending write: %+v", changes, w)
 	}
 	w.revision = first.revision

@@ -77,13 +77,13 @@ func (n *node) submitRevoke(lease *leaseRecord) {
 	n.submitCommand(fmt.Sprint("revoke lease ", lease.id), fsm.KindLeaseRevoke, &pb.LeaseRevokeRequest{ID: lease.id}, func(*operation) {})
 }
 
-// checkDeletion accepts a client's delete of one key, or the end of a lease with exactly its keys.
+// checkDeletion accepts a client's delete of one key or of batchKeys, or the end of a lease with exactly its keys.
 // previous is the version that the first change deleted.
 func (k *checker) checkDeletion(changes []change, previous version) {
 	revision := changes[0].revision
 	lease := k.leases[previous.lease]
 	if lease == nil || !slices.ContainsFunc(changes, func(c change) bool { return c.key == lease.getSessionKey() }) {
-		if len(changes) != 1 || previous == (version{}) {
+		if (len(changes) != 1 && !isBatchChange(changes)) || previous == (version{}) {
 			reportViolation(checkerRevisions, "no request explains changes %+v", changes)
 		}
 		if strings.HasPrefix(changes[0].key, lockPrefix) && !k.releasedTokens[previous.createRevision] {

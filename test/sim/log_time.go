@@ -25,7 +25,7 @@ func (k *checker) checkLogTimeProgress(o *operation) {
 	if o.sendTime < l.acknowledgementTime {
 		return
 	}
-	logTime := k.appliedStates[k.appliedIndex].logTime
+	logTime := k.appliedLogTime
 	if o.sendTime > l.exemptUntil {
 		// No clock spans a restart of the leader, and downtime must not be charged.
 		startTime := max(l.acknowledgementTime, cmp.Or(k.cluster.findLeader(), o.node).startTime)

@@ -152,6 +152,7 @@ func (w *network) deliverEnvelope(e *envelope) {
 			panic(fmt.Sprintf("n%d sent an unreadable snapshot: %v", e.from.id, err))
 		}
 		c.counters["snapshot transfer"]++
+		recipient.hasReceivedSnapshot = true
 		recipient.replica.ReceiveSnapshot(e.from.id, e.frame, received)
 	}
 	recipient.scheduleSignaledStages()

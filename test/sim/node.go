@@ -11,6 +11,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/replica"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/storage/wal"
 )
@@ -69,6 +70,12 @@ type process struct {
 	isScheduled   [replica.StageCount]bool
 	// observedRevision is the last revision that the checker has read from this replica.
 	observedRevision int64
+	coroutines       []*coroutine
+	// isSaving is set during a slow save, and sleepInSave while its coroutine runs.
+	isSaving    bool
+	sleepInSave func(time.Duration)
+	// hasReceivedSnapshot means that the storage stage may need the mutex that a save holds.
+	hasReceivedSnapshot bool
 }
 
 func (c *cluster) addNode() *node {
@@ -85,7 +92,10 @@ func (c *cluster) deriveRandom() *rand.Rand {
 
 func (n *node) replaceDisk(disk *vfs.Memory) {
 	n.disk = disk
-	disk.SetFaultHook(func(operation vfs.Operation, _ string) error { return n.checkIO(operation) })
+	disk.SetFaultHook(func(operation vfs.Operation, path string) error {
+		n.delaySave(path)
+		return n.checkIO(operation)
+	})
 }
 
 func (n *node) checkIO(operation vfs.Operation) error {
@@ -144,10 +154,14 @@ func (n *node) startProcess() {
 	if c.trace != nil {
 		logger = slog.New(slog.NewTextHandler(c.trace, &slog.HandlerOptions{ReplaceAttr: omitWallTime})).With("node", n.id)
 	}
+	store := mvcc.New()
+	if config.hasBatches {
+		store = mvcc.NewForSimulation()
+	}
 	opened, err := replica.Open(replica.Config{
 		ClusterID: 1, MemberID: n.id, InitialMembership: n.initialMembership,
 		FS: n.disk, DataDirectory: dataDirectory, Witness: interceptedWitness{&n.witness, n},
-		Transport: transport{n}, Clock: &n.clock, Random: c.deriveRandom(), Logger: logger,
+		Transport: transport{n}, Clock: &n.clock, Random: c.deriveRandom(), Logger: logger, Store: store,
 		ElectionTimeout: config.electionTimeout, UseLeaderLease: config.useLeaderLease,
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
@@ -179,8 +193,10 @@ func omitWallTime(_ []string, attribute slog.Attr) slog.Attr {
 // killProcess ends the process without closing anything.
 func (n *node) killProcess() {
 	n.cluster.tracef("n%d stops", n.id)
-	n.process = process{}
+	n.isDying = true
 	n.disk.KillProcess()
+	n.finishCoroutines()
+	n.process = process{}
 	if n.onStop != nil {
 		n.onStop()
 	}
@@ -197,6 +213,7 @@ func (n *node) rebootMachine() {
 // closeProcess ends the process as Replica.Run does, which must complete every pending request.
 func (n *node) closeProcess() {
 	if n.isRunning() {
+		n.finishCoroutines()
 		_ = n.replica.Close()
 		n.cluster.checker.checkPendingOperations(n)
 		n.cluster.checker.checkCompletedOperations()
@@ -291,15 +308,32 @@ func (n *node) scheduleStage(stage replica.Stage, delay time.Duration) {
 			n.scheduleStage(stage, remaining)
 			return
 		}
+		if stage == replica.StageStorage && n.isSaving && n.hasReceivedSnapshot {
+			n.scheduleStage(stage, n.cluster.config.electionTimeout/50)
+			return
+		}
 		n.isScheduled[stage] = false
 		n.runStage(stage)
 	})
 }
 
 func (n *node) runStage(stage replica.Stage) {
-	checker := &n.cluster.checker
 	n.replica.TakeSignal(stage)
-	err := n.replica.Step(stage)
+	if stage == replica.StageStorage && n.replica.IsLogWaitingForSave() {
+		n.cluster.counters["WAL write that waits for a save"]++
+	}
+	switch {
+	case stage == replica.StageSnapshot && n.cluster.now < n.cluster.slowSavesUntil:
+		n.startSlowSave()
+	case stage == replica.StageApply && n.cluster.config.hasBatches:
+		n.finishStep(stage, n.stepApplyWithView())
+	default:
+		n.finishStep(stage, n.replica.Step(stage))
+	}
+}
+
+func (n *node) finishStep(stage replica.Stage, err error) {
+	checker := &n.cluster.checker
 	if stage == replica.StageStorage && n.schedule == replica.SchedulePaced && !n.isScheduled[replica.StageConsensus] {
 		n.scheduleStep(replica.StageConsensus)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
-	"quorate/internal/state/mvcc"
+	"quorate/internal/transport/wire"
 )
 
 // operation is one client request to one replica process.
@@ -19,8 +18,8 @@ type operation struct {
 	node        *node
 	replica     *replica.Replica
 	description string
-	// readKey is set for a linearizable read.
-	readKey  string
+	// evaluate is set for a linearizable read, and runs after its barrier.
+	evaluate func(*fsm.Query, *fsm.QueryOptions) ([]byte, error)
 	sendTime time.Duration
 	// minRevision is the highest revision that any replica had applied at sendTime.
 	minRevision int64
@@ -32,23 +31,25 @@ type operation struct {
 	// revision is that of the response header.
 	revision int64
 	response []byte
-	keyValue mvcc.KeyValue
+	group    replica.ProposalGroup
 }
 
 func (o *operation) hasSucceeded() bool { return o.isDone && o.err == nil }
 
-// CompleteProposal implements replica.ProposalWaiter.
-func (o *operation) CompleteProposal(result *fsm.Result) {
-	o.revision, o.response = result.Revision, bytes.Clone(result.Response)
-	o.recordCompletion(result.Err)
-}
+// IsCanceled implements replica.GroupWaiter.
+func (o *operation) IsCanceled(int) bool { return false }
 
-// CompleteRead implements replica.ReadWaiter.
-func (o *operation) CompleteRead(err error) {
-	if err == nil {
-		o.keyValue, _, o.revision = o.replica.GetMachine().GetStore().GetLatest([]byte(o.readKey))
-	}
-	o.recordCompletion(err)
+// BuildSubstitute implements replica.GroupWaiter.
+func (o *operation) BuildSubstitute(int) []byte { return nil }
+
+// RefuseCommand implements replica.GroupWaiter.
+func (o *operation) RefuseCommand(_ int, err error) { o.err = err }
+
+// CompleteGroup implements replica.GroupWaiter.
+func (o *operation) CompleteGroup() {
+	result := o.group.GetResult(0)
+	o.revision, o.response = result.Revision, result.Response
+	o.recordCompletion(result.Err)
 }
 
 func (o *operation) recordCompletion(err error) {
@@ -82,20 +83,47 @@ func (n *node) submitOperation(o *operation, submit func() error) *operation {
 	return o
 }
 
-func (n *node) submitCommand(description string, kind fsm.Kind, request proto.Message, checkSuccess func(*operation)) *operation {
+func encodeRequest(request proto.Message) []byte {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
-		panic(fmt.Sprintf("encode %s: %v", description, err))
+		panic(fmt.Sprintf("encode %v: %v", request, err))
 	}
-	o := &operation{description: description, checkSuccess: checkSuccess}
-	return n.submitOperation(o, func() error {
-		return n.replica.Propose(fsm.AppendCommand(nil, kind, auth.Identity{}, encoded), replica.PriorityNormal, o)
-	})
+	return encoded
 }
 
-func (n *node) submitRead(key string) *operation {
-	o := &operation{description: "read " + key, readKey: key, checkSuccess: n.cluster.checker.checkRead}
-	return n.submitOperation(o, func() error { return n.replica.RequestRead(o) })
+// prepareWrite returns the form in which the server proposes a request.
+func prepareWrite(machine *fsm.Machine, kind fsm.Kind, message []byte) (fsm.Write, error) {
+	switch kind {
+	case fsm.KindTxn:
+		var request wire.TxnRequest
+		if err := request.Decode(message); err != nil {
+			return fsm.Write{}, err
+		}
+		return machine.PrepareTxn(&request, message)
+	case fsm.KindLeaseRevoke:
+		return machine.PrepareRevoke(message)
+	case fsm.KindCompact:
+		return fsm.PrepareCompaction(message)
+	default:
+		return fsm.Write{Kind: kind, Request: message}, nil
+	}
+}
+
+func (n *node) submitCommand(description string, kind fsm.Kind, request proto.Message, checkSuccess func(*operation)) *operation {
+	o := &operation{description: description, checkSuccess: checkSuccess}
+	return n.submitOperation(o, func() error {
+		prepared, err := prepareWrite(n.replica.GetMachine(), kind, encodeRequest(request))
+		if err != nil {
+			return err
+		}
+		if prepared.Kind == fsm.KindConditionalWrite {
+			n.cluster.counters["conditional write"]++
+		}
+		o.group.AddCommand(1, replica.PriorityNormal, prepared.AppendPrefix(nil, auth.Identity{}), prepared.Request)
+		o.group.SetApplyCost(prepared.Cost)
+		n.replica.ProposeGroup(&o.group, o)
+		return o.err
+	})
 }
 
 // write is a put or a delete, optionally conditional on one revision of guardKey.
@@ -103,6 +131,8 @@ type write struct {
 	key      string
 	isDelete bool
 	lease    int64
+	// isBatch makes the write a put of all batchKeys.
+	isBatch bool
 	// guardKey, if set, must have guardRevision as the revision that guardTarget selects.
 	guardKey      string
 	guardTarget   pb.Compare_CompareTarget

@@ -55,6 +55,7 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.hasLargeValues, config.initialVersion = true, drawElement(random, config.initialVersion, fsm.NewestVersion)
 		config.snapshotLogBytes, config.historyBytes = drawElement[int64](random, 1, 4)*segmentBytes, drawElement[int64](random, 2, 8)*segmentBytes
 	}
+	config.hasBatches = seed%32 == 0 && !config.hasLargeValues
 	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {
@@ -71,6 +72,9 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 			faults.resizeCluster(2*c.checker.membership.CountVoters() + 1)
 		}
 		faults.startFaults(duration)
+		if seed%4 == 1 {
+			c.slowSavesUntil = c.now + duration
+		}
 		for range 1 + random.IntN(3) {
 			// Faults also hit an idle cluster.
 			endTime := c.now + drawElement(random, duration, duration, c.drawDuration(duration))

@@ -83,6 +83,7 @@ func TestRandomSeeds(t *testing.T) {
 		"election", "successful operation", "failed operation", "lock acquisition", "lease end", "compacted watch",
 		"snapshot transfer", "committed membership change", "recovery from data loss", "failure at sync", "failure at rename",
 		"loss of an earlier membership", "restart of an idle majority", "committed version switch", "message of version 2",
+		"conditional write", "read during a range delete", "WAL write that waits for a save",
 	} {
 		if counters[name] == 0 {
 			t.Errorf("%d seeds produced no %s", *seedCount, name)

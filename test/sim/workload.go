@@ -39,6 +39,8 @@ func (w *worker) sendRequest(n *node) {
 	history := &c.checker.history
 	key := fmt.Sprint("key/", c.random.IntN(4))
 	switch choice := c.random.IntN(100); {
+	case choice < 10 && c.config.hasBatches && w.lease != nil:
+		w.sendBatchRequests(n)
 	case choice < 25:
 		n.submitRead(drawElement(c.random, key, lockPrefix+"0"))
 	case choice < 40:

@@ -192,7 +192,7 @@ func (m *testMachine) readTimeToLive(identity auth.Identity, id int64) (*pb.Leas
 }
 
 func (m *testMachine) countAttachedKeys() (keyCount int64) {
-	for target := range m.leases.TakeSnapshot() {
+	for target := range m.leases.TakeSnapshot().VisitLeases {
 		keyCount += target.GetKeyCount()
 	}
 	return keyCount

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -46,7 +45,7 @@ func countSections(version Version) int {
 // Capture is the machine's content at one applied index.
 type Capture struct {
 	store      *mvcc.Capture
-	leases     iter.Seq[*lease.Lease]
+	leases     *lease.Snapshot
 	leaseCount int
 	debts      workDebts
 	authState  *auth.State
@@ -73,7 +72,7 @@ func (c *Capture) BuildImage() kv.Image { return c.extendImage(c.store.BuildImag
 func (c *Capture) extendImage(image kv.Image) kv.Image {
 	var sections [sectionCount][]byte
 	sections[leaseSection] = make([]byte, 0, c.leaseCount*lease.RecordBytes)
-	for target := range c.leases {
+	for target := range c.leases.VisitLeases {
 		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], target.Record)
 	}
 	sections[debtSection] = c.debts.encodeDebts()

@@ -3,7 +3,6 @@ package fsm
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 	"unsafe"
@@ -101,17 +100,18 @@ func (e *executor) visitReadableKeys(view *mvcc.View, keyIDs []mvcc.KeyID, visit
 func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 	const leasesField, idField = 2, 1
 	e := &q.executor
-	view, table, snapshot, err := q.beginLeaseScan(options)
+	view, snapshot, err := q.beginLeaseScan(options)
 	if err != nil || !e.reserveMemory(0) {
 		return e.finishRead(err)
 	}
 	canReadAllKeys := e.access.CanRead([]byte{0}, []byte{0})
-	for target := range snapshot {
+	var buffer [16]mvcc.KeyID
+	for target := range snapshot.VisitLeases {
 		if !e.chargeCost(1) {
 			return e.finishRead(nil)
 		}
 		if q.leases.records = append(q.leases.records, target.Record); !canReadAllKeys {
-			e.visitReadableKeys(view, e.machine.copyLeaseKeys(table, target), func([]byte) {})
+			e.visitReadableKeys(view, snapshot.AppendKeys(buffer[:0], target), func([]byte) {})
 		}
 	}
 	sortInTimeSlices(e, q.leases.records, func(left, right lease.Record) int {
@@ -130,19 +130,20 @@ func (q *Query) ReadLeases(options *QueryOptions) ([]byte, error) {
 // only keys that have a lease, and may wait for the command that is being applied.
 func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
-	view, table, snapshot, err := q.beginLeaseScan(options)
+	view, snapshot, err := q.beginLeaseScan(options)
 	if err == nil && !e.access.CanRead(request.Key, request.End) {
 		err = rpctypes.ErrGRPCPermissionDenied
 	}
 	if err != nil || !e.reserveMemory(0) {
 		return e.finishRead(err)
 	}
-	for target := range snapshot {
+	var buffer [16]mvcc.KeyID
+	for target := range snapshot.VisitLeases {
 		if !e.chargeCost(1) {
 			return e.finishRead(nil)
 		}
 		previousCount := len(q.leases.keyValues)
-		for _, id := range e.machine.copyLeaseKeys(table, target) {
+		for _, id := range snapshot.AppendKeys(buffer[:0], target) {
 			keyValue, isFound := view.GetByID(id)
 			if !e.checkSource(view) || !e.chargeCost(1) || !e.reserveMemory(0) {
 				return e.finishRead(nil)
@@ -170,28 +171,15 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 }
 
 // beginLeaseScan is beginLeaseRead for all leases. The snapshot is empty in a second pass.
-func (q *Query) beginLeaseScan(options *QueryOptions) (view *mvcc.View, table *lease.Table, snapshot iter.Seq[*lease.Lease], err error) {
-	snapshot, leaseCount := slices.Values([]*lease.Lease{}), 0
+func (q *Query) beginLeaseScan(options *QueryOptions) (view *mvcc.View, snapshot *lease.Snapshot, err error) {
+	snapshot, leaseCount := new(lease.Snapshot), 0
 	view, err = q.beginLeaseRead(options, func(current *lease.Table) {
-		table, snapshot, leaseCount = current, current.TakeSnapshot(), current.GetCount()
+		snapshot, leaseCount = current.TakeSnapshot(), current.GetCount()
 	})
 	// Apply copies each page of the snapshot that it modifies.
 	q.executor.heldBytes = leaseCount * int(unsafe.Sizeof(lease.Record{})+unsafe.Sizeof(lease.Lease{}))
 	if err == nil && q.executor.reserveMemory(0) {
 		q.leases.records = slices.Grow(q.leases.records, leaseCount)
 	}
-	return view, table, snapshot, err
-}
-
-// copyLeaseKeys returns the keys of a lease in a snapshot of table. Those that the snapshot does not hold are the current ones.
-func (m *Machine) copyLeaseKeys(table *lease.Table, target *lease.Lease) []mvcc.KeyID {
-	keyIDs, isInline := target.GetInlineKeys()
-	if !isInline {
-		m.readLeaseTable(func() {
-			if current := table.Peek(target.ID); current != nil {
-				keyIDs = table.AppendKeys(nil, current)
-			}
-		})
-	}
-	return keyIDs
+	return view, snapshot, err
 }

@@ -100,8 +100,11 @@ type Machine struct {
 }
 
 // New returns an empty machine.
-func New() *Machine {
-	machine := &Machine{store: mvcc.New(), sessions: session.NewTable()}
+func New() *Machine { return NewWithStore(mvcc.New()) }
+
+// NewWithStore is New with the given empty store.
+func NewWithStore(store *mvcc.Store) *Machine {
+	machine := &Machine{store: store, sessions: session.NewTable()}
 	machine.leases = lease.NewTable(machine.store.GetKey)
 	machine.authState.Store(auth.NewState())
 	machine.RaiseVersion(Version1)

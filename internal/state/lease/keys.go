@@ -14,6 +14,20 @@ const maxBlockLength = 512
 // end without a sort, and lets a permission check cover many keys at once.
 type keySet struct {
 	blocks [][]mvcc.KeyID
+	// snapshotCount is that of the table when blocks was allocated. Later snapshots share the blocks.
+	snapshotCount uint64
+}
+
+// getWritableKeySet returns the keys of a lease that has more than inlineKeyCapacity.
+func (t *Table) getWritableKeySet(lease *Lease) *keySet {
+	set := t.keySets.getWritableElement(lease.getKeySetIndex())
+	if set.snapshotCount != t.snapshotCount {
+		*set = keySet{slices.Clone(set.blocks), t.snapshotCount}
+		for index, block := range set.blocks {
+			set.blocks[index] = slices.Clone(block)
+		}
+	}
+	return set
 }
 
 // findPosition returns the position of the first key of set that is not below key, or the end of the last block.
@@ -38,17 +52,16 @@ func (t *Table) sortKeys(ids []mvcc.KeyID) []mvcc.KeyID {
 
 // AttachKey adds a key that is not attached to lease.
 func (t *Table) AttachKey(lease *Lease, id mvcc.KeyID, key []byte) {
-	lease.keyCount++
-	lease.keyBytes += int64(len(key))
-	switch {
-	case lease.keyCount <= inlineKeyCapacity:
-		lease.inlineKeys[lease.keyCount-1] = id
-		return
-	case lease.keyCount == inlineKeyCapacity+1:
-		t.keySets[lease.ID] = &keySet{blocks: [][]mvcc.KeyID{t.sortKeys(append(lease.inlineKeys[:], id))}}
+	if lease.keyCount == inlineKeyCapacity {
+		t.SetKeys(lease, t.sortKeys(append(lease.inlineKeys[:], id)), lease.keyBytes+int64(len(key)))
 		return
 	}
-	set := t.keySets[lease.ID]
+	lease.keyBytes += int64(len(key))
+	if lease.keyCount++; lease.keyCount <= inlineKeyCapacity {
+		lease.inlineKeys[lease.keyCount-1] = id
+		return
+	}
+	set := t.getWritableKeySet(lease)
 	blockIndex, index := t.findPosition(set, key)
 	block := slices.Insert(set.blocks[blockIndex], index, id)
 	if set.blocks[blockIndex] = block; len(block) >= maxBlockLength {
@@ -59,7 +72,7 @@ func (t *Table) AttachKey(lease *Lease, id mvcc.KeyID, key []byte) {
 
 // DetachKey removes a key if it is attached to lease.
 func (t *Table) DetachKey(lease *Lease, id mvcc.KeyID, key []byte) {
-	if ids, isInline := lease.GetInlineKeys(); isInline {
+	if ids, isInline := lease.getInlineKeys(); isInline {
 		if index := slices.Index(ids, id); index >= 0 {
 			ids[index] = ids[len(ids)-1]
 			lease.keyCount--
@@ -67,7 +80,7 @@ func (t *Table) DetachKey(lease *Lease, id mvcc.KeyID, key []byte) {
 		}
 		return
 	}
-	set := t.keySets[lease.ID]
+	set := t.getWritableKeySet(lease)
 	blockIndex, index := t.findPosition(set, key)
 	block := set.blocks[blockIndex]
 	if index == len(block) || block[index] != id {
@@ -77,33 +90,42 @@ func (t *Table) DetachKey(lease *Lease, id mvcc.KeyID, key []byte) {
 		set.blocks = slices.Delete(set.blocks, blockIndex, blockIndex+1)
 	}
 	lease.keyBytes -= int64(len(key))
-	if lease.keyCount--; lease.keyCount == inlineKeyCapacity {
+	if lease.keyCount == inlineKeyCapacity+1 {
 		t.SetKeys(lease, slices.Concat(set.blocks...), lease.keyBytes)
+	} else {
+		lease.keyCount--
 	}
 }
 
 // SetKeys replaces the keys of lease. ids must be in ascending key order, and keyBytes their total length.
 func (t *Table) SetKeys(lease *Lease, ids []mvcc.KeyID, keyBytes int64) {
+	if lease.keyCount > inlineKeyCapacity {
+		*t.keySets.getWritableElement(lease.getKeySetIndex()) = keySet{}
+		t.freeKeySets.appendElement(lease.getKeySetIndex())
+	}
 	lease.keyCount, lease.keyBytes = uint32(len(ids)), keyBytes
 	if len(ids) <= inlineKeyCapacity {
 		copy(lease.inlineKeys[:], ids)
-		delete(t.keySets, lease.ID)
 		return
 	}
-	set := new(keySet)
+	set := keySet{snapshotCount: t.snapshotCount}
 	for block := range slices.Chunk(ids, maxBlockLength/2) {
 		set.blocks = append(set.blocks, slices.Clone(block))
 	}
-	t.keySets[lease.ID] = set
+	if t.freeKeySets.length == 0 {
+		t.freeKeySets.appendElement(t.keySets.appendElement(keySet{}))
+	}
+	lease.inlineKeys[0] = mvcc.KeyID(t.freeKeySets.removeLast())
+	*t.keySets.getWritableElement(lease.getKeySetIndex()) = set
 }
 
-// AppendKeys appends the keys of lease to ids, in no particular order. It does not call getKey.
-func (t *Table) AppendKeys(ids []mvcc.KeyID, lease *Lease) []mvcc.KeyID {
-	if inlineIDs, isInline := lease.GetInlineKeys(); isInline {
+// AppendKeys appends the keys of lease to ids, in no particular order.
+func (s *Snapshot) AppendKeys(ids []mvcc.KeyID, lease *Lease) []mvcc.KeyID {
+	if inlineIDs, isInline := lease.getInlineKeys(); isInline {
 		return append(ids, inlineIDs...)
 	}
 	ids = slices.Grow(ids, int(lease.keyCount))
-	for _, block := range t.keySets[lease.ID].blocks {
+	for _, block := range s.keySets.getElement(lease.getKeySetIndex()).blocks {
 		ids = append(ids, block...)
 	}
 	return ids
@@ -120,10 +142,10 @@ func (t *Table) GetSortedKeys(buffer []mvcc.KeyID, lease *Lease) []mvcc.KeyID {
 // AreKeysCovered reports whether coversRange, which takes a range in etcd's convention, holds for every key of lease.
 // It takes logarithmic time per covered range that the keys span.
 func (t *Table) AreKeysCovered(lease *Lease, coversRange func(key, end []byte) bool) bool {
-	if ids, isInline := lease.GetInlineKeys(); isInline {
+	if ids, isInline := lease.getInlineKeys(); isInline {
 		return !slices.ContainsFunc(ids, func(id mvcc.KeyID) bool { return !coversRange(t.getKey(id), nil) })
 	}
-	return t.areBlocksCovered(t.keySets[lease.ID].blocks, coversRange)
+	return t.areBlocksCovered(t.keySets.getElement(lease.getKeySetIndex()).blocks, coversRange)
 }
 
 func (t *Table) areBlocksCovered(blocks [][]mvcc.KeyID, coversRange func(key, end []byte) bool) bool {

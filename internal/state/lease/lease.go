@@ -35,9 +35,11 @@ type Lease struct {
 	// key. It is a local cache that keeps the permission check of a renewal O(1).
 	AuthorizedWriter uint32
 	keyCount         uint32
-	// inlineKeys holds the keys, in no particular order, if they fit. Otherwise Table.keySets holds them.
+	// inlineKeys holds the keys, in no particular order, if they fit. Otherwise its first element is an index of Snapshot.keySets.
 	inlineKeys [inlineKeyCapacity]mvcc.KeyID
 }
+
+func (l *Lease) getKeySetIndex() uint32 { return uint32(l.inlineKeys[0]) }
 
 // GetKeyCount returns the number of attached keys.
 func (l *Lease) GetKeyCount() int64 { return int64(l.keyCount) }
@@ -45,8 +47,8 @@ func (l *Lease) GetKeyCount() int64 { return int64(l.keyCount) }
 // GetKeyBytes returns the total length of the attached keys, without their values.
 func (l *Lease) GetKeyBytes() int64 { return l.keyBytes }
 
-// GetInlineKeys returns the attached keys if they are stored in l itself.
-func (l *Lease) GetInlineKeys() (ids []mvcc.KeyID, isInline bool) {
+// getInlineKeys returns the attached keys if they are stored in l itself.
+func (l *Lease) getInlineKeys() (ids []mvcc.KeyID, isInline bool) {
 	if l.keyCount > inlineKeyCapacity {
 		return nil, false
 	}

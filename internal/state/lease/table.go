@@ -2,7 +2,6 @@ package lease
 
 import (
 	"fmt"
-	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -12,21 +11,27 @@ import (
 	"quorate/internal/state/slotindex"
 )
 
+// Snapshot holds the leases and their keys at one time. Any goroutine may read the result of Table.TakeSnapshot.
+type Snapshot struct {
+	// A free slot has ID 0.
+	slots pagedArray[Lease]
+	// keySets holds the keys of the leases that have more than inlineKeyCapacity.
+	keySets pagedArray[keySet]
+}
+
 // Table holds all leases. A *Lease is valid until that lease is removed or TakeSnapshot is called.
 type Table struct {
-	// A free slot has ID 0.
-	slots       pagedArray[Lease]
-	freeSlots   pagedArray[uint32]
-	slotIndexes *slotindex.Index
+	Snapshot
+	freeSlots, freeKeySets pagedArray[uint32]
+	snapshotCount          uint64
+	slotIndexes            *slotindex.Index
 
 	// queues is indexed by the bit length of the TTL, and usedQueues has a bit for each nonempty one.
 	queues         [64]expiryQueue
 	usedQueues     uint64
 	queuePositions pagedArray[uint32]
 
-	// keySets holds the keys of the leases that have more than inlineKeyCapacity, by lease ID.
-	keySets map[int64]*keySet
-	getKey  func(mvcc.KeyID) []byte
+	getKey func(mvcc.KeyID) []byte
 
 	// hash is the XOR of the hashes of all records.
 	hash uint64
@@ -34,7 +39,7 @@ type Table struct {
 
 // NewTable returns an empty table. getKey resolves the ID of an attached key.
 func NewTable(getKey func(mvcc.KeyID) []byte) *Table {
-	table := &Table{slotIndexes: slotindex.New(), keySets: map[int64]*keySet{}, getKey: getKey}
+	table := &Table{slotIndexes: slotindex.New(), getKey: getKey}
 	for index := range table.queues {
 		table.queues[index].positions = &table.queuePositions
 	}
@@ -120,7 +125,7 @@ func (t *Table) Remove(lease *Lease) {
 		t.usedQueues &^= 1 << lease.getQueueIndex()
 	}
 	t.slotIndexes.Remove(uint64(lease.ID))
-	delete(t.keySets, lease.ID)
+	t.SetKeys(lease, nil, 0)
 	t.freeSlots.appendElement(slotIndex)
 	t.hash ^= lease.computeHash()
 	*lease = Lease{}
@@ -169,15 +174,17 @@ func (t *Table) GetCount() int { return int(t.slots.length - t.freeSlots.length)
 // GetHash returns a hash of all records.
 func (t *Table) GetHash() uint64 { return t.hash }
 
-// TakeSnapshot returns the current leases, in an order that differs between replicas. It copies one
-// pointer per pageLength leases. Any goroutine may iterate over the result, but must not modify a lease.
-func (t *Table) TakeSnapshot() iter.Seq[*Lease] {
-	slots := t.slots.sharePages()
-	return func(yield func(*Lease) bool) {
-		for slotIndex := range slots.length {
-			if slot := slots.getElement(slotIndex); slot.ID != 0 && !yield(slot) {
-				return
-			}
+// TakeSnapshot returns the current leases and their keys. It copies one pointer per pageLength leases.
+func (t *Table) TakeSnapshot() *Snapshot {
+	t.snapshotCount++
+	return &Snapshot{t.slots.sharePages(), t.keySets.sharePages()}
+}
+
+// VisitLeases is an iterator whose order differs between replicas. visit must not modify a lease.
+func (s *Snapshot) VisitLeases(visit func(*Lease) bool) {
+	for slotIndex := range s.slots.length {
+		if slot := s.slots.getElement(slotIndex); slot.ID != 0 && !visit(slot) {
+			return
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func encodeTable(table *Table) (data []byte) {
-	for target := range table.TakeSnapshot() {
+	for target := range table.TakeSnapshot().VisitLeases {
 		data = AppendRecord(data, target.Record)
 	}
 	return data
@@ -88,7 +88,7 @@ func TestSnapshotIgnoresLaterChanges(t *testing.T) {
 	table := NewTable(nil)
 	table.Grant(1, 5, 0)
 	table.Grant(2, 5, 0)
-	snapshot := table.TakeSnapshot()
+	snapshot := table.TakeSnapshot().VisitLeases
 	table.Renew(table.Find(1), time.Second)
 	table.Remove(table.Find(2))
 	table.Grant(3, 5, 0)

@@ -7,10 +7,6 @@ import (
 	"slices"
 )
 
-// smallLimits makes a few records enough to seal and clean slabs, split hash segments,
-// interrupt ReclaimMemory and restore in parallel.
-var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16, maxEagerDeleteCount: 2}
-
 var noUpperBound = []byte{0}
 
 // reporter is the part of testing.T and rapid.T that the checks use.

@@ -16,6 +16,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
@@ -55,6 +56,10 @@ var defaultLimits = limits{
 	restoreTaskSize:     16384,
 	maxEagerDeleteCount: 1024,
 }
+
+// smallLimits makes a few records enough to seal and clean slabs, split hash segments, defer
+// a range delete, interrupt ReclaimMemory and restore in parallel.
+var smallLimits = limits{maxSlabBytes: 1024, maxSegmentSize: 16, maintenanceBudget: 4000, restoreTaskSize: 16, maxEagerDeleteCount: 2}
 
 type state struct {
 	limits     limits
@@ -155,6 +160,13 @@ func (t *totals) addTotals(other totals) {
 
 // New returns an empty store at revision 1.
 func New() *Store { return newStore(defaultLimits) }
+
+// NewForSimulation is New with internal sizes at which a few keys reach the code for large data. It starts no goroutine.
+func NewForSimulation() *Store {
+	serialLimits := smallLimits
+	serialLimits.restoreTaskSize = math.MaxInt32
+	return newStore(serialLimits)
+}
 
 func newStore(storeLimits limits) *Store {
 	initial := newState(storeLimits, 1, 1, 1)
