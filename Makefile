@@ -7,19 +7,19 @@ QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race lint vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-# Static binaries with the deployment files and the manual, in dist/.
+# Static binaries with the deployment files, the manual and the Python package, in dist/.
 release:
 	rm -rf dist
 	set -e; for architecture in amd64 arm64; do \
 		name=quorate-$(VERSION)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-s -w -X quorate/internal/platform/version.release=$(VERSION)' -o dist/$$name/ ./cmd/quorate; \
-		cp -r deploy docs $(wildcard README.md LICENSE) dist/$$name; \
+		cp -r --parents deploy docs README.md CHANGELOG.md python/pyproject.toml $(wildcard python/src/quorate/*.* LICENSE) dist/$$name; \
 		tar -C dist --sort=name --owner=0 --group=0 --remove-files -czf dist/$$name.tar.gz $$name; \
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
@@ -44,7 +44,7 @@ test-sim:
 	go test -timeout 0 ./test/sim -seeds $(SEEDS)
 
 # Real processes under faults; needs root. For a long run: make test-fault FAULT_FLAGS='-run Random -duration 1h -timeout 0'
-test-fault:
+test-fault: bin/python
 	go test -count=1 ./test/fault/audit
 	go test -count=1 -timeout 30m ./test/fault $(FAULT_FLAGS)
 
@@ -69,6 +69,20 @@ test-race: bin/etcd bin/etcdctl
 	go test $(PROCESS_RACE_FLAGS) ./test/e2e ./test/proxy ./test/clients ./test/unique
 	go test -race -skip 'TestEachCheckFailsOnItsFault|TestFleetScenariosPass/stalled-streams' ./internal/bench
 
+# With the newest grpcio and protobuf, and with the oldest supported ones, which are Debian's.
+test-python: build bin/python bin/etcd bin/etcdctl
+	cd python && PYTHONPATH=src ../bin/python/bin/pytest --quiet
+	cd python && PYTHONPATH=src /usr/bin/python3 -m pytest --quiet --ignore tests/test_install.py
+
+PYTHON_SOURCES := --config pyproject.toml . ../test/fault/testdata
+lint-python: bin/python python-proto
+	git diff --exit-code 'python/src/quorate/*_pb2.*'
+	cd python && export PATH=$(CURDIR)/bin/python/bin && ruff check $(PYTHON_SOURCES) && ruff format --check $(PYTHON_SOURCES) && mypy
+
+# The output of Debian's protoc 3.21 runs on every supported protobuf release. That of a newer one does not.
+python-proto:
+	cd python/src && /usr/bin/protoc --python_out . --pyi_out . quorate/_etcd.proto
+
 lint: bin/golangci-lint
 	for module in $(MODULES); do (cd $$module && $(CURDIR)/bin/golangci-lint run) || exit 1; done
 
@@ -80,6 +94,9 @@ clean:
 
 bin/golangci-lint:
 	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+bin/python:
+	micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge python=3.11 grpcio protobuf types-protobuf mypy=2.3 ruff=0.16 pytest pip setuptools
 
 bin/etcd: tools/go.mod
 	go -C tools build -o ../$@ go.etcd.io/etcd/server/v3

@@ -159,7 +159,10 @@ func TestLibraryLeavesPausedServerBehindLoadBalancer(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	backends := newBackends(c)
-	f := newLibraryFixture(t, cluster.StartBalancer(t, backends...))
+	endpoint := cluster.StartBalancer(t, backends...)
+	f := newLibraryFixture(t, endpoint)
+	// gRPC's pings alone would end the connection only after the default TTL.
+	f.store = openLibrary(t, client.Config{Endpoints: []string{endpoint}})
 	lock, cache := f.acquireLock("job"), testutil.RequireResult(f.store.NewCache(f.ctx, "config/"))(t)
 	paused := c.Replicas[f.findServingBackend(backends)]
 	paused.Pause()

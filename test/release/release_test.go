@@ -46,6 +46,7 @@ func TestBinariesServeOutsideCheckout(t *testing.T) {
 			name := "quorate-v9.9.9-linux-" + architecture
 			runProgram(t, extracted, "tar", "-xf", filepath.Join(clone, "dist", name+".tar.gz"))
 			checkStaticBinary(t, filepath.Join(extracted, name, "quorate"), machine)
+			runProgram(t, filepath.Join(extracted, name), "ls", "CHANGELOG.md", "docs/operations.md", "python/pyproject.toml", "python/src/quorate/py.typed")
 		}
 		if err := os.RemoveAll(clone); err != nil {
 			t.Fatal(err)

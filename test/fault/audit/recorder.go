@@ -182,6 +182,12 @@ func retryRequest(description string, send func(context.Context) error) error {
 	}
 }
 
+// GetKeyPrefix returns the prefix of the keys whose changes the history holds.
+func (r *Recorder) GetKeyPrefix() string { return r.prefix }
+
+// GetQueuedLockName returns a lock for which the workers of every queued style contend without pausing.
+func (r *Recorder) GetQueuedLockName() string { return r.prefix + sparsePrefix + "1-false" }
+
 // ReadClock returns the current time in the history's terms.
 func (r *Recorder) ReadClock() time.Duration { return time.Since(r.startTime) }
 

@@ -1,0 +1,55 @@
+"""Sessions, fenced locks, elections and a cache on etcd's v3 API. It works with Quorate and with etcd.
+
+A lock ends before another holder can start, a call that fails leaves no lock behind,
+and a write that may have been applied is never repeated.
+"""
+
+from .cache import Cache, CacheStatus, Snapshot
+from .client import Client
+from .errors import (
+    ClosedError,
+    ClusterChangedError,
+    CompactedError,
+    DeadlineExceededError,
+    LeaseEndedError,
+    LeaseUnconfirmedError,
+    LockHeldError,
+    LockLostError,
+    OutcomeUnknownError,
+    QuorateError,
+    RequestError,
+    SessionEndedError,
+)
+from .lock import Lock
+from .session import Session
+from .transactions import Condition, Delete, Get, HasRevision, HasValue, KeyValue, Operation, Put, TransactionResult
+
+__all__ = [
+    "Cache",
+    "CacheStatus",
+    "Client",
+    "ClosedError",
+    "ClusterChangedError",
+    "CompactedError",
+    "Condition",
+    "DeadlineExceededError",
+    "Delete",
+    "Get",
+    "HasRevision",
+    "HasValue",
+    "KeyValue",
+    "LeaseEndedError",
+    "LeaseUnconfirmedError",
+    "Lock",
+    "LockHeldError",
+    "LockLostError",
+    "Operation",
+    "OutcomeUnknownError",
+    "Put",
+    "QuorateError",
+    "RequestError",
+    "Session",
+    "SessionEndedError",
+    "Snapshot",
+    "TransactionResult",
+]

@@ -1,0 +1,137 @@
+"""Retries and logins."""
+
+from __future__ import annotations
+
+import copy
+import os
+import random
+import threading
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from google.protobuf.message import Message
+
+from . import _etcd_pb2 as pb
+from ._context import Context
+from ._failover import Selector
+from ._link import RANGE_METHOD, Cluster, Link, Metadata, Response
+from ._outcome import TOKEN_MESSAGES, build_refusal, is_definite, is_transient, may_be_executed
+from .errors import DeadlineExceededError, OutcomeUnknownError, QuorateError, RequestError
+
+MIN_RETRY_DELAY = 0.01
+MAX_RETRY_DELAY = 0.5
+_PAGE_KEY_COUNT = 1000
+
+_Result = TypeVar("_Result")
+# The module's shared generator belongs to the application, which may have seeded it.
+_jitter = random.SystemRandom()
+
+
+class Connection:
+    """Sends each request on the selector's current link."""
+
+    def __init__(self, selector: Selector, login: pb.LoginRequest) -> None:
+        self.selector = selector
+        self._login = login
+        self._login_mutex = threading.Lock()
+        self._process_id = os.getpid()
+        self._bound_cluster: Cluster | None = None
+
+    def bind_cluster(self, cluster: Cluster) -> Connection:
+        """Return a connection whose requests raise ClusterChangedError instead of going to another cluster."""
+        bound = copy.copy(self)
+        bound._bound_cluster = cluster
+        return bound
+
+    def is_inherited(self) -> bool:
+        """Return whether this process is a fork, which lacks the client's threads."""
+        return os.getpid() != self._process_id
+
+    def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
+        return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
+
+    def read_pages(self, context: Context, key: bytes, range_end: bytes, page_timeout: float) -> tuple[list[pb.KeyValue], int]:
+        """Return the keys of a range at one revision, and that revision."""
+        key_values: list[pb.KeyValue] = []
+        request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
+        while True:
+            with Context(context, timeout=page_timeout) as page_context:
+                page = self.read_range(page_context, request)
+            key_values += page.key_values
+            request.revision = request.revision or page.header.revision
+            if not page.has_more:
+                return key_values, request.revision
+            request.key = key_values[-1].key + b"\0"
+
+    def send_transaction(
+        self, context: Context, conditions: Sequence[pb.Compare], operations: Sequence[pb.Operation], is_idempotent: bool = False
+    ) -> pb.TxnResponse:
+        is_repeatable = is_idempotent or all(operation.HasField("range") for operation in operations)
+        request = pb.TxnRequest(conditions=conditions, operations=operations)
+        return self.send_request(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse, is_repeatable)
+
+    def send_request(
+        self, context: Context, method: str, request: Message, response_type: type[Response], is_repeatable: bool = True
+    ) -> Response:
+        def send_attempt(link: Link, metadata: Metadata) -> Response:
+            return link.call_method(context, method, request, response_type, metadata, self.selector.generate_delays())
+
+        return self.retry_attempts(context, send_attempt, is_repeatable)
+
+    def retry_attempts(self, context: Context, send_attempt: Callable[[Link, Metadata], _Result], is_repeatable: bool = True) -> _Result:
+        """Try again after a transient error. Unless is_repeatable, stop after the first attempt that may have been executed."""
+        if self.is_inherited():
+            raise QuorateError("the Client was created before a fork, expected one Client for each process")
+        delay, last_failure = MIN_RETRY_DELAY, ""
+        while not (cause := context.get_cause()):
+            link = self.selector.current
+            if self._bound_cluster:
+                self._bound_cluster.context.raise_if_ended()
+            try:
+                return self._send_with_token(context, link, send_attempt)
+            except RequestError as error:
+                if error.code == "UNAVAILABLE":
+                    self.selector.request_search()
+                if not is_repeatable and may_be_executed(error):
+                    raise OutcomeUnknownError(f"the write may or may not have been applied: {error}") from None
+                if not is_transient(error):
+                    raise
+                last_failure = error.message
+            with Context(context, link.use_context) as backoff:
+                backoff.sleep_unless_ended(_jitter.uniform(delay / 2, delay))
+            delay = min(2 * delay, MAX_RETRY_DELAY)
+        if last_failure and isinstance(cause, DeadlineExceededError):
+            raise DeadlineExceededError(f"{cause} (last attempt: {last_failure})")
+        raise cause
+
+    def _send_with_token(self, context: Context, link: Link, send_attempt: Callable[[Link, Metadata], _Result]) -> _Result:
+        if link.is_broken:
+            raise build_refusal(self.selector.last_failure)
+        token = self._fetch_token(context, link) if self._login.name else ""
+        try:
+            return send_attempt(link, [("token", token)] if token else [])
+        except RequestError as error:
+            if not self._login.name or error.message not in TOKEN_MESSAGES:
+                raise
+            if link.cluster.token == token:
+                link.cluster.token = None
+            raise build_refusal(error.message) from None
+
+    def _fetch_token(self, context: Context, link: Link) -> str:
+        if not self._login_mutex.acquire(timeout=MIN_RETRY_DELAY):
+            raise build_refusal("a login is in progress")
+        try:
+            if (token := link.cluster.token) is None:
+                token = link.cluster.token = self._send_login(context, link)
+            return token
+        finally:
+            self._login_mutex.release()
+
+    def _send_login(self, context: Context, link: Link) -> str:
+        try:
+            delays = self.selector.generate_delays()
+            return link.call_method(context, "/etcdserverpb.Auth/Authenticate", self._login, pb.LoginResponse, [], delays).token
+        except RequestError as error:
+            if error.message == "etcdserver: authentication is not enabled":
+                return ""
+            raise error if is_definite(error) else build_refusal(error.message) from None

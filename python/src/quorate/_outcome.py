@@ -1,0 +1,38 @@
+"""What an error proves about the execution of a request. docs/other-languages.md states the rules."""
+
+from .errors import RequestError
+
+_NOT_PROPOSED_TEXT = "there is no connection available"
+_UNKNOWN_CODES = {"UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "DATA_LOSS"}
+# These errors of an executed request have other codes, in earlier releases of the server or in gRPC itself.
+_UNKNOWN_PREFIXES = ("quorate: the request was applied", "quorate: the request was executed", "rpc: call was executed")
+_SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
+
+#: The messages of refusals that a new token may cure.
+TOKEN_MESSAGES = {"etcdserver: invalid auth token", "etcdserver: user name is empty", "etcdserver: revision of auth store is old"}
+
+
+def build_refusal(reason: str) -> RequestError:
+    """Return the transient error of an attempt that the client knows not to have been executed."""
+    return RequestError("UNAVAILABLE", f"{_NOT_PROPOSED_TEXT}: {reason.removeprefix(_NOT_PROPOSED_TEXT + ': ')}")
+
+
+def may_be_executed(error: RequestError) -> bool:
+    if error.code == "UNAVAILABLE" and error.message.startswith(_NOT_PROPOSED_TEXT):
+        return False
+    # grpcio derives some codes from the reset of a stream, so a code proves something only with a server's message.
+    return error.code in _UNKNOWN_CODES or error.message.startswith(_UNKNOWN_PREFIXES) or not error.message.startswith(_SERVER_PREFIXES)
+
+
+def is_overload(error: RequestError) -> bool:
+    return error.code == "RESOURCE_EXHAUSTED" and error.message.startswith("etcdserver: too many requests")
+
+
+def is_transient(error: RequestError) -> bool:
+    """Return whether a further attempt may succeed. That does not make one safe."""
+    return error.code in ("UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED") or is_overload(error)
+
+
+def is_definite(error: RequestError) -> bool:
+    """Return whether error is a rejection that a further attempt would get too."""
+    return error.code not in _UNKNOWN_CODES and not is_overload(error)

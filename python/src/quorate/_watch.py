@@ -1,0 +1,99 @@
+"""Follows a range across endpoints, without gaps or repeats."""
+
+from __future__ import annotations
+
+import dataclasses
+import threading
+from collections.abc import Callable, Iterator
+
+from . import _etcd_pb2 as pb
+from ._connection import Connection
+from ._context import Context
+from ._link import Link, Metadata
+from ._outcome import is_overload
+from .errors import CompactedError, RequestError
+
+PROGRESS_INTERVAL = 1.0
+
+
+@dataclasses.dataclass
+class Watcher:
+    connection: Connection
+    key: bytes
+    #: All changes up to it were handled.
+    revision: int
+    range_end: bytes = b""
+    #: Request a progress notice at every PROGRESS_INTERVAL, and look for another link if it is late.
+    needs_progress: bool = False
+
+    def follow_changes(self, context: Context, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> None:
+        """Pass whole revisions, or no changes for a progress notice, to handle_changes until it returns True."""
+
+        def follow_stream(link: Link, metadata: Metadata) -> None:
+            # Without hasleader, etcd keeps a stream open on a member that is cut off.
+            metadata = [*metadata, ("hasleader", "true"), *([] if self.needs_progress else [("quorate-low-latency", "true")])]
+            answered, is_created = threading.Event(), False
+            with Context(context, link.use_context) as stream_context:
+                for response in link.stream_watch(stream_context, self._generate_requests(stream_context, answered), metadata):
+                    _raise_if_canceled(response)
+                    # A progress notice that precedes the creation says nothing about this watch.
+                    if not is_created:
+                        is_created = response.created
+                    else:
+                        answered.set()
+                        if self._handle_response(response, handle_changes):
+                            return
+            raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
+
+        self.connection.retry_attempts(context, follow_stream)
+
+    def _generate_requests(self, context: Context, answered: threading.Event) -> Iterator[pb.WatchRequest]:
+        # etcd sends no progress notice to a watch that starts in the future, so the last revision is requested again.
+        creation = pb.WatchCreation(key=self.key, range_end=self.range_end, start_revision=self.revision, progress_notify=True)
+        yield pb.WatchRequest(creation=creation)
+        selector = self.connection.selector
+        delay = selector.get_search_delay()
+        while self.needs_progress and not context.get_cause():
+            yield pb.WatchRequest(progress=pb.Empty())
+            if answered.wait(delay):
+                context.sleep_unless_ended(PROGRESS_INTERVAL)
+                answered.clear()
+                delay = selector.get_search_delay()
+            else:
+                selector.request_search()
+                delay = min(2 * delay, PROGRESS_INTERVAL)
+
+    def _handle_response(self, response: pb.WatchResponse, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> bool:
+        changes = [event.key_value for event in response.events if event.key_value.mod_revision > self.revision]
+        # An endpoint that lags behind the previous one says nothing about self.revision.
+        if not changes and (response.events or response.header.revision < self.revision):
+            return False
+        self.revision = changes[-1].mod_revision if changes else response.header.revision
+        return handle_changes(changes)
+
+
+def _raise_if_canceled(response: pb.WatchResponse) -> None:
+    if response.compact_revision > 0:
+        raise CompactedError(f"the changes before revision {response.compact_revision} have left the history")
+    if response.canceled:
+        # The reason may be the Go form of a status: "rpc error: code = CODE desc = MESSAGE".
+        message = response.cancel_reason.split(" desc = ", 1)[-1]
+        refusal = RequestError("RESOURCE_EXHAUSTED", message)
+        raise refusal if is_overload(refusal) else RequestError("PERMISSION_DENIED", message)
+
+
+def wait_for_release(connection: Connection, context: Context, held: pb.KeyValue, revision: int) -> None:
+    """Return once a key that existed at revision is deleted or has another lease."""
+
+    def is_released(current: pb.KeyValue) -> bool:
+        return (current.create_revision, current.lease_id) != (held.create_revision, held.lease_id)
+
+    while True:
+        try:
+            Watcher(connection, held.key, revision).follow_changes(context, lambda changes: any(map(is_released, changes)))
+            return
+        except CompactedError:
+            response = connection.read_range(context, pb.RangeRequest(key=held.key))
+            if all(map(is_released, response.key_values)):
+                return
+            revision = response.header.revision
