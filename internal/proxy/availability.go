@@ -13,7 +13,6 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
 const (
@@ -139,7 +138,7 @@ func (p *Proxy) CheckReady(ctx context.Context) error {
 func (p *Proxy) handleProbe(batch *rpc.Batch, call rpc.Call, request []byte) {
 	switch own := *p.status.Load(); {
 	case call.GetMetadata(separateMetadataKey) != "":
-		p.newSeparateHandler(wire.ProbeMethod)(batch, call, request)
+		p.acceptCall(batch, call, forwardedProbeMethod, request)
 	case own.Tier == 0 || p.getTimeSinceSuccess() > unhealthyTimeout:
 		call.Fail(batch, p.getUnavailableError(false))
 	default:

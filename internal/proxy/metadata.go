@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -43,15 +42,6 @@ func (p *Proxy) getToken(info rpc.CallInfo) string {
 		return p.identity.getToken()
 	}
 	return getOwnToken(info)
-}
-
-// admitCaller describes the client of a call, or returns the error that refuses the call.
-func (p *Proxy) admitCaller(info rpc.CallInfo) (batchrpc.Caller, error) {
-	caller := batchrpc.Caller{Token: p.getToken(info), Host: info.GetRemoteHost(), ClientID: info.GetConnectionID(), RequiresLeader: requiresLeader(info)}
-	if len(caller.Token) > maxMetadataBytes {
-		return caller, errMetadataSize
-	}
-	return caller, p.checkAvailability(caller.RequiresLeader)
 }
 
 // methodCache holds encoded request headers, by path and metadata.

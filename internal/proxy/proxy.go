@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"log/slog"
@@ -15,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"quorate/internal/platform/budget"
@@ -35,12 +33,12 @@ const (
 	DefaultRebalanceInterval = 10 * time.Second
 )
 
-// Options configures a Proxy. A zero field, except Endpoints and Name, selects its default.
+// Options configures a Proxy. A zero field, except Endpoints and the names, selects its default.
 type Options struct {
 	// Endpoints lists replicas, of which one suffices to discover the others, or other proxies.
 	Endpoints []string
-	// Name is the same after a restart, differs between proxies, and cannot be guessed on other machines.
-	Name string
+	// SocketName and AddressName are those of wire.Registration. Serve sets them.
+	SocketName, AddressName [16]byte
 	// BuildTLSConfig returns the configuration for one connection. The default is plaintext.
 	BuildTLSConfig func(endpoint string) *tls.Config
 	// LendsIdentity makes clients without a token act as the user of the proxy's certificate.
@@ -75,16 +73,16 @@ type Proxy struct {
 	keepAlives keepAliveStreams
 	locks      *lock.Service
 	watches    *feed.Client
+	// localConn makes calls that take the same path as those of clients.
+	localConn grpc.ClientConnInterface
 
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
 	separateCalls                  *separateCallSlots
 	largeReads                     largeReadPredictor
 	relayCounts                    [clientBucketCount]atomic.Int32
-	// writeRevision is the highest revision of an acknowledged write.
-	writeRevision                 atomic.Int64
-	load                          batchrpc.LoadMeter
-	connectionCount, refusalCount atomic.Uint64
+	load                           batchrpc.LoadMeter
+	connectionCount, refusalCount  atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
@@ -103,9 +101,8 @@ func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, erro
 		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index, probeTimer: probeTimer})
 	}
 	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, rpc.NewWakeSignal()
-	nameHash := sha256.Sum256([]byte(options.Name))
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
-		Name: [16]byte(nameHash[:]), Send: p.writeRoute.channel.Send, RunAfter: runAfter, GenerateSecret: generateSecret,
+		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writeRoute.channel.Send, GenerateSecret: generateSecret,
 	})
 	if options.LendsIdentity {
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
@@ -119,31 +116,13 @@ func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, erro
 }
 
 func (p *Proxy) registerHandlers(router *rpc.Router) {
-	for _, service := range []*grpc.ServiceDesc{&pb.Lease_ServiceDesc, &pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc} {
-		for _, method := range service.Methods {
-			path := "/" + service.ServiceName + "/" + method.MethodName
-			router.HandleUnary(path, p.newSeparateHandler(path))
-		}
-	}
-	for _, kind := range []batchrpc.Kind{
-		batchrpc.KindRange, batchrpc.KindPut, batchrpc.KindDelete, batchrpc.KindTxn, batchrpc.KindCompact, batchrpc.KindGrant, batchrpc.KindRevoke,
-	} {
-		router.HandleUnary(kind.GetMethod(), p.newBatchedHandler(kind))
-		// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
-		if kind != batchrpc.KindGrant && kind != batchrpc.KindRevoke {
-			router.RefuseUnderOverload(kind.GetMethod(), func(_ rpc.CallInfo, callCount int) { p.refusalCount.Add(uint64(callCount)) })
-		}
-	}
-	router.HandleStream(pb.Lease_LeaseKeepAlive_FullMethodName, p.acceptKeepAlive)
+	p.registerForwardedMethods(router)
 	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(&p.load, p.acceptDownstreamProxy))
-	for _, path := range []string{batchrpc.FetchMethod, wire.RenewTokenMethod, wire.ListLeasedKeysMethod, wire.BreakLockMethod, wire.WithdrawKeyMethod} {
-		router.HandleUnary(path, p.newSeparateHandler(path))
-	}
+	p.localConn = grpcbridge.NewLocalConn(router)
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
-	p.locks = lock.Register(router, grpcbridge.NewLocalConn(router), p.options.OutputBudget, nil)
+	p.locks = lock.Register(router, p.localConn, p.options.OutputBudget, nil)
 	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
 	p.registerWatches(router)
-	router.HandleUnknown(p.newRelayHandler)
 }
 
 // Run keeps the upstream connections until ctx ends.

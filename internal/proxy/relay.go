@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -16,106 +15,74 @@ const maxRelaysPerWorker = 256
 
 var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the limit of %d relayed streams per connection is reached", maxRelaysPerWorker)
 
-// relay copies the messages of any call in both directions, with flow control and cancellation.
-// It is the Receiver of the client's side; relayResponses is that of the replica's.
+// relay is both the callClient and the dedicatedStream of a call with one request and any number of responses, which it
+// copies with flow control and cancellation. It is the Receiver of the client's side; relayResponses is that of the replica's.
 type relay struct {
-	proxy      *Proxy
-	path       string
-	downstream rpc.ServerStream
+	rpc.ServerStream
+	proxy  *Proxy
+	method *method
 	// openCount counts the relays of the same worker.
 	openCount *atomic.Int32
+	// call is nil before the request.
+	call *forwardedCall
 
 	mutex sync.Mutex
 	// upstream is nil between attempts.
-	upstream rpc.ClientStream
-	link     *link
-	// requests holds the client's messages until they are sent, and afterwards while isRepeatable.
-	requests [][]byte
-	// isRepeatable is set while the call has at most one small request, and no response.
-	isRepeatable           bool
-	attemptCount           int
-	isHalfClosed, isClosed bool
+	upstream              rpc.ClientStream
+	link                  *link
+	hasResponse, isClosed bool
 }
 
-func (p *Proxy) newRelayHandler(path string) rpc.StreamHandler {
+func (p *Proxy) newRelayHandler(m *method) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
-		r := &relay{proxy: p, path: path, downstream: downstream, openCount: &p.relayCounts[getWorkerBucket(downstream)], isRepeatable: isRepeatableByMethod[path]}
+		r := &relay{ServerStream: downstream, proxy: p, method: m, openCount: &p.relayCounts[getWorkerBucket(downstream)]}
 		if r.openCount.Add(1) > maxRelaysPerWorker {
-			downstream.Finish(batch, errRelayCount)
-		} else {
-			go r.connectUpstream()
+			r.Finish(batch, errRelayCount)
 		}
 		return r
 	}
 }
 
-func (r *relay) connectUpstream() {
-	var batch rpc.Batch
-	defer batch.Flush()
-	if err := r.openUpstream(&batch); err != nil {
-		r.downstream.Finish(&batch, err)
+func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
+	if r.call != nil {
+		r.Finish(batch, rpc.ErrExtraRequest)
+		return
+	}
+	r.call = r.proxy.acceptCall(batch, r, r.method, message)
+	r.call.stream = r
+}
+
+func (r *relay) HandleHalfClose(batch *rpc.Batch) {
+	if r.call == nil {
+		r.Finish(batch, rpc.ErrMissingRequest)
 	}
 }
 
-func (r *relay) openUpstream(batch *rpc.Batch) error {
-	method, err := r.proxy.methods.getMethod(r.path, r.downstream, r.proxy.getToken(r.downstream))
-	if err != nil {
-		return err
-	}
-	l, err := r.proxy.waitForLink(r.downstream)
-	if err != nil {
-		return err
+func (r *relay) Fail(batch *rpc.Batch, err error) { r.Finish(batch, rpc.ConvertCallFailure(err)) }
+
+func (r *relay) sendAttempt(batch *rpc.Batch) {
+	l, headers := r.call.prepareStream(batch)
+	if l == nil {
+		return
 	}
 	defer l.releaseReference()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isClosed {
-		return nil
-	}
-	r.link, r.attemptCount = l, r.attemptCount+1
-	r.upstream = l.openStream(batch, method, relayResponses{r})
+	r.link, r.upstream = l, l.openStream(batch, headers, relayResponses{r})
 	l.addMovableCall(r)
-	for _, request := range r.requests {
-		r.upstream.Send(batch, request)
+	r.upstream.Send(batch, r.call.request)
+	if r.upstream.CloseSend(batch); r.isClosed {
+		r.upstream.Cancel(batch)
 	}
-	r.downstream.SetReceivePaused(batch, !r.upstream.IsWritable())
-	if !r.isRepeatable {
-		r.requests = nil
-	}
-	if r.isHalfClosed {
-		r.upstream.CloseSend(batch)
-	}
-	return nil
 }
+
+func (r *relay) releaseStream(*rpc.Batch) { r.call.request = nil }
 
 func (r *relay) leaveAbandonedLink() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isRepeatable && r.upstream != nil && r.link.isAbandoned.Load() {
+	if r.method.isRepeatable && !r.hasResponse && r.upstream != nil && r.link.isAbandoned.Load() {
 		cancelStream(r.upstream)
-	}
-}
-
-func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isRepeatable = r.isRepeatable && len(r.requests) == 0 && len(message) <= maxBatchedReadBytes
-	if r.upstream == nil || r.isRepeatable {
-		r.requests = append(r.requests, bytes.Clone(message))
-	}
-	if r.upstream != nil {
-		r.upstream.Send(batch, message)
-	}
-	if r.upstream == nil || !r.upstream.IsWritable() {
-		r.downstream.SetReceivePaused(batch, true)
-	}
-}
-
-func (r *relay) HandleHalfClose(batch *rpc.Batch) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isHalfClosed = true; r.upstream != nil {
-		r.upstream.CloseSend(batch)
 	}
 }
 
@@ -142,8 +109,12 @@ func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isRepeatable = false
-	if r.downstream.Send(batch, message); !r.downstream.IsWritable() {
+	if !r.hasResponse {
+		// No further attempt is possible, and an unread stream must not hold a share of the calls.
+		r.hasResponse = true
+		r.call.releaseCall(batch)
+	}
+	if r.Send(batch, message); !r.IsWritable() {
 		r.upstream.SetReceivePaused(batch, true)
 	}
 }
@@ -153,7 +124,7 @@ func (relayResponses) HandleHalfClose(*rpc.Batch) {}
 func (s relayResponses) HandleWritable(batch *rpc.Batch) {
 	s.relay.mutex.Lock()
 	defer s.relay.mutex.Unlock()
-	s.relay.downstream.SetReceivePaused(batch, false)
+	s.relay.SetReceivePaused(batch, false)
 }
 
 func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
@@ -161,10 +132,9 @@ func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.link.removeMovableCall(r)
-	if err = r.link.convertCallError(err); r.isRepeatable && canRepeatCall(r.path, r.attemptCount, err) {
-		r.upstream = nil
-		go r.connectUpstream()
+	if r.upstream, err = nil, r.link.convertCallError(err); r.hasResponse {
+		r.Finish(batch, err)
 	} else {
-		r.downstream.Finish(batch, err)
+		r.call.failAttempt(batch, err)
 	}
 }

@@ -1,15 +1,26 @@
 package proxy
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/internal/service/keepalive"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
+
+// renewalTokenDelay precedes each request for a renewal token. It exempts the streams of a single renewal.
+const renewalTokenDelay = 250 * time.Millisecond
 
 // keepAliveStreams holds the open LeaseKeepAlive calls.
 type keepAliveStreams struct {
@@ -21,32 +32,46 @@ type keepAliveStreams struct {
 // response to a renewal that was sent after the request arrived.
 type keepAliveStream struct {
 	keepalive.Stream
-	proxy  *Proxy
-	caller batchrpc.Caller
+	proxy *Proxy
+	// renewalToken, if not nil, replaces the client's own token, whose expiry an open stream outlives.
+	renewalToken atomic.Pointer[string]
 }
 
+// renewal is the callClient of one request of a keepAliveStream.
 type renewal struct {
+	rpc.CallInfo
 	stream  *keepAliveStream
-	route   *readRoute
-	caller  batchrpc.Caller
-	request []byte
 	ordinal uint64
-	// isRepeated marks the second attempt of a renewal whose lent token was refused.
-	isRepeated    bool
-	requestBuffer [11]byte
 }
 
 func (p *Proxy) acceptKeepAlive(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
-	caller, err := p.admitCaller(transport)
-	if err != nil {
+	if err := p.checkAvailability(requiresLeader(transport)); err != nil {
 		return rpc.NewRefusingHandler(err)(batch, transport)
 	}
-	s := &keepAliveStream{proxy: p, caller: caller}
+	s := &keepAliveStream{proxy: p}
 	s.Transport, s.Renewer = transport, s
+	if getOwnToken(transport) != "" {
+		s.scheduleTokenRequest()
+	}
 	p.keepAlives.mutex.Lock()
 	defer p.keepAlives.mutex.Unlock()
 	p.keepAlives.streams[s] = struct{}{}
 	return s
+}
+
+func (s *keepAliveStream) scheduleTokenRequest() {
+	time.AfterFunc(renewalTokenDelay, func() {
+		if s.Transport.IsAbandoned() {
+			return
+		}
+		var token wrapperspb.StringValue
+		err := s.proxy.localConn.Invoke(rpc.WithCallInfo(context.Background(), s.Transport), wire.IssueRenewalTokenMethod, &emptypb.Empty{}, &token)
+		if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
+			s.scheduleTokenRequest()
+		} else if token.Value != "" {
+			s.renewalToken.Store(&token.Value)
+		}
+	})
 }
 
 // failAll ends every stream because no upstream is available.
@@ -69,60 +94,34 @@ func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
 }
 
 func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
-	if !s.proxy.renewalCalls.reserveCall(s.caller.ClientID, 0) {
+	if !s.proxy.renewalCalls.reserveCall(s.Transport.GetConnectionID(), 0) {
 		// A stream with renewals in flight is only slowed down.
 		if isWaiting, _ := s.GetProgressLocked(); !isWaiting {
 			s.FinishLocked(batch, s.proxy.recordRefusal())
 		}
 		return false
 	}
-	r := &renewal{stream: s, caller: s.caller, ordinal: ordinal}
-	r.request = wire.AppendInt(r.requestBuffer[:0], wire.LeaseIDField, leaseID)
-	r.sendLocked(batch)
+	s.proxy.acceptCall(batch, &renewal{s.Transport, s, ordinal}, renewMethod, wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID))
 	return true
 }
 
-func (r *renewal) sendLocked(batch *rpc.Batch) {
-	r.caller.Token = r.stream.proxy.getToken(r.stream.Transport)
-	var channel *batchrpc.Channel
-	channel, r.route = r.stream.proxy.selectRenewalChannel(batch)
-	channel.Send(batch, r)
-}
-
-// sendAgain drops the renewal of a client that has gone, which must not extend its lease any further.
-func (r *renewal) sendAgain(batch *rpc.Batch) {
-	s := r.stream
-	s.Mutex.Lock()
-	defer s.Mutex.Unlock()
-	if s.IsFinishedLocked() {
-		s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
-	} else {
-		r.sendLocked(batch)
+func (r *renewal) GetMetadata(key string) string {
+	if token := r.stream.renewalToken.Load(); token != nil && key == rpctypes.TokenFieldNameGRPC {
+		return *token
 	}
+	return r.CallInfo.GetMetadata(key)
 }
 
-func (r *renewal) GetRequest() batchrpc.Request {
-	return batchrpc.Request{Kind: batchrpc.KindRenew, Caller: &r.caller, Body: r.request}
+// IsAbandoned drops the renewal of a client that has gone, which must not extend its lease any further.
+func (r *renewal) IsAbandoned() bool { return r.stream.Transport.IsAbandoned() }
+
+func (r *renewal) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+	r.completeRenewal(batch, parts, nil)
 }
 
-func (r *renewal) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
-	s := r.stream
-	var err error
-	switch response.Form {
-	case batchrpc.FormMessage:
-		s.proxy.recordProgress(batch, r.route)
-	case batchrpc.FormRetry:
-		runAfter(retryDelay, r.sendAgain)
-		return
-	default:
-		if err = response.GetError(); !r.isRepeated && s.proxy.identity.isRefused(s.Transport, err) {
-			r.isRepeated = true
-			s.proxy.identity.replaceToken(batch, r.caller.Token, r.sendAgain)
-			return
-		}
-	}
-	s.proxy.renewalCalls.releaseCall(r.caller.ClientID, 0)
-	parts := buildMessageParts(response, nil)
-	s.CompleteRenewal(batch, r.ordinal, parts[:], err)
-	messagePool.Put(parts)
+func (r *renewal) Fail(batch *rpc.Batch, err error) { r.completeRenewal(batch, nil, err) }
+
+func (r *renewal) completeRenewal(batch *rpc.Batch, parts [][]byte, err error) {
+	r.stream.proxy.renewalCalls.releaseCall(r.GetConnectionID(), 0)
+	r.stream.CompleteRenewal(batch, r.ordinal, parts, err)
 }

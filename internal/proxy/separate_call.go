@@ -1,54 +1,19 @@
 package proxy
 
 import (
-	"bytes"
-	"context"
-	"errors"
 	"sync/atomic"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"quorate/internal/kv/outcome"
-	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
-const (
-	// maxAttempts bounds how often a separate or relayed call is sent without progress.
-	maxAttempts = 5
-	// separateCallBytes is the memory of a separate call whose client does not read.
-	separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
-)
+// separateCallBytes is the memory of a separate call whose client does not read.
+const separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
 
-// isRepeatableByMethod lists the separate and relayed calls that are sent again if their connection fails. Only a read-only Txn is separate.
-var isRepeatableByMethod = map[string]bool{
-	pb.KV_Range_FullMethodName:              true,
-	pb.KV_RangeStream_FullMethodName:        true,
-	pb.Maintenance_Snapshot_FullMethodName:  true,
-	wire.RenewTokenMethod:                   true,
-	wire.ListLeasedKeysMethod:               true,
-	pb.KV_Txn_FullMethodName:                true,
-	pb.Lease_LeaseTimeToLive_FullMethodName: true,
-	pb.Lease_LeaseLeases_FullMethodName:     true,
-	pb.Auth_Authenticate_FullMethodName:     true,
-	pb.Cluster_MemberList_FullMethodName:    true,
-	pb.Maintenance_Status_FullMethodName:    true,
-}
-
-// separateCall completes a client's unary call by an upstream call of its own. Only a response of over one chunk needs a goroutine.
+// separateCall is the dedicatedStream of a unary call. Only a response of over one chunk needs a goroutine.
 type separateCall struct {
-	proxy   *Proxy
-	call    rpc.Call
-	path    string
-	request []byte
-	// clientID and workerBucket outlive call.
-	clientID, workerBucket uint64
-	reservedBytes          int
-
-	// Attempts do not overlap, and each owns these fields. token is that of the latest.
-	token        string
-	attemptCount int
+	*forwardedCall
+	// workerBucket outlives the client's call.
+	workerBucket uint64
 	hasMemory    bool
 
 	// response is that of the latest attempt.
@@ -56,117 +21,69 @@ type separateCall struct {
 	isCanceled atomic.Bool
 }
 
-// newSeparateHandler returns the handler of a unary method that does not travel in batches.
-func (p *Proxy) newSeparateHandler(path string) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		if p.calls.reserveCall(call.GetConnectionID(), len(request)) {
-			p.forwardSeparately(batch, call, path, bytes.Clone(request), len(request))
-		} else {
-			call.Fail(batch, p.recordRefusal())
-		}
-	}
-}
-
-// forwardSeparately completes call, and then releases its reservation of reservedBytes in p.calls. It keeps request.
-func (p *Proxy) forwardSeparately(batch *rpc.Batch, call rpc.Call, path string, request []byte, reservedBytes int) {
-	c := &separateCall{
-		proxy: p, call: call, path: path, request: request,
-		clientID: call.GetConnectionID(), workerBucket: getWorkerBucket(call), reservedBytes: reservedBytes,
-	}
-	call.NotifyAbandoned(c)
-	p.separateCalls.requestSlot(batch, c.workerBucket, c)
+// sendSeparately makes all further attempts separate calls, and starts one when the worker has a slot.
+func (c *forwardedCall) sendSeparately(batch *rpc.Batch) {
+	separate := &separateCall{forwardedCall: c, workerBucket: getWorkerBucket(c.client)}
+	c.stream = separate
+	c.NotifyAbandoned(separate)
+	c.proxy.separateCalls.requestSlot(batch, separate.workerBucket, c)
 }
 
 // Cancel implements rpc.Canceler.
 func (c *separateCall) Cancel() {
 	c.isCanceled.Store(true)
 	if response := c.response.Load(); response != nil {
-		go cancelStream(response.stream)
+		response.executor.Post(rpc.FlusherFunc(response.stream.Cancel))
 	}
 }
 
-// FlushBatch starts an attempt of a call that has a slot.
-func (c *separateCall) FlushBatch(batch *rpc.Batch) {
-	if err := c.startAttempt(batch); err != nil {
+func (c *separateCall) sendAttempt(batch *rpc.Batch) {
+	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(separateCallBytes); !c.hasMemory {
+		c.retryCall(batch)
+	} else if l, headers := c.prepareStream(batch); l != nil {
+		c.openResponse(batch, l, headers, c.request, c)
+	}
+}
+
+// prepareStream returns the link for a dedicated stream, which the caller must release, and the stream's headers.
+// If it returns nil, it has ended the attempt.
+func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.Method) {
+	// The call may have waited since startAttempt.
+	err := c.checkAttempt()
+	if err == nil {
+		headers, err = c.proxy.methods.getMethod(c.method.path, c.client, c.caller.Token)
+	}
+	switch {
+	case err != nil:
 		c.failCall(batch, err)
+		return nil, nil
+	case c.method == fetchMethod:
+		l = c.proxy.writeRoute.acquireLink()
+	default:
+		l = c.proxy.selectReadRoute(batch).acquireLink()
 	}
-}
-
-func (c *separateCall) startAttempt(batch *rpc.Batch) error {
-	p := c.proxy
-	if c.isCanceled.Load() {
-		return context.Canceled
+	if l == nil {
+		c.retryCall(batch)
+	} else {
+		c.streamCount++
 	}
-	c.token = p.getToken(c.call)
-	method, err := p.methods.getMethod(c.path, c.call, c.token)
-	if err != nil {
-		return err
-	}
-	if c.hasMemory = c.hasMemory || p.options.OutputBudget.TryReserve(separateCallBytes); c.hasMemory {
-		if l := c.acquireLink(batch); l != nil {
-			c.attemptCount++
-			c.openResponse(batch, l, method, c.request, c)
-			return nil
-		}
-	}
-	if err = p.checkAvailability(requiresLeader(c.call)); err == nil {
-		runAfter(retryDelay, c.FlushBatch)
-	}
-	return err
-}
-
-// acquireLink returns any open link, because Status and similar calls are useful without a quorum.
-func (c *separateCall) acquireLink(batch *rpc.Batch) *link {
-	if c.path == batchrpc.FetchMethod {
-		return c.proxy.writeRoute.acquireLink()
-	}
-	return c.proxy.selectReadRoute(batch).acquireLink()
-}
-
-// isResumable reports whether a further attempt can be made to return the same response.
-func (c *separateCall) isResumable() bool { return c.path == pb.KV_Range_FullMethodName }
-
-func (c *separateCall) canRepeat(err error) bool {
-	return !c.isCanceled.Load() && canRepeatCall(c.path, c.attemptCount, err)
-}
-
-func canRepeatCall(path string, attemptCount int, err error) bool {
-	return err != nil && attemptCount < maxAttempts &&
-		(errors.Is(err, rpc.ErrNotProcessed) || (isRepeatableByMethod[path] && isLinkFailure(err)))
+	return l, headers
 }
 
 // handleResult ends an attempt that has passed nothing on to the client.
 func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error) {
-	switch identity := c.proxy.identity; {
-	case err == nil:
-		c.proxy.largeReads.recordResponse(c.clientID, len(message))
-		c.call.Reply(batch, message)
-		c.releaseCall(batch)
-	case c.attemptCount < maxAttempts && identity.isRefused(c.call, err):
-		identity.replaceToken(batch, c.token, c.FlushBatch)
-	case errors.Is(err, rpc.ErrTooManyCalls):
-		c.attemptCount--
-		runAfter(retryDelay, c.FlushBatch)
-	case c.canRepeat(err):
-		batch.Defer(c)
-	default:
-		c.failCall(batch, err)
+	if err != nil {
+		c.failAttempt(batch, err)
+		return
 	}
-}
-
-func (c *separateCall) failCall(batch *rpc.Batch, err error) {
-	if c.path == batchrpc.FetchMethod {
-		err = outcome.ErrResponseLost
-	}
-	c.call.Fail(batch, err)
+	c.proxy.largeReads.recordResponse(c.caller.ClientID, len(message))
+	c.client.(rpc.Call).Reply(batch, message)
 	c.releaseCall(batch)
 }
 
-func (c *separateCall) releaseCall(batch *rpc.Batch) {
-	p := c.proxy
+func (c *separateCall) releaseStream(batch *rpc.Batch) {
 	if c.hasMemory {
-		p.options.OutputBudget.Release(separateCallBytes)
+		c.proxy.options.OutputBudget.Release(separateCallBytes)
 	}
-	p.calls.releaseCall(c.clientID, c.reservedBytes)
-	p.separateCalls.releaseSlot(batch, c.workerBucket)
+	c.proxy.separateCalls.releaseSlot(batch, c.workerBucket)
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -15,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sys/unix"
 
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
@@ -64,7 +61,7 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if config.Name, err = deriveName(clientListener.Addr()); err != nil {
+	if config.SocketName, config.AddressName, err = deriveNames(clientListener.Addr()); err != nil {
 		return err
 	}
 	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {
@@ -112,22 +109,6 @@ func Serve(ctx context.Context, config Config) error {
 	// The timeout covers a failover.
 	server.Drain(unavailableTimeout)
 	return err
-}
-
-// deriveName returns the Options.Name of the proxy that listens on address. Only one process at a time can
-// do so in one boot, whose random ID other machines do not know. A port belongs to its network namespace.
-// A Unix socket belongs to its directory, which a replaced container mounts again.
-func deriveName(address net.Addr) (string, error) {
-	scopePath, localName := "/proc/self/ns/net", address.String()
-	if address.Network() == "unix" && !strings.HasPrefix(localName, "@") {
-		scopePath, localName = filepath.Dir(localName), filepath.Base(localName)
-	}
-	var scope unix.Stat_t
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err = errors.Join(err, unix.Stat(scopePath, &scope)); err != nil {
-		return "", fmt.Errorf("identify this proxy by its boot and %s: %w", scopePath, err)
-	}
-	return fmt.Sprint(string(bootID), scope.Dev, scope.Ino, "/", localName), nil
 }
 
 // startPollers gives each of several cores a poller thread. One core needs no thread of its own.

@@ -10,8 +10,10 @@ import (
 )
 
 func TestNameFollowsSocketDirectory(t *testing.T) {
-	deriveSocketName := func(directory string) string {
-		return testutil.RequireResult(deriveName(&net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")}))(t)
+	deriveSocketName := func(directory string) [16]byte {
+		name, _, err := deriveNames(&net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")})
+		testutil.RequireNoError(t, err)
+		return name
 	}
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	alias := filepath.Join(otherDirectory, "alias")

@@ -38,14 +38,17 @@ type streamedResponse struct {
 	sentChecksum         uint32
 }
 
+// isResumable reports whether a further attempt can be made to return the same response.
+func (c *separateCall) isResumable() bool { return c.method == rangeMethod }
+
 // streamResponse completes the call. source must hold a full chunk.
 func (c *separateCall) streamResponse(source *upstreamResponse) {
 	s := streamedResponse{separateCall: c, source: source}
-	c.proxy.largeReads.recordResponse(c.clientID, source.totalBytes)
+	c.proxy.largeReads.recordResponse(c.caller.ClientID, source.totalBytes)
 	var encodedHeader []byte
 	s.header, encodedHeader = s.readHeader()
 	s.bodyBytes = source.totalBytes - len(encodedHeader)
-	c.call.ReplyInParts(rpc.PartialResponse{
+	c.client.(rpc.Call).ReplyInParts(rpc.PartialResponse{
 		TotalBytes: source.totalBytes,
 		Timeout:    baseTransferTimeout + time.Duration(source.totalBytes/minTransferBytesPerSecond)*time.Second,
 		WritePart: func(write func([]byte)) error {
@@ -82,7 +85,7 @@ func (s *streamedResponse) getChunk() []byte {
 
 func (s *streamedResponse) writeChunk(write func([]byte)) error {
 	chunk := s.getChunk()
-	for s.attemptCount = 1; s.canRepeat(s.nextErr) && !errors.Is(s.nextErr, errResponseChanged); chunk = s.getChunk() {
+	for s.streamCount = 1; s.canReopenStream(s.nextErr) && !errors.Is(s.nextErr, errResponseChanged); chunk = s.getChunk() {
 		s.next.ClearBytes()
 		if err := s.resumeResponse(); err != nil {
 			s.next.ClearBytes()
@@ -124,12 +127,12 @@ func (s *streamedResponse) resumeResponse() error {
 func (s *streamedResponse) reopenSource() error {
 	var batch rpc.Batch
 	defer batch.Flush()
-	s.attemptCount++
-	method, err := s.proxy.methods.getMethod(s.path, s.call, s.proxy.getToken(s.call))
+	s.streamCount++
+	headers, err := s.proxy.methods.getMethod(s.method.path, s.client, s.proxy.getToken(s.client))
 	if err != nil {
 		return err
 	}
-	l, err := s.proxy.waitForLink(s.call)
+	l, err := s.proxy.waitForLink(s.client)
 	if err != nil {
 		return err
 	}
@@ -137,7 +140,7 @@ func (s *streamedResponse) reopenSource() error {
 	if s.isResumable() {
 		request = pinRangeRevision(request, s.header.Revision)
 	}
-	s.source = s.openResponse(&batch, l, method, request, nil)
+	s.source = s.openResponse(&batch, l, headers, request, nil)
 	return nil
 }
 

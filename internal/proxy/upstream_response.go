@@ -27,6 +27,7 @@ var errIncompleteResponse = status.Error(codes.Internal, "quorate proxy: the ups
 // upstreamResponse is one attempt of a separateCall. It receives the response in chunks, without assembling its message.
 type upstreamResponse struct {
 	link        *link
+	executor    rpc.Executor
 	isResumable bool
 
 	mutex sync.Mutex
@@ -47,14 +48,14 @@ type upstreamResponse struct {
 
 // openResponse takes over the caller's reference to l. owner is c or nil.
 func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Method, request []byte, owner *separateCall) *upstreamResponse {
-	r := &upstreamResponse{link: l, isResumable: c.isResumable(), owner: owner}
+	r := &upstreamResponse{link: l, executor: batch.GetExecutor(), isResumable: c.isResumable(), owner: owner}
 	r.changes.L, r.chunks = &r.mutex, r.firstChunk[:0]
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stream = l.conn.OpenStream(batch, method, r)
 	r.stream.Send(batch, request)
 	r.stream.CloseSend(batch)
-	if isRepeatableByMethod[c.path] {
+	if c.method.isRepeatable {
 		l.addMovableCall(r)
 	}
 	if c.response.Store(r); c.isCanceled.Load() {

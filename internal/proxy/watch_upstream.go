@@ -1,6 +1,10 @@
 package proxy
 
 import (
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
@@ -21,6 +25,16 @@ func (u watchUpstream) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver
 }
 
 func (u watchUpstream) GetToken(info rpc.CallInfo) string { return u.proxy.getToken(info) }
+
+func (u watchUpstream) RenewToken(batch *rpc.Batch, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool {
+	// A feed reports only the text of an error.
+	for _, err := range []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty} {
+		if strings.HasSuffix(refusal, rpctypes.ErrorDesc(err)) {
+			return u.proxy.renewToken(batch, info, token, err, replacementCount, retry)
+		}
+	}
+	return false
+}
 
 func (u watchUpstream) GetHeader() wire.Header { return u.proxy.status.Load().Header }
 

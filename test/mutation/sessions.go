@@ -26,7 +26,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"read passes a canceled write", "internal/transport/batchrpc/session.go",
-		"if requiredCount == 0 ||", "if true ||",
+		"if !s.HasCanceledWrite() {", "if true {",
 		sessionSeeds,
 	},
 	{

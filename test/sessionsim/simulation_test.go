@@ -21,6 +21,7 @@ import (
 	"quorate/internal/state/session"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -37,7 +38,7 @@ type call struct {
 	simulation *simulation
 	index      int
 	process    *process
-	write      *batchrpc.Write
+	write      rpc.Canceler
 	// revision is 0 until the write is executed. previousValue is the register's value before that.
 	revision      int64
 	previousValue string
@@ -160,16 +161,16 @@ func (s *simulation) runRandomStep() {
 
 func (s *simulation) startProcess() {
 	started := new(process)
+	s.batch = *(&reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) {
+		s.timers = append(s.timers, func() {
+			if !started.isKilled {
+				task.FlushBatch(&s.batch)
+			}
+		})
+	}}).NewBatch()
 	started.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		Send: func(_ *rpc.Batch, exchange batchrpc.Exchange) {
 			s.transmissions = append(s.transmissions, &transmission{process: started, exchange: exchange})
-		},
-		RunAfter: func(_ time.Duration, task func(*rpc.Batch)) {
-			s.timers = append(s.timers, func() {
-				if !started.isKilled {
-					task(&s.batch)
-				}
-			})
 		},
 		GenerateSecret: s.random.Uint64,
 	})
@@ -189,8 +190,12 @@ func (s *simulation) startCall() {
 	s.calls = append(s.calls, c)
 	body := testutil.RequireResult(proto.Marshal(&pb.PutRequest{Key: registerKey, Value: []byte(strconv.Itoa(c.index)), PrevKv: true}))(s.t)
 	request := batchrpc.Request{Kind: batchrpc.KindPut, Caller: &batchrpc.Caller{}, Body: body}
-	s.process.session.StartWrite(&s.batch, request, c, func(write *batchrpc.Write) { c.write = write })
+	s.process.session.StartWrite(&s.batch, request, c)
 }
+
+func (c *call) NotifyAbandoned(canceler rpc.Canceler) { c.write = canceler }
+
+func (*call) AwaitsOutcome() bool { return false }
 
 // cancelCall is a client that gives up on a write, and then reads to learn its outcome.
 func (s *simulation) cancelCall() {

@@ -183,5 +183,9 @@ func (p *proxy) GetToken(info rpc.CallInfo) string {
 	return p.hostToken
 }
 
+func (*proxy) RenewToken(*rpc.Batch, rpc.CallInfo, string, string, *int, rpc.FlusherFunc) bool {
+	return false
+}
+
 func (*proxy) GetHeader() wire.Header               { return wire.Header{ClusterID: 1} }
 func (*proxy) CheckAvailability(rpc.CallInfo) error { return nil }

@@ -6,7 +6,6 @@ import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -78,9 +77,9 @@ func runInBatch(task func(*rpc.Batch)) {
 
 func newBatchConnection(connection *rpc.ClientConn, slot *batchSlot) *batchConnection {
 	c := &batchConnection{ClientConn: connection, slot: slot}
+	name := [16]byte([]byte(cryptorand.Text()))
 	c.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
-		Name: [16]byte([]byte(cryptorand.Text())), Send: c.channel.Send, GenerateSecret: rand.Uint64,
-		RunAfter: func(delay time.Duration, task func(*rpc.Batch)) { time.AfterFunc(delay, func() { runInBatch(task) }) },
+		SocketName: name, AddressName: name, Send: c.channel.Send, GenerateSecret: rand.Uint64,
 	})
 	runInBatch(func(batch *rpc.Batch) { c.channel.Connect(batch, c) })
 	return c
@@ -157,11 +156,15 @@ func (t *batchTransport) sendCall(batch *rpc.Batch, method Method, request []byt
 	call.request = batchrpc.Request{Kind: kind, Caller: &t.dialer.credentials.Load().caller, Body: request}
 	if kind.IsWrite() {
 		call.request.Body = bytes.Clone(request)
-		t.shared.session.StartWrite(batch, call.request, call, func(*batchrpc.Write) {})
+		t.shared.session.StartWrite(batch, call.request, call)
 	} else {
 		t.shared.channel.Send(batch, call)
 	}
 }
+
+func (*batchCall) NotifyAbandoned(rpc.Canceler) {}
+
+func (*batchCall) AwaitsOutcome() bool { return false }
 
 func (c *batchCall) GetRequest() batchrpc.Request { return c.request }
 

@@ -37,6 +37,9 @@ type Upstream interface {
 	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 	// GetToken returns the current token of a caller.
 	GetToken(info rpc.CallInfo) string
+	// RenewToken reports whether it replaces a caller's token that the upstream has answered with refusal. If so, it
+	// increments replacementCount, which it limits, and retry runs in a later flush.
+	RenewToken(batch *rpc.Batch, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool
 	// GetHeader and CheckAvailability are those of watch.Backend.
 	GetHeader() wire.Header
 	CheckAvailability(info rpc.CallInfo) error

@@ -125,6 +125,8 @@ type grantRequest struct {
 	selector     watch.Selector
 	needsBarrier bool
 	done         func(*rpc.Batch, watch.Approval)
+	// tokenReplacementCount belongs to Upstream.RenewToken.
+	tokenReplacementCount int
 }
 
 func (r *grantRequest) isLarge() bool {
@@ -147,7 +149,7 @@ func (s *session) RequestGrant(batch *rpc.Batch, selector watch.Selector, needsB
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	request := &grantRequest{s, selector, needsBarrier, done}
+	request := &grantRequest{session: s, selector: selector, needsBarrier: needsBarrier, done: done}
 	if request.isLarge() && !c.admitLargeRequest(request) {
 		done(batch, watch.Approval{Err: errTooManyLargeRequests})
 		return
@@ -288,6 +290,7 @@ func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevis
 		if reply.Refusal != "" {
 			c.revokeSubscription(batch, sent.subscription)
 		}
+	case reply.Refusal != "" && c.renewToken(batch, request, sent.subscription.token, reply.Refusal):
 	case reply.Refusal != "":
 		c.pendingCount--
 		request.done(batch, watch.Approval{Err: watch.RefusalError(reply.Refusal), Revision: reply.Revision})
@@ -302,11 +305,21 @@ func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevis
 	c.releaseSubscription(batch, sent.subscription)
 }
 
+// renewToken reports whether request will be sent again with another token.
+func (c *Client) renewToken(batch *rpc.Batch, request *grantRequest, token, refusal string) bool {
+	info := request.session.info
+	return info != nil && c.upstream.RenewToken(batch, info, token, refusal, &request.tokenReplacementCount, func(batch *rpc.Batch) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.sendGrantRequest(batch, request)
+	})
+}
+
 func (c *Client) failPendingGrants(batch *rpc.Batch, err error) {
 	for _, request := range c.unsentRequests {
 		request.done(batch, watch.Approval{Err: err})
 	}
-	c.unsentRequests, c.pendingCount = nil, 0
+	c.unsentRequests, c.pendingCount = nil, c.pendingCount-len(c.unsentRequests)
 }
 
 func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision int64) *grant {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
@@ -24,6 +24,7 @@ const reservedAuthBytes = 1 << 20
 // RegisterAuth adds etcd's Auth service to router.
 func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
+	rpc.RegisterMethod(router, wire.IssueRenewalTokenMethod, backend.issueRenewalToken)
 	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)})
 }
 
@@ -91,7 +92,7 @@ func (s *authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (
 // the password was checked against, so a concurrent password change invalidates it.
 func (s *authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	if err := s.backend.waitForBarrier(ctx); err != nil {
-		return nil, convertLoginError(err)
+		return nil, outcome.ConvertLoginError(err)
 	}
 	state := s.backend.machine.GetAuthState()
 	if !state.IsEnabled {
@@ -102,21 +103,10 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 		passwordHash = user.PasswordHash
 	}
 	if err := s.passwords.checkPassword(ctx, request.Name, passwordHash, request.Password); err != nil {
-		return nil, convertLoginError(err)
+		return nil, outcome.ConvertLoginError(err)
 	}
 	token := state.SignToken(request.Name, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)
 	return &pb.AuthenticateResponse{Header: s.backend.newHeader(0), Token: token}, nil
-}
-
-// convertLoginError gives a transient failure a text that etcd's Go client does not know. That client logs in before
-// it resumes a watch, and it ends the watch for good if the login fails with any of etcd's own errors.
-func convertLoginError(err error) error {
-	for _, transient := range []error{rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCStopped, rpctypes.ErrGRPCRequestTooManyRequests} {
-		if errors.Is(err, transient) {
-			return status.Error(codes.Unavailable, "quorate: retry the login: "+status.Convert(err).Message())
-		}
-	}
-	return err
 }
 
 func (s *authService) UserAdd(ctx context.Context, request *pb.AuthUserAddRequest) (*pb.AuthUserAddResponse, error) {

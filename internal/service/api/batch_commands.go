@@ -143,6 +143,11 @@ func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, 
 	if err != nil {
 		return identity, write, err
 	}
+	if c.Kind == batchrpc.KindRenew {
+		if identity, isValid := b.verifyRenewalToken(c.Caller.Token); isValid {
+			return identity, write, nil
+		}
+	}
 	if hasBarrier {
 		identity, err = b.confirmCaller(c.Caller)
 	} else {

@@ -97,7 +97,7 @@ func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (
 	if err := s.backend.admitCall(s.stream); err != nil {
 		return auth.Identity{}, err
 	}
-	if identity, err := s.backend.identifyCaller(s.stream); err == nil && request.IsSerializable {
+	if identity, err := s.backend.identifyCaller(s.stream); err == nil && request.IsSerializable && maySkipBarrier(s.stream) {
 		return identity, nil
 	}
 	caller, err := s.backend.confirmCall(s.ctx)

@@ -48,6 +48,10 @@ var (
 	txnPool         = sync.Pool{New: func() any { return new(wire.TxnRequest) }}
 )
 
+// maySkipBarrier is false for a serializable read that a proxy sends outside a batch. It must see that proxy's
+// writes, and the proxy passes a large response on before it could compare the revision.
+func maySkipBarrier(info rpc.CallInfo) bool { return !info.HasMetadata(wire.ProxiedMetadataKey) }
+
 // startRead answers a validated read, after a barrier unless it is serializable.
 func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, keyHash mvcc.KeyHash, kind readKind, isSerializable bool) {
 	if err := b.admitCall(call); err != nil {
@@ -62,7 +66,7 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 	read := pendingReadPool.Get().(*pendingRead)
 	read.backend, read.call, read.kind, read.request = b, call, kind, append(read.request, request...)
 	read.keyHash, read.reservation = keyHash, reservation
-	if isSerializable {
+	if isSerializable && maySkipBarrier(call) {
 		if _, err := b.identifyCaller(call); err == nil {
 			read.runAfterBarrier(batch, nil)
 			return

@@ -68,8 +68,14 @@ func GetCallInfo(request *http.Request) rpc.CallInfo {
 	return description
 }
 
+// matchMetadataHeader replaces grpc-gateway's default, which turns Accept into the metadata that marks the call of an
+// external gateway (wire.IsRelayedCall). Here the connection is the client's own, and so is its identity.
+func matchMetadataHeader(name string) (key string, isMetadata bool) {
+	return strings.CutPrefix(name, runtime.MetadataHeaderPrefix)
+}
+
 func newAPIMux(conn, dataConn grpc.ClientConnInterface) *runtime.ServeMux {
-	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler))
+	mux := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler), runtime.WithIncomingHeaderMatcher(matchMetadataHeader))
 	ctx := context.Background()
 	if err := errors.Join(
 		etcdgateway.RegisterKVHandlerClient(ctx, mux, etcdserverpb.NewKVClient(dataConn)),

@@ -32,7 +32,7 @@ const (
 	KindAuthChange                       // auth.Change
 	KindRaiseVersion                     // the cluster version as a varint, without a caller
 	KindEstimatedWrite                   // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
-	KindRegisterSession                  // a session.Name and a secret (8 bytes); the response is the session's ID as a varint, or 0 at a limit
+	KindRegisterSession                  // wire.Registration; the response is the session's ID as a varint, or 0 at a limit
 	KindRefusal                          // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
 	KindExtendToken                      // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
 	KindConditionalWrite                 // a condition, and the request of its put or delete

@@ -29,6 +29,7 @@ const (
 	sessionSection
 	tokenExtensionSection
 	debtSection
+	sessionRunSection
 	sectionCount
 )
 
@@ -53,7 +54,7 @@ type Capture struct {
 	version    Version
 	sessions   []byte
 
-	tokenExtensions []byte
+	tokenExtensions, sessionRuns []byte
 }
 
 // Capture records the current content. It copies no lease and no key.
@@ -62,7 +63,7 @@ func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), debts: m.debts, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
-		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime())}
+		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -78,6 +79,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[debtSection] = c.debts.encodeDebts()
 	sections[authSection] = c.authState.Encode()
 	sections[sessionSection] = c.sessions
+	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
 	parts := [][]byte{binary.LittleEndian.AppendUint64([]byte{byte(c.version)}, uint64(c.logTime))}
 	for _, section := range sections[:countSections(c.version)] {
@@ -110,7 +112,8 @@ func (m *Machine) Restore(image kv.Image) error {
 	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
 	debts, debtErr := decodeDebts(sections[debtSection])
 	authState, authErr := auth.DecodeState(sections[1])
-	if err := errors.Join(leaseErr, debtErr, authErr, m.sessions.Restore(sections[sessionSection]), m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
+	if err := errors.Join(leaseErr, debtErr, authErr, sessionErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.

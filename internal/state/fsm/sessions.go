@@ -39,6 +39,8 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 		outcome.Err = ErrSequenceGap
 	case number.Sequence < owner.GetNextSequence():
 		outcome = decodeOutcome(owner.FindOutcome(number.Sequence))
+	case c.kind != KindRefusal && !m.sessions.AdmitWriter(owner, c.name):
+		outcome.Err = ErrUnknownSession
 	default:
 		m.executor.omitsHeader = true
 		m.applyCommand(c, &outcome)
@@ -82,11 +84,17 @@ func decodeOutcome(outcome []byte) Result {
 }
 
 func (m *Machine) applyRegistration(userName string, request []byte) error {
-	const nameBytes = len(session.Name{})
-	if len(request) != nameBytes+8 {
+	decoded, err := wire.DecodeRegistration(request)
+	var id uint64
+	switch {
+	case err != nil || (decoded.HasRun && m.GetVersion() < Version3):
 		return wire.ErrMalformed
+	case m.GetVersion() < Version3:
+		id = m.sessions.Register(decoded.SocketName, decoded.Secret, userName, m.GetLogTime())
+	default:
+		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID}
+		id = m.sessions.RegisterRun(run, decoded.Secret, userName, m.GetLogTime())
 	}
-	id := m.sessions.Register(session.Name(request), binary.LittleEndian.Uint64(request[nameBytes:]), userName, m.GetLogTime())
 	m.executor.response = binary.AppendUvarint(m.executor.response, id)
 	return nil
 }

@@ -45,38 +45,48 @@ type Session struct {
 	nextSequence uint64
 	lastUseTime  time.Duration
 	account      *account
-	outcomes     outcomeLog
-	name         Name
+	// hasFences is set if the group of name has any.
+	hasFences bool
+	outcomes  outcomeLog
+	name      Name
+	// firstID is that of the session's Run, or 0 before cluster version 3.
+	firstID uint64
 }
 
 // Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.
 type Table struct {
 	// mutex guards the changes of sessions and indexesByID against HasSession.
-	mutex          sync.RWMutex
-	sessions       []*Session
-	indexesByID    *slotindex.Index
-	sessionsByName map[Name]*Session
-	accounts       map[string]*account
-	lastID         uint64
-	outcomeBytes   int
+	mutex        sync.RWMutex
+	sessions     []*Session
+	indexesByID  *slotindex.Index
+	groups       map[Name]*group
+	accounts     map[string]*account
+	lastID       uint64
+	outcomeBytes int
 	// hash is the sum of secret × (nextSequence + 1) + id over the sessions.
 	hash uint64
 }
 
 // NewTable returns a Table without sessions.
 func NewTable() *Table {
-	return &Table{indexesByID: slotindex.New(), sessionsByName: map[Name]*Session{}, accounts: map[string]*account{}}
+	return &Table{indexesByID: slotindex.New(), groups: map[Name]*group{}, accounts: map[string]*account{}}
 }
 
-// Register ends the previous session of name and returns the ID of a new one, or 0 at a limit.
+// Register is that of cluster version 2. It ends the previous session of name and returns the ID of a new one, or 0 at a limit.
 // Repeating a registration returns the same session.
 func (t *Table) Register(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
-	if previous := t.sessionsByName[name]; previous != nil {
-		if previous.secret == secret {
-			return previous.id
+	if g := t.groups[name]; g != nil {
+		for _, previous := range g.sessions {
+			if previous.secret == secret {
+				return previous.id
+			}
+			t.removeSession(previous)
 		}
-		t.removeSession(previous)
 	}
+	return t.createSession(name, secret, userName, logTime)
+}
+
+func (t *Table) createSession(name Name, secret uint64, userName string, logTime time.Duration) (id uint64) {
 	if owner := t.accounts[userName]; len(t.sessions) == MaxSessions || (owner != nil && owner.sessionCount == MaxSessionsPerUser) {
 		return 0
 	}
@@ -93,7 +103,12 @@ func (t *Table) addSession(s *Session, userName string) {
 	s.account.sessionCount++
 	t.chargeOutcomes(s, cap(s.outcomes.data))
 	t.hash += s.secret*(s.nextSequence+1) + s.id
-	t.sessionsByName[s.name] = s
+	g := t.groups[s.name]
+	if g == nil {
+		g = &group{sessions: map[registration]*Session{}}
+		t.groups[s.name] = g
+	}
+	g.sessions[s.getRegistration()], s.hasFences = s, g.fences != nil
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.indexesByID.Insert(s.id, uint32(len(t.sessions)))
@@ -106,7 +121,10 @@ func (t *Table) removeSession(s *Session) {
 	}
 	t.chargeOutcomes(s, -cap(s.outcomes.data))
 	t.hash -= s.secret*(s.nextSequence+1) + s.id
-	delete(t.sessionsByName, s.name)
+	siblings := t.groups[s.name].sessions
+	if delete(siblings, s.getRegistration()); len(siblings) == 0 {
+		delete(t.groups, s.name)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	index, _ := t.indexesByID.Find(s.id)
@@ -167,7 +185,7 @@ func (t *Table) ExpireSessions(previousTime, logTime time.Duration) {
 	if logTime/expiryInterval == previousTime/expiryInterval {
 		return
 	}
-	for _, s := range t.sessionsByName {
+	for _, s := range slices.Clone(t.sessions) {
 		if logTime-s.lastUseTime >= IdleTimeout {
 			t.removeSession(s)
 		}
@@ -176,13 +194,17 @@ func (t *Table) ExpireSessions(previousTime, logTime time.Duration) {
 
 // RemoveAll ends every session.
 func (t *Table) RemoveAll() {
-	for _, s := range t.sessionsByName {
+	for _, s := range slices.Clone(t.sessions) {
 		t.removeSession(s)
 	}
 }
 
 // GetHash returns a hash of the replicated state. It is 0 without sessions.
 func (t *Table) GetHash() uint64 { return t.hash }
+
+func (t *Table) sortSessions() []*Session {
+	return slices.SortedFunc(slices.Values(t.sessions), func(left, right *Session) int { return cmp.Compare(left.id, right.id) })
+}
 
 // Encode returns lastID, followed for each session in the order of IDs by
 //
@@ -191,7 +213,7 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // Numbers are varints.
 func (t *Table) Encode() []byte {
 	data := binary.AppendUvarint(nil, t.lastID)
-	for _, s := range slices.SortedFunc(slices.Values(t.sessions), func(left, right *Session) int { return cmp.Compare(left.id, right.id) }) {
+	for _, s := range t.sortSessions() {
 		data = binary.LittleEndian.AppendUint64(binary.AppendUvarint(data, s.id), s.secret)
 		data = binary.AppendUvarint(binary.AppendUvarint(data, s.nextSequence), uint64(s.lastUseTime))
 		data = protowire.AppendString(protowire.AppendBytes(data, s.name[:]), s.account.userName)
@@ -210,7 +232,7 @@ func (t *Table) Restore(data []byte) error {
 		userName := string(scanner.ReadBytes())
 		var isValid bool
 		s.outcomes, isValid = decodeOutcomeLog(scanner.ReadBytes())
-		if scanner.IsMalformed || !isValid || s.id == 0 || t.findByID(s.id) != nil || t.sessionsByName[s.name] != nil {
+		if scanner.IsMalformed || !isValid || s.id == 0 || t.findByID(s.id) != nil || t.findRegistration(s.name, registration{s.secret, userName}) != nil {
 			return errors.New("session table is malformed")
 		}
 		t.addSession(s, userName)

@@ -123,3 +123,10 @@ func TestStatusNegotiatesVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestBothEndsCountCallerTableAlike(t *testing.T) {
+	encoder, decoder := new(requestEncoder), &requestDecoder{senderHost: "192.0.2.100"}
+	for clientID := range uint64(3 * maxCallerTableBytes / callerOverheadBytes) {
+		testutil.RequireResult(decoder.decodeMessage(nil, encodeRequests(encoder, Request{Kind: KindRange, Caller: &Caller{ClientID: clientID}})))(t)
+	}
+}

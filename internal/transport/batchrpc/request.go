@@ -46,7 +46,7 @@ const (
 	KindRange         // etcdserverpb.RangeRequest
 	KindReadTxn       // etcdserverpb.TxnRequest without puts and deletes
 	KindRenew         // etcdserverpb.LeaseKeepAliveRequest
-	KindRegister      // the proxy's name (16 bytes) and the session's secret (8); the response is the session ID as a varint
+	KindRegister      // wire.Registration; the response is the session ID as a varint
 	KindPut           // etcdserverpb.PutRequest
 	KindDelete        // etcdserverpb.DeleteRangeRequest
 	KindTxn           // etcdserverpb.TxnRequest
@@ -173,7 +173,7 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 	if handle == 0 {
 		d.callers, d.tableBytes = nil, 0
 	}
-	caller := &Caller{Token: string(scanner.ReadBytes()), Host: wire.ResolveOriginHost(string(scanner.ReadBytes()), d.senderHost)}
+	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes())}
 	caller.ClientID = d.connectionID<<32 | scanner.ReadVarint()&math.MaxUint32
 	caller.RequiresLeader, caller.RequiresBarrier = scanner.ReadVarint() != 0, scanner.ReadVarint() != 0
 	if handle != uint64(len(d.callers)) {
@@ -182,6 +182,8 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 	if d.tableBytes += caller.getTableBytes(); d.tableBytes > maxCallerTableBytes {
 		return errCallerTable
 	}
+	// The table is charged for the host as it was sent, which is all that the sender can count.
+	caller.Host = wire.ResolveOriginHost(caller.Host, d.senderHost)
 	d.callers = append(d.callers, caller)
 	return nil
 }

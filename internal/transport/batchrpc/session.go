@@ -1,7 +1,9 @@
 package batchrpc
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,14 +28,12 @@ const (
 	unnumberedWriteLifetime = 2 * time.Second
 )
 
-// SessionEnvironment supplies the transport, the time and the randomness of a Session.
+// SessionEnvironment supplies the transport and the randomness of a Session.
 type SessionEnvironment struct {
-	// Name identifies the proxy across its restarts. A registration ends the previous session of that name.
-	Name [16]byte
+	// SocketName and AddressName are those of wire.Registration.
+	SocketName, AddressName [16]byte
 	// Send is Channel.Send.
 	Send func(*rpc.Batch, Exchange)
-	// RunAfter calls task on another goroutine, and flushes its batch.
-	RunAfter func(delay time.Duration, task func(*rpc.Batch))
 	// GenerateSecret returns a number that no other client can guess.
 	GenerateSecret func() uint64
 }
@@ -47,10 +47,14 @@ type Session struct {
 	// Writes have consecutive ordinals, across registrations. settledCount is the ordinal of the first
 	// element of writes, and canceledCount is one above the highest ordinal of a canceled write.
 	settledCount, canceledCount atomic.Uint64
+	writeRevision
 
 	mutex sync.Mutex
 	// id is 0 without a registration.
 	id, secret, nextSequence uint64
+	// firstID is the FirstSessionID of further registrations. If lacksRuns, the cluster has just rejected that field.
+	firstID   uint64
+	lacksRuns bool
 	// writes starts with the oldest unsettled write. The first sentCount need no further copy.
 	writes    queue[*Write]
 	sentCount int
@@ -81,10 +85,9 @@ type deferredRead struct {
 type WriteHandler interface {
 	// HandleResponse is called exactly once, with FormMessage, FormError or FormSeparate.
 	HandleResponse(batch *rpc.Batch, response *Response)
-}
-
-// outcomeAwaiter is a WriteHandler that can exempt its write from FailCalls.
-type outcomeAwaiter interface {
+	// NotifyAbandoned is that of rpc.Call.
+	NotifyAbandoned(canceler rpc.Canceler)
+	// AwaitsOutcome exempts the write from FailCalls.
 	AwaitsOutcome() bool
 }
 
@@ -92,15 +95,17 @@ type outcomeAwaiter interface {
 type Write struct {
 	session    *Session
 	request    Request
+	caller     Caller
 	ordinal    uint64
 	isCanceled atomic.Bool
 
 	// The session's mutex guards the remaining fields. handler is nil once it has been called.
-	handler             WriteHandler
-	sessionID, sequence uint64
-	copyCount           int
-	isSettled           bool
-	firstCopy           writeCopy
+	handler WriteHandler
+	// The secret tells sessions apart, because a restored cluster assigns the same IDs again.
+	sessionID, secret, sequence uint64
+	copyCount                   int
+	isSettled                   bool
+	firstCopy                   writeCopy
 }
 
 // writeCopy is one transmission of a Write. It is immutable.
@@ -115,15 +120,16 @@ func NewSession(environment SessionEnvironment) *Session {
 	return &Session{environment: environment, secret: environment.GenerateSecret(), refusedClients: map[uint64]bool{}}
 }
 
-// StartWrite sends request, whose body and caller must not change afterwards. It never calls handler itself.
-// notifyCanceled arranges for Cancel to be called; it runs before handler can.
-func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler, notifyCanceled func(*Write)) {
-	write := &Write{session: s, request: request, handler: handler}
+// StartWrite sends request, whose body must not change afterwards. It never calls HandleResponse itself.
+// A write that is abandoned before it gets its position among the others is sent only as a no-op.
+func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler) {
+	write := &Write{session: s, request: request, caller: *request.Caller, handler: handler}
+	write.request.Caller = &write.caller
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	write.ordinal = s.settledCount.Load() + uint64(len(s.writes.getItems()))
 	s.writes.pushItem(write)
-	notifyCanceled(write)
+	handler.NotifyAbandoned(write)
 	s.sendWritesLocked(batch)
 }
 
@@ -137,13 +143,19 @@ func (w *Write) Cancel() {
 	}
 }
 
-// DeferRead reports whether a canceled write can still take effect. If so, task runs once that write has settled.
+// HasCanceledWrite reports whether a canceled write can still take effect.
+func (s *Session) HasCanceledWrite() bool {
+	canceledCount := s.canceledCount.Load()
+	return canceledCount != 0 && s.settledCount.Load() < canceledCount
+}
+
+// DeferRead is HasCanceledWrite. If it returns true, task runs once that write has settled.
 // A client that gave up on a write thus learns its outcome from the next read.
 func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {
-	requiredCount := s.canceledCount.Load()
-	if requiredCount == 0 || s.settledCount.Load() >= requiredCount {
+	if !s.HasCanceledWrite() {
 		return false
 	}
+	requiredCount := s.canceledCount.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isDeferred = s.settledCount.Load() < requiredCount; isDeferred {
@@ -158,10 +170,7 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 	var handlers []WriteHandler
 	s.mutex.Lock()
 	for _, write := range s.writes.getItems() {
-		if awaiter, canAwait := write.handler.(outcomeAwaiter); canAwait && awaiter.AwaitsOutcome() {
-			continue
-		}
-		if write.handler != nil {
+		if write.handler != nil && !write.handler.AwaitsOutcome() {
 			write.Cancel()
 			handlers, write.handler = append(handlers, write.handler), nil
 		}
@@ -182,12 +191,12 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 // have repeated it. Apply cannot order such a write, so later writes wait for it here.
 func (s *Session) hasAbandonedCopyLocked() bool {
 	isAbandoned := func(write *Write) bool { return write.copyCount > 0 && !write.isSettled && write.isCanceled.Load() }
-	return s.lostCopyCount > 0 || (s.id == 0 && s.canceledCount.Load() > s.settledCount.Load() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
+	return s.lostCopyCount > 0 || (s.id == 0 && s.HasCanceledWrite() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
 }
 
-func (s *Session) recordLostCopyLocked() {
+func (s *Session) recordLostCopyLocked(batch *rpc.Batch) {
 	s.lostCopyCount++
-	s.environment.RunAfter(unnumberedWriteLifetime, func(batch *rpc.Batch) {
+	batch.RunAfter(unnumberedWriteLifetime, func(batch *rpc.Batch) {
 		s.mutex.Lock()
 		s.lostCopyCount--
 		s.finishUpdate(batch, nil, nil)
@@ -206,7 +215,9 @@ func (s *Session) sendWritesLocked(batch *rpc.Batch) {
 		}
 		if s.id == 0 && !s.isUnnumbered {
 			s.isRegistering = true
-			s.environment.Send(batch, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), secret: s.secret})
+			s.environment.Send(batch, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), Registration: wire.Registration{
+				SocketName: s.environment.SocketName, Secret: s.secret, HasRun: !s.lacksRuns, AddressName: s.environment.AddressName, FirstSessionID: s.firstID,
+			}})
 			return
 		}
 		s.sendCopyLocked(batch, write)
@@ -215,7 +226,7 @@ func (s *Session) sendWritesLocked(batch *rpc.Batch) {
 
 func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
 	if write.copyCount++; write.copyCount == 1 && s.id != 0 {
-		write.sessionID, write.sequence = s.id, s.nextSequence
+		write.sessionID, write.secret, write.sequence = s.id, s.secret, s.nextSequence
 		s.nextSequence++
 	}
 	transmission := &write.firstCopy
@@ -247,22 +258,22 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	handlers := make([]WriteHandler, 0, 1)
 	s.mutex.Lock()
 	switch {
-	case write.isSettled || c.number.SessionID != write.sessionID:
+	case write.isSettled || c.number.SessionID != write.sessionID || c.number.Secret != write.secret:
 	case response.Form == FormUnknownSession && write.sessionID == 0:
 		s.environment.Send(batch, c)
 	case response.Form == FormRetry && write.sessionID == 0:
-		s.recordLostCopyLocked()
+		s.recordLostCopyLocked(batch)
 		fallthrough
 	case response.Form == FormUnknownSession && write.copyCount > 1:
-		handlers, response = write.settleLocked(handlers), &outcomeUnknown
+		handlers, response = write.settleLocked(handlers, &outcomeUnknown), &outcomeUnknown
 	case response.Form == FormRetry:
 		if c.generation == s.generation {
-			s.scheduleResendLocked()
+			s.scheduleResendLocked(batch)
 		}
 	case response.Form == FormUnknownSession:
 		handlers, response = s.endRegistrationLocked(write), &outcomeUnknown
 	default:
-		handlers, s.resendDelay = write.settleLocked(handlers), 0
+		handlers, s.resendDelay = write.settleLocked(handlers, response), 0
 	}
 	s.finishUpdate(batch, handlers, response)
 }
@@ -275,16 +286,17 @@ func (s *Session) endRegistrationLocked(refused *Write) (handlers []WriteHandler
 		switch {
 		case write.isSettled || write.sessionID == 0:
 		case write.ordinal >= refused.ordinal:
-			write.sessionID, write.copyCount = 0, 0
+			write.sessionID, write.secret, write.copyCount = 0, 0, 0
 		default:
-			handlers = write.settleLocked(handlers)
+			handlers = write.settleLocked(handlers, &outcomeUnknown)
 		}
 	}
 	s.id, s.secret, s.sentCount = 0, s.environment.GenerateSecret(), 0
 	return handlers
 }
 
-func (w *Write) settleLocked(handlers []WriteHandler) []WriteHandler {
+func (w *Write) settleLocked(handlers []WriteHandler, response *Response) []WriteHandler {
+	w.session.recordRevisionLocked(w, response)
 	if w.isSettled = true; w.handler != nil {
 		handlers, w.handler = append(handlers, w.handler), nil
 	}
@@ -310,11 +322,11 @@ func (s *Session) finishUpdate(batch *rpc.Batch, handlers []WriteHandler, respon
 }
 
 // scheduleResendLocked sends all unanswered writes again, because apply refuses every write that follows a missing one.
-func (s *Session) scheduleResendLocked() {
+func (s *Session) scheduleResendLocked(batch *rpc.Batch) {
 	s.generation++
 	s.sentCount, s.isResendScheduled = 0, true
 	s.resendDelay = min(max(2*s.resendDelay, minResendDelay), maxResendDelay)
-	s.environment.RunAfter(s.resendDelay, func(batch *rpc.Batch) {
+	batch.RunAfter(s.resendDelay, func(batch *rpc.Batch) {
 		s.mutex.Lock()
 		s.isResendScheduled = false
 		s.finishUpdate(batch, nil, nil)
@@ -335,35 +347,37 @@ func (s *Session) selectRegistrantLocked(writes []*Write) *Write {
 
 // registration borrows the credentials of the write that needs it, because a proxy may have none of its own.
 type registration struct {
-	write  *Write
-	secret uint64
+	wire.Registration
+	write *Write
 }
 
 func (r *registration) GetRequest() Request {
-	name := r.write.session.environment.Name
-	return Request{Kind: KindRegister, Caller: r.write.request.Caller, Body: binary.LittleEndian.AppendUint64(name[:], r.secret)}
+	return Request{Kind: KindRegister, Caller: r.write.request.Caller, Body: r.Encode()}
 }
 
 func (r *registration) HandleResponse(batch *rpc.Batch, response *Response) {
 	s := r.write.session
 	var handlers []WriteHandler
 	s.mutex.Lock()
-	s.isRegistering = false
-	switch response.Form {
-	case FormError:
-		handlers, s.refusedClients[r.write.request.Caller.ClientID] = r.write.settleLocked(nil), true
-	case FormMessage:
+	s.isRegistering, s.lacksRuns = false, r.HasRun && response.Form == FormError && errors.Is(response.GetError(), wire.ErrMalformed)
+	switch {
+	case s.lacksRuns:
+	case response.Form == FormError:
+		handlers, s.refusedClients[r.write.request.Caller.ClientID] = r.write.settleLocked(nil, response), true
+	case response.Form == FormMessage:
 		clear(s.refusedClients)
 		s.id, _ = binary.Uvarint(response.Body)
 		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
-			s.environment.RunAfter(registrationInterval, func(batch *rpc.Batch) {
+			batch.RunAfter(registrationInterval, func(batch *rpc.Batch) {
 				s.mutex.Lock()
 				s.isUnnumbered = false
 				s.finishUpdate(batch, nil, nil)
 			})
+		} else if r.HasRun {
+			s.firstID = min(cmp.Or(s.firstID, s.id), s.id)
 		}
 	default:
-		s.scheduleResendLocked()
+		s.scheduleResendLocked(batch)
 	}
 	s.finishUpdate(batch, handlers, response)
 }

@@ -6,22 +6,25 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
-type ignoringHandler struct{}
+type ignoringHandler struct{ canceler rpc.Canceler }
 
-func (ignoringHandler) HandleResponse(*rpc.Batch, *Response) {}
+func (*ignoringHandler) HandleResponse(*rpc.Batch, *Response)    {}
+func (*ignoringHandler) AwaitsOutcome() bool                     { return false }
+func (h *ignoringHandler) NotifyAbandoned(canceler rpc.Canceler) { h.canceler = canceler }
 
 func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 	var last Exchange
 	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, sent Exchange) { last = sent }, GenerateSecret: func() uint64 { return 1 }})
 	refused, valid := &Caller{ClientID: 1}, &Caller{ClientID: 2, Token: "valid"}
 	for _, caller := range []*Caller{refused, refused, refused, valid} {
-		session.StartWrite(nil, Request{Kind: KindPut, Caller: caller}, ignoringHandler{}, func(*Write) {})
+		session.StartWrite(nil, Request{Kind: KindPut, Caller: caller}, &ignoringHandler{})
 	}
 	last.HandleResponse(nil, new(NewErrorResponse(rpctypes.ErrGRPCUserEmpty)))
-	if request := last.GetRequest(); request.Kind != KindRegister || request.Caller != valid {
+	if request := last.GetRequest(); request.Kind != KindRegister || *request.Caller != *valid {
 		t.Fatalf("second request has kind %d and caller %+v, expected a registration of the other client", request.Kind, request.Caller)
 	}
 }
@@ -30,7 +33,7 @@ func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 	var sent []Exchange
 	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
 	session.isUnnumbered = true
-	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, ignoringHandler{}, func(*Write) {})
+	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
 	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
 		t.Fatalf("%d requests were sent, expected the put twice", len(sent))
 	}
@@ -39,20 +42,35 @@ func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
 	var sent []Exchange
 	var expireCopy func(*rpc.Batch)
+	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.FlushBatch }}
 	session := NewSession(SessionEnvironment{
 		Send:           func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) },
-		RunAfter:       func(_ time.Duration, task func(*rpc.Batch)) { expireCopy = task },
 		GenerateSecret: func() uint64 { return 1 },
 	})
 	session.isUnnumbered = true
-	var first *Write
-	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, ignoringHandler{}, func(write *Write) { first = write })
-	first.Cancel()
-	session.StartWrite(nil, Request{Kind: KindDelete, Caller: &Caller{}}, ignoringHandler{}, func(*Write) {})
-	if sent[0].HandleResponse(nil, &Response{Form: FormRetry}); len(sent) != 1 {
+	var first ignoringHandler
+	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &first)
+	first.canceler.Cancel()
+	session.StartWrite(nil, Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
+	if sent[0].HandleResponse(simulation.NewBatch(), &Response{Form: FormRetry}); len(sent) != 1 {
 		t.Fatalf("%d requests were sent while the canceled put could take effect, expected 1", len(sent))
 	}
 	if expireCopy(nil); len(sent) != 2 || sent[1].GetRequest().Kind != KindDelete {
 		t.Fatalf("%d requests were sent, expected the put and the delete", len(sent))
+	}
+}
+
+func TestLateReplyDoesNotEndNextSessionWithSameID(t *testing.T) {
+	var sent []Exchange
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return uint64(len(sent) + 1) }})
+	for range 2 {
+		session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+	}
+	registered, ended := &Response{Form: FormMessage, Body: []byte{1}}, &Response{Form: FormUnknownSession}
+	sent[0].HandleResponse(nil, registered)
+	sent[1].HandleResponse(nil, ended)
+	sent[3].HandleResponse(nil, registered)
+	if sent[2].HandleResponse(nil, ended); len(sent) != 6 {
+		t.Fatalf("%d requests were sent, expected a registration and two puts for each of two sessions", len(sent))
 	}
 }

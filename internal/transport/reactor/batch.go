@@ -14,6 +14,22 @@ type Flusher interface {
 	FlushBatch(batch *Batch)
 }
 
+// FlusherFunc adapts a function to Flusher.
+type FlusherFunc func(batch *Batch)
+
+// FlushBatch calls f.
+func (f FlusherFunc) FlushBatch(batch *Batch) { f(batch) }
+
+// Simulation replaces the clock and the scheduler of a Batch, for a deterministic test of the code that takes both from it.
+type Simulation struct {
+	ReadClock func() time.Duration
+	// PostTask runs task once the clock has reached dueTime.
+	PostTask func(dueTime time.Duration, task Flusher)
+}
+
+// NewBatch returns a batch that uses s.
+func (s *Simulation) NewBatch() *Batch { return &Batch{simulation: s} }
+
 // Batch collects work so that each connection is written once for many messages.
 // The zero value is ready for use. One goroutine owns a Batch.
 type Batch struct {
@@ -28,6 +44,10 @@ type Batch struct {
 	poller *Poller
 	// waiter is set by NewWaitingBatch.
 	waiter chan Flusher
+	// simulation is set by Simulation.NewBatch.
+	simulation *Simulation
+	// held is set during the input of a socket whose tasks of DeferUntilDrained must wait.
+	held *heldTasks
 }
 
 // NewWaitingBatch returns a batch for a goroutine that waits for one call. Its Executor passes
@@ -51,7 +71,7 @@ func GetBatchState[State any](batch *Batch) *State {
 }
 
 // GetExecutor returns the Executor of the goroutine that owns b.
-func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter} }
+func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter, b.simulation} }
 
 // GetShardIndex returns the index of b's poller in its Group, or 0, to spread state over cache lines.
 func (b *Batch) GetShardIndex() int {
@@ -89,10 +109,23 @@ func (b *Batch) GetInputDelay() time.Duration {
 	return b.poller.inputDelay
 }
 
-// GetPollTime is clock.ReadMonotonic, but on a poller returns the start of its iteration, which is cheaper.
+// ReadClock is clock.ReadMonotonic, or the clock of a Simulation.
+func (b *Batch) ReadClock() time.Duration {
+	if b.simulation != nil {
+		return b.simulation.ReadClock()
+	}
+	return clock.ReadMonotonic()
+}
+
+// RunAfter posts task to b's Executor with a delay.
+func (b *Batch) RunAfter(delay time.Duration, task FlusherFunc) {
+	b.GetExecutor().PostAt(b.ReadClock()+delay, task)
+}
+
+// GetPollTime is ReadClock, but on a poller returns the start of its iteration, which is cheaper.
 func (b *Batch) GetPollTime() time.Duration {
 	if b.poller == nil {
-		return clock.ReadMonotonic()
+		return b.ReadClock()
 	}
 	return b.poller.now
 }
@@ -138,8 +171,9 @@ func (b *Batch) prefetchFlusher(index int) {
 // Executor runs work where a call arrived. Answering there keeps the connection's
 // state, in the process and in the kernel, in one core's cache. It is comparable.
 type Executor struct {
-	poller *Poller
-	waiter chan<- Flusher
+	poller     *Poller
+	waiter     chan<- Flusher
+	simulation *Simulation
 }
 
 // Post schedules task, which must not block, and flushes the batch that it receives.
@@ -153,7 +187,7 @@ func (e Executor) PostAtLowPriority(task Flusher) {
 
 // PostAt is PostAtLowPriority once clock.ReadMonotonic reaches dueTime.
 func (e Executor) PostAt(dueTime time.Duration, task Flusher) {
-	if e.poller == nil {
+	if e.poller == nil && e.simulation == nil {
 		time.AfterFunc(dueTime-clock.ReadMonotonic(), func() { e.Post(task) })
 		return
 	}
@@ -161,6 +195,10 @@ func (e Executor) PostAt(dueTime time.Duration, task Flusher) {
 }
 
 func (e Executor) postTask(task postedTask) {
+	if e.simulation != nil {
+		e.simulation.PostTask(task.dueTime, task.Flusher)
+		return
+	}
 	p := e.poller
 	if p == nil {
 		select {

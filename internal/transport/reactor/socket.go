@@ -48,9 +48,11 @@ type Socket struct {
 
 	handler       Handler
 	handlerRegion memoryRegion
-	// Only the current poller changes poller, and uses unconsumed.
-	poller     atomic.Pointer[Poller]
-	unconsumed ByteQueue
+	// Only the current poller changes poller, and uses unconsumed, held and lastDrainTime.
+	poller        atomic.Pointer[Poller]
+	unconsumed    ByteQueue
+	held          *heldTasks
+	lastDrainTime time.Duration
 	// interest holds the epoll events that the handler has asked for.
 	interest      atomic.Uint32
 	lastWriteTime atomic.Int64
@@ -121,6 +123,7 @@ func (s *Socket) Unregister() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasEnded = true
+	s.postHeldTasks()
 	s.leavePollerLocked()
 }
 
@@ -151,8 +154,8 @@ func (s *Socket) register(p *Poller) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.slotIndex, s.isRegistered = p.allocateSlot(s), true
-	if s.session != nil {
-		// The handshake may have read records that follow it.
+	if s.session != nil || s.held != nil {
+		// The handshake may have read records that follow it, and held tasks need a further read.
 		p.markReady(s.slotIndex, unix.EPOLLIN)
 	}
 	return s.controlEpollLocked(unix.EPOLL_CTL_ADD)
@@ -169,12 +172,13 @@ func (s *Socket) handleEvents(p *Poller, batch *Batch, events uint32) (byteCount
 	}
 	// When reading resumes, epoll_ctl reports the waiting input again.
 	if events&(s.interest.Load()&readEvents|unix.EPOLLHUP|unix.EPOLLERR) == 0 {
+		s.releaseTasks(batch, 0, true)
 		return byteCount, remainingEvents
 	}
 	s.prefetchReadState()
 	offset := copy(p.readBuffer, s.unconsumed.GetBytes())
 	readBytes, isDrained, err := s.ReadAvailable(p.readBuffer[offset:offset+maxReadBytes], p.ciphertextBuffer)
-	if readBytes > 0 {
+	if s.holdTasks(batch, p.now, isDrained); readBytes > 0 {
 		rest, inputErr := s.handler.HandleInput(batch, p.readBuffer[:offset+readBytes])
 		s.unconsumed.ClearBytes()
 		s.unconsumed.AppendBytes(rest)
@@ -182,7 +186,7 @@ func (s *Socket) handleEvents(p *Poller, batch *Batch, events uint32) (byteCount
 			err = inputErr
 		}
 	}
-	if err != nil {
+	if s.releaseTasks(batch, readBytes, isDrained); err != nil {
 		s.unconsumed.ClearBytes()
 		s.handler.HandleError(batch, err)
 	} else if !isDrained || events&hangUpEvents != 0 {

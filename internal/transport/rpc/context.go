@@ -20,6 +20,16 @@ type callOrigin interface {
 	GetRemainingTime() (remaining time.Duration, hasDeadline bool)
 }
 
+// HasExpired reports whether the call has a deadline that has passed. Its cancellation may not have arrived yet.
+func HasExpired(info CallInfo) bool {
+	call, canExpire := info.(interface{ GetRemainingTime() (time.Duration, bool) })
+	if !canExpire {
+		return false
+	}
+	remaining, hasDeadline := call.GetRemainingTime()
+	return hasDeadline && remaining <= 0
+}
+
 var lastConnectionID atomic.Uint64
 
 // Peer describes the other end of a connection. It is immutable.

@@ -21,6 +21,8 @@ type (
 	Executor = reactor.Executor
 	// Flusher is reactor.Flusher.
 	Flusher = reactor.Flusher
+	// FlusherFunc is reactor.FlusherFunc.
+	FlusherFunc = reactor.FlusherFunc
 )
 
 // CallInfo describes a call that a server received. Its methods are safe for concurrent use.

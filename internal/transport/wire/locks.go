@@ -5,6 +5,9 @@ const (
 	// RenewTokenMethod takes an empty request and counts as a use of the call's auth token. It returns
 	// a google.protobuf.Duration: the token's remaining lifetime, or zero if the call depends on no token.
 	RenewTokenMethod = "/quorate.v1.Auth/RenewToken"
+	// IssueRenewalTokenMethod takes an empty request. It returns a google.protobuf.StringValue: a token of the
+	// caller that does not expire and is valid only for batched renewals, or "" while auth is disabled.
+	IssueRenewalTokenMethod = "/quorate.v1.Auth/IssueRenewalToken"
 	// ListLeasedKeysMethod takes a RangeRequest with key and range_end. It returns a RangeResponse with those
 	// keys that have a lease, in no particular order, and with RemainingTTLField for each of their leases.
 	ListLeasedKeysMethod = "/quorate.v1.Locks/ListLeasedKeys"

@@ -1,0 +1,124 @@
+package proxy
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// maxBatchedReadBytes is the size above which a read's request travels in a call of its own.
+const maxBatchedReadBytes = 16 << 10
+
+// messageParts holds the prefix, the body and the suffix of a response.
+type messageParts [3][]byte
+
+var messagePool = sync.Pool{New: func() any { return new(messageParts) }}
+
+// batchedClient is the callClient of a method that can travel in batches.
+type batchedClient interface {
+	ReplyVectored(batch *rpc.Batch, parts [][]byte)
+}
+
+func (c *forwardedCall) fitsBatch() bool {
+	if c.method == renewMethod {
+		return true
+	}
+	return c.method.isBatched() && len(c.request) <= maxBatchedReadBytes && c.client.GetMetadata(separateMetadataKey) == "" &&
+		(c.isSerializable || !c.proxy.largeReads.expectsLargeResponse(c.caller.ClientID))
+}
+
+// sendInBatch sends a read or a renewal. The session sends the writes.
+func (c *forwardedCall) sendInBatch(batch *rpc.Batch) {
+	var channel *batchrpc.Channel
+	if c.method == renewMethod {
+		channel, c.route = c.proxy.selectRenewalChannel(batch)
+	} else {
+		c.route = c.proxy.selectReadRoute(batch)
+		channel = &c.route.channel
+	}
+	if c.isSerializable {
+		c.requiredRevision = c.proxy.session.GetWriteRevision()
+	}
+	channel.Send(batch, c)
+}
+
+// GetRequest implements batchrpc.Exchange.
+func (c *forwardedCall) GetRequest() batchrpc.Request {
+	return batchrpc.Request{Kind: c.method.kind, Caller: &c.caller, Body: c.request}
+}
+
+// NotifyAbandoned implements batchrpc.WriteHandler.
+func (c *forwardedCall) NotifyAbandoned(canceler rpc.Canceler) {
+	c.client.(rpc.Call).NotifyAbandoned(canceler)
+}
+
+// AwaitsOutcome implements batchrpc.WriteHandler.
+func (c *forwardedCall) AwaitsOutcome() bool {
+	return c.client.GetMetadata(wire.AwaitOutcomeMetadataKey) != ""
+}
+
+// HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.
+func (c *forwardedCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	isRead := c.method == rangeMethod || c.method == readTxnMethod
+	if isRead {
+		batch.RecordUpstreamResponse(c.acceptTime)
+	}
+	switch {
+	case response.Form == batchrpc.FormRetry:
+		c.retryCall(batch)
+	case response.Form == batchrpc.FormSeparate:
+		if c.isWrite {
+			c.method, c.request, c.isWrite, c.skipsCanceledWrites = fetchMethod, bytes.Clone(response.Body), false, true
+		}
+		c.sendSeparately(batch)
+	case c.isSerializable && !c.caller.RequiresBarrier && c.precedesOwnWrite(response):
+		// The client of a single replica can rely on a serializable read to see its own writes.
+		c.caller.RequiresBarrier = true
+		c.sendAttempt(batch)
+	case c.followsCanceledWrite && reportsMissingLease(response):
+		c.skipsCanceledWrites, c.followsCanceledWrite = false, false
+		c.startAttempt(batch)
+	case response.Form > batchrpc.FormKeyValue:
+		c.failAttempt(batch, response.GetError())
+	default:
+		if isRead {
+			c.proxy.largeReads.recordResponse(c.caller.ClientID, len(response.Body))
+		}
+		c.passResponse(batch, response)
+	}
+}
+
+// precedesOwnWrite reports whether response may come from a replica that lacks a settled write of this proxy.
+func (c *forwardedCall) precedesOwnWrite(response *batchrpc.Response) bool {
+	if response.Form == batchrpc.FormError {
+		return errors.Is(response.GetError(), rpctypes.ErrGRPCFutureRev)
+	}
+	return response.Header.Revision < c.requiredRevision
+}
+
+func reportsMissingLease(renewal *batchrpc.Response) bool {
+	const ttlField = 3
+	ttl, err := wire.DecodeInt(renewal.Body, ttlField)
+	return renewal.Form == batchrpc.FormMessage && err == nil && ttl <= 0
+}
+
+func (c *forwardedCall) passResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	if c.caller.RequiresBarrier {
+		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
+	}
+	if !c.isSerializable || c.caller.RequiresBarrier {
+		c.proxy.recordProgress(batch, c.route)
+	}
+	parts := messagePool.Get().(*messageParts)
+	*parts = messageParts{response.AppendPrefix(parts[0][:0], c.key), response.Body, response.GetSuffix()}
+	client := c.client.(batchedClient)
+	c.releaseCall(batch)
+	client.ReplyVectored(batch, parts[:])
+	messagePool.Put(parts)
+}

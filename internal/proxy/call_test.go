@@ -1,0 +1,33 @@
+package proxy
+
+import (
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/rpc"
+)
+
+// The call budget charges a read for the length of its request, and not for the capacity of a pooled buffer.
+func TestRecycledCallKeepsNoLargeBuffer(t *testing.T) {
+	call := &forwardedCall{request: make([]byte, 1<<20)}
+	if call.recycleCall(); cap(call.request) > maxBatchedReadBytes {
+		t.Errorf("the recycled call keeps %d bytes, expected at most %d", cap(call.request), maxBatchedReadBytes)
+	}
+}
+
+func TestRefusedLoginEndsNoWatch(t *testing.T) {
+	router := rpc.NewRouter()
+	p := testutil.RequireResult(New(t.Context(), router, Options{}))(t)
+	defer p.watches.Hub.Stop()
+	p.calls.capacity = 0
+	_, err := pb.NewAuthClient(p.localConn).Authenticate(t.Context(), &pb.AuthenticateRequest{})
+	if status.Code(rpctypes.Error(err)) != codes.Unavailable || !strings.Contains(err.Error(), "too many requests") {
+		t.Errorf("the login returned %v, expected a refusal that etcd's client keeps as Unavailable", err)
+	}
+}

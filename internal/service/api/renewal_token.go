@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quorate/internal/state/auth"
+)
+
+// A renewal token gives a keepalive stream in a proxy the rights of one on a replica: it renews leases until
+// its user's credentials change. It is renewalTokenPrefix and a token that has expired for every other use.
+const (
+	renewalTokenPrefix = "renewal:"
+	renewalTokenExpiry = time.Nanosecond
+)
+
+// issueRenewalToken implements wire.IssueRenewalTokenMethod.
+func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wrapperspb.StringValue, error) {
+	caller, err := b.confirmCall(ctx)
+	if err != nil || caller.identity.Name == "" {
+		return &wrapperspb.StringValue{}, err
+	}
+	return wrapperspb.String(renewalTokenPrefix + caller.state.SignToken(caller.identity.Name, renewalTokenExpiry)), nil
+}
+
+func (b *Backend) verifyRenewalToken(token string) (identity auth.Identity, isValid bool) {
+	state := b.machine.GetAuthState()
+	token, hasPrefix := strings.CutPrefix(token, renewalTokenPrefix)
+	if !hasPrefix || !state.IsEnabled {
+		return identity, false
+	}
+	claims, isValid := b.tokens.VerifyToken(state, token)
+	_, err := state.ResolveUser(claims.Identity)
+	return claims.Identity, isValid && claims.Expiry == renewalTokenExpiry && err == nil
+}
