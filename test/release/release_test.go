@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"testing"
 
+	"quorate/internal/state/fsm"
 	"quorate/test/cluster"
 )
 
@@ -56,7 +57,22 @@ func TestBinariesServeOutsideCheckout(t *testing.T) {
 			t.Errorf("version is %q, expected v9.9.9", version)
 		}
 		checkMainJob(t, binary)
+		checkEarlierData(t, binary)
 	})
+}
+
+// checkEarlierData restores the backup and the data directories that each earlier release wrote. test/upgrade compares their content.
+func checkEarlierData(t *testing.T, binary string) {
+	for version := fsm.Version1; version < fsm.NewestVersion; version++ {
+		directory := t.TempDir()
+		runProgram(t, ".", "tar", "-xzf", fmt.Sprintf("../upgrade/testdata/version%d.tar.gz", version), "-C", directory)
+		for source, description := range map[string]string{"backup": "snapshot.txt", "snapshot": "snapshot.txt", "log-only": "log-only.txt"} {
+			expected := "wrote " + runProgram(t, directory, "grep", "-oE", "^[0-9]+ keys", description)
+			if output := runProgram(t, directory, binary, "snapshot", "restore", source, "--data-dir", source+".restored"); !strings.Contains(output, expected) {
+				t.Errorf("restore of %s of version %d printed %q, expected %q", source, version, output, expected)
+			}
+		}
+	}
 }
 
 func checkStaticBinary(t *testing.T, path string, expectedMachine elf.Machine) {

@@ -25,6 +25,7 @@ var applyScenarios = []struct {
 	{"mass expiry", (*logRecorder).applyMassExpiry},
 	{"large ranges", (*logRecorder).applyLargeRanges},
 	{"large values", (*logRecorder).applyLargeValues},
+	{"sessions and estimates", (*logRecorder).applySessionScenario},
 }
 
 func (l *logRecorder) applyRandomRequests() {
@@ -35,6 +36,38 @@ func (l *logRecorder) applyRandomRequests() {
 			l.applyConditionalWrite()
 		})
 	}
+}
+
+// applySessionScenario registers, replaces and expires sessions, whose numbered writes repeat, skip numbers and exceed their estimates.
+func (l *logRecorder) applySessionScenario() {
+	if l.machine.GetVersion() < fsm.Version2 {
+		return
+	}
+	const nameBytes = 16
+	var sessions [4]struct{ id, secret, sequence uint64 }
+	l.applyRandomEntries(func() {
+		index := l.random.IntN(len(sessions))
+		session := &sessions[index]
+		if l.drawChance(1000) {
+			l.beginEntry(time.Hour)
+		}
+		if session.id == 0 || l.drawChance(100) {
+			session.secret, session.sequence = l.random.Uint64(), 0
+			request := protowire.AppendFixed64(slices.Repeat([]byte{byte(index)}, nameBytes), session.secret)
+			session.id, _ = protowire.ConsumeVarint(l.applyCommand(fsm.AppendCommand(nil, fsm.KindRegisterSession, l.caller, request)))
+		}
+		sequence := session.sequence
+		if l.drawChance(4) {
+			sequence = max(sequence+l.random.Uint64N(2)*3, 2) - 2
+		}
+		if sequence == session.sequence {
+			session.sequence++
+		}
+		command := protowire.AppendFixed64(protowire.AppendVarint([]byte{byte(fsm.KindNumberedWrite)}, session.id), session.secret)
+		command = protowire.AppendVarint(protowire.AppendVarint(command, sequence), min(sequence, l.random.Uint64N(4)))
+		estimate := []byte{byte(fsm.KindTxn), byte(l.random.IntN(100))}
+		l.applyCommand(fsm.AppendCommand(command, fsm.KindEstimatedWrite, l.caller, append(estimate, l.encodeRequest(l.drawTxn())...)))
+	})
 }
 
 // applyConditionalWrite encodes the condition itself, so that a change of its layout changes the digest.

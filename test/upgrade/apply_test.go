@@ -86,13 +86,18 @@ func (l *logRecorder) applyRequest(kind fsm.Kind, request proto.Message) {
 }
 
 func (l *logRecorder) applyEncoded(kind fsm.Kind, request []byte) {
+	l.applyCommand(fsm.AppendCommand(nil, kind, l.caller, request))
+}
+
+func (l *logRecorder) applyCommand(command []byte) (response []byte) {
 	var result fsm.Result
-	l.machine.Apply(fsm.AppendCommand(nil, kind, l.caller, request), &result)
+	l.machine.Apply(command, &result)
 	result.Deferred.Close()
 	if result.Err != nil {
 		l.refusalCount++
 	}
 	fmt.Fprintln(l.digest, result.Revision, result.Err != nil)
+	return result.Response
 }
 
 // recordState digests the state hash and the events since the last call. It completes a pending range delete.

@@ -16,22 +16,23 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
 
-// recordedArchive holds what the previous release wrote: the data directories, a backup of the
-// last one, and each directory's NAME.txt, which is describeState of that release after a restart.
-const recordedArchive = "testdata/version1.tar.gz"
+// getArchivePath names what the release wrote: the data directories, a backup of the last
+// one, and each directory's NAME.txt, which is describeState of that release after a restart.
+func (r release) getArchivePath() string { return fmt.Sprintf("testdata/version%d.tar.gz", r.version) }
 
 var (
 	// recordedDirectories maps each directory to its --snapshot-log-size.
 	recordedDirectories = [][2]string{{"log-only", "128MiB"}, {"snapshot", "512KiB"}}
-	shouldRecord        = flag.Bool("record", false, "rewrite "+recordedArchive+" with the previous release")
+	shouldRecord        = flag.Bool("record", false, "rewrite the archives of the selected releases")
 )
 
-func newUserClient(t *testing.T, c *cluster.Cluster, user string) *clientv3.Client {
-	config := c.BuildClientConfig()
+func newUserClient(t *testing.T, c *cluster.Cluster, user string, endpoints ...string) *clientv3.Client {
+	config := c.BuildClientConfig(endpoints...)
 	config.Username, config.Password = user, user+"-password"
 	client := testutil.RequireResult(clientv3.New(config))(t)
 	t.Cleanup(func() { client.Close() })
@@ -76,13 +77,14 @@ func describeHistory(t *testing.T, c *cluster.Cluster) string {
 	return fmt.Sprintf("%d events through revision %d with digest %x\n", eventCount, revision, digest.Sum(nil))
 }
 
-func TestRecordedDataOpensWhole(t *testing.T) {
-	t.Parallel()
+func TestRecordedDataOpensWhole(t *testing.T) { runForEachRelease(t, checkRecordedData) }
+
+func checkRecordedData(t *testing.T, previous release) {
 	if *shouldRecord {
-		recordArchive(t)
+		recordArchive(t, previous)
 	}
 	directory := t.TempDir()
-	testutil.RequireNoError(t, exec.Command("tar", "-xzf", recordedArchive, "-C", directory).Run())
+	testutil.RequireNoError(t, exec.Command("tar", "-xzf", previous.getArchivePath(), "-C", directory).Run())
 	readExpected := func(name string) string {
 		return string(testutil.RequireResult(os.ReadFile(filepath.Join(directory, name+".txt")))(t))
 	}
@@ -114,11 +116,11 @@ func TestRecordedDataOpensWhole(t *testing.T) {
 	}
 }
 
-func recordArchive(t *testing.T) {
+func recordArchive(t *testing.T, previous release) {
 	directory := t.TempDir()
 	for _, recorded := range recordedDirectories {
-		c := startPreviousRelease(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", recorded[1]}})
-		writeRecordedState(t, c)
+		c := previous.startCluster(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--snapshot-log-size", recorded[1]}})
+		writeRecordedState(t, c, previous.version)
 		c.Replicas[0].Kill()
 		path := filepath.Join(directory, recorded[0])
 		testutil.RequireNoError(t, os.Rename(c.Replicas[0].CopyDisk(), path))
@@ -126,11 +128,11 @@ func recordArchive(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(path+".txt", []byte(describeState(t, c)+describeHistory(t, c)), 0o600))
 		testutil.RequireResult(c.RunQuorate("snapshot", "save", filepath.Join(directory, "backup"), "--user", "root:root-password"))(t)
 	}
-	testutil.RequireNoError(t, exec.Command("tar", "--owner=0", "--group=0", "-czf", recordedArchive, "-C", directory, ".").Run())
+	testutil.RequireNoError(t, exec.Command("tar", "--owner=0", "--group=0", "-czf", previous.getArchivePath(), "-C", directory, ".").Run())
 }
 
 // writeRecordedState writes auth, live leases and a mass expiry during puts, and ends with a pending large delete.
-func writeRecordedState(t *testing.T, c *cluster.Cluster) {
+func writeRecordedState(t *testing.T, c *cluster.Cluster, version fsm.Version) {
 	const tenYears, expiringLeaseCount = 10 * 365 * 24 * 3600, 2000
 	for _, command := range []string{
 		"user add root:root-password", "user grant-role root root", "user add alice:alice-password", "role add reader",
@@ -141,6 +143,9 @@ func writeRecordedState(t *testing.T, c *cluster.Cluster) {
 	ctx, root := t.Context(), newUserClient(t, c, "root")
 	withLease := clientv3.WithLease(testutil.RequireResult(root.Grant(ctx, tenYears))(t).ID)
 	testutil.RequireResult(root.Grant(ctx, tenYears+1))(t)
+	if version >= fsm.Version2 {
+		writeVersion2Formats(t, newUserClient(t, c, "root", c.StartProxy().ClientAddress))
+	}
 	for batch := range 80 {
 		var puts []clientv3.Op
 		for index := range 128 {
@@ -166,4 +171,13 @@ func writeRecordedState(t *testing.T, c *cluster.Cluster) {
 	cluster.WaitForKeyCount(t, root, "expiring/", 0)
 	testutil.RequireResult(root.Delete(ctx, "large/01", clientv3.WithRange("large0")))(t)
 	testutil.RequireResult(root.Put(ctx, "large/79/000", "created again", withLease))(t)
+}
+
+// writeVersion2Formats makes numbered and conditional writes, and fills WAL segments with values that a snapshot refers to.
+func writeVersion2Formats(t *testing.T, proxy *clientv3.Client) {
+	for index := range 40 {
+		key := fmt.Sprint("logged/", index%30)
+		put := clientv3.OpPut(key, strings.Repeat(key, 16<<10))
+		testutil.RequireResult(proxy.Txn(t.Context()).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).Then(put).Commit())(t)
+	}
 }

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,36 +16,55 @@ import (
 	"quorate/test/cluster"
 )
 
-// previousRelease is the last commit that supports only cluster version 1.
-const previousRelease = "237f258"
+// release is a published commit, and the newest cluster version that it supports.
+type release struct {
+	commit  string
+	version fsm.Version
+	// buildBinary builds from git history, and returns the binary's path.
+	buildBinary func() (string, error)
+}
 
-var buildDirectory string
+var (
+	releases       = []release{newRelease("237f258", fsm.Version1), newRelease("5c152d4", fsm.Version2)}
+	buildDirectory = filepath.Join(os.TempDir(), "quorate-releases-"+rand.Text())
+)
 
 func TestMain(m *testing.M) {
 	m.Run()
 	os.RemoveAll(buildDirectory)
 }
 
-// buildPreviousRelease builds from git history, and returns the binary's path.
-var buildPreviousRelease = sync.OnceValues(func() (_ string, err error) {
-	if buildDirectory, err = os.MkdirTemp("", "quorate-release-"); err != nil {
-		return "", err
-	}
-	const script = `git -C ../.. archive "$0" | tar -x -C "$1" && go -C "$1" build -buildvcs=false ./cmd/quorate`
-	if output, err := exec.Command("sh", "-c", script, previousRelease, buildDirectory).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %w\n%s", previousRelease, err, output)
-	}
-	return filepath.Join(buildDirectory, "quorate"), nil
-})
-
-// getPreviousReleasePrefix returns the Process.CommandPrefix that runs the previous release instead of the test binary.
-func getPreviousReleasePrefix(t *testing.T) []string {
-	return []string{"sh", "-c", `shift; exec "$0" "$@"`, testutil.RequireResult(buildPreviousRelease())(t)}
+func newRelease(commit string, version fsm.Version) release {
+	return release{commit, version, sync.OnceValues(func() (string, error) {
+		const script = `mkdir -p "$1" && git -C ../.. archive "$0" | tar -x -C "$1" && go -C "$1" build -buildvcs=false ./cmd/quorate`
+		directory := filepath.Join(buildDirectory, commit)
+		if output, err := exec.Command("sh", "-c", script, commit, directory).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %w\n%s", commit, err, output)
+		}
+		return filepath.Join(directory, "quorate"), nil
+	})}
 }
 
-func startPreviousRelease(t *testing.T, options cluster.Options) *cluster.Cluster {
-	options.GetCommandPrefix = func(int) []string { return getPreviousReleasePrefix(t) }
-	return cluster.Start(t, options)
+func runForEachRelease(t *testing.T, run func(*testing.T, release)) {
+	t.Parallel()
+	for _, previous := range releases {
+		t.Run(previous.commit, func(t *testing.T) {
+			t.Parallel()
+			run(t, previous)
+		})
+	}
+}
+
+// getCommandPrefix returns the Process.CommandPrefix that runs the release instead of the test binary.
+func (r release) getCommandPrefix(t *testing.T) []string {
+	return []string{"sh", "-c", `shift; exec "$0" "$@"`, testutil.RequireResult(r.buildBinary())(t)}
+}
+
+func (r release) startCluster(t *testing.T, options cluster.Options) *cluster.Cluster {
+	options.GetCommandPrefix = func(int) []string { return r.getCommandPrefix(t) }
+	c := cluster.Start(t, options)
+	c.ProxyCommandPrefix = r.getCommandPrefix(t)
+	return c
 }
 
 // waitForVersion waits until `quorate status` shows every member healthy and at the expected cluster version.

@@ -26,8 +26,13 @@ type loadedCluster struct {
 func (c *loadedCluster) waitForWrites() {
 	c.t.Helper()
 	c.StartAll()
+	c.waitForWritesTo(c.GetEndpoints()...)
+}
+
+func (c *loadedCluster) waitForWritesTo(addresses ...string) {
+	c.t.Helper()
 	initialCounts := c.recorder.GetCounts()
-	for _, address := range c.GetEndpoints() {
+	for _, address := range addresses {
 		counter := audit.FormatWriteCounter(address)
 		testutil.WaitUntil(c.t, address+" acknowledges writes", func() bool { return c.recorder.GetCounts()[counter] > initialCounts[counter]+3 })
 	}
@@ -62,14 +67,19 @@ func (c *loadedCluster) requireFinalizeFails(expectedText string) {
 	}
 }
 
-func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
-	t.Parallel()
-	previous := getPreviousReleasePrefix(t)
-	c := &loadedCluster{t: t, Cluster: startPreviousRelease(t, cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}})}
+func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
+
+func checkRollingUpgrade(t *testing.T, previous release) {
+	previousPrefix := previous.getCommandPrefix(t)
+	c := &loadedCluster{t: t, Cluster: previous.startCluster(t, cluster.Options{UseTLS: true, Flags: []string{"--snapshot-log-size", "1MiB"}})}
 	first, second, third := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-	// Proxies are upgraded last.
-	c.ProxyCommandPrefix = previous
+	// Proxies are upgraded last, from the top. The first release has one tier.
 	proxy := c.StartProxy()
+	proxies := []*cluster.Endpoint{proxy}
+	if previous.version >= fsm.Version2 {
+		proxy = c.StartProxyTo([]string{proxy.ClientAddress})
+		proxies = append(proxies, proxy)
+	}
 	c.recorder = testutil.RequireResult(audit.StartRecorder(audit.Config{
 		Replicas: c.GetEndpoints(), Proxies: []string{proxy.ClientAddress},
 		TLS: c.BuildTLSConfig("root"), RequestInterval: 20 * time.Millisecond,
@@ -79,19 +89,19 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 
 	t.Log("mixed cluster, led by each release")
 	c.restartInTurn(nil, first, second)
-	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version 1", third.Name))
+	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, previous.version))
 	c.rebuildFollower(first, third)
 	c.rebuildFollower(third, first)
 	time.Sleep(hashCheckInterval)
-	waitForVersion(t, c.Cluster, fsm.Version1)
+	waitForVersion(t, c.Cluster, previous.version)
 
 	t.Log("upgrade without finalizing, and roll back")
 	third.Stop()
 	c.requireFinalizeFails("does not answer")
 	third.CommandPrefix = nil
 	c.waitForWrites()
-	waitForVersion(t, c.Cluster, fsm.Version1)
-	c.restartInTurn(previous, c.Replicas...)
+	waitForVersion(t, c.Cluster, previous.version)
+	c.restartInTurn(previousPrefix, c.Replicas...)
 
 	t.Log("upgrade and finalize")
 	c.restartInTurn(nil, c.Replicas...)
@@ -100,13 +110,13 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 
 	t.Log("the previous release can neither open a data directory nor join")
 	third.Stop()
-	third.CommandPrefix = previous
+	third.CommandPrefix = previousPrefix
 	third.Start()
-	third.WaitForLog("identity.json has format version 3")
+	third.WaitForLog(map[fsm.Version]string{fsm.Version1: "identity.json has format version 3", fsm.Version2: "needs cluster version 3"}[previous.version])
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog("supports cluster version 1, expected 3")
+	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected 3", previous.version))
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {
@@ -117,10 +127,14 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 		}
 		return err
 	})
-	proxy.Stop()
-	proxy.CommandPrefix = nil
-	proxy.Start()
-	proxy.WaitUntilReady()
+	c.waitForWritesTo(proxy.ClientAddress)
+	for _, upgraded := range proxies {
+		upgraded.Stop()
+		upgraded.CommandPrefix = nil
+		upgraded.Start()
+		upgraded.WaitUntilReady()
+		c.waitForWritesTo(proxy.ClientAddress)
+	}
 	c.restartInTurn(nil, third, first)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
 
@@ -136,22 +150,26 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 }
 
 func TestNewClusterStartsAtVersionThatAllFoundersSupport(t *testing.T) {
-	t.Parallel()
+	runForEachRelease(t, checkInitialVersion)
+}
+
+func checkInitialVersion(t *testing.T, previous release) {
 	waitForVersion(t, cluster.Start(t, cluster.Options{}), fsm.NewestVersion)
 	for previousIndex := range 2 {
 		mixed := cluster.New(t, cluster.Options{})
-		mixed.Replicas[previousIndex].CommandPrefix = getPreviousReleasePrefix(t)
+		mixed.Replicas[previousIndex].CommandPrefix = previous.getCommandPrefix(t)
 		mixed.StartAll()
-		waitForVersion(t, mixed, fsm.Version1)
+		waitForVersion(t, mixed, previous.version)
 	}
 }
 
 // With a member down, the others can elect a leader only if their witnesses are valid.
-func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) {
-	t.Parallel()
-	c := startPreviousRelease(t, cluster.Options{})
+func TestWitnessSurvivesUpgradeAndRollback(t *testing.T) { runForEachRelease(t, checkWitnessSurvives) }
+
+func checkWitnessSurvives(t *testing.T, previous release) {
+	c := previous.startCluster(t, cluster.Options{})
 	c.Replicas[2].Stop()
-	for _, commandPrefix := range [][]string{nil, getPreviousReleasePrefix(t), nil} {
+	for _, commandPrefix := range [][]string{nil, previous.getCommandPrefix(t), nil} {
 		// Both replicas store their witness before they acknowledge this write.
 		cluster.WaitUntil(t, "a write commits", func() error {
 			_, err := c.RunQuorate("put", "key", "value")
