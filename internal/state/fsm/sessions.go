@@ -38,14 +38,14 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 	case number.Sequence > owner.GetNextSequence():
 		outcome.Err = ErrSequenceGap
 	case number.Sequence < owner.GetNextSequence():
-		outcome = decodeOutcome(owner.FindOutcome(number.Sequence))
+		outcome = m.decodeOutcome(owner.FindOutcome(number.Sequence))
 	case c.kind != KindRefusal && !m.sessions.AdmitWriter(owner, c.name):
 		outcome.Err = ErrUnknownSession
 	default:
 		m.executor.omitsHeader = true
 		m.applyCommand(c, &outcome)
 		m.executor.omitsHeader = false
-		m.outcome = appendOutcome(m.outcome[:0], &outcome)
+		m.outcome = m.appendOutcome(m.outcome[:0], &outcome)
 		m.sessions.RecordOutcome(owner, number, m.outcome, m.GetLogTime())
 	}
 	if result == nil {
@@ -60,27 +60,46 @@ func (d *DeferredResponse) AppendHeader(header wire.Header) {
 	d.partialResponse = wire.AppendHeader(d.partialResponse, header)
 }
 
-// appendOutcome appends the encoding of wire.AppendStatus, or: 0 | revision (varint) | response.
-func appendOutcome(buffer []byte, result *Result) []byte {
+// deferredOutcomeMarker is no gRPC code.
+const deferredOutcomeMarker = 0xff
+
+// appendOutcome appends one of these to an empty buffer. The last needs cluster version 3.
+//
+//	the encoding of wire.AppendStatus
+//	0 | revision (varint) | response
+//	deferredOutcomeMarker | revision (varint) | the encoding of DeferredResponse.appendDescription
+func (m *Machine) appendOutcome(buffer []byte, result *Result) []byte {
 	switch {
 	case result.Err != nil:
 		return wire.AppendStatus(buffer, result.Err)
-	case result.Deferred != nil || len(result.Response) > session.MaxOutcomeBytes:
-		return wire.AppendStatus(buffer, outcome.ErrResponseLost)
+	case result.Deferred == nil && len(result.Response) <= session.MaxOutcomeBytes:
+		return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
+	case result.Deferred != nil && m.GetVersion() >= Version3:
+		// A partial response alone can have MaxOutcomeBytes.
+		const maxBytes = 4 * session.MaxOutcomeBytes
+		buffer = binary.AppendUvarint(append(buffer, deferredOutcomeMarker), uint64(result.Revision))
+		if buffer = result.Deferred.appendDescription(buffer, maxBytes); len(buffer) <= maxBytes {
+			return buffer
+		}
 	}
-	return append(binary.AppendUvarint(append(buffer, byte(codes.OK)), uint64(result.Revision)), result.Response...)
+	return wire.AppendStatus(buffer[:0], outcome.ErrResponseLost)
 }
 
-func decodeOutcome(outcome []byte) Result {
+func (m *Machine) decodeOutcome(encoded []byte) Result {
 	switch {
-	case len(outcome) == 0:
+	case len(encoded) == 0:
 		return Result{Err: errOutcomeDropped}
-	case outcome[0] != byte(codes.OK):
-		return Result{Err: wire.DecodeStatus(outcome)}
+	case encoded[0] != byte(codes.OK) && encoded[0] != deferredOutcomeMarker:
+		return Result{Err: wire.DecodeStatus(encoded)}
 	}
-	scanner := wire.Scanner{Remaining: outcome[1:]}
-	revision := int64(scanner.ReadVarint())
-	return Result{Revision: revision, Response: scanner.Remaining}
+	scanner := wire.Scanner{Remaining: encoded[1:]}
+	result := Result{Revision: int64(scanner.ReadVarint())}
+	if encoded[0] == byte(codes.OK) {
+		result.Response = scanner.Remaining
+	} else if result.Deferred = reopenDeferredResponse(m.store, scanner.Remaining); result.Deferred == nil {
+		result.Err = outcome.ErrResponseLost
+	}
+	return result
 }
 
 func (m *Machine) applyRegistration(userName string, request []byte) error {

@@ -4,10 +4,12 @@ package mvcc
 // after OpenView release no memory until Close, so callers must bound a view's lifetime.
 type View struct {
 	reader
-	store       *Store
-	revision    int64
-	epoch       *epoch
-	isRevocable bool
+	store    *Store
+	revision int64
+	// partialEventCount is the number of events of revision that a Transaction's view sees, and otherwise 0.
+	partialEventCount uint64
+	epoch             *epoch
+	isRevocable       bool
 	// hasFailed means that a read found the view revoked.
 	hasFailed bool
 }
@@ -36,7 +38,39 @@ func (s *Store) OpenView(revision int64) (*View, error) {
 func (t *Transaction) OpenView() *View {
 	current := t.state.epoch.Load()
 	current.viewCount.Add(1)
-	return &View{reader: reader{state: t.state, endSequence: t.state.history.nextSequence}, revision: t.GetRevision(), epoch: current}
+	endSequence := t.state.history.nextSequence
+	return &View{
+		reader: reader{state: t.state, endSequence: endSequence}, revision: t.GetRevision(), epoch: current,
+		partialEventCount: endSequence - t.state.committedEndSequence.Load(),
+	}
+}
+
+// ViewPosition is a point in the history: after Revision and the first EventCount events of the next one. It is equal on all replicas.
+type ViewPosition struct {
+	Revision   int64
+	EventCount uint64
+}
+
+// GetPosition returns the point that v reads.
+func (v *View) GetPosition() ViewPosition {
+	if v.partialEventCount == 0 {
+		return ViewPosition{Revision: v.revision}
+	}
+	return ViewPosition{v.revision - 1, v.partialEventCount}
+}
+
+// OpenViewAt is OpenView for a position. The view has no history.
+func (s *Store) OpenViewAt(position ViewPosition) (*View, error) {
+	v, err := s.OpenView(position.Revision)
+	if err != nil || position.EventCount == 0 {
+		return v, err
+	}
+	if position.EventCount > v.state.committedEndSequence.Load()-v.endSequence {
+		v.Close()
+		return nil, ErrFutureRevision
+	}
+	v.revision, v.endSequence, v.partialEventCount = v.revision+1, v.endSequence+position.EventCount, position.EventCount
+	return v, nil
 }
 
 // GetRevision returns the revision that the view reads.

@@ -3,6 +3,7 @@ package wire
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Field numbers of the KV responses.
@@ -74,6 +75,19 @@ func (r *RangeRequest) mergeFields(message []byte) error {
 		}
 	}
 	return reader.GetError()
+}
+
+// Append appends the encoding of r.
+func (r *RangeRequest) Append(buffer []byte) []byte {
+	buffer = AppendInt(AppendInt(AppendBytes(AppendBytes(buffer, 1, r.Key), 2, r.End), 3, r.Limit), 4, r.Revision)
+	buffer = AppendInt(AppendInt(buffer, 5, int64(r.SortOrder)), 6, int64(r.SortTarget))
+	buffer = AppendBool(AppendBool(AppendBool(buffer, 7, r.IsSerializable), 8, r.IsKeysOnly), 9, r.IsCountOnly)
+	buffer = AppendInt(AppendInt(buffer, 10, r.MinModRevision), 11, r.MaxModRevision)
+	buffer = AppendInt(AppendInt(buffer, 12, r.MinCreateRevision), 13, r.MaxCreateRevision)
+	if r.Selection != SelectAllKeys {
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, KeySelectionField, protowire.VarintType), uint64(r.Selection))
+	}
+	return buffer
 }
 
 func (r *RangeRequest) validateFields() error {
