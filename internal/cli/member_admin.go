@@ -13,10 +13,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
+	"quorate/internal/transport/wire"
 )
 
 const (
@@ -61,7 +63,7 @@ func callWithTimeout[Argument, Response any](
 func (a *memberAdmin) listMembers(ctx context.Context, options ...clientv3.OpOption) ([]*pb.Member, error) {
 	ctx, cancel := a.options.newRequestContext(ctx)
 	defer cancel()
-	response, err := a.client.MemberList(ctx, options...)
+	response, err := a.client.MemberList(metadata.AppendToOutgoingContext(ctx, wire.ReplicaURLsMetadataKey, "true"), options...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,88 +1,107 @@
 package proxy
 
 import (
+	"slices"
 	"sync"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
-// maxSeparateCallsPerWorker keeps one worker from holding the whole output budget. Further calls wait.
-const maxSeparateCallsPerWorker = 48
+// streamSlots shares a number of dedicated streams among clients. Such a stream lasts as long as its client likes,
+// so each group of clients must leave more slots free the more it has, and a lighter group always finds one.
+type streamSlots struct {
+	totalCount, maxClientCount int
 
-// getWorkerBucket identifies the connection on which a separate or relayed call reached its first proxy.
-// Such a call lasts as long as its worker likes, so the workers of one host must not share a limit.
-func getWorkerBucket(info rpc.CallInfo) uint64 { return wire.GetClientID(info) % clientBucketCount }
-
-// separateCallSlots limits the separate calls of each worker. A worker's first call starts at once.
-// The workers take turns for further ones, which together get half of the output budget.
-type separateCallSlots struct {
-	mutex            sync.Mutex
-	freeFurtherCount int
-	workersByBucket  map[uint64]*workerCalls
-	// blockedWorkers may include some that have no waiting call any more.
-	blockedWorkers []*workerCalls
-}
-
-type workerCalls struct {
+	mutex       sync.Mutex
 	activeCount int
-	waiting     []rpc.Flusher
-	// isBlocked is set while the worker is in blockedWorkers.
-	isBlocked bool
+	accounts    map[budget.ClientGroup]*slotAccount
+	// blockedClients have waiting calls. The next one to be served is first.
+	blockedClients []*slotAccount
 }
 
-func newSeparateCallSlots(budgetBytes int) *separateCallSlots {
-	return &separateCallSlots{freeFurtherCount: max(budgetBytes/2/separateCallBytes, 1), workersByBucket: map[uint64]*workerCalls{}}
+// slotAccount is the usage of a budget.ClientGroup. It exists while the group has active or waiting calls.
+type slotAccount struct {
+	group                  budget.ClientGroup
+	parent                 *slotAccount
+	activeCount, callCount int
+	waiting                []rpc.Flusher
 }
 
-// requestSlot defers call to batch, or to that of a later releaseSlot. It must then call releaseSlot itself.
-func (s *separateCallSlots) requestSlot(batch *rpc.Batch, bucket uint64, call rpc.Flusher) {
+func newStreamSlots(totalCount, maxClientCount int) *streamSlots {
+	return &streamSlots{totalCount: max(totalCount, 1), maxClientCount: maxClientCount, accounts: map[budget.ClientGroup]*slotAccount{}}
+}
+
+// requestSlot defers call to batch, or to that of a later releaseSlot. Once it has run, releaseSlot must follow.
+func (s *streamSlots) requestSlot(batch *rpc.Batch, path budget.ClientPath, call rpc.Flusher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	worker := s.workersByBucket[bucket]
-	if worker == nil {
-		worker = new(workerCalls)
-		s.workersByBucket[bucket] = worker
+	if client := s.addCallLocked(path); s.tryStartLocked(client) {
+		batch.Defer(call)
+	} else if client.waiting = append(client.waiting, call); len(client.waiting) == 1 {
+		s.blockedClients = append(s.blockedClients, client)
 	}
-	worker.waiting = append(worker.waiting, call)
-	s.assignSlotsLocked(batch, worker)
 }
 
-func (s *separateCallSlots) releaseSlot(batch *rpc.Batch, bucket uint64) {
+// tryAcquireSlot is requestSlot for a call that does not wait.
+func (s *streamSlots) tryAcquireSlot(path budget.ClientPath) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	worker := s.workersByBucket[bucket]
-	if worker.activeCount--; worker.activeCount > 0 {
-		s.freeFurtherCount++
+	client := s.addCallLocked(path)
+	isAcquired := s.tryStartLocked(client)
+	if !isAcquired {
+		s.removeCallLocked(client, 0)
 	}
-	s.assignSlotsLocked(batch, worker)
+	return isAcquired
 }
 
-func (s *separateCallSlots) assignSlotsLocked(batch *rpc.Batch, worker *workerCalls) {
-	if worker.activeCount == 0 && worker.canStartCall() {
-		worker.startCall(batch)
-	}
-	for {
-		if worker.canStartCall() && !worker.isBlocked {
-			worker.isBlocked, s.blockedWorkers = true, append(s.blockedWorkers, worker)
-		}
-		if s.freeFurtherCount == 0 || len(s.blockedWorkers) == 0 {
-			return
-		}
-		worker, s.blockedWorkers = s.blockedWorkers[0], s.blockedWorkers[1:]
-		if worker.isBlocked = false; worker.canStartCall() {
-			s.freeFurtherCount--
-			worker.startCall(batch)
+func (s *streamSlots) releaseSlot(batch *rpc.Batch, path budget.ClientPath) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeCallLocked(s.accounts[path.GetGroup(budget.PathLength-1)], 1)
+	for index := slices.IndexFunc(s.blockedClients, s.tryStartLocked); index >= 0; index = slices.IndexFunc(s.blockedClients, s.tryStartLocked) {
+		client := s.blockedClients[index]
+		batch.Defer(client.waiting[0])
+		client.waiting[0], client.waiting = nil, client.waiting[1:]
+		if s.blockedClients = slices.Delete(s.blockedClients, index, index+1); len(client.waiting) > 0 {
+			s.blockedClients = append(s.blockedClients, client)
 		}
 	}
 }
 
-func (w *workerCalls) canStartCall() bool {
-	return len(w.waiting) > 0 && w.activeCount < maxSeparateCallsPerWorker
+func (s *streamSlots) addCallLocked(path budget.ClientPath) (client *slotAccount) {
+	for level := range path {
+		group := path.GetGroup(level)
+		if s.accounts[group] == nil {
+			s.accounts[group] = &slotAccount{group: group, parent: client}
+		}
+		client = s.accounts[group]
+		client.callCount++
+	}
+	return client
 }
 
-func (w *workerCalls) startCall(batch *rpc.Batch) {
-	batch.Defer(w.waiting[0])
-	w.waiting[0] = nil
-	w.waiting, w.activeCount = w.waiting[1:], w.activeCount+1
+func (s *streamSlots) removeCallLocked(client *slotAccount, slotCount int) {
+	s.activeCount -= slotCount
+	for account := client; account != nil; account = account.parent {
+		if account.activeCount, account.callCount = account.activeCount-slotCount, account.callCount-1; account.callCount == 0 {
+			delete(s.accounts, account.group)
+		}
+	}
+}
+
+// tryStartLocked lets one connection take half of the slots, however many clients it claims to have.
+func (s *streamSlots) tryStartLocked(client *slotAccount) bool {
+	requiredFreeCount, account := 1, client
+	for ; account.parent != nil; account = account.parent {
+		requiredFreeCount += min(account.activeCount, s.totalCount/8)
+	}
+	if client.activeCount == s.maxClientCount || s.totalCount-s.activeCount < requiredFreeCount+account.activeCount {
+		return false
+	}
+	s.activeCount++
+	for account = client; account != nil; account = account.parent {
+		account.activeCount++
+	}
+	return true
 }

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"strconv"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,8 +18,8 @@ const (
 	maxCachedMethods = 1024
 	// maxMetadataBytes is half of the header block at which a replica closes the connection that all workers share.
 	maxMetadataBytes = 32 << 10
-	// separateMetadataKey tells an upstream proxy to pass the call on as it is. Its value is that of getWorkerBucket.
-	separateMetadataKey = wire.ClientMetadataKey
+	// separateMetadataKey tells an upstream proxy to pass the call on as it is.
+	separateMetadataKey = rpc.ClientMetadataKey
 )
 
 var (
@@ -58,7 +57,7 @@ func (c *methodCache) getMethod(path string, info rpc.CallInfo, token string) (*
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.pairs = append(c.pairs[:0],
-		wire.ProxiedMetadataKey, "true", separateMetadataKey, strconv.FormatUint(getWorkerBucket(info), 10),
+		wire.ProxiedMetadataKey, "true", separateMetadataKey, rpc.FormatClientPath(rpc.GetClientPath(info)),
 		rpctypes.TokenFieldNameGRPC, token, wire.OriginMetadataKey, wire.GetOriginHost(info),
 	)
 	info.VisitMetadata(func(key, value string) {

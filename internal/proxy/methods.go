@@ -23,6 +23,8 @@ type method struct {
 	isIndependent bool
 	// convertError, if not nil, returns the client's error for a failed call.
 	convertError func(error) error
+	// convertResponse, if not nil, replaces the response of a separate call, which must fit in one chunk.
+	convertResponse func(rpc.CallInfo, []byte) ([]byte, error)
 }
 
 func (m *method) isBatched() bool { return m.kind != 0 }
@@ -63,7 +65,7 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 		&method{path: wire.RenewTokenMethod, isRepeatable: true, isIndependent: true},
 		&method{path: wire.IssueRenewalTokenMethod, isRepeatable: true, isIndependent: true},
 		&method{path: pb.Auth_Authenticate_FullMethodName, isRepeatable: true, isIndependent: true, convertError: outcome.ConvertLoginError},
-		&method{path: pb.Cluster_MemberList_FullMethodName, isRepeatable: true, isIndependent: true},
+		&method{path: pb.Cluster_MemberList_FullMethodName, isRepeatable: true, isIndependent: true, convertResponse: p.convertMemberList},
 		&method{path: pb.Maintenance_Status_FullMethodName, isRepeatable: true, isIndependent: true},
 	)
 	for _, m := range methods {

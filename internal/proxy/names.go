@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// deriveNames returns the names of the proxy that listens on address. Both include the boot's random ID, which other machines do not know.
+// deriveNames sets the names and the SocketPath of the proxy that listens on address. Both names include the boot's random ID, which other machines do not know.
 //
-// socketName adds the network namespace of a port, or the directory of a Unix socket, in which only one process
-// at a time has the address. addressName omits both, and any routable IP address, since a replaced container has new ones.
-func deriveNames(address net.Addr) (socketName, addressName [16]byte, err error) {
+// SocketName adds the network namespace of a port, or the directory of a Unix socket, in which only one process
+// at a time has the address. AddressName omits both, and any routable IP address, since a replaced container has new ones.
+func (o *Options) deriveNames(address net.Addr) (err error) {
 	scopePath, localName, stableName := "/proc/self/ns/net", address.String(), address.String()
 	if tcpAddress, isTCP := address.(*net.TCPAddr); isTCP && !tcpAddress.IP.IsLoopback() {
 		stableName = strconv.Itoa(tcpAddress.Port)
@@ -25,12 +25,16 @@ func deriveNames(address net.Addr) (socketName, addressName [16]byte, err error)
 		stableName, err = filepath.Abs(localName)
 		scopePath, localName = filepath.Dir(localName), filepath.Base(localName)
 	}
+	if address.Network() == "unix" {
+		o.SocketPath = stableName
+	}
 	var scope unix.Stat_t
 	bootID, readErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err = errors.Join(err, readErr, unix.Stat(scopePath, &scope)); err != nil {
-		return socketName, addressName, fmt.Errorf("identify this proxy by its boot and %s: %w", scopePath, err)
+		return fmt.Errorf("identify this proxy by its boot and %s: %w", scopePath, err)
 	}
 	socketHash := sha256.Sum256(fmt.Append(nil, string(bootID), scope.Dev, scope.Ino, "/", localName))
 	addressHash := sha256.Sum256(append(bootID, stableName...))
-	return [16]byte(socketHash[:]), [16]byte(addressHash[:]), nil
+	o.SocketName, o.AddressName = [16]byte(socketHash[:]), [16]byte(addressHash[:])
+	return nil
 }

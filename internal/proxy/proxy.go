@@ -39,6 +39,8 @@ type Options struct {
 	Endpoints []string
 	// SocketName and AddressName are those of wire.Registration. Serve sets them.
 	SocketName, AddressName [16]byte
+	// SocketPath is the absolute path or the abstract name of the Unix socket on which clients connect, or "". Serve sets it.
+	SocketPath string
 	// BuildTLSConfig returns the configuration for one connection. The default is plaintext.
 	BuildTLSConfig func(endpoint string) *tls.Config
 	// LendsIdentity makes clients without a token act as the user of the proxy's certificate.
@@ -78,9 +80,8 @@ type Proxy struct {
 
 	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
 	calls, renewalCalls, noOpCalls callBudget
-	separateCalls                  *separateCallSlots
+	separateCalls, relays          *streamSlots
 	largeReads                     largeReadPredictor
-	relayCounts                    [clientBucketCount]atomic.Int32
 	load                           batchrpc.LoadMeter
 	connectionCount, refusalCount  atomic.Uint64
 }
@@ -91,7 +92,8 @@ func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, erro
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.OutputBudget = cmp.Or(options.OutputBudget, budget.New(budget.DefaultLimitBytes))
-	p := &Proxy{options: options, separateCalls: newSeparateCallSlots(options.OutputBudget.GetLimitBytes())}
+	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
+	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.initializeState()
 	for index := range options.CoreCount {
 		probeTimer, err := eventloop.NewTimer(ctx)

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,19 +9,18 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// maxRelaysPerWorker keeps one worker from using all streams of a link.
-const maxRelaysPerWorker = 256
+// A relayed stream holds up to streamWindowBytes that its client has not read.
+const maxRelays, maxRelaysPerWorker = 2048, 256
 
-var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the limit of %d relayed streams per connection is reached", maxRelaysPerWorker)
+var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the limit of %d relayed streams per connection, or its share of %d, is reached", maxRelaysPerWorker, maxRelays)
 
 // relay is both the callClient and the dedicatedStream of a call with one request and any number of responses, which it
 // copies with flow control and cancellation. It is the Receiver of the client's side; relayResponses is that of the replica's.
 type relay struct {
 	rpc.ServerStream
-	proxy  *Proxy
-	method *method
-	// openCount counts the relays of the same worker.
-	openCount *atomic.Int32
+	proxy   *Proxy
+	method  *method
+	hasSlot bool
 	// call is nil before the request.
 	call *forwardedCall
 
@@ -35,8 +33,8 @@ type relay struct {
 
 func (p *Proxy) newRelayHandler(m *method) rpc.StreamHandler {
 	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
-		r := &relay{ServerStream: downstream, proxy: p, method: m, openCount: &p.relayCounts[getWorkerBucket(downstream)]}
-		if r.openCount.Add(1) > maxRelaysPerWorker {
+		r := &relay{ServerStream: downstream, proxy: p, method: m, hasSlot: p.relays.tryAcquireSlot(rpc.GetClientPath(downstream))}
+		if !r.hasSlot {
 			r.Finish(batch, errRelayCount)
 		}
 		return r
@@ -95,7 +93,9 @@ func (r *relay) HandleWritable(batch *rpc.Batch) {
 }
 
 func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
-	r.openCount.Add(-1)
+	if r.hasSlot {
+		r.proxy.relays.releaseSlot(batch, rpc.GetClientPath(r))
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed = true; r.upstream != nil {

@@ -3,18 +3,23 @@ package proxy
 import (
 	"sync/atomic"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
 )
 
-// separateCallBytes is the memory of a separate call whose client does not read.
-const separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
+const (
+	// separateCallBytes is the memory of a separate call whose client does not read.
+	separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
+	// maxSeparateCallsPerWorker leaves slots for the other workers of its host. Further calls wait.
+	maxSeparateCallsPerWorker = 48
+)
 
 // separateCall is the dedicatedStream of a unary call. Only a response of over one chunk needs a goroutine.
 type separateCall struct {
 	*forwardedCall
-	// workerBucket outlives the client's call.
-	workerBucket uint64
-	hasMemory    bool
+	// clientPath outlives the client's call.
+	clientPath budget.ClientPath
+	hasMemory  bool
 
 	// response is that of the latest attempt.
 	response   atomic.Pointer[upstreamResponse]
@@ -23,10 +28,10 @@ type separateCall struct {
 
 // sendSeparately makes all further attempts separate calls, and starts one when the worker has a slot.
 func (c *forwardedCall) sendSeparately(batch *rpc.Batch) {
-	separate := &separateCall{forwardedCall: c, workerBucket: getWorkerBucket(c.client)}
+	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
 	c.stream = separate
 	c.NotifyAbandoned(separate)
-	c.proxy.separateCalls.requestSlot(batch, separate.workerBucket, c)
+	c.proxy.separateCalls.requestSlot(batch, separate.clientPath, c)
 }
 
 // Cancel implements rpc.Canceler.
@@ -72,6 +77,9 @@ func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.M
 
 // handleResult ends an attempt that has passed nothing on to the client.
 func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error) {
+	if err == nil && c.method.convertResponse != nil {
+		message, err = c.method.convertResponse(c.client, message)
+	}
 	if err != nil {
 		c.failAttempt(batch, err)
 		return
@@ -85,5 +93,5 @@ func (c *separateCall) releaseStream(batch *rpc.Batch) {
 	if c.hasMemory {
 		c.proxy.options.OutputBudget.Release(separateCallBytes)
 	}
-	c.proxy.separateCalls.releaseSlot(batch, c.workerBucket)
+	c.proxy.separateCalls.releaseSlot(batch, c.clientPath)
 }

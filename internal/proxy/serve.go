@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/service/gateway"
@@ -61,13 +62,14 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if config.SocketName, config.AddressName, err = deriveNames(clientListener.Addr()); err != nil {
+	if err = config.deriveNames(clientListener.Addr()); err != nil {
 		return err
 	}
 	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {
 		return errors.Join(err, clientListener.Close())
 	}
 	defer config.Pollers.Close()
+	config.OutputBudget = newOutputBudget(memory.ReadLimitBytes())
 	if config.CoreCount > 1 {
 		// A cycle marks every watch, and competes with the pollers meanwhile. A host proxy has few, and keeps a small heap.
 		go memory.TuneCollector(ctx, memory.ReadLimitBytes()*heapLimitPercent/100)
@@ -109,6 +111,11 @@ func Serve(ctx context.Context, config Config) error {
 	// The timeout covers a failover.
 	server.Drain(unavailableTimeout)
 	return err
+}
+
+// newOutputBudget leaves most of the memory for requests, watches and garbage. Any separate call must fit.
+func newOutputBudget(memoryLimitBytes int64) *budget.Budget {
+	return budget.New(int(min(max(memoryLimitBytes/8, 4*separateCallBytes), budget.DefaultLimitBytes)))
 }
 
 // startPollers gives each of several cores a poller thread. One core needs no thread of its own.

@@ -6,14 +6,15 @@ import (
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/testutil"
 )
 
 func TestNameFollowsSocketDirectory(t *testing.T) {
 	deriveSocketName := func(directory string) [16]byte {
-		name, _, err := deriveNames(&net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")})
-		testutil.RequireNoError(t, err)
-		return name
+		var options Options
+		testutil.RequireNoError(t, options.deriveNames(&net.UnixAddr{Net: "unix", Name: filepath.Join(directory, "socket")}))
+		return options.SocketName
 	}
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	alias := filepath.Join(otherDirectory, "alias")
@@ -23,5 +24,13 @@ func TestNameFollowsSocketDirectory(t *testing.T) {
 	}
 	if deriveSocketName(otherDirectory) == deriveSocketName(directory) {
 		t.Error("two sockets give the same name")
+	}
+}
+
+func TestOutputBudgetFitsMemoryLimit(t *testing.T) {
+	for limitBytes, expectedBytes := range map[int64]int{256 << 20: 32 << 20, 64 << 30: budget.DefaultLimitBytes} {
+		if actualBytes := newOutputBudget(limitBytes).GetLimitBytes(); actualBytes != expectedBytes {
+			t.Errorf("the budget under a limit of %d bytes is %d, expected %d", limitBytes, actualBytes, expectedBytes)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -179,5 +180,26 @@ func TestContinuedUpstreamDropsAbandonedUnnumberedWrite(t *testing.T) {
 	}
 	if response := testutil.RequireResult(c.NewClient().Get(newContext(t), "a"))(t); response.Count != 0 {
 		t.Error("a dropped write was executed")
+	}
+}
+
+func TestInventedClientIDsDelayNoOtherClient(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	rack := c.StartProxy()
+	host, otherHost := c.StartProxyTo([]string{rack.ClientAddress}), c.StartProxyTo([]string{rack.ClientAddress})
+	putLargeValues(t, host.ClientAddress, 8)
+	conn, request := dialWithSmallWindow(t, host.ClientAddress), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b")}
+	for index := range 1000 {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "quorate-separate", fmt.Sprint(index))
+		list := testutil.RequireResult(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName))(t)
+		if testutil.RequireNoError(t, list.SendMsg(request)); index < 100 {
+			testutil.RequireResult(list.Header())(t)
+		}
+	}
+	testutil.RequireResult(pb.NewKVClient(conn).Range(newContext(t), &pb.RangeRequest{Key: []byte("last")}))(t)
+	for _, proxy := range []*cluster.Endpoint{host, otherHost} {
+		requireOtherWorkerSucceeds(t, proxy)
+		testutil.RequireResult(proxy.NewClient().Get(newContext(t), buildLargeKey(0)))(t)
 	}
 }

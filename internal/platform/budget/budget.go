@@ -27,8 +27,8 @@ type Budget struct {
 	mutex sync.Mutex
 	// waiters is sorted by clientBytes, and then by arrival.
 	waiters []*waiter
-	// bytesByClient and its sum count the part of reservedBytes that Reservations hold.
-	bytesByClient    map[uint64]int
+	// bytesByGroup and totalClientBytes count the part of reservedBytes that Reservations hold.
+	bytesByGroup     map[ClientGroup]int
 	totalClientBytes int
 }
 
@@ -41,7 +41,7 @@ type waiter struct {
 
 // New returns an empty budget of limitBytes.
 func New(limitBytes int) *Budget {
-	return &Budget{limitBytes: int64(limitBytes), bytesByClient: map[uint64]int{}}
+	return &Budget{limitBytes: int64(limitBytes), bytesByGroup: map[ClientGroup]int{}}
 }
 
 // GetLimitBytes returns the limit.

@@ -11,7 +11,7 @@ func TestConcurrentReservationsStayUnderLimit(t *testing.T) {
 	var group sync.WaitGroup
 	for clientID := range uint64(8) {
 		group.Go(func() {
-			reservation := budget.NewReservation(clientID)
+			reservation := budget.NewReservation(ClientPath{clientID})
 			for iteration := range 2000 {
 				if err := reservation.WaitForBytes(t.Context(), limitBytes/3); err != nil {
 					t.Errorf("WaitForBytes returned %v", err)

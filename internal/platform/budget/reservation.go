@@ -27,13 +27,13 @@ func (e *LimitError) GRPCStatus() *status.Status {
 // Reservation is memory that one call holds for one client. One goroutine at a time may use it.
 type Reservation struct {
 	budget        *Budget
-	clientID      uint64
+	client        ClientPath
 	reservedBytes int
 }
 
 // NewReservation returns an empty reservation.
-func (b *Budget) NewReservation(clientID uint64) *Reservation {
-	return &Reservation{budget: b, clientID: clientID}
+func (b *Budget) NewReservation(client ClientPath) *Reservation {
+	return &Reservation{budget: b, client: client}
 }
 
 // GetBytes returns the size of r.
@@ -73,7 +73,7 @@ func (r *Reservation) TryAdmitRequest(totalBytes int) bool {
 func (r *Reservation) WaitForBytes(ctx context.Context, totalBytes int) error {
 	b := r.budget
 	b.mutex.Lock()
-	clientBytes := b.bytesByClient[r.clientID] + totalBytes
+	clientBytes := b.bytesByGroup[r.client.GetGroup(PathLength-1)] + totalBytes
 	b.mutex.Unlock()
 	if !b.waitForGrant(ctx, clientBytes, func() bool { return r.tryGrowLocked(totalBytes, 1) }) {
 		return &LimitError{totalBytes, b.GetLimitBytes()}
@@ -84,13 +84,18 @@ func (r *Reservation) WaitForBytes(ctx context.Context, totalBytes int) error {
 // tryGrowLocked succeeds if the client's bytes, multiplied by growthFactor, would be within its share.
 func (r *Reservation) tryGrowLocked(totalBytes, growthFactor int) bool {
 	b, addedBytes := r.budget, totalBytes-r.reservedBytes
-	previousClientBytes := b.bytesByClient[r.clientID]
+	previousClientBytes := b.bytesByGroup[r.client.GetGroup(PathLength-1)]
 	clientBytes := (previousClientBytes + addedBytes) * growthFactor
 	freeBytes := b.GetLimitBytes() - b.GetReservedBytes() + previousClientBytes - clientBytes
-	isLight := clientBytes <= maxLightClientBytes && b.totalClientBytes+addedBytes <= b.GetLimitBytes()
+	// The other clients of the same proxies leave room too, so that no number of them displaces another proxy's.
+	headroomBytes := 0
+	for level := range PathLength - 1 {
+		headroomBytes += min(b.bytesByGroup[r.client.GetGroup(level)]-previousClientBytes, b.GetLimitBytes()/8)
+	}
+	isLight := clientBytes <= maxLightClientBytes && b.totalClientBytes+addedBytes+headroomBytes*3/2 <= b.GetLimitBytes()
 	if isLight {
 		b.ForceReserve(addedBytes)
-	} else if !IsWithinShare(clientBytes, freeBytes, b.GetLimitBytes()) || !b.TryReserve(addedBytes) {
+	} else if !IsWithinShare(clientBytes, freeBytes-headroomBytes, b.GetLimitBytes()) || !b.TryReserve(addedBytes) {
 		return false
 	}
 	r.recordSizeLocked(totalBytes)
@@ -107,7 +112,10 @@ func (r *Reservation) recordSizeLocked(totalBytes int) {
 	b, addedBytes := r.budget, totalBytes-r.reservedBytes
 	r.reservedBytes = totalBytes
 	b.totalClientBytes += addedBytes
-	if b.bytesByClient[r.clientID] += addedBytes; b.bytesByClient[r.clientID] == 0 {
-		delete(b.bytesByClient, r.clientID)
+	for level := range PathLength {
+		group := r.client.GetGroup(level)
+		if b.bytesByGroup[group] += addedBytes; b.bytesByGroup[group] == 0 {
+			delete(b.bytesByGroup, group)
+		}
 	}
 }

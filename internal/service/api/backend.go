@@ -98,7 +98,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		clusterID:   replicaStatus.ClusterID,
 		memberID:    uint64(replicaStatus.MemberID),
 		authChanges: semaphore.NewWeighted(maxPendingAuthChanges),
-		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1), tasksByClient: map[uint64][]func(){}},
+		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1)},
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}
 	backend.queries.New = func() any { return backend.machine.NewQuery() }

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"crypto/rand"
+	"math"
 	"sync"
 	"time"
 
@@ -29,7 +30,9 @@ type parkedResponse struct {
 }
 
 func (s *proxyService) parkResponse(client uint64, header wire.Header, result *fsm.Result) batchrpc.Response {
-	response, parked := parkedResponse{*result, s.backend.options.OutputBudget.NewReservation(client)}, &s.parkedResponses
+	// The upper half of a batchrpc.Caller's ID is its connection.
+	path := budget.ClientPath{client >> 32, client & math.MaxUint32}
+	response, parked := parkedResponse{*result, s.backend.options.OutputBudget.NewReservation(path)}, &s.parkedResponses
 	byteCount := readOverheadBytes + len(result.Response)
 	if response.Deferred != nil {
 		response.Deferred.AppendHeader(header)

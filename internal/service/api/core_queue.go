@@ -3,20 +3,28 @@ package api
 import (
 	"slices"
 	"sync"
+
+	"quorate/internal/platform/budget"
 )
 
-// coreQueue shares a number of cores among clients in round-robin order.
+// coreQueue shares a number of cores among clients, in round-robin order at each level of their paths.
 type coreQueue struct {
 	mutex         sync.Mutex
 	freeCoreCount int
-	// clients lists the keys of tasksByClient, the next one to be served first.
-	clients       []uint64
-	tasksByClient map[uint64][]func()
+	root          taskTree
+}
+
+// taskTree holds the waiting tasks of the clients with a common path prefix. A node has tasks or subtrees.
+type taskTree struct {
+	tasks []func()
+	// ids lists the keys of subtrees, the next one to be served first.
+	ids      []uint64
+	subtrees map[uint64]*taskTree
 }
 
 // requestCore calls start, which must not block, once a core is assigned. Its task must then call releaseCore.
 // At most maxPosition earlier tasks of client precede it.
-func (q *coreQueue) requestCore(client uint64, maxPosition int, start func()) {
+func (q *coreQueue) requestCore(client budget.ClientPath, maxPosition int, start func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.freeCoreCount > 0 {
@@ -24,27 +32,39 @@ func (q *coreQueue) requestCore(client uint64, maxPosition int, start func()) {
 		start()
 		return
 	}
-	tasks := q.tasksByClient[client]
-	if len(tasks) == 0 {
-		q.clients = append(q.clients, client)
+	node := &q.root
+	for _, id := range client {
+		if node.subtrees == nil {
+			node.subtrees = map[uint64]*taskTree{}
+		}
+		if node.subtrees[id] == nil {
+			node.subtrees[id], node.ids = new(taskTree), append(node.ids, id)
+		}
+		node = node.subtrees[id]
 	}
-	q.tasksByClient[client] = slices.Insert(tasks, min(len(tasks), maxPosition), start)
+	node.tasks = slices.Insert(node.tasks, min(len(node.tasks), maxPosition), start)
 }
 
 func (q *coreQueue) releaseCore() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.clients) == 0 {
+	if len(q.root.ids) == 0 {
 		q.freeCoreCount++
-		return
-	}
-	client := q.clients[0]
-	tasks := q.tasksByClient[client]
-	if q.clients = q.clients[1:]; len(tasks) == 1 {
-		delete(q.tasksByClient, client)
 	} else {
-		q.clients, q.tasksByClient[client] = append(q.clients, client), tasks[1:]
+		q.root.removeTask()()
 	}
-	tasks[0]()
-	tasks[0] = nil
+}
+
+func (t *taskTree) removeTask() (task func()) {
+	if len(t.tasks) > 0 {
+		task, t.tasks[0], t.tasks = t.tasks[0], nil, t.tasks[1:]
+		return task
+	}
+	id, subtree := t.ids[0], t.subtrees[t.ids[0]]
+	if task, t.ids = subtree.removeTask(), t.ids[1:]; len(subtree.tasks)+len(subtree.ids) == 0 {
+		delete(t.subtrees, id)
+	} else {
+		t.ids = append(t.ids, id)
+	}
+	return task
 }

@@ -17,7 +17,6 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
 )
 
 const (
@@ -38,7 +37,7 @@ const (
 // largeRead is a read that runs beside the pollers, in time slices. It implements fsm.Scheduler.
 type largeRead struct {
 	backend     *Backend
-	client      uint64
+	client      budget.ClientPath
 	isAbandoned func() bool
 	// memory covers requestBytes, and what the evaluation holds.
 	memory       *budget.Reservation
@@ -49,7 +48,7 @@ type largeRead struct {
 }
 
 func (b *Backend) newLargeRead(info rpc.CallInfo, isAbandoned func() bool) *largeRead {
-	client := wire.GetClientID(info)
+	client := rpc.GetClientPath(info)
 	return &largeRead{backend: b, client: client, isAbandoned: isAbandoned, memory: b.options.OutputBudget.NewReservation(client)}
 }
 

@@ -153,7 +153,7 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 }
 
 func newReservation(ctx context.Context, outputBudget *budget.Budget) *budget.Reservation {
-	return outputBudget.NewReservation(rpc.GetCallInfo(ctx).GetConnectionID())
+	return outputBudget.NewReservation(rpc.GetClientPath(rpc.GetCallInfo(ctx)))
 }
 
 // readBody waits until memory covers the body and its decoded forms, before it reads more than a small body.

@@ -20,7 +20,7 @@ import (
 const reservationStepBytes = 8 << 10
 
 func (s *Service) newReservation(ctx context.Context) *budget.Reservation {
-	return s.outputBudget.NewReservation(wire.GetClientID(rpc.GetCallInfo(ctx)))
+	return s.outputBudget.NewReservation(rpc.GetClientPath(rpc.GetCallInfo(ctx)))
 }
 
 func reserveInSteps(memory *budget.Reservation, totalBytes int) error {

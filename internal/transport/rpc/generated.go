@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
-	"quorate/internal/transport/wire"
 )
 
 // generatedStream presents a ServerStream as the blocking grpc.ServerStream of generated code.
@@ -34,9 +33,9 @@ func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHa
 		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
 		adapter.acceptsManyRequests = acceptsManyRequests
 		adapter.ctx, adapter.cancel = newCallContext(stream)
-		clientID := wire.GetClientID(stream)
+		client := GetClientPath(stream)
 		go func() {
-			err := m.runCall(clientID, func(memory *budget.Reservation) error {
+			err := m.runCall(client, func(memory *budget.Reservation) error {
 				adapter.memory = memory
 				return handler(implementation, adapter)
 			})

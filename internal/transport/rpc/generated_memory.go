@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A client's generated calls beyond maxUnreservedCallCount reserve generatedCallBytes each, for their goroutines.
+	// A connection's generated calls beyond maxUnreservedCallCount reserve generatedCallBytes each, for their goroutines.
 	maxUnreservedCallCount = 64
 	generatedCallBytes     = 16 << 10
 	// A request above maxUnreservedRequestBytes is reserved requestCopyCount times: decoded, and as the calls that its handler makes.
@@ -19,8 +19,8 @@ const (
 type generatedMemory struct {
 	budget *budget.Budget
 
-	mutex             sync.Mutex
-	callCountByClient map[uint64]int
+	mutex                 sync.Mutex
+	callCountByConnection map[uint64]int
 }
 
 // SetOutputBudget replaces the router's own budget for the calls of generated handlers by that of the process.
@@ -28,21 +28,21 @@ func (r *Router) SetOutputBudget(outputBudget *budget.Budget) {
 	r.generatedMemory.budget = outputBudget
 }
 
-func (m *generatedMemory) addCalls(clientID uint64, delta int) (callCount int) {
+func (m *generatedMemory) addCalls(connectionID uint64, delta int) (callCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.callCountByClient[clientID] += delta; m.callCountByClient[clientID] == 0 {
-		delete(m.callCountByClient, clientID)
+	if m.callCountByConnection[connectionID] += delta; m.callCountByConnection[connectionID] == 0 {
+		delete(m.callCountByConnection, connectionID)
 	}
-	return m.callCountByClient[clientID]
+	return m.callCountByConnection[connectionID]
 }
 
 // runCall returns the result of handle, or refuses the call.
-func (m *generatedMemory) runCall(clientID uint64, handle func(*budget.Reservation) error) error {
-	memory := m.budget.NewReservation(clientID)
+func (m *generatedMemory) runCall(client budget.ClientPath, handle func(*budget.Reservation) error) error {
+	memory := m.budget.NewReservation(client)
 	defer memory.ReleaseBytes()
-	defer m.addCalls(clientID, -1)
-	if m.addCalls(clientID, 1) > maxUnreservedCallCount {
+	defer m.addCalls(client[0], -1)
+	if m.addCalls(client[0], 1) > maxUnreservedCallCount {
 		if err := memory.SetBytes(generatedCallBytes); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ type Router struct {
 
 // NewRouter returns a Router without methods.
 func NewRouter() *Router {
-	return &Router{routes: make(map[string]Route), generatedMemory: generatedMemory{budget: budget.New(budget.DefaultLimitBytes), callCountByClient: map[uint64]int{}}}
+	return &Router{routes: make(map[string]Route), generatedMemory: generatedMemory{budget: budget.New(budget.DefaultLimitBytes), callCountByConnection: map[uint64]int{}}}
 }
 
 // HandleUnary registers a raw unary handler. It replaces any handler of method.

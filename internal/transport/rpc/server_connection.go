@@ -95,6 +95,8 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		switch field.Kind {
 		case http2.HeaderMetadata:
 			s.metadata = append(s.metadata, field)
+		case http2.HeaderAuthority:
+			s.authority = field.Value
 		case http2.HeaderMethod:
 			method = field.Value
 		case http2.HeaderPath:

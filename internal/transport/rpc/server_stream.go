@@ -99,6 +99,9 @@ func (s *stream) GetMetadata(key string) string {
 			return field.Value
 		}
 	}
+	if key == AuthorityKey {
+		return s.authority
+	}
 	return ""
 }
 

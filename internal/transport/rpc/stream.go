@@ -25,6 +25,9 @@ type (
 	FlusherFunc = reactor.FlusherFunc
 )
 
+// AuthorityKey makes CallInfo.GetMetadata return the address that a gRPC client dialed.
+const AuthorityKey = ":authority"
+
 // CallInfo describes a call that a server received. Its methods are safe for concurrent use.
 type CallInfo interface {
 	// GetMetadata returns the first value of the lower-case metadata key, or "".

@@ -15,9 +15,10 @@ type stream struct {
 	connection *connection
 	id         uint32
 	// isUnary is true if unaryHandler or responseHandler, and not receiver, gets the call's events.
-	isUnary  bool
-	deadline time.Duration
-	metadata []*http2.HeaderField
+	isUnary   bool
+	deadline  time.Duration
+	metadata  []*http2.HeaderField
+	authority string
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 

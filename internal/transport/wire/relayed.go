@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"cmp"
-	"strconv"
 	"strings"
 )
 
@@ -37,19 +35,5 @@ func GetOriginHost(call originCall) string {
 	return ResolveOriginHost(call.GetMetadata(OriginMetadataKey), call.GetRemoteHost())
 }
 
-// ClientMetadataKey holds a number that tells apart the clients for which a proxy makes calls on one connection.
-const ClientMetadataKey = "quorate-separate"
-
-type identifiedCall interface {
-	GetMetadata(key string) string
-	GetConnectionID() uint64
-}
-
-// GetClientID identifies the connection on which a call reached its first proxy, or else this process. It serves only fair sharing.
-func GetClientID(call identifiedCall) uint64 {
-	// The odd factor keeps the consecutive IDs of two tiers apart.
-	const factor = 0x9e3779b97f4a7c15
-	// Parsing an empty string would allocate an error.
-	downstreamID, _ := strconv.ParseUint(cmp.Or(call.GetMetadata(ClientMetadataKey), "0"), 10, 64)
-	return call.GetConnectionID() + downstreamID*factor
-}
+// ReplicaURLsMetadataKey makes a proxy leave the client URLs in a MemberList as the replicas advertise them.
+const ReplicaURLsMetadataKey = "quorate-replica-urls"
