@@ -33,7 +33,7 @@ test-compat:
 	test/compat/run
 
 # Unit tests and end-to-end tests with real processes.
-test: bin/etcd bin/etcdctl
+test: bin/etcd bin/etcdctl bin/etcdutl
 	go test -timeout 30m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
 	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
 	go test ./internal/bench
@@ -100,6 +100,9 @@ bin/python:
 
 bin/etcd: tools/go.mod
 	go -C tools build -o ../$@ go.etcd.io/etcd/server/v3
+
+bin/etcdutl: tools/go.mod
+	go -C tools build -o ../$@ go.etcd.io/etcd/etcdutl/v3
 
 bin/etcdctl: tools/go.mod
 	go -C tools build -o ../$@ go.etcd.io/etcd/etcdctl/v3

@@ -100,6 +100,15 @@ func New(config Config) (*Client, error) {
 	}, nil
 }
 
+// BindToCluster returns a context for requests that refer to revisions of the cluster that the client has used so far.
+// They fail with ErrClusterChanged instead of going to another one. A context that is already bound keeps its cluster.
+func (c *Client) BindToCluster(ctx context.Context) context.Context {
+	if ctx.Value(clusterContextKey{}) != nil {
+		return ctx
+	}
+	return c.connection.selector.current.Load().cluster.bindContext(ctx)
+}
+
 // Close releases all locks, closes all sessions and stops all caches. After an error, the leases expire by themselves.
 func (c *Client) Close() error {
 	var closers errgroup.Group

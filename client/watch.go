@@ -36,18 +36,16 @@ type watcher struct {
 }
 
 // Watch calls handleEvents with every change after revision to key, or to the range up to rangeEnd if that is not empty: in order,
-// once, and with whole revisions, also across failovers. It returns the first error of handleEvents or the cause of ctx's end,
-// or else rpctypes.ErrCompacted or ErrClusterChanged if changes can no longer be delivered.
-func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func([]*mvccpb.Event) error) error {
+// once, and with whole revisions, also across failovers. About once a second it reports its progress with no events. It returns
+// the first error of handleEvents, the cause of ctx's end, rpctypes.ErrCompacted or ErrClusterChanged.
+func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64, handleEvents func(events []*mvccpb.Event, reachedRevision int64) error) error {
 	var handlerErr error
-	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true, handleEvents: func(events []*mvccpb.Event) bool {
-		if len(events) > 0 {
-			handlerErr = handleEvents(events)
-		}
+	w := &watcher{key: []byte(key), rangeEnd: []byte(rangeEnd), revision: revision, needsProgress: true}
+	w.handleEvents = func(events []*mvccpb.Event) bool {
+		handlerErr = handleEvents(events, w.revision)
 		return handlerErr != nil
-	}}
-	// revision comes from the cluster that the client has used so far, even if that is unreachable now.
-	if err := c.connection.runWatcher(c.connection.selector.current.Load().cluster.bindContext(ctx), w); err != nil {
+	}
+	if err := c.connection.runWatcher(c.BindToCluster(ctx), w); err != nil {
 		return rpctypes.Error(err)
 	}
 	return handlerErr

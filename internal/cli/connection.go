@@ -118,13 +118,14 @@ func (o *connectionOptions) openLibraryClient(ttl time.Duration) (*client.Client
 	})
 }
 
-// runWithLibraryClient is runWithClient for the result of openLibraryClient.
-func (o *connectionOptions) runWithLibraryClient(run func(store *client.Client) error) error {
+// runWithLibraryClient is runWithClient for the result of openLibraryClient. All requests of command go to one cluster.
+func (o *connectionOptions) runWithLibraryClient(command *cobra.Command, run func(store *client.Client) error) error {
 	store, err := o.openLibraryClient(0)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
+	command.SetContext(store.BindToCluster(command.Context()))
 	return o.explainError(run(store))
 }
 

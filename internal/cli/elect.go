@@ -41,7 +41,7 @@ func newElectCommand() *cobra.Command {
 			}
 			return options.runCampaign(command, arguments[0], arguments[1])
 		}
-		return options.runWithLibraryClient(func(store *client.Client) error {
+		return options.runWithLibraryClient(command, func(store *client.Client) error {
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
 			switch leader, err := store.GetLeader(ctx, arguments[0]); {

@@ -4,16 +4,27 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quorate/client"
 )
 
-const pageKeyCount = 10000
+// The limit of a page counts keys, so it follows the size of the values read so far.
+const (
+	minPageKeyCount  = 8
+	maxPageKeyCount  = 10000
+	pageGrowthFactor = 16
+	targetPageBytes  = 8 << 20
+)
 
 // getResultJSON is the output of get --json.
 type getResultJSON struct {
@@ -53,7 +64,7 @@ func newGetCommand() *cobra.Command {
 			return fmt.Errorf("--revision is %d, expected 0 or more", options.query.revision)
 		}
 		options.query.key = arguments[0]
-		return options.runWithLibraryClient(func(store *client.Client) error { return options.runGet(command, store) })
+		return options.runWithLibraryClient(command, func(store *client.Client) error { return options.runGet(command, store) })
 	}
 	return command
 }
@@ -104,14 +115,17 @@ func (q rangeQuery) getBounds() (startKey, endKey string) {
 // scanRange visits the keys of query in order, reading pages at one revision, which it returns.
 func (o *connectionOptions) scanRange(ctx context.Context, client clientv3.KV, query rangeQuery, visit func(*mvccpb.KeyValue)) (int64, error) {
 	startKey, endKey := query.getBounds()
-	for visitedCount := int64(0); ; {
-		pageLimit := int64(pageKeyCount)
+	for visitedCount, pageLimit := int64(0), int64(minPageKeyCount); ; {
 		if query.limit > 0 {
 			pageLimit = min(pageLimit, int64(query.limit)-visitedCount)
 		}
 		requestCtx, cancel := o.newRequestContext(ctx)
 		response, err := client.Get(requestCtx, startKey, clientv3.WithRange(endKey), clientv3.WithRev(query.revision), clientv3.WithLimit(pageLimit))
 		cancel()
+		if isTooLarge := status.Code(err) == codes.ResourceExhausted || errors.Is(err, context.DeadlineExceeded); isTooLarge && pageLimit > minPageKeyCount {
+			pageLimit = minPageKeyCount
+			continue
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -126,6 +140,8 @@ func (o *connectionOptions) scanRange(ctx context.Context, client clientv3.KV, q
 			return query.revision, nil
 		}
 		startKey = string(response.Kvs[len(response.Kvs)-1].Key) + "\x00"
+		fittingCount := pageLimit * targetPageBytes / int64(proto.Size((*etcdserverpb.RangeResponse)(response)))
+		pageLimit = max(min(fittingCount, pageGrowthFactor*pageLimit, maxPageKeyCount), minPageKeyCount)
 	}
 }
 

@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 	)
 	addCommandGroup(root, "Read and write data:",
-		newGetCommand(), newPutCommand(), newDeleteCommand(), newWatchCommand(),
+		newGetCommand(), newPutCommand(), newDeleteCommand(), newUndoCommand(), newWatchCommand(),
 		newLockCommand(), newLocksCommand(), newElectCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",

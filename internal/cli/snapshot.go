@@ -18,8 +18,8 @@ import (
 )
 
 func newSnapshotCommand() *cobra.Command {
-	command := &cobra.Command{Use: "snapshot", Short: "Save, inspect and restore backups"}
-	command.AddCommand(newSnapshotSaveCommand(), newSnapshotInspectCommand(), newSnapshotRestoreCommand())
+	command := &cobra.Command{Use: "snapshot", Short: "Save, inspect, restore and export backups"}
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotInspectCommand(), newSnapshotRestoreCommand(), newSnapshotExportCommand())
 	return command
 }
 
@@ -121,9 +121,12 @@ type restoreOptions struct {
 func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	options := &restoreOptions{}
 	addMemberFlags(command.Flags(), &options.target.Name, &options.target.DataDirectory, &options.cluster)
-	command.Flags().Int64Var(&options.revision, "revision", 0,
-		"first revision; it must exceed every fencing token ever issued (default: derived from the clock)")
+	addRevisionFlag(command, &options.revision)
 	return options
+}
+
+func addRevisionFlag(command *cobra.Command, revision *int64) {
+	command.Flags().Int64Var(revision, "revision", 0, "first revision; it must exceed every fencing token ever issued (default: derived from the clock)")
 }
 
 // restoreState checks the flags, calls loadState and writes its result.

@@ -42,7 +42,7 @@ func newWatchCommand() *cobra.Command {
 		if options.afterRevision < 0 {
 			return fmt.Errorf("--after-revision is %d, expected 0 or more", options.afterRevision)
 		}
-		return options.runWithLibraryClient(func(store *client.Client) error { return options.runWatch(command, store, arguments[0]) })
+		return options.runWithLibraryClient(command, func(store *client.Client) error { return options.runWatch(command, store, arguments[0]) })
 	}
 	return command
 }
@@ -76,8 +76,8 @@ func (o *watchOptions) runWatch(command *cobra.Command, store *client.Client, ke
 // followRange passes the changes after query.revision to handleEvents until the command is interrupted, and reports a cut-off.
 func followRange(command *cobra.Command, store *client.Client, query rangeQuery, handleEvents func([]*mvccpb.Event) error) error {
 	startKey, endKey := query.getBounds()
-	err := store.Watch(command.Context(), startKey, endKey, query.revision, func(events []*mvccpb.Event) error {
-		query.revision = events[len(events)-1].Kv.ModRevision
+	err := store.Watch(command.Context(), startKey, endKey, query.revision, func(events []*mvccpb.Event, reachedRevision int64) error {
+		query.revision = reachedRevision
 		return handleEvents(events)
 	})
 	switch {

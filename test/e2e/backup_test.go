@@ -172,7 +172,10 @@ func TestMajorityOfEmptyDisksWaitsForRestoreFromSurvivor(t *testing.T) {
 
 // startEtcd starts one etcd member on the address of a cluster that never runs.
 func startEtcd(t *testing.T) *cluster.Replica {
-	member := cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0]
+	return startEtcdAs(t, cluster.New(t, cluster.Options{ReplicaCount: 1}).Replicas[0])
+}
+
+func startEtcdAs(t *testing.T, member *cluster.Replica) *cluster.Replica {
 	clientURL, peerURL := "http://"+member.ClientAddress, "http://"+member.PeerAddress
 	command := exec.CommandContext(t.Context(), cluster.BuildTool(t, "etcd"), "--data-dir", member.DataDirectory,
 		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,

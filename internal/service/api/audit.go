@@ -80,6 +80,14 @@ func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog
 	}
 }
 
+// logLargeDelete gives the operator the revision for `quorate undo`. It clears result.LargeDelete, because a parked result is completed twice.
+func (b *Backend) logLargeDelete(info rpc.CallInfo, connectionHost string, result *fsm.Result) {
+	summary := result.LargeDelete
+	result.LargeDelete = nil
+	b.newCallerLogger(info, connectionHost, "kv.delete").Info("audit",
+		"key", truncateText(summary.Key), "rangeEnd", truncateText(summary.End), "deleted", summary.KeyCount, "revision", result.Revision)
+}
+
 func (b *Backend) countRefusals(refusal *status.Status, count int) uint64 {
 	var class [refusalClassBytes]byte
 	copy(class[:], refusal.Message())

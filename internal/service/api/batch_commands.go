@@ -186,6 +186,9 @@ func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
 	switch err := result.Err; err {
 	case nil:
 		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
+		if result.LargeDelete != nil {
+			b.logLargeDelete(c.Caller, c.owner.stream.Transport.GetRemoteHost(), result)
+		}
 		c.finishCommand(batch, c.buildResponse(result))
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
 		c.finishCommand(batch, batchrpc.NewDroppedResponse(c.Kind))

@@ -48,6 +48,9 @@ func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, identity auth.Id
 func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }
 
 func (w *pendingWrite) completeCommand(batch *rpc.Batch, result *fsm.Result) {
+	if result.LargeDelete != nil {
+		w.backend.logLargeDelete(w.call, w.call.GetRemoteHost(), result)
+	}
 	if result.Deferred != nil {
 		w.sendDeferredResponse(batch, result.Deferred)
 		return

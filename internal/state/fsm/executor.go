@@ -41,6 +41,7 @@ type executor struct {
 
 	// isResponding is false if no client waits or err is set. Writes then go on without output.
 	isResponding bool
+	deletions    DeleteSummary
 	// err is the reason why the evaluation stopped early.
 	err      error
 	response []byte

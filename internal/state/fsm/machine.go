@@ -50,6 +50,8 @@ type Result struct {
 	Err error
 	// Revision is the store's revision after the command.
 	Revision int64
+	// LargeDelete is nil unless the command deleted at least minLargeDeleteKeyCount keys.
+	LargeDelete *DeleteSummary
 }
 
 // Machine is the state machine. Its methods run on the apply goroutine, unless they say otherwise.
@@ -133,6 +135,9 @@ func (m *Machine) GetReplayTime() time.Duration {
 	return m.replayTime + time.Duration(m.totalCost)*timePerCost
 }
 
+// VisitLeases calls visit for each lease until it returns false.
+func (m *Machine) VisitLeases(visit func(*lease.Lease) bool) { m.leases.VisitLeases(visit) }
+
 // SetIdentity sets the IDs that response headers carry.
 func (m *Machine) SetIdentity(clusterID, memberID uint64) {
 	m.executor.header.ClusterID, m.executor.header.MemberID = clusterID, memberID
@@ -212,13 +217,13 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 
 func (m *Machine) applyCommand(c *command, result *Result) {
 	m.executor.beginRequest(result != nil, inlineWriteBudget)
-	m.executor.operationCount = 0
+	m.executor.operationCount, m.executor.deletions.KeyCount = 0, 0
 	err := m.executeCommand(c)
 	m.replayTime += commandTime + time.Duration(c.encodedBytes/bytesPerNanosecond)
 	if result == nil {
 		return
 	}
-	*result = Result{Err: err, Revision: m.store.GetRevision()}
+	*result = Result{Err: err, Revision: m.store.GetRevision(), LargeDelete: m.executor.deletions.copyIfLarge()}
 	switch deferred := m.executor.takeDeferredResponse(); {
 	case err != nil:
 		deferred.Close()

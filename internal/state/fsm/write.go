@@ -101,7 +101,7 @@ func (e *executor) executeDelete(request *wire.DeleteRequest) {
 		e.scanOrDefer(wire.OperationDelete, &wire.RangeRequest{Key: request.Key, End: request.End})
 	}
 	count := e.transaction.DeleteRangeLazily(request.Key, request.End, e.deleteVisitor)
-	if e.isResponding {
+	if e.deletions.addRange(request.Key, request.End, count); e.isResponding {
 		e.response = wire.AppendInt(e.response, wire.DeleteCountField, count)
 	}
 }

@@ -28,27 +28,35 @@ type ProgressFunc func(done, total int64)
 
 // SaveFile downloads a backup and returns its size. The file appears at
 // path only when it is complete and durable, and has passed its checksum.
-func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (int64, error) {
+func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, reportProgress ProgressFunc) (size int64, err error) {
+	err = writeAtomically(path, func(file *os.File) (err error) {
+		size, err = DownloadBackup(ctx, client, file, reportProgress)
+		return err
+	})
+	return size, err
+}
+
+// writeAtomically creates path only if writeContent succeeds.
+func writeAtomically(path string, writeContent func(*os.File) error) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return 0, fmt.Errorf("%s is a directory, expected the path of a file", path)
+		return fmt.Errorf("%s is a directory, expected the path of a file", path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	size, err := DownloadBackup(ctx, client, file, reportProgress)
-	if err != nil {
-		return 0, err
+	if err := writeContent(file); err != nil {
+		return err
 	}
 	if err := file.Sync(); err != nil {
-		return 0, err
+		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
-		return 0, err
+		return err
 	}
-	return size, vfs.OS.SyncDirectory(filepath.Dir(path))
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
 // DownloadBackup writes a backup to output. It also verifies the SHA-256 trailer, which etcd's snapshots have too.

@@ -60,6 +60,13 @@ func ChooseRevision(savedRevision int64, savedVersion fsm.Version, now time.Time
 	return revision, nil
 }
 
+func checkRevision(machine *fsm.Machine, revision int64) error {
+	if savedRevision := machine.GetStore().GetRevision(); revision < savedRevision || revision > maxRevision {
+		return fmt.Errorf("--revision is %d, expected %d to %d", revision, savedRevision, maxRevision)
+	}
+	return nil
+}
+
 // RestoreState writes machine's state into the target's empty data directory, under a new cluster ID.
 // A revision above the machine's also compacts the history, so that watchers get an explicit error.
 func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, target Target) (raft.Identity, error) {
@@ -67,8 +74,8 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 	if err := target.Validate(); err != nil {
 		return identity, err
 	}
-	if savedRevision := machine.GetStore().GetRevision(); revision < savedRevision || revision > maxRevision {
-		return identity, fmt.Errorf("--revision is %d, expected %d to %d", revision, savedRevision, maxRevision)
+	if err := checkRevision(machine, revision); err != nil {
+		return identity, err
 	}
 	machine.PrepareNewCluster(revision, []byte(rand.Text()))
 	restored := &snapshot.Snapshot{

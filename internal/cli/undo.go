@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/term"
+
+	"quorate/client"
+)
+
+// maxTerminalRowCount is the number of keys of each action that the preview shows on a terminal.
+const maxTerminalRowCount = 10
+
+type undoOptions struct {
+	*connectionOptions
+	isConfirmed, shouldOverwrite bool
+	// The changes from firstRevision through lastRevision are undone.
+	firstRevision, lastRevision int64
+}
+
+type undoRowJSON struct {
+	Action    undoAction `json:"action"`
+	Key       *string    `json:"key,omitempty"`
+	KeyBase64 []byte     `json:"key_base64,omitempty"`
+}
+
+func newUndoCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "undo PREFIX REVISION[-LAST]",
+		Short: "Put a prefix back as it was before a mistaken change",
+		Long: "Undo what REVISION, or the revisions from it through LAST, changed under PREFIX. It lists the keys, and asks before it writes.\n" +
+			"It keeps every key that was changed later, and every key with a lease. The exit code is 2 if it is not confirmed.\n" +
+			"The audit log has the revision of each large delete, and `quorate watch --after-revision` shows any change.",
+		Example: "  quorate undo config/ 4711\n  quorate undo config/ 4711-4802 --yes",
+		Args:    requireArguments(2, 2),
+	}
+	options := &undoOptions{connectionOptions: addConnectionFlags(command)}
+	command.Flags().BoolVar(&options.isConfirmed, "yes", false, "write without asking")
+	command.Flags().BoolVar(&options.shouldOverwrite, "overwrite", false, "also undo all later changes")
+	options.setKeyCompletion(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := options.parseRevisions(arguments[1]); err != nil {
+			return err
+		}
+		return options.runWithLibraryClient(command, func(store *client.Client) error {
+			err := options.runUndo(command, store, arguments[0])
+			if errors.Is(err, rpctypes.ErrCompacted) {
+				return fmt.Errorf("the state before revision %d has left the history (--history-size), so only a backup has it", options.firstRevision)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func (o *undoOptions) parseRevisions(text string) error {
+	first, last, isRange := strings.Cut(text, "-")
+	if !isRange {
+		last = first
+	}
+	var firstErr, lastErr error
+	o.firstRevision, firstErr = strconv.ParseInt(strings.TrimSpace(first), 10, 64)
+	o.lastRevision, lastErr = strconv.ParseInt(strings.TrimSpace(last), 10, 64)
+	if cmp.Or(firstErr, lastErr) != nil || o.firstRevision < 2 || o.lastRevision < o.firstRevision {
+		return fmt.Errorf("REVISION is %q, expected the revision of a change, which is 2 or more, or an ascending range such as 40-45", text)
+	}
+	return nil
+}
+
+func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, prefix string) error {
+	ctx := command.Context()
+	currentRevision, err := o.fetchRevision(ctx, store, prefix)
+	if err != nil {
+		return err
+	}
+	if o.lastRevision > currentRevision {
+		return fmt.Errorf("revision %d does not exist: the current one is %d", o.lastRevision, currentRevision)
+	}
+	if o.shouldOverwrite {
+		o.lastRevision = currentRevision
+	}
+	plan, err := newUndoPlan(o.connectionOptions, store, prefix, o.lastRevision)
+	if err != nil {
+		return err
+	}
+	defer plan.file.Close()
+	counts, err := o.printPreview(command, plan)
+	if err != nil {
+		return err
+	}
+	if len(counts) == 0 {
+		return reportFailure(command, exitConditionFailed, "nothing to undo: %q is the same before revision %d and after %d", prefix, o.firstRevision, o.lastRevision)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%d keys to restore, %d to revert and %d to delete; keeping %d that changed later (see --overwrite) and %d with a lease\n",
+		counts[actionRestore], counts[actionRevert], counts[actionDelete], counts[actionKeepChanged], counts[actionKeepLeased])
+	if plan.stepCount > 0 && !o.isConfirmed && !askForConfirmation(command) {
+		return reportFailure(command, exitConditionFailed, "nothing written: pass --yes to write")
+	}
+	writtenCount, err := plan.applySteps(ctx, newProgressPrinter(command, "writing", func(count int64) string { return strconv.FormatInt(count, 10) }))
+	if err != nil {
+		return fmt.Errorf("stopped after %d of %d keys; the same command continues: %w", writtenCount, plan.stepCount, err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "wrote %d keys; %d had been written since the preview\n", writtenCount, plan.stepCount-writtenCount)
+	return nil
+}
+
+// printPreview builds plan, and returns the number of keys of each action.
+func (o *undoOptions) printPreview(command *cobra.Command, plan *undoPlan) (map[undoAction]int, error) {
+	// Flush returns the error of any earlier write.
+	output, counts := bufio.NewWriter(command.OutOrStdout()), map[undoAction]int{}
+	isTerminal := term.IsTerminal(int(os.Stdout.Fd()))
+	err := plan.buildSteps(command.Context(), o.firstRevision-1, o.lastRevision, func(action undoAction, key []byte) {
+		switch counts[action]++; {
+		case o.isJSON:
+			row := undoRowJSON{Action: action}
+			row.Key, row.KeyBase64 = selectEncoding(key)
+			_ = printJSON(output, row)
+		case !isTerminal || counts[action] <= maxTerminalRowCount:
+			fmt.Fprintf(output, "%s\t%s\n", action, quoteUnprintable(key))
+		case counts[action] == maxTerminalRowCount+1:
+			fmt.Fprintf(output, "%s\t... (redirect the output to list all)\n", action)
+		}
+	})
+	return counts, cmp.Or(err, output.Flush())
+}
+
+func askForConfirmation(command *cobra.Command) bool {
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return false
+	}
+	fmt.Fprint(command.ErrOrStderr(), "Write these changes? [y/N] ")
+	answers := make(chan string, 1)
+	go func() {
+		// A read error leaves the answer empty.
+		answer, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(answer))
+	}()
+	select {
+	case answer := <-answers:
+		return answer == "y" || answer == "yes"
+	case <-command.Context().Done():
+		return false
+	}
+}
+
+// fetchRevision returns the current revision, with the permission to read prefix.
+func (o *connectionOptions) fetchRevision(ctx context.Context, store *client.Client, prefix string) (int64, error) {
+	return o.scanRange(ctx, store, rangeQuery{key: prefix, isPrefix: true, limit: 1}, func(*mvccpb.KeyValue) {})
+}

@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/authpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/lease/leasepb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/lease"
+	"quorate/internal/state/mvcc"
+)
+
+// keysPerTransaction bounds the pages that bbolt holds in memory until a commit.
+const keysPerTransaction = 1000
+
+// ExportState writes machine's keys, leases, users and roles to path as a snapshot of etcd, which continues at revision with a compacted history.
+func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, path string) error {
+	if err := checkRevision(machine, revision); err != nil {
+		return err
+	}
+	return writeAtomically(path, func(file *os.File) error {
+		database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{NoSync: true})
+		if err != nil {
+			return err
+		}
+		err = errors.Join(exportKeys(ctx, database, machine.GetStore()), database.Update(func(transaction *bbolt.Tx) error {
+			writer := &bucketWriter{transaction: transaction}
+			// etcd's revision is at least that of its last compaction.
+			writer.putValue("meta", []byte("scheduledCompactRev"), encodeRevisionKey(revision, 0))
+			writer.putValue("meta", []byte("finishedCompactRev"), encodeRevisionKey(revision, 0))
+			machine.VisitLeases(func(granted *lease.Lease) bool {
+				writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(granted.ID)), &leasepb.Lease{ID: granted.ID, TTL: granted.TTLSeconds})
+				return true
+			})
+			exportAuth(writer, machine.GetAuthState())
+			return writer.err
+		}), database.Close())
+		if err != nil {
+			return err
+		}
+		// A snapshot ends with the SHA-256 of the database.
+		digest := sha256.New()
+		if _, err = io.Copy(digest, file); err == nil {
+			_, err = file.Write(digest.Sum(nil))
+		}
+		return err
+	})
+}
+
+// bucketWriter keeps its first error.
+type bucketWriter struct {
+	transaction *bbolt.Tx
+	err         error
+}
+
+func (w *bucketWriter) putValue(bucketName string, key, value []byte) {
+	bucket, err := w.transaction.CreateBucketIfNotExists([]byte(bucketName))
+	if err == nil {
+		// etcd fills its pages alike. The default of a half would double what counts toward its quota.
+		bucket.FillPercent = 0.9
+		err = bucket.Put(key, value)
+	}
+	w.err = cmp.Or(w.err, err)
+}
+
+func (w *bucketWriter) putMessage(bucketName string, key []byte, message proto.Message) {
+	value, err := proto.Marshal(message)
+	w.err = cmp.Or(w.err, err)
+	w.putValue(bucketName, key, value)
+}
+
+func encodeRevisionKey(revision int64, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint64(nil, uint64(revision)), '_'), index)
+}
+
+// exportKeys writes the keys in the bucket's order, which is that of their revisions, so that bbolt only appends.
+func exportKeys(ctx context.Context, database *bbolt.DB, store *mvcc.Store) error {
+	view, err := store.OpenView(store.GetRevision())
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	type keyVersion struct {
+		key      []byte
+		revision int64
+	}
+	var versions []keyVersion
+	view.Scan([]byte{0}, []byte{0}, func(stored mvcc.KeyValue) bool {
+		versions = append(versions, keyVersion{bytes.Clone(stored.Key), stored.ModRevision})
+		return true
+	})
+	slices.SortFunc(versions, func(left, right keyVersion) int { return cmp.Compare(left.revision, right.revision) })
+	var keyCount uint64
+	for chunk := range slices.Chunk(versions, keysPerTransaction) {
+		err := database.Update(func(transaction *bbolt.Tx) error {
+			writer := &bucketWriter{transaction: transaction, err: ctx.Err()}
+			for _, version := range chunk {
+				stored, _ := view.Get(version.key)
+				writer.putMessage("key", encodeRevisionKey(version.revision, keyCount), &mvccpb.KeyValue{
+					Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
+					CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
+				})
+				keyCount++
+			}
+			return writer.err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func exportAuth(writer *bucketWriter, state *auth.State) {
+	for _, name := range state.Users.ListNames() {
+		user := state.Users.Find(name)
+		writer.putMessage("authUsers", []byte(name), &authpb.User{
+			Name: []byte(name), Password: user.PasswordHash, Roles: user.Roles, Options: &authpb.UserAddOptions{NoPassword: user.HasNoPassword},
+		})
+	}
+	for _, name := range state.Roles.ListNames() {
+		role := &authpb.Role{Name: []byte(name)}
+		for _, permission := range state.Roles.Find(name).Permissions {
+			role.KeyPermission = append(role.KeyPermission, &authpb.Permission{PermType: permission.Type, Key: permission.Key, RangeEnd: permission.End})
+		}
+		writer.putMessage("authRoles", []byte(name), role)
+	}
+	if writer.putValue("auth", []byte("authRevision"), binary.BigEndian.AppendUint64(nil, state.Revision)); state.IsEnabled {
+		writer.putValue("auth", []byte("authEnabled"), []byte{1})
+	}
+}
