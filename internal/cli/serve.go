@@ -55,9 +55,10 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
 	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
 	flags.Var((*zoneFlag)(&config.Zone), "zone", "failure domain of this replica, such as its availability zone")
+	flags.Var((*zoneFlag)(&config.LeaderZone), "leader-zone", "zone whose replicas lead while one of them is healthy")
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")
-	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "silence of the leader after which an election starts")
+	flags.DurationVar(&config.ElectionTimeout, "election-timeout", time.Second, "longest silence of the leader before an election; a majority can replace it after a fifth of that")
 	flags.Var((*byteSize)(&config.MemoryLimitBytes), "memory-limit", "memory that the default sizes must fit (default: that of the machine or the cgroup)")
 	flags.Var((*byteSize)(&config.HistoryBytes), "history-size", "budget of the history that watches and old revisions need (default: fits the memory, up to 1GiB)")
 	flags.Var((*byteSize)(&config.QuotaBytes), "quota", "size of the current keys past which puts fail (default: fits the memory, up to 8GiB)")

@@ -86,7 +86,8 @@ func (n *Node) handleResign() {
 
 func (n *Node) abandonLeader() {
 	n.leaderID, n.election.leaderAliveUntil = 0, 0
-	n.election.deadline = max(n.now.Boot, n.election.promisedUntil) + n.drawDelay(n.getHeartbeatInterval()/2)
+	n.election.deadline = max(n.now.Boot, n.election.promisedUntil) + n.getCampaignDelay()
+	n.deferUntil(n.election.deadline)
 }
 
 func (n *Node) handleTimeoutNow() {
@@ -181,7 +182,7 @@ func (n *Node) startCampaign(isTransfer bool) {
 func (n *Node) handleVoteRequest(m *Message) {
 	// The leader that started a transfer gave up its lease, which releases the promises.
 	isLeaderProtected := !m.IsTransfer &&
-		(n.role == roleLeader || n.now.Boot < n.election.leaderAliveUntil || n.isBoundByPromise(m.Index))
+		(n.role == roleLeader || (n.now.Boot < n.election.leaderAliveUntil && n.follower.suspicion == "") || n.isBoundByPromise(m.Index))
 	last := n.log.getLastEntry()
 	isLogCurrent := m.LogTerm > last.Term || (m.LogTerm == last.Term && m.Index >= last.Index)
 	isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)

@@ -10,6 +10,17 @@ const backlogFactor = 8
 
 // followerState is valid for one term.
 type followerState struct {
+	// leaderID outlasts Node.leaderID. startTime is the probeState.runTime of that leader's first message.
+	leaderID  MemberID
+	startTime time.Duration
+	// promise is what this node promised on the leader's latest message.
+	promise time.Duration
+	// appendSendTime is like sendTime, but omits the heartbeats that overtake entries.
+	appendSendTime time.Duration
+	// updateSuspicion sets these three. isReadyToReplace waits for the end of this node's promises.
+	suspicion                           Suspicion
+	isReadyToReplace, isLeaderAbandoned bool
+
 	// matchIndex is the highest index known to match the leader's log, saved or not.
 	matchIndex uint64
 	round      uint64
@@ -40,7 +51,14 @@ func (n *Node) followLeader(m *Message) bool {
 	if n.role == roleLeader {
 		panic(fmt.Sprintf("members %x and %x both lead term %d", n.config.ID, m.From, n.term))
 	}
-	if n.follower.hasLeaderResigned {
+	f := &n.follower
+	if f.leaderID == 0 {
+		f.leaderID, f.startTime = m.From, n.probes.runTime
+	}
+	if m.Type == MessageAppend {
+		f.appendSendTime = max(f.appendSendTime, m.SendTime)
+	}
+	if f.hasLeaderResigned || f.isLeaderAbandoned {
 		return false
 	}
 	n.role, n.leaderID = roleFollower, m.From
@@ -48,13 +66,14 @@ func (n *Node) followLeader(m *Message) bool {
 	e.failedCampaignCount, e.waitReason = 0, ""
 	// Followers hear the last heartbeat at different times; the margin lets the first PreVote succeed.
 	e.leaderAliveUntil = n.now.Boot + n.config.ElectionTimeout - n.getHeartbeatInterval()
-	e.promisedUntil = max(e.promisedUntil, n.now.Boot+n.getPromise())
+	f.promise = n.getPromise()
+	e.promisedUntil = max(e.promisedUntil, n.now.Boot+f.promise)
 	n.scheduleElection(n.config.ElectionTimeout)
 	return true
 }
 
 func (n *Node) getPromise() time.Duration {
-	if !n.config.UseLeaderLease {
+	if !n.config.UseLeaderLease || n.follower.suspicion != "" {
 		return 0
 	}
 	return min(n.config.ElectionTimeout, maxPromise)
@@ -144,11 +163,17 @@ func (n *Node) flushFollower() {
 	}
 	response := f.rejection
 	f.rejection, f.lastResponse, f.reportedCommitIndex = Message{}, summary, n.commitIndex
-	response.Type, response.To, response.Proposals = MessageAppendResponse, n.leaderID, proposals
+	response.Type, response.To = MessageAppendResponse, n.leaderID
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
 	response.Commit, response.IsApplyStalled = n.commitIndex, summary.isApplyStalled
-	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, n.getPromise()
+	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, f.promise
 	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
-	n.queueMessage(response)
+	if response.MayOvertake = n.isLongQueue(n.proposals.countForwardedBytes()); response.MayOvertake {
+		n.queueMessage(response)
+	}
+	if !response.MayOvertake || len(proposals) > 0 {
+		response.Proposals, response.MayOvertake = proposals, false
+		n.queueMessage(response)
+	}
 	n.queryVoters()
 }

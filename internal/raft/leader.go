@@ -86,6 +86,7 @@ func (n *Node) flushLeader() {
 	n.advanceCommitIndex()
 	n.raiseFloorFromLog()
 	n.transferIfApplyStalls()
+	n.transferToPreferredMember()
 	n.advanceTransfer()
 	n.acceptOwnProposals()
 	n.serveReads()

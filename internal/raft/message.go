@@ -33,6 +33,10 @@ const (
 	// LogTerm, Index and Epoch hold the Term, Index and CampaignTerm of the voter's Admission.
 	MessageTermQuery
 	MessageTermAnswer
+	// MessageProbe holds a Probe, and does not affect the recipient's term. It exists from cluster version 3.
+	MessageProbe
+	// MessageHeartbeat is an append without a log position, which overtakes a queue of entries. It exists from cluster version 3.
+	MessageHeartbeat
 )
 
 // Message is the unit of communication between nodes. The counters in appends and
@@ -93,6 +97,10 @@ type Message struct {
 	IsTransfer bool
 	// IsEmpty reports that the voter has no log.
 	IsEmpty bool
+
+	// MayOvertake asks the driver not to queue the message behind entries or proposals. It is not encoded.
+	MayOvertake bool
+	Probe       Probe
 }
 
 // CountDataBytes returns the size of the data of m's entries and proposals.

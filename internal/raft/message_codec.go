@@ -9,12 +9,13 @@ import (
 
 // An encoded message is:
 //
-//	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals | offer
+//	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals | probe | offer
 //
 // Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
 // MessageAppendResponse has MatchIndex, Promise and proposals. The other types carry Floor.Index, Floor.Term and Admissions
 // in their positions, where the first release ignores them.
 // An entry list is a count, then index, term, log time, type, length and data for each.
+// Only a MessageProbe has a probe: the fields of Probe as varints, with the flags in the last.
 // The offer is OfferedSequence and OfferedIndex, and is absent if the former is zero.
 // The transport supplies From and To.
 const (
@@ -27,6 +28,21 @@ var errMalformedMessage = errors.New("message is truncated or malformed")
 
 func (m *Message) listFlags() [8]*bool {
 	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty, &m.IsApplyStalled, &m.NeedsThrottling}
+}
+
+func packFlags(flags ...*bool) (packed byte) {
+	for bit, flag := range flags {
+		if *flag {
+			packed |= 1 << bit
+		}
+	}
+	return packed
+}
+
+func unpackFlags(packed byte, flags ...*bool) {
+	for bit, flag := range flags {
+		*flag = packed&(1<<bit) != 0
+	}
 }
 
 func (m *Message) listNumbers() [12]*uint64 {
@@ -58,13 +74,8 @@ func (m *Message) EncodeParts(buffer []byte) (parts [][]byte) {
 }
 
 func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byte) []byte) []byte {
-	var flags byte
-	for bit, flag := range m.listFlags() {
-		if *flag {
-			flags |= 1 << bit
-		}
-	}
-	buffer = append(buffer, messageFormatVersion, byte(m.Type), flags)
+	flags := m.listFlags()
+	buffer = append(buffer, messageFormatVersion, byte(m.Type), packFlags(flags[:]...))
 	buffer = append(buffer, m.Incarnation[:]...)
 	buffer = append(buffer, m.Target[:]...)
 	for _, number := range m.listNumbers() {
@@ -78,6 +89,13 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 		buffer, proposals = binary.AppendUvarint(buffer, m.Floor.Term), encodeAdmissions(m.Admissions)
 	}
 	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), proposals, appendData)
+	if p := &m.Probe; m.Type == MessageProbe {
+		for _, number := range [...]uint64{
+			uint64(p.EchoTime), uint64(p.HoldDuration), uint64(p.Delay), p.AbandonedTerm, uint64(packFlags(&p.IsRecipientSlow, &p.IsPreferredLeader)),
+		} {
+			buffer = binary.AppendUvarint(buffer, number)
+		}
+	}
 	if m.OfferedSequence != 0 {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, m.OfferedSequence), m.OfferedIndex)
 	}
@@ -107,9 +125,8 @@ func (m *Message) Decode(encoded []byte) error {
 		return fmt.Errorf("message format version is %d, expected %d", encoded[0], messageFormatVersion)
 	}
 	*m = Message{Type: MessageType(encoded[1]), Entries: m.Entries[:0], Proposals: m.Proposals[:0]}
-	for bit, flag := range m.listFlags() {
-		*flag = encoded[2]&(1<<bit) != 0
-	}
+	flags := m.listFlags()
+	unpackFlags(encoded[2], flags[:]...)
 	copy(m.Incarnation[:], encoded[3:])
 	copy(m.Target[:], encoded[3+len(m.Incarnation):])
 	decoder := messageDecoder{remaining: encoded[messageHeaderBytes:]}
@@ -127,6 +144,13 @@ func (m *Message) Decode(encoded []byte) error {
 		m.Proposals = decoder.readEntries(m.Proposals)
 	} else {
 		m.Admissions = decoder.readAdmissions()
+	}
+	if p := &m.Probe; m.Type == MessageProbe {
+		for _, duration := range [...]*time.Duration{&p.EchoTime, &p.HoldDuration, &p.Delay} {
+			*duration = time.Duration(decoder.readNumber())
+		}
+		p.AbandonedTerm = decoder.readNumber()
+		unpackFlags(byte(decoder.readNumber()), &p.IsRecipientSlow, &p.IsPreferredLeader)
 	}
 	if len(decoder.remaining) > 0 {
 		m.OfferedSequence, m.OfferedIndex = decoder.readNumber(), decoder.readNumber()

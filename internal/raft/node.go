@@ -28,6 +28,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// UseLeaderLease lets the leader confirm reads without a quorum round while it holds vote promises.
 	UseLeaderLease bool
+	// IsPreferredLeader makes a leader without it hand over to this member, from cluster version 3.
+	IsPreferredLeader bool
 	// RetainedLogBytes is the size of the applied entries that stay in memory. Older ones need a LogRead.
 	RetainedLogBytes int64
 	// MaxInflightBytes limits the entries sent to one follower and not yet saved by it. From cluster
@@ -60,9 +62,9 @@ const (
 
 // Node is one member's consensus state. It is not safe for concurrent use.
 type Node struct {
-	config     Config
-	now        Time
-	isVersion2 bool
+	config                 Config
+	now                    Time
+	isVersion2, isVersion3 bool
 
 	term       uint64
 	vote       MemberID
@@ -89,6 +91,8 @@ type Node struct {
 	leader    leaderState
 	proposals proposalState
 	reads     readState
+	probes    probeState
+	backoff   backoffState
 
 	// flushTime is when the earliest deferred message may be sent.
 	flushTime time.Duration
@@ -123,14 +127,25 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 // EnableVersion2 must not be called before every member supports cluster version 2.
 func (n *Node) EnableVersion2() { n.isVersion2 = true }
 
+// EnableVersion3 must not be called before every member supports cluster version 3.
+func (n *Node) EnableVersion3() { n.isVersion2, n.isVersion3 = true, true }
+
 // SetTime sets the time of the inputs that follow.
-func (n *Node) SetTime(now Time) { n.now = now }
+func (n *Node) SetTime(now Time) {
+	elapsed := now.Boot - n.now.Boot
+	n.now = now
+	n.probes.runTime += min(elapsed, n.getProbeInterval())
+	n.tolerateStall(elapsed)
+}
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
 	n.learnFromPeer(m)
 	switch m.Type {
 	case MessageFloor:
+		return
+	case MessageProbe:
+		n.handleProbe(m)
 		return
 	case MessagePreVote, MessageVote:
 		n.handleVoteRequest(m)
@@ -144,7 +159,7 @@ func (n *Node) HandleMessage(m *Message) {
 		return
 	}
 	switch m.Type {
-	case MessageAppend:
+	case MessageAppend, MessageHeartbeat:
 		n.handleAppend(m)
 	case MessageAppendResponse:
 		n.handleAppendResponse(m)
@@ -178,6 +193,7 @@ func (n *Node) adoptTerm(term uint64) {
 	if term <= n.term {
 		panic(fmt.Sprintf("adopt term %d: current term is %d", term, n.term))
 	}
+	n.recordReplacement()
 	n.term, n.vote = term, 0
 	n.storage.markDirty()
 	n.follower = followerState{}
@@ -206,6 +222,9 @@ func (n *Node) markVerified() {
 func (n *Node) Flush() {
 	n.shareAdmissions()
 	n.raiseFloorFromLog()
+	if n.isVersion3 {
+		n.flushProbes()
+	}
 	if n.role != roleLeader && n.now.Boot >= n.election.deadline {
 		n.startPreVote()
 	}
@@ -218,6 +237,7 @@ func (n *Node) Flush() {
 
 func (n *Node) addSender(m Message) Message {
 	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
+	m.MayOvertake = m.MayOvertake || (n.isVersion3 && m.Type != MessageAppend && m.Type != MessageAppendResponse)
 	if m.Type != MessageAppendResponse {
 		m.Floor = Floor{Index: n.floor.Index, Term: n.floor.Term}
 	}

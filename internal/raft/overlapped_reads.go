@@ -46,11 +46,12 @@ func (n *Node) queryVoters() {
 	for index := range membership {
 		if member := &membership[index]; member.ID == n.config.ID {
 			start = len(otherIDs)
-		} else if !member.IsLearner && member.ID != n.leaderID {
+		} else if !member.IsLearner && member.ID != n.leaderID && !n.isPeerDelayed(member.ID) {
 			otherIDs = append(otherIDs, member.ID)
 		}
 	}
-	for offset := range membership.GetQuorumSize() - (membership.CountVoters() - len(otherIDs)) {
+	knownCount := membership.countVotersWhere(func(id MemberID) bool { return id == n.config.ID || id == n.leaderID })
+	for offset := range min(membership.GetQuorumSize()-knownCount, len(otherIDs)) {
 		admission, _ := findAdmission(n.admissions, otherIDs[(start+o.rotation+offset)%len(otherIDs)])
 		n.queueMessage(Message{
 			Type: MessageTermQuery, To: admission.ID, ReadSequence: o.queriedSequence,

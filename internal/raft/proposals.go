@@ -101,6 +101,13 @@ func (n *Node) takeProposalsToForward() []Entry {
 	return p.unaccepted[start:p.forwardedCount]
 }
 
+func (p *proposalState) countForwardedBytes() (byteCount int64) {
+	for index := range p.forwardedCount {
+		byteCount += int64(len(p.unaccepted[index].Data))
+	}
+	return byteCount
+}
+
 func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
 	p := &n.proposals
 	count := 0

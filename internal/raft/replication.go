@@ -126,6 +126,9 @@ func (n *Node) handleAppendResponse(m *Message) {
 func (n *Node) replicateLog(peer *progress) {
 	// The size of the unacknowledged entries is known only while all of them are in memory.
 	isInMemory := peer.getWindowStart() >= n.log.baseIndex
+	if n.hasUnsentUpdate(peer) && n.isLongQueue(n.log.countBytes(peer.getWindowStart(), peer.sentIndex)) {
+		n.queueMessage(n.buildHeartbeat(peer))
+	}
 	transfer := &peer.snapshot
 	if peer.matchIndex >= n.log.baseIndex {
 		transfer.minIndex = 0
@@ -143,28 +146,45 @@ func (n *Node) replicateLog(peer *progress) {
 		n.entryBuffer = n.log.copyEntries(n.entryBuffer, peer.sentIndex, lastIndex)
 		n.sendAppend(peer, n.entryBuffer[start:])
 	}
-	if peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence || peer.isThrottled != n.leader.isThrottling ||
-		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) || peer.sentOfferedSequence < n.findReadOffer(peer).sequence {
+	// An append follows every heartbeat, because only its position reveals lost entries.
+	if n.hasUnsentUpdate(peer) {
 		n.sendAppend(peer, nil)
 	}
 }
 
-// sendAppend sends entries, which follow peer.sentIndex and may be none.
-func (n *Node) sendAppend(peer *progress, entries []Entry) {
+// hasUnsentUpdate reports whether a field of buildHeartbeat has changed since the latest append to peer.
+func (n *Node) hasUnsentUpdate(peer *progress) bool {
+	return peer.sentRound < n.leader.round || peer.sentReadSequence < peer.reads.confirmedSequence || peer.isThrottled != n.leader.isThrottling ||
+		peer.sentCommitIndex < min(n.commitIndex, peer.sentIndex) || peer.sentOfferedSequence < n.findReadOffer(peer).sequence
+}
+
+// isLongQueue reports whether unacknowledgedBytes take so long to transmit that overtaking them is worth a second message.
+func (n *Node) isLongQueue(unacknowledgedBytes int64) bool {
+	return n.isVersion3 && unacknowledgedBytes > n.config.MaxInflightBytes/16
+}
+
+func (n *Node) buildHeartbeat(peer *progress) Message {
 	m := Message{
-		Type: MessageAppend, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex, Entries: entries,
+		Type: MessageHeartbeat, To: peer.id, Target: peer.incarnation, Epoch: peer.epoch, Commit: n.commitIndex,
 		Round: n.leader.round, SendTime: n.now.Boot, NeedsThrottling: n.leader.isThrottling,
 		ReadSequence: peer.reads.confirmedSequence, ReadIndex: peer.reads.confirmedIndex,
 		AcceptedSequence: n.leader.acceptedSequences[peer.incarnation],
 	}
 	offer := n.findReadOffer(peer)
-	m.OfferedSequence, m.OfferedIndex, peer.sentOfferedSequence = offer.sequence, offer.index, offer.sequence
+	m.OfferedSequence, m.OfferedIndex = offer.sequence, offer.index
 	if !peer.isVerified || peer.matchIndex < max(n.leader.termStartIndex, n.leader.lastAdmissionIndex) {
 		m.Admissions = n.admissions
 	}
 	if !peer.isVerified {
 		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
 	}
+	return m
+}
+
+// sendAppend sends entries, which follow peer.sentIndex and may be none.
+func (n *Node) sendAppend(peer *progress, entries []Entry) {
+	m := n.buildHeartbeat(peer)
+	m.Type, m.Entries = MessageAppend, entries
 	if peer.sentIndex >= n.log.baseIndex {
 		peer.sentTerm = n.log.getTerm(peer.sentIndex)
 	}
@@ -176,7 +196,7 @@ func (n *Node) sendAppend(peer *progress, entries []Entry) {
 		peer.sentIndex, peer.sentTerm = entries[last].Index, entries[last].Term
 	}
 	peer.sentCommitIndex, peer.isThrottled = n.commitIndex, m.NeedsThrottling
-	peer.sentRound, peer.sentReadSequence = m.Round, m.ReadSequence
+	peer.sentRound, peer.sentReadSequence, peer.sentOfferedSequence = m.Round, m.ReadSequence, m.OfferedSequence
 	n.queueMessage(m)
 }
 

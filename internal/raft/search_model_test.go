@@ -108,7 +108,8 @@ func (s *searchState) restartProcess(m *searchMachine) {
 	config := m.config
 	config.Incarnation = Incarnation{s.startCount}
 	m.Node = *NewNode(config, m.disk, Time{Boot: s.now, Raw: s.now})
-	m.EnableVersion2()
+	m.EnableVersion3()
+	m.probes.nextProbeTime = math.MaxInt64
 }
 
 // copyFrom shares the unused capacity of source's append-only slices, so source must not change while s is in use.
@@ -126,7 +127,7 @@ func (s *searchState) copyFrom(source *searchState) {
 		n.log.blocks, n.log.memberships = []*[logBlockLength]logSlot{&blocks[index]}, slices.Clone(n.log.memberships)
 		n.storage.nextMessages, n.proposals.unaccepted = slices.Clone(n.storage.nextMessages), slices.Clone(n.proposals.unaccepted)
 		n.election.ballots, n.leader.acceptedSequences = maps.Clone(n.election.ballots), maps.Clone(n.leader.acceptedSequences)
-		n.messages, n.entryBuffer = nil, nil
+		n.messages, n.entryBuffer, n.probes.links = nil, nil, slices.Clone(n.probes.links)
 		reads := &n.follower.reads
 		reads.offers, reads.answers = slices.Clone(reads.offers), slices.Clone(reads.answers)
 		n.leader.peers, n.leader.ownReads.pending = slices.Clone(n.leader.peers), slices.Clone(n.leader.ownReads.pending)
@@ -245,6 +246,12 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	}
 	for _, admission := range m.admissions {
 		e.addNumbers(uint64(admission.ID), admission.Term, admission.Index, admission.CampaignTerm, admission.VerificationCount)
+	}
+	for _, link := range m.probes.links {
+		if isSuspected, isReady := link.isSlow && link.id == f.leaderID, link.probe.AbandonedTerm >= m.term; isSuspected || isReady {
+			e.addNumbers(uint64(link.id))
+			e.addFlags(isSuspected, isReady)
+		}
 	}
 	for _, peer := range l.peers {
 		e.addNumbers(uint64(peer.id), peer.matchIndex, peer.admissionIndex)

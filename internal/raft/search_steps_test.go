@@ -13,6 +13,8 @@ const (
 	stepCampaign     stepKind = "campaigns"
 	stepLateCampaign stepKind = "campaigns after an idle period"
 	stepHeartbeat    stepKind = "sends a heartbeat"
+	stepSuspect      stepKind = "is found slow"
+	stepLateSuspect  stepKind = "is found slow after an idle period"
 	stepWrite        stepKind = "proposes a write"
 	stepTransfer     stepKind = "transfers its leadership to"
 	stepRemove       stepKind = "removes"
@@ -55,7 +57,7 @@ func (s *searchState) listSteps() []searchStep {
 	steps := []searchStep{{id: 1, kind: stepPowerLoss}}
 	addExchanges := func(step searchStep) {
 		for step.connected = 1; step.connected <= s.getAllNodes(); step.connected++ {
-			if step.connected.hasNode(step.id) {
+			if step.connected.hasNode(step.id) || step.kind == stepSuspect || step.kind == stepLateSuspect {
 				steps = append(steps, step)
 			}
 		}
@@ -74,7 +76,9 @@ func (s *searchState) listSteps() []searchStep {
 			addExchanges(searchStep{id: id, kind: stepLateCampaign})
 			continue
 		}
-		addExchanges(searchStep{id: id, kind: stepHeartbeat})
+		for _, kind := range []stepKind{stepHeartbeat, stepSuspect, stepLateSuspect} {
+			addExchanges(searchStep{id: id, kind: kind})
+		}
 		for _, isDiskSlow := range []bool{false, true} {
 			addExchanges(searchStep{id: id, kind: stepWrite, isDiskSlow: isDiskSlow})
 			for _, member := range m.log.getMembership() {
@@ -126,7 +130,7 @@ func (s *searchState) isLossTolerated(targets nodeSet, removalCount int) bool {
 // beginStep does everything but the exchange of messages.
 func (s *searchState) beginStep(step searchStep) {
 	m := s.getMachine(step.id)
-	if step.kind == stepLateCampaign {
+	if step.kind == stepLateCampaign || step.kind == stepLateSuspect {
 		s.now += maxPromise
 	}
 	for index := range s.machines {
@@ -140,6 +144,11 @@ func (s *searchState) beginStep(step searchStep) {
 	case stepCampaign, stepLateCampaign:
 		m.becomeFollower()
 		m.startPreVote()
+	case stepSuspect, stepLateSuspect:
+		for _, id := range (step.connected &^ newNodeSet(step.id)).listIDs() {
+			s.getMachine(id).markPeerSlow(step.id)
+		}
+		fallthrough
 	case stepHeartbeat:
 		m.leader.roundSendTime = -searchElectionTimeout
 	case stepWrite:
@@ -162,6 +171,14 @@ func (s *searchState) beginStep(step searchStep) {
 		s.loseDisk(m, RecoveredState{Membership: s.membership})
 	case stepOldDisk:
 		s.loseDisk(m, m.oldDisks[step.argument-1])
+	}
+}
+
+// markPeerSlow lasts until a restart, because no probe interval ends during the search.
+func (m *searchMachine) markPeerSlow(id MemberID) {
+	m.updateLinks()
+	if link := m.probes.findLink(id); link != nil {
+		link.isSlow = true
 	}
 }
 

@@ -9,13 +9,14 @@ const receiveLagFactor, applyLagFactor, saveLagFactor = 2, 2, 3
 
 // updateThrottling decides whether large proposals wait for a peer. They do so for at most half an election
 // timeout after the peer was last current, and so never for one that recovers from an absence.
+// Nor do they wait for a peer whose probes show a fault of its machine or its link.
 func (n *Node) updateThrottling() {
 	n.leader.isThrottling = false
 	if !n.isVersion2 {
 		return
 	}
 	for _, peer := range n.leader.peers {
-		if !peer.isVerified || peer.isDown {
+		if link := n.probes.findLink(peer.id); !peer.isVerified || peer.isDown || (link != nil && link.isSlow) {
 			continue
 		}
 		receivedIndex := peer.getWindowStart()

@@ -110,3 +110,13 @@ func TestVersion1LeaderLimitsUnsavedEntries(t *testing.T) {
 		t.Fatalf("follower holds %d unsaved bytes, expected at most %d", unsavedBytes, maxBytes)
 	}
 }
+
+func TestFaultyFollowerDoesNotDelayLargeProposals(t *testing.T) {
+	c := newProbingCluster(t, 3, false)
+	follower := c.listFollowers()[0]
+	follower.ReportPeerLoss(follower.leaderID, 0.03)
+	c.advanceTime(2 * testElectionTimeout)
+	follower.isApplyStuck = true
+	c.proposeBytes(3 * follower.config.MaxInflightBytes)
+	c.requireThrottling(false)
+}

@@ -1,5 +1,7 @@
 package raft
 
+import "time"
+
 // Status is a summary of a Node.
 type Status struct {
 	LeaderID                           MemberID
@@ -8,6 +10,8 @@ type Status struct {
 	IsVerified                         bool
 	// WaitReason says what a node without a leader is waiting for, if it knows.
 	WaitReason string
+	// Suspicion is the reason for which this follower would replace its leader, or "".
+	Suspicion Suspicion
 }
 
 // PeerStatus is the leader's view of another member.
@@ -18,11 +22,24 @@ type PeerStatus struct {
 	IsHealthy  bool
 }
 
+// DelayStatus summarizes the probes. It is the zero value before cluster version 3.
+type DelayStatus struct {
+	// QuorumDelay is the round trip to the nearest majority, with a penalty for lost packets.
+	QuorumDelay time.Duration
+	// IsSlow means that a majority is much further from this member than from each other.
+	IsSlow bool
+}
+
+// GetDelayStatus returns a summary of the probes.
+func (n *Node) GetDelayStatus() DelayStatus {
+	return DelayStatus{QuorumDelay: n.probes.quorumDelay, IsSlow: n.isSlowToMajority()}
+}
+
 // GetStatus returns a summary of the node.
 func (n *Node) GetStatus() Status {
 	return Status{
 		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerified, WaitReason: n.election.waitReason,
-		CommitIndex: n.commitIndex, LastIndex: n.log.lastIndex, SavedIndex: n.storage.savedIndex,
+		CommitIndex: n.commitIndex, LastIndex: n.log.lastIndex, SavedIndex: n.storage.savedIndex, Suspicion: n.follower.suspicion,
 	}
 }
 

@@ -2,6 +2,15 @@ package raft
 
 import "errors"
 
+const (
+	// A preferred member is healthy for minHealthyFactor times getTimeScale before it leads, so that one that restarts often does not.
+	minHealthyFactor = 3
+	// A narrow link may suffice for a follower and not for a leader, so each failure multiplies that wait.
+	minReturnPenaltyFactor, maxReturnPenaltyFactor = 10, 600
+	// returnPenaltyDecayDivisor is the time after which a penalty is forgotten, in units of itself.
+	returnPenaltyDecayDivisor = 16
+)
+
 var (
 	// ErrNotLeader means that only the leader can serve the request.
 	ErrNotLeader = errors.New("replica is not the leader")
@@ -51,6 +60,33 @@ func (n *Node) transferIfApplyStalls() {
 	}
 }
 
+// transferToPreferredMember gives the transfer only a few round trips and syncs, because proposals wait for it.
+func (n *Node) transferToPreferredMember() {
+	if n.config.IsPreferredLeader || n.leader.transferTarget != 0 || n.backoff.probationRemainder > 0 {
+		return
+	}
+	for index := range n.probes.links {
+		link := &n.probes.links[index]
+		if link.probe.IsPreferredLeader && link.healthyDuration > minHealthyFactor*n.getTimeScale()+link.returnPenalty &&
+			n.isCurrent(link.id) && !n.isSlowToMajority() && n.TransferLeadership(link.id) == nil {
+			n.leader.transferDeadline = n.now.Boot + n.getHeartbeatInterval() + 4*link.getDelay()
+			return
+		}
+	}
+}
+
+// isCurrent reports whether id could serve as the leader at once.
+func (n *Node) isCurrent(id MemberID) bool {
+	peer := n.leader.findPeer(id)
+	return peer != nil && !peer.hasApplyLag && !peer.isApplyStalled && !n.isPeerDelayed(id)
+}
+
+// delayReturn postpones the next automatic transfer to a member that has failed to lead.
+func (n *Node) delayReturn(link *peerLink) {
+	scale := n.getTimeScale()
+	link.healthyDuration, link.returnPenalty = 0, min(max(4*link.returnPenalty, minReturnPenaltyFactor*scale), maxReturnPenaltyFactor*scale)
+}
+
 func (n *Node) advanceTransfer() {
 	l := &n.leader
 	if l.transferTarget == 0 {
@@ -58,6 +94,9 @@ func (n *Node) advanceTransfer() {
 	}
 	peer := l.findPeer(l.transferTarget)
 	if peer == nil || n.now.Boot >= l.transferDeadline {
+		if link := n.probes.findLink(l.transferTarget); link != nil {
+			n.delayReturn(link)
+		}
 		l.transferTarget = 0
 	} else if !l.hasSentTimeout && peer.matchIndex == n.log.lastIndex {
 		l.hasSentTimeout, l.isLeaseDisabled = true, true

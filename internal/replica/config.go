@@ -25,6 +25,8 @@ const (
 type Transport interface {
 	// Send must not block or keep frame. It may drop it.
 	Send(to raft.MemberID, frame []byte)
+	// SendControl is Send for a short frame that does not wait for the frames of the other methods.
+	SendControl(to raft.MemberID, frame []byte)
 	// SendInBackground is Send for a frame of about byteCount bytes that any goroutine may build later. It keeps the order.
 	SendInBackground(to raft.MemberID, byteCount int, encodeParts func(buffer []byte) [][]byte)
 	// SendSnapshot transfers s in the background and then calls done.
@@ -52,9 +54,9 @@ type Config struct {
 	// Store must be empty.
 	Store *mvcc.Store
 
-	// Zone is the failure domain of the replica, or "".
-	Zone            string
-	ElectionTimeout time.Duration
+	// Zone is the failure domain of the replica, or "". The replica is a preferred leader if that is LeaderZone.
+	Zone, LeaderZone string
+	ElectionTimeout  time.Duration
 	// UseLeaderLease saves the quorum round of reads. It is off by default because a hypervisor
 	// that freezes every clock makes it unsafe; turn it on where that cannot happen and the
 	// round trip between replicas dominates read latency. See journal/read-barrier.md.

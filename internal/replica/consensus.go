@@ -68,6 +68,9 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.node.EnableVersion2()
 		c.proposer.mayCompress = true
 	}
+	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version3 {
+		c.node.EnableVersion3()
+	}
 
 	for index := range c.inputs.frames {
 		c.handleFrame(&c.inputs.frames[index])
@@ -142,7 +145,11 @@ func (c *consensusStage) sendMessages() {
 			continue
 		}
 		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])
-		c.config.Transport.Send(message.To, c.frameBuffer)
+		if message.MayOvertake {
+			c.config.Transport.SendControl(message.To, c.frameBuffer)
+		} else {
+			c.config.Transport.Send(message.To, c.frameBuffer)
+		}
 	}
 }
 

@@ -87,5 +87,10 @@ func (r *Replica) ReportPeerConnected(id raft.MemberID) {
 	r.enqueueReport(func(node *raft.Node) { node.ReportPeerConnected(id) })
 }
 
+// ReportPeerLoss reports the share of the recent packets to id that were lost.
+func (r *Replica) ReportPeerLoss(id raft.MemberID, lossRatio float64) {
+	r.inbox.appendFrame(receivedFrame{report: func(node *raft.Node) { node.ReportPeerLoss(id, lossRatio) }})
+}
+
 // ReportRemoved stops the replica because a peer knows that it is no longer a member.
 func (r *Replica) ReportRemoved() { r.stop(ErrRemoved) }

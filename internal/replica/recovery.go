@@ -91,7 +91,8 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	r.consensus.node = raft.NewNode(raft.Config{
 		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
 		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,
-		RetainedLogBytes: config.RetainedLogBytes, MaxInflightBytes: config.MaxInflightBytes,
+		IsPreferredLeader: config.Zone != "" && config.Zone == config.LeaderZone,
+		RetainedLogBytes:  config.RetainedLogBytes, MaxInflightBytes: config.MaxInflightBytes,
 	}, state, raft.Time(config.Clock.ReadSample()))
 
 	if disk.damage != nil {

@@ -10,6 +10,7 @@ import (
 // Status is a summary of a replica.
 type Status struct {
 	raft.Status
+	raft.DelayStatus
 	ClusterID    uint64
 	MemberID     raft.MemberID
 	AppliedIndex uint64
@@ -30,7 +31,7 @@ func (r *Replica) GetStatus() Status {
 	return Status{
 		Status: r.consensus.node.GetStatus(), ClusterID: r.config.ClusterID, MemberID: r.config.MemberID,
 		AppliedIndex: appliedIndex, IsAvailable: r.IsAvailable(), Membership: *r.appliedMembership.Load(),
-		Peers: r.consensus.node.ListPeers(), LeaderChangeCount: r.consensus.leaderChangeCount,
+		Peers: r.consensus.node.ListPeers(), LeaderChangeCount: r.consensus.leaderChangeCount, DelayStatus: r.consensus.node.GetDelayStatus(),
 	}
 }
 
@@ -87,6 +88,9 @@ func (c *consensusStage) publishStatus() {
 		c.savedIndex.Store(status.SavedIndex)
 	}
 	logger := c.config.Logger
+	if status.Suspicion != previous.Suspicion && status.Suspicion != "" {
+		logger.Info("suspecting the leader", "reason", status.Suspicion, "term", status.Term)
+	}
 	if status.Term != previous.Term || status.LeaderID != previous.LeaderID {
 		c.term.Store(status.Term)
 		c.leaderID.Store(uint64(status.LeaderID))

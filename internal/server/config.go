@@ -29,7 +29,7 @@ type Config struct {
 	Name             string
 	DataDirectory    string
 	WitnessDirectory string
-	Zone             string
+	Zone, LeaderZone string
 
 	ListenClient    string
 	ListenPeer      string
@@ -73,6 +73,8 @@ func (c *Config) validateFlags() error {
 		return errors.New("--witness-dir is inside --data-dir, so an old copy of the data directory would pass as current")
 	case c.ElectionTimeout < minElectionTimeout || c.ElectionTimeout > maxElectionTimeout:
 		return fmt.Errorf("--election-timeout is %v, expected %v to %v", c.ElectionTimeout, minElectionTimeout, maxElectionTimeout)
+	case c.LeaderZone != "" && c.Zone == "":
+		return errors.New("--leader-zone is set, so this replica needs a --zone")
 	case c.WatchStallTimeout <= 0 || c.WatchProgressInterval <= 0 || c.TokenTTL <= 0:
 		return errors.New("--watch-stall-timeout, --watch-progress-interval and --auth-token-ttl must be positive")
 	case c.PeerTLS.IsEnabled() && c.PeerTLS.TrustedCA == "":

@@ -160,6 +160,7 @@ func (s *server) openReplica(identity raft.Identity) error {
 		Witness:           witness,
 		Transport:         s.transport,
 		Zone:              s.config.Zone,
+		LeaderZone:        s.config.LeaderZone,
 		Logger:            s.config.Logger,
 		ElectionTimeout:   s.config.ElectionTimeout,
 		UseLeaderLease:    s.config.UseLeaderLease,

@@ -121,7 +121,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"offered read needs no majority", "internal/raft/overlapped_reads.go",
-		"return id == n.config.ID ||", "return true ||",
+		"id == n.leaderID || (answer", "true || (answer",
 		selectSchedule("UnverifiedTermAnswerDoesNotConfirmRead"),
 	},
 	{

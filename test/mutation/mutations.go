@@ -15,7 +15,7 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, sessionMutations, watchMutations)
+var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, slowMachineMutations, sessionMutations, watchMutations)
 
 var replicaMutations = []mutation{
 	// Durability
@@ -180,7 +180,7 @@ var replicaMutations = []mutation{
 	},
 	{
 		"leader lease is counted in ticks", "internal/raft/node.go",
-		"n.now = now }", "n.now = Time{min(now.Boot, n.now.Boot+n.getHeartbeatInterval()), now.Raw} }",
+		"n.now = now\n", "n.now = Time{min(now.Boot, n.now.Boot+n.getHeartbeatInterval()), now.Raw}\n",
 		selectSchedule("LeaderServesNoStaleReadAfterPause"),
 	},
 	{

@@ -107,6 +107,9 @@ func (k *checker) observeMessage(m *raft.Message) {
 		}
 		k.cluster.counters["message of version 2"]++
 	}
+	if (m.Type >= raft.MessageProbe || m.MayOvertake) && k.version < fsm.Version3 {
+		reportViolation(checkerVersion, "%s was sent at cluster version %d", formatMessage(m), k.version)
+	}
 	if m.Type == raft.MessageAppend {
 		k.checkSingleLeader(m)
 	} else if m.Type == raft.MessageAppendResponse && m.IsVerified {

@@ -24,12 +24,16 @@ type clusterConfig struct {
 	replicaCount    int
 	electionTimeout time.Duration
 	useLeaderLease  bool
+	// leaderZone is "" or the remainder of the preferred leaders' IDs after a division by 3.
+	leaderZone string
 	// Zero limits select the production defaults.
 	historyBytes, snapshotLogBytes, retainedLogBytes, maxInflightBytes int64
 	// maxStepDelay and maxSyncDelay bound the time from a stage's signal to its step.
 	maxStepDelay, maxSyncDelay time.Duration
 	hasClockDrift              bool
 	initialVersion             fsm.Version
+	// timerResolution bounds the time between consensus steps. The default is several times that of a real replica.
+	timerResolution time.Duration
 	// hasLargeValues makes values long and incompressible, so that snapshots link WAL segments.
 	hasLargeValues bool
 	// hasBatches adds writes and reads of many keys, on stores that treat them as large.

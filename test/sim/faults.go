@@ -26,6 +26,7 @@ var faultKinds = []faultKind{
 	{"I/O error", (*faultInjector).armIOError},
 	{"pause", (*faultInjector).pauseProcess},
 	{"stage stall", (*faultInjector).stallStage},
+	{"slow machine", (*faultInjector).slowDownMachine},
 	{"partition", (*faultInjector).partitionNetwork},
 	{"one-way partition", (*faultInjector).cutOneWay},
 	{"link failures", (*faultInjector).cutRandomLinks},
@@ -130,7 +131,7 @@ func (f *faultInjector) stopFaults() {
 	w.healLinks()
 	w.releaseHeld()
 	for _, n := range f.nodes {
-		n.interceptIO = nil
+		n.interceptIO, n.slowdown = nil, slowdown{}
 	}
 }
 

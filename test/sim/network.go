@@ -23,12 +23,22 @@ const (
 	actionHold
 )
 
+// lane is one of the two connections between a pair of nodes.
+type lane int
+
+const (
+	laneEntries lane = iota
+	laneControl
+	laneCount
+)
+
 // envelope is a message in flight.
 type envelope struct {
 	from, to *node
 	frame    []byte
 	// stream is the encoded snapshot if frame is its header.
 	stream       []byte
+	lane         lane
 	contactTimes [maxNodeCount]time.Duration
 }
 
@@ -39,7 +49,7 @@ type network struct {
 	minDelay, maxDelay time.Duration
 	// A long delay is up to four election timeouts.
 	lossRate, duplicationRate, longDelayRate float64
-	// isOrdered keeps the order of a link's messages, except for those with a long delay.
+	// isOrdered keeps the order of a lane's messages, except for those with a long delay.
 	isOrdered bool
 	// links holds the action for each sender and recipient index.
 	links [maxNodeCount][maxNodeCount]linkAction
@@ -49,7 +59,7 @@ type network struct {
 	omitsFloor func(*raft.Message) bool
 
 	held          []*envelope
-	deliveryTimes [maxNodeCount][maxNodeCount]time.Duration
+	deliveryTimes [laneCount][maxNodeCount][maxNodeCount]time.Duration
 	message       raft.Message
 }
 
@@ -58,9 +68,13 @@ type transport struct{ node *node }
 
 func (t transport) SetMembership(raft.Membership) {}
 
-func (t transport) Send(to raft.MemberID, frame []byte) {
+func (t transport) Send(to raft.MemberID, frame []byte) { t.sendFrame(laneEntries, to, frame) }
+
+func (t transport) SendControl(to raft.MemberID, frame []byte) { t.sendFrame(laneControl, to, frame) }
+
+func (t transport) sendFrame(lane lane, to raft.MemberID, frame []byte) {
 	c := t.node.cluster
-	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame)})
+	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame), lane: lane})
 }
 
 func (t transport) SendInBackground(to raft.MemberID, _ int, encodeParts func([]byte) [][]byte) {
@@ -83,7 +97,7 @@ func (w *network) sendEnvelope(e *envelope) bool {
 	if err := m.Decode(e.frame); err != nil {
 		panic(fmt.Sprintf("n%d sent an undecodable frame: %v", e.from.id, err))
 	}
-	m.From, m.To = e.from.id, e.to.id
+	m.From, m.To, m.MayOvertake = e.from.id, e.to.id, e.lane == laneControl
 	c.checker.observeMessage(m)
 	if w.omitsFloor != nil && w.omitsFloor(m) {
 		m.Floor = raft.Floor{}
@@ -119,8 +133,8 @@ func (w *network) sendEnvelope(e *envelope) bool {
 
 func (w *network) scheduleDelivery(e *envelope) {
 	c := w.cluster
-	delay := w.minDelay + c.drawDuration(w.maxDelay)
-	switch deliveryTime := &w.deliveryTimes[e.from.id-1][e.to.id-1]; {
+	delay := w.minDelay + c.drawDuration(w.maxDelay) + e.from.drawSendDelay(e)
+	switch deliveryTime := &w.deliveryTimes[e.lane][e.from.id-1][e.to.id-1]; {
 	case c.drawChance(w.longDelayRate):
 		delay = c.drawDuration(4 * c.config.electionTimeout)
 	case e.stream != nil:
@@ -209,6 +223,7 @@ var messageTypeNames = map[raft.MessageType]string{
 	raft.MessagePreVoteResponse: "pre-vote-response", raft.MessageVote: "vote", raft.MessageVoteResponse: "vote-response",
 	raft.MessageSnapshot: "snapshot", raft.MessageTimeoutNow: "timeout-now", raft.MessageResign: "resign",
 	raft.MessageFloor: "floor", raft.MessageTermQuery: "term-query", raft.MessageTermAnswer: "term-answer",
+	raft.MessageProbe: "probe", raft.MessageHeartbeat: "heartbeat",
 }
 
 func formatMessage(m *raft.Message) string {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"syscall"
@@ -50,6 +51,10 @@ type node struct {
 	// contactTimes holds, per node, the latest send time that has causally reached this one.
 	contactTimes [maxNodeCount]time.Duration
 
+	slowdown slowdown
+	// linkIdleTime is when a narrow link will have sent its queue.
+	linkIdleTime time.Duration
+
 	// interceptIO, if set, runs before each disk or witness operation and can fail it.
 	interceptIO func(vfs.Operation) error
 	// onStop, if set, runs after the process has ended.
@@ -60,14 +65,15 @@ type node struct {
 
 // process is the state that ends with a replica's process.
 type process struct {
-	replica       *replica.Replica
-	isDying       bool
-	schedule      replica.Schedule
-	hasFlushTimer bool
-	startTime     time.Duration
-	pausedUntil   time.Duration
-	stalledUntil  [replica.StageCount]time.Duration
-	isScheduled   [replica.StageCount]bool
+	replica           *replica.Replica
+	isDying           bool
+	schedule          replica.Schedule
+	hasFlushTimer     bool
+	reportedLossRatio float64
+	startTime         time.Duration
+	pausedUntil       time.Duration
+	stalledUntil      [replica.StageCount]time.Duration
+	isScheduled       [replica.StageCount]bool
 	// observedRevision is the last revision that the checker has read from this replica.
 	observedRevision int64
 	coroutines       []*coroutine
@@ -163,6 +169,7 @@ func (n *node) startProcess() {
 		FS: n.disk, DataDirectory: dataDirectory, Witness: interceptedWitness{&n.witness, n},
 		Transport: transport{n}, Clock: &n.clock, Random: c.deriveRandom(), Logger: logger, Store: store,
 		ElectionTimeout: config.electionTimeout, UseLeaderLease: config.useLeaderLease,
+		Zone: fmt.Sprint(n.id % 3), LeaderZone: config.leaderZone,
 		HistoryBytes: config.historyBytes, SnapshotLogBytes: config.snapshotLogBytes,
 		RetainedLogBytes: config.retainedLogBytes, MaxInflightBytes: config.maxInflightBytes,
 		WAL: wal.Options{SegmentBytes: segmentBytes, RetainedBytes: config.snapshotLogBytes},
@@ -270,8 +277,9 @@ func (n *node) scheduleInProcess(delay time.Duration, action func()) {
 }
 
 func (n *node) scheduleTimer() {
-	n.scheduleInProcess(n.cluster.drawDuration(n.cluster.config.electionTimeout/15), func() {
+	n.scheduleInProcess(n.cluster.drawDuration(cmp.Or(n.cluster.config.timerResolution, n.cluster.config.electionTimeout/15)), func() {
 		n.scheduleTimer()
+		n.reportLoss()
 		if c := n.cluster; len(c.config.schedules) > 0 && c.drawChance(0.2) {
 			n.schedule = drawElement(c.random, c.config.schedules...)
 			n.replica.SetSchedule(n.schedule)

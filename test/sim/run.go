@@ -30,6 +30,7 @@ func drawConfig(random *rand.Rand) clusterConfig {
 		initialVersion: drawElement(random, fsm.Version1, fsm.Version2, fsm.NewestVersion, fsm.NewestVersion),
 		schedules:      drawElement(random, nil, []replica.Schedule{replica.SchedulePaced}, []replica.Schedule{replica.ScheduleImmediate, replica.SchedulePaced}),
 		useLeaderLease: random.IntN(2) == 0, hasClockDrift: random.IntN(2) == 0,
+		leaderZone:       drawElement(random, "", "", "0", "2"),
 		historyBytes:     drawElement[int64](random, 0, 2000),
 		snapshotLogBytes: drawElement[int64](random, 0, 10*vfs.BlockBytes, 60*vfs.BlockBytes),
 		retainedLogBytes: drawElement[int64](random, 0, 500, 5000),

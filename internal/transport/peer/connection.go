@@ -27,11 +27,12 @@ type connection struct {
 	// not empty, that goroutine alone calls writeFrame and uses sendHeader and sendParts.
 	backgroundFrames []backgroundFrame
 	backgroundBytes  int
-	sendHeader       [frameHeaderBytes]byte
+	sendHeader       [checkedHeaderBytes]byte
 	sendParts        [][]byte
 
 	// silentTickCount counts consecutive ticks without received bytes. Only checkLiveness uses it.
 	silentTickCount int
+	loss            lossEstimator
 }
 
 // newConnection takes ownership of conn, and closes it when ctx ends.
@@ -58,7 +59,11 @@ func (c *connection) sendFrame(kind frameKind, payload []byte) {
 }
 
 func (c *connection) writeFrame(kind frameKind, payloadParts ...[]byte) error {
-	c.sendParts = append(append(c.sendParts[:0], appendFrameHeader(c.sendHeader[:0], kind, payloadParts)), payloadParts...)
+	header := appendFrameHeader(c.sendHeader[:0], kind, payloadParts)
+	if c.remote.SupportsLengthChecksum {
+		header = appendLengthChecksum(header)
+	}
+	c.sendParts = append(append(c.sendParts[:0], header), payloadParts...)
 	defer clear(c.sendParts)
 	return c.socket.writeParts(c.sendParts)
 }

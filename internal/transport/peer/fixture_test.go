@@ -181,6 +181,8 @@ func (n *testNode) ReportPeerConnected(raft.MemberID) {
 	n.updateState(func(state *nodeState) { state.connectedCount++ })
 }
 
+func (*testNode) ReportPeerLoss(raft.MemberID, float64) {}
+
 func (n *testNode) ReportRemoved() { n.updateState(func(state *nodeState) { state.isRemoved = true }) }
 
 func (n *testNode) GetMembership() (raft.Membership, uint64) {

@@ -19,11 +19,17 @@ import (
 //	0: payload length (4 bytes)
 //	4: kind (1 byte)
 //	5: CRC-32C of bytes 0-4 and the payload (4 bytes)
-//	9: payload
+//	9: CRC-32C of the length (4 bytes), after hellos with SupportsLengthChecksum on a connection for frames
+//	9 or 13: payload
+//
+// Without the second checksum, a damaged length makes the reader take all later frames for one payload.
+// A handshake and a snapshot transfer do not need it, because nothing follows them and they time out.
 const (
-	checksumOffset   = 5
-	frameHeaderBytes = 9
-	maxFrameBytes    = 128 << 20
+	lengthBytes        = 4
+	checksumOffset     = 5
+	frameHeaderBytes   = 9
+	checkedHeaderBytes = 13
+	maxFrameBytes      = 128 << 20
 )
 
 type frameKind uint8
@@ -73,11 +79,20 @@ func appendFrameHeader(buffer []byte, kind frameKind, payloadParts [][]byte) []b
 	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], payloadParts...))
 }
 
+func computeLengthChecksum(header []byte) uint32 {
+	return crc32.Checksum(header[:lengthBytes], castagnoliTable)
+}
+
+func appendLengthChecksum(header []byte) []byte {
+	return binary.LittleEndian.AppendUint32(header, computeLengthChecksum(header))
+}
+
 // frameReader reads frames, and nothing beyond them, from source. After
 // reactor.ErrWouldBlock, the next call continues with the same frame.
 type frameReader struct {
-	source io.Reader
-	header [frameHeaderBytes]byte
+	source            io.Reader
+	hasLengthChecksum bool
+	header            [checkedHeaderBytes]byte
 	// payload is nil until the header is complete. offset is the filled length of the current one of the two.
 	payload      []byte
 	offset       int
@@ -94,12 +109,18 @@ func (r *frameReader) fillBuffer(buffer []byte) error {
 
 // readFrame returns a payload of at most maxBytes. The next call overwrites one that is shorter than raft.MinSharedDataBytes.
 func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
-	header := r.header[:]
+	header := r.header[:frameHeaderBytes]
+	if r.hasLengthChecksum {
+		header = r.header[:]
+	}
 	if r.payload == nil {
 		if err := r.fillBuffer(header); err != nil {
 			return 0, nil, err
 		}
 		length := int(binary.LittleEndian.Uint32(header))
+		if r.hasLengthChecksum && computeLengthChecksum(header) != binary.LittleEndian.Uint32(header[frameHeaderBytes:]) {
+			return 0, nil, fmt.Errorf("frame length %d does not match its checksum", length)
+		}
 		if length > maxBytes {
 			return 0, nil, fmt.Errorf("frame length %d exceeds the limit of %d bytes", length, maxBytes)
 		}

@@ -10,16 +10,21 @@ import (
 
 // FuzzReadFrame requires that the accepted frames encode to the bytes that were consumed.
 func FuzzReadFrame(f *testing.F) {
-	f.Add(appendFrame(appendFrame(nil, kindPing), kindData, []byte("payload")))
-	f.Add(appendFrame(nil, kindData, make([]byte, raft.MinSharedDataBytes)))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := frameReader{source: iotest.HalfReader(bytes.NewReader(input))}
+	f.Add(appendFrame(appendFrame(nil, kindPing), kindData, []byte("payload")), false)
+	f.Add(appendLengthChecksum(appendFrame(nil, kindPing)), true)
+	f.Add(appendFrame(nil, kindData, make([]byte, raft.MinSharedDataBytes)), false)
+	f.Fuzz(func(t *testing.T, input []byte, hasLengthChecksum bool) {
+		reader := frameReader{source: iotest.HalfReader(bytes.NewReader(input)), hasLengthChecksum: hasLengthChecksum}
 		for encoded := []byte{}; ; {
 			kind, payload, err := reader.readFrame(maxHelloBytes)
 			if err != nil {
 				return
 			}
-			if encoded = appendFrame(encoded, kind, payload); !bytes.HasPrefix(input, encoded) {
+			header := appendFrameHeader(nil, kind, [][]byte{payload})
+			if hasLengthChecksum {
+				header = appendLengthChecksum(header)
+			}
+			if encoded = append(append(encoded, header...), payload...); !bytes.HasPrefix(input, encoded) {
 				t.Fatalf("accepted frames encode to %x, expected a prefix of %x", encoded, input)
 			}
 		}

@@ -18,6 +18,8 @@ const (
 	// preamble ends with the protocol version.
 	preamble      = "QUORATE-PEER\x01"
 	maxHelloBytes = 1 << 20
+	// controlVersion is the first cluster version whose releases know purposeControl.
+	controlVersion = 3
 )
 
 type purpose string
@@ -26,6 +28,8 @@ const (
 	purposeFrames    purpose = "frames"
 	purposeSnapshot  purpose = "snapshot"
 	purposeDiscovery purpose = "discovery"
+	// purposeControl carries the frames of SendControl.
+	purposeControl purpose = "control"
 	// purposeConfirmation is a discovery whose response follows a read barrier.
 	purposeConfirmation purpose = "confirmation"
 	// purposeReport is a discovery whose response has a Report.
@@ -52,6 +56,8 @@ type hello struct {
 	HasData       bool            `json:"hasData,omitempty"`
 	// SupportedVersion is the sender's newest cluster version. A release that supports only version 1 omits it.
 	SupportedVersion uint32 `json:"supportedVersion,omitempty"`
+	// SupportsLengthChecksum selects the frame header after the hellos, if both set it.
+	SupportsLengthChecksum bool `json:"supportsLengthChecksum,omitempty"`
 
 	// Purpose and Target are set by the side that dials.
 	Purpose purpose       `json:"purpose,omitempty"`
@@ -100,7 +106,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Unlock()
 	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
-	message.SupportedVersion = t.options.SupportedVersion
+	message.SupportedVersion, message.SupportsLengthChecksum = t.options.SupportedVersion, true
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetMembership()
 		message.Log = handler.SummarizeLog()
@@ -227,7 +233,7 @@ func (t *Transport) checkRequest(remote hello) error {
 		return fmt.Errorf("%q dialed member %x, but reached member %x", remote.Name, remote.Target, t.identity.MemberID)
 	case remote.MemberID == 0 || remote.MemberID == t.identity.MemberID:
 		return fmt.Errorf("%q has the invalid member ID %x", remote.Name, remote.MemberID)
-	case remote.Purpose != purposeFrames && remote.Purpose != purposeSnapshot:
+	case remote.Purpose != purposeFrames && remote.Purpose != purposeControl && remote.Purpose != purposeSnapshot:
 		return fmt.Errorf("unknown connection purpose %q", remote.Purpose)
 	case t.handler == nil:
 		return errNotStarted

@@ -37,6 +37,12 @@ type link struct {
 	id        raft.MemberID
 	logger    *slog.Logger
 	preferred direction
+	purpose   purpose
+	// control is the link of SendControl, and has none itself. Socket buffers and
+	// retransmissions are per connection, so a priority inside one would not do.
+	control *link
+	// lossRatio is the latest argument of ReportPeerLoss. Only checkConnections uses it.
+	lossRatio float64
 	// active is the connection that Send uses, or nil.
 	active atomic.Pointer[connection]
 	// disconnected is signaled when active becomes nil.
@@ -51,10 +57,11 @@ type link struct {
 }
 
 // newLink requires the transport's mutex.
-func newLink(t *Transport, id raft.MemberID) *link {
+func newLink(t *Transport, id raft.MemberID, purpose purpose) *link {
 	l := &link{
 		transport:    t,
 		id:           id,
+		purpose:      purpose,
 		logger:       t.options.Logger.With("member", fmt.Sprintf("%x", id)),
 		disconnected: make(chan struct{}, 1),
 	}
@@ -109,8 +116,25 @@ func (l *link) maintainConnection() {
 	}
 }
 
+// maintainControlConnection dials only a peer that is connected, so it has no failure of its own to report.
+func (l *link) maintainControlConnection() {
+	for t := l.transport; (*t.links.Load())[l.id] == l; {
+		member, isMember := t.findMember(l.id)
+		if isMember && l.active.Load() != nil && l.control.active.Load() == nil && t.getPromisedVersion() >= controlVersion {
+			if err := l.control.connectPeer(member.PeerAddress); err != nil {
+				l.logger.Debug("cannot open the control connection", "error", err)
+			}
+		}
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-time.After(maxRedialDelay):
+		}
+	}
+}
+
 func (l *link) connectPeer(address string) error {
-	c, err := l.transport.dialPeer(address, purposeFrames, l.id)
+	c, err := l.transport.dialPeer(address, l.purpose, l.id)
 	if err != nil {
 		if errors.Is(err, syscall.ECONNREFUSED) && l.active.Load() == nil && l.isDownReportPending.Swap(false) {
 			l.transport.handler.ReportPeerDown(l.id)
@@ -142,7 +166,7 @@ func (l *link) disconnectRemovedMember() {
 	}
 	l.transport.retireLink(l.id)
 	evidence, err := json.Marshal(l.transport.buildHello())
-	for _, c := range l.listConnections() {
+	for _, c := range append(l.listConnections(), l.control.listConnections()...) {
 		if err == nil {
 			c.sendFrame(kindRemoved, evidence)
 		}
@@ -192,7 +216,7 @@ func (l *link) updateConnections(update func(), changed *connection) {
 	l.mutex.Unlock()
 
 	switch {
-	case l.transport.ctx.Err() != nil:
+	case l.transport.ctx.Err() != nil || l.purpose == purposeControl:
 	case active == nil && previous != nil:
 		l.logger.Info("peer disconnected", "peer", changed.remote.Name, "error", context.Cause(changed.ctx))
 		select {

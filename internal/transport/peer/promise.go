@@ -46,6 +46,12 @@ func (t *Transport) checkMembers(membership raft.Membership, check func(remote h
 	return errors.Join(errs...)
 }
 
+func (t *Transport) getPromisedVersion() uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.identity.PromisedVersion
+}
+
 func checkSupport(sender hello, version uint32) error {
 	if sender.SupportedVersion < version {
 		return fmt.Errorf("%q runs a release that supports cluster version %d, expected %d: upgrade it", sender.Name, sender.SupportedVersion, version)

@@ -24,7 +24,7 @@ type receiver struct {
 // receiverSet lets one goroutine read all peers, so that a frame reaches the consensus core without a hand-off.
 type receiverSet struct {
 	epoll  eventloop.Epoll
-	events [2 * raft.MaxMembers]unix.EpollEvent
+	events [4 * raft.MaxMembers]unix.EpollEvent
 	// mutex is held while frames are delivered.
 	mutex     sync.Mutex
 	byToken   map[int32]*receiver
@@ -50,7 +50,7 @@ func (t *Transport) Interrupt() { t.receivers.epoll.Interrupt() }
 // receiveUntilClosed offers c to Poll until it is closed.
 func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 	set := &t.receivers
-	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket}}
+	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket, hasLengthChecksum: c.remote.SupportsLengthChecksum}}
 	set.mutex.Lock()
 	set.lastToken++
 	token := set.lastToken

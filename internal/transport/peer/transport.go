@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -32,6 +33,8 @@ type Handler interface {
 	ReportPeerDown(id raft.MemberID)
 	// ReportPeerConnected means that Send uses another connection, so earlier frames may be lost.
 	ReportPeerConnected(id raft.MemberID)
+	// ReportPeerLoss gives the share of the recent packets to the peer that were lost, whenever that changes.
+	ReportPeerLoss(id raft.MemberID, lossRatio float64)
 	// ReportRemoved means that a peer has confirmed this member's removal.
 	ReportRemoved()
 	// GetMembership returns the committed membership, and the applied index.
@@ -150,6 +153,15 @@ func (t *Transport) Send(to raft.MemberID, frame []byte) {
 	}
 }
 
+// SendControl is Send on a second connection, which carries only short frames. Until that is open it uses the first.
+func (t *Transport) SendControl(to raft.MemberID, frame []byte) {
+	if l := (*t.links.Load())[to]; l != nil {
+		if c := cmp.Or(l.control.active.Load(), l.active.Load()); c != nil {
+			c.sendFrame(kindData, frame)
+		}
+	}
+}
+
 // findActiveConnection returns nil if there is no live connection to the member.
 func (t *Transport) findActiveConnection(id raft.MemberID) *connection {
 	if l := (*t.links.Load())[id]; l != nil {
@@ -188,12 +200,14 @@ func (t *Transport) ensureLink(id raft.MemberID) *link {
 	if l := (*t.links.Load())[id]; l != nil {
 		return l
 	}
-	l := newLink(t, id)
+	l := newLink(t, id, purposeFrames)
+	l.control = newLink(t, id, purposeControl)
 	links := maps.Clone(*t.links.Load())
 	links[id] = l
 	t.links.Store(&links)
 	if t.ctx.Err() == nil {
 		t.goroutines.Go(l.maintainConnection)
+		t.goroutines.Go(l.maintainControlConnection)
 	}
 	return l
 }
@@ -243,10 +257,13 @@ func (t *Transport) serveIncoming(conn net.Conn) {
 		return
 	}
 	switch c.remote.Purpose {
-	case purposeFrames:
+	case purposeFrames, purposeControl:
 		t.mutex.Lock()
 		l := t.ensureLink(c.remote.MemberID)
 		t.mutex.Unlock()
+		if c.remote.Purpose == purposeControl {
+			l = l.control
+		}
 		l.serveConnection(c, directionIncoming)
 	case purposeSnapshot:
 		t.receiveSnapshot(c)
@@ -264,8 +281,14 @@ func (t *Transport) checkConnections() {
 		case <-ticker.C:
 		}
 		for _, l := range *t.links.Load() {
-			for _, c := range l.listConnections() {
+			var lossRatio float64
+			for _, c := range append(l.listConnections(), l.control.listConnections()...) {
 				c.checkLiveness()
+				lossRatio = max(lossRatio, c.measureLoss())
+			}
+			if lossRatio != l.lossRatio {
+				l.lossRatio = lossRatio
+				t.handler.ReportPeerLoss(l.id, lossRatio)
 			}
 		}
 	}

@@ -1,0 +1,212 @@
+package raft
+
+import (
+	"slices"
+	"time"
+)
+
+// From cluster version 3 all members probe each other, so that each can compare its delay to one peer with its delay to a
+// majority. No estimate is needed for safety. journal/slow-leader.md has the measurements behind the thresholds.
+
+// Probe is the body of a MessageProbe.
+type Probe struct {
+	// EchoTime is the SendTime of the recipient's latest probe, which arrived HoldDuration before this one left.
+	EchoTime, HoldDuration time.Duration
+	// Delay is the sender's own estimate for the pair. Only the sender sees its retransmissions and the whole of its stalls.
+	Delay time.Duration
+	// AbandonedTerm is the highest term whose leader the sender is ready to replace.
+	AbandonedTerm   uint64
+	IsRecipientSlow bool
+	// IsPreferredLeader is that of the sender's Config.
+	IsPreferredLeader bool
+}
+
+// lossPenalty converts a loss ratio into a delay. From 1% on, retransmission timeouts set the p99, and the delay exceeds getSlowMargin.
+const lossPenalty = 2500 * time.Millisecond
+
+// peerLink is this node's estimate of its delay to another member.
+type peerLink struct {
+	id          MemberID
+	incarnation Incarnation
+	isVerified  bool
+	// probe is the latest one, which left at sendTime on the peer's clock and arrived at receiveTime.
+	probe                 Probe
+	sendTime, receiveTime time.Duration
+	// contactTime is the probeState.runTime of the latest evidence that probes pass in both directions.
+	contactTime time.Duration
+	// roundTripTime is a moving average.
+	roundTripTime, lossDelay time.Duration
+	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
+	excessDuration time.Duration
+	isSlow         bool
+	// healthyDuration is the time since the peer was last silent or slow. A transfer to a preferred peer waits for returnPenalty more.
+	healthyDuration, returnPenalty time.Duration
+}
+
+type probeState struct {
+	// links holds the other members, in the order of the membership.
+	links []peerLink
+	// runTime omits this node's own pauses, so that a stall of all processes is not taken for the silence of one.
+	runTime       time.Duration
+	nextProbeTime time.Duration
+	// timerLateness is a moving average. Round trips do not show the stalls that both ends have at the same time.
+	timerLateness time.Duration
+	// quorumDelay is the delay to the nearest majority, which a commit would take if this node led.
+	quorumDelay time.Duration
+}
+
+// getTimeScale is the unit of all thresholds. The stalls of a healthy machine do not shrink with the election timeout.
+func (n *Node) getTimeScale() time.Duration { return max(n.config.ElectionTimeout, time.Second) }
+
+func (n *Node) getProbeInterval() time.Duration { return n.getTimeScale() / 25 }
+
+// getSlowMargin is above the differences between healthy machines of one region.
+func (n *Node) getSlowMargin() time.Duration { return n.getTimeScale() / 64 }
+
+func (p *probeState) findLink(id MemberID) *peerLink {
+	for index := range p.links {
+		if p.links[index].id == id {
+			return &p.links[index]
+		}
+	}
+	return nil
+}
+
+func (l *peerLink) getOwnEstimate() time.Duration { return l.roundTripTime + l.lossDelay }
+
+func (l *peerLink) getDelay() time.Duration { return max(l.getOwnEstimate(), l.probe.Delay) }
+
+func (n *Node) getSilence(link *peerLink) time.Duration { return n.probes.runTime - link.contactTime }
+
+// isOverdue reports whether a gap between probes is longer than timer jitter explains.
+func (n *Node) isOverdue(gap time.Duration) bool { return gap > 3*n.getProbeInterval() }
+
+// isPeerDelayed reports whether id is silent or above the threshold now, or was a moment ago.
+func (n *Node) isPeerDelayed(id MemberID) bool {
+	link := n.probes.findLink(id)
+	return link != nil && (link.excessDuration > 0 || n.isOverdue(n.getSilence(link)))
+}
+
+// ReportPeerLoss reports the share of the recent packets to id that were lost.
+func (n *Node) ReportPeerLoss(id MemberID, lossRatio float64) {
+	if link := n.probes.findLink(id); link != nil {
+		link.lossDelay = time.Duration(lossRatio * float64(lossPenalty))
+	}
+}
+
+func (n *Node) handleProbe(m *Message) {
+	// The sender has applied the version, which this node may still have to replay.
+	n.EnableVersion3()
+	link := n.probes.findLink(m.From)
+	if link == nil {
+		return
+	}
+	if m.Incarnation != link.incarnation {
+		*link = peerLink{id: m.From, incarnation: m.Incarnation, contactTime: link.contactTime}
+	}
+	if m.SendTime >= link.sendTime {
+		link.probe, link.isVerified, link.sendTime, link.receiveTime = m.Probe, m.IsVerified, m.SendTime, n.now.Boot
+	}
+	if m.Target != n.config.Incarnation || n.isOverdue(m.Probe.HoldDuration) {
+		return
+	}
+	if m.From == n.backoff.formerLeaderID || m.From == n.follower.leaderID {
+		n.tolerateStall(n.getSilence(link))
+	}
+	link.contactTime = n.probes.runTime
+	sample := n.now.Boot - m.Probe.EchoTime - m.Probe.HoldDuration
+	if f := &n.follower; m.From == f.leaderID && m.Term == n.term && f.appendSendTime != 0 && !f.hasLeaderResigned {
+		// Probes overtake a queue of appends. The allowance covers the heartbeat interval, and the queue that large writes keep.
+		sample = max(sample, m.SendTime-f.appendSendTime-n.getTimeScale()/4)
+	}
+	link.roundTripTime = n.updateAverage(link.roundTripTime, sample)
+}
+
+// updateAverage bounds the sample, so that one stall is forgotten before a peer can become slow.
+func (n *Node) updateAverage(average, sample time.Duration) time.Duration {
+	return average + (min(max(sample, 0), n.getTimeScale())-average)/4
+}
+
+func (n *Node) flushProbes() {
+	p := &n.probes
+	isDue := n.now.Boot >= p.nextProbeTime
+	if isDue {
+		// A quarter of the interval is the resolution of the driver's timer.
+		p.timerLateness = n.updateAverage(p.timerLateness, n.now.Boot-p.nextProbeTime-n.getProbeInterval()/4)
+		p.nextProbeTime = max(p.nextProbeTime, n.now.Boot-n.getProbeInterval()/2) + n.getProbeInterval()
+		n.updateLinks()
+		n.classifyLinks()
+		n.advanceBackoff()
+	}
+	if hasChanged := n.updateSuspicion(); !isDue && !hasChanged {
+		return
+	}
+	for index := range p.links {
+		link := &p.links[index]
+		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: link.incarnation, SendTime: n.now.Boot, Probe: Probe{
+			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: link.getOwnEstimate(),
+			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.config.IsPreferredLeader,
+		}})
+	}
+}
+
+func (n *Node) updateLinks() {
+	var buffer [MaxMembers]peerLink
+	p, links := &n.probes, buffer[:0]
+	for _, member := range n.log.getMembership() {
+		if link := p.findLink(member.ID); link != nil {
+			links = append(links, *link)
+		} else if member.ID != n.config.ID {
+			links = append(links, peerLink{id: member.ID, contactTime: p.runTime})
+		}
+	}
+	p.links = append(p.links[:0], links...)
+}
+
+// computeQuorumDelay returns at least getTimeScale if no majority answers, and then no peer is slow.
+func (n *Node) computeQuorumDelay() time.Duration {
+	var buffer [MaxMembers]time.Duration
+	membership, delays := n.log.getMembership(), buffer[:0]
+	for _, member := range membership {
+		switch link := n.probes.findLink(member.ID); {
+		case member.IsLearner:
+		case link == nil:
+			delays = append(delays, 0)
+		case n.isOverdue(n.getSilence(link)):
+			delays = append(delays, max(n.getTimeScale(), link.getDelay()))
+		default:
+			delays = append(delays, link.getDelay())
+		}
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
+}
+
+// classifyLinks runs once per probe interval. The factor of 2 excludes cycles among fixed delays: majorities
+// intersect, so by the triangle inequality a node finds another slow only if that one has the higher quorumDelay.
+func (n *Node) classifyLinks() {
+	p, interval := &n.probes, n.getProbeInterval()
+	p.quorumDelay = n.computeQuorumDelay()
+	for index := range p.links {
+		link := &p.links[index]
+		silence := n.getSilence(link)
+		if link.getDelay() > 2*(p.quorumDelay+p.timerLateness)+n.getSlowMargin() && silence < n.getTimeScale() {
+			link.excessDuration = min(link.excessDuration+interval, n.getTimeScale())
+		} else {
+			link.excessDuration = max(link.excessDuration-2*interval, 0)
+		}
+		link.isSlow = link.excessDuration == n.getTimeScale() || (link.isSlow && link.excessDuration > 0)
+		if link.healthyDuration += interval; link.isSlow || silence >= n.getTimeScale() {
+			link.healthyDuration = 0
+		}
+		link.returnPenalty = max(link.returnPenalty-interval/returnPenaltyDecayDivisor, 0)
+	}
+}
+
+// isSlowToMajority reports whether a majority of the voters finds this node slow.
+func (n *Node) isSlowToMajority() bool {
+	return n.log.getMembership().hasQuorumWhere(func(id MemberID) bool {
+		link := n.probes.findLink(id)
+		return link != nil && link.probe.IsRecipientSlow && n.getSilence(link) < n.getTimeScale()
+	})
+}

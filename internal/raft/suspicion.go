@@ -1,0 +1,151 @@
+package raft
+
+import "time"
+
+// A follower suspects a leader that is silent or slow, and says so in its probes. It goes on following until
+// a verified majority suspects. Then all stop accepting that leader's appends, so that their logs stand still for an election.
+
+// Suspicion is a reason to replace a leader before the election timeout.
+type Suspicion string
+
+// The values appear in the log.
+const (
+	SuspicionSilent Suspicion = "it does not answer probes"
+	SuspicionSlow   Suspicion = "its delay or packet loss is far above that among the other members"
+)
+
+const (
+	// minProbationFactor times getTimeScale is the shortest probation, and maxProbationFactor the longest.
+	minProbationFactor, maxProbationFactor = 3, 48
+	// probationLimitFactor times its length ends a probation that the leader has not passed. The fault may be the leader's own.
+	probationLimitFactor = 32
+	// backoffDecayDivisor halves the raised thresholds in about 700 probe intervals.
+	backoffDecayDivisor = 1024
+)
+
+// backoffState holds the thresholds that a change which did not help has raised. It outlasts terms.
+type backoffState struct {
+	// formerLeaderID is the leader that a majority last abandoned.
+	formerLeaderID MemberID
+	// toleratedSilence is derived from the stalls that ended by themselves.
+	toleratedSilence time.Duration
+	// Overload moves with the leadership. So the successor of a slow leader is on
+	// probation, in which it is not replaced for being slow, until it has been fast for probationLength.
+	probationLength, probationRemainder, probationDeadline time.Duration
+}
+
+// getSilenceTimeout leaves a third of a gap of 0.3 election timeouts for the election and the clients.
+func (n *Node) getSilenceTimeout() time.Duration {
+	return max(n.getTimeScale()/5, n.backoff.toleratedSilence)
+}
+
+// tolerateStall raises the silence timeout after a stall that was too short for an election to gain much.
+func (n *Node) tolerateStall(stall time.Duration) {
+	if s := &n.backoff; stall < 2*n.getSilenceTimeout() && stall < n.getTimeScale() {
+		s.toleratedSilence = max(s.toleratedSilence, 2*stall)
+	}
+}
+
+// advanceBackoff runs once per probe interval.
+func (n *Node) advanceBackoff() {
+	s := &n.backoff
+	s.toleratedSilence -= s.toleratedSilence / backoffDecayDivisor
+	switch link := n.probes.findLink(n.follower.leaderID); {
+	case s.probationRemainder <= 0 || n.now.Boot >= s.probationDeadline:
+		s.probationRemainder = 0
+		s.probationLength -= s.probationLength / backoffDecayDivisor
+	case link == nil || link.excessDuration == 0:
+		s.probationRemainder -= n.getProbeInterval()
+	case link.isSlow:
+		s.probationRemainder = s.probationLength
+	}
+}
+
+func (n *Node) startProbation() {
+	s, scale := &n.backoff, n.getTimeScale()
+	s.probationLength = min(max(2*s.probationLength, minProbationFactor*scale), maxProbationFactor*scale)
+	s.probationRemainder, s.probationDeadline = s.probationLength, n.now.Boot+probationLimitFactor*s.probationLength
+}
+
+func (n *Node) evaluateLeader(leader *peerLink) Suspicion {
+	switch {
+	case leader == nil || (n.backoff.probationRemainder > 0 && leader.excessDuration > 0):
+	case leader.isSlow:
+		return SuspicionSlow
+	case min(n.getSilence(leader), n.probes.runTime-n.follower.startTime) > n.getSilenceTimeout():
+		return SuspicionSilent
+	}
+	return ""
+}
+
+// updateSuspicion reports whether the result of getAbandonedTerm has changed within this term.
+func (n *Node) updateSuspicion() (hasChanged bool) {
+	f := &n.follower
+	leader, wasReady := n.probes.findLink(f.leaderID), f.isReadyToReplace
+	f.suspicion = n.evaluateLeader(leader)
+	f.isReadyToReplace = f.suspicion != "" && !n.isBoundByPromise(n.log.lastIndex)
+	f.isLeaderAbandoned = leader != nil && n.isMajorityReadyToReplace()
+	if f.isLeaderAbandoned && n.leaderID != 0 {
+		n.abandonLeader()
+	}
+	return f.isReadyToReplace != wasReady
+}
+
+func (n *Node) isMajorityReadyToReplace() bool {
+	return n.hasQuorumWhere(func(id MemberID) bool {
+		if id == n.config.ID {
+			return n.isVerified && n.follower.isReadyToReplace
+		}
+		link := n.probes.findLink(id)
+		return link != nil && link.probe.AbandonedTerm >= n.term && link.isVerified && !n.isOverdue(n.getSilence(link))
+	})
+}
+
+func (n *Node) getAbandonedTerm() uint64 {
+	if n.follower.isReadyToReplace {
+		return n.term
+	}
+	return max(n.term, 1) - 1
+}
+
+// recordReplacement is called at the end of a term.
+func (n *Node) recordReplacement() {
+	f := &n.follower
+	leader := n.probes.findLink(f.leaderID)
+	if leader == nil || (f.suspicion == "" && !f.isLeaderAbandoned) {
+		return
+	}
+	n.backoff.formerLeaderID = leader.id
+	if leader.excessDuration > 0 {
+		n.startProbation()
+		n.delayReturn(leader)
+	}
+}
+
+// getCampaignDelay gives the candidates turns, because two that campaign at once split the votes.
+// Members that are silent or slow come last, and preferred leaders first.
+func (n *Node) getCampaignDelay() time.Duration {
+	if !n.isVersion3 {
+		return n.drawDelay(n.getHeartbeatInterval() / 2)
+	}
+	membership, isSlow := n.log.getMembership(), n.isSlowToMajority()
+	// The order changes with the term, so that a member that cannot lead does not win again and again.
+	getPriority := func(id MemberID, isPreferred bool) uint64 {
+		const goldenRatioMultiplier = 0x9e3779b97f4a7c15
+		priority := (uint64(id) + n.term) * goldenRatioMultiplier >> 1
+		if isPreferred {
+			priority |= 1 << 63
+		}
+		return priority
+	}
+	earlierCount := 0
+	for index := range n.probes.links {
+		link := &n.probes.links[index]
+		if link.id != n.follower.leaderID && link.isVerified && membership.IsVoter(link.id) && !n.isPeerDelayed(link.id) &&
+			(isSlow || getPriority(link.id, link.probe.IsPreferredLeader) > getPriority(n.config.ID, n.config.IsPreferredLeader)) {
+			earlierCount++
+		}
+	}
+	// A turn covers a PreVote, the candidate's sync and the delivery of its vote request.
+	return time.Duration(earlierCount) * min(2*n.probes.quorumDelay+n.getHeartbeatInterval()/10, n.getHeartbeatInterval()/2)
+}

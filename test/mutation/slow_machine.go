@@ -1,0 +1,128 @@
+package main
+
+func selectRaftTest(name string) suite {
+	return suite{packagePath: "./internal/raft", testPattern: "^Test" + name + "$"}
+}
+
+// slowMachineMutations break the probes, the early replacement of a leader and the preferred zone.
+var slowMachineMutations = []mutation{
+	// Safety
+	{
+		"suspecting voter advertises a promise", "internal/raft/follower.go",
+		"f.sendTime, f.promise", "f.sendTime, maxPromise",
+		exhaustiveSearch,
+	},
+	{
+		"suspecting voter breaks its earlier promises", "internal/raft/election.go",
+		"|| n.isBoundByPromise(m.Index))", `|| (n.isBoundByPromise(m.Index) && n.follower.suspicion == ""))`,
+		selectRaftTest("SuspectingVoterKeepsEarlierPromise"),
+	},
+	{
+		"promise covers an append during a suspicion", "internal/raft/follower.go",
+		"f.sendTime, f.promise", "f.sendTime, n.getPromise()",
+		selectRaftTest("FollowerAdvertisesOnlyPromisesThatItMade"),
+	},
+	{
+		"suspicion ends all promises", "internal/raft/suspicion.go",
+		"f.suspicion = n.evaluateLeader(leader)", `if f.suspicion = n.evaluateLeader(leader); f.suspicion != "" { n.election.promisedUntil, n.election.restartHoldUntil = 0, 0 }`,
+		exhaustiveSearch,
+	},
+	{
+		"probes are sent at cluster version 2", "internal/replica/consensus.go",
+		"c.appliedVersion.Load()) >= fsm.Version3", "c.appliedVersion.Load()) >= fsm.Version2",
+		selectSchedule("LeaderServesNoStaleReadAfterPause"),
+	},
+	// Detection
+	{
+		"suspecting voter renews its promise", "internal/raft/follower.go",
+		` || n.follower.suspicion != ""`, "",
+		selectSchedule("SlowLeaderIsReplacedOnce/delay.*"),
+	},
+	{
+		"packet loss is no delay", "internal/raft/probes.go",
+		" + l.lossDelay", "",
+		selectSchedule("SlowLeaderIsReplacedOnce/loss.*"),
+	},
+	{
+		"queue of appends is no delay", "internal/raft/probes.go",
+		"f.appendSendTime != 0", "false",
+		selectSchedule("SlowLeaderIsReplacedOnce/fair.*"),
+	},
+	{
+		"leader that receives nothing counts as answering", "internal/raft/probes.go",
+		" || n.isOverdue(m.Probe.HoldDuration)", "",
+		selectSchedule("SilentLeaderIsReplacedEarly"),
+	},
+	{
+		"all voters campaign at once", "internal/raft/suspicion.go",
+		"earlierCount++", "",
+		selectSchedule("SilentLeaderIsReplacedEarly"),
+	},
+	// Stability
+	{
+		"one follower abandons the leader", "internal/raft/suspicion.go",
+		"&& n.isMajorityReadyToReplace()", "&& f.isReadyToReplace",
+		selectSchedule("MinorityOfFollowersKeepsLeader"),
+	},
+	{
+		"unverified voter's suspicion counts", "internal/raft/suspicion.go",
+		">= n.term && link.isVerified", ">= n.term",
+		selectRaftTest("SuspicionNeedsCurrentVerifiedMajority"),
+	},
+	{
+		"own pause counts as the leader's silence", "internal/raft/node.go",
+		"min(elapsed, n.getProbeInterval())", "elapsed",
+		selectSchedule("StallOfAllProcessesKeepsLeader"),
+	},
+	{
+		"delay is not compared with the majority's", "internal/raft/probes.go",
+		"p.quorumDelay+", "",
+		selectSchedule("SlownessOfAllMachinesKeepsLeader"),
+	},
+	{
+		"own stalls raise no threshold", "internal/raft/probes.go",
+		"+p.timerLateness", "",
+		selectSchedule("SlownessOfAllMachinesKeepsLeader"),
+	},
+	{
+		"successor of a slow leader has no probation", "internal/raft/suspicion.go",
+		"		n.startProbation()\n", "",
+		selectSchedule("OverloadMovesLeadershipOnlyOnce"),
+	},
+	{
+		"short stalls raise no threshold", "internal/raft/suspicion.go",
+		"max(s.toleratedSilence, 2*stall)", "0",
+		selectSchedule("ShortStallsMoveLeadershipOnlyOnce"),
+	},
+	{
+		"slow preferred leader returns at once", "internal/raft/suspicion.go",
+		"n.delayReturn(leader)", "",
+		selectSchedule("LeadershipReturnsToPreferredZone"),
+	},
+	{
+		"automatic transfer takes an election timeout", "internal/raft/transfer.go",
+		"n.getHeartbeatInterval() + 4*link.getDelay()", "n.config.ElectionTimeout",
+		selectRaftTest("FailedAutomaticTransferIsShortAndRare"),
+	},
+	// Queues
+	{
+		"heartbeats queue behind entries", "internal/raft/replication.go",
+		"n.queueMessage(n.buildHeartbeat(peer))", "",
+		selectSchedule("ReadsDoNotWaitForQueuedEntries"),
+	},
+	{
+		"responses queue behind proposals", "internal/raft/follower.go",
+		"n.isLongQueue(n.proposals.countForwardedBytes())", "false",
+		selectSchedule("ReadsDoNotWaitForQueuedEntries"),
+	},
+	{
+		"large proposals wait for a faulty follower", "internal/raft/slow_follower.go",
+		"link != nil && link.isSlow", "link != nil && false",
+		selectRaftTest("FaultyFollowerDoesNotDelayLargeProposals"),
+	},
+	{
+		"follower queries a delayed voter", "internal/raft/overlapped_reads.go",
+		" && !n.isPeerDelayed(member.ID)", "",
+		selectRaftTest("FollowerQueriesNoDelayedVoter"),
+	},
+}

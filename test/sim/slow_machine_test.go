@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
+)
+
+const (
+	requestInterval = 20 * time.Millisecond
+	// maxHealthyLatency covers three round trips and two syncs of runScenario.
+	maxHealthyLatency = 10 * time.Millisecond
+)
+
+var slowdowns = map[string]slowdown{
+	"delay":                         {sendDelay: 50 * time.Millisecond},
+	"loss":                          {lossRatio: 0.03},
+	"narrow link":                   {bytesPerSecond: 25_000},
+	"narrow link with a fair queue": {bytesPerSecond: 25_000, hasFairQueue: true},
+	"CPU quota":                     {throttledDuration: 90 * time.Millisecond},
+}
+
+// runWithProbes is runScenario at the newest cluster version, in which every node may campaign.
+func runWithProbes(t *testing.T, config clusterConfig, script func(s *scenario, nodes []*node)) {
+	t.Parallel()
+	config.initialVersion, config.timerResolution = fsm.NewestVersion, 10*time.Millisecond
+	runScenario(t, config, func(s *scenario, nodes []*node) {
+		s.candidates = nodes
+		script(s, nodes)
+	})
+}
+
+// runLoad sends writes and reads to replicas for duration. Each must succeed within maxLatency.
+func (s *scenario) runLoad(replicas []*node, duration, maxLatency time.Duration) {
+	for endTime := s.now + duration; s.now < endTime; s.runFor(requestInterval) {
+		n := drawElement(s.random, replicas...)
+		for _, o := range []*operation{n.submitWrite(&write{key: "key"}), n.submitRead("key")} {
+			s.scheduleAfter(maxLatency, func() {
+				if !o.hasSucceeded() {
+					reportViolation("latency", "%s did not succeed within %v: %v", o.description, maxLatency, o.err)
+				}
+			})
+		}
+	}
+}
+
+func (s *scenario) requireLeaderChanges(minCount, maxCount int, run func()) {
+	initialCount := len(s.checker.leaders)
+	run()
+	if count := len(s.checker.leaders) - initialCount; count < minCount || count > maxCount {
+		reportViolation("stable leader", "the leader changed %d times, expected %d to %d", count, minCount, maxCount)
+	}
+}
+
+// runSlowdowns calls script for each slowdown, with the running nodes of three clusters.
+func runSlowdowns(t *testing.T, script func(s *scenario, nodes []*node, fault slowdown)) {
+	t.Parallel()
+	for name, fault := range slowdowns {
+		for clusterName, counts := range map[string]struct{ replicaCount, runningCount int }{"5 of 5": {5, 5}, "4 of 5": {5, 4}, "3 of 3": {3, 3}} {
+			t.Run(name+", "+clusterName, func(t *testing.T) {
+				scaledFault := fault
+				scaledFault.bytesPerSecond = fault.bytesPerSecond * (counts.replicaCount - 1) / 4
+				runWithProbes(t, clusterConfig{replicaCount: counts.replicaCount}, func(s *scenario, nodes []*node) {
+					for _, dead := range nodes[counts.runningCount:] {
+						dead.killProcess()
+					}
+					script(s, nodes[:counts.runningCount], scaledFault)
+					s.runFor(maxHealthyLatency)
+				})
+			})
+		}
+	}
+}
+
+func TestSlowLeaderIsReplacedOnce(t *testing.T) {
+	runSlowdowns(t, func(s *scenario, nodes []*node, fault slowdown) {
+		s.requireLeaderChanges(1, 1, func() {
+			nodes[0].setSlowdown(fault)
+			s.runLoad(nodes[1:], 3*time.Second, 3*time.Second)
+			s.runLoad(nodes[1:], time.Second, maxHealthyLatency)
+		})
+	})
+}
+
+func TestSlowFollowerDelaysNoOtherReplica(t *testing.T) {
+	runSlowdowns(t, func(s *scenario, nodes []*node, fault slowdown) {
+		slow := nodes[1]
+		slow.setSlowdown(fault)
+		s.requireLeaderChanges(0, 0, func() { s.runLoad(slices.Delete(slices.Clone(nodes), 1, 2), 4*time.Second, maxHealthyLatency) })
+		for _, n := range nodes {
+			// A follower does not fill the narrow link.
+			if isSlow := n.replica.GetStatus().IsSlow; isSlow != (n == slow) && fault.bytesPerSecond == 0 {
+				reportViolation("status", "IsSlow of n%d is %t", n.id, isSlow)
+			}
+		}
+	})
+}
+
+func TestSilentLeaderIsReplacedEarly(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject func(s *scenario, leader *node)
+		maxGap time.Duration
+	}{
+		"frozen":  {func(s *scenario, leader *node) { leader.pausedUntil = s.now + 2*time.Second }, 260 * time.Millisecond},
+		"cut off": {func(s *scenario, leader *node) { s.network.isolateNodes(actionDrop, leader) }, 260 * time.Millisecond},
+		"receives nothing": {
+			func(s *scenario, leader *node) { s.network.cutLinks(s.nodes, []*node{leader}, actionDrop) }, 400 * time.Millisecond,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
+				maxGap := test.maxGap
+				if s.config.useLeaderLease {
+					maxGap += s.config.electionTimeout
+				}
+				// A change that helped raises no threshold.
+				for range 3 {
+					leader := s.findLeader()
+					test.inject(s, leader)
+					s.requireLeaderChanges(1, 1, func() {
+						s.runLoad(s.listNodesExcept(leader), 2*time.Second, maxGap)
+						s.network.healLinks()
+						s.runFor(time.Second)
+					})
+				}
+			})
+		})
+	}
+}
+
+func TestStallOfAllProcessesKeepsLeader(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		s.requireLeaderChanges(0, 0, func() {
+			for _, stall := range []time.Duration{600 * time.Millisecond, 450 * time.Millisecond, 250 * time.Millisecond} {
+				for _, n := range nodes {
+					n.pausedUntil = s.now + stall
+				}
+				nodes[0].pausedUntil += 30 * time.Millisecond
+				s.runLoad(nodes, 2*time.Second, time.Second)
+			}
+		})
+	})
+}
+
+func TestSlownessOfAllMachinesKeepsLeader(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"delay", "loss", "CPU quota"} {
+		t.Run(name, func(t *testing.T) {
+			runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+				s.requireLeaderChanges(0, 0, func() {
+					for _, n := range nodes {
+						n.setSlowdown(slowdowns[name])
+						s.runFor(s.drawDuration(quotaPeriod / 2))
+					}
+					s.runLoad(nodes, 5*time.Second, 3*time.Second)
+				})
+			})
+		})
+	}
+}
+
+func TestMinorityOfFollowersKeepsLeader(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		s.setFilter(actionDrop, func(m *raft.Message) bool {
+			return m.Type == raft.MessageProbe && m.From == nodes[0].id && m.To <= nodes[2].id
+		})
+		s.requireLeaderChanges(0, 0, func() { s.runLoad(nodes, 3*time.Second, maxHealthyLatency) })
+	})
+}
+
+// slowDownEachLeader moves fault with the leadership, as overload does.
+func (s *scenario) slowDownEachLeader(fault slowdown, duration time.Duration) {
+	for endTime := s.now + duration; s.now < endTime; s.runFor(50 * time.Millisecond) {
+		leader := s.findLeader()
+		for _, n := range s.nodes {
+			if n.slowdown = (slowdown{}); n == leader {
+				n.slowdown = fault
+			}
+		}
+	}
+}
+
+func TestOverloadMovesLeadershipOnlyOnce(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
+		s.requireLeaderChanges(1, 1, func() {
+			for range 8 {
+				s.slowDownEachLeader(slowdowns["delay"], 6*time.Second)
+				s.slowDownEachLeader(slowdown{}, 2*time.Second)
+			}
+			s.runFor(3 * time.Second)
+		})
+		s.findLeader().setSlowdown(slowdowns["delay"])
+		s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
+	})
+}
+
+func TestShortStallsMoveLeadershipOnlyOnce(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
+		s.requireLeaderChanges(0, 1, func() {
+			for range 10 {
+				s.findLeader().pausedUntil = s.now + 300*time.Millisecond
+				s.runFor(3 * time.Second)
+			}
+		})
+	})
+}
+
+func TestLeadershipReturnsToPreferredZone(t *testing.T) {
+	runWithProbes(t, clusterConfig{replicaCount: 5, leaderZone: "0"}, func(s *scenario, nodes []*node) {
+		preferred := nodes[2]
+		requireTransfer := func(timeout time.Duration) {
+			if !s.runUntil(timeout, preferred.isLeader) {
+				reportViolation("preferred zone", "n%d does not lead after %v", preferred.id, timeout)
+			}
+		}
+		s.requireLeaderChanges(1, 1, func() { s.runLoad(nodes, 5*time.Second, 2*maxHealthyLatency) })
+		requireTransfer(0)
+
+		// The member is slow only while it leads, so each return fails.
+		s.requireLeaderChanges(3, 3, func() {
+			for endTime := s.now + 40*time.Second; s.now < endTime; s.runFor(50 * time.Millisecond) {
+				if preferred.slowdown = (slowdown{}); preferred.isLeader() {
+					preferred.slowdown = slowdowns["delay"]
+				}
+			}
+		})
+		requireTransfer(time.Minute)
+	})
+}
+
+func TestReadsDoNotWaitForQueuedEntries(t *testing.T) {
+	t.Parallel()
+	for name, isQueued := range map[string]func(*raft.Message) bool{
+		"appends":   func(m *raft.Message) bool { return m.Type == raft.MessageAppend },
+		"proposals": func(m *raft.Message) bool { return m.Type == raft.MessageAppendResponse && !m.MayOvertake },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithProbes(t, clusterConfig{replicaCount: 5, maxInflightBytes: 500}, func(s *scenario, nodes []*node) {
+				s.setFilter(actionHold, isQueued)
+				for _, n := range nodes[1:] {
+					n.submitWrite(&write{key: "key"})
+				}
+				s.runFor(maxHealthyLatency)
+				for _, n := range nodes {
+					if read := n.submitRead("key"); !s.runUntil(maxHealthyLatency, read.hasSucceeded) {
+						reportViolation("latency", "%s waits for the queue", read.description)
+					}
+				}
+			})
+		})
+	}
+}
