@@ -43,6 +43,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} does not keep up with the leader."
+      - alert: QuorateSlowMember
+        expr: max by (job, member) (quorate_member_slow) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is slow. Check its machine for packet loss, a saturated link and CPU throttling."
+      - alert: QuorateCriticalZone
+        expr: max by (job) (quorate_cluster_critical_zones) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Losing one zone would stop {{ $labels.job }}. `quorate status` names it."
       - alert: QuorateSlowDisk
         expr: histogram_quantile(0.99, rate(quorate_wal_sync_duration_seconds_bucket[5m])) > 0.05
         for: 5m

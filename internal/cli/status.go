@@ -119,17 +119,27 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 		highestIndex = max(highestIndex, row.AppliedIndex)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tADDRESS\tROLE\tTERM\tREVISION\tLAG\tDATA\tRELEASE\tSTATE")
+	hasZones := slices.ContainsFunc(statuses, func(row memberStatus) bool { return row.Zone != "" })
+	formatZoneCell := func(text string) string {
+		if !hasZones {
+			return ""
+		}
+		return cmp.Or(text, "-") + "\t"
+	}
+	fmt.Fprintf(table, "NAME\tID\tADDRESS\tROLE\tTERM\tREVISION\tLAG\tDATA\tRELEASE\t%sSTATE\n", formatZoneCell("ZONE"))
 	for _, row := range statuses {
 		if row.IsLeader {
 			row.Role = "leader"
+		}
+		if row.IsSlow {
+			row.Problems = append(slices.Clip(row.Problems), "slow")
 		}
 		figures := "-\t-\t-\t-"
 		if row.IsReachable {
 			figures = fmt.Sprintf("%d\t%d\t%d\t%s of %s", row.Term, row.Revision, highestIndex-row.AppliedIndex, formatBytes(row.DataBytes), formatBytes(row.QuotaBytes))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
-			figures, cmp.Or(row.Release, "-"), cmp.Or(strings.Join(row.Problems, "; "), "ok"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s%s\n", cmp.Or(row.Name, "-"), row.ID, cmp.Or(row.ClientAddress, "-"), row.Role,
+			figures, cmp.Or(row.Release, "-"), formatZoneCell(row.Zone), cmp.Or(strings.Join(row.Problems, "; "), "ok"))
 	}
 	fmt.Fprint(table, describeClusterVersion(statuses))
 	return table.Flush()
@@ -142,7 +152,9 @@ func evaluateStatuses(statuses []memberStatus) health.Verdict {
 		members[index] = health.Member{Name: cmp.Or(row.Name, row.ID), IsLearner: row.Role != roleVoter, IsReachable: row.IsReachable}
 		if row.IsReachable {
 			problems := slices.DeleteFunc(slices.Clone(row.Problems), func(problem string) bool { return strings.HasSuffix(problem, pb.AlarmType_NOSPACE.String()) })
-			members[index].Report = health.Report{Problem: strings.Join(problems, "; "), DataBytes: row.DataBytes, QuotaBytes: row.QuotaBytes, Certificates: row.Certificates}
+			members[index].Report = health.Report{
+				Problem: strings.Join(problems, "; "), DataBytes: row.DataBytes, QuotaBytes: row.QuotaBytes, Certificates: row.Certificates, Placement: row.Placement,
+			}
 		}
 		if len(row.Problems) == 0 {
 			statuses[index].Problems = members[index].ListProblems()
@@ -155,6 +167,9 @@ func formatVerdict(verdict health.Verdict) string {
 	lines := []string{fmt.Sprintf("%s: %s", verdict.State, verdict.Summary)}
 	for _, problem := range verdict.Problems {
 		lines = append(lines, "  "+problem.Description, "    action: "+problem.Action)
+	}
+	for _, warning := range verdict.Warnings {
+		lines = append(lines, "  warning: "+warning.Description, "    action: "+warning.Action)
 	}
 	return strings.Join(lines, "\n")
 }

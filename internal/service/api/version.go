@@ -29,13 +29,20 @@ const (
 	FinalizeUpgrade VersionMethod = "Finalize"
 )
 
-// VersionInfo describes a replica's release, its applied cluster version and its TLS files.
+// VersionInfo describes a replica's release, its applied cluster version, its TLS files and its placement.
 type VersionInfo struct {
 	Release          string      `json:"release,omitempty"`
 	ClusterVersion   fsm.Version `json:"cluster_version,omitempty"`
 	SupportedVersion fsm.Version `json:"supported_version,omitempty"`
 
 	Certificates []health.Certificate `json:"certificates,omitempty"`
+	health.Placement
+}
+
+// GetPlacement returns the replica's zone and its delay to the others.
+func (b *Backend) GetPlacement() health.Placement {
+	replicaStatus := b.replica.GetStatus()
+	return health.Placement{Zone: b.replica.GetZone(), IsSlow: replicaStatus.IsSlow, QuorumDelaySeconds: replicaStatus.QuorumDelay.Seconds()}
 }
 
 // CallVersionService is the client of RegisterVersion.
@@ -66,7 +73,7 @@ func (b *Backend) buildVersionMethod(method VersionMethod, listCertificates func
 		if err := run(ctx); err != nil {
 			return nil, err
 		}
-		encoded, err := json.Marshal(VersionInfo{version.GetRelease(), b.machine.GetVersion(), fsm.NewestVersion, listCertificates()})
+		encoded, err := json.Marshal(VersionInfo{version.GetRelease(), b.machine.GetVersion(), fsm.NewestVersion, listCertificates(), b.GetPlacement()})
 		return wrapperspb.Bytes(encoded), err
 	}
 	return grpc.MethodDesc{MethodName: string(method), Handler: handler}

@@ -45,6 +45,7 @@ func DescribeCertificate(flag string, notBefore, notAfter, now time.Time) Certif
 
 // Report is what a replica says about itself.
 type Report struct {
+	Placement
 	// Problem is the reason why the replica serves no consistent request, or "".
 	Problem      string        `json:"problem"`
 	DataBytes    int64         `json:"dataBytes"`
@@ -75,10 +76,14 @@ type Verdict struct {
 	Summary string `json:"summary"`
 	// FailureTolerance is the number of further voters that may fail or reboot. It is 0 without a quorum too.
 	FailureTolerance int `json:"failure_tolerance"`
+	// CriticalZoneCount is the number of zones whose loss would lose the quorum.
+	CriticalZoneCount int `json:"critical_zones,omitempty"`
 	// QuotaRatio is the highest share of --quota that a member uses.
 	QuotaRatio float64 `json:"quota_ratio"`
 	// Problems starts with the most urgent one, whose Action is the operator's next.
 	Problems []Problem `json:"problems"`
+	// Warnings do not affect State: the cluster works around a slow member, and a topology may be intended.
+	Warnings []Problem `json:"warnings,omitempty"`
 }
 
 // NewWaitingVerdict returns the verdict of a replica that has no cluster yet.
@@ -100,7 +105,7 @@ func EvaluateMembers(members []Member) Verdict {
 		if member.IsLearner {
 			continue
 		}
-		if voterCount++; member.IsReachable && member.Problem == "" {
+		if voterCount++; member.isServing() {
 			if servingCount++; member.getQuotaRatio() <= 1 {
 				writableCount++
 			}
@@ -108,6 +113,8 @@ func EvaluateMembers(members []Member) Verdict {
 	}
 	quorumSize := voterCount/2 + 1
 	verdict.FailureTolerance, verdict.Problems = max(servingCount-quorumSize, 0), mergeFindings(findings)
+	zoneWarnings := listCriticalZones(members, servingCount, quorumSize)
+	verdict.Warnings, verdict.CriticalZoneCount = append(listSlowMembers(members), zoneWarnings...), len(zoneWarnings)
 	switch {
 	case servingCount < quorumSize:
 		verdict.State, verdict.Summary = Unavailable, fmt.Sprintf("only %d of %d voters are healthy", servingCount, voterCount)
@@ -122,6 +129,8 @@ func EvaluateMembers(members []Member) Verdict {
 	verdict.Summary += fmt.Sprintf("; tolerates %s; %.0f%% of the quota is used", describeTolerance(verdict.FailureTolerance), 100*verdict.QuotaRatio)
 	return verdict
 }
+
+func (m Member) isServing() bool { return m.IsReachable && m.Problem == "" }
 
 func (r Report) getQuotaRatio() float64 { return float64(r.DataBytes) / float64(max(r.QuotaBytes, 1)) }
 

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +56,29 @@ func TestEvaluateMembers(t *testing.T) {
 		}
 		if verdict.State != testCase.expectedState || verdict.FailureTolerance != testCase.expectedTolerance || strings.Join(descriptions, "|") != testCase.expectedProblems {
 			t.Errorf("verdict is %+v, expected %+v", verdict, testCase)
+		}
+	}
+}
+
+func TestWarnings(t *testing.T) {
+	// A letter is a member's zone. A capital one is slow, "-" is unreachable and "." has no zone.
+	for zones, expectedPrefixes := range map[string][]string{
+		".....": nil,
+		"aabbc": nil,
+		"a---b": nil,
+		"aaBbc": {"n3: slow, with a delay of 52 ms"},
+		"aaabb": {`losing zone "a" would lose the quorum: it has 3 of the 5`},
+		"aabb-": {`losing zone "a"`, `losing zone "b"`},
+	} {
+		var members []Member
+		for index, letter := range strings.Split(zones, "") {
+			placement := Placement{Zone: strings.Trim(strings.ToLower(letter), ".-"), IsSlow: letter != strings.ToLower(letter), QuorumDelaySeconds: 0.052}
+			members = append(members, Member{Name: fmt.Sprint("n", index+1), IsReachable: letter != "-", Report: Report{Placement: placement}})
+		}
+		verdict := EvaluateMembers(members)
+		hasPrefix := func(warning Problem, prefix string) bool { return strings.HasPrefix(warning.Description, prefix) }
+		if !slices.EqualFunc(verdict.Warnings, expectedPrefixes, hasPrefix) || (verdict.State == Healthy) == strings.Contains(zones, "-") {
+			t.Errorf("verdict on %s is %+v, expected the warnings %q", zones, verdict, expectedPrefixes)
 		}
 	}
 }

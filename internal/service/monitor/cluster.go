@@ -65,6 +65,7 @@ func (m *monitor) encodeReport() json.RawMessage {
 	encoded, _ := json.Marshal(memberReport{ // Without a report, the member is judged by its connection.
 		Health: health.Report{
 			Problem: m.Backend.DescribeProblem(), DataBytes: m.Replica.GetMachine().GetDataBytes(), QuotaBytes: m.QuotaBytes, Certificates: m.ListCertificates(),
+			Placement: m.Backend.GetPlacement(),
 		},
 		AppliedIndex: m.Replica.GetStatus().AppliedIndex, UptimeSeconds: clock.ReadMonotonic().Seconds(), OperationCounts: counts,
 	})

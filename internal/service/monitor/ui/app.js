@@ -51,7 +51,7 @@ function showVerdict() {
   getElement('health').className = isStale ? '' : CLASS_BY_STATE[verdict.state];
   showContent('status', isStale ? 'unknown' : verdict.state);
   showContent('status-summary', isStale ? `This replica does not answer: open another one's page. The data is ${Math.floor(ageMs / 1000)} s old.` : verdict.summary);
-  showContent('problems', ...verdict.problems.map(({ description, action }) =>
+  showContent('problems', ...verdict.problems.concat(verdict.warnings ?? []).map(({ description, action }) =>
     createElement('li', {}, createElement('b', {}, description), createElement('div', {}, `Action: ${action}`))));
 }
 
