@@ -79,7 +79,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 		c.runHousekeeping(now.Boot)
 	}
 	deadline := now.Boot + c.config.getRequestTimeout()
-	c.proposer.proposeWaiting(c.node, now.Boot, deadline)
+	c.proposer.proposeWaiting(c.node, deadline)
 	c.requestReadIndex(c.inputs.reads, deadline)
 	appliedIndex := c.appliedIndex.Load()
 	c.node.ReportApplied(appliedIndex)

@@ -56,8 +56,10 @@ type ProposalGroup struct {
 }
 
 type groupCommand struct {
-	client   ClientKey
-	priority Priority
+	client ClientKey
+	// sessionID is 0 unless the command is a numbered write.
+	sessionID uint64
+	priority  Priority
 	// isCharged means that the cost counts against client.
 	isCharged bool
 	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
@@ -65,6 +67,20 @@ type groupCommand struct {
 	// applyCost is an fsm.Cost.
 	applyCost int32
 	result    fsm.Result
+}
+
+// orderKey identifies commands that must not overtake each other. One of its fields is zero.
+type orderKey struct {
+	client    ClientKey
+	sessionID uint64
+}
+
+// getOrderKey orders all clients of a session: apply refuses a number that is early, and the proxy then sends all its writes again.
+func (c *groupCommand) getOrderKey() orderKey {
+	if c.sessionID != 0 {
+		return orderKey{sessionID: c.sessionID}
+	}
+	return orderKey{client: c.client}
 }
 
 func (c *groupCommand) isDropped() bool { return c.encodedBytes == 0 }
@@ -81,7 +97,13 @@ func (g *ProposalGroup) isLong() bool { return g.commands[0].applyCost > minLong
 
 // AddCommand copies the concatenation of parts into the group, as the command with the next index.
 func (g *ProposalGroup) AddCommand(client ClientKey, priority Priority, parts ...[]byte) {
-	g.commands = append(g.commands, g.extendPayload(client, priority, appendCommand(g.payload, false, parts...)))
+	g.commands = append(g.commands, g.appendToPayload(client, priority, parts...))
+}
+
+func (g *ProposalGroup) appendToPayload(client ClientKey, priority Priority, parts ...[]byte) groupCommand {
+	added := g.extendPayload(client, priority, appendCommand(g.payload, false, parts...))
+	added.sessionID = fsm.PeekSessionID(parts[0])
+	return added
 }
 
 // AwaitOutcome keeps the group from timing out while it may still take effect.
@@ -148,7 +170,7 @@ func (g *ProposalGroup) dropFailedCommands(handleDrop func(index int, c *groupCo
 		g.costs[c.priority] -= c.getCost()
 		c.encodedBytes = 0
 		if substitute != nil {
-			*c = g.extendPayload(c.client, prioritySubstitute, appendCommand(g.payload, false, substitute))
+			*c = g.appendToPayload(c.client, prioritySubstitute, substitute)
 		}
 	}
 }

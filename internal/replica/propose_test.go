@@ -2,11 +2,16 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/testutil"
+
+	"quorate/internal/state/fsm"
+	"quorate/internal/state/session"
+	"quorate/internal/transport/wire"
 )
 
 const lightClient ClientKey = 1 << 40
@@ -101,4 +106,21 @@ func TestTimedOutProposalHoldsCapacityUntilItCommits(t *testing.T) {
 	}
 	r.stepUntilIdle()
 	r.requireNoPendingCost()
+}
+
+func TestSmallWriteDoesNotOvertakeLargeWritesOfItsSession(t *testing.T) {
+	r := startReplica(t, newTestConfig())
+	number := wire.WriteNumber{SessionID: r.GetMachine().GetSessions().Register(session.Name{}, 0, "", 0)}
+	var groups []*testGroup
+	for index, valueBytes := range append(slices.Repeat([]int{maxLargeBytes / 4}, 8), 1) {
+		number.Sequence = uint64(index)
+		command := append(fsm.AppendWriteNumber(nil, number), encodePut(t, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, valueBytes)})...)
+		groups = append(groups, r.proposeGroup(newTestGroup().addCommands(ClientKey(1+index), PriorityNormal, 1, command)))
+	}
+	r.stepUntilIdle()
+	for index, g := range groups {
+		if err := g.GetResult(0).Err; !g.isComplete || err != nil {
+			t.Errorf("write %d has isComplete %t and error %v, expected success", index, g.isComplete, err)
+		}
+	}
 }

@@ -7,15 +7,19 @@ import (
 	"quorate/internal/raft"
 )
 
-// maxProposalBytes bounds a proposal of several groups.
-const maxProposalBytes = 256 << 10
+const (
+	// maxProposalBytes bounds a proposal of several groups.
+	maxProposalBytes = 256 << 10
+	// maxLargeBytes bounds the large commands that are proposed and not committed. Further ones wait in the
+	// proposer, where other commands overtake them, instead of in the disks' and the network's queues.
+	maxLargeBytes = 2 << 20
+)
 
 // proposal describes the groups that will become one log entry.
 type proposal struct {
 	id         raft.ProposalID
 	groupCount int
 	largeBytes int
-	startTime  time.Duration
 	deadline   time.Duration
 	// abandonedCosts are those of groups that timed out. The node still holds their commands.
 	abandonedCosts priorityCosts
@@ -27,11 +31,10 @@ type proposer struct {
 	// waiting holds the groups that are in no proposal, in the order of arrival.
 	waiting []*ProposalGroup
 	// proposals and proposed, which holds their groups, are in the order of the log.
-	proposals   []proposal
-	proposed    []*ProposalGroup
-	largeWindow largeWindow
-	// stepTime is the time of the current consensus step.
-	stepTime time.Duration
+	proposals []proposal
+	proposed  []*ProposalGroup
+	// largeBytes is the sum over proposals.
+	largeBytes int
 
 	// mayCompress is set from cluster version 2.
 	mayCompress bool
@@ -39,26 +42,24 @@ type proposer struct {
 	remainingSkipCount int
 
 	// Scratch space of proposeWaiting.
-	ready          []*ProposalGroup
-	delayedClients map[ClientKey]struct{}
-	payload        []byte
-	compressed     payloadBuffer
+	ready       []*ProposalGroup
+	delayedKeys map[orderKey]struct{}
+	payload     []byte
+	compressed  payloadBuffer
 }
 
 func newProposer(admission *admissionQueue) *proposer {
-	return &proposer{admission: admission, delayedClients: map[ClientKey]struct{}{}}
+	return &proposer{admission: admission, delayedKeys: map[orderKey]struct{}{}}
 }
 
 // takeArrivals fixes the commands of the current consensus step, before it samples the clock.
 func (p *proposer) takeArrivals() { p.waiting = p.admission.takeArrivals(p.waiting) }
 
 // proposeWaiting must follow takeArrivals and the clock sample. deadline applies to the new arrivals.
-func (p *proposer) proposeWaiting(node *raft.Node, now, deadline time.Duration) {
-	p.stepTime = now
-	p.largeWindow.setClosed(node.ShouldDelayLargeProposals())
+func (p *proposer) proposeWaiting(node *raft.Node, deadline time.Duration) {
 	// Proposals that are lost must be proposed again before any later command.
 	if len(p.waiting) > 0 && node.CanPropose() && (len(p.proposals) == 0 || node.MayFollow(p.proposals[0].id)) {
-		p.selectReadyGroups(deadline)
+		p.selectReadyGroups(deadline, node.ShouldDelayLargeProposals())
 		for groups := p.ready; len(groups) > 0; {
 			groups = groups[p.proposePrefix(node, groups):]
 		}
@@ -69,14 +70,14 @@ func (p *proposer) proposeWaiting(node *raft.Node, now, deadline time.Duration) 
 	}
 }
 
-// selectReadyGroups moves groups from waiting to ready. It keeps the order of each client's commands.
-func (p *proposer) selectReadyGroups(deadline time.Duration) {
+// selectReadyGroups moves groups from waiting to ready. It keeps the order of the commands of each orderKey.
+func (p *proposer) selectReadyGroups(deadline time.Duration, isFollowerLagging bool) {
 	p.ready = p.ready[:0]
-	clear(p.delayedClients)
+	clear(p.delayedKeys)
 	p.waiting = slices.DeleteFunc(p.waiting, func(g *ProposalGroup) bool {
-		if p.mustDelay(g) {
+		if (g.isLarge() && (isFollowerLagging || p.largeBytes >= maxLargeBytes)) || p.followsDelayedCommand(g) {
 			for index := range g.commands {
-				p.delayedClients[g.commands[index].client] = struct{}{}
+				p.delayedKeys[g.commands[index].getOrderKey()] = struct{}{}
 			}
 			return false
 		}
@@ -86,7 +87,7 @@ func (p *proposer) selectReadyGroups(deadline time.Duration) {
 			p.admission.completeGroup(g)
 			return true
 		}
-		p.largeWindow.inflightBytes += g.countLargeBytes()
+		p.largeBytes += g.countLargeBytes()
 		p.ready = append(p.ready, g)
 		return true
 	})
@@ -99,12 +100,9 @@ func (g *ProposalGroup) countLargeBytes() int {
 	return 0
 }
 
-func (p *proposer) mustDelay(g *ProposalGroup) bool {
-	if g.isLarge() && p.largeWindow.isFull() {
-		return true
-	}
-	return len(p.delayedClients) > 0 && slices.ContainsFunc(g.commands, func(c groupCommand) bool {
-		_, isDelayed := p.delayedClients[c.client]
+func (p *proposer) followsDelayedCommand(g *ProposalGroup) bool {
+	return len(p.delayedKeys) > 0 && slices.ContainsFunc(g.commands, func(c groupCommand) bool {
+		_, isDelayed := p.delayedKeys[c.getOrderKey()]
 		return isDelayed && c.priority != PriorityHigh
 	})
 }
@@ -112,7 +110,7 @@ func (p *proposer) mustDelay(g *ProposalGroup) bool {
 // proposePrefix makes one proposal of the first groupCount groups.
 func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (groupCount int) {
 	first := groups[0]
-	next := proposal{groupCount: 1, largeBytes: first.countLargeBytes(), startTime: p.stepTime, deadline: first.deadline}
+	next := proposal{groupCount: 1, largeBytes: first.countLargeBytes(), deadline: first.deadline}
 	payload := first.payload
 	for _, g := range groups[1:] {
 		if first.entryType != raft.EntryCommands || g.entryType != raft.EntryCommands ||
@@ -141,7 +139,7 @@ func (p *proposer) removeProposals(count int, groups []*ProposalGroup) []*Propos
 	groupCount := 0
 	for _, removed := range p.proposals[:count] {
 		groupCount += removed.groupCount
-		p.largeWindow.inflightBytes -= removed.largeBytes
+		p.largeBytes -= removed.largeBytes
 		p.admission.addCosts(removed.abandonedCosts, -1)
 	}
 	groups = append(groups, p.proposed[:groupCount]...)
@@ -170,7 +168,6 @@ func (p *proposer) takeCommitted(entry *raft.Entry, groups []*ProposalGroup) []*
 		p.requeueLost(id.Term + 1)
 		return groups
 	}
-	p.largeWindow.recordCommit(p.proposals[0].largeBytes, p.stepTime-p.proposals[0].startTime)
 	start := len(groups)
 	groups = p.removeProposals(1, groups)
 	for _, g := range groups[start:] {

@@ -24,6 +24,14 @@ func AppendWriteNumber(buffer []byte, number wire.WriteNumber) []byte {
 	return wire.AppendWriteNumber(append(buffer, byte(KindNumberedWrite)), number)
 }
 
+// PeekSessionID returns the session of a command that starts with prefix, or 0 if it is not numbered.
+func PeekSessionID(prefix []byte) (id uint64) {
+	if len(prefix) > 0 && Kind(prefix[0]) == KindNumberedWrite {
+		id, _ = binary.Uvarint(prefix[1:])
+	}
+	return id
+}
+
 // GetSessions returns the proxies' sessions. The table stays the same across Restore. Any goroutine may call it.
 func (m *Machine) GetSessions() *session.Table { return m.sessions }
 
