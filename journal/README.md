@@ -50,6 +50,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [large-responses](large-responses.md) | Large reads and lists through a proxy |
 | | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
+| | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |

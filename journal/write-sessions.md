@@ -29,3 +29,21 @@ These were decided by reasoning or by the simulation, not by timing both.
   for a write that had started after its session ended. Each write now gets its own verdict: if its only copy was refused, its number was never reached, so it and all later writes start over.
 - With writes on the leader and reads on a follower, a serializable read stopped seeing the client's own write. The differential
   test against etcd caught it. The proxy now repeats such a read with a barrier. Taking the barrier in advance would have blocked serializable reads without a quorum.
+- A restored cluster assigns session IDs again, so the proxy took a late "unknown session" of the former session for one of the current session,
+  and sent an executed write again. Copies are now matched by the secret too.
+- Apply stored no outcome for a write that read over 64 keys, even if its response had 200 bytes, so `concurrency.Mutex` with 100 contenders failed in a failover.
+  Keeping the views open would retain history until the proxy's next write. The outcome is now the position of each scan, and any replica evaluates them again.
+
+## Naming a proxy across restarts
+
+A registration ended the previous session of its name, and the name held the inode of the socket's directory or of the network namespace.
+A replaced container had another name, so its predecessor's delayed write won. And any user who knew a name could end its session.
+
+| Option | Why not |
+|---|---|
+| Name by boot ID and listen address alone | Two containers with one address would end each other's sessions for ever |
+| A name in a file | A proxy has no disk, and a replaced container loses it |
+| Sessions per registering user | A proxy registers as its first writer, who can be another user after the restart |
+| **Chosen:** that address name, and a fence per user. Only the first session of a process raises it | A second container costs the first one registration |
+
+The order across a restart now holds per user. Keeping it between users would be the same power as ending another user's session.
