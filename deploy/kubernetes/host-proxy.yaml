@@ -11,6 +11,10 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: quorate-host-proxy}
     spec:
+      priorityClassName: quorate
+      # A worker can run on any node, whatever its taints.
+      tolerations:
+        - {operator: Exists}
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -30,16 +34,23 @@ spec:
       containers:
         - name: proxy
           image: quorate
+          env:
+            - name: NODE_NAME
+              valueFrom:
+                fieldRef: {fieldPath: spec.nodeName}
+            - name: QUORATE_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           args:
             - proxy
             - --listen=unix:/run/quorate/socket
             - --socket-mode=660
             - --lend-identity
             - --listen-health=:2381
-            - --endpoints=quorate.quorate.svc:2379
+            - --endpoints=rack-proxy.quorate.svc:2379
             - --cacert=/run/certificates/ca.crt
-            - --cert=/run/certificates/worker-client.crt
-            - --key=/run/certificates/worker-client.key
+            - --cert=/run/certificates/$(NODE_NAME)-client.crt
+            - --key=/run/certificates/$(NODE_NAME)-client.key
           ports:
             - {name: health, containerPort: 2381}
           livenessProbe:
@@ -61,5 +72,6 @@ spec:
       volumes:
         - name: socket
           hostPath: {path: /run/quorate, type: DirectoryOrCreate}
+        # Each node has only its own key. Every node could read all keys of a Secret.
         - name: certificates
-          secret: {secretName: quorate-worker}
+          hostPath: {path: /etc/quorate-host, type: Directory}

@@ -1,4 +1,4 @@
-resources: [replicas.yaml, host-proxy.yaml]
+resources: [priority.yaml, replicas.yaml, rack-proxy.yaml, host-proxy.yaml]
 images:
   # Name the image that you built from deploy/Dockerfile.
   - {name: quorate, newName: registry.example.com/quorate, newTag: v1.0.0}

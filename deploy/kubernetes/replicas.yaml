@@ -36,9 +36,18 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: quorate}
     spec:
+      priorityClassName: quorate
       automountServiceAccountToken: false
       # Service links would define QUORATE_* variables, which set flags.
       enableServiceLinks: false
+      # With three zones, none has a majority. Nodes without the zone label get no replica.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: quorate}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -68,6 +77,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # Kubernetes 1.35 and later copy this label from the node.
+            - name: QUORATE_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           args:
             - serve
             - --name=$(POD_NAME)

@@ -21,13 +21,18 @@ type workloadSpec struct {
 	Template struct{ Spec podSpec }
 }
 
-// applyManifests returns the objects of deploy/kubernetes by kind, as a real kube-apiserver has validated and stored them.
-func applyManifests(t *testing.T) map[string]workloadSpec {
+// startAPIServerWithNamespace returns the flags of kubectl.
+func startAPIServerWithNamespace(t *testing.T) []string {
 	flags := startAPIServer(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}))
 	cluster.WaitUntil(t, "the namespace exists", func() error {
 		_, err := runProgram("kubectl", slices.Concat(flags, []string{"create", "namespace", "quorate"})...)
 		return err
 	})
+	return flags
+}
+
+// applyManifests returns the objects of deploy/kubernetes by kind, as a real kube-apiserver has validated and stored them.
+func applyManifests(t *testing.T, flags []string) map[string]workloadSpec {
 	output := requireSuccess(t, "kubectl", slices.Concat(flags, []string{"apply", "--validate=strict", "--kustomize=../../deploy/kubernetes", "--output=json"})...)
 	var list struct {
 		Items []struct {
@@ -54,21 +59,22 @@ func requireCommand(t *testing.T, prefix []string, arguments ...string) string {
 
 func TestManifestsSurvivePodDeletionsAndReboots(t *testing.T) {
 	t.Parallel()
-	specs, r := applyManifests(t), newPodRunner(t)
-	requireCommand(t, nil, "tls", "--output-dir", r.certificateDirectory, "--replica", "replica=*."+serviceHost+","+serviceHost, "--client", "root", "--client", "worker")
+	specs, r := applyManifests(t, startAPIServerWithNamespace(t)), newPodRunner(t)
+	requireCommand(t, nil, "tls", "--output-dir", r.certificateDirectory, "--replica", "replica=*."+serviceHost+","+serviceHost,
+		"--proxy", "rack="+rackServiceHost, "--client", "rack", "--client", "root", "--client", "node0", "--client", "node1")
 	requireSuccess(t, "chmod", "-R", "a+rX", r.certificateDirectory)
 	var nodes []*node
 	getName := func(index int) string { return fmt.Sprint("quorate-", index) }
 	startReplica := func(index int) { r.startPod(getName(index), specs["StatefulSet"].Template.Spec, nodes[index]) }
 	for index := range specs["StatefulSet"].Replicas {
-		nodes = append(nodes, r.newNode())
+		nodes = append(nodes, r.newNode(fmt.Sprint("node", index)))
 		startReplica(index)
 	}
-	r.startPod("proxy", specs["DaemonSet"].Template.Spec, nodes[0])
+	for index := range specs["Deployment"].Replicas {
+		r.startPod(fmt.Sprint("rack-proxy", index), specs["Deployment"].Template.Spec, nodes[index])
+	}
+	workerPrefix, otherPrefix := r.startHostProxy("proxy", specs["DaemonSet"], nodes[0]), r.startHostProxy("other-proxy", specs["DaemonSet"], nodes[1])
 	r.waitUntilReady()
-	const socketFlag = "--endpoints=unix:/run/quorate/socket"
-	workerPrefix := r.buildPrefix(r.addNamespace(),
-		buildContainerScript(formatMount(filepath.Join(nodes[0].memoryDirectory, "socket"), "/run/quorate"), "--reuid 1000 --regid 1000 --groups 65532"))
 	requireCommand(t, workerPrefix, "put", "key", "value", socketFlag)
 
 	// All pods are deleted, and only three return, at new addresses. They serve because their witnesses have survived.
@@ -103,6 +109,33 @@ func TestManifestsSurvivePodDeletionsAndReboots(t *testing.T) {
 		commandLine = append(commandLine, r.pods[getName(index)].link)
 	}
 	testutil.RequireResult(r.runClientProgram(commandLine...))(t)
+	requireIdentityPerNode(t, r, workerPrefix, otherPrefix)
+}
+
+const socketFlag = "--endpoints=unix:/run/quorate/socket"
+
+// startHostProxy installs the certificate of host and starts its proxy. It returns the command prefix of a worker's pod on host.
+func (r *podRunner) startHostProxy(name string, daemonSet workloadSpec, host *node) (workerPrefix []string) {
+	requireSuccess(r.t, "env", "--chdir", r.certificateDirectory, "install", "-D", "-m", "0400", "-o", "65532", "-t", filepath.Join(host.memoryDirectory, "certificates"),
+		"ca.crt", host.name+"-client.crt", host.name+"-client.key")
+	r.startPod(name, daemonSet.Template.Spec, host)
+	return r.buildPrefix(r.addNamespace(), buildContainerScript(formatMount(filepath.Join(host.memoryDirectory, "socket"), "/run/quorate"), "--reuid 1000 --regid 1000 --groups 65532"))
+}
+
+// requireIdentityPerNode enables auth, and gives only node0 a role.
+func requireIdentityPerNode(t *testing.T, r *podRunner, permittedPrefix, otherPrefix []string) {
+	r.waitUntilReady()
+	etcdctl := []string{"env", "--chdir", r.certificateDirectory, cluster.BuildTool(t, "etcdctl"), "--endpoints=https://" + serviceHost + ":2379", "--cacert=ca.crt", "--cert=root-client.crt", "--key=root-client.key"}
+	for _, arguments := range []string{
+		"user add root --no-password", "user add node0 --no-password", "user add node1 --no-password", "role add workers",
+		"role grant-permission workers readwrite key", "user grant-role node0 workers", "auth enable",
+	} {
+		testutil.RequireResult(r.runClientProgram(slices.Concat(etcdctl, strings.Fields(arguments))...))(t)
+	}
+	requireCommand(t, permittedPrefix, "get", "key", socketFlag)
+	if output, _ := cluster.BuildCommand(t.Context(), otherPrefix, "get", "key", socketFlag).CombinedOutput(); !strings.Contains(string(output), "permission denied") {
+		t.Errorf("a worker of node1 got %q, expected a denial", output)
+	}
 }
 
 // requireOriginBehindTwoProxies runs a worker and a host proxy on loopback in one pod's network, and a rack proxy in the clients'.

@@ -12,7 +12,10 @@ import (
 	"quorate/test/cluster"
 )
 
-const serviceHost = "quorate.quorate.svc"
+const (
+	serviceHost     = "quorate.quorate.svc"
+	rackServiceHost = "rack-proxy.quorate.svc"
+)
 
 type probe struct {
 	HTTPGet struct {
@@ -38,7 +41,7 @@ type podSpec struct {
 }
 
 // node holds what outlives a pod: the tmpfs behind its hostPath volumes, and the disk of its volume claims.
-type node struct{ memoryDirectory, diskDirectory string }
+type node struct{ name, memoryDirectory, diskDirectory string }
 
 type pod struct {
 	*cluster.Process
@@ -78,7 +81,9 @@ func (r *podRunner) configureNamespace(name string, commands ...string) {
 	}
 }
 
-func (r *podRunner) newNode() *node { return &node{testutil.MakeMemoryDirectory(r.t), r.t.TempDir()} }
+func (r *podRunner) newNode(name string) *node {
+	return &node{name, testutil.MakeMemoryDirectory(r.t), r.t.TempDir()}
+}
 
 // buildPrefix returns a command that runs script in namespace. `ip netns exec` makes its mounts private.
 func (r *podRunner) buildPrefix(namespace, script string) []string {
@@ -106,6 +111,8 @@ func (r *podRunner) startPod(name string, spec podSpec, host *node) {
 	for name, p := range r.pods {
 		if p.spec.Containers[0].Args[0] == "serve" {
 			hosts = append(hosts, fmt.Sprintf("%s %s.%s %[3]s", p.address, name, serviceHost))
+		} else if strings.HasPrefix(name, "rack-proxy") {
+			hosts = append(hosts, p.address+" "+rackServiceHost)
 		}
 	}
 	writeFile(r.t, r.hostsPath, strings.Join(hosts, "\n")+"\n")
@@ -119,7 +126,7 @@ func (r *podRunner) startPod(name string, spec podSpec, host *node) {
 	}
 	p.Process = cluster.NewProcess(r.t, name)
 	for _, argument := range spec.Containers[0].Args {
-		p.Arguments = append(p.Arguments, strings.ReplaceAll(argument, "$(POD_NAME)", name))
+		p.Arguments = append(p.Arguments, strings.NewReplacer("$(POD_NAME)", name, "$(NODE_NAME)", host.name).Replace(argument))
 	}
 	credentialFlags := fmt.Sprintf("--reuid %d --regid %d --clear-groups", spec.SecurityContext.RunAsUser, spec.SecurityContext.RunAsGroup)
 	p.CommandPrefix = r.buildPrefix(p.namespace, buildContainerScript(setup.String(), credentialFlags))
