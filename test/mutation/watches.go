@@ -10,16 +10,6 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"early acknowledgment replaces the approval", "internal/service/watch/stream.go",
-		"if err == nil {\n\t\ts.addWatcher(r)", "if err == nil || r.isAcknowledged {\n\t\ts.addWatcher(r)",
-		watchSeeds,
-	},
-	{
-		"progress response covers a watch that awaits its approval", "internal/service/watch/early_create.go",
-		"if s.needsProgress || (", "if (",
-		watchSeeds,
-	},
-	{
 		"scan ignores a revocation", "internal/service/watch/round.go",
 		"\ts.checkPermissions()\n", "",
 		watchSeeds,

@@ -83,7 +83,6 @@ func TestResumingClientReceivesPermissionDeniedOnlyForForbiddenWatch(t *testing.
 	for index := range 200 {
 		channels = append(channels, client.Watch(ctx, fmt.Sprint("a", index), clientv3.WithRev(1)))
 	}
-	// The proxy still holds the range of both prefixes, so it may acknowledge the watch of "b" early.
 	testutil.RequireResult(admin.RoleRevokePermission(ctx, "reader", "b", "c"))(t)
 	for _, key := range []string{"b", "c"} {
 		if response := <-client.Watch(ctx, key, clientv3.WithRev(1)); !strings.Contains(fmt.Sprint(response.Err()), "permission denied") {

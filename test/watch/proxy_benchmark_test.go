@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,45 @@ func BenchmarkOverlappingWatches(b *testing.B) {
 			b.ReportMetric(longestDelivery.Seconds()*1000, "watch-max-ms")
 		})
 	}
+}
+
+// BenchmarkWatchChurn measures how long the creation and the removal of two million watches delay the reads of another client.
+func BenchmarkWatchChurn(b *testing.B) {
+	const connectionCount, watchesPerConnection = 100, 20_000
+	endpoint := &cluster.Start(b, cluster.Options{ReplicaCount: 1, GetCommandPrefix: getCorePrefix}).Replicas[0].Endpoint
+	reader := endpoint.NewClient()
+	readKey := func() { testutil.RequireResult(reader.Get(b.Context(), "other"))(b) }
+	var longestCreationRead, longestRemovalRead time.Duration
+	for b.Loop() {
+		var clients []*clientv3.Client
+		var createdCount atomic.Int64
+		for connectionIndex := range connectionCount {
+			clients = append(clients, endpoint.NewClient())
+			stream := testutil.RequireResult(pb.NewWatchClient(clients[connectionIndex].ActiveConnection()).Watch(b.Context()))(b)
+			go func() {
+				for index := range watchesPerConnection {
+					create := &pb.WatchCreateRequest{Key: fmt.Append(nil, connectionIndex, "/", index)}
+					_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+				}
+			}()
+			go func() {
+				for range watchesPerConnection {
+					if response, err := stream.Recv(); err != nil || response.Canceled {
+						b.Errorf("response is %v with error %v, expected a created watch", response, err)
+						break
+					}
+				}
+				createdCount.Add(1)
+			}()
+		}
+		for createdCount.Load() < connectionCount {
+			longestCreationRead = max(longestCreationRead, measureLongestCall(time.Second/10, readKey))
+		}
+		for _, client := range clients {
+			go client.Close()
+		}
+		longestRemovalRead = max(longestRemovalRead, measureLongestCall(4*time.Second, readKey))
+	}
+	b.ReportMetric(longestCreationRead.Seconds()*1000, "creation-read-max-ms")
+	b.ReportMetric(longestRemovalRead.Seconds()*1000, "removal-read-max-ms")
 }

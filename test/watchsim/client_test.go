@@ -136,9 +136,7 @@ func (c *client) handleCreated(response *pb.WatchResponse) {
 		}
 		return
 	}
-	// checkEvents requires that a forbidden watch that was acknowledged early receives nothing.
-	mayBeEarly := created.request.StartRevision != 0 && len(c.watches) >= c.world.getSerialCreateCount()
-	if c.wasTokenExpired || (created.wasRevoked && isProtected && !mayBeEarly) {
+	if c.wasTokenExpired || (created.wasRevoked && isProtected) {
 		c.world.reportViolation("authorization", "token %q created %v", c.token, created.request)
 	}
 	if created.nextRevision == 0 {
@@ -152,9 +150,6 @@ func (c *client) handleCreated(response *pb.WatchResponse) {
 // checkEvents requires that events are exactly the watch's undelivered ones through revision.
 func (c *client) checkEvents(w *clientWatch, events []*mvccpb.Event, revision int64) {
 	m := c.world.model
-	if w.wasRevoked && w.containsKey([]byte(protectedKey)) {
-		c.world.reportViolation("authorization", "token %q received revision %d for %v, which it requested after its revocation", c.token, revision, w.request)
-	}
 	if revision < w.nextRevision-1 || revision > m.revision {
 		c.world.reportViolation("watch order", "watch %v at revision %d received revision %d", w.request, w.nextRevision, revision)
 	}

@@ -136,17 +136,6 @@ func (s *session) CheckAccess(selector *watch.Selector) error {
 	return nil
 }
 
-func (s *session) FindPermittedRange(key string) watch.Selector {
-	switch {
-	case !s.replica.revokedTokens[s.token]:
-		return watch.Selector{Key: "\x00", End: "\x00"}
-	case key < protectedKey:
-		return watch.Selector{Key: "\x00", End: protectedKey}
-	default:
-		return watch.Selector{Key: protectedKey + "\x00", End: "\x00"}
-	}
-}
-
 func (*session) ReleaseGrant(*rpc.Batch) {}
 
 // proxy is a feed.Upstream.

@@ -1,7 +1,6 @@
 package watchsim
 
 import (
-	"cmp"
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
@@ -53,10 +52,6 @@ func newWorld(t testing.TB, seed uint64, limits watch.Limits) *world {
 func (w *world) reportViolation(promise, format string, arguments ...any) {
 	w.t.Helper()
 	w.t.Fatalf("seed %d: %s violated at %v: "+format, append([]any{w.seed, promise, w.now}, arguments...)...)
-}
-
-func (w *world) getSerialCreateCount() int {
-	return cmp.Or(w.limits, watch.GetDefaultLimits(0)).SerialCreateCount
 }
 
 func (w *world) GetTime() time.Duration { return w.now }

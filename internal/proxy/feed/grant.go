@@ -29,10 +29,8 @@ type session struct {
 	// info is nil for the subscriber of a feed, whose token is fixed.
 	info  rpc.CallInfo
 	token string
-	// Client.mutex guards the remaining fields.
+	// wasAuthorized is guarded by Client.mutex.
 	wasAuthorized bool
-	// permittedRange is that of the latest reply, or nil.
-	permittedRange *watch.Selector
 }
 
 // OpenSession implements watch.Backend.
@@ -49,21 +47,6 @@ func (s *session) getToken() string {
 		token = s.client.upstream.GetToken(s.info)
 	}
 	return token[:min(len(token), maxTokenBytes)]
-}
-
-func (s *session) FindPermittedRange(string) watch.Selector {
-	s.client.mutex.Lock()
-	defer s.client.mutex.Unlock()
-	if s.permittedRange == nil {
-		return watch.Selector{}
-	}
-	return *s.permittedRange
-}
-
-func (s *session) recordPermittedRange(reply *wire.FeedReply) {
-	if s.permittedRange = nil; reply.PermittedEnd != "" {
-		s.permittedRange = &watch.Selector{Key: reply.PermittedKey, End: reply.PermittedEnd}
-	}
 }
 
 // subscriptionState is the part of a Client that authorizes watches.
@@ -280,10 +263,8 @@ func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevis
 	}
 	c.knownRevision = max(c.knownRevision, reply.Revision)
 	request := sent.request
-	if request != nil {
-		if request.session.recordPermittedRange(&reply); request.isLarge() {
-			c.sendUnsentRequests(batch)
-		}
+	if request != nil && request.isLarge() {
+		c.sendUnsentRequests(batch)
 	}
 	switch {
 	case request == nil:

@@ -112,13 +112,6 @@ func (s *watchSession) RequestGrant(batch *rpc.Batch, _ watch.Selector, needsBar
 	}
 }
 
-func (s *watchSession) FindPermittedRange(key string) (permitted watch.Selector) {
-	if user, err := s.backend.machine.GetAuthState().ResolveUser(s.identity); err == nil {
-		permitted.Key, permitted.End = user.FindReadableRange(key)
-	}
-	return permitted
-}
-
 type pendingGrant struct {
 	session *watchSession
 	done    func(*rpc.Batch, watch.Approval)

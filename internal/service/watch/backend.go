@@ -42,9 +42,6 @@ type Backend interface {
 type Session interface {
 	// RequestGrant calls done once, from any goroutine. Only the range and HasPrevious of selector matter.
 	RequestGrant(batch *rpc.Batch, selector Selector, needsBarrier bool, done func(*rpc.Batch, Approval))
-	// FindPermittedRange returns a range, preferably around key, that the caller was recently permitted to read, or the zero value.
-	// It predicts the result of RequestGrant, and authorizes nothing.
-	FindPermittedRange(key string) Selector
 }
 
 // Approval is the result of Session.RequestGrant.

@@ -123,19 +123,14 @@ func (f *feed) answerSubscribe(r *request) {
 	if err == nil && !isRepeated {
 		f.addSubscription(r)
 	} else {
-		s.releaseRequest(r)
+		r.releaseGrant(s.shard.batch)
 	}
 	refusal, isRefusal := errors.AsType[RefusalError](err)
 	if err != nil && !isRefusal {
 		s.finishStream(err)
 		return
 	}
-	reply := wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal)}
-	if err == nil {
-		permitted := f.findReportedRange(r)
-		reply.PermittedKey, reply.PermittedEnd = permitted.Key, permitted.End
-	}
-	f.update.Replies = append(f.update.Replies, reply)
+	f.update.Replies = append(f.update.Replies, wire.FeedReply{Revision: r.approval.Revision, CompactRevision: r.approval.CompactRevision, Refusal: string(refusal)})
 	f.markDirty()
 }
 

@@ -219,5 +219,3 @@ func (s *fakeStream) expectResponses(count int) []*pb.WatchResponse {
 	}
 	return responses
 }
-
-func (*harness) FindPermittedRange(string) Selector { return Selector{} }

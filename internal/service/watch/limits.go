@@ -23,8 +23,6 @@ type Limits struct {
 	MatchCount int
 	// FeedOverlapCount bounds the intervals of one feed that an event matches in the shard's index; see feedIndex.
 	FeedOverlapCount int
-	// SerialCreateCount is the number of watches that a stream must have before acknowledgeEarly applies.
-	SerialCreateCount int
 	// A watch counts once, and once more for each watchUnitBytes of its range and token.
 	WatchesPerConnection, WatchesPerProxy, WatchesPerProcess int
 }
@@ -34,7 +32,7 @@ func GetDefaultLimits(budgetBytes int) Limits {
 	return Limits{
 		PageBytes: 256 << 10, FragmentBytes: 3 << 19,
 		BufferBytes: 256 << 10, RoundBytes: budgetBytes / 64, HeldBytes: budgetBytes / 32,
-		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64, FeedOverlapCount: 8, SerialCreateCount: 64,
+		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64, FeedOverlapCount: 8,
 		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: 1 << 21,
 	}
 }
@@ -87,11 +85,4 @@ func (l *watchLimiter) releaseWatches(s *stream, count int) {
 	if l.countByConnection[connectionID] -= count; l.countByConnection[connectionID] == 0 {
 		delete(l.countByConnection, connectionID)
 	}
-}
-
-func (l *watchLimiter) isBelowHalfOfLimits(f *feed) bool {
-	connectionID := f.stream.transport.GetConnectionID()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.countByConnection[connectionID] < l.limits.WatchesPerProxy/2 && l.totalCount < l.limits.WatchesPerProcess/2
 }

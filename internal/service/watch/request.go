@@ -95,8 +95,6 @@ type request struct {
 	isPrepared  bool
 	minPosition int64
 	approval    Approval
-	// isAcknowledged means that the created response for id was sent early, and that the watchLimiter counts the watch.
-	isAcknowledged bool
 }
 
 // decodeMessage does nothing if r has no message.

@@ -243,7 +243,6 @@ func (s *stream) endReplacedWatches() {
 		s.shard.statistics.resyncCount.Add(1)
 		w.cutOffWatcher(w.getCursor(), replacedReason)
 	}
-	s.cutOffAcknowledgedWatches()
 	for _, r := range s.requests {
 		r.minPosition = 0
 	}

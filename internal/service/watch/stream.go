@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -49,8 +48,6 @@ type stream struct {
 	watchers      []*watcher
 	spareWatchers []watcher
 	nextWatchID   int64
-	// approvalTime is when the latest approval arrived.
-	approvalTime time.Duration
 	// requests are answered in order, because clients match created responses by order.
 	requests    queue[*request]
 	queuedBytes int
@@ -204,7 +201,7 @@ func (s *stream) removeStream() {
 	}
 	owner := s.shard
 	for _, r := range s.requests {
-		s.releaseRequest(r)
+		r.releaseGrant(owner.batch)
 	}
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
@@ -237,25 +234,19 @@ func (s *stream) removeWatches(subscriptionIDs []int64) {
 	s.leaveShard()
 }
 
-// releaseRequest is for a request that adds no watcher.
-func (s *stream) releaseRequest(r *request) {
+func (r *request) releaseGrant(batch *rpc.Batch) {
 	if r.approval.Grant != nil {
-		r.approval.Grant.ReleaseGrant(s.shard.batch)
-	}
-	if r.isAcknowledged {
-		s.shard.hub.limiter.releaseWatches(s, 1)
+		r.approval.Grant.ReleaseGrant(batch)
 	}
 }
 
-// prepareRequest starts the asynchronous part of r, which is at index startedCount.
+// prepareRequest starts the asynchronous part of r.
 func (s *stream) prepareRequest(r *request) {
 	owner := s.shard
 	switch {
 	case r.kind == createRequest && r.approval.Err == nil:
 		if r.session = s.session; s.feed != nil {
 			r.session = s.feed.findSession(r)
-		} else {
-			s.acknowledgeEarly(s.startedCount)
 		}
 		r.session.RequestGrant(owner.batch, r.selector, r.needsBarrier, func(batch *rpc.Batch, approval Approval) {
 			owner.postTask(batch, func() { s.receiveApproval(r, approval) })
@@ -287,10 +278,10 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 	}
 	r.isPrepared, r.approval, r.minPosition = true, approval, approval.FirstScanRevision
 	if s.isClosed {
-		s.releaseRequest(r)
+		r.releaseGrant(s.shard.batch)
 		return
 	}
-	if s.approvalTime = s.shard.now; s.omitsFirstPrevious(r) {
+	if s.omitsFirstPrevious(r) {
 		r.minPosition = max(r.minPosition, r.startRevision+1)
 	}
 	if r.minPosition > s.shard.position && r.checkAccess() != nil {
@@ -349,8 +340,6 @@ func (s *stream) answerRequests() {
 		case r.kind == progressRequest:
 			s.needsProgress = true
 			s.answerProgress()
-		default:
-			s.releaseRequest(r)
 		}
 	}
 	s.answerProgress()
@@ -373,20 +362,17 @@ func (s *stream) answerCreate(r *request) {
 	if _, isTaken := s.findWatcher(r.id); err == nil && r.id != 0 && isTaken {
 		err = errDuplicateWatchID
 	}
-	if err == nil && !r.isAcknowledged {
+	if err == nil {
 		err = s.shard.hub.limiter.acquireWatches(s, getWatchWeight(&r.selector, ""))
 	}
 	if err == nil {
 		s.addWatcher(r)
 		return
 	}
-	s.releaseRequest(r)
+	r.releaseGrant(s.shard.batch)
 	switch _, isRefusal := errors.AsType[RefusalError](err); {
 	case !isRefusal:
 		s.finishStream(err)
-	case r.isAcknowledged:
-		// The client's next stream receives the refusal.
-		s.finishStream(ErrPermissionsChanged)
 	case s.wasAuthorized && isCredentialRefusal(err):
 		// A stream's metadata cannot change, so the client must open another one with a new token.
 		s.finishStream(ErrPermissionsChanged)
@@ -405,17 +391,16 @@ func (s *stream) addWatcher(r *request) {
 	if w.nextRevision == 0 {
 		w.nextRevision = revision + 1
 	}
-	if !r.isAcknowledged {
-		if r.id == 0 {
-			w.id = s.allocateWatchID()
-		}
-		s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
+	for isTaken := r.id == 0; isTaken; s.nextWatchID++ {
+		w.id = s.nextWatchID
+		_, isTaken = s.findWatcher(w.id)
 	}
 	if s.watchers == nil {
 		s.watchers = make([]*watcher, 0, watchersPerAllocation)
 	}
 	index, _ := s.findWatcher(w.id)
 	s.watchers, s.wasAuthorized = slices.Insert(s.watchers, index, w), true
+	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
 	if w.nextRevision >= owner.position {
 		w.joinLiveWatchers()
 	} else {
@@ -426,14 +411,6 @@ func (s *stream) addWatcher(r *request) {
 		owner.statistics.compactedCount.Add(1)
 		w.cutOffWatcher(r.approval.CompactRevision, CompactedReason)
 	}
-}
-
-func (s *stream) allocateWatchID() (id int64) {
-	for isTaken := true; isTaken; s.nextWatchID++ {
-		id = s.nextWatchID
-		_, isTaken = s.findWatcher(id)
-	}
-	return id
 }
 
 func (s *stream) answerCancel(watchID int64) {

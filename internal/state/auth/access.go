@@ -106,45 +106,15 @@ func (a Access) containsRange(access authpb.Permission_Type, key, end []byte) bo
 		remaining = remaining[prefixEnd:]
 	}
 	for {
-		_, limit, isFound := a.findInterval(remaining[1:].getSet(access), access, start)
+		limit, isFound := remaining[1:].getSet(access).findEnd(start)
+		for index := 0; !isFound && a.shared != nil && index < len(*a.shared); index++ {
+			limit, isFound = (*a.shared)[index].getSet(access).findEnd(start)
+		}
 		if !isFound || limit == "" || len(end) == 0 || (!isUnbounded(end) && string(end) <= limit) {
 			return isFound
 		}
 		start = limit
 	}
-}
-
-// findInterval returns an interval that contains key, from set or else from a shared set. Its end is "" if it has none.
-func (a Access) findInterval(set intervalSet, access authpb.Permission_Type, key string) (begin, end string, isFound bool) {
-	for index := 0; ; index++ {
-		if end, endIndex := set.findEnd(key); endIndex%2 == 1 {
-			return getListElement(string(set), endIndex-1), end, true
-		}
-		if a.shared == nil || index == len(*a.shared) {
-			return "", "", false
-		}
-		set = (*a.shared)[index].getSet(access)
-	}
-}
-
-// FindReadableRange returns a range around key, in etcd's convention, for which CanRead is true, or empty strings.
-func (a Access) FindReadableRange(key string) (begin, end string) {
-	const unbounded = "\x00"
-	if a.IsRoot() {
-		return unbounded, unbounded
-	}
-	if len(a.copied) <= len(rootSets) {
-		return "", ""
-	}
-	remaining := a.copied
-	for remaining[0] != 0 {
-		remaining = remaining[2+int(remaining[0]):]
-	}
-	begin, end, isFound := a.findInterval(remaining[1:].getSet(authpb.Permission_READ), authpb.Permission_READ, key)
-	if isFound && end == "" {
-		end = unbounded
-	}
-	return begin, end
 }
 
 // PrefetchRanges starts to load what the checks read, if the ranges are few.

@@ -106,8 +106,9 @@ func getListElement(list string, index int) string {
 	return list[decodeOffset(list, index):decodeOffset(list, index+1)]
 }
 
-// findEnd returns the first bound above key, or "" if there is none, and its index. An interval contains key if that is odd.
-func (s intervalSet) findEnd(key string) (end string, endIndex int) {
+// findEnd returns the end of the interval that contains key, or "" if that has no end.
+func (s intervalSet) findEnd(key string) (end string, isFound bool) {
+	// low becomes the index of the first bound above key.
 	low, high := 0, decodeOffset(string(s), 0)/offsetBytes-1
 	for low < high {
 		middle := (low + high) / 2
@@ -117,5 +118,5 @@ func (s intervalSet) findEnd(key string) (end string, endIndex int) {
 			high, end = middle, bound
 		}
 	}
-	return end, low
+	return end, low%2 == 1
 }

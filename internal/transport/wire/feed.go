@@ -119,8 +119,6 @@ type FeedReply struct {
 	Revision, CompactRevision int64
 	// Refusal is a watch's cancel_reason, or empty.
 	Refusal string
-	// PermittedKey and PermittedEnd, if not empty, are a range that the subscriber may read.
-	PermittedKey, PermittedEnd string
 }
 
 // FeedGap is a range in etcd's convention.
@@ -163,7 +161,6 @@ func (r *FeedResponse) AppendPrefix(buffer []byte) []byte {
 	}
 	for _, reply := range r.Replies {
 		nested, offset := BeginMessage(buffer, 4)
-		nested = AppendBytes(AppendBytes(nested, 4, []byte(reply.PermittedKey)), 5, []byte(reply.PermittedEnd))
 		buffer = EndMessage(AppendBytes(AppendInt(AppendInt(nested, 1, reply.Revision), 2, reply.CompactRevision), 3, []byte(reply.Refusal)), offset)
 	}
 	for _, gap := range r.Gaps {
@@ -188,10 +185,7 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 		case 4<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(reader.Bytes)
-			r.Replies = append(r.Replies, FeedReply{
-				Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3]),
-				PermittedKey: string(m.strings[4]), PermittedEnd: string(m.strings[5]),
-			})
+			r.Replies = append(r.Replies, FeedReply{Revision: m.integers[1], CompactRevision: m.integers[2], Refusal: string(m.strings[3])})
 		case 5<<3 | BytesType:
 			var m flatMessage
 			err = m.decodeFields(bytes.Clone(reader.Bytes))
