@@ -114,3 +114,6 @@ So `created` must precede the authorization. The watches now take 0.76, 0.72 and
 
 The price is that a watch requested just after a revocation can be created before its stream ends. The simulator used to forbid that. It now requires that such a watch receives no event and no progress.
 Streams with fewer than 64 watches gain little, and keep the exact refusal.
+
+**Removed later.** A relaxed authorization check was too high a price, and the mechanism touched four packages. Every `created` response follows its authorization again,
+so one Go client resumes its watches at one read barrier each. Commit `b11da1f` has the design.

@@ -40,3 +40,8 @@ The page cache reserves from the output budget, and gives way when that is full.
 
 A stalled watch connection holds at most 128 KiB, and only connections above 256 KiB were closed when the budget was exhausted. So enough connections exceeded any budget.
 One with a full socket is now closed from 16 KiB on.
+
+## Closing two million watches
+
+Each closed stream removed 512 watches per turn, so 100 of them made turns of 51,200 removals. They now share one queue and one turn's cost.
+The longest read of another client fell from 278 and 248 ms to 6.9 and 10 ms (`BenchmarkWatchChurn`, one replica on three cores, alternating runs).

@@ -51,7 +51,7 @@ var watchMutations = []mutation{
 	},
 	{
 		"feed reports no gap for a private interval", "internal/service/watch/scan.go",
-		"f.privateIntervals.countOverlaps(key, end, 1)+", "",
+		"[...]bool{false, true}", "[...]bool{true}",
 		watchSeeds,
 	},
 	{

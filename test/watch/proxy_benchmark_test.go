@@ -115,7 +115,7 @@ func BenchmarkOverlappingWatches(b *testing.B) {
 
 // BenchmarkWatchChurn measures how long the creation and the removal of two million watches delay the reads of another client.
 func BenchmarkWatchChurn(b *testing.B) {
-	const connectionCount, watchesPerConnection = 100, 20_000
+	const connectionCount, watchesPerConnection, unansweredCount = 100, 20_000, 1000
 	endpoint := &cluster.Start(b, cluster.Options{ReplicaCount: 1, GetCommandPrefix: getCorePrefix}).Replicas[0].Endpoint
 	reader := endpoint.NewClient()
 	readKey := func() { testutil.RequireResult(reader.Get(b.Context(), "other"))(b) }
@@ -127,13 +127,14 @@ func BenchmarkWatchChurn(b *testing.B) {
 			clients = append(clients, endpoint.NewClient())
 			stream := testutil.RequireResult(pb.NewWatchClient(clients[connectionIndex].ActiveConnection()).Watch(b.Context()))(b)
 			go func() {
-				for index := range watchesPerConnection {
-					create := &pb.WatchCreateRequest{Key: fmt.Append(nil, connectionIndex, "/", index)}
-					_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
-				}
-			}()
-			go func() {
-				for range watchesPerConnection {
+				for index := range watchesPerConnection + unansweredCount {
+					if create := (&pb.WatchCreateRequest{Key: fmt.Append(nil, connectionIndex, "/", index)}); index < watchesPerConnection {
+						// Recv reports a failure of the stream.
+						_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+					}
+					if index < unansweredCount {
+						continue
+					}
 					if response, err := stream.Recv(); err != nil || response.Canceled {
 						b.Errorf("response is %v with error %v, expected a created watch", response, err)
 						break

@@ -34,7 +34,7 @@ func (f *feed) indexRange(w *watcher) {
 	switch g, owner := w.group, f.stream.shard; {
 	case g.End == "":
 		w.joinLiveWatchers()
-	case f.sharedIntervals.countOverlaps([]byte(g.Key), []byte(g.End), owner.limits.FeedOverlapCount) < owner.limits.FeedOverlapCount:
+	case len(f.sharedIntervals.listIntervals([]byte(g.Key), []byte(g.End), owner.limits.FeedOverlapCount)) < owner.limits.FeedOverlapCount:
 		f.sharedIntervals.insertGroup(g)
 		w.joinLiveWatchers()
 	default:

@@ -45,15 +45,17 @@ func (f *feed) advanceReplay() {
 
 func (r *feedReplay) SelectKeys(keys [][]byte) uint32 { return r.stream.shard.SelectKeys(keys) }
 
-// VisitGap omits a gap outside the feed's ranges, because it names keys that the feed may lack the permission to read.
 func (r *feedReplay) VisitGap(key, end []byte) {
 	f := (*feed)(r)
 	if f.hasGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) {
 		return
 	}
-	if f.overlapsPrivateInterval(key, end) || slices.ContainsFunc(r.stream.shard.index.appendOverlaps(nil, key, end), f.isInGroup) {
-		f.addGap(key, end)
+	for _, g := range r.stream.shard.index.appendOverlaps(nil, key, end) {
+		if f.isInGroup(g) {
+			f.addOverlapGap(g, key, end)
+		}
 	}
+	f.addPrivateGaps(key, end)
 }
 
 func (f *feed) isInGroup(g *group) bool { return g.isForFeeds && f.ranges[g.Selector].watcher != nil }

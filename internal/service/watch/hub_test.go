@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/transport/rpc"
 )
 
 // openWatch returns a stream with one created watch.
@@ -260,5 +262,28 @@ func TestResyncRevisionIsNotBelowReportedProgress(t *testing.T) {
 	responses := s.takeResponses()
 	if last := responses[len(responses)-1]; !last.Canceled || last.CompactRevision != undeliveredRevision {
 		t.Fatalf("received %v, expected a resync at revision %d", responses, undeliveredRevision)
+	}
+}
+
+func TestClosedStreamsShareTheCostOfOneTurn(t *testing.T) {
+	const streamCount, watchesPerStream, maxRemovedCount = 100, 600, 4000
+	h := newHarness(t, Options{})
+	var streams []*fakeStream
+	for range streamCount {
+		opened := h.openStream()
+		for index := range watchesPerStream {
+			opened.createWatch(&createMessage{Key: fmt.Append(nil, index)})
+		}
+		streams = append(streams, opened)
+	}
+	h.runUntilIdle()
+	for _, opened := range streams {
+		opened.receiver.HandleClose(nil, nil)
+	}
+	for previousCount := streamCount * watchesPerStream; previousCount > 0; h.tasks, previousCount = h.tasks[1:], h.hub.limiter.totalCount {
+		h.tasks[0].FlushBatch(&rpc.Batch{})
+		if removedCount := previousCount - h.hub.limiter.totalCount; removedCount > maxRemovedCount {
+			t.Fatalf("one turn removed %d watches, expected at most %d", removedCount, maxRemovedCount)
+		}
 	}
 }

@@ -72,9 +72,9 @@ func (x *rangeIndex) appendOverlaps(matches []*group, key, end []byte) []*group 
 	return x.root.appendOverlaps(matches, key, end, math.MaxInt)
 }
 
-// countOverlaps counts the intervals that overlap the range, but may stop at maxCount.
-func (x *rangeIndex) countOverlaps(key, end []byte, maxCount int) int {
-	return len(x.root.appendOverlaps(nil, key, []byte(getExclusiveEnd(key, end)), maxCount))
+// listIntervals returns the intervals that overlap the range, but may stop at maxCount.
+func (x *rangeIndex) listIntervals(key, end []byte, maxCount int) []*group {
+	return x.root.appendOverlaps(nil, key, []byte(getExclusiveEnd(key, end)), maxCount)
 }
 
 // getExclusiveEnd replaces the empty end of a single key.

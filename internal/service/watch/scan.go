@@ -38,7 +38,8 @@ type encodedEvent struct {
 func (s *shard) scanEvents(fromRevision, toRevision int64, visitor Visitor) (nextRevision int64) {
 	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = fromRevision, s.turnCost*eventsPerCostUnit, false, false
 	if s.reader.ScanEvents(fromRevision, toRevision, visitor); s.skippedRange.End != "" {
-		s.visitSkippedRange()
+		s.VisitGap([]byte(s.skippedRange.Key), []byte(s.skippedRange.End))
+		s.skippedRange = Selector{}
 	}
 	if s.isScanStopped {
 		return s.scanRevision
@@ -128,12 +129,6 @@ func (s *shard) skipEvent(key string) {
 	skipped.Key, skipped.End = min(cmp.Or(skipped.Key, key), key), max(skipped.End, key+"\x00")
 }
 
-// visitSkippedRange names no key to a feed, which may lack the permission to read it.
-func (s *shard) visitSkippedRange() {
-	s.addGap([]byte(s.skippedRange.Key), []byte(s.skippedRange.End), wire.AllKeysGap)
-	s.skippedRange = Selector{}
-}
-
 func (s *shard) encodeEvent(event *kv.Event, hasPrevious bool) *encodedEvent {
 	encoded := &s.plain
 	if hasPrevious {
@@ -177,30 +172,47 @@ func (s *shard) addGroupEvent(g *group, event *kv.Event) {
 	d.events, s.roundBytes = append(d.events, encoding...), s.roundBytes+len(encoding)
 }
 
-// VisitGap implements Visitor.
-func (s *shard) VisitGap(key, end []byte) { s.addGap(key, end, wire.FeedGap{Key: key, End: end}) }
-
-// addGap moves the watchers that overlap the range to catch-up, and sends reported to the feeds that do.
-func (s *shard) addGap(key, end []byte, reported wire.FeedGap) {
-	addFeedGap := func(f *feed) {
-		if f.isLive() {
-			f.addGap(reported.Key, reported.End)
-		}
-	}
+// VisitGap implements Visitor. It moves the watchers that overlap the range to catch-up, and reports the overlap to feeds.
+func (s *shard) VisitGap(key, end []byte) {
 	for _, g := range s.moveGroupsToCatchUp(s.index.appendOverlaps(nil, key, end), key, end) {
 		for _, w := range g.liveWatchers {
-			addFeedGap(w.stream.feed)
+			if f := w.stream.feed; f.isLive() {
+				f.addOverlapGap(g, key, end)
+			}
 		}
 	}
 	for _, f := range s.privateFeeds {
-		if f.overlapsPrivateInterval(key, end) {
-			addFeedGap(f)
+		if f.isLive() {
+			f.addPrivateGaps(key, end)
 		}
 	}
 }
 
-func (f *feed) overlapsPrivateInterval(key, end []byte) bool {
-	return f.privateIntervals.countOverlaps(key, end, 1)+f.privatePreviousIntervals.countOverlaps(key, end, 1) > 0
+// addOverlapGap reports only the part of a range that lies in g, because the feed may lack the permission to read its bounds.
+func (f *feed) addOverlapGap(g *group, key, end []byte) {
+	switch {
+	case string(key) == string(wire.AllKeysGap.Key) && string(end) == unboundedEnd, len(end) == 0:
+		f.addGap(key, end)
+	case g.End == "":
+		f.addGap([]byte(g.Key), nil)
+	case getLargerEnd(g.End, string(end)) == g.End:
+		f.addGap([]byte(max(g.Key, string(key))), end)
+	default:
+		f.addGap([]byte(max(g.Key, string(key))), []byte(g.End))
+	}
+}
+
+// addPrivateGaps is addOverlapGap for each private interval.
+func (f *feed) addPrivateGaps(key, end []byte) {
+	for _, hasPrevious := range [...]bool{false, true} {
+		groups := f.getPrivateIntervals(hasPrevious).listIntervals(key, end, maxGapCount)
+		if len(groups) >= maxGapCount {
+			f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
+		}
+		for _, g := range groups {
+			f.addOverlapGap(g, key, end)
+		}
+	}
 }
 
 // moveGroupsToCatchUp requires that all groups overlap the range. It returns those of feeds, which stay live.

@@ -60,7 +60,9 @@ type shard struct {
 	// timerTimes lists the running timers, the earliest last.
 	timerTimes []time.Duration
 
-	streams []*stream
+	// streams includes closedStreams.
+	streams       []*stream
+	closedStreams queue[closedStream]
 	// reader is nil while there is no stream.
 	reader            Reader
 	permissionVersion uint64
@@ -162,6 +164,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 		s.startRound()
 	}
 	s.sendDeliveries()
+	serveQueue(s, &s.closedStreams, s.removeWatches)
 	s.answerWaitingStreams()
 	s.flushFeeds()
 	s.advanceLaggingStreams()
@@ -173,7 +176,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
 	}
-	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams)+len(s.uncheckedStreams) > 0 {
+	if s.isRoundDue() || !s.isRoundComplete() || len(s.dirtyFeeds)+len(s.readyBacklogs)+len(s.deferredStreams)+len(s.uncheckedStreams)+len(s.closedStreams) > 0 {
 		return true
 	}
 	if flushTime != 0 && flushTime <= s.now {

@@ -208,30 +208,37 @@ func (s *stream) removeStream() {
 	if t := s.getTransfer(); t != nil {
 		owner.releasePage(t.page)
 	}
-	var subscriptionIDs []int64
+	closed := closedStream{stream: s}
 	if s.feed != nil {
 		s.feed.dropEvents()
 		owner.releasePage(s.feed.unsentPage)
-		subscriptionIDs = slices.Sorted(maps.Keys(s.feed.subscriptions))
+		closed.subscriptionIDs = slices.Sorted(maps.Keys(s.feed.subscriptions))
 	}
-	s.removeWatches(subscriptionIDs)
+	owner.removeWatches(closed)
 }
 
-// removeWatches continues in later turns if a closed stream has many watches.
-func (s *stream) removeWatches(subscriptionIDs []int64) {
-	for remainingCount := s.shard.limits.TurnCost; len(subscriptionIDs)+len(s.watchers) > 0; remainingCount-- {
-		switch {
+// closedStream is a stream whose watches are being removed. subscriptionIDs are the remaining ones of a feed.
+type closedStream struct {
+	*stream
+	subscriptionIDs []int64
+}
+
+// removeWatches removes a few watches of closed. It queues the rest, so that all closed streams share the cost of one turn.
+func (s *shard) removeWatches(closed closedStream) {
+	const stepsPerTurn = 32
+	for remainingCount := 1 + s.limits.TurnCost/stepsPerTurn; len(closed.subscriptionIDs)+len(closed.watchers) > 0; remainingCount-- {
+		switch s.remainingCost--; {
 		case remainingCount == 0:
-			s.shard.postTask(s.shard.batch, func() { s.removeWatches(subscriptionIDs) })
+			s.closedStreams.pushBack(closed)
 			return
-		case s.feed != nil:
-			s.feed.removeSubscription(subscriptionIDs[0])
-			subscriptionIDs = subscriptionIDs[1:]
+		case closed.feed != nil:
+			closed.feed.removeSubscription(closed.subscriptionIDs[0])
+			closed.subscriptionIDs = closed.subscriptionIDs[1:]
 		default:
-			s.watchers[len(s.watchers)-1].removeWatcher()
+			closed.watchers[len(closed.watchers)-1].removeWatcher()
 		}
 	}
-	s.leaveShard()
+	closed.leaveShard()
 }
 
 func (r *request) releaseGrant(batch *rpc.Batch) {
