@@ -1,0 +1,253 @@
+package flow
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"quorate/internal/platform/budget"
+)
+
+// Class determines how a waiting request is treated under overload.
+type Class uint8
+
+const (
+	// ClassOrdered requests of a client start in the order of their arrival.
+	ClassOrdered Class = iota
+	// ClassUnordered requests start newest first while the queue grows, so that those that start are answered in time.
+	ClassUnordered
+	// ClassEssential is ClassOrdered, except that only the memory limit refuses it.
+	ClassEssential
+)
+
+const (
+	// maxSmallCost is the cost up to which a client without unanswered requests need not wait for others' large ones.
+	maxSmallCost = 4
+	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
+	overloadTimeout = 20 * time.Millisecond
+	sweepInterval   = overloadTimeout / 2
+)
+
+// Request is embedded in its Owner. The exported fields must not change while a Queue has it.
+type Request[Owner any] struct {
+	Owner    Owner
+	ClientID uint64
+	// ClientWeight is the number of independent callers that ClientID stands for. It raises the window, but not the client's share.
+	ClientWeight int
+	Cost         int
+	Class        Class
+	Deadline     time.Duration
+
+	client *client[Owner]
+	// time is that of the arrival while the request waits, and then that of its start.
+	time time.Duration
+}
+
+type client[Owner any] struct {
+	id                        uint64
+	weight                    int
+	inflightCost, waitingCost int
+	waiting                   []*Request[Owner]
+	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
+	finishTag         int
+	isReady, isListed bool
+}
+
+// Queue holds the requests that do not fit in its window, and serves their clients by self-clocked fair queuing (Golestani, 1994).
+// A client never has more in flight than it leaves free, so one alone delays no other. The zero value needs Initialize.
+// It is not safe for concurrent use. After each call of AddRequest or FinishRequest, the owner drains TakeStarted and then TakeRefused.
+type Queue[Owner any] struct {
+	window   window
+	detector overloadDetector
+	// maxWaitingCost bounds the memory, also in an outage.
+	maxWaitingCost                           int
+	inflightCount, inflightCost, waitingCost int
+	clientWeight, virtualTime                int
+	// clients has those with a waiting or unanswered request.
+	clients map[uint64]*client[Owner]
+	// A client with waiting requests is in listed. It is also in ready, unless it waits for a response of its own.
+	ready         clientHeap[Owner]
+	listed, spare []*client[Owner]
+	sweepTime     time.Duration
+}
+
+// Initialize must precede any other method.
+func (q *Queue[Owner]) Initialize(maxWaitingCost int) {
+	q.window.size, q.maxWaitingCost, q.clients = idleWindowSize, maxWaitingCost, map[uint64]*client[Owner]{}
+}
+
+// GetSizes returns the window, and the cost of the waiting requests.
+func (q *Queue[Owner]) GetSizes() (windowSize, waitingCost int) {
+	return int(q.window.size), q.waitingCost
+}
+
+// Verdict is the result of AddRequest.
+type Verdict uint8
+
+// A started request needs FinishRequest. A waiting one is returned by one of the Take methods.
+const (
+	Started Verdict = iota
+	Waiting
+	Refused
+)
+
+// AddRequest starts, queues or refuses r.
+func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict {
+	c := q.acquireClient(r)
+	r.client, r.time = c, now
+	q.detector.arrivedCost += r.Cost
+	if len(c.waiting) == 0 && len(q.ready) == 0 && q.canStart(r) {
+		q.startRequest(now, r)
+		return Started
+	}
+	if !budget.IsWithinShare(c.waitingCost+r.Cost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
+		q.releaseIdleClient(c)
+		return Refused
+	}
+	c.waiting = append(c.waiting, r)
+	c.waitingCost += r.Cost
+	q.waitingCost += r.Cost
+	if !c.isListed {
+		c.isListed, q.listed = true, append(q.listed, c)
+	}
+	if len(c.waiting) == 1 {
+		q.markReady(c)
+	}
+	return Waiting
+}
+
+// FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
+func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
+	c := r.client
+	c.inflightCost -= r.Cost
+	q.inflightCost -= r.Cost
+	q.inflightCount--
+	q.window.recordResponse(now, r.time, q.clientWeight, q.inflightCost)
+	q.detector.recordResponse(now, r.Cost)
+	if !c.isReady {
+		c.finishTag = max(c.finishTag, q.virtualTime) + responseBytes/bytesPerCost
+	}
+	q.markReady(c)
+	q.releaseIdleClient(c)
+}
+
+func (q *Queue[Owner]) canStart(r *Request[Owner]) bool {
+	size, ownCost := q.window.size, r.client.inflightCost
+	return float64(q.inflightCost+ownCost) < size || (ownCost == 0 && r.Cost <= maxSmallCost && float64(q.inflightCount) < size)
+}
+
+func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
+	q.inflightCount++
+	q.inflightCost += r.Cost
+	q.window.usedSize, r.time = max(q.window.usedSize, q.inflightCost+r.client.inflightCost), now
+	r.client.inflightCost += r.Cost
+}
+
+// TakeStarted starts the next request that fits in the window, or returns nil.
+func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
+	for len(q.ready) > 0 {
+		c := q.ready[0]
+		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
+		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {
+			return nil
+		}
+		heap.Pop(&q.ready)
+		if c.isReady = false; !canStart {
+			c.finishTag = min(c.finishTag, q.virtualTime)
+			q.releaseIdleClient(c)
+			continue
+		}
+		q.virtualTime = max(q.virtualTime, c.finishTag)
+		r := q.removeWaiting(c, q.detector.isGrowing() && c.waiting[len(c.waiting)-1].Class == ClassUnordered)
+		q.startRequest(now, r)
+		q.markReady(c)
+		return r
+	}
+	return nil
+}
+
+// TakeRefused appends the requests that would be answered too late. Only a response makes it refuse any:
+// while nothing is served, the cause is an outage, and the requests may still be answered in time.
+func (q *Queue[Owner]) TakeRefused(now time.Duration, refused []*Request[Owner]) []*Request[Owner] {
+	if len(q.listed) == 0 || now != q.detector.responseTime || now-q.sweepTime < sweepInterval {
+		return refused
+	}
+	q.sweepTime = now
+	isOverloaded := q.detector.isOverloaded(now)
+	return q.takeMatching(refused, func(r *Request[Owner]) bool {
+		// The next response, which frees a credit, can take as long as the request itself.
+		return r.Class != ClassEssential && (now+3*q.window.expectedLatency > r.Deadline || (isOverloaded && now-r.time > overloadTimeout))
+	})
+}
+
+// TakeAll returns all waiting requests.
+func (q *Queue[Owner]) TakeAll() []*Request[Owner] {
+	return q.takeMatching(nil, func(*Request[Owner]) bool { return true })
+}
+
+// takeMatching appends each client's oldest requests while they match.
+func (q *Queue[Owner]) takeMatching(taken []*Request[Owner], isMatch func(*Request[Owner]) bool) []*Request[Owner] {
+	q.listed = slices.DeleteFunc(q.listed, func(c *client[Owner]) bool {
+		for len(c.waiting) > 0 && isMatch(c.waiting[0]) {
+			taken = append(taken, q.removeWaiting(c, false))
+		}
+		c.isListed = len(c.waiting) > 0
+		q.releaseIdleClient(c)
+		return !c.isListed
+	})
+	return taken
+}
+
+func (q *Queue[Owner]) removeWaiting(c *client[Owner], isNewest bool) (r *Request[Owner]) {
+	if lastIndex := len(c.waiting) - 1; isNewest || lastIndex == 0 {
+		r, c.waiting[lastIndex], c.waiting = c.waiting[lastIndex], nil, c.waiting[:lastIndex]
+	} else {
+		r, c.waiting[0], c.waiting = c.waiting[0], nil, c.waiting[1:]
+	}
+	c.waitingCost -= r.Cost
+	q.waitingCost -= r.Cost
+	return r
+}
+
+func (q *Queue[Owner]) markReady(c *client[Owner]) {
+	if !c.isReady && len(c.waiting) > 0 {
+		c.isReady, c.finishTag = true, max(c.finishTag, q.virtualTime)+c.waiting[0].Cost
+		heap.Push(&q.ready, c)
+	}
+}
+
+func (q *Queue[Owner]) acquireClient(r *Request[Owner]) *client[Owner] {
+	c := q.clients[r.ClientID]
+	if c != nil {
+		return c
+	}
+	if lastIndex := len(q.spare) - 1; lastIndex >= 0 {
+		c, q.spare = q.spare[lastIndex], q.spare[:lastIndex]
+	} else {
+		c = new(client[Owner])
+	}
+	c.id, c.weight, c.finishTag = r.ClientID, max(r.ClientWeight, 1), 0
+	q.clients[c.id] = c
+	q.clientWeight += c.weight
+	return c
+}
+
+func (q *Queue[Owner]) releaseIdleClient(c *client[Owner]) {
+	if c.inflightCost == 0 && !c.isListed && !c.isReady {
+		delete(q.clients, c.id)
+		q.clientWeight, q.spare = q.clientWeight-c.weight, append(q.spare, c)
+	}
+}
+
+// clientHeap implements heap.Interface.
+type clientHeap[Owner any] []*client[Owner]
+
+func (h clientHeap[Owner]) Len() int           { return len(h) }
+func (h clientHeap[Owner]) Less(i, j int) bool { return h[i].finishTag < h[j].finishTag }
+func (h clientHeap[Owner]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *clientHeap[Owner]) Push(c any)        { *h = append(*h, c.(*client[Owner])) }
+
+func (h *clientHeap[Owner]) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
