@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -10,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/platform/clock"
+	"quorate/internal/proxy/route"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -21,17 +22,21 @@ const (
 	// unhealthyTimeout without a working upstream makes downstream proxies look for another one.
 	// It outlasts a failover and an election, so that neither moves them.
 	unhealthyTimeout = 2 * time.Second
+	// failureInterval separates the searches for calls to fail.
+	failureInterval = 200 * time.Millisecond
 )
 
 const noReplicaText = "quorate proxy: no replica is available"
 
 // upstreamState is what the routes have learned about the cluster.
 type upstreamState struct {
-	// status is that of the primary route's last probe.
-	status    atomic.Pointer[batchrpc.Status]
-	endpoints atomic.Pointer[[]endpoint]
-	// successTime is the clock.ReadMonotonic at which an upstream last proved to work, or that of the start.
-	successTime atomic.Int64
+	status atomic.Pointer[batchrpc.Status]
+	// outage is route.Router.Outage. probeTime is the start of the active upstream's pending probe, or 0.
+	outage, probeTime atomic.Int64
+	// clockOffset is route.Router.ClockOffset.
+	clockOffset atomic.Int64
+	// failureTime is that of the latest failCalls. Only the routing uses it.
+	failureTime time.Duration
 	// unavailableError means that the call was not sent. It names the last failure.
 	unavailableError atomic.Pointer[error]
 }
@@ -39,16 +44,11 @@ type upstreamState struct {
 func (s *upstreamState) initializeState() {
 	s.status.Store(&batchrpc.Status{AuthEpoch: -1})
 	s.unavailableError.Store(new(status.Error(codes.Unavailable, noReplicaText)))
-	s.recordSuccess()
 }
 
-func (s *upstreamState) recordSuccess() { s.successTime.Store(int64(clock.ReadMonotonic())) }
-
-func (s *upstreamState) getTimeSinceSuccess() time.Duration {
-	return clock.ReadMonotonic() - time.Duration(s.successTime.Load())
+func (s *upstreamState) isAvailable() bool {
+	return time.Duration(s.outage.Load()) < unavailableTimeout
 }
-
-func (s *upstreamState) isAvailable() bool { return s.getTimeSinceSuccess() < unavailableTimeout }
 
 func (s *upstreamState) checkAvailability(requiresLeader bool) error {
 	if s.isAvailable() {
@@ -65,10 +65,11 @@ func (s *upstreamState) getUnavailableError(requiresLeader bool) error {
 	return *s.unavailableError.Load()
 }
 
-func (p *Proxy) recordFailure(target endpoint, err error) {
+func (p *Proxy) recordFailure(address string, err error) {
+	p.resolutionRequests.NotifyWaiter()
 	p.unavailableError.Store(new(status.Errorf(codes.Unavailable, "%s: %v", noReplicaText, err)))
 	if !p.isAvailable() {
-		p.options.Logger.Warn("replica is not available", "endpoint", target.address, "error", err)
+		p.options.Logger.Warn("replica is not available", "endpoint", address, "error", err)
 	}
 }
 
@@ -77,44 +78,57 @@ func (p *Proxy) recordRefusal() error {
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }
 
-func (p *Proxy) recordStatus(ctx context.Context, route *readRoute, latest *batchrpc.Status) {
-	if p.recordSuccess(); route != p.getPrimaryRoute() {
-		return
+// getRefusal returns the error of a call that a lane has not started.
+func (p *Proxy) getRefusal(requiresLeader bool) error {
+	if err := p.checkAvailability(requiresLeader); err != nil {
+		return err
 	}
+	return p.recordRefusal()
+}
+
+// recordAvailability publishes the results of a step of router.
+func (p *Proxy) recordAvailability(batch *rpc.Batch, router *route.Router) {
+	p.outage.Store(int64(router.Outage))
+	p.probeTime.Store(int64(router.Active.GetPendingProbeTime()))
+	if p.clockOffset.Swap(int64(router.ClockOffset)) != int64(router.ClockOffset) {
+		for _, l := range p.listLanes() {
+			l.setClockOffset(router.ClockOffset)
+		}
+	}
+	if router.Status != nil {
+		p.recordStatus(router.Status)
+	}
+	if now := batch.GetPollTime(); !p.isAvailable() && now-p.failureTime >= failureInterval {
+		p.failureTime = now
+		p.failCalls(batch)
+	}
+}
+
+func (p *Proxy) recordStatus(latest *batchrpc.Status) {
 	previous := p.status.Swap(latest)
-	if latest.LeaderAddress != previous.LeaderAddress {
-		p.writeRoute.leaderChanges.NotifyWaiter()
-	}
 	if !slices.Equal(latest.MemberAddresses, previous.MemberAddresses) {
-		go p.refreshEndpoints(ctx)
+		p.resolutionRequests.NotifyWaiter()
 	}
 	if p.identity != nil && (latest.AuthEpoch != previous.AuthEpoch || latest.Header.ClusterID != previous.Header.ClusterID) {
 		p.identity.refreshRequests.NotifyWaiter()
 	}
 }
 
-// monitorAvailability fails the waiting calls and the streams while no upstream is available.
-func (p *Proxy) monitorAvailability(ctx context.Context) {
-	for clock.SleepUnlessDone(ctx, max(unavailableTimeout-p.getTimeSinceSuccess(), probeInterval)) {
-		if p.isAvailable() {
-			continue
-		}
-		var batch rpc.Batch
-		p.session.FailCalls(&batch, rpctypes.ErrGRPCTimeout)
-		for _, route := range p.readRoutes {
-			route.channel.FailWaiting(&batch)
-		}
-		p.writeRoute.channel.FailWaiting(&batch)
-		p.keepAlives.failAll(&batch, p.getUnavailableError)
-		batch.Flush()
-		p.watches.Hub.CheckAvailability()
+// failCalls ends the waiting calls and the streams, because no upstream is available.
+func (p *Proxy) failCalls(batch *rpc.Batch) {
+	p.session.FailCalls(batch, rpctypes.ErrGRPCTimeout)
+	for _, l := range p.listLanes() {
+		l.failWaiting(batch)
 	}
+	p.renewals.FailWaiting(batch)
+	p.keepAlives.failAll(batch, p.getUnavailableError)
+	p.watches.Hub.CheckAvailability()
 }
 
 // waitForLink returns any open link, which the caller must release.
 func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
-	for route := p.readRoutes[info.GetConnectionID()%uint64(len(p.readRoutes))]; ; time.Sleep(retryDelay) {
-		if l := route.acquireLink(); l != nil {
+	for ; ; time.Sleep(retryDelay) {
+		if l := p.acquireActiveLink(int(uint16(info.GetConnectionID()))); l != nil {
 			return l, nil
 		}
 		if err := p.checkAvailability(requiresLeader(info)); err != nil {
@@ -125,7 +139,7 @@ func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 
 // CheckReady returns nil if a read barrier succeeds on a replica.
 func (p *Proxy) CheckReady(ctx context.Context) error {
-	l := p.getPrimaryRoute().acquireLink()
+	l := p.routing.active.Load().getControlLink().acquireReference()
 	if l == nil {
 		return p.getUnavailableError(false)
 	}
@@ -139,11 +153,14 @@ func (p *Proxy) handleProbe(batch *rpc.Batch, call rpc.Call, request []byte) {
 	switch own := *p.status.Load(); {
 	case call.GetMetadata(separateMetadataKey) != "":
 		p.acceptCall(batch, call, forwardedProbeMethod, request)
-	case own.Tier == 0 || p.getTimeSinceSuccess() > unhealthyTimeout:
+	case own.Tier == 0 || time.Duration(p.outage.Load()) > unhealthyTimeout:
 		call.Fail(batch, p.getUnavailableError(false))
 	default:
-		own.Tier++
-		own.Load, own.ReadLatency = p.load.MeasureLoad(clock.ReadMonotonic())
+		now := batch.ReadClock()
+		own.Tier, own.Zone, own.ProxyID, own.Clock = own.Tier+1, p.options.Zone, p.id, now+time.Duration(p.clockOffset.Load())
+		own.Load, own.ReadLatency = p.load.MeasureLoad(now)
+		// During an election no read completes, and the downstream proxy must not take this one for a faster alternative.
+		own.ReadLatency = max(own.ReadLatency, now-cmp.Or(time.Duration(p.probeTime.Load()), now))
 		call.Reply(batch, own.Encode())
 	}
 }

@@ -26,21 +26,15 @@ type batchedClient interface {
 }
 
 func (c *forwardedCall) fitsBatch() bool {
-	if c.method == renewMethod {
-		return true
-	}
 	return c.method.isBatched() && len(c.request) <= maxBatchedReadBytes && c.client.GetMetadata(separateMetadataKey) == "" &&
 		(c.isSerializable || !c.proxy.largeReads.expectsLargeResponse(c.caller.ClientID))
 }
 
 // sendInBatch sends a read or a renewal. The session sends the writes.
 func (c *forwardedCall) sendInBatch(batch *rpc.Batch) {
-	var channel *batchrpc.Channel
-	if c.method == renewMethod {
-		channel, c.route = c.proxy.selectRenewalChannel(batch)
-	} else {
-		c.route = c.proxy.selectReadRoute(batch)
-		channel = &c.route.channel
+	channel := &c.proxy.renewals
+	if c.method != renewMethod {
+		channel = &c.lane.channel
 	}
 	if c.isSerializable {
 		c.requiredRevision = c.proxy.session.GetWriteRevision()
@@ -50,7 +44,7 @@ func (c *forwardedCall) sendInBatch(batch *rpc.Batch) {
 
 // GetRequest implements batchrpc.Exchange.
 func (c *forwardedCall) GetRequest() batchrpc.Request {
-	return batchrpc.Request{Kind: c.method.kind, Caller: &c.caller, Body: c.request}
+	return batchrpc.Request{Kind: c.method.kind, Caller: &c.caller, Body: c.request, Deadline: c.queued.Deadline}
 }
 
 // NotifyAbandoned implements batchrpc.WriteHandler.
@@ -65,9 +59,8 @@ func (c *forwardedCall) AwaitsOutcome() bool {
 
 // HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.
 func (c *forwardedCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
-	isRead := c.method == rangeMethod || c.method == readTxnMethod
-	if isRead {
-		batch.RecordUpstreamResponse(c.acceptTime)
+	if response.Form != batchrpc.FormRetry {
+		c.responseBytes = len(response.Body)
 	}
 	switch {
 	case response.Form == batchrpc.FormRetry:
@@ -87,7 +80,7 @@ func (c *forwardedCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 	case response.Form > batchrpc.FormKeyValue:
 		c.failAttempt(batch, response.GetError())
 	default:
-		if isRead {
+		if c.method.kind.IsRead() {
 			c.proxy.largeReads.recordResponse(c.caller.ClientID, len(response.Body))
 		}
 		c.passResponse(batch, response)
@@ -111,9 +104,6 @@ func reportsMissingLease(renewal *batchrpc.Response) bool {
 func (c *forwardedCall) passResponse(batch *rpc.Batch, response *batchrpc.Response) {
 	if c.caller.RequiresBarrier {
 		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
-	}
-	if !c.isSerializable || c.caller.RequiresBarrier {
-		c.proxy.recordProgress(batch, c.route)
 	}
 	parts := messagePool.Get().(*messageParts)
 	*parts = messageParts{response.AppendPrefix(parts[0][:0], c.key), response.Body, response.GetSuffix()}

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -57,16 +58,18 @@ type forwardedCall struct {
 	caller  batchrpc.Caller
 	request []byte
 	// key is that of a Range, and aliases request.
-	key        []byte
-	acceptTime time.Duration
-	// route is that of the latest attempt, or nil if it used the channel of the writes.
-	route *readRoute
+	key []byte
+	// lane is set while the call waits for credit or holds it. responseBytes is that of lane.finishCall.
+	lane          *lane
+	queued        flow.Request[queuedCall]
+	responseBytes int
 	// requiredRevision is the result of Session.GetWriteRevision before the latest attempt of a serializable read.
 	requiredRevision int64
-	// reservedBytes is the call's charge in Proxy.calls, if isAdmitted.
-	reservedBytes                       int
-	streamCount, tokenReplacementCount  int
-	isAdmitted, isWrite, isSerializable bool
+	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
+	dedicatedCost                      int
+	dedicatedClient                    flow.Client
+	streamCount, tokenReplacementCount int
+	isWrite, isSerializable            bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt did skip one.
 	skipsCanceledWrites, followsCanceledWrite bool
 }
@@ -82,7 +85,7 @@ func (p *Proxy) newUnaryHandler(m *method) rpc.UnaryHandler {
 func (p *Proxy) acceptCall(batch *rpc.Batch, client callClient, m *method, request []byte) *forwardedCall {
 	c := callPool.Get().(*forwardedCall)
 	c.proxy, c.client, c.method, c.skipsCanceledWrites = p, client, m, m.isIndependent
-	c.request, c.acceptTime = append(c.request, request...), batch.GetPollTime()
+	c.request = append(c.request, request...)
 	if m.isRepeatable {
 		batch.Defer((*acceptedCall)(c))
 	} else {
@@ -119,7 +122,13 @@ func (c *forwardedCall) classifyRequest() error {
 		}
 		if summary := request.SummarizeOperations(); summary.PutCount+summary.DeleteCount == 0 {
 			c.method, c.isSerializable = readTxnMethod, summary.IsSerializable
+		} else if summary.PutCount == 0 {
+			c.queued.Class = flow.ClassEssential
 		}
+	}
+	// A refused release would leave its lock held, and a worker without a lease can do nothing.
+	if kind := c.method.kind; kind == batchrpc.KindDelete || kind == batchrpc.KindRevoke || kind == batchrpc.KindGrant {
+		c.queued.Class = flow.ClassEssential
 	}
 	if c.isWrite = c.method.kind.IsWrite(); c.isWrite && len(c.request) > wire.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
@@ -127,17 +136,52 @@ func (c *forwardedCall) classifyRequest() error {
 	return nil
 }
 
-// admitCall is the one point at which a call is refused for overload. Nothing has been numbered or sent yet.
+// admitCall starts the call, or queues it for credit. Nothing has been numbered or sent yet, so a refusal is definite.
 func (c *forwardedCall) admitCall(batch *rpc.Batch) {
-	// A keepalive stream limits its renewals itself, by flow control.
-	if p := c.proxy; c.method != renewMethod {
-		c.reservedBytes = len(c.request)
-		if c.isAdmitted = p.calls.reserveCall(c.caller.ClientID, c.reservedBytes); !c.isAdmitted {
-			c.failCall(batch, p.recordRefusal())
-			return
-		}
+	switch {
+	case c.method == renewMethod:
+		// A keepalive stream limits its renewals itself, by flow control.
+		c.startAttempt(batch)
+	case c.isWrite:
+		c.enterLane(batch, c.proxy.writes)
+	case c.fitsBatch():
+		c.queued.Class = flow.ClassUnordered
+		c.enterLane(batch, c.proxy.getReadLane(batch))
+	case c.reserveDedicatedCall(batch):
+		c.startAttempt(batch)
 	}
-	c.startAttempt(batch)
+}
+
+func (c *forwardedCall) enterLane(batch *rpc.Batch, l *lane) {
+	c.lane, c.responseBytes = l, -1
+	c.queued.Owner, c.queued.ClientID, c.queued.Cost = c, c.caller.ClientID, flow.ComputeCost(len(c.request))
+	if remaining, hasDeadline := rpc.GetRemainingTime(c.client); hasDeadline {
+		c.queued.Deadline = batch.ReadClock() + remaining
+	}
+	l.submitCall(batch, &c.queued)
+}
+
+func (c *forwardedCall) refuseCall(batch *rpc.Batch) {
+	c.lane = nil
+	c.failCall(batch, c.proxy.getRefusal(c.caller.RequiresLeader))
+}
+
+func (c *forwardedCall) returnCredit(batch *rpc.Batch) {
+	if l := c.lane; l != nil {
+		c.lane = nil
+		l.finishCall(batch, &c.queued, c.responseBytes)
+	}
+}
+
+// reserveDedicatedCall returns false if it has refused the call.
+func (c *forwardedCall) reserveDedicatedCall(batch *rpc.Batch) bool {
+	path, cost := rpc.GetClientPath(c.client), flow.ComputeCost(len(c.request))
+	if c.dedicatedClient = (flow.Client{SenderID: path[0], WorkerID: path[1]}); !c.proxy.dedicatedCalls.reserveCost(c.dedicatedClient, cost) {
+		c.refuseCall(batch)
+		return false
+	}
+	c.dedicatedCost = cost
+	return true
 }
 
 // startAttempt orders the call among the proxy's writes. A write gets the next number. Any other call
@@ -181,7 +225,7 @@ func (c *forwardedCall) sendAttempt(batch *rpc.Batch) {
 	switch {
 	case c.stream != nil:
 		c.stream.sendAttempt(batch)
-	case c.fitsBatch():
+	case c.lane != nil || c.method == renewMethod:
 		c.sendInBatch(batch)
 	default:
 		c.sendSeparately(batch)
@@ -237,8 +281,8 @@ func (c *forwardedCall) failCall(batch *rpc.Batch, err error) {
 
 // releaseCall is the last use of c.
 func (c *forwardedCall) releaseCall(batch *rpc.Batch) {
-	if c.isAdmitted {
-		c.proxy.calls.releaseCall(c.caller.ClientID, c.reservedBytes)
+	if c.returnCredit(batch); c.dedicatedCost != 0 {
+		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
 	}
 	if c.stream != nil {
 		c.stream.releaseStream(batch)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
 )
 
@@ -23,9 +24,9 @@ func TestRecycledCallKeepsNoLargeBuffer(t *testing.T) {
 
 func TestRefusedLoginEndsNoWatch(t *testing.T) {
 	router := rpc.NewRouter()
-	p := testutil.RequireResult(New(t.Context(), router, Options{}))(t)
+	p := testutil.RequireResult(New(t.Context(), router, Options{Pollers: reactortest.StartGroup(t)}))(t)
 	defer p.watches.Hub.Stop()
-	p.calls.capacity = 0
+	p.dedicatedCalls.limit = 0
 	_, err := pb.NewAuthClient(p.localConn).Authenticate(t.Context(), &pb.AuthenticateRequest{})
 	if status.Code(rpctypes.Error(err)) != codes.Unavailable || !strings.Contains(err.Error(), "too many requests") {
 		t.Errorf("the login returned %v, expected a refusal that etcd's client keeps as Unavailable", err)

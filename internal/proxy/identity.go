@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,9 @@ import (
 
 // minTokenInterval limits the token requests of a host whose certificate names no user.
 const minTokenInterval = 250 * time.Millisecond
+
+// tokenResolutionTimeout is short, because calls may wait for the token. The last known addresses then apply.
+const tokenResolutionTimeout = 200 * time.Millisecond
 
 var issueTokenMethod = rpc.NewMethod(batchrpc.IssueTokenMethod)
 
@@ -111,14 +116,16 @@ func (i *lentIdentity) resumeWaiters() {
 
 func (i *lentIdentity) requestToken(ctx context.Context) (token string, ttl time.Duration, err error) {
 	p := i.proxy
-	endpoints := p.listEndpoints(nil)
-	if status := p.status.Load(); status.Tier != replicaTier {
-		endpoints = resolveEndpoints(ctx, status.MemberAddresses, true)
-		shuffleEndpoints(endpoints)
+	status := p.status.Load()
+	names := status.MemberAddresses
+	if status.Tier == batchrpc.ReplicaTier {
+		names = slices.Concat(p.options.Endpoints, names)
 	}
+	endpoints := p.resolver.resolveNames(ctx, slices.Compact(slices.Sorted(slices.Values(names))), tokenResolutionTimeout)
+	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	ctx, cancel := context.WithTimeout(ctx, unavailableTimeout)
 	defer cancel()
-	replica := p.findLink(ctx, endpoints, 0)
+	replica := p.findReplica(ctx, endpoints)
 	if replica == nil {
 		return "", 0, errors.New("no replica is reachable at its advertised client address")
 	}

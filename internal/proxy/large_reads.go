@@ -6,6 +6,8 @@ const (
 	// From minLargeReadBytes on, a response costs less in a call of its own than in a batch, which copies it twice more.
 	minLargeReadBytes = 16 << 10
 	minLargeReadCount = 8
+	// clientBucketCount is large enough that clients rarely share a counter.
+	clientBucketCount = 4096
 )
 
 // largeReadPredictor counts each client's consecutive large responses. While a client has only

@@ -1,10 +1,12 @@
 package proxy
 
 import (
+	"math"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -13,6 +15,10 @@ import (
 // maxMergedRequestBytes admits every request and caller that a proxy sends. A message
 // above the upstream's limit would end the stream that all clients share, at every attempt.
 const maxMergedRequestBytes = wire.MaxRequestBytes + 2*maxMetadataBytes
+
+// downstreamWeight is the flow.Request.ClientWeight of a proxy. It is below the usual number of its
+// workers, so that the queue of an overload forms here, where it is fair among the hosts, and not in a replica.
+const downstreamWeight = 4
 
 // downstreamProxy merges the batches of another proxy into this one's. It decodes no request or response.
 type downstreamProxy struct {
@@ -28,9 +34,9 @@ type mergedRequest struct {
 	id         uint64
 	request    batchrpc.Request
 	caller     batchrpc.Caller
-	budget     *callBudget
-	// route is set for a renewal on a readRoute, whose response needs a quorum.
-	route *readRoute
+	// lane is nil for a renewal.
+	lane   *lane
+	queued flow.Request[queuedCall]
 }
 
 var mergedRequestPool = sync.Pool{New: func() any { return new(mergedRequest) }}
@@ -40,86 +46,99 @@ func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Ha
 }
 
 func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
-	p := d.proxy
-	reads, isAvailable := &p.selectReadRoute(batch).channel, p.isAvailable()
 	for index, request := range requests {
 		id := firstID + uint64(index)
-		if !isAvailable {
-			d.stream.Respond(batch, id, batchrpc.Response{Form: batchrpc.FormRetry})
+		if len(request.Body)+len(request.Caller.Token)+len(request.Caller.Host) > maxMergedRequestBytes {
+			d.stream.Respond(batch, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
 			continue
 		}
-		budget := d.admitRequest(batch, id, &request)
-		if budget == nil {
-			continue
+		m := mergedRequestPool.Get().(*mergedRequest)
+		request.Body = append(m.request.Body, request.Body...)
+		m.downstream, m.id, m.request, m.caller = d, id, request, *request.Caller
+		m.caller.ClientID, m.request.Caller = d.clientID, &m.caller
+		if request.Kind.IsWrite() {
+			// A replica refuses the writes of the heaviest worker, and uses 32 bits of its ID. Reads share one caller, whose token it then resolves once.
+			m.caller.ClientID = d.clientID<<16 | request.Caller.ClientID&math.MaxUint16
 		}
-		merged := mergedRequestPool.Get().(*mergedRequest)
-		request.Body = append(merged.request.Body, request.Body...)
-		*merged = mergedRequest{downstream: d, id: id, request: request, caller: *request.Caller, budget: budget}
-		merged.caller.ClientID, merged.request.Caller = d.clientID, &merged.caller
-		switch {
-		case request.IsHarmfulWhenLate():
-			batch.Defer(merged)
-		case request.Kind.IsWrite() || request.Kind == batchrpc.KindRegister:
-			p.writeRoute.channel.Send(batch, merged)
-		default:
-			reads.Send(batch, merged)
+		m.admitRequest(batch)
+	}
+}
+
+func (m *mergedRequest) admitRequest(batch *rpc.Batch) {
+	p, clientID := m.downstream.proxy, m.downstream.clientID
+	m.queued = flow.Request[queuedCall]{Owner: m, ClientID: clientID, ClientWeight: downstreamWeight, Cost: flow.ComputeCost(len(m.request.Body))}
+	switch {
+	case m.request.Kind.IsRead():
+		m.lane, m.queued.Deadline = p.getReadLane(batch), m.request.Deadline
+		m.lane.submitCall(batch, &m.queued)
+	case m.request.Kind != batchrpc.KindRenew:
+		// The first proxy has numbered the write, and would have to send it and all later ones again.
+		m.lane, m.queued.Class = p.writes, flow.ClassEssential
+		if m.request.Deadline = 0; m.request.IsHarmfulWhenLate() {
+			m.request.Deadline = batch.GetPollTime() + batchrpc.MaxUnnumberedDelay
 		}
+		m.lane.submitCall(batch, &m.queued)
+	case p.renewalCalls.reserveCost(flow.Client{SenderID: clientID}, m.queued.Cost):
+		m.startAttempt(batch)
+	default:
+		m.refuseCall(batch)
+	}
+}
+
+func (m *mergedRequest) startAttempt(batch *rpc.Batch) {
+	switch {
+	case !m.downstream.proxy.isAvailable():
+		m.HandleResponse(batch, &batchrpc.Response{Form: batchrpc.FormRetry})
+	case m.request.HasExpired(batch.GetPollTime()):
+		m.HandleResponse(batch, new(batchrpc.NewDroppedResponse(m.request.Kind)))
+	case m.request.IsHarmfulWhenLate():
+		batch.Defer(m)
+	default:
+		m.lane.channel.Send(batch, m)
 	}
 }
 
 // FlushBatch sends a request that IsHarmfulWhenLate, once the input that arrived with it has been parsed.
 func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
-	switch p := m.downstream.proxy; {
+	switch {
 	case m.downstream.stream.HasSenderMoved():
 		m.HandleResponse(batch, new(batchrpc.NewDroppedResponse(m.request.Kind)))
-	case m.request.Kind.IsWrite():
-		p.writeRoute.channel.Send(batch, m)
+	case m.lane != nil:
+		m.lane.channel.Send(batch, m)
 	default:
-		var channel *batchrpc.Channel
-		channel, m.route = p.selectRenewalChannel(batch)
-		channel.Send(batch, m)
+		m.downstream.proxy.renewals.Send(batch, m)
 	}
 }
 
-// admitRequest returns the budget in which it has reserved request, or answers it and returns nil. A refused write
-// that has a number goes on as a no-op: an earlier copy may have been executed, and later writes wait for its number.
-func (d *downstreamProxy) admitRequest(batch *rpc.Batch, id uint64, request *batchrpc.Request) *callBudget {
-	if len(request.Body)+len(request.Caller.Token)+len(request.Caller.Host) > maxMergedRequestBytes {
-		d.stream.Respond(batch, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
-		return nil
+// refuseCall gives a numbered write no outcome, because an earlier copy may have been executed.
+func (m *mergedRequest) refuseCall(batch *rpc.Batch) {
+	response := batchrpc.Response{Form: batchrpc.FormRetry}
+	if p := m.downstream.proxy; p.isAvailable() && m.lane != nil && m.request.Number.SessionID == 0 {
+		response = batchrpc.NewErrorResponse(p.recordRefusal())
 	}
-	p := d.proxy
-	budget := &p.calls
-	if request.Kind == batchrpc.KindRenew {
-		budget = &p.renewalCalls
-	}
-	if budget.reserveCall(d.clientID, len(request.Body)) {
-		return budget
-	}
-	refusal := batchrpc.NewErrorResponse(p.recordRefusal())
-	if request.Number.SessionID != 0 {
-		if p.noOpCalls.reserveCall(d.clientID, 0) {
-			request.Kind, request.Body = batchrpc.KindNoOp, nil
-			return &p.noOpCalls
-		}
-		refusal = batchrpc.Response{Form: batchrpc.FormRetry}
-	}
-	d.stream.Respond(batch, id, refusal)
-	return nil
+	m.passResponse(batch, &response)
 }
 
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
 func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
-	if response.Form == batchrpc.FormMessage {
-		m.downstream.proxy.recordProgress(batch, m.route)
+	switch {
+	case m.lane == nil:
+		m.downstream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: m.queued.ClientID}, m.queued.Cost)
+	case response.Form == batchrpc.FormRetry || response.Form == batchrpc.FormUnknownSession:
+		m.lane.finishCall(batch, &m.queued, -1)
+	default:
+		m.lane.finishCall(batch, &m.queued, len(response.Body))
 	}
-	if kind := m.request.Kind; kind == batchrpc.KindRange || kind == batchrpc.KindReadTxn {
+	m.passResponse(batch, response)
+}
+
+func (m *mergedRequest) passResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	if m.request.Kind.IsRead() {
 		m.downstream.stream.RespondToRead(batch, m.id, *response)
 	} else {
 		m.downstream.stream.Respond(batch, m.id, *response)
 	}
-	m.budget.releaseCall(m.caller.ClientID, len(m.request.Body))
 	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
 		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}
 		mergedRequestPool.Put(m)

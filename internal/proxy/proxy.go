@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quorate/internal/platform/budget"
-	"quorate/internal/platform/eventloop"
+	"quorate/internal/platform/clock"
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/lock"
 	"quorate/internal/transport/batchrpc"
@@ -56,6 +56,8 @@ type Options struct {
 	HistoryBytes int
 	// OutputBudget bounds the responses that clients have not read.
 	OutputBudget *budget.Budget
+	// Zone makes the proxy prefer upstreams that have the same.
+	Zone string
 	// RebalanceInterval is the mean time between comparisons of the upstream's load with that of another.
 	RebalanceInterval time.Duration
 	// StallTimeout and ProgressInterval are those of watch.Options.
@@ -67,8 +69,15 @@ type Options struct {
 type Proxy struct {
 	options Options
 	upstreamState
-	readRoutes []*readRoute
-	writeRoute writeRoute
+	// id is batchrpc.Status.ProxyID.
+	id                 int64
+	routing            *routing
+	resolver           resolver
+	resolutionRequests rpc.WakeSignal
+	// reads has a lane for each poller. One lane carries all writes, in order.
+	reads      []*lane
+	writes     *lane
+	renewals   batchrpc.Channel
 	session    *batchrpc.Session
 	identity   *lentIdentity
 	methods    methodCache
@@ -78,12 +87,11 @@ type Proxy struct {
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
 
-	// Renewals and no-ops have budgets of their own, so that no other call displaces them.
-	calls, renewalCalls, noOpCalls callBudget
-	separateCalls, relays          *streamSlots
-	largeReads                     largeReadPredictor
-	load                           batchrpc.LoadMeter
-	connectionCount, refusalCount  atomic.Uint64
+	dedicatedCalls, renewalCalls  callLimit
+	separateCalls, relays         *streamSlots
+	largeReads                    largeReadPredictor
+	load                          batchrpc.LoadMeter
+	connectionCount, refusalCount atomic.Uint64
 }
 
 // New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
@@ -95,22 +103,18 @@ func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, erro
 	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.initializeState()
-	for index := range options.CoreCount {
-		probeTimer, err := eventloop.NewTimer(ctx)
-		if err != nil {
-			return nil, err
-		}
-		p.readRoutes = append(p.readRoutes, &readRoute{pollerIndex: index, probeTimer: probeTimer})
+	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(generateSecret()>>1), map[string][]string{}, rpc.NewWakeSignal()
+	p.routing = p.newRouting(ctx, options.Pollers.GetPollers()[0].GetExecutor(), clock.ReadMonotonic())
+	for range options.CoreCount {
+		p.reads = append(p.reads, newLane(maxWaitingCost, p.routing))
 	}
-	p.writeRoute.proxy, p.writeRoute.leaderChanges = p, rpc.NewWakeSignal()
+	p.writes, p.renewals.OnLateRequests = newLane(maxWaitingCost*options.CoreCount, p.routing), p.routing
+	p.dedicatedCalls.limit, p.renewalCalls.limit = maxUnqueuedCost*options.CoreCount, maxUnqueuedCost*options.CoreCount
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
-		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writeRoute.channel.Send, GenerateSecret: generateSecret,
+		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: generateSecret,
 	})
 	if options.LendsIdentity {
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
-	}
-	for _, calls := range []*callBudget{&p.calls, &p.renewalCalls, &p.noOpCalls} {
-		calls.capacity = capacityPerCore * int64(options.CoreCount)
 	}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
@@ -132,23 +136,10 @@ func (p *Proxy) Run(ctx context.Context) {
 	var waitGroup sync.WaitGroup
 	defer waitGroup.Wait()
 	defer p.watches.Hub.Stop()
-	p.refreshEndpoints(ctx)
-	for _, route := range p.readRoutes {
-		waitGroup.Go(func() { (&connectionManager{Proxy: p, route: route}).maintainLink(ctx) })
-	}
-	waitGroup.Go(func() { p.writeRoute.followLeader(ctx) })
 	if p.identity != nil {
 		waitGroup.Go(func() { p.identity.maintainToken(ctx) })
 	}
-	p.monitorAvailability(ctx)
-}
-
-// getPrimaryRoute returns the route whose link also carries watches and relayed calls.
-func (p *Proxy) getPrimaryRoute() *readRoute { return p.readRoutes[0] }
-
-func (p *Proxy) followPrimaryLink() {
-	p.writeRoute.selectLink()
-	p.moveWatches()
+	p.maintainEndpoints(ctx)
 }
 
 func generateSecret() uint64 {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"quorate/internal/platform/flow"
 	"quorate/internal/service/keepalive"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -94,7 +95,7 @@ func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
 }
 
 func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
-	if !s.proxy.renewalCalls.reserveCall(s.Transport.GetConnectionID(), 0) {
+	if !s.proxy.renewalCalls.reserveCost(flow.Client{SenderID: s.Transport.GetConnectionID()}, 1) {
 		// A stream with renewals in flight is only slowed down.
 		if isWaiting, _ := s.GetProgressLocked(); !isWaiting {
 			s.FinishLocked(batch, s.proxy.recordRefusal())
@@ -122,6 +123,6 @@ func (r *renewal) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
 func (r *renewal) Fail(batch *rpc.Batch, err error) { r.completeRenewal(batch, nil, err) }
 
 func (r *renewal) completeRenewal(batch *rpc.Batch, parts [][]byte, err error) {
-	r.stream.proxy.renewalCalls.releaseCall(r.GetConnectionID(), 0)
+	r.stream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: r.GetConnectionID()}, 1)
 	r.stream.CompleteRenewal(batch, r.ordinal, parts, err)
 }

@@ -28,6 +28,9 @@ type separateCall struct {
 
 // sendSeparately makes all further attempts separate calls, and starts one when the worker has a slot.
 func (c *forwardedCall) sendSeparately(batch *rpc.Batch) {
+	if c.returnCredit(batch); c.dedicatedCost == 0 && !c.reserveDedicatedCall(batch) {
+		return
+	}
 	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
 	c.stream = separate
 	c.NotifyAbandoned(separate)
@@ -63,9 +66,9 @@ func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.M
 		c.failCall(batch, err)
 		return nil, nil
 	case c.method == fetchMethod:
-		l = c.proxy.writeRoute.acquireLink()
+		l = c.proxy.getWriteLink(c.proxy.routing.writes.Load()).acquireReference()
 	default:
-		l = c.proxy.selectReadRoute(batch).acquireLink()
+		l = c.proxy.acquireActiveLink(batch.GetShardIndex())
 	}
 	if l == nil {
 		c.retryCall(batch)

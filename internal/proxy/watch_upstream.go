@@ -16,7 +16,7 @@ type watchUpstream struct{ proxy *Proxy }
 
 // OpenStream returns nil while there is no upstream.
 func (u watchUpstream) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	l := u.proxy.getPrimaryRoute().acquireLink()
+	l := u.proxy.acquireActiveLink(0)
 	if l == nil {
 		return nil
 	}
@@ -52,11 +52,4 @@ func (p *Proxy) registerWatches(router *rpc.Router) {
 		},
 	})
 	p.watches.Hub.Register(router)
-}
-
-// moveWatches is called when the primary route has a new link.
-func (p *Proxy) moveWatches() {
-	var batch rpc.Batch
-	p.watches.Reconnect(&batch)
-	batch.Flush()
 }

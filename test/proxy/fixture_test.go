@@ -16,7 +16,7 @@ func startTiers(c *cluster.Cluster) (host *cluster.Endpoint, racks []*cluster.En
 	return c.StartProxyTo([]string{racks[0].ClientAddress, racks[1].ClientAddress}), racks
 }
 
-var upstreamPattern = regexp.MustCompile(`msg="using replica" endpoint=(\S+) poller=0`)
+var upstreamPattern = regexp.MustCompile(`msg="using upstream" endpoint=(\S+)`)
 
 // getUpstreamAddress returns the address to which the first poller of proxy sends its reads.
 func getUpstreamAddress(proxy *cluster.Endpoint) string {

@@ -71,7 +71,7 @@ func TestLentIdentityWorksThroughRackProxy(t *testing.T) {
 		revision := testutil.RequireResult(kv.Put(ctx, put))(t).Header.Revision
 		testutil.RequireResult(renewals.Recv())(t)
 		testutil.RequireResult(leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: leaseID}))(t)
-		watcher := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(lending), nil)
+		watcher := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(lending), clientv3.NewCtxClient(ctx))
 		if response := <-watcher.Watch(ctx, "own", clientv3.WithRev(revision)); len(response.Events) != 1 {
 			t.Fatalf("watch received %+v, expected one event", response)
 		}

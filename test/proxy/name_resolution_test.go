@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/dns/dnsmessage"
@@ -18,8 +21,9 @@ import (
 	"quorate/test/cluster"
 )
 
-// startNameServer makes every name resolve to hosts in this process.
-func startNameServer(t *testing.T, hosts ...string) {
+// startNameServer makes every name resolve to hosts in this process, until isFailing is set.
+func startNameServer(t *testing.T, hosts ...string) (isFailing *atomic.Bool) {
+	isFailing = new(atomic.Bool)
 	socket := testutil.RequireResult(net.ListenPacket("udp", "127.0.0.1:0"))(t)
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", socket.LocalAddr().String())
@@ -34,7 +38,7 @@ func startNameServer(t *testing.T, hosts ...string) {
 			}
 			message.Response, message.Authoritative = true, true
 			for _, host := range hosts {
-				if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
+				if question := message.Questions[0]; question.Type == dnsmessage.TypeA && !isFailing.Load() {
 					header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
 					message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: netip.MustParseAddr(host).As4()}})
 				}
@@ -44,13 +48,14 @@ func startNameServer(t *testing.T, hosts ...string) {
 			}
 		}
 	}()
+	return isFailing
 }
 
 // The upstreams are proxies, so that no discovery of members can stand in for the name's other addresses.
 func TestFailoverBetweenAddressesOfOneName(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	racks := []*cluster.Endpoint{c.StartProxy(), c.StartProxy()}
-	startNameServer(t, racks[0].Host, racks[1].Host)
+	isNameServerFailing := startNameServer(t, racks[0].Host, racks[1].Host)
 	config := proxy.Config{Listen: "unix:" + filepath.Join(t.TempDir(), "socket")}
 	config.Endpoints, config.Logger = []string{fmt.Sprint("racks.test:", cluster.ClientPort)}, slog.New(slog.DiscardHandler)
 	exit := make(chan error)
@@ -62,5 +67,14 @@ func TestFailoverBetweenAddressesOfOneName(t *testing.T) {
 		rack.Pause()
 		testutil.RequireResult(kv.Put(newContext(t), &pb.PutRequest{Key: []byte("a")}))(t)
 		rack.Resume()
+	}
+	// Each failure makes the proxy resolve the name again.
+	isNameServerFailing.Store(true)
+	for _, rack := range slices.Repeat(racks, 2) {
+		rack.Kill()
+		time.Sleep(500 * time.Millisecond)
+		testutil.RequireResult(kv.Put(newContext(t), &pb.PutRequest{Key: []byte("a")}))(t)
+		rack.Start()
+		rack.WaitUntilReady()
 	}
 }

@@ -69,12 +69,67 @@ func TestOutdatedUpstreamIsNamed(t *testing.T) {
 	}
 }
 
+func TestOtherClusterAtAddressOfDeadReplicaIsRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	proxy, ctx := c.StartProxy("--rebalance-interval", "20ms"), newContext(t)
+	kv, put := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.PutRequest{Key: []byte("a")}
+	clusterID := testutil.RequireResult(kv.Put(ctx, put))(t).Header.ClusterId
+	dead := c.ListReplicasExcept(c.WaitForLeader())[0]
+	dead.Kill()
+	other := cluster.New(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--listen-client", dead.ClientAddress}})
+	other.Replicas[0].ClientAddress = dead.ClientAddress
+	other.StartAll()
+	for range 100 {
+		time.Sleep(10 * time.Millisecond)
+		if header := testutil.RequireResult(kv.Put(ctx, put))(t).Header; header.ClusterId != clusterID {
+			t.Fatalf("cluster %x answered, expected %x", header.ClusterId, clusterID)
+		}
+	}
+	for _, replica := range c.ListReplicasExcept(dead) {
+		replica.Kill()
+	}
+	proxy.WaitForLog("belongs to cluster")
+	if _, err := kv.Put(ctx, put); err == nil || testutil.RequireResult(other.NewClient().Get(ctx, "a"))(t).Count != 0 {
+		t.Errorf("the other cluster has received a put; the last one returned %v", err)
+	}
+}
+
+func TestOwnPauseIsNoOutage(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	host, _ := startTiers(c)
+	kv, ctx := pb.NewKVClient(dialWithoutRetries(t, host.ClientAddress)), newContext(t)
+	testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("a")}))(t)
+	host.Pause()
+	defer time.AfterFunc(6*time.Second, host.Resume).Stop()
+	testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("a")}))(t)
+}
+
+func TestReadsStayInZoneWhileItHasAReplica(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{})
+	for _, replica := range c.Replicas {
+		replica.Arguments = append(replica.Arguments, "--zone", replica.Name)
+	}
+	c.StartAll()
+	local := c.ListReplicasExcept(c.WaitForLeader())[0]
+	localID := testutil.RequireResult(local.GetStatus())(t).Header.MemberId
+	client, ctx := c.StartProxy("--zone", local.Name, "--rebalance-interval", "500ms").NewClient(), newContext(t)
+	isReadLocal := func() bool { return testutil.RequireResult(client.Get(ctx, "a"))(t).Header.MemberId == localID }
+	testutil.WaitUntil(t, "the replica in the zone answers", isReadLocal)
+	local.Pause()
+	testutil.WaitUntil(t, "another replica answers", func() bool { return !isReadLocal() })
+	local.Resume()
+	testutil.WaitUntil(t, "the replica in the zone answers again", isReadLocal)
+}
+
 func TestLoneHostStaysOnItsRack(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	host := c.StartProxyTo([]string{c.StartProxy().ClientAddress, c.StartProxy().ClientAddress}, "--rebalance-interval", "20ms")
 	time.Sleep(time.Second)
-	if count := strings.Count(host.ReadLog(), "previousWasUnresponsive=false"); count != 1 {
+	if count := strings.Count(host.ReadLog(), "using upstream"); count != 1 {
 		t.Errorf("the host selected a rack proxy %d times, expected 1", count)
 	}
 }

@@ -79,7 +79,7 @@ func TestLentWatchSurvivesLateReplicaAndPasswordChange(t *testing.T) {
 	c, root := startClusterWithAuth(t)
 	c.Replicas[0].Kill()
 	conn, ctx := dialWithoutRetries(t, "unix:"+startSocketProxy(t, c, "--lend-identity")), newContext(t)
-	watcher := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), nil)
+	watcher := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), clientv3.NewCtxClient(ctx))
 	defer watcher.Close()
 	c.Replicas[0].Start()
 	events := watcher.Watch(ctx, "key", clientv3.WithRev(1))

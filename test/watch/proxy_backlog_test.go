@@ -6,15 +6,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"quorate/test/cluster"
 )
 
 // The backlog lasts for 8 s, which exceeds the time after which a proxy without a working replica fails its calls.
 func TestProxyKeepsItsReplicaThroughLongBacklog(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	proxy := c.StartProxyTo([]string{startThrottledRelay(t, c.Replicas[0].ClientAddress, 32*time.Millisecond)}, "--rebalance-interval", "1h")
+	proxy := startProxyOnThrottledLink(t, 32*time.Millisecond)
 	client := proxy.NewClient()
 	f := startFollower(t, client, putKey(t, client, "value", strings.Repeat("v", 1<<20))+1)
 	load := newCallLoad(t, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("value")})

@@ -105,7 +105,7 @@ func writeUnderLoad(t *testing.T, proxy *cluster.Endpoint, client *clientv3.Clie
 		}
 	}
 	f.waitForRevision(t, revision)
-	if count := strings.Count(proxy.ReadLog(), "using replica"); count != 1 {
+	if count := strings.Count(proxy.ReadLog(), "using upstream"); count != 1 {
 		t.Errorf("the proxy used %d connections, expected 1", count)
 	}
 }
@@ -154,14 +154,19 @@ func startThrottledRelay(t *testing.T, targetAddress string, interval time.Durat
 	return listener.Addr().String()
 }
 
-// The response to a probe waits behind megabytes of other responses, while a new connection is answered at once.
-func TestProxyOnSaturatedLinkKeepsItsReplica(t *testing.T) {
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+// startProxyOnThrottledLink makes the replica advertise the relay, because the proxy would rightly prefer a faster address.
+func startProxyOnThrottledLink(t *testing.T, interval time.Duration) *cluster.Endpoint {
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
 	replica := c.Replicas[0]
-	directAddress := replica.ClientAddress
-	replica.ClientAddress = startThrottledRelay(t, directAddress, 4*time.Millisecond)
-	proxy := c.StartProxy()
-	replica.ClientAddress = directAddress
+	address := startThrottledRelay(t, replica.ClientAddress, interval)
+	replica.Arguments = append(replica.Arguments, "--advertise-client", address)
+	c.StartAll()
+	return c.StartProxyTo([]string{address})
+}
+
+// Each response waits behind megabytes of others, while a new connection is answered at once.
+func TestProxyOnSaturatedLinkKeepsItsReplica(t *testing.T) {
+	proxy := startProxyOnThrottledLink(t, 4*time.Millisecond)
 	client := proxy.NewClient()
 	f := startFollower(t, client, putKey(t, client, "value", strings.Repeat("v", 1<<20))+1)
 	load := newCallLoad(t, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("value")})

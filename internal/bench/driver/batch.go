@@ -94,6 +94,9 @@ func (c *batchConnection) isDone() bool {
 	}
 }
 
+// GetVersion implements batchrpc.Upstream. The generator sends only what every release knows.
+func (*batchConnection) GetVersion() batchrpc.Version { return batchrpc.Version1 }
+
 // OpenStream implements batchrpc.Upstream.
 func (c *batchConnection) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	return c.ClientConn.OpenStream(batch, method, channelReceiver{receiver, c})

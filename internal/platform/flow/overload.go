@@ -1,10 +1,15 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// detectionPeriod exceeds the time between the responses of a saturated upstream.
 	detectionPeriod = 200 * time.Millisecond
+	// What arrives during minOutage or more without a response is no excess.
+	minOutage = 500 * time.Millisecond
 	// A queue may grow for gracePeriod without a refusal, because a slow upstream or leader is replaced within that time.
 	gracePeriod = 1400 * time.Millisecond
 )
@@ -12,35 +17,35 @@ const (
 // overloadDetector recognizes that more arrives than is served. A long queue alone is no overload: that after an
 // outage shrinks, and that of clients which wait for their responses is constant.
 type overloadDetector struct {
-	responseTime, periodStartTime time.Duration
-	arrivedCost, servedCost       int
-	// growthStartTime is the end of the first of the consecutive periods with an excess, or 0. That
-	// period may hold a burst or the end of an outage, so excessCost is the sum of the later ones.
+	responseTime, refusalTime, periodStartTime time.Duration
+	arrivedCost, servedCost                    int
+	// excessCost is a decaying and limited sum of what arrived and was not served, so one burst is forgotten within gracePeriod.
+	excessCost int
+	// growthStartTime is when excessCost became significant, or 0 if it is not.
 	growthStartTime time.Duration
-	excessCost      int
-	// hasLargeExcess means that excessCost exceeds what one period serves.
-	hasLargeExcess bool
 }
 
 func (d *overloadDetector) recordResponse(now time.Duration, cost int) {
+	if now-d.responseTime > minOutage {
+		*d = overloadDetector{periodStartTime: now}
+	}
 	d.responseTime = now
 	if d.servedCost += cost; now-d.periodStartTime < detectionPeriod {
 		return
 	}
-	switch excessCost := d.arrivedCost - d.servedCost; {
-	case excessCost <= 0:
-		d.growthStartTime, d.excessCost = 0, 0
-	case d.growthStartTime == 0:
-		d.growthStartTime = now
-	default:
-		d.excessCost += excessCost
+	d.excessCost = min(max(d.excessCost*3/4+d.arrivedCost-d.servedCost, 0), d.servedCost)
+	if d.excessCost > d.servedCost/4 || (d.isOverloaded() && now-d.refusalTime < gracePeriod) {
+		d.growthStartTime = cmp.Or(d.growthStartTime, d.periodStartTime)
+	} else {
+		d.growthStartTime = 0
 	}
-	d.hasLargeExcess = d.excessCost > d.servedCost
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }
 
-func (d *overloadDetector) isGrowing() bool { return d.hasLargeExcess }
+func (d *overloadDetector) isGrowing() bool {
+	return d.growthStartTime != 0 && d.periodStartTime-d.growthStartTime >= 2*detectionPeriod
+}
 
-func (d *overloadDetector) isOverloaded(now time.Duration) bool {
-	return d.hasLargeExcess && now-d.growthStartTime >= gracePeriod
+func (d *overloadDetector) isOverloaded() bool {
+	return d.growthStartTime != 0 && d.periodStartTime-d.growthStartTime >= gracePeriod
 }

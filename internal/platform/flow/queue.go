@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -21,11 +22,15 @@ const (
 )
 
 const (
-	// maxSmallCost is the cost up to which a client without unanswered requests need not wait for others' large ones.
-	maxSmallCost = 4
+	// maxSmallCost is what a client may have in flight without waiting for others' large requests.
+	maxSmallCost = 8
+	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
+	maxClientCost = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
 	overloadTimeout = 20 * time.Millisecond
-	sweepInterval   = overloadTimeout / 2
+	// defaultTimeout bounds the wait of a request without a deadline.
+	defaultTimeout = 5 * time.Second
+	sweepInterval  = overloadTimeout / 2
 )
 
 // Request is embedded in its Owner. The exported fields must not change while a Queue has it.
@@ -36,7 +41,8 @@ type Request[Owner any] struct {
 	ClientWeight int
 	Cost         int
 	Class        Class
-	Deadline     time.Duration
+	// Deadline is 0 if the client has none.
+	Deadline time.Duration
 
 	client *client[Owner]
 	// time is that of the arrival while the request waits, and then that of its start.
@@ -49,37 +55,54 @@ type client[Owner any] struct {
 	inflightCost, waitingCost int
 	waiting                   []*Request[Owner]
 	// finishTag is the virtual time at which the latest request that started, or that made the client ready, is served.
-	finishTag         int
+	finishTag         float64
 	isReady, isListed bool
 }
 
-// Queue holds the requests that do not fit in its window, and serves their clients by self-clocked fair queuing (Golestani, 1994).
+func (c *client[Owner]) getNextCost() int {
+	if len(c.waiting) == 0 {
+		return 0
+	}
+	return c.waiting[0].Cost
+}
+
+// Queue holds the requests that do not fit in its window, and serves their clients by fair queuing.
 // A client never has more in flight than it leaves free, so one alone delays no other. The zero value needs Initialize.
-// It is not safe for concurrent use. After each call of AddRequest or FinishRequest, the owner drains TakeStarted and then TakeRefused.
+// It is not safe for concurrent use. While HasBacklog, each change must be followed by TakeStarted until that returns nil, and then by TakeRefused.
 type Queue[Owner any] struct {
 	window   window
 	detector overloadDetector
 	// maxWaitingCost bounds the memory, also in an outage.
 	maxWaitingCost                           int
 	inflightCount, inflightCost, waitingCost int
-	clientWeight, virtualTime                int
+	clientWeight                             int
+	virtualTime                              float64
 	// clients has those with a waiting or unanswered request.
 	clients map[uint64]*client[Owner]
 	// A client with waiting requests is in listed. It is also in ready, unless it waits for a response of its own.
 	ready         clientHeap[Owner]
 	listed, spare []*client[Owner]
 	sweepTime     time.Duration
+	// hasResponse is set from a response until the next TakeRefused.
+	hasResponse bool
 }
 
 // Initialize must precede any other method.
 func (q *Queue[Owner]) Initialize(maxWaitingCost int) {
-	q.window.size, q.maxWaitingCost, q.clients = idleWindowSize, maxWaitingCost, map[uint64]*client[Owner]{}
+	q.window = window{size: idleWindowSize, fullSize: idleWindowSize}
+	q.maxWaitingCost, q.clients = maxWaitingCost, map[uint64]*client[Owner]{}
 }
+
+// SetClockOffset sets what must be added to a time to get that of a clock which all senders share. An error of 50 ms is harmless.
+func (q *Queue[Owner]) SetClockOffset(offset time.Duration) { q.window.clockOffset = offset }
 
 // GetSizes returns the window, and the cost of the waiting requests.
 func (q *Queue[Owner]) GetSizes() (windowSize, waitingCost int) {
 	return int(q.window.size), q.waitingCost
 }
+
+// HasBacklog is false while the Take methods have no work.
+func (q *Queue[Owner]) HasBacklog() bool { return len(q.listed)+len(q.ready) > 0 }
 
 // Verdict is the result of AddRequest.
 type Verdict uint8
@@ -96,11 +119,13 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c := q.acquireClient(r)
 	r.client, r.time = c, now
 	q.detector.arrivedCost += r.Cost
-	if len(c.waiting) == 0 && len(q.ready) == 0 && q.canStart(r) {
+	q.window.updateSize(now, q.HasBacklog())
+	if len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
 		q.startRequest(now, r)
 		return Started
 	}
-	if !budget.IsWithinShare(c.waitingCost+r.Cost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
+	if waitingCost := c.waitingCost + r.Cost; (waitingCost > maxClientCost && r.Class != ClassEssential) ||
+		!budget.IsWithinShare(waitingCost, q.maxWaitingCost-q.waitingCost, q.maxWaitingCost) {
 		q.releaseIdleClient(c)
 		return Refused
 	}
@@ -118,22 +143,27 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
+	q.window.recordResponse(now, r.time, q.clientWeight)
+	q.detector.recordResponse(now, r.Cost)
+	if q.hasResponse = true; !r.client.isReady {
+		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)
+	}
+	q.CancelRequest(r)
+}
+
+// CancelRequest returns the credit of a started request that got no response.
+func (q *Queue[Owner]) CancelRequest(r *Request[Owner]) {
 	c := r.client
 	c.inflightCost -= r.Cost
 	q.inflightCost -= r.Cost
 	q.inflightCount--
-	q.window.recordResponse(now, r.time, q.clientWeight, q.inflightCost)
-	q.detector.recordResponse(now, r.Cost)
-	if !c.isReady {
-		c.finishTag = max(c.finishTag, q.virtualTime) + responseBytes/bytesPerCost
-	}
 	q.markReady(c)
 	q.releaseIdleClient(c)
 }
 
 func (q *Queue[Owner]) canStart(r *Request[Owner]) bool {
 	size, ownCost := q.window.size, r.client.inflightCost
-	return float64(q.inflightCost+ownCost) < size || (ownCost == 0 && r.Cost <= maxSmallCost && float64(q.inflightCount) < size)
+	return float64(q.inflightCost+ownCost) < size || (ownCost+r.Cost <= maxSmallCost && float64(q.inflightCount+ownCost) < max(size, minWindowSize))
 }
 
 func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
@@ -145,7 +175,7 @@ func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
 
 // TakeStarted starts the next request that fits in the window, or returns nil.
 func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
-	for len(q.ready) > 0 {
+	for q.window.updateSize(now, q.HasBacklog()); len(q.ready) > 0; {
 		c := q.ready[0]
 		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
 		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {
@@ -157,7 +187,7 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 			q.releaseIdleClient(c)
 			continue
 		}
-		q.virtualTime = max(q.virtualTime, c.finishTag)
+		q.virtualTime += float64(c.getNextCost()) / float64(len(q.ready)+1)
 		r := q.removeWaiting(c, q.detector.isGrowing() && c.waiting[len(c.waiting)-1].Class == ClassUnordered)
 		q.startRequest(now, r)
 		q.markReady(c)
@@ -166,27 +196,32 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 	return nil
 }
 
-// TakeRefused appends the requests that would be answered too late. Only a response makes it refuse any:
+// TakeRefused returns the requests that would be answered too late. Only a response makes it refuse any:
 // while nothing is served, the cause is an outage, and the requests may still be answered in time.
-func (q *Queue[Owner]) TakeRefused(now time.Duration, refused []*Request[Owner]) []*Request[Owner] {
-	if len(q.listed) == 0 || now != q.detector.responseTime || now-q.sweepTime < sweepInterval {
-		return refused
+func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
+	hasResponse := q.hasResponse
+	if q.hasResponse = false; !hasResponse || now-q.sweepTime < sweepInterval {
+		return nil
 	}
 	q.sweepTime = now
-	isOverloaded := q.detector.isOverloaded(now)
-	return q.takeMatching(refused, func(r *Request[Owner]) bool {
+	isOverloaded := q.detector.isOverloaded()
+	refused := q.takeMatching(func(r *Request[Owner]) bool {
 		// The next response, which frees a credit, can take as long as the request itself.
-		return r.Class != ClassEssential && (now+3*q.window.expectedLatency > r.Deadline || (isOverloaded && now-r.time > overloadTimeout))
+		return r.Class != ClassEssential && (now+2*q.window.expectedLatency > cmp.Or(r.Deadline, r.time+defaultTimeout) || (isOverloaded && now-r.time > overloadTimeout))
 	})
+	if len(refused) > 0 {
+		q.detector.refusalTime = now
+	}
+	return refused
 }
 
 // TakeAll returns all waiting requests.
 func (q *Queue[Owner]) TakeAll() []*Request[Owner] {
-	return q.takeMatching(nil, func(*Request[Owner]) bool { return true })
+	return q.takeMatching(func(*Request[Owner]) bool { return true })
 }
 
-// takeMatching appends each client's oldest requests while they match.
-func (q *Queue[Owner]) takeMatching(taken []*Request[Owner], isMatch func(*Request[Owner]) bool) []*Request[Owner] {
+// takeMatching returns each client's oldest requests while they match.
+func (q *Queue[Owner]) takeMatching(isMatch func(*Request[Owner]) bool) (taken []*Request[Owner]) {
 	q.listed = slices.DeleteFunc(q.listed, func(c *client[Owner]) bool {
 		for len(c.waiting) > 0 && isMatch(c.waiting[0]) {
 			taken = append(taken, q.removeWaiting(c, false))
@@ -211,7 +246,7 @@ func (q *Queue[Owner]) removeWaiting(c *client[Owner], isNewest bool) (r *Reques
 
 func (q *Queue[Owner]) markReady(c *client[Owner]) {
 	if !c.isReady && len(c.waiting) > 0 {
-		c.isReady, c.finishTag = true, max(c.finishTag, q.virtualTime)+c.waiting[0].Cost
+		c.isReady, c.finishTag = true, max(c.finishTag, q.virtualTime)+float64(c.getNextCost())
 		heap.Push(&q.ready, c)
 	}
 }

@@ -2,6 +2,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -14,60 +15,94 @@ func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 
 const (
 	// A sender with one request per client in flight tolerates a queueing delay of unitDelay. Its tolerance falls with the
-	// delayExponent-th root of that ratio, to half at 64. So the heaviest senders on a bottleneck set its queue, and get equal windows.
-	unitDelay     = 140 * time.Millisecond
-	delayExponent = 6
-	// The size is at least minWindowSize, and one for each maxClientsPerCredit clients.
-	minWindowSize       = 2
-	maxClientsPerCredit = 4
+	// delayExponent-th root of that ratio, to half at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
+	unitDelay     = 100 * time.Millisecond
+	delayExponent = 8
+	minWindowSize = 4
 	// An unused window shrinks to idleWindowSize, so that all senders together cannot start a large burst.
 	idleWindowSize = 64
-	// If no request in a basePeriod came within maxQueueDelay of the base latency, then all windows have long been
-	// at their minimum. The path itself has become slower, and the base follows it.
-	basePeriod    = 500 * time.Millisecond
-	maxQueueDelay = unitDelay * 3 / 2
+
+	// Latency alone cannot tell a queue from a path that has become slower. So all senders that have seen minStandingDelay for
+	// minStandingTime empty the queue together, in the first drainTime of each drainPeriod of a shared clock. What remains is the base latency.
+	minStandingDelay = 30 * time.Millisecond
+	minStandingTime  = 500 * time.Millisecond
+	drainPeriod      = 3 * time.Second
+	drainTime        = 300 * time.Millisecond
+	// The window shrinks during drainRampTime, so that light clients are still served. It ends at drainFactor times
+	// the bandwidth-delay product, so that a base latency that is too high also falls.
+	drainRampTime = 200 * time.Millisecond
+	drainFactor   = 0.5
+	// For refillTime afterwards, a low latency is no reason to grow.
+	refillTime = 200 * time.Millisecond
 )
 
 // window bounds the cost of the unanswered requests by their latency, which reveals a queue anywhere on their
 // path: in the network, in a further proxy, or in a replica's pollers, disk or apply. It changes once per round trip.
 type window struct {
-	size float64
+	// size is fullSize, except in a drain.
+	size, fullSize float64
 	// usedSize is the least size that would have admitted the requests since roundStartTime.
 	usedSize       int
 	roundStartTime time.Duration
 	// baseLatency is that of the path without a queue, and expectedLatency that of a request that starts now.
-	baseLatency, expectedLatency      time.Duration
-	periodStartTime, periodMinLatency time.Duration
+	baseLatency, expectedLatency time.Duration
+	wasLate                      bool
+	// All responses from standingTime to responseTime had minStandingDelay. standingTime is 0 if the last had not.
+	standingTime, responseTime time.Duration
+	// clockOffset converts a time to the shared clock.
+	clockOffset time.Duration
+	// drainStartTime is 0 unless the requests of a drain are being answered. drainLatency is their least latency.
+	drainStartTime, drainLatency time.Duration
+	minDrainSize                 float64
 }
 
-// recordResponse adapts the size to the first answered request that started after the previous change.
-func (w *window) recordResponse(now, startTime time.Duration, clientCount, inflightCost int) {
-	if startTime < w.roundStartTime {
-		return
+// updateSize starts and follows a drain. A sender without a backlog keeps its idle window, because it is not the cause of the queue.
+func (w *window) updateSize(now time.Duration, hasBacklog bool) {
+	if w.drainStartTime == 0 && w.standingTime != 0 && w.responseTime-w.standingTime >= minStandingTime {
+		if phase := (now + w.clockOffset) % drainPeriod; phase < drainRampTime {
+			w.drainStartTime, w.drainLatency = now-phase, math.MaxInt64
+			w.minDrainSize = max(w.fullSize*drainFactor*float64(w.baseLatency)/float64(w.expectedLatency), minWindowSize/2)
+			if !hasBacklog {
+				w.minDrainSize = max(w.minDrainSize, min(w.fullSize, idleWindowSize))
+			}
+		}
 	}
+	if w.size = w.fullSize; w.drainStartTime != 0 && now < w.drainStartTime+drainTime {
+		w.size = max(w.fullSize*(1-float64(now-w.drainStartTime)/float64(drainRampTime)), w.minDrainSize)
+	}
+}
+
+func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 	latency := max(now-startTime, 1)
-	w.updateBaseLatency(now, latency)
-	usedSize := float64(w.usedSize)
-	targetLatency := w.baseLatency + time.Duration(float64(unitDelay)*math.Pow(max(usedSize/float64(clientCount), 1.0/maxClientsPerCredit), -1.0/delayExponent))
-	// The square root damps the loop, whose samples are one round trip old.
-	if gain := math.Sqrt(float64(targetLatency) / float64(latency)); gain < 1 {
-		w.size = min(w.size, usedSize) * max(gain, 0.5)
-	} else {
-		w.size = max(usedSize*min(gain, 2), min(w.size*gain, idleWindowSize), w.size*7/8)
+	w.baseLatency, w.drainLatency, w.responseTime = min(cmp.Or(w.baseLatency, latency), latency), min(w.drainLatency, latency), now
+	if w.standingTime = cmp.Or(w.standingTime, now); latency < w.baseLatency+minStandingDelay {
+		w.standingTime = 0
 	}
-	w.size = max(w.size, minWindowSize, float64(clientCount)/maxClientsPerCredit)
-	w.expectedLatency, w.roundStartTime, w.usedSize = min(latency, targetLatency), now, inflightCost
+	if w.drainStartTime != 0 {
+		if startTime < w.drainStartTime+drainTime+refillTime {
+			return
+		}
+		w.baseLatency, w.drainStartTime = w.drainLatency, 0
+	}
+	if startTime >= w.roundStartTime {
+		w.adaptSize(latency, clientCount)
+		w.roundStartTime, w.usedSize = now, 1
+	}
 }
 
-func (w *window) updateBaseLatency(now, latency time.Duration) {
-	if w.baseLatency == 0 || latency < w.baseLatency {
-		w.baseLatency = latency
+// adaptSize takes the latency of the first answered request that started after the previous change. One stall changes nothing.
+func (w *window) adaptSize(latency time.Duration, clientCount int) {
+	usedSize := float64(w.usedSize)
+	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
+	// The square root damps the loop, whose samples are a round trip old.
+	gain := min(math.Sqrt(float64(w.baseLatency+targetDelay)/float64(latency)), 2)
+	if latency < w.baseLatency+targetDelay/8 {
+		gain = 2
 	}
-	if w.periodMinLatency = min(w.periodMinLatency, latency); now-w.periodStartTime < basePeriod {
-		return
+	if gain >= 1 {
+		w.fullSize = max(min(w.fullSize, max(usedSize, idleWindowSize/2))*gain, w.fullSize*15/16)
+	} else if w.wasLate {
+		w.fullSize = max(min(w.fullSize, usedSize)*gain, minWindowSize)
 	}
-	if w.periodMinLatency > w.baseLatency+maxQueueDelay {
-		w.baseLatency = w.periodMinLatency - unitDelay
-	}
-	w.periodStartTime, w.periodMinLatency = now, latency
+	w.wasLate, w.expectedLatency = gain < 1, min(latency, w.baseLatency+targetDelay)
 }

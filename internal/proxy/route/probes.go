@@ -148,8 +148,8 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 	sample := min(latency, overdueTime)
 	u.latency = sample + (cmp.Or(u.latency, sample)-sample)*(latencySmoothing-1)/latencySmoothing
 	u.Status, u.zone, u.isZoneKnown, u.retryDelay, r.Outage = status, status.Zone, true, 0, 0
-	if r.Status == nil || u == r.Active || r.Active == nil || (status.Tier == r.Status.Tier && status.Header.Term > r.Status.Header.Term) {
-		r.Status = status
+	if u == r.Writes && status.Clock != 0 {
+		r.ClockOffset = status.Clock - now
 	}
 	r.recordOvertaking(u)
 	r.recordProbeLatency(u, latency)
@@ -175,7 +175,7 @@ func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
 			r.removeUpstream(former, true)
 		}
 	}
-	r.ClusterID, r.Status = u.clusterID, nil
+	r.ClusterID = u.clusterID
 	return nil
 }
 

@@ -24,7 +24,7 @@ const (
 
 // Network performs the I/O of a Router. Its methods do not block, and do not call the Router.
 type Network interface {
-	// Connect opens the connections of u and probes it. HandleProbe follows, unless u is disconnected first.
+	// Connect opens the connections of u and probes it. HandleProbe follows.
 	Connect(u *Upstream)
 	// Probe asks whether u can serve linearizable reads. It travels on a connection without a backlog. HandleProbe follows.
 	Probe(u *Upstream)
@@ -53,6 +53,8 @@ type Traffic struct {
 // Routes is the output of a Router. Each upstream may be nil.
 type Routes struct {
 	Active, Standby, Writes *Upstream
+	// Reason says why Active replaced its predecessor.
+	Reason string
 	// LateThreshold is the latency from which the standby would probably have answered first.
 	LateThreshold time.Duration
 }
@@ -66,6 +68,8 @@ type Router struct {
 	Status *batchrpc.Status
 	// Outage is how long no upstream has worked.
 	Outage time.Duration
+	// ClockOffset converts a time to batchrpc.Status.Clock. All proxies take that from the leader.
+	ClockOffset time.Duration
 
 	options   Options
 	network   Network
@@ -114,13 +118,17 @@ func (r *Router) selectRoutes() {
 	switch successor := r.selectStandby(); {
 	case successor == nil:
 	case r.Active == nil:
-		r.setActive(successor)
-	case isOutlier || !r.Active.isUsable():
-		r.recordSlowUpstream(r.Active, isOutlier)
-		r.setActive(successor)
+		r.setActive(successor, "disconnected")
+	case !r.Active.isUsable():
+		r.recordSlowUpstream(r.Active, false)
+		r.setActive(successor, "unresponsive")
+	case isOutlier:
+		r.recordSlowUpstream(r.Active, true)
+		r.setActive(successor, "slow")
 	case r.hasCandidatePassed():
-		r.setActive(r.candidate)
+		r.setActive(r.candidate, "rebalanced")
 	}
+	r.selectStatus()
 	r.Standby, r.Writes, r.LateThreshold = r.selectStandby(), r.Active, overdueTime
 	if r.Standby != nil {
 		r.LateThreshold = r.Standby.getLateThreshold()
@@ -131,9 +139,25 @@ func (r *Router) selectRoutes() {
 	}
 }
 
-func (r *Router) setActive(u *Upstream) {
-	r.Active, r.candidate, r.lateScore = u, nil, 0
+// selectStatus prefers the highest term, because a deposed leader may not know of its successor.
+func (r *Router) selectStatus() {
+	if r.Active == nil {
+		return
+	}
+	r.Status = r.Active.Status
+	for _, u := range r.upstreams {
+		if u.Status != nil && u.Status.Tier == r.Status.Tier && u.Status.Header.Term > r.Status.Header.Term {
+			r.Status = u.Status
+		}
+	}
 }
+
+func (r *Router) setActive(u *Upstream, reason string) {
+	r.Active, r.Reason, r.candidate, r.lateScore = u, reason, nil, 0
+}
+
+// GetUpstreams returns those that are connected, or being connected. The caller must not modify the slice.
+func (r *Router) GetUpstreams() []*Upstream { return r.upstreams }
 
 // selectStandby returns the best usable upstream besides the active one, or nil.
 func (r *Router) selectStandby() (best *Upstream) {

@@ -67,7 +67,7 @@ func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case batch.ShouldRefuseCall(read.Caller.ClientID):
+	case l.owner.stream.Version < batchrpc.Version2 && batch.ShouldRefuseCall(read.Caller.ClientID):
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:
 		err = request.Decode(read.Body)
@@ -157,6 +157,10 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 	latency := clock.ReadMonotonic() - l.startTime
 	for index := range reads {
 		read := &reads[index]
+		if read.HasExpired(l.startTime + latency) {
+			s.stream.Respond(batch, read.id, batchrpc.Response{Form: batchrpc.FormRetry})
+			continue
+		}
 		var response batchrpc.Response
 		caller, err := b.resolveCaller(read.Caller)
 		if err == nil {

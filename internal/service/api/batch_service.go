@@ -63,7 +63,8 @@ func (b *Backend) buildBarrierHandler(respond func(rpc.CallInfo) ([]byte, error)
 func (s *proxyService) encodeStatus(rpc.CallInfo) ([]byte, error) {
 	b := s.backend
 	response := batchrpc.Status{Header: b.getHeader(0), LogTime: b.machine.GetLogTime(), Tier: batchrpc.ReplicaTier}
-	response.Load, response.ReadLatency = s.load.MeasureLoad(clock.ReadMonotonic())
+	response.Zone, response.Clock = b.replica.GetZone(), clock.ReadMonotonic()
+	response.Load, response.ReadLatency = s.load.MeasureLoad(response.Clock)
 	if state := b.machine.GetAuthState(); state.IsEnabled {
 		response.AuthEpoch = int64(state.EnableVersion)
 	}
@@ -115,7 +116,7 @@ func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests 
 	for index := range requests {
 		request := batchedRequest{requests[index], firstID + uint64(index)}
 		s.backend.sampleRequest(request.Caller, request.Kind, request.Body)
-		if request.Kind == batchrpc.KindRange || request.Kind == batchrpc.KindReadTxn {
+		if request.Kind.IsRead() {
 			reads.addRead(batch, &request)
 		} else {
 			s.startCommand(batch, &request, startTime)

@@ -1,11 +1,12 @@
 package batchrpc
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"quorate/internal/platform/clock"
 	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -19,12 +20,6 @@ type fakeUpstream struct {
 	encoder       responseState
 	requests      []Request
 	answeredCount int
-}
-
-func connectFakeUpstream(t *testing.T, batch *rpc.Batch, channel *Channel) *fakeUpstream {
-	upstream := &fakeUpstream{t: t}
-	channel.Connect(batch, upstream)
-	return upstream
 }
 
 func (u *fakeUpstream) OpenStream(_ *rpc.Batch, _ *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
@@ -68,70 +63,130 @@ func (e countingExchange) HandleResponse(_ *rpc.Batch, response *Response) {
 	e.countsByForm[response.Form]++
 }
 
-const backlogCount = 20 * minWindow
+func (*fakeUpstream) GetVersion() Version { return CurrentVersion }
 
-func sendBacklog(batch *rpc.Batch, channel *Channel) (countsByForm map[Form]int) {
-	countsByForm = map[Form]int{}
-	for sequence := range uint64(backlogCount) {
-		channel.Send(batch, countingExchange{Request{Kind: KindPut, Caller: &Caller{}, Number: wire.WriteNumber{SessionID: 1, Sequence: sequence}}, countsByForm})
-	}
-	return countsByForm
+// channelFixture runs a Channel on a simulated clock.
+type channelFixture struct {
+	Channel
+	t            *testing.T
+	batch        *rpc.Batch
+	now          time.Duration
+	timers       []func() bool
+	countsByForm map[Form]int
 }
 
-func TestBacklogWaitsForResponsesAndKeepsItsOrder(t *testing.T) {
-	var batch rpc.Batch
-	var channel Channel
-	upstream := connectFakeUpstream(t, &batch, &channel)
-	countsByForm := sendBacklog(&batch, &channel)
-	channel.Send(&batch, countingExchange{Request{Kind: KindRenew, Caller: &Caller{}}, countsByForm})
-	if requests := upstream.listUnanswered(&batch); len(requests) != minWindow+1 || requests[minWindow].Kind != KindRenew {
-		t.Fatalf("a silent upstream has %d requests, expected %d puts and the renewal", len(requests), minWindow)
-	}
-	var nextSequence uint64
-	for requests := upstream.answerRequests(&batch); len(requests) > 0; requests = upstream.answerRequests(&batch) {
-		for _, request := range requests {
-			if request.Kind == KindPut && request.Number.Sequence == nextSequence {
-				nextSequence++
-			}
+func newChannelFixture(t *testing.T) *channelFixture {
+	f := &channelFixture{t: t, now: time.Hour, countsByForm: map[Form]int{}}
+	f.batch = (&reactor.Simulation{
+		ReadClock: func() time.Duration { return f.now },
+		PostTask: func(dueTime time.Duration, task rpc.Flusher) {
+			f.timers = append(f.timers, func() bool {
+				if f.now >= dueTime {
+					f.batch.Defer(task)
+				}
+				return f.now >= dueTime
+			})
+		},
+	}).NewBatch()
+	return f
+}
+
+func (f *channelFixture) advanceClock(duration time.Duration) {
+	f.now += duration
+	f.timers = slices.DeleteFunc(f.timers, func(runIfDue func() bool) bool { return runIfDue() })
+	f.batch.Flush()
+}
+
+func (f *channelFixture) connectUpstream() *fakeUpstream {
+	upstream := &fakeUpstream{t: f.t}
+	f.Connect(f.batch, upstream)
+	return upstream
+}
+
+func (f *channelFixture) sendRequests(kind Kind, count int) {
+	for range count {
+		request := Request{Kind: kind, Caller: &Caller{}, Deadline: f.now + time.Second}
+		if kind.IsWrite() {
+			request.Number = wire.WriteNumber{SessionID: 1}
 		}
-	}
-	if nextSequence != backlogCount || countsByForm[FormMessage] != backlogCount+1 {
-		t.Fatalf("%d puts were in order and %d requests were answered, expected all %d puts", nextSequence, countsByForm[FormMessage], backlogCount)
+		f.Send(f.batch, countingExchange{request, f.countsByForm})
 	}
 }
 
-func TestBacklogBehindLostWritesIsNotSent(t *testing.T) {
-	var batch rpc.Batch
-	var channel Channel
-	failed := connectFakeUpstream(t, &batch, &channel)
-	countsByForm := sendBacklog(&batch, &channel)
-	failed.stream.HandleClose(&batch, rpc.ErrNotProcessed)
-	if sentCount := len(connectFakeUpstream(t, &batch, &channel).listUnanswered(&batch)); sentCount != 0 || countsByForm[FormRetry] != backlogCount {
-		t.Fatalf("%d puts were sent and %d were returned, expected 0 and %d", sentCount, countsByForm[FormRetry], backlogCount)
+func (f *channelFixture) requireCounts(upstream *fakeUpstream, unansweredCount, answeredCount, retriedCount int) {
+	f.t.Helper()
+	actual := [...]int{len(upstream.listUnanswered(f.batch)), f.countsByForm[FormMessage], f.countsByForm[FormRetry]}
+	if expected := [...]int{unansweredCount, answeredCount, retriedCount}; actual != expected {
+		f.t.Fatalf("the unanswered, answered and retried requests are %v, expected %v", actual, expected)
 	}
 }
 
-func (*fakeUpstream) IsWritable() bool { return true }
+func TestMoveRepeatsReadsAndAnswersEachOnce(t *testing.T) {
+	f := newChannelFixture(t)
+	former := f.connectUpstream()
+	f.sendRequests(KindRange, 3)
+	f.advanceClock(400 * time.Millisecond)
+	next := f.connectUpstream()
+	former.answerRequests(f.batch)
+	f.requireCounts(next, 3, 0, 0)
+	if remaining := next.answerRequests(f.batch)[0].Deadline; remaining != 600*time.Millisecond {
+		t.Errorf("the repeated read has %v left, expected 600ms", remaining)
+	}
+	f.requireCounts(next, 0, 3, 0)
+}
 
-func TestChannelIsCongestedOnlyWhileRequestsWait(t *testing.T) {
-	var batch rpc.Batch
-	var channel Channel
-	requireCongestion := func(state string, elapsed time.Duration, expected bool) {
-		t.Helper()
-		if isCongested := channel.IsCongested(clock.ReadMonotonic()+elapsed, time.Hour); isCongested != expected {
-			t.Errorf("IsCongested is %t %s, expected %t", isCongested, state, expected)
-		}
+func TestWritesDoNotOvertakeThoseOfFormerStream(t *testing.T) {
+	for name, finishMove := range map[string]func(f *channelFixture, former, next *fakeUpstream){
+		"answered": func(f *channelFixture, former, next *fakeUpstream) {
+			former.answerRequests(f.batch)
+			former.stream.HandleClose(f.batch, nil)
+			f.requireCounts(next, 2, 3, 0)
+		},
+		"failed": func(f *channelFixture, former, next *fakeUpstream) {
+			former.stream.HandleClose(f.batch, rpc.ErrNotProcessed)
+			f.requireCounts(next, 0, 0, 5)
+		},
+		"stalled": func(f *channelFixture, former, next *fakeUpstream) {
+			f.RetryWrites(f.batch, former)
+			former.answerRequests(f.batch)
+			f.sendRequests(KindPut, 5)
+			f.requireCounts(next, 5, 0, 5)
+		},
+		"timed out": func(f *channelFixture, _, next *fakeUpstream) {
+			f.advanceClock(handoverTimeout)
+			f.requireCounts(next, 2, 0, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newChannelFixture(t)
+			former := f.connectUpstream()
+			f.sendRequests(KindPut, 3)
+			next := f.connectUpstream()
+			f.sendRequests(KindPut, 2)
+			f.requireCounts(next, 0, 0, 0)
+			finishMove(f, former, next)
+		})
 	}
-	requireCongestion("without an upstream", 0, true)
-	upstream := connectFakeUpstream(t, &batch, &channel)
-	sendBacklog(&batch, &channel)
-	requireCongestion("with a backlog", 0, true)
-	for channel.GetCounters().Finished < backlogCount {
-		upstream.answerRequests(&batch)
+}
+
+func TestOnlyLateReadsAreHedgedWithinBudget(t *testing.T) {
+	const threshold = 20 * time.Millisecond
+	f, standby := newChannelFixture(t), &fakeUpstream{t: t}
+	active, reportCount := f.connectUpstream(), 0
+	f.OnLateRequests = rpc.FlusherFunc(func(*rpc.Batch) { reportCount++ })
+	f.SetStandby(f.batch, standby, threshold)
+	f.sendRequests(KindPut, requestsPerHedge)
+	f.sendRequests(KindRange, 2*requestsPerHedge)
+	if f.advanceClock(threshold - 1); standby.stream != nil || reportCount != 0 {
+		t.Fatal("a request was found late before the threshold")
 	}
-	requireCongestion("after all responses", 2*time.Hour, false)
-	channel.Send(&batch, countingExchange{Request{Kind: KindPut, Caller: &Caller{}}, map[Form]int{}})
-	upstream.listUnanswered(&batch)
-	requireCongestion("behind a recent request", 0, false)
-	requireCongestion("behind a slow request", 2*time.Hour, true)
+	if f.advanceClock(threshold); reportCount != 1 || !f.GetStatistics().IsStalled {
+		t.Fatalf("the stall was reported %d times with %+v, expected once", reportCount, f.GetStatistics())
+	}
+	if slices.ContainsFunc(standby.answerRequests(f.batch), isNumberedWrite) {
+		t.Fatal("a write was hedged")
+	}
+	f.requireCounts(active, 3*requestsPerHedge, 3, 0)
+	active.answerRequests(f.batch)
+	f.requireCounts(active, 0, 3*requestsPerHedge, 0)
 }

@@ -7,6 +7,7 @@ package batchrpc
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -70,12 +71,15 @@ var methodsByKind = map[Kind]string{
 // GetMethod returns the path of etcd's unary method that k stands for, or "".
 func (k Kind) GetMethod() string { return methodsByKind[k] }
 
+// IsRead reports whether a request does not go through the log.
+func (k Kind) IsRead() bool { return k == KindRange || k == KindReadTxn }
+
 // IsWrite reports whether executing a request twice differs from executing it once.
 func (k Kind) IsWrite() bool { return k >= KindPut }
 
 // Request is one call. A message is a sequence of
 //
-//	Kind (varint) | handle (varint) | Number, only for a write | length (varint) | Body
+//	Kind (varint) | handle (varint) | milliseconds until Deadline (varint), only with deadlineFlag | Number, only for a write | length (varint) | Body
 //	kindCaller | handle | length, Token | length, Host | ClientID | RequiresLeader | RequiresBarrier (varints)
 //
 // Handles are defined consecutively. Defining handle 0 discards all others.
@@ -84,7 +88,15 @@ type Request struct {
 	Caller *Caller
 	Number wire.WriteNumber
 	Body   []byte
+	// Deadline is the monotonic time from which nobody waits for a read, or 0. The encoder and the decoder take the time that remains.
+	Deadline time.Duration
 }
+
+// deadlineFlag is added to a Kind, from Version2.
+const deadlineFlag = 0x40
+
+// HasExpired reports whether r should be answered with FormRetry instead of being executed.
+func (r *Request) HasExpired(now time.Duration) bool { return r.Deadline != 0 && now > r.Deadline }
 
 // IsHarmfulWhenLate reports whether an upstream must drop r once its sender has moved. After a freeze, a renewal
 // would extend a lease whose client may have died since, and an unnumbered write would follow later ones.
@@ -110,7 +122,12 @@ func (e *requestEncoder) appendRequest(request *Request) {
 	if !isDefined {
 		handle = e.defineCaller(request.Caller)
 	}
-	e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)), handle)
+	if request.Deadline == 0 {
+		e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)), handle)
+	} else {
+		e.message = binary.AppendUvarint(append(e.message, byte(request.Kind)|deadlineFlag), handle)
+		e.message = binary.AppendUvarint(e.message, uint64((request.Deadline + time.Millisecond - 1).Milliseconds()))
+	}
 	if request.Kind.IsWrite() {
 		e.message = wire.AppendWriteNumber(e.message, request.Number)
 	}
@@ -149,13 +166,17 @@ func (d *requestDecoder) decodeMessage(requests []Request, message []byte) ([]Re
 			}
 			continue
 		}
-		if kind > uint64(KindNoOp) || handle >= uint64(len(d.callers)) {
+		var deadline time.Duration
+		if kind&deadlineFlag != 0 {
+			kind, deadline = kind-deadlineFlag, time.Duration(min(scanner.ReadVarint(), math.MaxUint32))*time.Millisecond
+		}
+		if kind == uint64(kindCaller) || kind > uint64(KindNoOp) || handle >= uint64(len(d.callers)) {
 			return nil, errMalformed
 		}
 		if len(requests) == maxMessageRequests {
 			return nil, errMessageSize
 		}
-		request := Request{Kind: Kind(kind), Caller: d.callers[handle]}
+		request := Request{Kind: Kind(kind), Caller: d.callers[handle], Deadline: deadline}
 		cacheline.PrefetchValue(request.Caller)
 		if request.Kind.IsWrite() {
 			request.Number = scanner.ReadWriteNumber()

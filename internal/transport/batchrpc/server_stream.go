@@ -134,6 +134,11 @@ func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
 	}
 	s.mutex.Unlock()
 	s.meter.recordRequests(requests)
+	for index := range requests {
+		if request := &requests[index]; request.Deadline != 0 {
+			request.Deadline += batch.GetPollTime()
+		}
+	}
 	s.handler.HandleRequests(batch, s.nextID, requests)
 	s.nextID += uint64(len(requests))
 	clear(requests)

@@ -34,6 +34,8 @@ type Status struct {
 	Zone string
 	// ProxyID tells apart the proxies behind one address. It is 0 for a replica, which has a member ID.
 	ProxyID int64
+	// Clock is the monotonic time of a replica. It only aligns the phases of the proxies' flow control.
+	Clock time.Duration
 }
 
 const (
@@ -47,6 +49,7 @@ const (
 	statusReadLatencyField
 	statusZoneField
 	statusProxyIDField
+	statusClockField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -64,7 +67,7 @@ func (s *Status) Encode() []byte {
 	for _, address := range s.MemberAddresses {
 		message = wire.AppendBytes(message, statusMemberField, []byte(address))
 	}
-	message = wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency))
+	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
 	return wire.AppendInt(wire.AppendBytes(message, statusZoneField, []byte(s.Zone)), statusProxyIDField, s.ProxyID)
 }
 
@@ -94,6 +97,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.MemberAddresses = append(s.MemberAddresses, string(reader.Bytes))
 		case statusReadLatencyField<<3 | wire.VarintType:
 			s.ReadLatency = time.Duration(min(reader.Varint, uint64(time.Hour)))
+		case statusClockField<<3 | wire.VarintType:
+			s.Clock = time.Duration(reader.Varint)
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:

@@ -13,7 +13,7 @@ type Version int64
 const (
 	// Version1 is the protocol of commit 5c152d4, which states no version.
 	Version1 Version = iota + 1
-	// Version2 adds references to earlier responses.
+	// Version2 adds the deadlines of reads, and references to earlier responses.
 	Version2
 	// CurrentVersion is the newest version that this program supports.
 	CurrentVersion = Version2

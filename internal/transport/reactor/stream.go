@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -122,22 +123,9 @@ func (s *Stream) WriteBuffers(buffers [][]byte) (unsent ByteQueue, err error) {
 	return unsent, err
 }
 
-// SocketCounters holds the kernel's counts of a socket's payload. A counter that the socket cannot report is 0.
-type SocketCounters struct {
-	// ReceivedBytes and AcknowledgedBytes are totals.
-	ReceivedBytes, AcknowledgedBytes int
-	// UnreadBytes wait for this process, and UnsentBytes for the network or for the peer's window.
-	UnreadBytes, UnsentBytes int
-}
-
-// GetCounters makes two system calls.
-func (s *Stream) GetCounters() SocketCounters {
-	unreadBytes, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
-	counters := SocketCounters{UnreadBytes: int(unreadBytes)}
-	if info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-		counters.ReceivedBytes, counters.AcknowledgedBytes, counters.UnsentBytes = int(info.Bytes_received), int(info.Bytes_acked), int(info.Notsent_bytes)
-	}
-	return counters
+// SetAcknowledgmentTimeout ends the connection when the peer accepts none of its output for timeout. A Unix socket ignores it.
+func (s *Stream) SetAcknowledgmentTimeout(timeout time.Duration) {
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 // CloseWrite shuts the sending half down. It fails only if the connection has ended, which reads report.

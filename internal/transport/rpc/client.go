@@ -39,6 +39,8 @@ type ClientOptions struct {
 	KeepaliveInterval time.Duration
 	// KeepaliveTimeout is the further time after which the connection is closed. The default is 20 s.
 	KeepaliveTimeout time.Duration
+	// AcknowledgmentTimeout is the TCP_USER_TIMEOUT. The default is that of the kernel.
+	AcknowledgmentTimeout time.Duration
 	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
 	HasReadPriority bool
@@ -94,6 +96,7 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 		return nil, err
 	}
 	c.reader, c.socket.HasReadPriority = http2.NewReader(""), options.HasReadPriority
+	c.socket.SetAcknowledgmentTimeout(options.AcknowledgmentTimeout)
 	c.done = make(chan struct{})
 	c.requestEncoder.initializeEncoder(scheme, authority)
 	c.mutex.Lock()
@@ -202,16 +205,6 @@ func (c *ClientConn) Abort() {
 // Done is closed when the connection accepts no more calls: it has closed, received GOAWAY
 // or used all stream IDs. Calls in progress may still complete, after which it closes by itself.
 func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
-
-// GetSocketCounters returns zeros once the connection has closed.
-func (c *ClientConn) GetSocketCounters() reactor.SocketCounters {
-	c.connection.mutex.Lock()
-	defer c.connection.mutex.Unlock()
-	if c.connection.isClosed {
-		return reactor.SocketCounters{}
-	}
-	return c.connection.socket.GetCounters()
-}
 
 // CloseSend implements ClientStream.
 func (s *stream) CloseSend(batch *Batch) {

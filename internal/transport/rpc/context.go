@@ -20,13 +20,17 @@ type callOrigin interface {
 	GetRemainingTime() (remaining time.Duration, hasDeadline bool)
 }
 
+// GetRemainingTime returns the time until the call's deadline.
+func GetRemainingTime(info CallInfo) (remaining time.Duration, hasDeadline bool) {
+	if call, canExpire := info.(interface{ GetRemainingTime() (time.Duration, bool) }); canExpire {
+		return call.GetRemainingTime()
+	}
+	return 0, false
+}
+
 // HasExpired reports whether the call has a deadline that has passed. Its cancellation may not have arrived yet.
 func HasExpired(info CallInfo) bool {
-	call, canExpire := info.(interface{ GetRemainingTime() (time.Duration, bool) })
-	if !canExpire {
-		return false
-	}
-	remaining, hasDeadline := call.GetRemainingTime()
+	remaining, hasDeadline := GetRemainingTime(info)
 	return hasDeadline && remaining <= 0
 }
 

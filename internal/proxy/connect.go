@@ -1,0 +1,167 @@
+package proxy
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"time"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/proxy/route"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	// connectTimeout covers a connection attempt and its first probe.
+	connectTimeout = 3 * time.Second
+	// keepaliveInterval and keepaliveTimeout end the remaining calls on a former link if its upstream freezes.
+	keepaliveInterval = 5 * time.Second
+	keepaliveTimeout  = 10 * time.Second
+	// acknowledgmentTimeout ends a link whose packets alone are dropped, which the probes on another link cannot notice.
+	acknowledgmentTimeout = 4 * time.Second
+	// streamWindowBytes bounds the unread bytes of one upstream stream.
+	streamWindowBytes = 1 << 20
+	// maxBalancedAttempts bounds the connections that a load balancer may lead to another server than the control link's.
+	maxBalancedAttempts = 8
+)
+
+var probeMethod = rpc.NewMethod(wire.ProbeMethod)
+
+// upstreamLinks are the connections to one process. Socket buffers and retransmission belong
+// to a connection, so only a link of their own keeps renewals and probes from waiting behind a backlog.
+type upstreamLinks struct {
+	control *link
+	// data has one link for each poller.
+	data []*link
+}
+
+// getDataLink returns nil for a nil receiver.
+func (u *upstreamLinks) getDataLink(pollerIndex int) *link {
+	if u == nil {
+		return nil
+	}
+	return u.data[pollerIndex%len(u.data)]
+}
+
+// getControlLink returns nil for a nil receiver.
+func (u *upstreamLinks) getControlLink() *link {
+	if u == nil {
+		return nil
+	}
+	return u.control
+}
+
+func (u *upstreamLinks) listLinks() []*link { return append([]*link{u.control}, u.data...) }
+
+func (u *upstreamLinks) releaseLinks(hasFailed bool) {
+	for _, l := range u.listLinks() {
+		if hasFailed {
+			l.abandonLink()
+		}
+		l.releaseReference()
+	}
+}
+
+// connectLinks also returns the latency of the first probe.
+func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstreamLinks, time.Duration, error) {
+	control, latency, err := p.connectLink(ctx, target, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	links := &upstreamLinks{control: control}
+	for attemptCount := 0; len(links.data) < p.options.CoreCount; {
+		l, _, err := p.connectLink(ctx, target, len(links.data))
+		if err != nil {
+			links.releaseLinks(false)
+			return nil, 0, err
+		}
+		if l.status.Header.ClusterID != control.status.Header.ClusterID || l.status.ProxyID != control.status.ProxyID ||
+			(l.status.Tier == batchrpc.ReplicaTier && l.status.Header.MemberID != control.status.Header.MemberID) {
+			l.releaseReference()
+			if attemptCount++; attemptCount < maxBalancedAttempts {
+				continue
+			}
+			// The probes must describe the process that has the requests.
+			l = control
+			l.referenceCount.Add(1)
+		}
+		links.data, attemptCount = append(links.data, l), 0
+	}
+	return links, latency, nil
+}
+
+// connectLink returns a link on the given poller whose upstream has passed a probe, and the latency of that probe.
+func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIndex int) (*link, time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var tlsConfig *tls.Config
+	if p.options.BuildTLSConfig != nil {
+		tlsConfig = p.options.BuildTLSConfig(target.Name)
+	}
+	conn, err := rpc.Dial(ctx, target.Address, rpc.ClientOptions{
+		TLSConfig:             tlsConfig,
+		Poller:                p.options.Pollers.GetPollers()[pollerIndex],
+		MaxMessageBytes:       math.MaxInt32,
+		StreamWindowBytes:     streamWindowBytes,
+		KeepaliveInterval:     keepaliveInterval,
+		KeepaliveTimeout:      keepaliveTimeout,
+		AcknowledgmentTimeout: acknowledgmentTimeout,
+		HasReadPriority:       true,
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	l, startTime := &link{conn: conn, movableCalls: map[movableCall]struct{}{}}, clock.ReadMonotonic()
+	l.referenceCount.Store(1)
+	response, err := conn.CallAndWait(ctx, probeMethod, nil)
+	if err == nil {
+		l.status, err = batchrpc.DecodeStatus(response)
+	}
+	if err != nil {
+		l.releaseReference()
+		return nil, 0, fmt.Errorf("probe %s: %w", target.Address, err)
+	}
+	return l, clock.ReadMonotonic() - startTime, nil
+}
+
+// findReplica returns a new link to the first of endpoints that proves to be a replica of the proxy's
+// cluster, or nil. An attempt starts when the previous one has failed or has been pending for a while.
+func (p *Proxy) findReplica(ctx context.Context, endpoints []route.Endpoint) *link {
+	const attemptDelay = 200 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan *link)
+	connect := func(target route.Endpoint) {
+		l, _, _ := p.connectLink(ctx, target, 0)
+		if l != nil && (l.status.Tier != batchrpc.ReplicaTier || l.status.Header.ClusterID != p.status.Load().Header.ClusterID) {
+			l.releaseReference()
+			l = nil
+		}
+		select {
+		case results <- l:
+		case <-ctx.Done():
+			if l != nil {
+				l.releaseReference()
+			}
+		}
+	}
+	for pendingCount := 0; len(endpoints) > 0 || pendingCount > 0; {
+		if len(endpoints) > 0 {
+			go connect(endpoints[0])
+			endpoints, pendingCount = endpoints[1:], pendingCount+1
+		}
+		select {
+		case found := <-results:
+			if pendingCount--; found != nil {
+				return found
+			}
+		case <-time.After(attemptDelay):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}

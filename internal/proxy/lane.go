@@ -1,0 +1,154 @@
+package proxy
+
+import (
+	"sync"
+	"time"
+
+	"quorate/internal/platform/flow"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// maxWaitingCost absorbs the calls that reach one core during an election: 1.5 s of 130,000 a second.
+	maxWaitingCost = 256 << 10
+	// maxUnqueuedCost is the limit of a callLimit for each core. One client can use a quarter of it.
+	maxUnqueuedCost = 64 << 10
+)
+
+// queuedCall is a request that needs credit of a lane. Exactly one of its methods is called, with no lock held.
+type queuedCall interface {
+	// startAttempt must lead to lane.finishCall.
+	startAttempt(batch *rpc.Batch)
+	// refuseCall ends a request that was never sent, because the proxy is overloaded or has no upstream.
+	refuseCall(batch *rpc.Batch)
+}
+
+// lane is a channel, and the queue of the requests that do not fit in its window.
+type lane struct {
+	channel batchrpc.Channel
+
+	mutex sync.Mutex
+	queue flow.Queue[queuedCall]
+	// started holds the calls that have credit. While isStarting, one goroutine starts them all, which keeps their order.
+	started                      []queuedCall
+	isStarting, isFlushScheduled bool
+}
+
+func newLane(maxCost int, onLateRequests rpc.Flusher) *lane {
+	l := &lane{channel: batchrpc.Channel{OnLateRequests: onLateRequests}}
+	l.queue.Initialize(maxCost)
+	return l
+}
+
+func (p *Proxy) listLanes() []*lane { return append([]*lane{p.writes}, p.reads...) }
+
+func (p *Proxy) getReadLane(batch *rpc.Batch) *lane {
+	return p.reads[batch.GetShardIndex()%len(p.reads)]
+}
+
+func (l *lane) setClockOffset(offset time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.SetClockOffset(offset)
+}
+
+func (l *lane) submitCall(batch *rpc.Batch, request *flow.Request[queuedCall]) {
+	now, call := batch.GetPollTime(), request.Owner
+	l.mutex.Lock()
+	verdict := l.queue.AddRequest(now, request)
+	if verdict == flow.Started {
+		l.started = append(l.started, call)
+	}
+	l.scheduleFlushLocked(batch)
+	if l.startCallsAndUnlock(batch); verdict == flow.Refused {
+		call.refuseCall(batch)
+	}
+}
+
+// finishCall returns the credit of request. responseBytes is negative if no upstream has answered it.
+func (l *lane) finishCall(batch *rpc.Batch, request *flow.Request[queuedCall], responseBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if responseBytes < 0 {
+		l.queue.CancelRequest(request)
+	} else {
+		l.queue.FinishRequest(batch.GetPollTime(), request, responseBytes)
+	}
+	l.scheduleFlushLocked(batch)
+}
+
+func (l *lane) scheduleFlushLocked(batch *rpc.Batch) {
+	if !l.isFlushScheduled && l.queue.HasBacklog() {
+		l.isFlushScheduled = true
+		batch.Defer(l)
+	}
+}
+
+// FlushBatch starts and refuses waiting calls. By then the poller has parsed the cancellations that arrived with the responses.
+func (l *lane) FlushBatch(batch *rpc.Batch) {
+	now := batch.GetPollTime()
+	l.mutex.Lock()
+	l.isFlushScheduled = false
+	for request := l.queue.TakeStarted(now); request != nil; request = l.queue.TakeStarted(now) {
+		l.started = append(l.started, request.Owner)
+	}
+	refused := l.queue.TakeRefused(now)
+	l.startCallsAndUnlock(batch)
+	refuseCalls(batch, refused)
+}
+
+func (l *lane) startCallsAndUnlock(batch *rpc.Batch) {
+	defer l.mutex.Unlock()
+	if l.isStarting {
+		return
+	}
+	l.isStarting = true
+	for index := 0; index < len(l.started); index++ {
+		call := l.started[index]
+		l.started[index] = nil
+		l.mutex.Unlock()
+		call.startAttempt(batch)
+		l.mutex.Lock()
+	}
+	l.started, l.isStarting = l.started[:0], false
+}
+
+// failWaiting ends the requests that have not been sent.
+func (l *lane) failWaiting(batch *rpc.Batch) {
+	l.mutex.Lock()
+	waiting := l.queue.TakeAll()
+	l.mutex.Unlock()
+	refuseCalls(batch, waiting)
+	l.channel.FailWaiting(batch)
+}
+
+func refuseCalls(batch *rpc.Batch, requests []*flow.Request[queuedCall]) {
+	for _, request := range requests {
+		request.Owner.refuseCall(batch)
+	}
+}
+
+// callLimit bounds unanswered calls that use no window: renewals, which never wait, and dedicated streams, which last as long as their clients like.
+type callLimit struct {
+	mutex           sync.Mutex
+	shares          flow.Shares
+	limit, usedCost int
+}
+
+// reserveCost reports whether a call is admitted. If so, releaseCost must follow with the same arguments.
+func (c *callLimit) reserveCost(client flow.Client, cost int) (isReserved bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isReserved = c.shares.TryAcquire(client, cost, c.limit-c.usedCost, c.limit); isReserved {
+		c.usedCost += cost
+	}
+	return isReserved
+}
+
+func (c *callLimit) releaseCost(client flow.Client, cost int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.shares.Release(client, cost)
+	c.usedCost -= cost
+}

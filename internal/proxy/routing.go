@@ -1,0 +1,198 @@
+package proxy
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/proxy/route"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+// routing runs a route.Router on the first poller, and connects the lanes to the upstreams that it selects.
+type routing struct {
+	proxy    *Proxy
+	executor rpc.Executor
+	// active carries the reads, the feed and the dedicated streams. Any goroutine may load these two, which may be nil.
+	active, writes atomic.Pointer[upstreamLinks]
+
+	// Only tasks of executor use the remaining fields.
+	router *route.Router
+	// batch is that of the running task.
+	batch           *rpc.Batch
+	linksByUpstream map[*route.Upstream]*upstreamLinks
+	// startConnection calls done on executor.
+	startConnection func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error))
+	// stepTime is that of the earliest pending timer.
+	stepTime time.Duration
+}
+
+func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration) *routing {
+	r := &routing{proxy: p, executor: executor, linksByUpstream: map[*route.Upstream]*upstreamLinks{}}
+	r.router = route.New(now, r, route.Options{
+		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	r.startConnection = func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error)) {
+		go func() {
+			links, latency, err := p.connectLinks(ctx, target)
+			if r.postInput(func(batch *rpc.Batch) { done(batch, links, latency, err) }); err != nil {
+				return
+			}
+			for _, l := range links.listLinks() {
+				go func() {
+					<-l.conn.Done()
+					r.postInput(func(batch *rpc.Batch) { r.handleClose(batch, links) })
+				}()
+			}
+		}()
+	}
+	return r
+}
+
+// addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.
+func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }
+
+// postInput runs input, which may use the router, and then a step. Any goroutine may call it.
+func (r *routing) postInput(input func(*rpc.Batch)) {
+	r.executor.Post(rpc.FlusherFunc(func(batch *rpc.Batch) {
+		r.batch = batch
+		input(batch)
+		r.runStep(batch)
+	}))
+}
+
+// FlushBatch is the batchrpc.Channel.OnLateRequests of the lanes.
+func (r *routing) FlushBatch(*rpc.Batch) { r.executor.Post(rpc.FlusherFunc(r.runStep)) }
+
+func (r *routing) runStep(batch *rpc.Batch) {
+	now := batch.ReadClock()
+	r.batch = batch
+	nextTime := r.router.Step(now, r.proxy.measureTraffic())
+	r.proxy.recordAvailability(batch, r.router)
+	r.connectLanes(batch)
+	if r.stepTime > now && r.stepTime <= nextTime {
+		return
+	}
+	r.stepTime = nextTime
+	r.executor.PostAt(nextTime, rpc.FlusherFunc(func(batch *rpc.Batch) {
+		if r.stepTime == nextTime {
+			r.runStep(batch)
+		}
+	}))
+}
+
+func (p *Proxy) measureTraffic() route.Traffic {
+	writes := p.writes.channel.GetStatistics()
+	traffic := route.Traffic{WriteCount: writes.StartedCount, AreWritesStalled: writes.IsStalled || p.renewals.GetStatistics().IsStalled}
+	for _, l := range p.reads {
+		reads := l.channel.GetStatistics()
+		traffic.ReadCount += reads.StartedCount
+		traffic.LateReadCount += reads.LateCount
+		traffic.AreReadsStalled = traffic.AreReadsStalled || reads.IsStalled
+	}
+	return traffic
+}
+
+// convertLink keeps a nil link nil.
+func convertLink(l *link) batchrpc.Upstream {
+	if l == nil {
+		return nil
+	}
+	return l
+}
+
+func (r *routing) connectLanes(batch *rpc.Batch) {
+	p, routes := r.proxy, r.router.Routes
+	active, standby, writes := r.linksByUpstream[routes.Active], r.linksByUpstream[routes.Standby], r.linksByUpstream[routes.Writes]
+	r.writes.Store(writes)
+	if previous := r.active.Swap(active); active != previous && active != nil {
+		p.options.Logger.Info("using upstream", "endpoint", routes.Active.Address, "reason", routes.Reason)
+		p.connectionCount.Add(1)
+		p.watches.Reconnect(batch)
+	}
+	for index, l := range p.reads {
+		l.channel.SetStandby(batch, convertLink(standby.getDataLink(index)), routes.LateThreshold)
+		l.channel.Connect(batch, convertLink(active.getDataLink(index)))
+	}
+	p.renewals.SetStandby(batch, nil, routes.LateThreshold)
+	p.renewals.Connect(batch, convertLink(writes.getControlLink()))
+	p.writes.channel.SetStandby(batch, nil, routes.LateThreshold)
+	p.writes.channel.Connect(batch, convertLink(p.getWriteLink(writes)))
+	for _, u := range r.router.GetUpstreams() {
+		if u.IsStalled {
+			p.writes.channel.RetryWrites(batch, p.getWriteLink(r.linksByUpstream[u]))
+		}
+	}
+}
+
+// getWriteLink selects the last poller, because the first has the feed and the renewals.
+func (p *Proxy) getWriteLink(links *upstreamLinks) *link {
+	return links.getDataLink(p.options.CoreCount - 1)
+}
+
+// acquireActiveLink returns a link that the caller must release, or nil.
+func (p *Proxy) acquireActiveLink(pollerIndex int) *link {
+	return p.routing.active.Load().getDataLink(pollerIndex).acquireReference()
+}
+
+// Connect implements route.Network.
+func (r *routing) Connect(u *route.Upstream) {
+	r.startConnection(u.Endpoint, func(batch *rpc.Batch, links *upstreamLinks, latency time.Duration, err error) {
+		var status *batchrpc.Status
+		if err == nil {
+			r.linksByUpstream[u], status = links, links.control.status
+		}
+		r.handleProbe(batch, u, status, latency, err)
+	})
+}
+
+// Probe implements route.Network.
+func (r *routing) Probe(u *route.Upstream) {
+	r.linksByUpstream[u].control.conn.Call(r.batch, probeMethod, nil, &probe{r, u, r.batch.ReadClock()})
+}
+
+// probe is answered on the first poller, which has every control link.
+type probe struct {
+	routing   *routing
+	upstream  *route.Upstream
+	startTime time.Duration
+}
+
+func (p *probe) HandleResponse(batch *rpc.Batch, response []byte, err error) {
+	var status *batchrpc.Status
+	if err == nil {
+		status, err = batchrpc.DecodeStatus(response)
+	}
+	p.routing.batch = batch
+	p.routing.handleProbe(batch, p.upstream, status, batch.ReadClock()-p.startTime, err)
+	p.routing.runStep(batch)
+}
+
+func (r *routing) handleProbe(batch *rpc.Batch, u *route.Upstream, status *batchrpc.Status, latency time.Duration, err error) {
+	if err = r.router.HandleProbe(batch.ReadClock(), u, status, latency, err); err != nil {
+		r.proxy.recordFailure(u.Address, err)
+	}
+}
+
+func (r *routing) handleClose(batch *rpc.Batch, links *upstreamLinks) {
+	for _, u := range slices.Collect(maps.Keys(r.linksByUpstream)) {
+		if r.linksByUpstream[u] == links {
+			r.proxy.options.Logger.Warn("connection to the upstream ended", "endpoint", u.Address)
+			r.router.HandleClose(batch.ReadClock(), u)
+		}
+	}
+}
+
+// Disconnect implements route.Network.
+func (r *routing) Disconnect(u *route.Upstream, hasFailed bool) {
+	if links := r.linksByUpstream[u]; links != nil {
+		delete(r.linksByUpstream, u)
+		// The lanes leave the links first.
+		r.batch.Defer(rpc.FlusherFunc(func(*rpc.Batch) { links.releaseLinks(hasFailed) }))
+	}
+}

@@ -1,0 +1,99 @@
+package batchrpc
+
+import (
+	"time"
+
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// One of requestsPerHedge reads may be hedged, so hedging cannot feed an overload. maxHedgeBurst covers one stall of a busy stream.
+	requestsPerHedge = 25
+	maxHedgeBurst    = 1024
+	// hedgeIdleTimeout closes an unused stream, which the standby counts as load.
+	hedgeIdleTimeout = 2 * time.Second
+	// A request is found late at most 1/latenessResolution of the threshold after it became so.
+	latenessResolution = 4
+	// lateReportInterval is the time between calls of OnLateRequests without a stall.
+	lateReportInterval = 200 * time.Millisecond
+)
+
+// hedger finds the late requests of a Channel, and sends copies of the reads among them to a standby.
+type hedger struct {
+	standby     Upstream
+	hedgeStream *channelStream
+	// lateThreshold is 0 if no request counts as late.
+	lateThreshold         time.Duration
+	hedgeTime, reportTime time.Duration
+	// spentCount is the part of Statistics.StartedCount that has paid for hedges.
+	spentCount       uint64
+	isCheckScheduled bool
+}
+
+// SetStandby sets the latency from which requests are late, and the upstream for hedged reads, which may be nil.
+func (c *Channel) SetStandby(batch *rpc.Batch, standby Upstream, lateThreshold time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hedgeStream != nil && (standby != c.standby || batch.GetPollTime()-c.hedgeTime > hedgeIdleTimeout) {
+		c.hedgeStream.closeSendLocked(batch)
+		c.hedgeStream = nil
+	}
+	c.standby, c.lateThreshold = standby, lateThreshold
+}
+
+func (c *Channel) scheduleLatenessCheckLocked(batch *rpc.Batch) {
+	if c.isCheckScheduled || c.lateThreshold == 0 {
+		return
+	}
+	s := c.current
+	dueTime := batch.GetPollTime() + c.lateThreshold/latenessResolution
+	if next := s.findRequestLocked(s.firstID); next != nil && s.uncheckedID <= s.firstID {
+		dueTime = max(dueTime, next.sendTime+c.lateThreshold)
+	}
+	if c.isCheckScheduled = s.unansweredCount > 0; c.isCheckScheduled {
+		batch.GetExecutor().PostAt(dueTime, (*latenessCheck)(c))
+	}
+}
+
+// latenessCheck is a Channel as the task of its timer.
+type latenessCheck Channel
+
+func (check *latenessCheck) FlushBatch(batch *rpc.Batch) {
+	c, now := (*Channel)(check), batch.GetPollTime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s := c.current
+	if c.isCheckScheduled = false; s == nil {
+		return
+	}
+	for s.uncheckedID = max(s.uncheckedID, s.firstID); ; s.uncheckedID++ {
+		request := s.findRequestLocked(s.uncheckedID)
+		if request == nil || now-request.sendTime < c.lateThreshold {
+			break
+		}
+		if request.exchange != nil {
+			c.statistics.LateCount++
+			c.hedgeRequestLocked(batch, request.exchange.GetRequest())
+		}
+	}
+	wasStalled, isLate := c.statistics.IsStalled, s.uncheckedID > s.firstID
+	c.statistics.IsStalled = isLate && now-s.responseTime >= c.lateThreshold
+	if isLate && c.OnLateRequests != nil && (c.statistics.IsStalled != wasStalled || now-c.reportTime >= lateReportInterval) {
+		c.reportTime = now
+		batch.Defer(c.OnLateRequests)
+	}
+	c.scheduleLatenessCheckLocked(batch)
+}
+
+// hedgeRequestLocked copies only reads. A copy of a write could be executed twice, and a renewal has seconds to spare.
+func (c *Channel) hedgeRequestLocked(batch *rpc.Batch, request Request) {
+	unspentCount := min(c.statistics.StartedCount-c.spentCount, maxHedgeBurst*requestsPerHedge)
+	if c.standby == nil || !request.Kind.IsRead() || unspentCount < requestsPerHedge {
+		return
+	}
+	c.spentCount, c.hedgeTime = c.statistics.StartedCount-unspentCount+requestsPerHedge, batch.GetPollTime()
+	if c.statistics.HedgedCount++; c.hedgeStream == nil {
+		c.hedgeStream = c.openStreamLocked(batch, c.standby)
+	}
+	c.hedgeStream.appendRequestLocked(batch, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
+}
