@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 // From cluster version 2, a proposal's payload may be compressedMarker followed by an S2 block of its commands.
@@ -14,6 +15,9 @@ import (
 const (
 	// compressedMarker starts no command: it would be an empty hash report.
 	compressedMarker = 1
+	// packedMarker would be a hash report of one byte. From cluster version 3 it precedes commands
+	// in the form of fsm.Packer, without lengths. An S2 block may contain that form.
+	packedMarker = 3
 	// minCompressedBytes is the size below which a payload fits one packet and one WAL block anyway.
 	minCompressedBytes = 1 << 10
 	// skippedCompressionCount proposals are not compressed after one that did not shrink enough.
@@ -24,6 +28,24 @@ func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] =
 
 // payloadBuffer backs the results of its methods.
 type payloadBuffer []byte
+
+// packPayload returns commands itself unless packing makes it shorter. It overwrites the buffer.
+func (b *payloadBuffer) packPayload(commands []byte) []byte {
+	var packer fsm.Packer
+	*b = append((*b)[:0], packedMarker)
+	packed := *b
+	for remaining := commands; len(remaining) > 0; {
+		var next command
+		if next, remaining = cutCommand(remaining); next.isHashReport {
+			return commands
+		}
+		packed = packer.AppendPacked(packed, next.data)
+	}
+	if *b = packed; len(packed) >= len(commands) {
+		return commands
+	}
+	return packed
+}
 
 // compressPayload returns commands itself unless compression saves a quarter. It overwrites the buffer.
 func (b *payloadBuffer) compressPayload(commands []byte) []byte {
@@ -57,6 +79,9 @@ func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
 }
 
 func (p *proposer) compressIfUseful(commands []byte) []byte {
+	if p.version >= fsm.Version3 {
+		commands = p.packed.packPayload(commands)
+	}
 	if p.remainingSkipCount > 0 {
 		p.remainingSkipCount--
 		return commands

@@ -14,12 +14,10 @@ import (
 
 func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 	const leaseID, groupCount = 7, 8
-	var walBytes [3]int64
-	for version := 1; version <= 2; version++ {
+	var walBytes [4]int64
+	for version := 1; version <= 3; version++ {
 		config := newTestConfig()
-		if version == 1 {
-			config.InitialMembership[0].InitialVersion = 0
-		}
+		config.InitialMembership[0].InitialVersion = uint32(version)
 		r := startReplica(t, config)
 		proposeRequest := func(kind fsm.Kind, request []byte) {
 			testutil.RequireNoError(t, r.Propose(fsm.AppendCommand(nil, kind, auth.Identity{}, request), PriorityNormal, nil))
@@ -49,7 +47,7 @@ func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 			}
 		}
 	}
-	if walBytes[2] > walBytes[1]/2 {
-		t.Fatalf("WAL has %d bytes at version 2, expected at most half of the %d at version 1", walBytes[2], walBytes[1])
+	if max(walBytes[2], walBytes[3]) > walBytes[1]/2 {
+		t.Fatalf("WAL has %d bytes at versions 2 and 3, expected at most half of the %d at version 1", walBytes[2:], walBytes[1])
 	}
 }

@@ -64,9 +64,9 @@ func (c *consensusStage) advanceConsensusLocked() {
 	c.proposer.takeArrivals()
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
+	c.proposer.version = fsm.Version(c.appliedVersion.Load())
 	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version2 {
 		c.node.EnableVersion2()
-		c.proposer.mayCompress = true
 	}
 	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version3 {
 		c.node.EnableVersion3()

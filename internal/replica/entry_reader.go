@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
+
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
+	"quorate/internal/transport/wire"
 )
 
 // entryContent describes an entry of type raft.EntryCommands.
@@ -39,6 +43,10 @@ func (r *entryReader) readEntries() {
 			continue
 		}
 		payload := r.decompressed.readCommands(&r.unreadEntries[0])
+		if len(payload) > 0 && payload[0] == packedMarker {
+			r.unpackCommands(payload[1:])
+			continue
+		}
 		content := entryContent{payloadBytes: len(payload)}
 		for len(payload) > 0 {
 			var next command
@@ -51,6 +59,21 @@ func (r *entryReader) readEntries() {
 		}
 		r.contents = append(r.contents, content)
 	}
+}
+
+func (r *entryReader) unpackCommands(packed []byte) {
+	var packer fsm.Packer
+	buffer, commands, scanner := r.decompressed, r.commands, wire.Scanner{Remaining: packed}
+	for len(scanner.Remaining) > 0 {
+		offset := len(buffer)
+		buffer = packer.AppendUnpacked(buffer, &scanner)
+		commands = append(commands, slices.Clip(buffer[offset:]))
+	}
+	if scanner.IsMalformed {
+		panic(fmt.Sprintf("entry %d has a malformed packed command", r.unreadEntries[0].Index))
+	}
+	r.contents = append(r.contents, entryContent{commandCount: len(commands) - len(r.commands), payloadBytes: len(buffer) - len(r.decompressed)})
+	r.decompressed, r.commands = buffer, commands
 }
 
 // applyCommands is machine.ApplyDecoded for the next count commands of the current entry.

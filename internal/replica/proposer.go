@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/state/fsm"
 )
 
 const (
@@ -36,16 +37,16 @@ type proposer struct {
 	// largeBytes is the sum over proposals.
 	largeBytes int
 
-	// mayCompress is set from cluster version 2.
-	mayCompress bool
+	// version is the applied cluster version.
+	version fsm.Version
 	// remainingSkipCount is the number of proposals until the next attempt at compression.
 	remainingSkipCount int
 
 	// Scratch space of proposeWaiting.
-	ready       []*ProposalGroup
-	delayedKeys map[orderKey]struct{}
-	payload     []byte
-	compressed  payloadBuffer
+	ready              []*ProposalGroup
+	delayedKeys        map[orderKey]struct{}
+	payload            []byte
+	packed, compressed payloadBuffer
 }
 
 func newProposer(admission *admissionQueue) *proposer {
@@ -126,7 +127,7 @@ func (p *proposer) proposePrefix(node *raft.Node, groups []*ProposalGroup) (grou
 		next.largeBytes += g.countLargeBytes()
 	}
 	// Large values would occupy the consensus stage for milliseconds, and are often compressed already.
-	if p.mayCompress && first.entryType == raft.EntryCommands && next.largeBytes == 0 {
+	if p.version >= fsm.Version2 && first.entryType == raft.EntryCommands && next.largeBytes == 0 {
 		payload = p.compressIfUseful(payload)
 	}
 	next.id = node.Propose(first.entryType, payload)

@@ -62,7 +62,7 @@ func getMixLeaseID(worker int) int64 { return int64(uint64(worker+1) * 0x9e3779b
 func newMixGenerator(b *testing.B, mix writeMix) *mixGenerator {
 	g := &mixGenerator{testMachine: newTestMachine(b), writeMix: mix, random: rand.New(rand.NewPCG(1, 2)), isHeld: make([]bool, mix.lockCount)}
 	g.zipf = rand.NewZipf(g.random, 1.01, 1, uint64(mix.dataKeyCount-1))
-	g.RaiseVersion(Version2)
+	g.RaiseVersion(NewestVersion)
 	g.SetIdentity(1<<63, 1<<62)
 	value := make([]byte, mix.valueBytes)
 	for index := range mix.dataKeyCount {
