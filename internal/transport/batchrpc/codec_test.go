@@ -47,18 +47,18 @@ func FuzzResponses(f *testing.F) {
 	var seed responseState
 	message := seed.appendResponse(nil, 9, &Response{Form: FormKeyValue, Header: wire.Header{ClusterID: 1, MemberID: 2, Revision: 300, Term: 4}, Body: []byte("value")})
 	f.Add(seed.appendResponse(message, 2, &Response{Form: FormRetry}))
+	compact, repeated := newResponsePipe(), &Response{Form: FormKeyValue, Body: make([]byte, minEntryBodyBytes)}
+	f.Add(compact.encoder.appendResponse(compact.encoder.appendResponse(nil, 4, repeated), 5, repeated))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		var decoder, encoder, secondDecoder responseState
+		var decoder responseState
+		pipes := []*responsePipe{{}, newResponsePipe()}
 		for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
 			expected, err := decoder.readResponse(&scanner)
 			if err != nil {
 				return
 			}
-			encoded := encoder.appendResponse(nil, decoder.requestID, &expected)
-			actual := testutil.RequireResult(secondDecoder.readResponse(&wire.Scanner{Remaining: encoded}))(t)
-			if actual.Form != expected.Form || !bytes.Equal(actual.Body, expected.Body) || secondDecoder.requestID != decoder.requestID ||
-				(expected.Form <= FormKeyValue && actual.Header != expected.Header) {
-				t.Fatalf("response %d is %+v, expected response %d, %+v", secondDecoder.requestID, actual, decoder.requestID, expected)
+			for _, pipe := range pipes {
+				pipe.passResponse(t, decoder.requestID, &expected)
 			}
 		}
 	})

@@ -36,7 +36,8 @@ const (
 //	Form (varint) | request ID (zigzag difference) | Header.Revision (zigzag difference) | length (varint) | Body
 //	formHeader | ClusterID | MemberID | Term (varints), which apply to the following responses
 //
-// Differences are to the stream's previous response. Only FormMessage and FormKeyValue have a header.
+// Differences are to the stream's previous response. Only FormMessage and FormKeyValue have a header,
+// and a shorter encoding from Version2 on; see flagCompact.
 type Response struct {
 	Form   Form
 	Header wire.Header
@@ -101,10 +102,15 @@ func (r *Response) GetSuffix() []byte {
 	return keyValueSuffix
 }
 
-// responseState is what both ends of a stream remember of its previous response.
+// responseState is what both ends of a stream remember of its previous responses.
 type responseState struct {
 	requestID uint64
 	header    wire.Header
+	// The sender uses only the endPosition of dictionary.
+	dictionary dictionary
+	// isCompact and index, which may be nil, are the sender's.
+	isCompact bool
+	index     *dictionaryIndex
 }
 
 func (s *responseState) appendResponse(message []byte, requestID uint64, response *Response) []byte {
@@ -116,6 +122,9 @@ func (s *responseState) appendResponse(message []byte, requestID uint64, respons
 		message = binary.AppendUvarint(append(message, byte(formHeader)), header.ClusterID)
 		message = binary.AppendUvarint(binary.AppendUvarint(message, header.MemberID), header.Term)
 	}
+	if s.isCompact && response.Form <= FormKeyValue {
+		return s.appendCompactResponse(message, requestID, response)
+	}
 	message = binary.AppendVarint(append(message, byte(response.Form)), int64(requestID-s.requestID))
 	message = binary.AppendVarint(message, header.Revision-s.header.Revision)
 	s.requestID, s.header = requestID, header
@@ -124,11 +133,14 @@ func (s *responseState) appendResponse(message []byte, requestID uint64, respons
 
 // readResponse reads the next response, whose request is then s.requestID.
 func (s *responseState) readResponse(scanner *wire.Scanner) (Response, error) {
-	form := scanner.ReadVarint()
-	if form == uint64(formHeader) {
+	if len(scanner.Remaining) > 0 && scanner.Remaining[0] == byte(formHeader) {
+		scanner.ReadVarint()
 		s.header.ClusterID, s.header.MemberID, s.header.Term = scanner.ReadVarint(), scanner.ReadVarint(), scanner.ReadVarint()
-		form = scanner.ReadVarint()
 	}
+	if isCompactResponse(scanner.Remaining) {
+		return s.readCompactResponse(scanner)
+	}
+	form := scanner.ReadVarint()
 	s.requestID += uint64(protowire.DecodeZigZag(scanner.ReadVarint()))
 	s.header.Revision += protowire.DecodeZigZag(scanner.ReadVarint())
 	response := Response{Form: Form(form), Header: s.header, Body: scanner.ReadBytes()}

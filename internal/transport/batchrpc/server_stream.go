@@ -38,6 +38,7 @@ type ServerStream struct {
 	isFlushScheduled, isPaused bool
 	// backlogBytes were queued since the transport was last seen to be writable.
 	backlogBytes int
+	rate         responseRate
 	// One read at a time is timed for the meter. timedReadTime is when it reached the socket, or 0.
 	timedReadID   uint64
 	timedReadTime time.Duration
@@ -48,6 +49,7 @@ func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) 
 	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
 		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
 		s.Version = readStreamVersion(transport)
+		s.encoder.isCompact = s.Version >= Version2
 		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s
@@ -79,6 +81,7 @@ func (s *ServerStream) respondLocked(batch *rpc.Batch, requestID uint64, respons
 		s.timedReadTime = 0
 	}
 	s.backlogBytes += len(response.Body)
+	s.rate.byteCount += len(response.Body)
 	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
 		s.sendMessageLocked(batch)
 	}
@@ -93,6 +96,7 @@ func (s *ServerStream) FlushBatch(batch *rpc.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFlushScheduled = false
+	s.updateIndexLocked(batch.GetPollTime())
 	s.sendMessageLocked(batch)
 	if s.isHalfClosed.Load() && s.unansweredCount == 0 {
 		s.Transport.Finish(batch, nil)
@@ -160,4 +164,7 @@ func (s *ServerStream) HasSenderMoved() bool {
 func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }
 
 // HandleClose implements rpc.Receiver.
-func (s *ServerStream) HandleClose(*rpc.Batch, error) { s.meter.streamCount.Add(-1) }
+func (s *ServerStream) HandleClose(*rpc.Batch, error) {
+	s.meter.streamCount.Add(-1)
+	s.closeIndex()
+}

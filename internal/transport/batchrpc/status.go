@@ -121,6 +121,8 @@ const (
 // LoadMeter measures the load that all batch streams put on a process. The zero value is ready for use.
 type LoadMeter struct {
 	streamCount, cost atomic.Int64
+	// indexCount is the number of streams with a dictionaryIndex.
+	indexCount atomic.Int64
 
 	mutex      sync.Mutex
 	sampleTime time.Duration

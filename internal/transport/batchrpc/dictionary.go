@@ -1,0 +1,154 @@
+package batchrpc
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/transport/wire"
+)
+
+// A stream's dictionary holds recent response bodies at the receiver, so that the sender can name one instead of
+// repeating it. A reference replaces only bytes: the sender has evaluated and authorized each request as usual.
+//
+// The dictionary is a ring of chunks. An entry is a length (varint) and a body, and lies in one chunk. Its
+// position counts the bytes before it, and a reference is its position modulo dictionaryBytes.
+const (
+	referenceBytes  = 3
+	dictionaryBytes = 1 << (8 * referenceBytes)
+	chunkBytes      = 128 << 10
+	chunkCount      = dictionaryBytes / chunkBytes
+	// A shorter body saves too little for the cost of a lookup.
+	minEntryBodyBytes = 32
+	maxEntryBodyBytes = chunkBytes / 2
+)
+
+// allocateEntry returns the position of a further entry, and advances endPosition past it.
+func allocateEntry(endPosition *uint64, bodyBytes int) (position uint64) {
+	entryBytes := uint64(protowire.SizeBytes(bodyBytes))
+	if position = *endPosition; position%chunkBytes+entryBytes > chunkBytes {
+		position += chunkBytes - position%chunkBytes
+	}
+	*endPosition = position + entryBytes
+	return position
+}
+
+// dictionary is the receiver's end. A chunk is replaced, never overwritten, so the bodies that it returns stay valid.
+type dictionary struct {
+	chunks      [][]byte
+	endPosition uint64
+}
+
+// storeBody requires at most maxEntryBodyBytes.
+func (d *dictionary) storeBody(body []byte) {
+	position := allocateEntry(&d.endPosition, len(body))
+	index := int(position / chunkBytes % chunkCount)
+	if index == len(d.chunks) {
+		d.chunks = append(d.chunks, nil)
+	}
+	if position%chunkBytes == 0 {
+		d.chunks[index] = make([]byte, 0, chunkBytes)
+	}
+	d.chunks[index] = protowire.AppendBytes(d.chunks[index], body)
+}
+
+func (d *dictionary) findBody(reference int) (body []byte, isFound bool) {
+	index, offset := reference/chunkBytes, reference%chunkBytes
+	if index >= len(d.chunks) || offset >= len(d.chunks[index]) {
+		return nil, false
+	}
+	scanner := wire.Scanner{Remaining: d.chunks[index][offset:]}
+	body = scanner.ReadBytes()
+	return body, !scanner.IsMalformed
+}
+
+const (
+	// A bucket is one cache line. All of them take 2 MiB, and have a slot for each 128 bytes of the dictionary.
+	slotsPerBucket = 4
+	bucketCount    = 32 << 10
+	// A position of 48 bits lasts for 256 TiB of stored bodies. A stream stores none after that.
+	positionMask = 1<<48 - 1
+	// If references save less than 1/minSavingDivisor of dictionaryBytes of bodies, the index ignores bypassFactor times as many.
+	minSavingDivisor = 16
+	bypassFactor     = 15
+)
+
+// dictionaryIndex is the sender's end. It keeps a 95-bit digest instead of each body, so its memory is an eighth of the dictionary's.
+//
+// The digest is GMAC with a random key, and neither leaves the process. GMAC is a universal hash:
+// two different bodies collide with a probability below 2^-79, even if a client chose both.
+type dictionaryIndex struct {
+	mac     cipher.AEAD
+	nonce   [12]byte
+	digest  [16]byte
+	buckets *[bucketCount][slotsPerBucket]indexSlot
+	// searchedBytes and savedBytes count the bodies and the references since the last decision on bypassBytes.
+	searchedBytes, savedBytes, bypassBytes int
+}
+
+type indexSlot struct {
+	digest uint64
+	// taggedPosition has further bits of the digest above positionMask.
+	taggedPosition uint64
+}
+
+func newDictionaryIndex() *dictionaryIndex {
+	key := make([]byte, 16)
+	rand.Read(key)
+	x := &dictionaryIndex{buckets: new([bucketCount][slotsPerBucket]indexSlot)}
+	block, err := aes.NewCipher(key)
+	if err == nil {
+		x.mac, err = cipher.NewGCM(block)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("create the dictionary's hash function: %v", err))
+	}
+	return x
+}
+
+// selectBodyMode returns bodyReference and its position if the dictionary that ends at endPosition has body.
+// If it returns bodyStored, it has allocated an entry, and the caller must send body in that mode.
+func (x *dictionaryIndex) selectBodyMode(body []byte, endPosition *uint64) (mode bodyMode, position uint64) {
+	if len(body) < minEntryBodyBytes || len(body) > maxEntryBodyBytes || *endPosition > positionMask-chunkBytes || x.shouldBypass(len(body)) {
+		return bodyLiteral, 0
+	}
+	x.mac.Seal(x.digest[:0], x.nonce[:], nil, body)
+	digest, rest := binary.LittleEndian.Uint64(x.digest[:]), binary.LittleEndian.Uint64(x.digest[8:])
+	bucket, tag := &x.buckets[rest%bucketCount], rest&^positionMask
+	replaced := &bucket[0]
+	for index := range bucket {
+		slot := &bucket[index]
+		position = slot.taggedPosition & positionMask
+		if slot.digest == digest && slot.taggedPosition&^positionMask == tag {
+			if *endPosition/chunkBytes-position/chunkBytes < chunkCount {
+				x.savedBytes += len(body)
+				return bodyReference, position
+			}
+			replaced = slot
+			break
+		}
+		if position < replaced.taggedPosition&positionMask {
+			replaced = slot
+		}
+	}
+	*replaced = indexSlot{digest: digest, taggedPosition: tag | allocateEntry(endPosition, len(body))}
+	return bodyStored, 0
+}
+
+func (x *dictionaryIndex) shouldBypass(bodyBytes int) bool {
+	if x.bypassBytes > 0 {
+		x.bypassBytes -= bodyBytes
+		return true
+	}
+	if x.searchedBytes += bodyBytes; x.searchedBytes >= dictionaryBytes {
+		if x.savedBytes < dictionaryBytes/minSavingDivisor {
+			x.bypassBytes = bypassFactor * dictionaryBytes
+		}
+		x.searchedBytes, x.savedBytes = 0, 0
+	}
+	return false
+}

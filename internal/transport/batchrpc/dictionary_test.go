@@ -1,0 +1,169 @@
+package batchrpc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+// responsePipe passes responses from an encoder to a decoder, and requires that they arrive unchanged.
+type responsePipe struct {
+	encoder, decoder responseState
+	message          []byte
+}
+
+func newResponsePipe() *responsePipe {
+	return &responsePipe{encoder: responseState{isCompact: true, index: newDictionaryIndex()}}
+}
+
+// passResponse returns the decoded body.
+func (p *responsePipe) passResponse(t testing.TB, requestID uint64, expected *Response) []byte {
+	p.message = p.encoder.appendResponse(p.message[:0], requestID, expected)
+	scanner := wire.Scanner{Remaining: p.message}
+	actual, err := p.decoder.readResponse(&scanner)
+	if err != nil || len(scanner.Remaining) > 0 || p.decoder.requestID != requestID || actual.Form != expected.Form ||
+		!bytes.Equal(actual.Body, expected.Body) || (expected.Form <= FormKeyValue && actual.Header != expected.Header) {
+		t.Fatalf("response %d is %.40v with error %v, expected response %d, %.40v", p.decoder.requestID, actual, err, requestID, *expected)
+	}
+	return actual.Body
+}
+
+func (p *responsePipe) passBody(t testing.TB, body []byte) []byte {
+	return p.passResponse(t, p.encoder.requestID+1, &Response{Form: FormKeyValue, Body: body})
+}
+
+func buildBody(number uint64, byteCount int) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, byteCount), number)[8:]
+}
+
+func TestResponsesSurviveManyDictionaryReplacements(t *testing.T) {
+	pipe, random := newResponsePipe(), rand.New(rand.NewPCG(1, 2))
+	zipf, referenceCount := rand.NewZipf(random, 1.01, 1, 1<<20), 0
+	for pipe.encoder.dictionary.endPosition < 6*dictionaryBytes {
+		number := zipf.Uint64()
+		body := buildBody(number, int(number*7919%(maxEntryBodyBytes+1000))>>(number%12))
+		header := wire.Header{Revision: random.Int64N(3), Term: random.Uint64N(100) / 99}
+		pipe.passResponse(t, random.Uint64N(3), &Response{Form: Form(1 + random.IntN(3)), Header: header, Body: body})
+		if len(pipe.message) < len(body) {
+			referenceCount++
+		}
+		if random.IntN(20_000) == 0 {
+			pipe.encoder.index = newDictionaryIndex()
+		}
+	}
+	if referenceCount < 1000 {
+		t.Errorf("%d responses were references, expected at least 1000", referenceCount)
+	}
+}
+
+func TestBodyIsReferencedUntilItsChunkIsReplaced(t *testing.T) {
+	pipe, frequent := newResponsePipe(), buildBody(1<<60, 1000)
+	pipe.passBody(t, frequent)
+	retained, literalCount := pipe.passBody(t, frequent), 0
+	for number := uint64(0); pipe.encoder.dictionary.endPosition < 5*dictionaryBytes/2; number++ {
+		pipe.passBody(t, buildBody(number, 1022))
+		if pipe.passBody(t, frequent); len(pipe.message) != 1+referenceBytes {
+			literalCount++
+		}
+	}
+	if literalCount != 2 || !bytes.Equal(retained, frequent) {
+		t.Errorf("the body was sent again %d times, expected 2 and an unchanged earlier result", literalCount)
+	}
+}
+
+func TestDistinctBodiesBypassDictionaryTemporarily(t *testing.T) {
+	const bodyBytes = 32 << 10
+	pipe, body := newResponsePipe(), make([]byte, bodyBytes)
+	for number := range uint64((1 + bypassFactor) * dictionaryBytes / bodyBytes) {
+		binary.BigEndian.PutUint64(body, number)
+		pipe.passBody(t, body)
+	}
+	if storedBytes := pipe.decoder.dictionary.endPosition; storedBytes > 2*dictionaryBytes {
+		t.Errorf("%d bytes were stored, expected at most %d", storedBytes, 2*dictionaryBytes)
+	}
+	pipe.passBody(t, body)
+	if pipe.passBody(t, body); len(pipe.message) != 1+referenceBytes {
+		t.Errorf("a repeated body took %d bytes after the bypass, expected a reference", len(pipe.message))
+	}
+}
+
+// recordingStream is the transport of a proxy that states version.
+type recordingStream struct {
+	rpc.ServerStream
+	version     string
+	lastMessage []byte
+}
+
+func (s *recordingStream) GetMetadata(string) string { return s.version }
+func (*recordingStream) GetConnectionID() uint64     { return 1 }
+func (*recordingStream) GetRemoteHost() string       { return "" }
+func (*recordingStream) IsWritable() bool            { return true }
+func (s *recordingStream) Send(_ *rpc.Batch, parts ...[]byte) {
+	s.lastMessage = slices.Concat(parts...)
+}
+
+func TestOnlyBusyStreamsOfVersion2UseReferences(t *testing.T) {
+	const bodyBytes = 32 << 10
+	var meter LoadMeter
+	// openStream reports whether the last of responseCount equal responses was a reference.
+	openStream := func(version string, responseCount int) (stream *ServerStream, isReference bool) {
+		transport := &recordingStream{version: version}
+		stream = NewStreamHandler(&meter, func(*ServerStream) Handler { return nil })(nil, transport).(*ServerStream)
+		for requestID := range uint64(responseCount) {
+			var batch rpc.Batch
+			stream.Respond(&batch, requestID, Response{Form: FormMessage, Body: make([]byte, bodyBytes)})
+			if batch.Flush(); isCompactResponse(transport.lastMessage) != (version != "") {
+				t.Fatalf("a response for version %q starts with %#x", version, transport.lastMessage[0])
+			}
+		}
+		return stream, len(transport.lastMessage) < bodyBytes
+	}
+	expectReference := func(description, version string, responseCount int, expected bool) *ServerStream {
+		stream, isReference := openStream(version, responseCount)
+		if isReference != expected {
+			t.Fatalf("%s: isReference is %t, expected %t", description, isReference, expected)
+		}
+		return stream
+	}
+	expectReference("earlier release", "", 20, false)
+	last := expectReference("light stream", "2", 3, false)
+	for range maxIndexCount {
+		last = expectReference("busy stream", "2", 20, true)
+	}
+	expectReference("above the limit", "2", 20, false)
+	last.HandleClose(nil, nil)
+	expectReference("after another stream's end", "2", 20, true)
+}
+
+// BenchmarkResponses encodes and decodes the responses to reads of 8 million records.
+func BenchmarkResponses(b *testing.B) {
+	for _, bodyBytes := range []int{100, 250, 4000} {
+		for _, distribution := range []string{"zipf", "uniform"} {
+			for _, encoding := range []string{"version1", "compact", "dictionary"} {
+				b.Run(fmt.Sprint(bodyBytes, "/", distribution, "/", encoding), func(b *testing.B) {
+					pipe, random := newResponsePipe(), rand.New(rand.NewPCG(1, 2))
+					if pipe.encoder.isCompact = encoding != "version1"; encoding != "dictionary" {
+						pipe.encoder.index = nil
+					}
+					drawNumber := random.Uint64
+					if distribution == "zipf" {
+						drawNumber = rand.NewZipf(random, 1.0001, 1, 8_000_000).Uint64
+					}
+					body, sentBytes := make([]byte, bodyBytes), 0
+					for b.Loop() {
+						binary.BigEndian.PutUint64(body, drawNumber())
+						pipe.passBody(b, body)
+						sentBytes += len(pipe.message)
+					}
+					b.ReportMetric(float64(sentBytes)/float64(b.N), "sent-B/op")
+				})
+			}
+		}
+	}
+}
