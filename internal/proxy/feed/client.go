@@ -90,10 +90,11 @@ func New(upstream Upstream, options Options) *Client {
 	options.Watch.SetDefaults()
 	// One downstream proxy must not use all subscriptions that the upstream allows this one.
 	options.Watch.Limits.WatchesPerProxy /= 2
-	c := &Client{upstream: upstream, options: options, method: rpc.NewMethod(wire.FeedMethod, wire.FeedCompressionKey, wire.FeedCompressionZstd)}
-	if options.DisablesCompression {
-		c.method = rpc.NewMethod(wire.FeedMethod)
+	metadataPairs := []string{wire.FeedDeltaKey, wire.FeedDeltaVersion}
+	if !options.DisablesCompression {
+		metadataPairs = append(metadataPairs, wire.FeedCompressionKey, wire.FeedCompressionZstd)
 	}
+	c := &Client{upstream: upstream, options: options, method: rpc.NewMethod(wire.FeedMethod, metadataPairs...)}
 	c.subscriptionsByKey, c.subscriptionsByID = map[subscriptionKey]*subscription{}, map[int64]*subscription{}
 	c.ranges, c.fetchesByQuery = map[watch.Selector]*watchedRange{}, map[watch.PageQuery]*fetch{}
 	c.pages = watch.NewPageCache(min(options.HistoryBytes, options.Watch.Limits.HeldBytes), &c.options.Watch)

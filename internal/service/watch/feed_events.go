@@ -102,10 +102,8 @@ func (f *feed) dropEvents() {
 	f.update.Events, f.feedEvents = nil, feedEvents{spans: f.spans[:0]}
 }
 
-// encodeEvents compresses the update's events if another feed has the same ones, or if this one was recently
-// blocked. Otherwise compression costs several times the CPU time of sending the bytes that it saves.
+// encodeEvents returns the update's events in the encoding that suits them and the proxy.
 func (f *feed) encodeEvents() (events []byte) {
-	const compressedBytesPerCostUnit = 128
 	owner := f.stream.shard
 	isShared := len(f.spans) > 0 && len(owner.dirtyFeeds) > 0 && slices.Equal(f.spans, owner.dirtyFeeds[0].spans)
 	if len(f.spans) == 1 && len(f.update.Events) == 0 {
@@ -114,19 +112,32 @@ func (f *feed) encodeEvents() (events []byte) {
 		f.copySpans()
 		events = f.update.Events
 	}
-	if !wire.IsCompressible(events) || f.stream.transport.GetMetadata(wire.FeedCompressionKey) != wire.FeedCompressionZstd {
+	if f.compressEvents(events, isShared) {
+		return owner.compressed
+	}
+	if !wire.IsDeltaEncodable(events, f.eventCount) || f.stream.transport.GetMetadata(wire.FeedDeltaKey) != wire.FeedDeltaVersion {
 		return events
+	}
+	owner.deltas = wire.AppendDeltaEvents(owner.deltas[:0], events)
+	owner.remainingCost -= f.eventCount / eventsPerCostUnit
+	return owner.deltas
+}
+
+// compressEvents reports whether it has stored a shorter encoding of events in feedState.compressed. It compresses only if another feed
+// has the same events, or if this one was recently blocked. Otherwise that costs several times the CPU time of sending the bytes that it saves.
+func (f *feed) compressEvents(events []byte, isShared bool) bool {
+	const compressedBytesPerCostUnit = 128
+	owner := f.stream.shard
+	if !wire.IsCompressible(events) || f.stream.transport.GetMetadata(wire.FeedCompressionKey) != wire.FeedCompressionZstd {
+		return false
 	}
 	if !bytes.Equal(events, owner.uncompressed) {
 		if !isShared && owner.now >= f.congestionEndTime {
-			return events
+			return false
 		}
 		owner.uncompressed = append(owner.uncompressed[:0], events...)
 		owner.compressed = wire.AppendCompressedEvents(owner.compressed[:0], events)
 		owner.remainingCost -= len(events) / compressedBytesPerCostUnit
 	}
-	if len(owner.compressed) < len(events) {
-		return owner.compressed
-	}
-	return events
+	return len(owner.compressed) < len(events)
 }

@@ -39,8 +39,8 @@ type feedState struct {
 	roundEvents []byte
 	// compressed is the encoding of uncompressed. Feeds with the same ranges share that work.
 	uncompressed, compressed []byte
-	// message is the buffer of the update that is being sent.
-	message []byte
+	// message and deltas are the buffers of the update that is being sent.
+	message, deltas []byte
 }
 
 // feedOutput is the sending half of a feed.

@@ -148,7 +148,7 @@ type FeedResponse struct {
 	Events []byte
 }
 
-// AppendPrefix appends all fields except the events, which follow as they are or through AppendCompressedEvents.
+// AppendPrefix appends all fields except the events, which follow as they are, or through AppendDeltaEvents or AppendCompressedEvents.
 func (r *FeedResponse) AppendPrefix(buffer []byte) []byte {
 	if page := &r.Page; page.FetchID != 0 {
 		buffer, offset := BeginMessage(buffer, 7)
@@ -202,6 +202,8 @@ func (r *FeedResponse) Decode(message []byte) (err error) {
 		case eventsField<<3 | BytesType:
 			r.Events = bytes.Clone(remaining)
 			return nil
+		case deltaEventsField<<3 | BytesType:
+			r.Events, err = decodeDeltaEvents(reader.Bytes)
 		case compressedEventsField<<3 | BytesType:
 			r.Events, err = getEventDecoder().DecodeAll(reader.Bytes, nil)
 		}
