@@ -118,7 +118,9 @@ func (x *dictionaryIndex) selectBodyMode(body []byte, endPosition *uint64) (mode
 	}
 	x.mac.Seal(x.digest[:0], x.nonce[:], nil, body)
 	digest, rest := binary.LittleEndian.Uint64(x.digest[:]), binary.LittleEndian.Uint64(x.digest[8:])
-	bucket, tag := &x.buckets[rest%bucketCount], rest&^positionMask
+	// GMAC is linear, so without the product, bodies that differ in a counter would use only some of the buckets.
+	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
+	bucket, tag := &x.buckets[(rest+digest*goldenRatioMultiplier>>48)%bucketCount], rest&^positionMask
 	replaced := &bucket[0]
 	for index := range bucket {
 		slot := &bucket[index]

@@ -2,12 +2,15 @@ package batchrpc
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -64,6 +67,8 @@ func TestResponsesSurviveManyDictionaryReplacements(t *testing.T) {
 
 func TestBodyIsReferencedUntilItsChunkIsReplaced(t *testing.T) {
 	pipe, frequent := newResponsePipe(), buildBody(1<<60, 1000)
+	// With a random key, a full bucket would evict the body early in one of 200 runs.
+	pipe.encoder.index.mac = testutil.RequireResult(cipher.NewGCM(testutil.RequireResult(aes.NewCipher(make([]byte, 16)))(t)))(t)
 	pipe.passBody(t, frequent)
 	retained, literalCount := pipe.passBody(t, frequent), 0
 	for number := uint64(0); pipe.encoder.dictionary.endPosition < 5*dictionaryBytes/2; number++ {
