@@ -1,51 +1,41 @@
 package flow
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
-	// detectionPeriod exceeds the time between the responses of a saturated upstream.
-	detectionPeriod = 200 * time.Millisecond
+	// The first burstTime of a queue is not judged, and then each detectionPeriod is. So nothing is refused
+	// in the time that it takes to replace a slow upstream or leader.
+	burstTime       = 400 * time.Millisecond
+	detectionPeriod = time.Second
 	// What arrives during minOutage or more without a response is no excess.
 	minOutage = 500 * time.Millisecond
-	// A queue may grow for gracePeriod without a refusal, because a slow upstream or leader is replaced within that time.
-	gracePeriod = 1400 * time.Millisecond
 )
 
 // overloadDetector recognizes that more arrives than is served. A long queue alone is no overload: that after an
 // outage shrinks, and that of clients which wait for their responses is constant.
 type overloadDetector struct {
-	responseTime, refusalTime, periodStartTime time.Duration
-	arrivedCost, servedCost                    int
-	// excessCost is a decaying and limited sum of what arrived and was not served, so one burst is forgotten within gracePeriod.
-	excessCost int
-	// growthStartTime is when excessCost became significant, or 0 if it is not.
-	growthStartTime time.Duration
+	// queueStartTime is the last time without a queue. The costs are those since periodStartTime, which is 0 during burstTime.
+	responseTime, queueStartTime, periodStartTime time.Duration
+	arrivedCost, servedCost                       int
+	isOverloaded                                  bool
 }
 
-func (d *overloadDetector) recordResponse(now time.Duration, cost int) {
-	if now-d.responseTime > minOutage {
-		*d = overloadDetector{periodStartTime: now}
+func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost, inflightCost int) {
+	if now-d.responseTime > minOutage || (waitingCost == 0 && !d.isOverloaded) {
+		d.queueStartTime, d.periodStartTime, d.isOverloaded = now, 0, false
 	}
-	d.responseTime = now
-	if d.servedCost += cost; now-d.periodStartTime < detectionPeriod {
+	d.responseTime, d.servedCost = now, d.servedCost+cost
+	if now-d.queueStartTime < burstTime || now-d.periodStartTime < detectionPeriod {
 		return
 	}
-	d.excessCost = min(max(d.excessCost*3/4+d.arrivedCost-d.servedCost, 0), d.servedCost)
-	if d.excessCost > d.servedCost/4 || (d.isOverloaded() && now-d.refusalTime < gracePeriod) {
-		d.growthStartTime = cmp.Or(d.growthStartTime, d.periodStartTime)
-	} else {
-		d.growthStartTime = 0
+	// An excess of a tenth starts an overload, and one of a fiftieth continues it. That of waiting clients varies by a window.
+	if excessCost := d.arrivedCost - d.servedCost; d.periodStartTime != 0 {
+		d.isOverloaded = excessCost > max(d.servedCost/10, inflightCost) || (d.isOverloaded && excessCost > d.servedCost/50)
 	}
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }
 
+// isGrowing anticipates the verdict on a large excess.
 func (d *overloadDetector) isGrowing() bool {
-	return d.growthStartTime != 0 && d.periodStartTime-d.growthStartTime >= 2*detectionPeriod
-}
-
-func (d *overloadDetector) isOverloaded() bool {
-	return d.growthStartTime != 0 && d.periodStartTime-d.growthStartTime >= gracePeriod
+	return d.isOverloaded || (d.periodStartTime != 0 && d.responseTime-d.periodStartTime > detectionPeriod/8 && d.arrivedCost > 2*d.servedCost)
 }

@@ -85,6 +85,7 @@ type Queue[Owner any] struct {
 	sweepTime     time.Duration
 	// hasResponse is set from a response until the next TakeRefused.
 	hasResponse bool
+	refused     []*Request[Owner]
 }
 
 // Initialize must precede any other method.
@@ -144,7 +145,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
 	q.window.recordResponse(now, r.time, q.clientWeight)
-	q.detector.recordResponse(now, r.Cost)
+	q.detector.recordResponse(now, r.Cost, q.waitingCost, q.inflightCost)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)
 	}
@@ -187,6 +188,9 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 			q.releaseIdleClient(c)
 			continue
 		}
+		for len(c.waiting) > 1 && q.hasResponse && q.isTooLate(now, c.waiting[0]) {
+			q.refused = append(q.refused, q.removeWaiting(c, false))
+		}
 		q.virtualTime += float64(c.getNextCost()) / float64(len(q.ready)+1)
 		r := q.removeWaiting(c, q.detector.isGrowing() && c.waiting[len(c.waiting)-1].Class == ClassUnordered)
 		q.startRequest(now, r)
@@ -199,20 +203,19 @@ func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
 // TakeRefused returns the requests that would be answered too late. Only a response makes it refuse any:
 // while nothing is served, the cause is an outage, and the requests may still be answered in time.
 func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
-	hasResponse := q.hasResponse
-	if q.hasResponse = false; !hasResponse || now-q.sweepTime < sweepInterval {
-		return nil
+	if q.hasResponse && now-q.sweepTime >= sweepInterval {
+		q.sweepTime = now
+		q.refused = append(q.refused, q.takeMatching(func(r *Request[Owner]) bool { return q.isTooLate(now, r) })...)
 	}
-	q.sweepTime = now
-	isOverloaded := q.detector.isOverloaded()
-	refused := q.takeMatching(func(r *Request[Owner]) bool {
-		// The next response, which frees a credit, can take as long as the request itself.
-		return r.Class != ClassEssential && (now+2*q.window.expectedLatency > cmp.Or(r.Deadline, r.time+defaultTimeout) || (isOverloaded && now-r.time > overloadTimeout))
-	})
-	if len(refused) > 0 {
-		q.detector.refusalTime = now
-	}
+	refused := q.refused
+	q.refused, q.hasResponse = nil, false
 	return refused
+}
+
+func (q *Queue[Owner]) isTooLate(now time.Duration, r *Request[Owner]) bool {
+	// The next response, which frees a credit, can take as long as the request itself.
+	return r.Class != ClassEssential &&
+		(now+2*q.window.expectedLatency > cmp.Or(r.Deadline, r.time+defaultTimeout) || (q.detector.isOverloaded && now-r.time > overloadTimeout))
 }
 
 // TakeAll returns all waiting requests.

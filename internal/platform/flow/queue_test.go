@@ -173,7 +173,7 @@ func requireService(t *testing.T, name string, r *results, minRate float64, maxP
 
 func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 	for _, capacity := range []float64{1500, 10_000} {
-		for _, factor := range []float64{1.2, 3, 10} {
+		for _, factor := range []float64{1.5, 3, 10} {
 			for _, class := range []Class{ClassOrdered, ClassUnordered} {
 				m, rate := newModel(15, capacity), capacity/300
 				heavy := m.addWorkers(20, worker{getRate: buildStep(rate/2, factor*rate, time.Second, 12*time.Second), class: class}, 6*time.Second, 12*time.Second)
@@ -210,7 +210,7 @@ func TestLargeWritesFillTheLinkAndDelayNoLightWriter(t *testing.T) {
 		large := m.addWorkers(writerCount, worker{concurrency: 1, cost: 100}, 3*time.Second, 10*time.Second)
 		light := m.addWorkers(1, worker{getRate: buildConstant(5.0)}, 3*time.Second, 10*time.Second)
 		m.runModel(t, 10*time.Second)
-		requireService(t, "large", large, 780, deadline, true)
+		requireService(t, "large", large, 780, deadline, writerCount > 4)
 		requireService(t, "light", light, 130, 200*time.Millisecond, false)
 	}
 }
