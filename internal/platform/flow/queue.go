@@ -94,7 +94,7 @@ func (q *Queue[Owner]) Initialize(maxWaitingCost int) {
 	q.maxWaitingCost, q.clients = maxWaitingCost, map[uint64]*client[Owner]{}
 }
 
-// SetClockOffset sets what must be added to a time to get that of a clock which all senders share. An error of 50 ms is harmless.
+// SetClockOffset sets what must be added to a time to get that of a clock which all senders share.
 func (q *Queue[Owner]) SetClockOffset(offset time.Duration) { q.window.clockOffset = offset }
 
 // GetSizes returns the window, and the cost of the waiting requests.
@@ -213,9 +213,9 @@ func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
 }
 
 func (q *Queue[Owner]) isTooLate(now time.Duration, r *Request[Owner]) bool {
-	// The next response, which frees a credit, can take as long as the request itself.
+	// The next response, which frees a credit, may be half a round trip away.
 	return r.Class != ClassEssential &&
-		(now+2*q.window.expectedLatency > cmp.Or(r.Deadline, r.time+defaultTimeout) || (q.detector.isOverloaded && now-r.time > overloadTimeout))
+		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || (q.detector.isOverloaded && now-r.time > overloadTimeout))
 }
 
 // TakeAll returns all waiting requests.

@@ -173,13 +173,18 @@ func requireService(t *testing.T, name string, r *results, minRate float64, maxP
 
 func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 	for _, capacity := range []float64{1500, 10_000} {
-		for _, factor := range []float64{1.5, 3, 10} {
+		for _, factor := range []float64{1.2, 3, 10} {
 			for _, class := range []Class{ClassOrdered, ClassUnordered} {
 				m, rate := newModel(15, capacity), capacity/300
 				heavy := m.addWorkers(20, worker{getRate: buildStep(rate/2, factor*rate, time.Second, 12*time.Second), class: class}, 6*time.Second, 12*time.Second)
 				light := m.addWorkers(1, worker{getRate: buildConstant(1.0)}, 14*time.Second, 16*time.Second)
 				m.runModel(t, 16*time.Second)
-				requireService(t, "during the overload", heavy, 0.95*capacity, 250*time.Millisecond, true)
+				maxP99 := 250 * time.Millisecond
+				if (factor-1)*capacity < 1000 {
+					// A host needs seconds to tell an excess of a few requests from chance.
+					maxP99 = deadline / 2
+				}
+				requireService(t, "during the overload", heavy, 0.95*capacity, maxP99, true)
 				requireService(t, "afterwards", light, 5, 20*time.Millisecond, false)
 			}
 		}

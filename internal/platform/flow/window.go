@@ -30,8 +30,12 @@ const (
 	drainTime        = 300 * time.Millisecond
 	// The window shrinks during drainRampTime, so that light clients are still served. It ends at drainFactor times
 	// the bandwidth-delay product, so that a base latency that is too high also falls.
-	drainRampTime = 200 * time.Millisecond
+	drainRampTime = 150 * time.Millisecond
 	drainFactor   = 0.5
+	// maxClockError is how much earlier another sender may end its drain.
+	maxClockError = 50 * time.Millisecond
+	// baseSmoothing is the number of rounds in which the base follows a lower latency.
+	baseSmoothing = 8
 	// For refillTime afterwards, a low latency is no reason to grow.
 	refillTime = 200 * time.Millisecond
 )
@@ -46,9 +50,10 @@ type window struct {
 	roundStartTime time.Duration
 	// baseLatency is that of the path without a queue, and expectedLatency that of a request that starts now.
 	baseLatency, expectedLatency time.Duration
-	wasLate                      bool
-	// All responses from standingTime to responseTime had minStandingDelay. standingTime is 0 if the last had not.
-	standingTime, responseTime time.Duration
+	// previousLatency is that of the previous round.
+	previousLatency time.Duration
+	// standingTime is the start of the rounds with minStandingDelay, or 0.
+	standingTime time.Duration
 	// clockOffset converts a time to the shared clock.
 	clockOffset time.Duration
 	// drainStartTime is 0 unless the requests of a drain are being answered. drainLatency is their least latency.
@@ -58,7 +63,7 @@ type window struct {
 
 // updateSize starts and follows a drain. A sender without a backlog keeps its idle window, because it is not the cause of the queue.
 func (w *window) updateSize(now time.Duration, hasBacklog bool) {
-	if w.drainStartTime == 0 && w.standingTime != 0 && w.responseTime-w.standingTime >= minStandingTime {
+	if w.drainStartTime == 0 && w.standingTime != 0 && w.roundStartTime-w.standingTime >= minStandingTime {
 		if phase := (now + w.clockOffset) % drainPeriod; phase < drainRampTime {
 			w.drainStartTime, w.drainLatency = now-phase, math.MaxInt64
 			w.minDrainSize = max(w.fullSize*drainFactor*float64(w.baseLatency)/float64(w.expectedLatency), minWindowSize/2)
@@ -74,20 +79,27 @@ func (w *window) updateSize(now time.Duration, hasBacklog bool) {
 
 func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 	latency := max(now-startTime, 1)
-	w.baseLatency, w.drainLatency, w.responseTime = min(cmp.Or(w.baseLatency, latency), latency), min(w.drainLatency, latency), now
-	if w.standingTime = cmp.Or(w.standingTime, now); latency < w.baseLatency+minStandingDelay {
-		w.standingTime = 0
-	}
+	w.baseLatency = cmp.Or(w.baseLatency, latency)
 	if w.drainStartTime != 0 {
+		// The last request that started in the drain met the least queue.
+		if startTime < w.drainStartTime+drainTime-maxClockError {
+			w.drainLatency = latency
+		}
 		if startTime < w.drainStartTime+drainTime+refillTime {
 			return
 		}
-		w.baseLatency, w.drainStartTime = w.drainLatency, 0
+		w.baseLatency, w.drainStartTime = min(w.drainLatency, latency), 0
 	}
-	if startTime >= w.roundStartTime {
-		w.adaptSize(latency, clientCount)
-		w.roundStartTime, w.usedSize = now, 1
+	if startTime < w.roundStartTime {
+		return
 	}
+	// A process that runs only now and then answers a few requests at once, so one fast response proves little.
+	w.baseLatency -= max(w.baseLatency-latency, 0) / baseSmoothing
+	if w.standingTime = cmp.Or(w.standingTime, now); max(latency, w.previousLatency) < w.baseLatency+minStandingDelay {
+		w.standingTime = 0
+	}
+	w.adaptSize(latency, clientCount)
+	w.roundStartTime, w.usedSize, w.previousLatency = now, 1, latency
 }
 
 // adaptSize takes the latency of the first answered request that started after the previous change. One stall changes nothing.
@@ -101,8 +113,8 @@ func (w *window) adaptSize(latency time.Duration, clientCount int) {
 	}
 	if gain >= 1 {
 		w.fullSize = max(min(w.fullSize, max(usedSize, idleWindowSize/2))*gain, w.fullSize*15/16)
-	} else if w.wasLate {
+	} else if w.previousLatency > w.baseLatency+targetDelay {
 		w.fullSize = max(min(w.fullSize, usedSize)*gain, minWindowSize)
 	}
-	w.wasLate, w.expectedLatency = gain < 1, min(latency, w.baseLatency+targetDelay)
+	w.expectedLatency = min(latency, w.baseLatency+targetDelay)
 }
