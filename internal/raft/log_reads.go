@@ -1,8 +1,17 @@
 package raft
 
+import "time"
+
 // pinTimeoutFactor times Config.ElectionTimeout without a response ends a peer's effect on GetPinnedIndex.
 // It exceeds the limit of isResponsive, so that a delay on a saturated link does not cost another snapshot.
 const pinTimeoutFactor = 10
+
+const (
+	// catchUpRoundTripTime is the longest for which the smallest catch-up window fills a link.
+	catchUpRoundTripTime = 10 * time.Millisecond
+	// maxCatchUpFactor keeps that window within half of what the follower accepts as a backlog.
+	maxCatchUpFactor = 2 * backlogFactor
+)
 
 // LogRead asks the driver for saved entries that a peer needs and that have left the leader's memory.
 type LogRead struct {
@@ -31,14 +40,23 @@ func (p *progress) getFirstReadIndex() uint64 {
 
 func (n *Node) getMaxReadIndex() uint64 { return min(n.commitIndex, n.storage.savedIndex) }
 
-// mayReadLogFor reports whether flow control admits more saved entries. Their window is
-// a fraction of the usual one, because they share the leader's link with the entries that a commit waits for.
+// getCatchUpWindow returns the saved entries per round trip. That is a fraction of the usual window, because they share the leader's
+// link with the entries that a commit waits for. It grows with the peer's distance, but not with a queue that delays all peers.
+func (n *Node) getCatchUpWindow(peer *progress) int64 {
+	factor := int64(1)
+	if link := n.probes.findLink(peer.id); link != nil {
+		factor += int64(max(link.roundTripTime-2*n.probes.quorumDelay, 0) / catchUpRoundTripTime)
+	}
+	return n.config.MaxInflightBytes / 4 * min(factor, maxCatchUpFactor)
+}
+
+// mayReadLogFor reports whether flow control admits more saved entries.
 func (n *Node) mayReadLogFor(peer *progress) bool {
 	read := &peer.logRead
 	if peer.getWindowStart() >= peer.sentIndex {
 		read.inflightBytes = 0
 	}
-	return !read.isPending && !peer.isBacklogged && read.inflightBytes <= n.config.MaxInflightBytes/4 &&
+	return !read.isPending && !peer.isBacklogged && read.inflightBytes <= n.getCatchUpWindow(peer) &&
 		peer.sentIndex > read.missingIndex && peer.sentIndex < n.getMaxReadIndex()
 }
 

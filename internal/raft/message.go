@@ -100,6 +100,8 @@ type Message struct {
 
 	// MayOvertake asks the driver not to queue the message behind entries or proposals. It is not encoded.
 	MayOvertake bool
+	// MayCompress tells the driver that the path to the recipient is slower than compression. It is not encoded.
+	MayCompress bool
 	Probe       Probe
 }
 

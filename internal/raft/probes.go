@@ -24,6 +24,10 @@ type Probe struct {
 // lossPenalty converts a loss ratio into a delay. From 1% on, retransmission timeouts set the p99, and the delay exceeds getSlowMargin.
 const lossPenalty = 2500 * time.Millisecond
 
+// stallPenalty converts the share of the time in which this process is stalled into a delay. A probe waits for
+// one stall, and for none that both ends have at once. A request waits at each stage, and behind a growing backlog.
+const stallPenalty = 125 * time.Millisecond
+
 // peerLink is this node's estimate of its delay to another member.
 type peerLink struct {
 	id          MemberID
@@ -49,8 +53,8 @@ type probeState struct {
 	// runTime omits this node's own pauses, so that a stall of all processes is not taken for the silence of one.
 	runTime       time.Duration
 	nextProbeTime time.Duration
-	// timerLateness is a moving average. Round trips do not show the stalls that both ends have at the same time.
-	timerLateness time.Duration
+	// stalledDuration is the sum of the stalls since stallSampleTime. stallDelay is a moving average of their penalty.
+	stalledDuration, stallSampleTime, stallDelay time.Duration
 	// quorumDelay is the delay to the nearest majority, which a commit would take if this node led.
 	quorumDelay time.Duration
 }
@@ -72,9 +76,11 @@ func (p *probeState) findLink(id MemberID) *peerLink {
 	return nil
 }
 
-func (l *peerLink) getOwnEstimate() time.Duration { return l.roundTripTime + l.lossDelay }
+func (n *Node) getOwnEstimate(l *peerLink) time.Duration {
+	return l.roundTripTime + l.lossDelay + n.probes.stallDelay
+}
 
-func (l *peerLink) getDelay() time.Duration { return max(l.getOwnEstimate(), l.probe.Delay) }
+func (n *Node) getDelay(l *peerLink) time.Duration { return max(n.getOwnEstimate(l), l.probe.Delay) }
 
 func (n *Node) getSilence(link *peerLink) time.Duration { return n.probes.runTime - link.contactTime }
 
@@ -84,7 +90,7 @@ func (n *Node) isOverdue(gap time.Duration) bool { return gap > 3*n.getProbeInte
 // isPeerDelayed reports whether id is silent or above the threshold now, or was a moment ago.
 func (n *Node) isPeerDelayed(id MemberID) bool {
 	link := n.probes.findLink(id)
-	return link != nil && (link.excessDuration > 0 || n.isOverdue(n.getSilence(link)))
+	return link != nil && (link.excessDuration > 0 || n.exceedsThreshold(link) || n.isOverdue(n.getSilence(link)))
 }
 
 // ReportPeerLoss reports the share of the recent packets to id that were lost.
@@ -93,6 +99,9 @@ func (n *Node) ReportPeerLoss(id MemberID, lossRatio float64) {
 		link.lossDelay = time.Duration(lossRatio * float64(lossPenalty))
 	}
 }
+
+// ReportStall reports time in which the driver was due to run, and did not.
+func (n *Node) ReportStall(duration time.Duration) { n.probes.stalledDuration += duration }
 
 func (n *Node) handleProbe(m *Message) {
 	// The sender has applied the version, which this node may still have to replay.
@@ -131,8 +140,9 @@ func (n *Node) flushProbes() {
 	p := &n.probes
 	isDue := n.now.Boot >= p.nextProbeTime
 	if isDue {
-		// A quarter of the interval is the resolution of the driver's timer.
-		p.timerLateness = n.updateAverage(p.timerLateness, n.now.Boot-p.nextProbeTime-n.getProbeInterval()/4)
+		stalledShare := min(float64(p.stalledDuration)/float64(n.now.Boot-p.stallSampleTime+1), 1)
+		p.stallDelay = n.updateAverage(p.stallDelay, time.Duration(stalledShare*float64(stallPenalty)))
+		p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
 		p.nextProbeTime = max(p.nextProbeTime, n.now.Boot-n.getProbeInterval()/2) + n.getProbeInterval()
 		n.updateLinks()
 		n.classifyLinks()
@@ -144,7 +154,7 @@ func (n *Node) flushProbes() {
 	for index := range p.links {
 		link := &p.links[index]
 		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: link.incarnation, SendTime: n.now.Boot, Probe: Probe{
-			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: link.getOwnEstimate(),
+			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: n.getOwnEstimate(link),
 			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.config.IsPreferredLeader,
 		}})
 	}
@@ -173,24 +183,29 @@ func (n *Node) computeQuorumDelay() time.Duration {
 		case link == nil:
 			delays = append(delays, 0)
 		case n.isOverdue(n.getSilence(link)):
-			delays = append(delays, max(n.getTimeScale(), link.getDelay()))
+			delays = append(delays, max(n.getTimeScale(), n.getDelay(link)))
 		default:
-			delays = append(delays, link.getDelay())
+			delays = append(delays, n.getDelay(link))
 		}
 	}
 	slices.Sort(delays)
 	return delays[len(delays)/2]
 }
 
-// classifyLinks runs once per probe interval. The factor of 2 excludes cycles among fixed delays: majorities
-// intersect, so by the triangle inequality a node finds another slow only if that one has the higher quorumDelay.
+// exceedsThreshold has a factor of 2 to exclude cycles among fixed delays: majorities intersect,
+// so by the triangle inequality a node finds another slow only if that one has the higher quorumDelay.
+func (n *Node) exceedsThreshold(link *peerLink) bool {
+	return n.getDelay(link) > 2*n.probes.quorumDelay+n.getSlowMargin()
+}
+
+// classifyLinks runs once per probe interval.
 func (n *Node) classifyLinks() {
 	p, interval := &n.probes, n.getProbeInterval()
 	p.quorumDelay = n.computeQuorumDelay()
 	for index := range p.links {
 		link := &p.links[index]
 		silence := n.getSilence(link)
-		if link.getDelay() > 2*(p.quorumDelay+p.timerLateness)+n.getSlowMargin() && silence < n.getTimeScale() {
+		if n.exceedsThreshold(link) && silence < n.getTimeScale() {
 			link.excessDuration = min(link.excessDuration+interval, n.getTimeScale())
 		} else {
 			link.excessDuration = max(link.excessDuration-2*interval, 0)

@@ -126,7 +126,11 @@ func (n *Node) handleAppendResponse(m *Message) {
 func (n *Node) replicateLog(peer *progress) {
 	// The size of the unacknowledged entries is known only while all of them are in memory.
 	isInMemory := peer.getWindowStart() >= n.log.baseIndex
-	if n.hasUnsentUpdate(peer) && n.isLongQueue(n.log.countBytes(peer.getWindowStart(), peer.sentIndex)) {
+	inflightBytes := peer.logRead.inflightBytes
+	if isInMemory {
+		inflightBytes = n.log.countBytes(peer.getWindowStart(), peer.sentIndex)
+	}
+	if n.isLongQueue(inflightBytes) && n.hasUnsentUpdate(peer) {
 		n.queueMessage(n.buildHeartbeat(peer))
 	}
 	transfer := &peer.snapshot
@@ -184,7 +188,7 @@ func (n *Node) buildHeartbeat(peer *progress) Message {
 // sendAppend sends entries, which follow peer.sentIndex and may be none.
 func (n *Node) sendAppend(peer *progress, entries []Entry) {
 	m := n.buildHeartbeat(peer)
-	m.Type, m.Entries = MessageAppend, entries
+	m.Type, m.Entries, m.MayCompress = MessageAppend, entries, n.isPeerDelayed(peer.id)
 	if peer.sentIndex >= n.log.baseIndex {
 		peer.sentTerm = n.log.getTerm(peer.sentIndex)
 	}

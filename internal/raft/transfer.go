@@ -69,7 +69,7 @@ func (n *Node) transferToPreferredMember() {
 		link := &n.probes.links[index]
 		if link.probe.IsPreferredLeader && link.healthyDuration > minHealthyFactor*n.getTimeScale()+link.returnPenalty &&
 			n.isCurrent(link.id) && !n.isSlowToMajority() && n.TransferLeadership(link.id) == nil {
-			n.leader.transferDeadline = n.now.Boot + n.getHeartbeatInterval() + 4*link.getDelay()
+			n.leader.transferDeadline = n.now.Boot + n.getHeartbeatInterval() + 4*n.getDelay(link)
 			return
 		}
 	}

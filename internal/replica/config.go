@@ -28,7 +28,7 @@ type Transport interface {
 	// SendControl is Send for a short frame that does not wait for the frames of the other methods.
 	SendControl(to raft.MemberID, frame []byte)
 	// SendInBackground is Send for a frame of about byteCount bytes that any goroutine may build later. It keeps the order.
-	SendInBackground(to raft.MemberID, byteCount int, encodeParts func(buffer []byte) [][]byte)
+	SendInBackground(to raft.MemberID, byteCount int, mayCompress bool, encodeParts func(buffer []byte) [][]byte)
 	// SendSnapshot transfers s in the background and then calls done.
 	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
 	// SetMembership names the members to connect to.

@@ -141,7 +141,7 @@ func (c *consensusStage) sendMessages() {
 	for index := range messages {
 		message := &messages[index]
 		if dataBytes := message.CountDataBytes(); dataBytes >= minBackgroundBytes {
-			c.config.Transport.SendInBackground(message.To, dataBytes, message.Clone().EncodeParts)
+			c.config.Transport.SendInBackground(message.To, dataBytes, message.MayCompress, message.Clone().EncodeParts)
 			continue
 		}
 		c.frameBuffer = message.AppendEncoded(c.frameBuffer[:0])

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
@@ -90,6 +91,11 @@ func (r *Replica) ReportPeerConnected(id raft.MemberID) {
 // ReportPeerLoss reports the share of the recent packets to id that were lost.
 func (r *Replica) ReportPeerLoss(id raft.MemberID, lossRatio float64) {
 	r.inbox.appendFrame(receivedFrame{report: func(node *raft.Node) { node.ReportPeerLoss(id, lossRatio) }})
+}
+
+// ReportStall reports time in which the consensus stage was due to run, and did not.
+func (r *Replica) ReportStall(duration time.Duration) {
+	r.inbox.appendFrame(receivedFrame{report: func(node *raft.Node) { node.ReportStall(duration) }})
 }
 
 // ReportRemoved stops the replica because a peer knows that it is no longer a member.

@@ -26,6 +26,9 @@ const (
 	busyApplyCommandsPerSecond = 320_000
 )
 
+// minStall exceeds a consensus step with its paced sleep, and a time slice of another thread.
+const minStall = 5 * time.Millisecond
+
 // Poller is the receiving side of a Transport.
 type Poller interface {
 	// Poll waits up to timeout for frames, and passes them to ReceiveFrame.
@@ -79,7 +82,7 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond, Threads: threads}
 	applyLoad := eventloop.Pacer{MinEventsPerSecond: busyApplyCommandsPerSecond}
-	for r.Step(StageConsensus) == nil {
+	for wakeTime := clock.ReadMonotonic(); r.Step(StageConsensus) == nil; {
 		now := clock.ReadMonotonic()
 		loop.YieldIfDue(now)
 		commandCount := int(r.commandCount.Swap(0))
@@ -106,6 +109,10 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 			timeout = min(timeout, delay)
 		}
 		poller.Poll(timeout)
+		previousWakeTime := wakeTime
+		if wakeTime = clock.ReadMonotonic(); wakeTime-previousWakeTime > timeout+minStall {
+			r.ReportStall(wakeTime - previousWakeTime - timeout)
+		}
 		signal.Take()
 	}
 }

@@ -76,13 +76,13 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"delay is not compared with the majority's", "internal/raft/probes.go",
-		"p.quorumDelay+", "",
+		"2*n.probes.quorumDelay+", "",
 		selectSchedule("SlownessOfAllMachinesKeepsLeader"),
 	},
 	{
-		"own stalls raise no threshold", "internal/raft/probes.go",
-		"+p.timerLateness", "",
-		selectSchedule("SlownessOfAllMachinesKeepsLeader"),
+		"short stalls are no delay", "internal/raft/probes.go",
+		" + n.probes.stallDelay", "",
+		selectSchedule("SlowLeaderIsReplacedOnce/short.*"),
 	},
 	{
 		"successor of a slow leader has no probation", "internal/raft/suspicion.go",
@@ -101,7 +101,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"automatic transfer takes an election timeout", "internal/raft/transfer.go",
-		"n.getHeartbeatInterval() + 4*link.getDelay()", "n.config.ElectionTimeout",
+		"n.getHeartbeatInterval() + 4*n.getDelay(link)", "n.config.ElectionTimeout",
 		selectRaftTest("FailedAutomaticTransferIsShortAndRare"),
 	},
 	// Queues
@@ -114,6 +114,11 @@ var slowMachineMutations = []mutation{
 		"responses queue behind proposals", "internal/raft/follower.go",
 		"n.isLongQueue(n.proposals.countForwardedBytes())", "false",
 		selectSchedule("ReadsDoNotWaitForQueuedEntries"),
+	},
+	{
+		"catch-up window ignores the distance", "internal/raft/log_reads.go",
+		"min(factor, maxCatchUpFactor)", "min(factor, 1)",
+		selectSchedule("DistantFollowerCatchesUpInFewRoundTrips"),
 	},
 	{
 		"large proposals wait for a faulty follower", "internal/raft/slow_follower.go",

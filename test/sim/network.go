@@ -77,7 +77,7 @@ func (t transport) sendFrame(lane lane, to raft.MemberID, frame []byte) {
 	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame), lane: lane})
 }
 
-func (t transport) SendInBackground(to raft.MemberID, _ int, encodeParts func([]byte) [][]byte) {
+func (t transport) SendInBackground(to raft.MemberID, _ int, _ bool, encodeParts func([]byte) [][]byte) {
 	t.Send(to, slices.Concat(encodeParts(nil)...))
 }
 

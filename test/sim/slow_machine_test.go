@@ -20,7 +20,8 @@ var slowdowns = map[string]slowdown{
 	"loss":                          {lossRatio: 0.03},
 	"narrow link":                   {bytesPerSecond: 25_000},
 	"narrow link with a fair queue": {bytesPerSecond: 25_000, hasFairQueue: true},
-	"CPU quota":                     {throttledDuration: 90 * time.Millisecond},
+	"CPU quota":                     {throttledDuration: 90 * time.Millisecond, quotaPeriod: defaultQuotaPeriod},
+	"CPU quota with a short period": {throttledDuration: 16 * time.Millisecond, quotaPeriod: 20 * time.Millisecond},
 }
 
 // runWithProbes is runScenario at the newest cluster version, in which every node may campaign.
@@ -153,7 +154,7 @@ func TestSlownessOfAllMachinesKeepsLeader(t *testing.T) {
 				s.requireLeaderChanges(0, 0, func() {
 					for _, n := range nodes {
 						n.setSlowdown(slowdowns[name])
-						s.runFor(s.drawDuration(quotaPeriod / 2))
+						s.runFor(s.drawDuration(defaultQuotaPeriod / 2))
 					}
 					s.runLoad(nodes, 5*time.Second, 3*time.Second)
 				})
@@ -252,4 +253,19 @@ func TestReadsDoNotWaitForQueuedEntries(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The smallest window would need over 100 round trips for this backlog.
+func TestDistantFollowerCatchesUpInFewRoundTrips(t *testing.T) {
+	config := clusterConfig{replicaCount: 3, maxInflightBytes: 2000, retainedLogBytes: 4000, snapshotLogBytes: 64 << 20}
+	runWithProbes(t, config, func(s *scenario, nodes []*node) {
+		const roundTripTime = 520 * time.Millisecond
+		distant := nodes[2]
+		distant.setSlowdown(slowdown{sendDelay: roundTripTime})
+		distant.killProcess()
+		s.commitWrites(nodes[0], 400)
+		distant.startProcess()
+		s.runLoad(nodes[2:], requestInterval, 13*roundTripTime)
+		s.runFor(13 * roundTripTime)
+	})
 }

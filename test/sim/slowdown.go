@@ -7,8 +7,8 @@ const (
 	retransmissionTimeout = 200 * time.Millisecond
 	// timeoutShare of the lost packets wait for retransmissionTimeout. A later packet reveals the others within a round trip.
 	timeoutShare = 0.1
-	// quotaPeriod is the default of a cgroup's cpu.max.
-	quotaPeriod = 100 * time.Millisecond
+	// defaultQuotaPeriod is that of a cgroup's cpu.max.
+	defaultQuotaPeriod = 100 * time.Millisecond
 )
 
 // slowdown is the state of a machine that works, but slowly. The zero value is a healthy machine.
@@ -20,7 +20,7 @@ type slowdown struct {
 	// hasFairQueue lets the control lane pass the queue of a narrow link.
 	hasFairQueue bool
 	// throttledDuration is the part of each quotaPeriod in which the process does not run.
-	throttledDuration time.Duration
+	throttledDuration, quotaPeriod time.Duration
 }
 
 func (n *node) setSlowdown(s slowdown) {
@@ -33,8 +33,9 @@ func (n *node) throttleProcess(s slowdown) {
 	if c := n.cluster; n.slowdown == s && s.throttledDuration > 0 {
 		if n.isRunning() {
 			n.pausedUntil = max(n.pausedUntil, c.now+s.throttledDuration)
+			n.replica.ReportStall(s.throttledDuration)
 		}
-		c.scheduleAfter(quotaPeriod, func() { n.throttleProcess(s) })
+		c.scheduleAfter(s.quotaPeriod, func() { n.throttleProcess(s) })
 	}
 }
 
@@ -72,6 +73,7 @@ func (f *faultInjector) slowDownMachine(target *node) {
 		narrowLink.bytesPerSecond *= 100
 	}
 	target.setSlowdown(drawElement(f.random, narrowLink, slowdown{lossRatio: 0.03},
-		slowdown{sendDelay: f.drawDuration(f.config.electionTimeout / 2)}, slowdown{throttledDuration: f.drawDuration(quotaPeriod)}))
+		slowdown{sendDelay: f.drawDuration(f.config.electionTimeout / 2)},
+		slowdown{throttledDuration: f.drawDuration(defaultQuotaPeriod), quotaPeriod: defaultQuotaPeriod}))
 	f.scheduleAfter(f.drawFaultDuration(), func() { target.setSlowdown(slowdown{}) })
 }

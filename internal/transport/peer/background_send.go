@@ -2,7 +2,10 @@ package peer
 
 import (
 	"bytes"
+	"slices"
 	"sync"
+
+	"github.com/klauspost/compress/s2"
 
 	"quorate/internal/raft"
 )
@@ -12,6 +15,7 @@ type backgroundFrame struct {
 	kind frameKind
 	// byteCount is about the size of the payload.
 	byteCount   int
+	mayCompress bool
 	encodeParts func(buffer []byte) [][]byte
 }
 
@@ -22,19 +26,20 @@ var encodingBufferPool = sync.Pool{New: func() any { return new(encodingBuffer) 
 
 // SendInBackground is Send for a large frame of about byteCount bytes. Another goroutine calls encodeParts with an empty
 // buffer and then checksums and writes the result, so that the caller's core does not do this once per peer.
-func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, encodeParts func(buffer []byte) [][]byte) {
+// mayCompress must be false before cluster version 3.
+func (t *Transport) SendInBackground(to raft.MemberID, byteCount int, mayCompress bool, encodeParts func(buffer []byte) [][]byte) {
 	if c := t.findActiveConnection(to); c != nil {
 		c.sendMutex.Lock()
 		defer c.sendMutex.Unlock()
 		c.hasSent = true
-		c.enqueueFrameLocked(backgroundFrame{kindData, byteCount, encodeParts})
+		c.enqueueFrameLocked(backgroundFrame{kindData, byteCount, mayCompress, encodeParts})
 	}
 }
 
 // enqueueCopyLocked keeps a frame behind those that wait for the sender goroutine.
 func (c *connection) enqueueCopyLocked(kind frameKind, payload []byte) {
 	copied := bytes.Clone(payload)
-	c.enqueueFrameLocked(backgroundFrame{kind, len(copied), func([]byte) [][]byte { return [][]byte{copied} }})
+	c.enqueueFrameLocked(backgroundFrame{kind, len(copied), false, func([]byte) [][]byte { return [][]byte{copied} }})
 }
 
 func (c *connection) enqueueFrameLocked(frame backgroundFrame) {
@@ -57,7 +62,11 @@ func (c *connection) runSender(frame backgroundFrame) {
 	defer encodingBufferPool.Put(buffer)
 	for hasMore := true; hasMore; {
 		if c.ctx.Err() == nil {
-			if err := c.writeFrame(frame.kind, frame.encodeParts(buffer[:0])...); err != nil {
+			kind, parts := frame.kind, frame.encodeParts(buffer[:0])
+			if frame.mayCompress {
+				kind, parts = kindCompressedData, [][]byte{s2.Encode(buffer[:], slices.Concat(parts...))}
+			}
+			if err := c.writeFrame(kind, parts...); err != nil {
 				c.cancel(err)
 			}
 		}

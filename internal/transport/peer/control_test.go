@@ -21,7 +21,7 @@ func TestControlFrameOvertakesQueuedFrames(t *testing.T) {
 
 		released := make(chan struct{})
 		defer close(released)
-		first.SendInBackground(2, 1, func([]byte) [][]byte {
+		first.SendInBackground(2, 1, false, func([]byte) [][]byte {
 			<-released
 			return nil
 		})

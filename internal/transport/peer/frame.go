@@ -11,6 +11,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/klauspost/compress/s2"
+
 	"quorate/internal/raft"
 )
 
@@ -45,6 +47,8 @@ const (
 	kindRemoved
 	// kindSnapshotReceived acknowledges a complete snapshot.
 	kindSnapshotReceived
+	// kindCompressedData holds the S2 block of a replica's frame. It exists from cluster version 3.
+	kindCompressedData
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -140,6 +144,13 @@ func (r *frameReader) readFrame(maxBytes int) (frameKind, []byte, error) {
 		return 0, nil, fmt.Errorf("frame checksum is %08x, expected %08x", actual, expected)
 	}
 	return frameKind(header[checksumOffset-1]), payload, nil
+}
+
+func decompressPayload(block []byte, maxBytes int) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err == nil && length > maxBytes {
+		return nil, fmt.Errorf("decompressed frame length %d exceeds the limit of %d bytes", length, maxBytes)
+	}
+	return s2.Decode(nil, block)
 }
 
 // readFrameOfKind reads a frame that must have expectedKind.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/klauspost/compress/s2"
+
 	"quorate/internal/raft"
 )
 
@@ -27,6 +29,18 @@ func FuzzReadFrame(f *testing.F) {
 			if encoded = append(append(encoded, header...), payload...); !bytes.HasPrefix(input, encoded) {
 				t.Fatalf("accepted frames encode to %x, expected a prefix of %x", encoded, input)
 			}
+		}
+	})
+}
+
+// FuzzDecompressPayload requires that no block yields more than the limit.
+func FuzzDecompressPayload(f *testing.F) {
+	const maxBytes = 100
+	f.Add(s2.Encode(nil, make([]byte, maxBytes)))
+	f.Add(s2.Encode(nil, make([]byte, maxBytes+1)))
+	f.Fuzz(func(t *testing.T, block []byte) {
+		if payload, err := decompressPayload(block, maxBytes); err == nil && len(payload) > maxBytes {
+			t.Fatalf("payload has %d bytes, expected at most %d", len(payload), maxBytes)
 		}
 	})
 }

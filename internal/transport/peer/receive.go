@@ -79,6 +79,12 @@ func (t *Transport) deliverFrames(r *receiver) {
 			c.cancel(err)
 		case kind == kindData:
 			t.handler.ReceiveFrame(r.from, payload)
+		case kind == kindCompressedData:
+			if payload, err = decompressPayload(payload, maxFrameBytes); err != nil {
+				c.cancel(err)
+			} else {
+				t.handler.ReceiveFrame(r.from, payload)
+			}
 		case kind == kindRemoved:
 			// The first release sends no evidence, but refuses the next connection with it.
 			var evidence hello

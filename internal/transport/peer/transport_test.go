@@ -62,7 +62,7 @@ func TestSendKeepsOrderAcrossDirectAndQueuedWrites(t *testing.T) {
 			_, _ = random.Read(frame)
 			expected = append(expected, slices.Clone(frame))
 			if sent := expected[index]; index%25 == 0 {
-				first.SendInBackground(2, len(sent), func(buffer []byte) [][]byte {
+				first.SendInBackground(2, len(sent), index%75 == 50, func(buffer []byte) [][]byte {
 					return [][]byte{append(buffer, sent[:len(sent)/3]...), nil, sent[len(sent)/3:]}
 				})
 			} else {
@@ -123,7 +123,7 @@ func TestBackgroundBacklogClosesConnection(t *testing.T) {
 	})
 	connection := first.findActiveConnection(2)
 	for range 4 {
-		first.SendInBackground(2, maxQueuedBytes/2, func([]byte) [][]byte {
+		first.SendInBackground(2, maxQueuedBytes/2, false, func([]byte) [][]byte {
 			<-released
 			return nil
 		})
