@@ -1,12 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
+	"quorate/internal/platform/flow"
 )
 
 // Priority selects the capacity that a command uses while it is pending.
@@ -22,9 +23,13 @@ const (
 	priorityCount
 )
 
-// ClientKey identifies the origin of a command, such as a connection or a host behind a proxy.
+// ClientKey identifies the origin of a command, which is a connection, or a batchrpc.Caller.ClientID with the proxy's connection in its upper half.
 // Under overload, the clients with the most pending work are refused first.
 type ClientKey uint64
+
+func (k ClientKey) getClient() flow.Client {
+	return flow.Client{SenderID: cmp.Or(uint64(k)>>32, uint64(k)), WorkerID: uint64(k)}
+}
 
 // internalClient is the origin of the replica's own commands and of administration.
 const internalClient ClientKey = 0
@@ -34,26 +39,17 @@ const (
 	minCommandCost = 1 << 10
 	// It is also at least bytesPerApplyCost per unit of fsm.Cost, so that a capacity bounds the time that apply lags.
 	bytesPerApplyCost = 128
-	// reserveDivisor sets the further share of a capacity that a client may use for each halving of its own cost.
-	reserveDivisor = 8
 	// Commands are charged to their clients only while over 1/chargingDivisor of a capacity is in use.
-	chargingDivisor = 8
+	chargingDivisor = 24
 )
 
 type priorityCosts [priorityCount]int64
 
-// capacities hold the pending cost that one client can reach alone. They absorb the writes of a failover.
-var capacities = priorityCosts{PriorityNormal: 32 << 20, PriorityHigh: 64 << 20, prioritySubstitute: 128 << 20}
+// capacities absorb the writes of a failover. One client can use a quarter, and one proxy half.
+var capacities = priorityCosts{PriorityNormal: 96 << 20, PriorityHigh: 192 << 20, prioritySubstitute: 384 << 20}
 
 func (c *groupCommand) getCost() int64 {
 	return max(int64(c.encodedBytes), minCommandCost, int64(c.applyCost)*bytesPerApplyCost)
-}
-
-// computeAdmissionLimit returns the total pending cost up to which a client may reach clientCost. It is at most three
-// times the capacity. Only lighter clients can use up the reserve of a client, and it takes thousands to do so for the lightest.
-func computeAdmissionLimit(capacity, clientCost int64) int64 {
-	halvingCount := bits.Len64(uint64(capacity/clientCost) / 2)
-	return capacity + capacity/reserveDivisor*int64(halvingCount)
 }
 
 // admissionQueue bounds the commands that are not yet applied, and passes them to the consensus stage.
@@ -62,11 +58,11 @@ type admissionQueue struct {
 	// pendingCosts rise only under mutex.
 	pendingCosts [priorityCount]atomic.Int64
 
-	mutex       sync.Mutex
-	arrivals    []*ProposalGroup
-	clientCosts [priorityCount]map[ClientKey]int64
-	isClosed    bool
-	_           cacheline.Padding
+	mutex    sync.Mutex
+	arrivals []*ProposalGroup
+	shares   [priorityCount]flow.Shares
+	isClosed bool
+	_        cacheline.Padding
 
 	// appliedLongGroups belongs to the apply stage.
 	appliedLongGroups []*ProposalGroup
@@ -131,16 +127,11 @@ func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
 		if c.isDropped() || c.isCharged {
 			continue
 		}
-		if q.clientCosts[c.priority] == nil {
-			q.clientCosts[c.priority] = map[ClientKey]int64{}
-		}
-		clientCosts, pendingCost := q.clientCosts[c.priority], &q.pendingCosts[c.priority]
-		clientCost := clientCosts[c.client] + c.getCost()
-		if pendingCost.Load() >= computeAdmissionLimit(capacities[c.priority], clientCost) {
+		pendingCost, capacity := &q.pendingCosts[c.priority], capacities[c.priority]
+		if c.isCharged = q.shares[c.priority].TryAcquire(c.client.getClient(), int(c.getCost()), int(capacity-pendingCost.Load()), int(capacity)); !c.isCharged {
 			c.result.Err, areAllAdmitted = ErrOverloaded, false
 			continue
 		}
-		clientCosts[c.client], c.isCharged = clientCost, true
 		pendingCost.Add(c.getCost())
 	}
 	return areAllAdmitted
@@ -155,12 +146,7 @@ func (q *admissionQueue) addCosts(costs priorityCosts, sign int64) {
 }
 
 func (q *admissionQueue) refundClientLocked(c *groupCommand) {
-	clientCosts := q.clientCosts[c.priority]
-	if remainingCost := clientCosts[c.client] - c.getCost(); remainingCost == 0 {
-		delete(clientCosts, c.client)
-	} else {
-		clientCosts[c.client] = remainingCost
-	}
+	q.shares[c.priority].Release(c.client.getClient(), int(c.getCost()))
 }
 
 // dropCanceledCommands removes them from a queued group that is in no proposal.

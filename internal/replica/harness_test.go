@@ -118,7 +118,7 @@ func (r steppedReplica) requireNoPendingCost(completedGroups ...*testGroup) {
 		g.Reset()
 	}
 	for priority := range priorityCount {
-		if cost, clientCount := r.admission.pendingCosts[priority].Load(), len(r.admission.clientCosts[priority]); cost != 0 || clientCount != 0 {
+		if cost, clientCount := r.admission.pendingCosts[priority].Load(), r.admission.shares[priority].CountClients(); cost != 0 || clientCount != 0 {
 			r.t.Fatalf("priority %d has pending cost %d and %d charged clients, expected 0", priority, cost, clientCount)
 		}
 	}

@@ -116,7 +116,8 @@ func (g *ProposalGroup) SetApplyCost(cost fsm.Cost) {
 	cost += longCostSurcharge * max(cost-minLongCost, 0)
 	last := &g.commands[len(g.commands)-1]
 	g.costs[last.priority] -= last.getCost()
-	last.applyCost = int32(min(cost, capacities[last.priority]/bytesPerApplyCost))
+	// An idle replica admits a third of its capacity in one command.
+	last.applyCost = int32(min(cost, capacities[last.priority]/3/bytesPerApplyCost))
 	g.costs[last.priority] += last.getCost()
 }
 

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-const lightClient ClientKey = 1 << 40
+const lightClient ClientKey = 1 << 30
 
 func TestHeavyClientsDoNotDisplaceLightClient(t *testing.T) {
 	for name, load := range map[string]struct {

@@ -37,7 +37,7 @@ var writePathMutations = []mutation{
 	},
 	{
 		"admission treats all clients alike", "internal/replica/admission.go",
-		"int64(halvingCount)", "int64(0*halvingCount)",
+		"SenderID: cmp.Or(uint64(k)>>32, uint64(k)), WorkerID: uint64(k)", "SenderID: cmp.Or(0 * uint64(k))",
 		selectReplicaTest("HeavyClientsDoNotDisplaceLightClient"),
 	},
 }

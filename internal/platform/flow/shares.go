@@ -2,6 +2,9 @@ package flow
 
 import "quorate/internal/platform/budget"
 
+// lightShareDivisor lets about a thousand light senders use the eighth of the limit that no other can.
+const lightShareDivisor = 8192
+
 // Client is a connection and, if that belongs to a proxy, one of the clients that the proxy names.
 type Client struct{ SenderID, WorkerID uint64 }
 
@@ -16,7 +19,7 @@ type Shares struct {
 // A worker's cost counts twice, so that it is refused while the others of its sender still have room.
 func (s *Shares) TryAcquire(client Client, cost, freeCost, limit int) bool {
 	senderCost, workerCost := s.senderCosts[client.SenderID]+cost, s.workerCosts[client]+cost
-	if !budget.IsWithinShare(senderCost+workerCost, freeCost-workerCost, limit) {
+	if isLight := senderCost <= limit/lightShareDivisor && cost <= freeCost; !isLight && !budget.IsWithinShare(senderCost+workerCost, freeCost-workerCost, limit) {
 		return false
 	}
 	if s.senderCosts == nil {
@@ -25,6 +28,9 @@ func (s *Shares) TryAcquire(client Client, cost, freeCost, limit int) bool {
 	s.senderCosts[client.SenderID], s.workerCosts[client] = senderCost, workerCost
 	return true
 }
+
+// CountClients returns the number of clients with a charge.
+func (s *Shares) CountClients() int { return len(s.workerCosts) }
 
 // Release undoes a successful TryAcquire.
 func (s *Shares) Release(client Client, cost int) {

@@ -18,6 +18,7 @@ const (
 	// delayExponent-th root of that ratio, to half at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
 	unitDelay     = 100 * time.Millisecond
 	delayExponent = 8
+	// The size is at least minWindowSize, and one for every two clients.
 	minWindowSize = 4
 	// An unused window shrinks to idleWindowSize, so that all senders together cannot start a large burst.
 	idleWindowSize = 64
@@ -35,7 +36,7 @@ const (
 	// maxClockError is how much earlier another sender may end its drain.
 	maxClockError = 50 * time.Millisecond
 	// baseSmoothing is the number of rounds in which the base follows a lower latency.
-	baseSmoothing = 8
+	baseSmoothing = 4
 	// For refillTime afterwards, a low latency is no reason to grow.
 	refillTime = 200 * time.Millisecond
 )
@@ -88,7 +89,8 @@ func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 		if startTime < w.drainStartTime+drainTime+refillTime {
 			return
 		}
-		w.baseLatency, w.drainStartTime = min(w.drainLatency, latency), 0
+		// The limit on the increase bounds the effect of a stall during the drain.
+		w.baseLatency, w.drainStartTime = min(w.drainLatency, latency, w.baseLatency+drainTime), 0
 	}
 	if startTime < w.roundStartTime {
 		return
@@ -114,7 +116,7 @@ func (w *window) adaptSize(latency time.Duration, clientCount int) {
 	if gain >= 1 {
 		w.fullSize = max(min(w.fullSize, max(usedSize, idleWindowSize/2))*gain, w.fullSize*15/16)
 	} else if w.previousLatency > w.baseLatency+targetDelay {
-		w.fullSize = max(min(w.fullSize, usedSize)*gain, minWindowSize)
+		w.fullSize = max(min(w.fullSize, usedSize)*gain, minWindowSize, float64(clientCount)/2)
 	}
 	w.expectedLatency = min(latency, w.baseLatency+targetDelay)
 }

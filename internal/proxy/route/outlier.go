@@ -6,14 +6,13 @@ const (
 	// An interval is late if over 1/lateShareDivisor of its reads were, which is more than hedging hides.
 	evaluationInterval = 200 * time.Millisecond
 	lateShareDivisor   = 20
-	// The active upstream is an outlier when its late intervals lead the others by minLateScore. One stall makes one or two late.
-	minLateScore = 4
+	// A late interval adds 2 to a score, and any other subtracts 1. One stall makes one or two late.
+	minLateScore = 8
 	// Each move away from a slow upstream doubles both thresholds, because it may not help. A backoffPeriod without one halves them.
 	maxBackoffLevel = 4
 	backoffPeriod   = 10 * time.Second
-	// An outlier has little load, and may answer probes well. Rebalancing avoids it for a period that doubles within these bounds.
-	minAvoidancePeriod = 30 * time.Second
-	maxAvoidancePeriod = 5 * time.Minute
+	// A slow upstream has little load. Rebalancing avoids it for a number of intervals that doubles up to maxAvoidanceIntervals.
+	maxAvoidanceIntervals = 4
 )
 
 // outlierDetector recognizes an active upstream that answers, but much later than the standby would.
@@ -46,10 +45,10 @@ func (r *Router) isActiveOutlier() bool {
 	if r.now-r.evaluationTime < evaluationInterval || (readCount == 0 && !r.traffic.AreReadsStalled) {
 		return false
 	}
-	// While the standby's probe is late too, as in an election, it is no reference.
-	isComparable := r.Standby != nil && r.Standby.getProbeAge(r.now) < r.LateThreshold
+	// While the standby is slowing down too, as in an election or an overload, it is no reference.
+	isComparable := r.Standby != nil && max(r.Standby.getProbeAge(r.now), r.Standby.lastLatency*3/2) < r.LateThreshold
 	if isComparable && (lateCount*lateShareDivisor > readCount || r.traffic.AreReadsStalled) {
-		r.lateScore++
+		r.lateScore += 2
 	} else {
 		r.lateScore = max(r.lateScore-1, 0)
 	}
@@ -57,14 +56,17 @@ func (r *Router) isActiveOutlier() bool {
 	return r.lateScore >= minLateScore<<r.backoffLevel
 }
 
-// recordSlowUpstream follows a move away from u. A single stall is no reason to avoid u for long.
-func (r *Router) recordSlowUpstream(u *Upstream, isOutlier bool) {
+// recordSlowUpstream follows a move away from u.
+func (r *Router) recordSlowUpstream(u *Upstream) {
 	r.backoffLevel, r.backoffTime = min(r.backoffLevel+1, maxBackoffLevel), r.now
-	if r.now-u.avoidanceEndTime > maxAvoidancePeriod {
-		u.avoidancePeriod = 0
+	r.avoidEndpoint(u.endpointState)
+}
+
+func (r *Router) avoidEndpoint(e *endpointState) {
+	maxPeriod := maxAvoidanceIntervals * r.options.RebalanceInterval
+	if r.now-e.avoidanceEndTime > maxPeriod {
+		e.avoidancePeriod = 0
 	}
-	if u.avoidancePeriod = min(max(2*u.avoidancePeriod, lingerTime), maxAvoidancePeriod); isOutlier {
-		u.avoidancePeriod = max(u.avoidancePeriod, min(minAvoidancePeriod, 3*r.options.RebalanceInterval))
-	}
-	u.avoidanceEndTime = r.now + u.avoidancePeriod
+	e.avoidancePeriod = min(max(2*e.avoidancePeriod, r.options.RebalanceInterval/4), maxPeriod)
+	e.avoidanceEndTime = r.now + e.avoidancePeriod
 }

@@ -55,8 +55,8 @@ type Upstream struct {
 	// probeTime is the start of the latest probe, and answerTime the end of the latest completed one.
 	probeTime, answerTime time.Duration
 	// overtakingCounts holds, for each other upstream, the probes that it has answered during the pending one.
-	overtakingCounts map[*Upstream]int
-	latency          time.Duration
+	overtakingCounts     map[*Upstream]int
+	latency, lastLatency time.Duration
 	// readCount is that of Traffic at probeTime.
 	readCount uint64
 	// roleTime is when the upstream was last in use.
@@ -111,7 +111,7 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 	interval := statusInterval
 	switch {
 	case u == r.candidate:
-		interval = 2 * minProbeInterval
+		interval = minProbeInterval
 	case u.isProbeRequested:
 		interval = requestedProbeInterval
 	case r.lateScore > 0 || !r.hasRole(u) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
@@ -147,6 +147,7 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 	// One probe that waited for an election must not make the upstream look slow for long.
 	sample := min(latency, overdueTime)
 	u.latency = sample + (cmp.Or(u.latency, sample)-sample)*(latencySmoothing-1)/latencySmoothing
+	u.lastLatency = latency
 	u.Status, u.zone, u.isZoneKnown, u.retryDelay, r.Outage = status, status.Zone, true, 0, 0
 	if u == r.Writes && status.Clock != 0 {
 		r.ClockOffset = status.Clock - now

@@ -14,8 +14,8 @@ const (
 	loadMargin = 1.08
 	// A candidate must answer trialProbeCount consecutive probes about as fast as the active upstream. A slow one, or
 	// one that is still catching up, has the lowest load. The trials also return the load to a recovered upstream gradually.
-	trialProbeCount = 50
-	trialTolerance  = 25 * time.Millisecond
+	trialProbeCount = 150
+	trialTolerance  = 30 * time.Millisecond
 )
 
 // rebalancer compares the active upstream with a random other one.
@@ -43,11 +43,8 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	if r.now < r.rebalanceTime {
 		return r.rebalanceTime
 	}
-	interval, isInOtherZone := r.options.RebalanceInterval, r.isInOtherZone(r.Active.endpointState)
-	if isInOtherZone || r.readRate >= busyReadRate {
-		interval /= urgentFactor
-	}
-	r.rebalanceTime = r.now + r.addJitter(interval)
+	r.scheduleRebalancing()
+	isInOtherZone := r.isInOtherZone(r.Active.endpointState)
 	target := r.selectEndpoint(func(e *endpointState) bool {
 		return e.Address != r.Active.Address && r.now >= e.avoidanceEndTime && (isInOtherZone || !r.isInOtherZone(e))
 	})
@@ -61,13 +58,24 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	return never
 }
 
+func (r *Router) scheduleRebalancing() {
+	interval := r.options.RebalanceInterval
+	if r.isInOtherZone(r.Active.endpointState) || r.readRate >= busyReadRate {
+		interval /= urgentFactor
+	}
+	r.rebalanceTime = r.now + r.addJitter(interval)
+}
+
 func (r *Router) recordCandidateProbe(u *Upstream, latency time.Duration) {
 	if u != r.candidate {
 		return
 	}
 	r.passedProbeCount++
-	if r.Active == nil || !r.isImprovement(u) || latency+u.Status.ReadLatency > r.Active.getLateThreshold()+trialTolerance {
+	if r.Active == nil || !r.isImprovement(u) {
 		r.candidate = nil
+	} else if latency+u.Status.ReadLatency > r.Active.getLateThreshold()+trialTolerance {
+		r.candidate = nil
+		r.avoidEndpoint(u.endpointState)
 	}
 }
 

@@ -84,9 +84,7 @@ type Router struct {
 
 // New returns a Router without endpoints.
 func New(now time.Duration, network Network, options Options) *Router {
-	r := &Router{options: options, network: network, now: now, stepTime: now}
-	r.rebalanceTime, r.rateTime = now+r.addJitter(options.RebalanceInterval), now
-	return r
+	return &Router{options: options, network: network, now: now, stepTime: now, rebalancer: rebalancer{rateTime: now}}
 }
 
 // addJitter returns a uniformly distributed duration between 0.5 and 1.5 times mean.
@@ -120,10 +118,10 @@ func (r *Router) selectRoutes() {
 	case r.Active == nil:
 		r.setActive(successor, "disconnected")
 	case !r.Active.isUsable():
-		r.recordSlowUpstream(r.Active, false)
+		r.recordSlowUpstream(r.Active)
 		r.setActive(successor, "unresponsive")
 	case isOutlier:
-		r.recordSlowUpstream(r.Active, true)
+		r.recordSlowUpstream(r.Active)
 		r.setActive(successor, "slow")
 	case r.hasCandidatePassed():
 		r.setActive(r.candidate, "rebalanced")
@@ -154,6 +152,7 @@ func (r *Router) selectStatus() {
 
 func (r *Router) setActive(u *Upstream, reason string) {
 	r.Active, r.Reason, r.candidate, r.lateScore = u, reason, nil, 0
+	r.scheduleRebalancing()
 }
 
 // GetUpstreams returns those that are connected, or being connected. The caller must not modify the slice.

@@ -180,7 +180,7 @@ func TestOnlyLateReadsAreHedgedWithinBudget(t *testing.T) {
 	if f.advanceClock(threshold - 1); standby.stream != nil || reportCount != 0 {
 		t.Fatal("a request was found late before the threshold")
 	}
-	if f.advanceClock(threshold); reportCount != 1 || !f.GetStatistics().IsStalled {
+	if f.advanceClock(1); reportCount != 1 || !f.GetStatistics().IsStalled {
 		t.Fatalf("the stall was reported %d times with %+v, expected once", reportCount, f.GetStatistics())
 	}
 	if slices.ContainsFunc(standby.answerRequests(f.batch), isNumberedWrite) {

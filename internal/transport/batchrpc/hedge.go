@@ -28,6 +28,9 @@ type hedger struct {
 	// spentCount is the part of Statistics.StartedCount that has paid for hedges.
 	spentCount       uint64
 	isCheckScheduled bool
+	// checkTime is when the scheduled check is due. A check that runs much later shows that this process
+	// was delayed, which is not the upstream's fault, so lateness then counts from its resumeTime.
+	checkTime, resumeTime time.Duration
 }
 
 // SetStandby sets the latency from which requests are late, and the upstream for hedged reads, which may be nil.
@@ -46,12 +49,12 @@ func (c *Channel) scheduleLatenessCheckLocked(batch *rpc.Batch) {
 		return
 	}
 	s := c.current
-	dueTime := batch.GetPollTime() + c.lateThreshold/latenessResolution
+	c.checkTime = batch.GetPollTime() + c.lateThreshold/latenessResolution
 	if next := s.findRequestLocked(s.firstID); next != nil && s.uncheckedID <= s.firstID {
-		dueTime = max(dueTime, next.sendTime+c.lateThreshold)
+		c.checkTime = max(c.checkTime, max(next.sendTime, c.resumeTime)+c.lateThreshold)
 	}
 	if c.isCheckScheduled = s.unansweredCount > 0; c.isCheckScheduled {
-		batch.GetExecutor().PostAt(dueTime, (*latenessCheck)(c))
+		batch.GetExecutor().PostAt(c.checkTime, (*latenessCheck)(c))
 	}
 }
 
@@ -66,9 +69,12 @@ func (check *latenessCheck) FlushBatch(batch *rpc.Batch) {
 	if c.isCheckScheduled = false; s == nil {
 		return
 	}
+	if now-c.checkTime > c.lateThreshold/2 {
+		c.resumeTime = now
+	}
 	for s.uncheckedID = max(s.uncheckedID, s.firstID); ; s.uncheckedID++ {
 		request := s.findRequestLocked(s.uncheckedID)
-		if request == nil || now-request.sendTime < c.lateThreshold {
+		if request == nil || now-max(request.sendTime, c.resumeTime) < c.lateThreshold {
 			break
 		}
 		if request.exchange != nil {
