@@ -59,6 +59,8 @@ type forwardedCall struct {
 	request []byte
 	// key is that of a Range, and aliases request.
 	key []byte
+	// holdTime belongs to the pollerBarrier.
+	holdTime time.Duration
 	// lane is set while the call waits for credit or holds it. responseBytes is that of lane.finishCall.
 	lane          *lane
 	queued        flow.Request[queuedCall]
@@ -102,7 +104,7 @@ func (a *acceptedCall) FlushBatch(batch *rpc.Batch) {
 	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: requiresLeader(c.client)}
 	if err := c.classifyRequest(); err != nil {
 		c.failCall(batch, err)
-	} else {
+	} else if c.method.isIndependent || !c.proxy.barrier.holdCall(batch, c) {
 		c.admitCall(batch)
 	}
 }

@@ -114,8 +114,7 @@ func (p *Proxy) connectLink(ctx context.Context, target route.Endpoint, pollerIn
 	if err != nil {
 		return nil, 0, err
 	}
-	l, startTime := &link{conn: conn, movableCalls: map[movableCall]struct{}{}}, clock.ReadMonotonic()
-	l.referenceCount.Store(1)
+	l, startTime := newLink(conn, p.options.Pollers.GetPollers()[pollerIndex].GetExecutor()), clock.ReadMonotonic()
 	response, err := conn.CallAndWait(ctx, probeMethod, nil)
 	if err == nil {
 		l.status, err = batchrpc.DecodeStatus(response)

@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,29 +17,49 @@ import (
 
 var errLinkAbandoned = status.Error(codes.Unavailable, "quorate proxy: the upstream is unresponsive")
 
+// upstreamConn is an *rpc.ClientConn, except in a Simulation.
+type upstreamConn interface {
+	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
+	Call(batch *rpc.Batch, method *rpc.Method, request []byte, handler rpc.ResponseHandler)
+	CallAndWait(ctx context.Context, method *rpc.Method, request []byte) ([]byte, error)
+	Done() <-chan struct{}
+	Close()
+	Abort()
+}
+
 // link is one connection to an upstream. It is closed when its last reference is released.
 type link struct {
-	conn *rpc.ClientConn
+	conn     upstreamConn
+	executor rpc.Executor
 	// status is that of the first probe.
 	status         *batchrpc.Status
 	referenceCount atomic.Int64
 	isAbandoned    atomic.Bool
 
-	mutex        sync.Mutex
-	movableCalls map[movableCall]struct{}
+	mutex sync.Mutex
+	// movableCalls holds each call's position among the addedCount so far.
+	movableCalls map[movableCall]int
+	addedCount   int
+}
+
+// newLink returns a link with one reference.
+func newLink(conn upstreamConn, executor rpc.Executor) *link {
+	l := &link{conn: conn, executor: executor, movableCalls: map[movableCall]int{}}
+	l.referenceCount.Store(1)
+	return l
 }
 
 // movableCall is a call that another upstream may be able to complete.
 type movableCall interface {
-	// leaveAbandonedLink runs on a goroutine of its own.
-	leaveAbandonedLink()
+	// leaveAbandonedLink runs as a task of the link's executor.
+	leaveAbandonedLink(batch *rpc.Batch)
 }
 
 func (l *link) addMovableCall(call movableCall) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.movableCalls[call] = struct{}{}; l.isAbandoned.Load() {
-		go call.leaveAbandonedLink()
+	if l.movableCalls[call], l.addedCount = l.addedCount, l.addedCount+1; l.isAbandoned.Load() {
+		l.executor.Post(rpc.FlusherFunc(call.leaveAbandonedLink))
 	}
 }
 
@@ -74,8 +97,8 @@ func (l *link) abandonLink() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isAbandoned.Store(true)
-	for call := range l.movableCalls {
-		go call.leaveAbandonedLink()
+	for _, call := range slices.SortedFunc(maps.Keys(l.movableCalls), func(left, right movableCall) int { return l.movableCalls[left] - l.movableCalls[right] }) {
+		l.executor.Post(rpc.FlusherFunc(call.leaveAbandonedLink))
 	}
 }
 
@@ -135,17 +158,11 @@ type batchCall struct {
 	stream rpc.ClientStream
 }
 
-func (c *batchCall) leaveAbandonedLink() { cancelStream(c.stream) }
+func (c *batchCall) leaveAbandonedLink(batch *rpc.Batch) { c.stream.Cancel(batch) }
 
 func (c *batchCall) HandleClose(batch *rpc.Batch, err error) {
 	if c.link.removeMovableCall(c); err != nil && !c.link.isAbandoned.Load() && !c.link.isDone() {
 		c.link.conn.Close()
 	}
 	c.Receiver.HandleClose(batch, err)
-}
-
-func cancelStream(stream rpc.ClientStream) {
-	var batch rpc.Batch
-	stream.Cancel(&batch)
-	batch.Flush()
 }

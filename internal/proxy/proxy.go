@@ -72,6 +72,7 @@ type Proxy struct {
 	// id is batchrpc.Status.ProxyID.
 	id                 int64
 	routing            *routing
+	barrier            pollerBarrier
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
@@ -96,6 +97,15 @@ type Proxy struct {
 
 // New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
 func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, error) {
+	var executors []rpc.Executor
+	for _, poller := range options.Pollers.GetPollers() {
+		executors = append(executors, poller.GetExecutor())
+	}
+	return newProxy(ctx, router, options, executors, clock.ReadMonotonic(), generateSecret), nil
+}
+
+// newProxy takes the executors of the pollers, the time, and a source of numbers that no client can guess.
+func newProxy(ctx context.Context, router *rpc.Router, options Options, executors []rpc.Executor, now time.Duration, drawRandom func() uint64) *Proxy {
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.RebalanceInterval = cmp.Or(options.RebalanceInterval, DefaultRebalanceInterval)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -103,22 +113,23 @@ func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, erro
 	p := &Proxy{options: options, relays: newStreamSlots(maxRelays, maxRelaysPerWorker)}
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.initializeState()
-	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(generateSecret()>>1), map[string][]string{}, rpc.NewWakeSignal()
-	p.routing = p.newRouting(ctx, options.Pollers.GetPollers()[0].GetExecutor(), clock.ReadMonotonic())
+	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(drawRandom()>>1), map[string][]string{}, rpc.NewWakeSignal()
+	p.barrier.executors, p.barrier.held = executors, make([][]*forwardedCall, len(executors))
+	p.routing = p.newRouting(ctx, executors[0], now, drawRandom())
 	for range options.CoreCount {
 		p.reads = append(p.reads, newLane(maxWaitingCost, p.routing))
 	}
 	p.writes, p.renewals.OnLateRequests = newLane(maxWaitingCost*options.CoreCount, p.routing), p.routing
 	p.dedicatedCalls.limit, p.renewalCalls.limit = maxUnqueuedCost*options.CoreCount, maxUnqueuedCost*options.CoreCount
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
-		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: generateSecret,
+		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: drawRandom,
 	})
 	if options.LendsIdentity {
 		p.identity = &lentIdentity{proxy: p, refreshRequests: rpc.NewWakeSignal()}
 	}
 	p.keepAlives.streams = map[*keepAliveStream]struct{}{}
 	p.registerHandlers(router)
-	return p, nil
+	return p
 }
 
 func (p *Proxy) registerHandlers(router *rpc.Router) {

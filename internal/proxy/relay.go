@@ -76,11 +76,11 @@ func (r *relay) sendAttempt(batch *rpc.Batch) {
 
 func (r *relay) releaseStream(*rpc.Batch) { r.call.request = nil }
 
-func (r *relay) leaveAbandonedLink() {
+func (r *relay) leaveAbandonedLink(batch *rpc.Batch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.method.isRepeatable && !r.hasResponse && r.upstream != nil && r.link.isAbandoned.Load() {
-		cancelStream(r.upstream)
+		r.upstream.Cancel(batch)
 	}
 }
 

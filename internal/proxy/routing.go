@@ -31,11 +31,11 @@ type routing struct {
 	stepTime time.Duration
 }
 
-func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration) *routing {
+func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration, seed uint64) *routing {
 	r := &routing{proxy: p, executor: executor, linksByUpstream: map[*route.Upstream]*upstreamLinks{}}
 	r.router = route.New(now, r, route.Options{
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(seed, 0)),
 	})
 	r.startConnection = func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error)) {
 		go func() {

@@ -58,8 +58,8 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 			return s.writeChunk(write)
 		},
 	})
-	cancelStream(s.source.stream)
 	var batch rpc.Batch
+	s.source.stream.Cancel(&batch)
 	c.releaseCall(&batch)
 	batch.Flush()
 }

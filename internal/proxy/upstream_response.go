@@ -65,21 +65,16 @@ func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Metho
 }
 
 // leaveAbandonedLink cancels the call if another upstream can complete it.
-func (r *upstreamResponse) leaveAbandonedLink() {
-	var batch rpc.Batch
-	defer batch.Flush()
+func (r *upstreamResponse) leaveAbandonedLink(batch *rpc.Batch) { r.cancelUnlessAdvancing(batch, -1) }
+
+func (r *upstreamResponse) cancelUnlessAdvancing(batch *rpc.Batch, previousMissingBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.owner == nil && !r.isResumable {
-		return
+	if missingBytes := r.missingBytes; r.owner != nil || missingBytes == previousMissingBytes {
+		r.stream.Cancel(batch)
+	} else if r.isResumable {
+		batch.RunAfter(stalledTransferTimeout, func(batch *rpc.Batch) { r.cancelUnlessAdvancing(batch, missingBytes) })
 	}
-	for previousMissingBytes := -1; r.owner == nil && r.missingBytes != previousMissingBytes; {
-		previousMissingBytes = r.missingBytes
-		r.mutex.Unlock()
-		time.Sleep(stalledTransferTimeout)
-		r.mutex.Lock()
-	}
-	r.stream.Cancel(&batch)
 }
 
 // HandleData replaces HandleMessage.

@@ -1,52 +1,102 @@
 package main
 
-var sessionSeeds = suite{packagePath: "./test/sessionsim"}
+var proxySeeds = suite{packagePath: "./test/proxysim", testPattern: "RandomSeeds", flags: "-seeds 200"}
 
-// sessionMutations break the rules that make a proxy's writes execute exactly once.
+// sessionMutations break the rules that order a proxy's calls, and make its writes execute exactly once.
 var sessionMutations = []mutation{
 	{
 		"numbered write is executed again", "internal/state/fsm/sessions.go",
 		"case number.Sequence < owner.GetNextSequence():", "case false:",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"numbered write is executed after a gap", "internal/state/fsm/sessions.go",
 		"case number.Sequence > owner.GetNextSequence():", "case false:",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"repeated write gets a new number", "internal/transport/batchrpc/session.go",
 		"write.copyCount == 1 && s.id != 0", "s.id != 0",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"canceled write is sent again", "internal/transport/batchrpc/session.go",
 		"c.number; c.write.isCanceled.Load()", "c.number; false",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"read passes a canceled write", "internal/transport/batchrpc/session.go",
 		"if !s.HasCanceledWrite() {", "if true {",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"write of an ended session starts over", "internal/transport/batchrpc/session.go",
 		"FormUnknownSession && write.copyCount > 1", "FormUnknownSession && false",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"proxy acknowledges unanswered writes", "internal/transport/batchrpc/session.go",
 		"FirstUnanswered = oldest.sequence", "FirstUnanswered = write.sequence",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"registration keeps the previous session", "internal/state/session/table.go",
 		"\t\tt.removeSession(previous)\n", "",
-		sessionSeeds,
+		proxySeeds,
 	},
 	{
 		"snapshot drops the sessions", "internal/state/fsm/image.go",
 		"sections[sessionSection] = c.sessions", "",
-		sessionSeeds,
+		proxySeeds,
+	},
+	{
+		"late reply ends the next session with the same ID", "internal/transport/batchrpc/session.go",
+		" || c.number.Secret != write.secret", "",
+		proxySeeds,
+	},
+	{
+		"write is numbered before its cancellation is read", "internal/proxy/call.go",
+		"batch.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).FlushBatch(batch)",
+		proxySeeds,
+	},
+	{
+		"unbatched read passes a canceled write", "internal/proxy/call.go",
+		"case c.skipsCanceledWrites:", "case c.skipsCanceledWrites || !c.method.isBatched():",
+		proxySeeds,
+	},
+	{
+		"serializable read misses a write with a separate response", "internal/transport/batchrpc/write_revision.go",
+		"r.bound.Store(unknownRevision + r.unknownCount)", "",
+		proxySeeds,
+	},
+	{
+		"call passes a cancellation on another poller", "internal/proxy/poller_barrier.go",
+		"if len(b.executors) == 1 {", "if true {",
+		proxySeeds,
+	},
+	{
+		"restarted proxy does not fence its previous run", "internal/state/session/group.go",
+		"if !s.hasFences {", "if true {",
+		proxySeeds,
+	},
+	{
+		"snapshot drops the fences", "internal/state/fsm/image.go",
+		"sections[sessionRunSection] = c.sessionRuns", "",
+		proxySeeds,
+	},
+	{
+		"later write starts over before an earlier one", "internal/transport/batchrpc/session.go",
+		"if writes[0].sessionID != 0 {", "if false {",
+		proxySeeds,
+	},
+	{
+		"unsent call keeps its credit", "internal/proxy/lane.go",
+		"l.queue.CancelRequest(request)", "",
+		proxySeeds,
+	},
+	{
+		"proxy stays on a frozen upstream", "internal/proxy/route/probes.go",
+		"\tr.recordOvertaking(u)\n", "",
+		proxySeeds,
 	},
 }

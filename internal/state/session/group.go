@@ -40,14 +40,16 @@ func (t *Table) findRegistration(name Name, key registration) *Session {
 	return nil
 }
 
-func (g *group) raiseFence(userName string, id uint64) {
+func (t *Table) raiseFence(g *group, userName string, id uint64) {
 	if g.fences == nil {
 		g.fences = map[string]uint64{}
 		for _, s := range g.sessions {
 			s.hasFences = true
 		}
 	}
-	g.fences[userName] = max(g.fences[userName], id)
+	previous := g.fences[userName]
+	g.fences[userName] = max(previous, id)
+	t.hash += g.fences[userName] - previous
 }
 
 // Run identifies one process of a proxy.
@@ -73,7 +75,7 @@ func (t *Table) RegisterRun(run Run, secret uint64, userName string, logTime tim
 	t.findByID(id).firstID = firstID
 	for _, g := range earlierGroups {
 		if g != nil {
-			g.raiseFence(userName, firstID)
+			t.raiseFence(g, userName, firstID)
 		}
 	}
 	return id
@@ -90,7 +92,7 @@ func (t *Table) AdmitWriter(s *Session, userName []byte) bool {
 	if s.id < fence {
 		t.removeSession(s)
 	} else if s.firstID > fence {
-		g.raiseFence(string(userName), s.firstID)
+		t.raiseFence(g, string(userName), s.firstID)
 	}
 	return s.id >= fence
 }
@@ -139,7 +141,7 @@ func (t *Table) restoreRecord(scanner *wire.Scanner) (isKnown bool) {
 	copy(name[:], scanner.ReadBytes())
 	g := t.groups[name]
 	if g != nil {
-		g.raiseFence(string(scanner.ReadBytes()), scanner.ReadVarint())
+		t.raiseFence(g, string(scanner.ReadBytes()), scanner.ReadVarint())
 	}
 	return g != nil
 }

@@ -63,7 +63,7 @@ type Table struct {
 	accounts     map[string]*account
 	lastID       uint64
 	outcomeBytes int
-	// hash is the sum of secret × (nextSequence + 1) + id over the sessions.
+	// hash is the sum of secret × (nextSequence + 1) + id over the sessions, and of all fences.
 	hash uint64
 }
 
@@ -123,6 +123,9 @@ func (t *Table) removeSession(s *Session) {
 	t.hash -= s.secret*(s.nextSequence+1) + s.id
 	siblings := t.groups[s.name].sessions
 	if delete(siblings, s.getRegistration()); len(siblings) == 0 {
+		for _, fence := range t.groups[s.name].fences {
+			t.hash -= fence
+		}
 		delete(t.groups, s.name)
 	}
 	t.mutex.Lock()

@@ -190,7 +190,9 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 // hasAbandonedCopyLocked reports whether an unnumbered write can still take effect although its client may
 // have repeated it. Apply cannot order such a write, so later writes wait for it here.
 func (s *Session) hasAbandonedCopyLocked() bool {
-	isAbandoned := func(write *Write) bool { return write.copyCount > 0 && !write.isSettled && write.isCanceled.Load() }
+	isAbandoned := func(write *Write) bool {
+		return write.copyCount > 0 && write.sessionID == 0 && !write.isSettled && write.isCanceled.Load()
+	}
 	return s.lostCopyCount > 0 || (s.id == 0 && s.HasCanceledWrite() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
 }
 
@@ -213,7 +215,11 @@ func (s *Session) sendWritesLocked(batch *rpc.Batch) {
 		if wasSentUnnumbered := write.copyCount > 0 && write.sessionID == 0; write.isSettled || wasSentUnnumbered {
 			continue
 		}
-		if s.id == 0 && !s.isUnnumbered {
+		if write.sessionID == 0 && s.id == 0 && !s.isUnnumbered {
+			if writes[0].sessionID != 0 {
+				// That write of the ended session may have to start over too, and must then be the first.
+				return
+			}
 			s.isRegistering = true
 			s.environment.Send(batch, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), Registration: wire.Registration{
 				SocketName: s.environment.SocketName, Secret: s.secret, HasRun: !s.lacksRuns, AddressName: s.environment.AddressName, FirstSessionID: s.firstID,
@@ -234,9 +240,9 @@ func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
 		transmission = new(writeCopy)
 	}
 	*transmission = writeCopy{write: write, generation: s.generation}
-	if s.id != 0 {
-		transmission.number = wire.WriteNumber{SessionID: s.id, Secret: s.secret, Sequence: write.sequence}
-		if oldest := s.writes.getItems()[0]; oldest.sessionID == s.id {
+	if write.sessionID != 0 {
+		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
+		if oldest := s.writes.getItems()[0]; oldest.sessionID == write.sessionID {
 			transmission.number.FirstUnanswered = oldest.sequence
 		}
 	}
@@ -271,7 +277,7 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 			s.scheduleResendLocked(batch)
 		}
 	case response.Form == FormUnknownSession:
-		handlers, response = s.endRegistrationLocked(write), &outcomeUnknown
+		s.endRegistrationLocked(write)
 	default:
 		handlers, s.resendDelay = write.settleLocked(handlers, response), 0
 	}
@@ -280,19 +286,15 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 
 // endRegistrationLocked handles the end of the session, which apply reported for the only copy of refused. Apply then
 // never reached its number, so neither it nor any later write was executed, and they start over in the next
-// session. Earlier writes may have been executed; it returns their handlers.
-func (s *Session) endRegistrationLocked(refused *Write) (handlers []WriteHandler) {
-	for _, write := range s.writes.getItems() {
-		switch {
-		case write.isSettled || write.sessionID == 0:
-		case write.ordinal >= refused.ordinal:
+// session. Earlier writes wait for their own responses.
+func (s *Session) endRegistrationLocked(refused *Write) {
+	index := int(refused.ordinal - s.settledCount.Load())
+	for _, write := range s.writes.getItems()[index:] {
+		if !write.isSettled {
 			write.sessionID, write.secret, write.copyCount = 0, 0, 0
-		default:
-			handlers = write.settleLocked(handlers, &outcomeUnknown)
 		}
 	}
-	s.id, s.secret, s.sentCount = 0, s.environment.GenerateSecret(), 0
-	return handlers
+	s.id, s.secret, s.sentCount = 0, s.environment.GenerateSecret(), min(s.sentCount, index)
 }
 
 func (w *Write) settleLocked(handlers []WriteHandler, response *Response) []WriteHandler {

@@ -22,7 +22,8 @@ func (f FlusherFunc) FlushBatch(batch *Batch) { f(batch) }
 
 // Simulation replaces the clock and the scheduler of a Batch, for a deterministic test of the code that takes both from it.
 type Simulation struct {
-	ReadClock func() time.Duration
+	ShardIndex int
+	ReadClock  func() time.Duration
 	// PostTask runs task once the clock has reached dueTime.
 	PostTask func(dueTime time.Duration, task Flusher)
 }
@@ -75,6 +76,9 @@ func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter, b.s
 
 // GetShardIndex returns the index of b's poller in its Group, or 0, to spread state over cache lines.
 func (b *Batch) GetShardIndex() int {
+	if b.simulation != nil {
+		return b.simulation.ShardIndex
+	}
 	if b.poller == nil {
 		return 0
 	}

@@ -40,6 +40,16 @@ func NewMethod(path string, metadataPairs ...string) *Method {
 	return method
 }
 
+// GetPath returns the path that NewMethod received.
+func (m *Method) GetPath() string { return m.path }
+
+// VisitMetadata calls visit for each metadata pair, as it is sent.
+func (m *Method) VisitMetadata(visit func(key, value string)) {
+	for _, field := range m.metadata {
+		visit(field.Name, field.Value)
+	}
+}
+
 // WithTimeout returns a copy whose calls fail with DeadlineExceeded after timeout,
 // on the server and locally. The failure can be up to 50 ms late.
 func (m *Method) WithTimeout(timeout time.Duration) *Method {

@@ -1,0 +1,95 @@
+package proxy
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// MaxCancellationDelay is how long a cancellation can be in one poller's socket while another poller admits later calls.
+	MaxCancellationDelay = 50 * time.Millisecond
+	// barrierInterval leaves a round time to end before any call has to wait for it, also if the collector stalls a poller.
+	barrierInterval = 20 * time.Millisecond
+)
+
+// pollerBarrier holds new calls unless every poller has read its sockets recently. After a pause of the process,
+// the first poller to continue would otherwise let a call pass a write that its client had canceled long before.
+type pollerBarrier struct {
+	executors []rpc.Executor
+	// confirmedTime is the start of the latest round that all pollers have completed.
+	confirmedTime  atomic.Int64
+	isRoundRunning atomic.Bool
+	// heldCount is the number of calls in held.
+	heldCount atomic.Int64
+
+	mutex sync.Mutex
+	// held has the waiting calls of each poller.
+	held [][]*forwardedCall
+}
+
+// holdCall reports whether the barrier will admit c later.
+func (b *pollerBarrier) holdCall(batch *rpc.Batch, c *forwardedCall) bool {
+	if len(b.executors) == 1 {
+		return false
+	}
+	now := batch.GetPollTime()
+	if now-time.Duration(b.confirmedTime.Load()) > barrierInterval {
+		b.startRound(now)
+	}
+	isConfirmed := func() bool { return now-time.Duration(b.confirmedTime.Load()) <= MaxCancellationDelay }
+	if isConfirmed() && b.heldCount.Load() == 0 {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	held := &b.held[batch.GetShardIndex()]
+	if len(*held) == 0 && isConfirmed() {
+		return false
+	}
+	c.holdTime, *held = now, append(*held, c)
+	b.heldCount.Add(1)
+	b.startRound(now)
+	return true
+}
+
+func (b *pollerBarrier) startRound(startTime time.Duration) {
+	if b.isRoundRunning.Load() || b.isRoundRunning.Swap(true) {
+		return
+	}
+	var finishedCount atomic.Int64
+	finishPoll := rpc.FlusherFunc(func(*rpc.Batch) {
+		if finishedCount.Add(1) < int64(len(b.executors)) {
+			return
+		}
+		b.confirmedTime.Store(int64(startTime))
+		b.isRoundRunning.Store(false)
+		for _, executor := range b.executors {
+			executor.Post(b)
+		}
+	})
+	for _, executor := range b.executors {
+		// A poller reads its sockets between a task and one that it posts.
+		executor.Post(rpc.FlusherFunc(func(*rpc.Batch) { executor.Post(finishPoll) }))
+	}
+}
+
+// FlushBatch admits the held calls of batch's poller that the latest round covers. That round may have started before a pause.
+func (b *pollerBarrier) FlushBatch(batch *rpc.Batch) {
+	b.mutex.Lock()
+	held, count := b.held[batch.GetShardIndex()], 0
+	for count < len(held) && held[count].holdTime-time.Duration(b.confirmedTime.Load()) <= MaxCancellationDelay {
+		count++
+	}
+	if b.held[batch.GetShardIndex()] = held[count:]; count < len(held) {
+		b.startRound(batch.GetPollTime())
+	}
+	b.heldCount.Add(-int64(count))
+	b.mutex.Unlock()
+	for index, c := range held[:count] {
+		held[index] = nil
+		c.admitCall(batch)
+	}
+}

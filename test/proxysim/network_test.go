@@ -1,0 +1,317 @@
+package proxysim
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	frameOverheadBytes    = 100
+	retransmissionTimeout = 200 * time.Millisecond
+)
+
+var (
+	errConnectionClosed = status.Error(codes.Unavailable, "rpc: connection closed")
+	errStreamCanceled   = status.Error(codes.Canceled, "context canceled")
+)
+
+// frame runs in the receiving process.
+type frame struct {
+	byteCount int
+	deliver   func(*rpc.Batch)
+}
+
+// socket is one end of a reliable, ordered connection. The dialing end implements the methods of rpc.ClientConn.
+type socket struct {
+	*poller
+	peer         *socket
+	connectionID uint64
+	streams      map[uint64]*stream
+	input        []frame
+	closed       chan struct{}
+	// onClose, if not nil, is called once the connection has ended.
+	onClose func()
+	// The link is busy with this socket's frames until sendEndTime, and the last of them arrives at arrivalTime.
+	sendEndTime, arrivalTime time.Duration
+	// canceledPuts is used on a worker's connection.
+	canceledPuts cancellationLog
+}
+
+func (p *poller) newSocket(connectionID uint64) *socket {
+	s := &socket{poller: p, connectionID: connectionID, streams: map[uint64]*stream{}, closed: make(chan struct{})}
+	p.sockets = append(p.sockets, s)
+	return s
+}
+
+// dialMachine returns nil if no process listens on target.
+func (p *poller) dialMachine(target *machine) *socket {
+	if target.process == nil {
+		return nil
+	}
+	id := p.world.allocateID()
+	client, server := p.newSocket(id), pickRandom(p.world, target.process.pollers...).newSocket(id)
+	client.peer, server.peer = server, client
+	return client
+}
+
+func (s *socket) isClosed() bool { return s.streams == nil }
+
+// sendFrame returns the time at which the frame is in the peer's socket.
+func (s *socket) sendFrame(payloadBytes int, deliver func(*rpc.Batch)) time.Duration {
+	w, peer, sent := s.world, s.peer, frame{frameOverheadBytes + payloadBytes, deliver}
+	var transferTime, delay time.Duration
+	for _, end := range []*socket{s, peer} {
+		if s.address == peer.address {
+			break
+		}
+		s.sendEndTime, delay = max(s.sendEndTime, end.partitionEndTime), delay+end.delay
+		if end.bytesPerSecond != 0 {
+			transferTime = max(transferTime, time.Second*time.Duration(sent.byteCount*end.countBusyConnections())/time.Duration(end.bytesPerSecond))
+		}
+		if end.lossPercent != 0 && w.drawChance(end.lossPercent) {
+			delay += retransmissionTimeout
+		}
+	}
+	s.sendEndTime = max(s.sendEndTime, w.now) + transferTime
+	s.arrivalTime = max(s.arrivalTime, s.sendEndTime+delay)
+	w.runAfter(s.arrivalTime-w.now, func() {
+		if peer.input = append(peer.input, sent); len(peer.input) == 1 {
+			peer.readySockets = append(peer.readySockets, peer)
+			peer.scheduleIteration()
+		}
+	})
+	return s.arrivalTime
+}
+
+// countBusyConnections includes s. TCP divides a link evenly among them.
+func (s *socket) countBusyConnections() (count int) {
+	for _, other := range s.sockets {
+		if other == s || max(other.sendEndTime, other.peer.sendEndTime) > s.world.now {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
+func (s *socket) readFrames(batch *rpc.Batch) (byteCount int) {
+	for _, received := range s.input {
+		if byteCount += received.byteCount; !s.isClosed() {
+			received.deliver(batch)
+		}
+	}
+	s.input = nil
+	return byteCount
+}
+
+// Close lets the frames in flight arrive.
+func (s *socket) Close() {
+	if s.isClosed() {
+		return
+	}
+	s.sendFrame(0, func(*rpc.Batch) { s.peer.Close() })
+	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
+		s.streams[id].endStream(errConnectionClosed)
+	}
+	s.streams, s.sockets = nil, slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
+	if close(s.closed); s.onClose != nil {
+		s.onClose()
+	}
+}
+
+// Abort is Close, because a reset cannot recall the packets that have left.
+func (s *socket) Abort() { s.Close() }
+
+func (s *socket) NotifyClosed(onClose func()) {
+	if s.onClose = onClose; s.isClosed() {
+		onClose()
+	}
+}
+
+func (*socket) CallAndWait(context.Context, *rpc.Method, []byte) ([]byte, error) {
+	panic("a simulation cannot block")
+}
+
+func (s *socket) Done() <-chan struct{} { return s.closed }
+
+func (s *socket) OpenStream(_ *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+	return s.openStream(method, 0, receiver)
+}
+
+// openStream sets no deadline if timeout is 0.
+func (s *socket) openStream(method *rpc.Method, timeout time.Duration, receiver rpc.Receiver) *stream {
+	client := &stream{socket: s, id: s.world.allocateID(), receiver: receiver}
+	if s.isClosed() {
+		client.endStream(rpc.ErrNotProcessed)
+		return client
+	}
+	server := &stream{socket: s.peer, id: client.id, peer: client, CallDescription: rpc.CallDescription{Metadata: metadata.MD{}}}
+	method.VisitMetadata(func(key, value string) { server.Metadata.Append(key, value) })
+	if s.streams[client.id], client.peer = client, server; method.GetPath() == batchrpc.ExchangeMethod && strings.HasPrefix(s.address, "host") {
+		client.observer = s.world.newTransmissionChecker(server)
+	}
+	s.sendFrame(0, func(batch *rpc.Batch) { server.acceptStream(batch, method.GetPath(), timeout) })
+	return client
+}
+
+func (s *socket) Call(batch *rpc.Batch, method *rpc.Method, request []byte, handler rpc.ResponseHandler) {
+	s.startCall(batch, method, 0, request, handler.HandleResponse)
+}
+
+// startCall passes handle the last message of the response.
+func (s *socket) startCall(batch *rpc.Batch, method *rpc.Method, timeout time.Duration, request []byte, handle func(*rpc.Batch, []byte, error)) *stream {
+	var response []byte
+	call := s.openStream(method, timeout, receiverFuncs{
+		onMessage: func(_ *rpc.Batch, message []byte) { response = message },
+		onClose:   func(batch *rpc.Batch, err error) { handle(batch, response, err) },
+	})
+	call.Send(batch, request)
+	call.CloseSend(batch)
+	return call
+}
+
+type receiverFuncs struct {
+	onMessage func(*rpc.Batch, []byte)
+	onClose   func(*rpc.Batch, error)
+}
+
+func (r receiverFuncs) HandleMessage(batch *rpc.Batch, message []byte) { r.onMessage(batch, message) }
+func (r receiverFuncs) HandleClose(batch *rpc.Batch, err error)        { r.onClose(batch, err) }
+func (receiverFuncs) HandleHalfClose(*rpc.Batch)                       {}
+func (receiverFuncs) HandleWritable(*rpc.Batch)                        {}
+
+// stream is one end of a call. It implements rpc.Call, rpc.ServerStream and rpc.ClientStream.
+// It is always writable, so only the proxies' own flow control bounds what is in flight.
+type stream struct {
+	rpc.CallDescription
+	socket   *socket
+	peer     *stream
+	id       uint64
+	receiver rpc.Receiver
+	canceler rpc.Canceler
+	// observer, if not nil, receives each message when it is sent.
+	observer rpc.Receiver
+	// deadline is 0 if there is none. As in gRPC, it counts from when the server has read the request.
+	deadline              time.Duration
+	hasEnded, isCompleted bool
+}
+
+func (s *stream) acceptStream(batch *rpc.Batch, path string, timeout time.Duration) {
+	if s.socket.streams[s.id] = s; timeout != 0 {
+		s.deadline = s.socket.world.now + timeout
+	}
+	switch route, err := s.socket.router.FindRoute(path); {
+	case err != nil:
+		s.Finish(batch, err)
+	case route.UnaryHandler != nil:
+		s.receiver = receiverFuncs{func(batch *rpc.Batch, request []byte) { route.UnaryHandler(batch, s, request) }, func(*rpc.Batch, error) {}}
+	default:
+		s.receiver = route.StreamHandler(batch, s)
+	}
+}
+
+func (s *stream) endStream(err error) {
+	if s.hasEnded {
+		return
+	}
+	delete(s.socket.streams, s.id)
+	if s.hasEnded = true; s.canceler != nil {
+		s.canceler.Cancel()
+	}
+	s.socket.postTask(func(batch *rpc.Batch) {
+		if s.receiver != nil {
+			s.receiver.HandleClose(batch, err)
+		}
+	})
+}
+
+func (s *stream) sendFrame(payloadBytes int, deliver func(*rpc.Batch)) {
+	if s.hasEnded {
+		return
+	}
+	s.socket.sendFrame(payloadBytes, func(batch *rpc.Batch) {
+		if !s.peer.hasEnded {
+			deliver(batch)
+		}
+	})
+}
+
+func (s *stream) Send(_ *rpc.Batch, parts ...[]byte) {
+	message := bytes.Join(parts, nil)
+	if s.observer != nil && !s.hasEnded {
+		s.observer.HandleMessage(s.socket.batch, message)
+	}
+	s.sendFrame(len(message), func(batch *rpc.Batch) {
+		if receiver, takesData := s.peer.receiver.(rpc.DataReceiver); takesData {
+			receiver.HandleData(batch, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+		} else {
+			s.peer.receiver.HandleMessage(batch, message)
+		}
+	})
+}
+
+func (s *stream) CloseSend(*rpc.Batch) {
+	s.sendFrame(0, func(batch *rpc.Batch) { s.peer.receiver.HandleHalfClose(batch) })
+}
+
+func (s *stream) Finish(_ *rpc.Batch, err error) {
+	err = rpc.ConvertToStatus(err).Err()
+	s.sendFrame(0, func(*rpc.Batch) { s.peer.endStream(err) })
+	s.endStream(err)
+}
+
+func (s *stream) Cancel(batch *rpc.Batch) { s.Finish(batch, errStreamCanceled) }
+
+func (s *stream) Reply(batch *rpc.Batch, message []byte) { s.ReplyVectored(batch, [][]byte{message}) }
+
+func (s *stream) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+	s.Send(batch, parts...)
+	s.Fail(batch, nil)
+}
+
+func (s *stream) Fail(batch *rpc.Batch, err error) {
+	s.requireIncomplete()
+	s.isCompleted, s.canceler = true, nil
+	s.Finish(batch, rpc.ConvertCallFailure(err))
+}
+
+// requireIncomplete stands for the real transport, which reuses the memory of a completed call.
+func (s *stream) requireIncomplete() {
+	if s.isCompleted {
+		panic("a unary call is used after its completion")
+	}
+}
+
+func (s *stream) NotifyAbandoned(canceler rpc.Canceler) {
+	if s.canceler = canceler; s.IsAbandoned() {
+		canceler.Cancel()
+	}
+}
+
+func (s *stream) IsAbandoned() bool {
+	s.requireIncomplete()
+	return s.hasEnded
+}
+
+func (s *stream) GetRemainingTime() (time.Duration, bool) {
+	return cmp.Or(s.deadline, time.Hour) - s.socket.world.now, s.deadline != 0
+}
+
+func (s *stream) GetConnectionID() uint64           { return s.socket.connectionID }
+func (*stream) IsWritable() bool                    { return true }
+func (*stream) GetWritableBytes() int               { return 1 << 20 }
+func (*stream) SetReceivePaused(*rpc.Batch, bool)   {}
+func (*stream) SendPart(*rpc.Batch, int, ...[]byte) { panic("no simulated response is sent in parts") }
+func (*stream) ReplyInParts(rpc.PartialResponse)    { panic("no simulated response is sent in parts") }

@@ -1,0 +1,208 @@
+package proxysim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/testutil"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/transport/wire"
+)
+
+const (
+	unlimitedCapacity = 1 << 20
+	// maxBatchedResponseBytes is far below a real replica's, so that small values exercise the separate calls.
+	maxBatchedResponseBytes = 1 << 10
+)
+
+var commandKinds = map[batchrpc.Kind]fsm.Kind{
+	batchrpc.KindRenew: fsm.KindLeaseRenew, batchrpc.KindRegister: fsm.KindRegisterSession,
+	batchrpc.KindPut: fsm.KindPut, batchrpc.KindGrant: fsm.KindLeaseGrant,
+}
+
+// replica serves the methods that proxies call, as package api does, from a real state machine.
+type replica struct {
+	*machine
+	cluster  *cluster
+	memberID uint64
+	// The protocol allows responses in any order, and the refusal of any copy. These fields make use of that.
+	applyLag, maxResponseDelay time.Duration
+	refusalPercent             int
+
+	// A restart resets the remaining fields.
+	state                        *fsm.Machine
+	query                        *fsm.Query
+	appliedCount                 int
+	proposals, priorityProposals []*proposal
+	responsesByTicket            map[string][]byte
+}
+
+// startReplica replaces the process by one that has received a snapshot.
+func (r *replica) startReplica() {
+	r.killProcess()
+	r.state, r.appliedCount = r.cluster.loadImage(r.cluster.saveImage()), len(r.cluster.log)
+	r.query, r.proposals, r.priorityProposals, r.responsesByTicket = r.state.NewQuery(), nil, nil, map[string][]byte{}
+	router, load := r.startProcess(1).router, new(batchrpc.LoadMeter)
+	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(load, func(stream *batchrpc.ServerStream) batchrpc.Handler {
+		return &batchHandler{r, stream}
+	}))
+	router.HandleUnary(wire.ProbeMethod, func(_ *rpc.Batch, call rpc.Call, _ []byte) {
+		r.addProposal(true, &proposal{onApply: func(batch *rpc.Batch, _ *fsm.Result) { call.Reply(batch, r.encodeStatus(load)) }})
+	})
+	router.HandleUnary(batchrpc.FetchMethod, func(batch *rpc.Batch, call rpc.Call, ticket []byte) {
+		if response := r.responsesByTicket[string(ticket)]; response != nil {
+			call.Reply(batch, response)
+		} else {
+			call.Fail(batch, outcome.ErrResponseLost)
+		}
+	})
+	// The checkers need only the header of a read.
+	for _, path := range []string{pb.KV_Range_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName} {
+		router.HandleUnary(path, func(_ *rpc.Batch, call rpc.Call, _ []byte) {
+			r.addProposal(false, &proposal{onApply: func(batch *rpc.Batch, _ *fsm.Result) { call.Reply(batch, wire.AppendHeader(nil, r.getHeader())) }})
+		})
+	}
+}
+
+func (r *replica) isConnected() bool {
+	return r.process != nil && r.world.now >= max(r.process.pauseEndTime, r.partitionEndTime, r.cluster.outageEndTime)
+}
+
+func (r *replica) getHeader() wire.Header {
+	return wire.Header{ClusterID: r.cluster.id, MemberID: r.memberID, Term: r.cluster.term, Revision: r.state.GetStore().GetRevision()}
+}
+
+func (r *replica) encodeStatus(load *batchrpc.LoadMeter) []byte {
+	status := batchrpc.Status{Header: r.getHeader(), Tier: batchrpc.ReplicaTier, Clock: r.world.now, Version: batchrpc.CurrentVersion, LeaderAddress: r.cluster.leader.address}
+	status.Load, status.ReadLatency = load.MeasureLoad(r.world.now)
+	for _, member := range r.cluster.replicas {
+		status.MemberAddresses = append(status.MemberAddresses, member.address)
+	}
+	return status.Encode()
+}
+
+func (r *replica) addProposal(hasPriority bool, p *proposal) {
+	if p.proposer = r.process; hasPriority {
+		r.priorityProposals = append(r.priorityProposals, p)
+	} else {
+		r.proposals = append(r.proposals, p)
+	}
+}
+
+func (r *replica) applyEntries(batch *rpc.Batch, commitCount int) {
+	for r.appliedCount < commitCount {
+		applied := r.cluster.log[r.appliedCount]
+		r.appliedCount++
+		r.state.BeginEntry(uint64(r.appliedCount), 1, applied.logTime)
+		for _, p := range applied.proposals {
+			var result fsm.Result
+			if p.command != nil {
+				r.state.Apply(p.command, &result)
+			}
+			if p.proposer == r.process {
+				p.onApply(batch, &result)
+			}
+			result.Deferred.Close()
+		}
+		if r.state.GetHash() != applied.stateHash {
+			r.world.reportViolation("state hash", "%s differs at index %d", r.address, r.appliedCount)
+		}
+	}
+}
+
+type batchHandler struct {
+	*replica
+	stream *batchrpc.ServerStream
+}
+
+func (h *batchHandler) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+	for index, request := range requests {
+		if request.Body = bytes.Clone(request.Body); request.Kind == batchrpc.KindRange || request.Kind == batchrpc.KindReadTxn {
+			h.startRead(batch, firstID+uint64(index), request)
+		} else {
+			batch.Defer(rpc.FlusherFunc(func(batch *rpc.Batch) { h.startCommand(batch, firstID+uint64(index), request) }))
+		}
+	}
+}
+
+func (h *batchHandler) sendResponse(batch *rpc.Batch, id uint64, response batchrpc.Response) {
+	if h.maxResponseDelay == 0 || h.world.drawChance(70) {
+		h.stream.Respond(batch, id, response)
+		return
+	}
+	response.Body = bytes.Clone(response.Body)
+	batch.RunAfter(h.world.drawDuration(h.maxResponseDelay), func(batch *rpc.Batch) { h.stream.Respond(batch, id, response) })
+}
+
+func (h *batchHandler) startRead(batch *rpc.Batch, id uint64, request batchrpc.Request) {
+	var decoded wire.RangeRequest
+	if request.Kind == batchrpc.KindRange {
+		testutil.RequireNoError(h.world.t, decoded.Decode(request.Body))
+	}
+	answerRead := func(batch *rpc.Batch, _ *fsm.Result) {
+		var message []byte
+		if decoded.Key != nil {
+			message = testutil.RequireResult(h.query.ReadRange(&fsm.QueryOptions{Budget: fsm.UnlimitedBudget, OmitsHeader: true}, &decoded))(h.world.t)
+			defer h.query.ReleaseResponse()
+		}
+		if len(message) > maxBatchedResponseBytes {
+			h.sendResponse(batch, id, batchrpc.Response{Form: batchrpc.FormSeparate})
+		} else {
+			h.sendResponse(batch, id, batchrpc.NewRangeResponse(h.getHeader(), message, true))
+		}
+	}
+	if decoded.IsSerializable && !request.Caller.RequiresBarrier {
+		answerRead(batch, nil)
+	} else {
+		h.addProposal(false, &proposal{onApply: answerRead})
+	}
+}
+
+func (h *batchHandler) startCommand(batch *rpc.Batch, id uint64, request batchrpc.Request) {
+	if request.IsHarmfulWhenLate() && h.stream.HasSenderMoved() {
+		h.sendResponse(batch, id, batchrpc.NewDroppedResponse(request.Kind))
+		return
+	}
+	p := &proposal{onApply: func(batch *rpc.Batch, result *fsm.Result) { h.sendResponse(batch, id, h.convertResult(result)) }}
+	kind, body := commandKinds[request.Kind], request.Body
+	if request.Number.SessionID != 0 {
+		p.command = fsm.AppendWriteNumber(nil, request.Number)
+		if request.Kind == batchrpc.KindNoOp || h.world.drawChance(h.refusalPercent) {
+			kind, body = fsm.KindRefusal, wire.AppendStatus(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+		}
+	}
+	if p.command = fsm.AppendCommand(p.command, kind, auth.Identity{}, body); kind == fsm.KindLeaseRenew {
+		p.onCommit = func() { h.world.recordRenewal(body) }
+	}
+	h.addProposal(kind == fsm.KindLeaseRenew, p)
+}
+
+func (h *batchHandler) convertResult(result *fsm.Result) batchrpc.Response {
+	header, message := h.getHeader(), result.Response
+	switch header.Revision = result.Revision; {
+	case errors.Is(result.Err, fsm.ErrUnknownSession):
+		h.world.sessionEndTime = h.world.now
+		return batchrpc.Response{Form: batchrpc.FormUnknownSession}
+	case errors.Is(result.Err, fsm.ErrSequenceGap):
+		return batchrpc.Response{Form: batchrpc.FormRetry}
+	case result.Err != nil:
+		return batchrpc.NewErrorResponse(result.Err)
+	case result.Deferred != nil:
+		message = bytes.Clone(testutil.RequireResult(h.query.ReadDeferredResponse(result.Deferred, fsm.UnlimitedBudget))(h.world.t))
+	}
+	if len(message) <= maxBatchedResponseBytes {
+		return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: message}
+	}
+	ticket := fmt.Sprint(h.world.allocateID())
+	h.responsesByTicket[ticket] = append(wire.AppendHeader(nil, header), message...)
+	return batchrpc.Response{Form: batchrpc.FormSeparate, Body: []byte(ticket)}
+}
