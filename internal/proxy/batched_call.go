@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 
@@ -65,10 +64,9 @@ func (c *forwardedCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Resp
 	switch {
 	case response.Form == batchrpc.FormRetry:
 		c.retryCall(batch)
+	case response.Form == batchrpc.FormSeparate && c.isWrite:
+		c.startFetch(batch, response.Body)
 	case response.Form == batchrpc.FormSeparate:
-		if c.isWrite {
-			c.method, c.request, c.isWrite, c.skipsCanceledWrites = fetchMethod, bytes.Clone(response.Body), false, true
-		}
 		c.sendSeparately(batch)
 	case c.isSerializable && !c.caller.RequiresBarrier && c.precedesOwnWrite(response):
 		// The client of a single replica can rely on a serializable read to see its own writes.

@@ -59,6 +59,8 @@ type forwardedCall struct {
 	request []byte
 	// key is that of a Range, and aliases request.
 	key []byte
+	// retainedOutcome is set while a numbered write fetches its response.
+	retainedOutcome *batchrpc.RetainedOutcome
 	// holdTime belongs to the pollerBarrier.
 	holdTime time.Duration
 	// lane is set while the call waits for credit or holds it. responseBytes is that of lane.finishCall.
@@ -250,6 +252,8 @@ func (c *forwardedCall) failAttempt(batch *rpc.Batch, err error) {
 	case c.stream != nil && errors.Is(err, rpc.ErrTooManyCalls):
 		c.streamCount--
 		c.retryCall(batch)
+	case c.canReplaceTicket(err):
+		(*ticketRequest)(c).sendRequest(batch)
 	case c.stream != nil && c.canReopenStream(err):
 		batch.Defer(rpc.FlusherFunc(c.startAttempt))
 	default:
@@ -287,6 +291,7 @@ func (c *forwardedCall) releaseCall(batch *rpc.Batch) {
 		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
 	}
 	if c.stream != nil {
+		c.retainedOutcome.Release()
 		c.stream.releaseStream(batch)
 	} else {
 		c.recycleCall()

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"errors"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
@@ -33,18 +31,9 @@ var (
 	rangeMethod   = &method{path: pb.KV_Range_FullMethodName, kind: batchrpc.KindRange, isRepeatable: true}
 	readTxnMethod = &method{path: pb.KV_Txn_FullMethodName, kind: batchrpc.KindReadTxn, isRepeatable: true}
 	// One worker's canceled write must not cost another its lease, so a renewal waits only before it reports a missing lease.
-	renewMethod = &method{kind: batchrpc.KindRenew, isRepeatable: true, isIndependent: true}
-	// fetchMethod continues a write that has been applied, so no error of it may look like a refusal.
-	fetchMethod          = &method{path: batchrpc.FetchMethod, isIndependent: true, convertError: convertFetchError}
+	renewMethod          = &method{kind: batchrpc.KindRenew, isRepeatable: true, isIndependent: true}
 	forwardedProbeMethod = &method{path: wire.ProbeMethod, isRepeatable: true, isIndependent: true}
 )
-
-func convertFetchError(err error) error {
-	if errors.Is(err, outcome.ErrResponseDropped) {
-		return err
-	}
-	return outcome.ErrResponseLost
-}
 
 // registerForwardedMethods adds every method that only a replica answers.
 func (p *Proxy) registerForwardedMethods(router *rpc.Router) {

@@ -44,6 +44,8 @@ func (c *separateCall) isResumable() bool { return c.method == rangeMethod }
 // streamResponse completes the call. source must hold a full chunk.
 func (c *separateCall) streamResponse(source *upstreamResponse) {
 	s := streamedResponse{separateCall: c, source: source}
+	// A write's response cannot continue on another replica.
+	c.retainedOutcome.Release()
 	c.proxy.largeReads.recordResponse(c.caller.ClientID, source.totalBytes)
 	var encodedHeader []byte
 	s.header, encodedHeader = s.readHeader()

@@ -55,7 +55,7 @@ func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Metho
 	r.stream = l.conn.OpenStream(batch, method, r)
 	r.stream.Send(batch, request)
 	r.stream.CloseSend(batch)
-	if c.method.isRepeatable {
+	if c.method.isRepeatable || c.method == fetchMethod {
 		l.addMovableCall(r)
 	}
 	if c.response.Store(r); c.isCanceled.Load() {

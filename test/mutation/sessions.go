@@ -35,8 +35,13 @@ var sessionMutations = []mutation{
 		proxySeeds,
 	},
 	{
-		"proxy acknowledges unanswered writes", "internal/transport/batchrpc/session.go",
-		"FirstUnanswered = oldest.sequence", "FirstUnanswered = write.sequence",
+		"proxy acknowledges unanswered writes", "internal/transport/batchrpc/retained_outcome.go",
+		"return oldest.sequence", "return write.sequence",
+		proxySeeds,
+	},
+	{
+		"proxy acknowledges a write whose response it has not fetched", "internal/transport/batchrpc/retained_outcome.go",
+		"len(retained) > 0", "false",
 		proxySeeds,
 	},
 	{

@@ -3,9 +3,12 @@ package proxy
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -39,4 +42,31 @@ func TestErrorOfAppliedWriteResemblesNoRefusal(t *testing.T) {
 		testutil.RequireResult(list.Header())(t)
 	}
 	t.Fatal("no response was dropped")
+}
+
+func TestLeaderKillLosesNoResponseOfWriteThatScans(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	client := c.StartProxy().NewClient()
+	var txnCount atomic.Int64
+	var isStopped atomic.Bool
+	contenders, ctx := errgroup.WithContext(newContext(t))
+	for index := range 100 {
+		contenders.Go(func() (err error) {
+			// This is the transaction of concurrency.Mutex.
+			for ; err == nil && !isStopped.Load(); txnCount.Add(1) {
+				_, err = client.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint("lock/", index), ""), clientv3.OpGet("lock/", clientv3.WithFirstCreate()...)).Commit()
+			}
+			return err
+		})
+	}
+	for range 3 {
+		leader, expectedCount := c.WaitForLeader(), txnCount.Load()+1000
+		testutil.WaitUntil(t, "the transactions continue", func() bool { return txnCount.Load() >= expectedCount || ctx.Err() != nil })
+		leader.Kill()
+		leader.Start()
+		leader.WaitUntilReady()
+	}
+	isStopped.Store(true)
+	testutil.RequireNoError(t, contenders.Wait())
 }

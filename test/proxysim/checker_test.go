@@ -123,7 +123,8 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 		w.reportViolation("latency", "%v took %v, although a working path had capacity", c, latency)
 	}
 	isExcused := c.conn.isClosed() || c.sendTime < w.outageExcuseTime || (c.kind == "put" && c.sendTime < w.sessionEndTime)
-	if result != outcome.Applied && !outcome.IsOverload(err) && !isExcused {
+	isExcused = isExcused || (result == outcome.Applied && w.cluster.state.GetVersion() < fsm.Version3)
+	if err != nil && !outcome.IsOverload(err) && !isExcused {
 		w.reportViolation("availability", "%v returned %v", c, err)
 	}
 }

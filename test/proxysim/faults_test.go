@@ -29,7 +29,9 @@ var longFaults = []fault{
 	}},
 	{"loss", 8 * time.Second, func(w *world, _ time.Duration) func() { return replaceValue(&w.pickMachine().lossPercent, 3) }},
 	{"narrow link", 8 * time.Second, func(w *world, duration time.Duration) func() {
-		return w.raiseLoad(duration, replaceValue(&w.pickMachine().bytesPerSecond, pickRandom(w, 100_000, 1_000_000)))
+		target := w.pickMachine()
+		target.bytesPerSecond, target.rateLimitEndTime = pickRandom(w, 100_000, 1_000_000), w.now+duration
+		return w.raiseLoad(duration)
 	}},
 	{"saturated rack proxies", 8 * time.Second, func(w *world, duration time.Duration) func() {
 		var stops []func()

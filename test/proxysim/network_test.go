@@ -78,8 +78,8 @@ func (s *socket) sendFrame(payloadBytes int, deliver func(*rpc.Batch)) time.Dura
 			break
 		}
 		s.sendEndTime, delay = max(s.sendEndTime, end.partitionEndTime), delay+end.delay
-		if end.bytesPerSecond != 0 {
-			transferTime = max(transferTime, time.Second*time.Duration(sent.byteCount*end.countBusyConnections())/time.Duration(end.bytesPerSecond))
+		if remainingTime := end.rateLimitEndTime - max(s.sendEndTime, w.now); remainingTime > 0 {
+			transferTime = min(time.Second*time.Duration(sent.byteCount*end.countBusyConnections())/time.Duration(end.bytesPerSecond), remainingTime)
 		}
 		if end.lossPercent != 0 && w.drawChance(end.lossPercent) {
 			delay += retransmissionTimeout

@@ -101,10 +101,10 @@ type machine struct {
 	address string
 	// process is nil while none is running.
 	process *process
-	// delay is one way. bytesPerSecond is 0 without a limit.
-	delay                       time.Duration
-	lossPercent, bytesPerSecond int
-	partitionEndTime            time.Duration
+	// delay is one way. bytesPerSecond applies until rateLimitEndTime.
+	delay                              time.Duration
+	lossPercent, bytesPerSecond        int
+	partitionEndTime, rateLimitEndTime time.Duration
 	// timePerKilobyte is the CPU time of its input.
 	timePerKilobyte time.Duration
 }

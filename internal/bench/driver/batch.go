@@ -167,6 +167,8 @@ func (t *batchTransport) sendCall(batch *rpc.Batch, method Method, request []byt
 
 func (*batchCall) NotifyAbandoned(rpc.Canceler) {}
 
+func (*batchCall) RetainOutcome(retained *batchrpc.RetainedOutcome) { retained.Release() }
+
 func (*batchCall) AwaitsOutcome() bool { return false }
 
 func (c *batchCall) GetRequest() batchrpc.Request { return c.request }

@@ -62,6 +62,8 @@ type Session struct {
 	generation    uint64
 	resendDelay   time.Duration
 	deferredReads queue[deferredRead]
+	// retainedOutcomes belong to writes that have left writes, in their order.
+	retainedOutcomes queue[*RetainedOutcome]
 	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
 	refusedClients map[uint64]bool
 	// lostCopyCount counts the unnumbered writes that failed with an unknown outcome within unnumberedWriteLifetime.
@@ -87,6 +89,8 @@ type WriteHandler interface {
 	HandleResponse(batch *rpc.Batch, response *Response)
 	// NotifyAbandoned is that of rpc.Call.
 	NotifyAbandoned(canceler rpc.Canceler)
+	// RetainOutcome precedes the FormSeparate of a numbered write. The handler must release retained.
+	RetainOutcome(retained *RetainedOutcome)
 	// AwaitsOutcome exempts the write from FailCalls.
 	AwaitsOutcome() bool
 }
@@ -105,6 +109,7 @@ type Write struct {
 	sessionID, secret, sequence uint64
 	copyCount                   int
 	isSettled                   bool
+	retainedOutcome             *RetainedOutcome
 	firstCopy                   writeCopy
 }
 
@@ -242,9 +247,7 @@ func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
 	*transmission = writeCopy{write: write, generation: s.generation}
 	if write.sessionID != 0 {
 		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
-		if oldest := s.writes.getItems()[0]; oldest.sessionID == write.sessionID {
-			transmission.number.FirstUnanswered = oldest.sequence
-		}
+		transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
 	}
 	s.environment.Send(batch, transmission)
 }
@@ -279,6 +282,10 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 	case response.Form == FormUnknownSession:
 		s.endRegistrationLocked(write)
 	default:
+		if response.Form == FormSeparate && write.sessionID != 0 && write.handler != nil {
+			write.retainedOutcome = &RetainedOutcome{Number: c.number}
+			write.handler.RetainOutcome(write.retainedOutcome)
+		}
 		handlers, s.resendDelay = write.settleLocked(handlers, response), 0
 	}
 	s.finishUpdate(batch, handlers, response)
@@ -307,7 +314,12 @@ func (w *Write) settleLocked(handlers []WriteHandler, response *Response) []Writ
 
 // finishUpdate removes the settled writes, sends what is due, releases the mutex, and passes response to handlers.
 func (s *Session) finishUpdate(batch *rpc.Batch, handlers []WriteHandler, response *Response) {
-	removedCount := s.writes.removePrefix(func(write *Write) bool { return write.isSettled })
+	removedCount := s.writes.removePrefix(func(write *Write) bool {
+		if write.retainedOutcome != nil {
+			s.retainedOutcomes.pushItem(write.retainedOutcome)
+		}
+		return write.isSettled
+	})
 	settledCount := s.settledCount.Add(uint64(removedCount))
 	s.sentCount = max(s.sentCount-removedCount, 0)
 	s.deferredReads.removePrefix(func(read deferredRead) bool {

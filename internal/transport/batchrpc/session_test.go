@@ -13,6 +13,7 @@ import (
 type ignoringHandler struct{ canceler rpc.Canceler }
 
 func (*ignoringHandler) HandleResponse(*rpc.Batch, *Response)    {}
+func (*ignoringHandler) RetainOutcome(*RetainedOutcome)          {}
 func (*ignoringHandler) AwaitsOutcome() bool                     { return false }
 func (h *ignoringHandler) NotifyAbandoned(canceler rpc.Canceler) { h.canceler = canceler }
 

@@ -1,0 +1,54 @@
+package proxy
+
+import (
+	"bytes"
+	"errors"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+// fetchMethod continues a write that has been applied, so no error of it may look like a refusal.
+var fetchMethod = &method{path: batchrpc.FetchMethod, isIndependent: true, convertError: func(err error) error {
+	if errors.Is(err, outcome.ErrResponseDropped) {
+		return err
+	}
+	return outcome.ErrResponseLost
+}}
+
+// RetainOutcome implements batchrpc.WriteHandler.
+func (c *forwardedCall) RetainOutcome(retained *batchrpc.RetainedOutcome) { c.retainedOutcome = retained }
+
+// startFetch turns a write into the call that fetches its response.
+func (c *forwardedCall) startFetch(batch *rpc.Batch, ticket []byte) {
+	c.method, c.request, c.isWrite, c.skipsCanceledWrites = fetchMethod, bytes.Clone(ticket), false, true
+	c.sendSeparately(batch)
+}
+
+// canReplaceTicket is false for a response that the client's share of a replica's memory cannot hold.
+func (c *forwardedCall) canReplaceTicket(err error) bool {
+	return c.retainedOutcome != nil && c.streamCount < maxAttempts && !errors.Is(err, outcome.ErrResponseDropped)
+}
+
+// ticketRequest is a forwardedCall whose fetch has failed. Only one replica knows a ticket, but
+// any builds the response again for a copy of the write, which needs only the write's number.
+type ticketRequest forwardedCall
+
+func (r *ticketRequest) sendRequest(batch *rpc.Batch) { r.proxy.writes.channel.Send(batch, r) }
+
+func (r *ticketRequest) GetRequest() batchrpc.Request {
+	return batchrpc.Request{Kind: batchrpc.KindNoOp, Caller: &r.caller, Number: r.retainedOutcome.Number}
+}
+
+func (r *ticketRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+	switch c := (*forwardedCall)(r); {
+	case response.Form == batchrpc.FormSeparate:
+		c.request = bytes.Clone(response.Body)
+		c.startAttempt(batch)
+	case response.Form == batchrpc.FormRetry && c.proxy.isAvailable() && !c.client.IsAbandoned():
+		batch.RunAfter(retryDelay, r.sendRequest)
+	default:
+		c.failCall(batch, response.GetError())
+	}
+}
