@@ -18,7 +18,9 @@ var fetchMethod = &method{path: batchrpc.FetchMethod, isIndependent: true, conve
 }}
 
 // RetainOutcome implements batchrpc.WriteHandler.
-func (c *forwardedCall) RetainOutcome(retained *batchrpc.RetainedOutcome) { c.retainedOutcome = retained }
+func (c *forwardedCall) RetainOutcome(retained *batchrpc.RetainedOutcome) {
+	c.retainedOutcome = retained
+}
 
 // startFetch turns a write into the call that fetches its response.
 func (c *forwardedCall) startFetch(batch *rpc.Batch, ticket []byte) {

@@ -13,6 +13,9 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
+// unmonitoredTimeout is the time that the movable calls of a disconnected upstream have to end.
+const unmonitoredTimeout = 500 * time.Millisecond
+
 // routing runs a route.Router on the first poller, and connects the lanes to the upstreams that it selects.
 type routing struct {
 	proxy    *Proxy
@@ -194,5 +197,11 @@ func (r *routing) Disconnect(u *route.Upstream, hasFailed bool) {
 		delete(r.linksByUpstream, u)
 		// The lanes leave the links first.
 		r.batch.Defer(rpc.FlusherFunc(func(*rpc.Batch) { links.releaseLinks(hasFailed) }))
+		// No probe would notice any more if the upstream froze with calls.
+		r.batch.RunAfter(unmonitoredTimeout, func(*rpc.Batch) {
+			for _, l := range links.listLinks() {
+				l.abandonLink()
+			}
+		})
 	}
 }

@@ -61,6 +61,8 @@ type Upstream struct {
 	readCount uint64
 	// roleTime is when the upstream was last in use.
 	roleTime time.Duration
+	// useEndTime is lingerTime after it last received reads or writes.
+	useEndTime time.Duration
 }
 
 // GetPendingProbeTime returns the start of the pending probe, or 0.
@@ -91,6 +93,11 @@ func (u *Upstream) requestProbe() {
 // startProbes starts those that are due, and returns the time of the next.
 func (r *Router) startProbes() (nextTime time.Duration) {
 	nextTime = never
+	for _, u := range []*Upstream{r.Active, r.Writes} {
+		if u != nil {
+			u.useEndTime = r.now + lingerTime
+		}
+	}
 	for _, u := range r.upstreams {
 		if !u.isProbing && r.now >= r.getProbeDueTime(u) {
 			u.isProbing, u.isProbeRequested, u.probeTime, u.readCount = true, false, r.now, r.traffic.ReadCount
@@ -119,10 +126,13 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 	}
 	dueTime := u.answerTime + interval
 	for _, silent := range r.upstreams {
-		if silent.isProbing && silent.Status != nil && (silent == r.Active || silent == r.Writes || silent.IsStalled) {
-			// The interval grows with the silence, so that a long election costs few probes.
-			dueTime = min(dueTime, max(silent.probeTime+u.latency+minLateness, u.answerTime+max(minProbeInterval, (u.answerTime-silent.probeTime)/8)))
+		// One that has lost its role during the silence still has calls.
+		if !silent.isProbing || silent.Status == nil || (silent.probeTime >= silent.useEndTime && !silent.IsStalled) {
+			continue
 		}
+		// The interval grows with the silence, so that a long election costs few probes.
+		interval = min(max(minProbeInterval, (u.answerTime-silent.probeTime)/8), minFailureTime/failedProbeCount)
+		dueTime = min(dueTime, max(silent.probeTime+u.latency+minLateness, u.answerTime+interval))
 	}
 	return dueTime
 }
