@@ -34,7 +34,7 @@ func newProxyCommand() *cobra.Command {
 			if min(config.StallTimeout, config.ProgressInterval, config.RebalanceInterval) <= 0 {
 				return errors.New("--watch-stall-timeout, --watch-progress-interval and --rebalance-interval must be positive")
 			}
-			config.Logger = logging.buildLogger()
+			config.Logger = logging.buildLogger(command)
 			config.HistoryBytes, config.DisablesCompression = int(historyBytes), compression == "none"
 			endpoints, loadTLSConfig, err := connection.loadTransport()
 			if err != nil {

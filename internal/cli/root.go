@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/signal"
 	"regexp"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"quorate/internal/platform/logqueue"
 )
+
+// logDrainTimeout bounds the time for which a stalled reader of the log delays the exit of a server.
+const logDrainTimeout = 2 * time.Second
 
 // statusPrefix matches what grpc-go puts before the message of a status.
 var statusPrefix = regexp.MustCompile(`rpc error: code = \w+ desc = `)
@@ -28,14 +33,20 @@ func Execute() int {
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals)
 
-	err := newRootCommand().ExecuteContext(ctx)
+	root := newRootCommand()
+	defer func() {
+		if queue, isQueued := root.ErrOrStderr().(*logqueue.Queue); isQueued {
+			queue.WaitUntilDrained(logDrainTimeout)
+		}
+	}()
+	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
 	if exitCode, ok := errors.AsType[exitCodeError](err); ok {
 		return int(exitCode)
 	}
-	fmt.Fprintln(os.Stderr, "quorate:", statusPrefix.ReplaceAllString(err.Error(), ""))
+	fmt.Fprintln(root.ErrOrStderr(), "quorate:", statusPrefix.ReplaceAllString(err.Error(), ""))
 	return 1
 }
 
@@ -66,7 +77,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Operate a cluster:",
 		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
-		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(),
+		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(), newRevokeCommand(),
 	)
 	return root
 }

@@ -35,7 +35,7 @@ func newServeCommand() *cobra.Command {
 			"    --cluster n1=10.0.0.1:2380,n2=10.0.0.2:2380,n3=10.0.0.3:2380",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.Logger = logging.buildLogger()
+			config.Logger = logging.buildLogger(command)
 			config.UseLeaderLease, config.UseGRPCGo = readMode == "lease", transport == "grpc-go"
 			err := server.Run(command.Context(), config)
 			switch {

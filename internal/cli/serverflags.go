@@ -7,16 +7,20 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"os/signal"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
 
+	"quorate/internal/platform/logqueue"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/listener"
 )
@@ -33,11 +37,17 @@ func (f *logFlags) addFlags(flags *pflag.FlagSet) {
 }
 
 // buildLogger also turns the errors of gRPC's libraries into debug records. They report each client that has gone.
-func (f *logFlags) buildLogger() *slog.Logger {
+// From here on, no state of the standard error's reader blocks, stops or kills the process.
+func (f *logFlags) buildLogger(command *cobra.Command) *slog.Logger {
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGTTOU)
+	var handler slog.Handler
+	queue := logqueue.New(os.Stderr, func(lineCount int) {
+		slog.New(handler).Error("dropped log lines that the standard error did not accept", "count", lineCount)
+	})
+	command.Root().SetErr(queue)
 	options := &slog.HandlerOptions{Level: f.level}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if f.format == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+	if handler = slog.NewTextHandler(queue, options); f.format == "json" {
+		handler = slog.NewJSONHandler(queue, options)
 	}
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(handler, slog.LevelDebug).Writer()))
 	return slog.New(handler)

@@ -137,7 +137,7 @@ func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 	}
 }
 
-// CheckReady returns nil if a read barrier succeeds on a replica.
+// CheckReady returns nil if a read barrier succeeds on a replica, and a lent identity is usable.
 func (p *Proxy) CheckReady(ctx context.Context) error {
 	l := p.routing.active.Load().getControlLink().acquireReference()
 	if l == nil {
@@ -145,7 +145,7 @@ func (p *Proxy) CheckReady(ctx context.Context) error {
 	}
 	defer l.releaseReference()
 	_, err := l.conn.CallAndWait(ctx, barrierProbeMethod, nil)
-	return err
+	return cmp.Or(err, p.identity.checkReady())
 }
 
 // handleProbe answers a downstream proxy from this one's own probes, unless it asks for a barrier.

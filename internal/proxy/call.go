@@ -257,7 +257,7 @@ func (c *forwardedCall) failAttempt(batch *rpc.Batch, err error) {
 	case c.stream != nil && c.canReopenStream(err):
 		batch.Defer(rpc.FlusherFunc(c.startAttempt))
 	default:
-		c.failCall(batch, err)
+		c.failCall(batch, c.proxy.identity.convertRefusal(c.client, err))
 	}
 }
 

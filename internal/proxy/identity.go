@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
@@ -31,11 +34,71 @@ var issueTokenMethod = rpc.NewMethod(batchrpc.IssueTokenMethod)
 type lentIdentity struct {
 	proxy *Proxy
 	// token is "" while auth is disabled. It is nil until the first request has ended.
-	token           atomic.Pointer[string]
+	token atomic.Pointer[string]
+	// failure is nil unless there is no usable token, and the last request for one has failed.
+	failure         atomic.Pointer[tokenFailure]
 	refreshRequests rpc.WakeSignal
 
 	mutex   sync.Mutex
 	waiters []func(*rpc.Batch)
+}
+
+type tokenFailure struct {
+	err  error
+	time time.Duration
+}
+
+// checkReady returns the reason why clients without a token are refused, and then tries again to obtain one.
+func (i *lentIdentity) checkReady() error {
+	if i == nil {
+		return nil
+	}
+	if failure := i.failure.Load(); failure != nil {
+		i.refreshRequests.NotifyWaiter()
+		return failure.err
+	}
+	return nil
+}
+
+// checkStream returns the error with which to end a watch stream. An older failure may have been cured, which the next request will show.
+func (i *lentIdentity) checkStream(info rpc.CallInfo) error {
+	if i.isLentTo(info) {
+		if failure := i.failure.Load(); failure != nil && clock.ReadMonotonic()-failure.time < 2*minTokenInterval {
+			return failure.err
+		}
+	}
+	return nil
+}
+
+// convertRefusal replaces the refusal of a lent token by its cause. etcd's Go client would repeat the call until its deadline.
+func (i *lentIdentity) convertRefusal(info rpc.CallInfo, err error) error {
+	if i.isRefused(info, err) {
+		if failure := i.failure.Load(); failure != nil {
+			return failure.err
+		}
+	}
+	return err
+}
+
+// recordFailure discards the token if the certificate is refused, because the file may have replaced the one that the token is for.
+// After any other error, the token stays in use until it is refused.
+func (i *lentIdentity) recordFailure(err error) {
+	i.proxy.options.Logger.Warn("cannot exchange the certificate for a token", "error", err)
+	i.token.CompareAndSwap(nil, new(string))
+	i.mutex.Lock()
+	isTokenRefused := len(i.waiters) > 0
+	i.mutex.Unlock()
+	switch {
+	case status.Code(err) == codes.PermissionDenied || errors.Is(err, rpctypes.ErrGRPCUserEmpty):
+		err = rpctypes.ErrGRPCPermissionDenied
+		i.token.Store(new(string))
+	case isTokenRefused:
+		err = status.Errorf(codes.Unavailable, "quorate proxy: cannot exchange the certificate for a token: %v", err)
+	default:
+		return
+	}
+	i.failure.Store(&tokenFailure{err, clock.ReadMonotonic()})
+	i.proxy.watches.Hub.CheckAvailability()
 }
 
 // isLentTo excludes the calls that a further proxy or gateway makes for its own clients.
@@ -88,12 +151,12 @@ func (i *lentIdentity) maintainToken(ctx context.Context) {
 			return
 		}
 		if token, ttl, err := i.requestToken(ctx); err != nil {
-			i.proxy.options.Logger.Warn("cannot exchange the certificate for a token", "error", err)
+			i.recordFailure(err)
 			timer.Reset(addJitter(failureDelay))
 			failureDelay = min(2*failureDelay, time.Minute)
-			i.token.CompareAndSwap(nil, new(string))
 		} else {
 			i.token.Store(&token)
+			i.failure.Store(nil)
 			timer.Reset(addJitter(ttl / 3))
 			failureDelay = time.Second
 		}
@@ -116,9 +179,9 @@ func (i *lentIdentity) resumeWaiters() {
 
 func (i *lentIdentity) requestToken(ctx context.Context) (token string, ttl time.Duration, err error) {
 	p := i.proxy
-	status := p.status.Load()
-	names := status.MemberAddresses
-	if status.Tier == batchrpc.ReplicaTier {
+	upstream := p.status.Load()
+	names := upstream.MemberAddresses
+	if upstream.Tier == batchrpc.ReplicaTier {
 		names = slices.Concat(p.options.Endpoints, names)
 	}
 	endpoints := p.resolver.resolveNames(ctx, slices.Compact(slices.Sorted(slices.Values(names))), tokenResolutionTimeout)
@@ -140,5 +203,5 @@ func (i *lentIdentity) requestToken(ctx context.Context) (token string, ttl time
 			ttl = max(time.Duration(reader.Varint), 0)
 		}
 	}
-	return token, ttl, errors.Join(err, reader.GetError())
+	return token, ttl, cmp.Or(err, reader.GetError())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -42,8 +41,8 @@ type Config struct {
 
 // Serve runs a proxy on config.Listen until ctx ends, and then drains its clients.
 func Serve(ctx context.Context, config Config) error {
-	if config.LendsIdentity && !strings.HasPrefix(config.Listen, "unix:") {
-		return fmt.Errorf("--lend-identity needs --listen unix:PATH, whose file permissions select the workers; --listen is %q", config.Listen)
+	if (config.LendsIdentity || config.SocketMode != 0) && listener.GetSocketPath(config.Listen) == "" {
+		return fmt.Errorf("--lend-identity or --socket-mode needs --listen unix:PATH, whose file permissions select the workers; --listen is %q, which is no file", config.Listen)
 	}
 	tlsConfig, err := config.Security.BuildTLSConfig(config.Logger)
 	if err != nil {
@@ -89,11 +88,16 @@ func Serve(ctx context.Context, config Config) error {
 	// Most proxies never see an HTTP request, so they do not pay for the routes.
 	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getMux().ServeHTTP(writer, request) })
+	var getRevocations func() listener.Revocations
+	if config.Security.TLS.TrustedCA != "" {
+		getRevocations = followRevocations(proxyCtx, grpcbridge.NewLocalConn(router))
+	}
 	server := listener.NewServer(router, listener.Options{
-		ServerOptions: rpc.ServerOptions{Pollers: config.Pollers, OutputBudget: p.options.OutputBudget, Logger: config.Logger},
-		TLSConfig:     tlsConfig,
-		HTTPHandler:   handler,
-		AllowedHosts:  append([]string{config.Listen}, config.AllowedHosts...),
+		ServerOptions:  rpc.ServerOptions{Pollers: config.Pollers, OutputBudget: p.options.OutputBudget, Logger: config.Logger},
+		TLSConfig:      tlsConfig,
+		GetRevocations: getRevocations,
+		HTTPHandler:    handler,
+		AllowedHosts:   append([]string{config.Listen}, config.AllowedHosts...),
 	})
 
 	waitGroup.Go(func() { p.Run(proxyCtx) })

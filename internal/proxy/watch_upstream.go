@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -39,7 +40,7 @@ func (u watchUpstream) RenewToken(batch *rpc.Batch, info rpc.CallInfo, token, re
 func (u watchUpstream) GetHeader() wire.Header { return u.proxy.status.Load().Header }
 
 func (u watchUpstream) CheckAvailability(info rpc.CallInfo) error {
-	return u.proxy.checkAvailability(requiresLeader(info))
+	return cmp.Or(u.proxy.identity.checkStream(info), u.proxy.checkAvailability(requiresLeader(info)))
 }
 
 func (p *Proxy) registerWatches(router *rpc.Router) {

@@ -119,6 +119,7 @@ func isInsideDirectory(path, directory string) bool {
 // buildPeerOptions returns the transport's options without an identity.
 func (c *Config) buildPeerOptions() (peer.Options, error) {
 	options := peer.Options{Name: c.Name, Timeout: max(c.ElectionTimeout, time.Second), Logger: c.Logger}
+	options.RequiresSameUser = !c.PeerTLS.IsEnabled() && !c.Security.IsInsecure
 	entries := c.Cluster
 	if len(entries) == 0 {
 		entries = []string{c.Name + "=" + replaceUnspecifiedHost(c.ListenPeer, "127.0.0.1:")}

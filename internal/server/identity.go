@@ -129,5 +129,5 @@ func (s *server) newWaitServer(getReason gateway.ReadinessCheck) *listener.Serve
 	})
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), s.outputBudget, 1, getReason)
 	monitor.RegisterWaitingUI(mux, getReason)
-	return s.newClientServer(router, mux, nil)
+	return s.newClientServer(router, mux, nil, nil)
 }

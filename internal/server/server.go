@@ -190,13 +190,14 @@ func (s *server) listenForClients() (net.Listener, error) {
 	return clientListener, nil
 }
 
-func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRemoteAccess func() error) *listener.Server {
+func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRemoteAccess func() error, getRevocations func() listener.Revocations) *listener.Server {
 	s.healthServer.SetHandler(mux)
 	return listener.NewServer(router, listener.Options{
 		ServerOptions:     rpc.ServerOptions{Pollers: s.pollers, OutputBudget: s.outputBudget, Logger: s.config.Logger},
 		TLSConfig:         s.clientTLS,
 		HTTPHandler:       mux,
 		AllowedHosts:      append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...),
+		GetRevocations:    getRevocations,
 		CheckRemoteAccess: checkRemoteAccess,
 		UseGRPCGo:         s.config.UseGRPCGo,
 	})
@@ -218,7 +219,7 @@ func (s *server) serveClients(ctx context.Context) error {
 	router, mux := rpc.NewRouter(), http.NewServeMux()
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
-	clientServer := s.newClientServer(router, mux, s.checkRemoteAccess)
+	clientServer := s.newClientServer(router, mux, s.checkRemoteAccess, func() listener.Revocations { return s.replica.GetMachine().GetAuthState() })
 
 	// The replica outlives ctx, because draining calls need it.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))

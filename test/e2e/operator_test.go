@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/storage/backup"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -136,7 +137,7 @@ func TestBackupRoleSavesToStandardOutputAndCannotBecomeRoot(t *testing.T) {
 	requireOutput(t, `"key_count":1,`, cluster.RunQuorate, "snapshot", "inspect", path, "--json")
 	_, machine, err := backup.LoadFile(path, func(int64, int64) {})
 	testutil.RequireNoError(t, err)
-	requireTokenRefused(t, c, machine.GetAuthState().SignToken("root", machine.GetLogTime()+time.Hour))
+	requireTokenRefused(t, c, machine.GetAuthState().SignToken(auth.Identity{Name: "root"}, machine.GetLogTime()+time.Hour))
 	requireFailure(t, "permission denied", c.RunQuorate, "put", "key", "value", "--user", "alice:"+alicePassword)
 }
 

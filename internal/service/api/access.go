@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -60,8 +61,11 @@ func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, 
 			return resolution, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		resolution.Claims = claims
-	} else if name := info.GetCertificateName(); name != "" && !wire.IsRelayedCall(info) {
-		resolution.Identity.Name = name
+	} else if certificate := info.GetCertificate(); certificate != nil && !wire.IsRelayedCall(info) {
+		if err := certificate.CheckValidity(state.IsRevoked(certificate.Fingerprint), clock.GetUnixSeconds()); err != nil {
+			return resolution, err
+		}
+		resolution.Identity = auth.Identity{Name: certificate.Name, Certificate: certificate}
 	}
 	resolution.StateVersion = state.Version
 	if resolution.User, err = state.ResolveUser(resolution.Identity); err == nil && isBatched {

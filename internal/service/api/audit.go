@@ -107,8 +107,7 @@ func (b *Backend) LogRefusal(info rpc.CallInfo, connectionHost, method string, e
 
 func (b *Backend) logRefusals(info rpc.CallInfo, connectionHost, method string, refusal *status.Status, count int) {
 	if refusalCount := b.countRefusals(refusal, count); refusalCount > 0 {
-		// The caller is a poller, which a blocked standard error must not stall.
-		go b.newCallerLogger(info, connectionHost, path.Base(method)).Warn("refused at a limit", "error", refusal.Message(), "count", refusalCount)
+		b.newCallerLogger(info, connectionHost, path.Base(method)).Warn("refused at a limit", "error", refusal.Message(), "count", refusalCount)
 	}
 }
 
@@ -116,6 +115,9 @@ func (b *Backend) logRefusals(info rpc.CallInfo, connectionHost, method string, 
 func describeChange(change auth.Change) (details []slog.Attr) {
 	if change.User != "" {
 		details = append(details, slog.String("targetUser", truncateText(change.User)))
+	}
+	if change.Fingerprint != "" {
+		details = append(details, slog.String("fingerprint", change.Fingerprint))
 	}
 	if change.Role != "" {
 		details = append(details, slog.String("role", truncateText(change.Role)))

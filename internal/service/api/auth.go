@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/base64"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -25,7 +24,9 @@ const reservedAuthBytes = 1 << 20
 func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
 	rpc.RegisterMethod(router, wire.IssueRenewalTokenMethod, backend.issueRenewalToken)
-	pb.RegisterAuthServer(router, &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)})
+	service := &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)}
+	pb.RegisterAuthServer(router, service)
+	service.registerRevocation(router)
 }
 
 type authService struct {
@@ -40,6 +41,9 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	logOutcome := s.backend.beginAudit(ctx, "auth."+string(change.Operation), describeChange(change)...)
 	defer func() { logOutcome(err) }()
 	caller, err := s.backend.confirmRoot(ctx)
+	if err == nil && change.Operation.NeedsVersion3() {
+		err = s.backend.requireVersion(fsm.Version3)
+	}
 	if err == nil && password != nil {
 		change.PasswordHash, err = s.passwords.hashPassword(ctx, *password)
 	}
@@ -65,9 +69,7 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 }
 
 func (s *authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
-	signingKey := make([]byte, 32)
-	_, _ = rand.Read(signingKey) // It never returns an error.
-	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Enable, SigningKey: signingKey}, nil)
+	header, err := s.proposeChange(ctx, auth.Change{Operation: auth.Enable, SigningKey: generateSigningKey()}, nil)
 	return &pb.AuthEnableResponse{Header: header}, err
 }
 
@@ -105,7 +107,7 @@ func (s *authService) Authenticate(ctx context.Context, request *pb.Authenticate
 	if err := s.passwords.checkPassword(ctx, request.Name, passwordHash, request.Password); err != nil {
 		return nil, outcome.ConvertLoginError(err)
 	}
-	token := state.SignToken(request.Name, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)
+	token := state.SignToken(auth.Identity{Name: request.Name}, s.backend.machine.GetLogTime()+s.backend.options.TokenTTL)
 	return &pb.AuthenticateResponse{Header: s.backend.newHeader(0), Token: token}, nil
 }
 

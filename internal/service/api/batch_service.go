@@ -93,7 +93,7 @@ func (s *proxyService) issueToken(info rpc.CallInfo) ([]byte, error) {
 	if err != nil || identity.Name == "" {
 		return response, err
 	}
-	return wire.AppendBytes(response, batchrpc.TokenField, []byte(state.SignToken(identity.Name, b.machine.GetLogTime()+b.options.TokenTTL))), nil
+	return wire.AppendBytes(response, batchrpc.TokenField, []byte(b.signToken(state, identity, b.machine.GetLogTime()+b.options.TokenTTL))), nil
 }
 
 // batchStream serves the batches of one proxy.

@@ -17,9 +17,11 @@ type keepAliveStream struct {
 	backend *Backend
 	monitor *keepAliveMonitor
 
-	// identity is determined once, under Mutex, so an open stream outlives its token's expiry. Apply still checks for revocation.
+	// identity is kept, under Mutex, until the auth state refuses it, so an open stream outlives its token's expiry.
 	identity     auth.Identity
 	isIdentified bool
+	// authVersion is that of the last check of identity.
+	authVersion uint64
 }
 
 // renewal is one proposal of a keepAliveStream.
@@ -85,6 +87,14 @@ func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
 func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
 	if !s.isIdentified {
 		return false
+	}
+	if state := s.backend.machine.GetAuthState(); state.Version != s.authVersion {
+		s.authVersion = state.Version
+		if _, err := state.ResolveUser(s.identity); err != nil {
+			s.isIdentified = false
+			s.backend.deferRead(batch, s)
+			return false
+		}
 	}
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal

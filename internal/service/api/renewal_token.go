@@ -24,7 +24,7 @@ func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wra
 	if err != nil || caller.identity.Name == "" {
 		return &wrapperspb.StringValue{}, err
 	}
-	return wrapperspb.String(renewalTokenPrefix + caller.state.SignToken(caller.identity.Name, renewalTokenExpiry)), nil
+	return wrapperspb.String(renewalTokenPrefix + b.signToken(caller.state, caller.identity, renewalTokenExpiry)), nil
 }
 
 func (b *Backend) verifyRenewalToken(token string) (identity auth.Identity, isValid bool) {
@@ -35,5 +35,5 @@ func (b *Backend) verifyRenewalToken(token string) (identity auth.Identity, isVa
 	}
 	claims, isValid := b.tokens.VerifyToken(state, token)
 	_, err := state.ResolveUser(claims.Identity)
-	return claims.Identity, isValid && claims.Expiry == renewalTokenExpiry && err == nil
+	return claims.Identity, isValid && claims.Expiry == renewalTokenExpiry && err == nil && !hasExpired(claims.Identity.Certificate)
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
@@ -17,7 +18,12 @@ import (
 // A use in the second half of the lifetime starts a new one, through the log, so that every replica honors it.
 func (b *Backend) useToken(claims auth.Claims) time.Duration {
 	logTime, threshold := b.machine.GetLogTime(), b.options.TokenTTL/2
-	if claims.Expiry-logTime > threshold {
+	certificate := claims.Identity.Certificate
+	if hasExpired(certificate) {
+		return 0
+	}
+	// The token of a certificate is never extended: its holder must show that it still has the key.
+	if claims.Expiry-logTime > threshold || certificate != nil {
 		return claims.Expiry - logTime
 	}
 	remaining := b.machine.GetTokenExpiry(claims) - logTime
@@ -28,6 +34,18 @@ func (b *Backend) useToken(claims auth.Claims) time.Duration {
 		go b.extendToken(claims)
 	}
 	return remaining
+}
+
+func hasExpired(certificate *auth.Certificate) bool {
+	return certificate != nil && clock.GetUnixSeconds() > certificate.NotAfter
+}
+
+// signToken omits the certificate until every member can verify such a token.
+func (b *Backend) signToken(state *auth.State, identity auth.Identity, expiry time.Duration) string {
+	if b.machine.GetVersion() < fsm.Version3 {
+		identity.Certificate = nil
+	}
+	return state.SignToken(identity, expiry)
 }
 
 func (b *Backend) extendToken(claims auth.Claims) {
@@ -50,7 +68,7 @@ func (b *Backend) renewToken(ctx context.Context, _ *emptypb.Empty) (*durationpb
 
 // IssueRootToken returns a token for the replica's own in-process calls. It must not leave the process.
 func (b *Backend) IssueRootToken() string {
-	return b.machine.GetAuthState().SignToken(auth.RootName, b.machine.GetLogTime()+b.options.TokenTTL)
+	return b.machine.GetAuthState().SignToken(auth.Identity{Name: auth.RootName}, b.machine.GetLogTime()+b.options.TokenTTL)
 }
 
 // VerifyReceipt returns etcd's error unless receipt proves a put of key at revision. See wire.ReceiptField.

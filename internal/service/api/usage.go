@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/service/usage"
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -78,10 +80,9 @@ func (b *Backend) measureTraffic(ctx context.Context, request UsageRequest) (usa
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	if _, err := b.confirmRoot(ctx); err != nil {
-		return nil, err
-	}
-	return b.sampler.MeasureTraffic(ctx, request.Grouping, request.Duration)
+	return runAuthorized(ctx, b, (*auth.User).IsRoot, func() (usage.TrafficReport, error) {
+		return b.sampler.MeasureTraffic(ctx, request.Grouping, request.Duration)
+	})
 }
 
 func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (report usage.StorageReport, err error) {
@@ -89,11 +90,32 @@ func (b *Backend) measureStorage(ctx context.Context, request UsageRequest) (rep
 		return report, err
 	}
 	key, end := []byte(max(string(request.Prefix), "\x00")), []byte(clientv3.GetPrefixRangeEnd(string(request.Prefix)))
-	if caller, err := b.confirmCall(ctx); err != nil {
-		return report, err
-	} else if !caller.user.CanRead(key, end) {
-		return report, rpctypes.ErrGRPCPermissionDenied
+	return runAuthorized(ctx, b, func(user *auth.User) bool { return user.CanRead(key, end) }, func() (usage.StorageReport, error) {
+		return b.scanStorage(ctx, request, key, end)
+	})
+}
+
+// runAuthorized checks isPermitted before and after measure, so that a report holds nothing from after a revocation.
+func runAuthorized[Report any](ctx context.Context, b *Backend, isPermitted func(*auth.User) bool, measure func() (Report, error)) (empty Report, _ error) {
+	caller, err := b.confirmCall(ctx)
+	checkPermission := func() error {
+		user, err := b.machine.GetAuthState().ResolveUser(caller.identity)
+		if err == nil && !isPermitted(user) {
+			return rpctypes.ErrGRPCPermissionDenied
+		}
+		return err
 	}
+	if err := cmp.Or(err, checkPermission()); err != nil {
+		return empty, err
+	}
+	report, err := measure()
+	if err := cmp.Or(err, checkPermission()); err != nil {
+		return empty, err
+	}
+	return report, nil
+}
+
+func (b *Backend) scanStorage(ctx context.Context, request UsageRequest, key, end []byte) (report usage.StorageReport, err error) {
 	firstRevision := b.store.GetRevision() + 1
 	select {
 	case <-time.After(request.Duration):

@@ -101,7 +101,7 @@ func TestChangeLeavesPreviousStateIntact(t *testing.T) {
 
 func TestTokenRevocation(t *testing.T) {
 	issuer := buildEnabledState(t)
-	token := issuer.SignToken("alice", time.Hour)
+	token := issuer.SignToken(Identity{Name: "alice"}, time.Hour)
 	var cachingVerifier TokenVerifier
 	if claims, isValid := cachingVerifier.VerifyToken(issuer, token); !isValid || claims.Expiry != time.Hour {
 		t.Fatalf("claims of a new token are %+v, valid: %v", claims, isValid)
@@ -129,7 +129,7 @@ func TestNewSigningKeyInvalidatesCachedTokenOfFutureVersion(t *testing.T) {
 	state := buildEnabledState(t)
 	signer := *state
 	signer.Version += 1000
-	token := signer.SignToken(RootName, time.Hour)
+	token := signer.SignToken(Identity{Name: RootName}, time.Hour)
 	var verifier TokenVerifier
 	verifier.VerifyToken(state, token)
 	state = applyChanges(t, state, Change{Operation: Disable}, Change{Operation: Enable, SigningKey: []byte("second key")})
@@ -141,7 +141,7 @@ func TestNewSigningKeyInvalidatesCachedTokenOfFutureVersion(t *testing.T) {
 
 func TestModifiedTokenIsInvalid(t *testing.T) {
 	state := buildEnabledState(t)
-	data, err := base64.RawURLEncoding.DecodeString(state.SignToken("alice", time.Hour))
+	data, err := base64.RawURLEncoding.DecodeString(state.SignToken(Identity{Name: "alice"}, time.Hour))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -155,7 +155,7 @@ func TestModifiedTokenIsInvalid(t *testing.T) {
 		}
 		data[index] ^= 1
 	}
-	if _, isValid := verifier.VerifyToken(NewState(), NewState().SignToken(RootName, time.Hour)); isValid {
+	if _, isValid := verifier.VerifyToken(NewState(), NewState().SignToken(Identity{Name: RootName}, time.Hour)); isValid {
 		t.Fatal("a token that was signed with an empty key is valid")
 	}
 }
@@ -165,7 +165,7 @@ func BenchmarkAuthorizeRead(b *testing.B) {
 	for _, isCached := range []bool{true, false} {
 		b.Run(fmt.Sprint("cached=", isCached), func(b *testing.B) {
 			state, verifier := buildEnabledState(b), new(TokenVerifier)
-			token, key := state.SignToken("alice", time.Hour), []byte("b/locks/job-004711")
+			token, key := state.SignToken(Identity{Name: "alice"}, time.Hour), []byte("b/locks/job-004711")
 			b.ReportAllocs()
 			for b.Loop() {
 				if !isCached {

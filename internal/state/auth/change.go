@@ -14,18 +14,23 @@ type Operation string
 
 // The values are part of the log format.
 const (
-	Enable           Operation = "enable"
-	Disable          Operation = "disable"
-	AddUser          Operation = "addUser"
-	DeleteUser       Operation = "deleteUser"
-	ChangePassword   Operation = "changePassword"
-	GrantRole        Operation = "grantRole"
-	RevokeRole       Operation = "revokeRole"
-	AddRole          Operation = "addRole"
-	DeleteRole       Operation = "deleteRole"
-	GrantPermission  Operation = "grantPermission"
-	RevokePermission Operation = "revokePermission"
+	Enable            Operation = "enable"
+	Disable           Operation = "disable"
+	AddUser           Operation = "addUser"
+	DeleteUser        Operation = "deleteUser"
+	ChangePassword    Operation = "changePassword"
+	GrantRole         Operation = "grantRole"
+	RevokeRole        Operation = "revokeRole"
+	AddRole           Operation = "addRole"
+	DeleteRole        Operation = "deleteRole"
+	GrantPermission   Operation = "grantPermission"
+	RevokePermission  Operation = "revokePermission"
+	RevokeCertificate Operation = "revokeCertificate"
+	RotateSigningKey  Operation = "rotateSigningKey"
 )
+
+// NeedsVersion3 reports whether earlier releases refuse the operation, so that it must not be proposed before cluster version 3.
+func (o Operation) NeedsVersion3() bool { return o == RevokeCertificate || o == RotateSigningKey }
 
 // Change is one modification of the state. The proposer hashes the password and draws
 // the signing key, so applying a Change is fast and deterministic, and the log holds no password.
@@ -37,6 +42,7 @@ type Change struct {
 	HasNoPassword bool       `json:"hasNoPassword,omitempty"`
 	Permission    Permission `json:"permission,omitzero"`
 	SigningKey    []byte     `json:"signingKey,omitempty"`
+	Fingerprint   string     `json:"fingerprint,omitempty"`
 }
 
 // Encode returns the change's log form.
@@ -75,6 +81,7 @@ func (s *State) ApplyChange(change Change) (*State, error) {
 func (s *State) isRedundant(change Change) bool {
 	user := s.Users.Find(change.User)
 	return (change.Operation == Enable && s.IsEnabled) || (change.Operation == Disable && !s.IsEnabled) ||
+		(change.Operation == RevokeCertificate && s.IsRevoked(change.Fingerprint)) ||
 		(change.Operation == GrantRole && user != nil && user.HasRole(change.Role))
 }
 
@@ -84,6 +91,17 @@ func (s *State) applyInPlace(change Change) error {
 		return s.enableAuth(change.SigningKey)
 	case Disable:
 		s.IsEnabled, s.SigningKey = false, nil
+		return nil
+	case RotateSigningKey:
+		if !s.IsEnabled {
+			return rpctypes.ErrGRPCAuthNotEnabled
+		}
+		return s.enableAuth(change.SigningKey)
+	case RevokeCertificate:
+		revocation := &Revocation{Fingerprint: change.Fingerprint, Name: change.User}
+		s.Revocations.tree = s.Revocations.tree.Clone()
+		s.Revocations.replaceEntry(s, change.Fingerprint, revocation)
+		s.RevocationHash ^= computeHash(revocation)
 		return nil
 	case AddUser:
 		return s.addUser(change)

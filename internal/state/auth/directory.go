@@ -9,22 +9,22 @@ import (
 // treeDegree trades the depth of a lookup against the bytes that a change copies.
 const treeDegree = 8
 
-type userOrRole interface {
-	*User | *Role
+type directoryEntry interface {
+	*User | *Role | *Revocation
 	getBytes() int64
 }
 
-type namedEntry[Entry userOrRole] struct {
+type namedEntry[Entry directoryEntry] struct {
 	name  string
 	entry Entry
 }
 
-// Directory maps names to users or roles. A clone shares its nodes with the original until it changes them.
-type Directory[Entry userOrRole] struct {
+// Directory maps names to users, roles or revocations. A clone shares its nodes with the original until it changes them.
+type Directory[Entry directoryEntry] struct {
 	tree *btree.BTreeG[namedEntry[Entry]]
 }
 
-func newDirectory[Entry userOrRole]() Directory[Entry] {
+func newDirectory[Entry directoryEntry]() Directory[Entry] {
 	return Directory[Entry]{btree.NewG(treeDegree, func(left, right namedEntry[Entry]) bool { return left.name < right.name })}
 }
 
@@ -42,6 +42,9 @@ func (d Directory[Entry]) ListNames() (names []string) {
 	})
 	return names
 }
+
+// IsZero lets a JSON encoding omit an empty directory.
+func (d Directory[Entry]) IsZero() bool { return d.tree.Len() == 0 }
 
 // MarshalJSON encodes the directory as an object.
 func (d Directory[Entry]) MarshalJSON() ([]byte, error) {
@@ -67,7 +70,7 @@ func (d Directory[Entry]) replaceEntry(state *State, name string, entry Entry) {
 	}
 }
 
-func addToTotals[Entry userOrRole](state *State, entry Entry, sign int64) {
+func addToTotals[Entry directoryEntry](state *State, entry Entry, sign int64) {
 	byteCount := entry.getBytes()
 	state.hash ^= computeHash(entry)
 	state.byteCount += sign * byteCount

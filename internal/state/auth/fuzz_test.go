@@ -8,7 +8,7 @@ import (
 // FuzzVerifyToken requires that no token but the signed one yields valid claims.
 func FuzzVerifyToken(f *testing.F) {
 	state := BuildState(Settings{IsEnabled: true, Version: 3, SigningKey: []byte("key")}, nil, nil)
-	signed := state.SignToken("alice", time.Hour)
+	signed := state.SignToken(Identity{Name: "alice"}, time.Hour)
 	expected := Claims{Identity: Identity{Name: "alice", CredentialVersion: 3}, Expiry: time.Hour}
 	f.Add(signed)
 	f.Add(signed[:len(signed)/2])

@@ -24,6 +24,8 @@ type Identity struct {
 	Name string
 	// CredentialVersion is the State.Version at which a token was issued, or 0 for a certificate.
 	CredentialVersion uint64
+	// Certificate is the caller's, or the one that was exchanged for its token. It is nil for a password, and in the log.
+	Certificate *Certificate
 }
 
 // User is an immutable account.
@@ -65,10 +67,12 @@ type Settings struct {
 	Version uint64 `json:"version"`
 	// Revision is etcd's auth revision, which enabling does not raise.
 	Revision uint64 `json:"revision"`
-	// EnableVersion is the Version that last enabled auth. Older tokens are invalid.
+	// EnableVersion is the Version that last enabled auth or replaced SigningKey. Older tokens are invalid.
 	EnableVersion uint64 `json:"enableVersion"`
 	// SigningKey authenticates tokens.
 	SigningKey []byte `json:"signingKey,omitempty"`
+	// RevocationHash is the XOR of the hashes of all revocations.
+	RevocationHash uint64 `json:"revocationHash,omitempty"`
 }
 
 // State is the whole auth state. Its JSON encoding is part of the snapshot format.
@@ -76,6 +80,8 @@ type State struct {
 	Settings
 	Users Directory[*User] `json:"users"`
 	Roles Directory[*Role] `json:"roles"`
+	// Revocations is keyed by fingerprint. It also applies while auth is disabled.
+	Revocations Directory[*Revocation] `json:"revocations,omitzero"`
 
 	// grants indexes the users by their roles.
 	grants *btree.BTreeG[roleGrant]
@@ -96,8 +102,9 @@ func NewState() *State {
 func DecodeState(data []byte) (*State, error) {
 	var decoded struct {
 		Settings
-		Users map[string]*User `json:"users"`
-		Roles map[string]*Role `json:"roles"`
+		Users       map[string]*User      `json:"users"`
+		Roles       map[string]*Role      `json:"roles"`
+		Revocations map[string]Revocation `json:"revocations"`
 	}
 	if err := json.Unmarshal(data, &decoded); err != nil {
 		return nil, fmt.Errorf("decode auth state: %w", err)
@@ -106,12 +113,17 @@ func DecodeState(data []byte) (*State, error) {
 		slices.Contains(slices.Collect(maps.Values(decoded.Roles)), nil) {
 		return nil, fmt.Errorf("decode auth state of version %d: a user or role is null", decoded.Version)
 	}
-	return BuildState(decoded.Settings, decoded.Users, decoded.Roles), nil
+	state := BuildState(decoded.Settings, decoded.Users, decoded.Roles)
+	for fingerprint, revocation := range decoded.Revocations {
+		state.Revocations.replaceEntry(state, fingerprint, &revocation)
+	}
+	return state, nil
 }
 
 // BuildState returns the state with the given content.
 func BuildState(settings Settings, users map[string]*User, roles map[string]*Role) *State {
-	state := &State{Settings: settings, Users: newDirectory[*User](), Roles: newDirectory[*Role](), grants: newGrantIndex(), hash: computeHash(&settings)}
+	state := &State{Settings: settings, Users: newDirectory[*User](), Roles: newDirectory[*Role](), Revocations: newDirectory[*Revocation](),
+		grants: newGrantIndex(), hash: computeHash(&settings)}
 	for name, role := range roles {
 		state.Roles.replaceEntry(state, name, compileRole(*role))
 	}
@@ -166,6 +178,9 @@ func (s *State) ResolveUser(identity Identity) (*User, error) {
 		return nil, rpctypes.ErrGRPCUserEmpty
 	}
 	user := s.Users.Find(identity.Name)
+	if identity.Certificate != nil && s.IsRevoked(identity.Certificate.Fingerprint) {
+		user = nil
+	}
 	if identity.CredentialVersion == 0 {
 		if user == nil {
 			return nil, rpctypes.ErrGRPCPermissionDenied
@@ -182,11 +197,11 @@ func (s *State) putUser(user User) {
 	s.Users.replaceEntry(s, user.Name, &user)
 }
 
-func computeHash[Value *Settings | *User | *Role](value Value) uint64 {
+func computeHash[Value *Settings | *User | *Role | *Revocation](value Value) uint64 {
 	return xxh3.Hash(encodeJSON(value))
 }
 
-func encodeJSON[Value *State | *Settings | *User | *Role | *Change](value Value) []byte {
+func encodeJSON[Value *State | *Settings | *User | *Role | *Revocation | *Change](value Value) []byte {
 	data, err := json.Marshal(value)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,10 +17,13 @@ import (
 //
 //	format (1 byte) | State.Version (8) | expiry in log time (8) | user name | HMAC-SHA256 (32)
 //
+// In certificateTokenFormat, Certificate.NotAfter (8) and the fingerprint (32) precede the user name.
 // Replicas store no tokens: any of them can verify one with the replicated signing key.
 const (
-	tokenFormat      = 1
-	tokenHeaderBytes = 17
+	tokenFormat            = 1
+	certificateTokenFormat = 3
+	tokenHeaderBytes       = 17
+	certificateBytes       = 8 + sha256.Size
 	// maxCachedTokens bounds a TokenVerifier's memory. A full cache is cleared.
 	maxCachedTokens = 1 << 17
 )
@@ -30,10 +34,17 @@ type Claims struct {
 	Expiry   time.Duration
 }
 
-// SignToken returns a token for the named user that is valid until the log time expiry.
-func (s *State) SignToken(name string, expiry time.Duration) string {
+// SignToken returns a token for the name and certificate of identity that is valid until the log time expiry.
+// Releases before cluster version 3 cannot verify a token with a certificate.
+func (s *State) SignToken(identity Identity, expiry time.Duration) string {
 	content := binary.BigEndian.AppendUint64([]byte{tokenFormat}, s.Version)
-	content = append(binary.BigEndian.AppendUint64(content, uint64(expiry)), name...)
+	content = binary.BigEndian.AppendUint64(content, uint64(expiry))
+	if certificate := identity.Certificate; certificate != nil {
+		content[0] = certificateTokenFormat
+		// A fingerprint is always hexadecimal.
+		content, _ = hex.AppendDecode(binary.BigEndian.AppendUint64(content, uint64(certificate.NotAfter)), []byte(certificate.Fingerprint))
+	}
+	content = append(content, identity.Name...)
 	return base64.RawURLEncoding.EncodeToString(append(content, s.computeSignature(content)...))
 }
 
@@ -51,14 +62,21 @@ func SelectToken(token, authorization string) string {
 // decodeToken returns zero values if token is malformed.
 func decodeToken(token string) (claims Claims, content, signature []byte) {
 	data, err := base64.RawURLEncoding.Strict().DecodeString(token)
-	if err != nil || len(data) <= tokenHeaderBytes+sha256.Size || data[0] != tokenFormat {
+	if err != nil || len(data) <= tokenHeaderBytes+sha256.Size {
 		return Claims{}, nil, nil
 	}
 	content, signature = data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
-	return Claims{
-		Identity: Identity{Name: string(content[tokenHeaderBytes:]), CredentialVersion: binary.BigEndian.Uint64(content[1:])},
-		Expiry:   time.Duration(binary.BigEndian.Uint64(content[9:])),
-	}, content, signature
+	identity := Identity{CredentialVersion: binary.BigEndian.Uint64(content[1:])}
+	switch body := content[tokenHeaderBytes:]; {
+	case content[0] == tokenFormat:
+		identity.Name = string(body)
+	case content[0] == certificateTokenFormat && len(body) > certificateBytes:
+		identity.Name = string(body[certificateBytes:])
+		identity.Certificate = &Certificate{Name: identity.Name, NotAfter: int64(binary.BigEndian.Uint64(body)), Fingerprint: hex.EncodeToString(body[8:certificateBytes])}
+	default:
+		return Claims{}, nil, nil
+	}
+	return Claims{Identity: identity, Expiry: time.Duration(binary.BigEndian.Uint64(content[9:]))}, content, signature
 }
 
 // TokenVerifier caches the claims of tokens whose signature was valid. The zero

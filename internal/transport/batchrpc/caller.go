@@ -60,8 +60,8 @@ func (c *Caller) VisitMetadata(visit func(key, value string)) {
 	}
 }
 
-// GetCertificateName implements rpc.CallInfo. It is empty, like the TLS state.
-func (*Caller) GetCertificateName() string { return "" }
+// GetCertificate implements rpc.CallInfo. It is nil, like the TLS state.
+func (*Caller) GetCertificate() *auth.Certificate { return nil }
 
 // GetTLSState implements rpc.CallInfo. It is nil, because a proxy's certificate is not its clients'.
 func (*Caller) GetTLSState() *tls.ConnectionState { return nil }

@@ -3,7 +3,6 @@ package certs
 import (
 	"crypto/tls"
 	"errors"
-	"sync/atomic"
 )
 
 // NewClientLoader checks files, of which any may be empty, and returns a function that reads them again for one
@@ -12,16 +11,22 @@ func NewClientLoader(files Files) (loadConfig func() (*tls.Config, error), err e
 	if (files.Certificate == "") != (files.Key == "") {
 		return nil, errors.New("a client certificate and its key must be given together")
 	}
-	var latest atomic.Pointer[tls.Config]
-	loadConfig = func() (*tls.Config, error) {
-		config, err := files.readClientConfig()
-		if err == nil {
-			latest.Store(config)
-		}
-		return latest.Load().Clone(), err
+	type result struct {
+		config *tls.Config
+		err    error
 	}
-	_, err = loadConfig()
-	return loadConfig, err
+	initial, err := files.readClientConfig()
+	reload := NewReloader(result{config: initial}, func(previous result) result {
+		config, err := files.readClientConfig()
+		if err != nil {
+			config = previous.config
+		}
+		return result{config, err}
+	})
+	return func() (*tls.Config, error) {
+		latest := reload()
+		return latest.config.Clone(), latest.err
+	}, err
 }
 
 func (f Files) readClientConfig() (*tls.Config, error) {

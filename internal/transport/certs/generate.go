@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -103,7 +104,25 @@ func (g Generator) issueCertificate(files Files, caName, name string, hosts []st
 	if err != nil {
 		return err
 	}
+	if err := g.archiveCertificate(files.Certificate); err != nil {
+		return err
+	}
 	return writeCertificate(files, template, &ca)
+}
+
+// archiveCertificate keeps a copy of a client certificate that is about to be replaced, so that it can still be revoked.
+func (g Generator) archiveCertificate(path string) error {
+	name, isClient := strings.CutSuffix(filepath.Base(path), "-client.crt")
+	chain := readCertificatesByExpiry(path)
+	if !isClient || len(chain) == 0 {
+		return nil
+	}
+	directory := filepath.Join(g.Directory, "replaced")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	fileName := fmt.Sprintf("%s-%s-%.4x.crt", name, g.Now.UTC().Format("20060102T150405Z"), chain[0].SerialNumber.Bytes())
+	return os.WriteFile(filepath.Join(directory, fileName), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chain[0].Raw}), 0o644)
 }
 
 func (g Generator) ensureCA(name string) (tls.Certificate, error) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 )
 
 // Files names PEM files. The zero value means plaintext.
@@ -26,12 +25,14 @@ func (f Files) IsEnabled() bool { return f != Files{} }
 // Store holds the content of Files. It reads them for every handshake and parses
 // them when they have changed, so a rotation needs neither a restart nor a signal.
 type Store struct {
-	files  Files
-	logger *slog.Logger
+	files           Files
+	loadCredentials func() credentials
+	// contents is what the files held at the last read, whether or not it was valid. It and current belong to reloadFiles.
+	contents [][]byte
+	current  credentials
+}
 
-	mutex sync.Mutex
-	// contents is what the files held at the last read, whether or not it was valid.
-	contents    [][]byte
+type credentials struct {
 	certificate tls.Certificate
 	trustedCAs  *x509.CertPool
 }
@@ -41,10 +42,18 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 	if files.Certificate == "" || files.Key == "" {
 		return nil, errors.New("TLS needs both a certificate file and a key file")
 	}
-	store := &Store{files: files, logger: logger}
+	store := &Store{files: files}
 	if _, err := store.reloadFiles(); err != nil {
 		return nil, err
 	}
+	store.loadCredentials = NewReloader(store.current, func(credentials) credentials {
+		if hasChanged, err := store.reloadFiles(); err != nil {
+			logger.Error("cannot reload TLS files; the previous ones stay in use", "error", err)
+		} else if hasChanged {
+			logger.Info("reloaded TLS files", "certificate", files.Certificate, "notAfter", store.current.certificate.Leaf.NotAfter)
+		}
+		return store.current
+	})
 	return store, nil
 }
 
@@ -63,20 +72,14 @@ func (s *Store) reloadFiles() (hasChanged bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.certificate, s.trustedCAs = certificate, trustedCAs
+	s.current = credentials{certificate, trustedCAs}
 	return true, nil
 }
 
 // buildConfig returns the part of a configuration that both sides share, and the trusted CAs.
 func (s *Store) buildConfig() (*tls.Config, *x509.CertPool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if hasChanged, err := s.reloadFiles(); err != nil {
-		s.logger.Error("cannot reload TLS files; the previous ones stay in use", "error", err)
-	} else if hasChanged {
-		s.logger.Info("reloaded TLS files", "certificate", s.files.Certificate, "notAfter", s.certificate.Leaf.NotAfter)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{s.certificate}}, s.trustedCAs
+	loaded := s.loadCredentials()
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{loaded.certificate}}, loaded.trustedCAs
 }
 
 // BuildClientConfig returns the configuration for one connection to serverName.

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"crypto/x509"
+	"errors"
 	"os"
 	"slices"
 )
@@ -24,4 +25,22 @@ func readCertificatesByExpiry(path string) (certificates []*x509.Certificate) {
 	certificates, _ = parseCertificates(content)
 	slices.SortFunc(certificates, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
 	return certificates
+}
+
+// ReadClientCertificate returns the first certificate of a PEM file, or an error if no client can use it.
+func ReadClientCertificate(path string) (*x509.Certificate, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := parseCertificates(content)
+	switch {
+	case err != nil:
+		return nil, err
+	case chain[0].IsCA && !slices.Contains(chain[0].ExtKeyUsage, x509.ExtKeyUsageClientAuth):
+		return nil, errors.New("it is a CA: remove it from the --trusted-ca-file instead")
+	case slices.Equal(chain[0].ExtKeyUsage, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}):
+		return nil, errors.New("it is valid only for servers")
+	}
+	return chain[0], nil
 }

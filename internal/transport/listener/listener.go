@@ -90,6 +90,15 @@ func getHostName(hostPort string) string {
 	return (&url.URL{Host: hostPort}).Hostname()
 }
 
+// GetSocketPath returns the file of unix:PATH. It returns "" for any other address, and for an abstract socket, which every local user can reach.
+func GetSocketPath(address string) string {
+	path, isUnix := strings.CutPrefix(address, "unix:")
+	if path = strings.TrimPrefix(path, "//"); !isUnix || strings.IndexAny(path, "@\x00") == 0 {
+		return ""
+	}
+	return path
+}
+
 // Listen opens HOST:PORT or unix:PATH. It replaces a Unix socket that a killed process left behind, and no other file.
 func (s Security) Listen(address string) (net.Listener, error) {
 	path, isUnix := strings.CutPrefix(address, "unix:")

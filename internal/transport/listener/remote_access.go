@@ -3,9 +3,11 @@ package listener
 import (
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
 )
@@ -30,13 +32,17 @@ func applyRefusal(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 			return
 		}
+		code, httpStatus, message := codes.Unavailable, http.StatusServiceUnavailable, status.Convert(refusal).Message()
+		if status.Code(refusal) == codes.PermissionDenied {
+			code, httpStatus = codes.PermissionDenied, http.StatusForbidden
+		}
 		header, contentType := writer.Header(), request.Header.Get("Content-Type")
 		if header.Set("Connection", "close"); !rpc.IsGRPCContentType(contentType) {
-			http.Error(writer, refusal.Error(), http.StatusServiceUnavailable)
+			http.Error(writer, message, httpStatus)
 			return
 		}
 		header.Set("Content-Type", contentType)
-		header.Set("Grpc-Status", strconv.Itoa(int(codes.Unavailable)))
-		header.Set("Grpc-Message", refusal.Error())
+		header.Set("Grpc-Status", strconv.Itoa(int(code)))
+		header.Set("Grpc-Message", url.PathEscape(message))
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/admission"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/http2"
@@ -40,6 +41,9 @@ type Options struct {
 	AllowedHosts []string
 	// CheckRemoteAccess, if set, returns the reason for refusing a new connection from another machine.
 	CheckRemoteAccess func() error
+	// GetRevocations, if set, makes the server refuse and close the connections whose certificate is revoked or has expired.
+	// It returns the same pointer until the set changes.
+	GetRevocations func() Revocations
 	// HandshakeTimeout limits the TLS handshake, and the wait for the first bytes. The default is 20 s.
 	HandshakeTimeout time.Duration
 	// UseGRPCGo serves HTTP/2 with grpc-go, an independent implementation. It is off because
@@ -60,9 +64,10 @@ type Server struct {
 	handshakeSlots  chan struct{}
 	descriptorLimit admission.DescriptorLimit
 	limitLog        rate.Sometimes
-	// acceptCtx ends when Shutdown starts.
-	acceptCtx     context.Context
-	stopAccepting context.CancelFunc
+	certificates    certificateMonitor
+	// shutdownCtx ends when Shutdown starts.
+	shutdownCtx   context.Context
+	beginShutdown context.CancelFunc
 }
 
 // NewServer returns a server for router's methods. Drain or Shutdown releases its resources.
@@ -80,9 +85,9 @@ func NewServer(router *rpc.Router, options Options) *Server {
 		descriptorLimit: admission.ReadDescriptorLimit(),
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 	}
-	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
+	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
-		Handler:           applyRefusal(grpcbridge.NewHTTPHandler(s.acceptCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts))),
+		Handler:           applyRefusal(grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts))),
 		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,
@@ -95,6 +100,10 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	} else {
 		s.rpcServer = rpc.NewServer(router, options.ServerOptions)
 	}
+	if options.TLSConfig != nil && options.GetRevocations != nil {
+		s.certificates.sockets = map[net.Conn]*auth.Certificate{}
+		go s.monitorCertificates()
+	}
 	// Serve fails only when Accept does, which for a channelListener means shutdown.
 	go func() { _ = s.httpServer.Serve(s.httpListener) }()
 	return s
@@ -102,14 +111,15 @@ func NewServer(router *rpc.Router, options Options) *Server {
 
 // describeConnection gives the requests of one HTTP connection a common rpc.CallInfo.
 func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.Context {
-	if err := s.checkAccess(conn); err != nil {
-		return context.WithValue(ctx, refusalKey{}, err)
-	}
 	var tlsState *tls.ConnectionState
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		tlsState = new(tlsConn.ConnectionState())
 	}
-	return rpc.WithCallInfo(ctx, &rpc.CallDescription{Peer: rpc.NewPeer(conn.RemoteAddr(), tlsState)})
+	peer := rpc.NewPeer(conn.RemoteAddr(), tlsState)
+	if err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn)); err != nil {
+		return context.WithValue(ctx, refusalKey{}, err)
+	}
+	return rpc.WithCallInfo(ctx, &rpc.CallDescription{Peer: peer})
 }
 
 // GetRPCServer returns the server of the gRPC connections, or nil with UseGRPCGo.
@@ -120,7 +130,7 @@ func (s *Server) GetRPCServer() *rpc.Server { return s.rpcServer }
 func (s *Server) Serve(listener net.Listener) error {
 	closeListener := func() { _ = listener.Close() }
 	defer closeListener()
-	defer context.AfterFunc(s.acceptCtx, closeListener)()
+	defer context.AfterFunc(s.shutdownCtx, closeListener)()
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -129,7 +139,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		case err == nil:
 			s.handshakeSlots <- struct{}{}
 			go s.serveSocket(socket)
-		case s.acceptCtx.Err() != nil:
+		case s.shutdownCtx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
@@ -156,9 +166,9 @@ func (s *Server) rejectSocket(socket net.Conn, reason error) {
 }
 
 func (s *Server) dispatchSocket(socket net.Conn) error {
-	ctx, cancel := context.WithTimeout(s.acceptCtx, s.options.HandshakeTimeout)
+	ctx, cancel := context.WithTimeout(s.shutdownCtx, s.options.HandshakeTimeout)
 	defer cancel()
-	conn := &reactor.Conn{Conn: socket}
+	conn, rawSocket := &reactor.Conn{Conn: socket}, socket
 	var prefix []byte
 	var isGRPCOnly bool
 	var err error
@@ -169,14 +179,20 @@ func (s *Server) dispatchSocket(socket net.Conn) error {
 		prefix, err = readPreface(ctx, socket)
 		socket, isGRPCOnly = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
 	}
+	certificate := rpc.DescribeCertificate(conn.TLSState)
 	switch {
 	case err != nil:
 		return err
+	case s.checkCertificate(certificate) != nil:
+		return s.httpListener.deliverConnection(socket)
 	case !isGRPCOnly || s.checkAccess(socket) != nil:
+		s.trackCertificate(certificate, rawSocket)
 		return s.httpListener.deliverConnection(socket)
 	case s.options.UseGRPCGo:
+		s.trackCertificate(certificate, rawSocket)
 		return s.grpcGoListener.deliverConnection(grpcbridge.DescribeConn(socket, conn.TLSState))
 	}
+	defer s.trackCertificate(certificate, nil)
 	return s.rpcServer.ServeConn(conn, len(prefix))
 }
 
@@ -192,7 +208,7 @@ func (s *Server) Drain(timeout time.Duration) {
 // Shutdown stops accepting, sends GOAWAY and ends streaming calls with Unavailable. It waits for
 // unary calls and HTTP requests until ctx ends, then closes all connections and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopAccepting()
+	s.beginShutdown()
 	var waitGroup sync.WaitGroup
 	if s.options.UseGRPCGo {
 		waitGroup.Go(func() { s.grpcGoServer.Shutdown(ctx) })

@@ -23,6 +23,11 @@ func (t *Transport) dialTCP(address string) (net.Conn, error) {
 	for {
 		go func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)
+			if err == nil {
+				if err = t.checkListeningUser(conn); err != nil {
+					conn.Close()
+				}
+			}
 			select {
 			case outcomes <- outcome{conn, err}:
 			case <-returned:

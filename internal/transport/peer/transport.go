@@ -66,6 +66,8 @@ type Options struct {
 	FormerVotersPath string
 	// Timeout is the silence after which a connection is closed.
 	Timeout time.Duration
+	// RequiresSameUser refuses the local processes of users other than this one and root. It protects a plaintext port on loopback.
+	RequiresSameUser bool
 	// ServerTLS and BuildClientTLS are nil for plaintext.
 	ServerTLS      *tls.Config
 	BuildClientTLS func(serverName string) *tls.Config
@@ -248,7 +250,11 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) serveIncoming(conn net.Conn) {
 	c := newConnection(t.ctx, conn)
 	defer c.cancel(nil)
-	if err := t.acceptPeer(c); err != nil {
+	err := t.checkDialingUser(conn)
+	if err == nil {
+		err = t.acceptPeer(c)
+	}
+	if err != nil {
 		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {
 			t.refusalLog.Do(func() {
 				t.options.Logger.Warn("refused a peer connection", "remoteAddress", conn.RemoteAddr().String(), "error", err)

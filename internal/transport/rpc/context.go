@@ -3,7 +3,9 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/http2"
 )
 
@@ -38,21 +41,32 @@ var lastConnectionID atomic.Uint64
 
 // Peer describes the other end of a connection. It is immutable.
 type Peer struct {
-	connectionID    uint64
-	certificateName string
-	tlsState        *tls.ConnectionState
-	remoteAddress   net.Addr
-	remoteHost      string
+	connectionID  uint64
+	certificate   *auth.Certificate
+	tlsState      *tls.ConnectionState
+	remoteAddress net.Addr
+	remoteHost    string
 }
 
 // NewPeer describes a new connection. Both arguments may be nil.
 func NewPeer(remoteAddress net.Addr, tlsState *tls.ConnectionState) Peer {
-	described := Peer{connectionID: lastConnectionID.Add(1), tlsState: tlsState, remoteAddress: remoteAddress}
-	if tlsState != nil && len(tlsState.VerifiedChains) > 0 {
-		described.certificateName = tlsState.VerifiedChains[0][0].Subject.CommonName
-	}
+	described := Peer{certificate: DescribeCertificate(tlsState), connectionID: lastConnectionID.Add(1), tlsState: tlsState, remoteAddress: remoteAddress}
 	if address, isTCP := remoteAddress.(*net.TCPAddr); isTCP {
 		described.remoteHost = address.IP.String()
+	}
+	return described
+}
+
+// DescribeCertificate returns the verified certificate of tlsState's other end. Both may be nil.
+func DescribeCertificate(tlsState *tls.ConnectionState) *auth.Certificate {
+	if tlsState == nil || len(tlsState.VerifiedChains) == 0 {
+		return nil
+	}
+	leaf := tlsState.VerifiedChains[0][0]
+	described := &auth.Certificate{Name: leaf.Subject.CommonName, Fingerprint: auth.ComputeFingerprint(leaf.RawSubjectPublicKeyInfo)}
+	for _, chain := range tlsState.VerifiedChains {
+		firstToExpire := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+		described.NotAfter = max(described.NotAfter, firstToExpire.NotAfter.Unix())
 	}
 	return described
 }
@@ -60,8 +74,8 @@ func NewPeer(remoteAddress net.Addr, tlsState *tls.ConnectionState) Peer {
 // GetTLSState implements CallInfo.
 func (p *Peer) GetTLSState() *tls.ConnectionState { return p.tlsState }
 
-// GetCertificateName implements CallInfo.
-func (p *Peer) GetCertificateName() string { return p.certificateName }
+// GetCertificate implements CallInfo.
+func (p *Peer) GetCertificate() *auth.Certificate { return p.certificate }
 
 // GetConnectionID implements CallInfo.
 func (p *Peer) GetConnectionID() uint64 { return p.connectionID }
@@ -86,7 +100,7 @@ func NewCallInfo(callMetadata metadata.MD, tlsState *tls.ConnectionState) CallIn
 // CopyCallInfo returns a copy that outlives the call.
 func CopyCallInfo(info CallInfo) *CallDescription {
 	description := &CallDescription{Peer{
-		connectionID: info.GetConnectionID(), certificateName: info.GetCertificateName(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost(),
+		connectionID: info.GetConnectionID(), certificate: info.GetCertificate(), tlsState: info.GetTLSState(), remoteHost: info.GetRemoteHost(),
 	}, metadata.MD{}}
 	info.VisitMetadata(func(key, value string) { description.Metadata.Append(key, value) })
 	return description

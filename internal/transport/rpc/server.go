@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/admission"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
@@ -156,6 +157,15 @@ func (server *Server) updateConnections(updateLocked func(*connection)) {
 		updateLocked(c)
 		c.mutex.Unlock()
 	}
+}
+
+// CloseConnections closes each connection whose certificate, which may be nil, isSelected selects.
+func (server *Server) CloseConnections(isSelected func(*auth.Certificate) bool) {
+	server.updateConnections(func(c *connection) {
+		if isSelected(c.certificate) {
+			c.requestCloseLocked(reactor.ErrClosedLocally)
+		}
+	})
 }
 
 // Shutdown sends GOAWAY and ends streaming calls with Unavailable. It waits for unary calls until ctx ends, and then closes all connections.

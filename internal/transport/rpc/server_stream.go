@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
 )
@@ -120,8 +121,8 @@ func (s *stream) VisitMetadata(visit func(key, value string)) {
 // GetTLSState implements CallInfo.
 func (s *stream) GetTLSState() *tls.ConnectionState { return s.connection.tlsState }
 
-// GetCertificateName implements CallInfo.
-func (s *stream) GetCertificateName() string { return s.connection.certificateName }
+// GetCertificate implements CallInfo.
+func (s *stream) GetCertificate() *auth.Certificate { return s.connection.certificate }
 
 // GetConnectionID implements CallInfo.
 func (s *stream) GetConnectionID() uint64 { return s.connection.connectionID }

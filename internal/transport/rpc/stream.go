@@ -10,6 +10,7 @@ package rpc
 import (
 	"crypto/tls"
 
+	"quorate/internal/state/auth"
 	"quorate/internal/transport/reactor"
 )
 
@@ -38,8 +39,8 @@ type CallInfo interface {
 	VisitMetadata(visit func(key, value string))
 	// GetTLSState returns nil for a plaintext connection.
 	GetTLSState() *tls.ConnectionState
-	// GetCertificateName returns the common name of the verified client certificate, or "".
-	GetCertificateName() string
+	// GetCertificate returns the verified client certificate, or nil.
+	GetCertificate() *auth.Certificate
 	// GetConnectionID is equal for the calls of one connection, and unique in the process.
 	GetConnectionID() uint64
 	// GetRemoteHost returns the client's IP address, or "" if it has none.

@@ -1,0 +1,23 @@
+package clock
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const wallUpdateInterval = 250 * time.Millisecond
+
+var getWallSeconds = sync.OnceValue(func() *atomic.Int64 {
+	var seconds atomic.Int64
+	seconds.Store(time.Now().Unix())
+	go func() {
+		for range time.Tick(wallUpdateInterval) {
+			seconds.Store(time.Now().Unix())
+		}
+	}()
+	return &seconds
+})
+
+// GetUnixSeconds returns a recent wall time without reading a clock. Only the validity of certificates may depend on it.
+func GetUnixSeconds() int64 { return getWallSeconds().Load() }

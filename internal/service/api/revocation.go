@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"regexp"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
+	"quorate/internal/transport/rpc"
+)
+
+// These methods need the root role.
+const (
+	// RevokeCertificateMethod bars a key from all client ports, and invalidates the tokens that were obtained with it.
+	RevokeCertificateMethod rpc.JSONMethod[auth.Revocation, struct{}] = "/quorate.v1.Auth/RevokeCertificate"
+	// ListRevocationsMethod returns the revoked keys.
+	ListRevocationsMethod rpc.JSONMethod[struct{}, []auth.Revocation] = "/quorate.v1.Auth/ListRevocations"
+	// RotateSigningKeyMethod invalidates all tokens while auth stays enabled.
+	RotateSigningKeyMethod rpc.JSONMethod[struct{}, struct{}] = "/quorate.v1.Auth/RotateSigningKey"
+)
+
+// FingerprintPattern matches the results of auth.ComputeFingerprint.
+var FingerprintPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+func (s *authService) registerRevocation(router *rpc.Router) {
+	RevokeCertificateMethod.RegisterHandler(router, s.revokeCertificate)
+	ListRevocationsMethod.RegisterHandler(router, s.listRevocations)
+	RotateSigningKeyMethod.RegisterHandler(router, s.rotateSigningKey)
+	batchrpc.FetchRevocationsMethod.RegisterHandler(router, s.fetchRevocations)
+}
+
+// requireVersion must follow a barrier.
+func (b *Backend) requireVersion(required fsm.Version) error {
+	if actual := b.machine.GetVersion(); actual < required {
+		return status.Errorf(codes.FailedPrecondition, "quorate: the cluster version is %d, expected %d: run `quorate upgrade finalize`", actual, required)
+	}
+	return nil
+}
+
+func generateSigningKey() []byte {
+	signingKey := make([]byte, 32)
+	_, _ = rand.Read(signingKey) // It never returns an error.
+	return signingKey
+}
+
+func (s *authService) rotateSigningKey(ctx context.Context, _ struct{}) (response struct{}, err error) {
+	_, err = s.proposeChange(ctx, auth.Change{Operation: auth.RotateSigningKey, SigningKey: generateSigningKey()}, nil)
+	return response, err
+}
+
+func (s *authService) revokeCertificate(ctx context.Context, request auth.Revocation) (response struct{}, err error) {
+	if !FingerprintPattern.MatchString(request.Fingerprint) {
+		return response, status.Errorf(codes.InvalidArgument, "quorate: fingerprint is %q, expected 64 hexadecimal digits", truncateText(request.Fingerprint))
+	}
+	// A revocation is permanent, and this may be the only certificate of the root role.
+	info := rpc.GetCallInfo(ctx)
+	identity, _ := s.backend.confirmCaller(info)
+	for _, own := range []*auth.Certificate{info.GetCertificate(), identity.Certificate} {
+		if own != nil && own.Fingerprint == request.Fingerprint {
+			return response, status.Error(codes.FailedPrecondition, "quorate: a certificate cannot revoke itself: connect with another one")
+		}
+	}
+	_, err = s.proposeChange(ctx, auth.Change{Operation: auth.RevokeCertificate, User: truncateText(request.Name), Fingerprint: request.Fingerprint}, nil)
+	return response, err
+}
+
+func (s *authService) listRevocations(ctx context.Context, _ struct{}) ([]auth.Revocation, error) {
+	caller, err := s.backend.confirmRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	revocations := []auth.Revocation{}
+	for _, fingerprint := range caller.state.Revocations.ListNames() {
+		revocations = append(revocations, *caller.state.Revocations.Find(fingerprint))
+	}
+	return revocations, nil
+}
+
+// fetchRevocations takes the barrier, so that a lagging replica takes no revocation back.
+func (s *authService) fetchRevocations(ctx context.Context, knownHash uint64) (list batchrpc.RevocationList, err error) {
+	if err := s.backend.waitForBarrier(ctx); err != nil {
+		return list, err
+	}
+	state := s.backend.machine.GetAuthState()
+	if list.Hash = state.RevocationHash; list.Hash != knownHash {
+		list.Fingerprints = state.Revocations.ListNames()
+	}
+	return list, nil
+}
