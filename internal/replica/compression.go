@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -15,9 +17,10 @@ import (
 const (
 	// compressedMarker starts no command: it would be an empty hash report.
 	compressedMarker = 1
-	// packedMarker would be a hash report of one byte. From cluster version 3 it precedes commands
-	// in the form of fsm.Packer, without lengths. An S2 block may contain that form.
-	packedMarker = 3
+	// packedMarker would be a hash report of one byte. From cluster version 3 it precedes the number of commands
+	// (2 bytes) and their form of fsm.Packer. An S2 block may contain that form.
+	packedMarker      = 3
+	packedHeaderBytes = 3
 	// minCompressedBytes is the size below which a payload fits one packet and one WAL block anyway.
 	minCompressedBytes = 1 << 10
 	// skippedCompressionCount proposals are not compressed after one that did not shrink enough.
@@ -30,20 +33,21 @@ func isCompressed(payload []byte) bool { return len(payload) > 0 && payload[0] =
 type payloadBuffer []byte
 
 // packPayload returns commands itself unless packing makes it shorter. It overwrites the buffer.
-func (b *payloadBuffer) packPayload(commands []byte) []byte {
-	var packer fsm.Packer
-	*b = append((*b)[:0], packedMarker)
-	packed := *b
-	for remaining := commands; len(remaining) > 0; {
+func (b *payloadBuffer) packPayload(packer *fsm.Packer, commands []byte) []byte {
+	defer func() { *packer = fsm.Packer{} }()
+	*b = append((*b)[:0], packedMarker, 0, 0)
+	packed, commandCount := *b, 0
+	for remaining := commands; len(remaining) > 0; commandCount++ {
 		var next command
 		if next, remaining = cutCommand(remaining); next.isHashReport {
 			return commands
 		}
 		packed = packer.AppendPacked(packed, next.data)
 	}
-	if *b = packed; len(packed) >= len(commands) {
+	if *b = packed; len(packed) >= len(commands) || commandCount > math.MaxUint16 {
 		return commands
 	}
+	binary.LittleEndian.PutUint16(packed[1:], uint16(commandCount))
 	return packed
 }
 
@@ -80,7 +84,7 @@ func (b *payloadBuffer) readCommands(entry *raft.Entry) []byte {
 
 func (p *proposer) compressIfUseful(commands []byte) []byte {
 	if p.version >= fsm.Version3 {
-		commands = p.packed.packPayload(commands)
+		commands = p.packed.packPayload(&p.packer, commands)
 	}
 	if p.remainingSkipCount > 0 {
 		p.remainingSkipCount--

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
+	"encoding/binary"
 
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
-	"quorate/internal/transport/wire"
 )
 
 // entryContent describes an entry of type raft.EntryCommands.
@@ -15,6 +13,13 @@ type entryContent struct {
 	commandCount int
 	payloadBytes int
 	hashReports  [][]byte
+	unpacker     fsm.Unpacker
+}
+
+// undecodedCommand is data or, if that is nil, the next command of the content at contentIndex.
+type undecodedCommand struct {
+	data         []byte
+	contentIndex int
 }
 
 // entryReader splits entries into commands. It reads ahead, so that the commands of small entries are decoded together.
@@ -23,7 +28,7 @@ type entryReader struct {
 	decompressed  payloadBuffer
 	// contents and commands belong to the entries that were read last. The elements before each index have been taken.
 	contents                   []entryContent
-	commands                   [][]byte
+	commands                   []undecodedCommand
 	contentIndex, commandIndex int
 }
 
@@ -44,7 +49,7 @@ func (r *entryReader) readEntries() {
 		}
 		payload := r.decompressed.readCommands(&r.unreadEntries[0])
 		if len(payload) > 0 && payload[0] == packedMarker {
-			r.unpackCommands(payload[1:])
+			r.addPackedEntry(payload)
 			continue
 		}
 		content := entryContent{payloadBytes: len(payload)}
@@ -53,7 +58,7 @@ func (r *entryReader) readEntries() {
 			if next, payload = cutCommand(payload); next.isHashReport {
 				content.hashReports = append(content.hashReports, next.data)
 			} else {
-				r.commands = append(r.commands, next.data)
+				r.commands = append(r.commands, undecodedCommand{data: next.data})
 				content.commandCount++
 			}
 		}
@@ -61,19 +66,13 @@ func (r *entryReader) readEntries() {
 	}
 }
 
-func (r *entryReader) unpackCommands(packed []byte) {
-	var packer fsm.Packer
-	buffer, commands, scanner := r.decompressed, r.commands, wire.Scanner{Remaining: packed}
-	for len(scanner.Remaining) > 0 {
-		offset := len(buffer)
-		buffer = packer.AppendUnpacked(buffer, &scanner)
-		commands = append(commands, slices.Clip(buffer[offset:]))
+func (r *entryReader) addPackedEntry(payload []byte) {
+	content := entryContent{commandCount: int(binary.LittleEndian.Uint16(payload[1:])), payloadBytes: len(payload)}
+	content.unpacker.Remaining = payload[packedHeaderBytes:]
+	for range content.commandCount {
+		r.commands = append(r.commands, undecodedCommand{contentIndex: len(r.contents)})
 	}
-	if scanner.IsMalformed {
-		panic(fmt.Sprintf("entry %d has a malformed packed command", r.unreadEntries[0].Index))
-	}
-	r.contents = append(r.contents, entryContent{commandCount: len(commands) - len(r.commands), payloadBytes: len(buffer) - len(r.decompressed)})
-	r.decompressed, r.commands = buffer, commands
+	r.contents = append(r.contents, content)
 }
 
 // applyCommands is machine.ApplyDecoded for the next count commands of the current entry.
@@ -83,7 +82,14 @@ func (r *entryReader) applyCommands(machine *fsm.Machine, count int, receiveResu
 			// Batches of equal length leave no short one, whose cache misses would not overlap.
 			remaining := r.commands[r.commandIndex:]
 			batch := remaining[:len(remaining)/((len(remaining)-1)/fsm.MaxDecodedCommands+1)]
-			machine.DecodeCommands(batch)
+			for _, next := range batch {
+				if next.data != nil {
+					machine.DecodeCommand(next.data)
+				} else {
+					machine.DecodePacked(&r.contents[next.contentIndex].unpacker)
+				}
+			}
+			machine.PrefetchState()
 			clear(batch)
 			r.commandIndex += len(batch)
 		}

@@ -46,6 +46,7 @@ type proposer struct {
 	ready              []*ProposalGroup
 	delayedKeys        map[orderKey]struct{}
 	payload            []byte
+	packer             fsm.Packer
 	packed, compressed payloadBuffer
 }
 

@@ -74,7 +74,9 @@ type command struct {
 	condition  condition
 	put        wire.PutRequest
 	deletion   wire.DeleteRequest
-	txn        wire.TxnRequest
+	// nameBuffer and keyBuffer back the fields of a packed command.
+	nameBuffer, keyBuffer []byte
+	txn                   wire.TxnRequest
 }
 
 func (c *command) getIdentity() auth.Identity {
@@ -88,6 +90,26 @@ func (c *command) hasUnchargedWork() bool {
 
 // decodeCommand replaces c, which then refers to data.
 func (c *command) decodeCommand(data []byte) {
+	c.decodeHeader(data)
+	c.decodeRequest()
+}
+
+func requireKnownKind(value byte) Kind {
+	if Kind(value) < KindPut || Kind(value) >= KindNumberedWrite {
+		// Clients do not choose the kind. Skipping the command would make this replica diverge.
+		panic(unknownKindError(value))
+	}
+	return Kind(value)
+}
+
+type unknownKindError byte
+
+func (e unknownKindError) Error() string {
+	return fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", byte(e))
+}
+
+// decodeHeader sets all that does not come from c.request.
+func (c *command) decodeHeader(data []byte) {
 	scanner := wire.Scanner{Remaining: data}
 	if c.number.SessionID = 0; len(data) > 0 && Kind(data[0]) == KindNumberedWrite {
 		scanner.Remaining = data[1:]
@@ -97,10 +119,7 @@ func (c *command) decodeCommand(data []byte) {
 		c.kind, c.name, c.isMalformed = 0, nil, true
 		return
 	}
-	if c.kind = Kind(scanner.Remaining[0]); c.kind < KindPut || c.kind >= KindNumberedWrite {
-		// Clients do not choose the kind. Skipping the command would make this replica diverge.
-		panic(fmt.Sprintf("apply command: kind %d is unknown; the log was written by a newer version", c.kind))
-	}
+	c.kind = requireKnownKind(scanner.Remaining[0])
 	scanner.Remaining = scanner.Remaining[1:]
 	if c.name, c.credentialVersion = scanner.ReadBytes(), 0; len(c.name) > 0 {
 		c.credentialVersion = scanner.ReadVarint()
@@ -112,6 +131,9 @@ func (c *command) decodeCommand(data []byte) {
 		c.condition, c.request = cutCondition(c.request)
 		c.kind = cmp.Or(c.condition.kind, c.kind)
 	}
+}
+
+func (c *command) decodeRequest() {
 	switch c.kind { //nolint:exhaustive // The other kinds are rare, and decode their request when they are applied.
 	case KindLeaseRenew, KindLeaseRevoke:
 		c.leaseID, c.requestErr = wire.DecodeInt(c.request, wire.LeaseIDField)

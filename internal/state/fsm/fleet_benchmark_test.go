@@ -153,10 +153,13 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 }
 
 // applyStep builds one response in five, like one of five replicas.
-func (g *mixGenerator) applyStep(b *testing.B, commands [][]byte) {
-	for batch := range slices.Chunk(commands, MaxDecodedCommands) {
-		g.DecodeCommands(batch)
-		g.ApplyDecoded((len(batch)+4)/5, func(result *Result) {
+func (g *mixGenerator) applyStep(b *testing.B, unpacker *Unpacker) {
+	for range mixStepLength / MaxDecodedCommands {
+		for range MaxDecodedCommands {
+			g.DecodePacked(unpacker)
+		}
+		g.PrefetchState()
+		g.ApplyDecoded((MaxDecodedCommands+4)/5, func(result *Result) {
 			if result.Err != nil {
 				b.Fatalf("apply command: %v", result.Err)
 			}
@@ -187,8 +190,9 @@ func BenchmarkWriteMix(b *testing.B) {
 					commands[index] = g.appendCommand(remaining)
 					remaining = commands[index][len(commands[index]):]
 				}
+				unpacker := packCommands(commands)
 				start := time.Now()
-				g.applyStep(b, commands)
+				g.applyStep(b, unpacker)
 				applyTime := time.Since(start)
 				g.reclaimStep()
 				applyTimes, reclamationTimes = append(applyTimes, applyTime), append(reclamationTimes, time.Since(start)-applyTime)

@@ -197,3 +197,20 @@ func (m *testMachine) countAttachedKeys() (keyCount int64) {
 	}
 	return keyCount
 }
+
+func packCommands(commands [][]byte) *Unpacker {
+	var packer Packer
+	unpacker := new(Unpacker)
+	for _, data := range commands {
+		unpacker.Remaining = packer.AppendPacked(unpacker.Remaining, data)
+	}
+	return unpacker
+}
+
+func (m *testMachine) decodePackedCommands(commands [][]byte) {
+	unpacker := packCommands(commands)
+	for range commands {
+		m.DecodePacked(unpacker)
+	}
+	m.PrefetchState()
+}

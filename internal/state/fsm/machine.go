@@ -32,7 +32,7 @@ const (
 	timePerAuthByte = 10 * time.Nanosecond
 )
 
-// MaxDecodedCommands limits the commands of one DecodeCommands. Each level of pointers costs one memory latency per call,
+// MaxDecodedCommands limits the commands of one PrefetchState. Each level of pointers costs one memory latency per call,
 // and only some of the commands have a miss at that level, so it exceeds cacheline.GroupLength (journal/apply-prefetch.md).
 const MaxDecodedCommands = mvcc.MaxPrefetchedWrites
 
@@ -159,26 +159,30 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 
 // Apply decodes and executes one command. result is nil if no local client waits; no response is built then.
 func (m *Machine) Apply(command []byte, result *Result) {
-	if m.DecodeCommands([][]byte{command}); result == nil {
+	if m.DecodeCommand(command); result == nil {
 		m.ApplyDecoded(1, nil)
 	} else {
 		m.ApplyDecoded(1, func(applied *Result) { *result = *applied })
 	}
 }
 
-// DecodeCommands prepares the next 1 to MaxDecodedCommands commands for ApplyDecoded, once all earlier ones are applied.
-// They may belong to several entries, and their memory must not change until they are applied. It changes no replicated state.
-func (m *Machine) DecodeCommands(commands [][]byte) {
-	if len(m.decoded) > 0 {
-		panic(fmt.Sprintf("decode commands: %d earlier commands are not applied, expected 0", len(m.decoded)))
+// DecodeCommand adds a command to those that await ApplyDecoded. A series has up to MaxDecodedCommands, which may belong to several
+// entries. It starts once all earlier ones are applied, and their memory must not change until then.
+func (m *Machine) DecodeCommand(data []byte) { m.addCommand().decodeCommand(data) }
+
+// DecodePacked is DecodeCommand for the next command of unpacker.
+func (m *Machine) DecodePacked(unpacker *Unpacker) {
+	if unpacker.unpackCommand(m.addCommand()); unpacker.IsMalformed {
+		panic("decode packed command: the entry is malformed")
 	}
-	m.decoded = m.commands[:len(commands)]
-	for index, data := range commands {
-		m.decoded[index].decodeCommand(data)
+}
+
+func (m *Machine) addCommand() *command {
+	if len(m.decoded) == 0 {
+		m.decoded = m.commands[:0]
 	}
-	if len(commands) > 1 {
-		m.prefetchState(m.decoded)
-	}
+	m.decoded = m.decoded[:len(m.decoded)+1]
+	return &m.decoded[len(m.decoded)-1]
 }
 
 // GetDecodedCount returns the number of commands that await ApplyDecoded.

@@ -1,8 +1,8 @@
 package fsm
 
 import (
-	"bytes"
 	"encoding/hex"
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,13 +30,13 @@ func buildLockCommands(t testing.TB) [][]byte {
 // The expected bytes are part of the log format.
 func TestPackedCommandsHaveFixedEncoding(t *testing.T) {
 	var packer Packer
-	commands := append(buildLockCommands(t), []byte{0xff})
+	commands := append(buildLockCommands(t), []byte{byte(KindPut)})
 	for index, expected := range []string{
-		"7d" + "05aaaaaaaaaaaaaaaa0902" + "a400" + "0006686f73742d31" + "04" + "00066c6f636b2f31" + "0176" + "8877665544332211",
-		"16" + "caac02" + "050132" + "050132",
+		"6d" + "05aaaaaaaaaaaaaaaa0902" + "a400" + "0006686f73742d31" + "04" + "00066c6f636b2f31" + "0176" + "8877665544332211",
+		"06" + "caac02" + "050132" + "050132",
 		"40" + "07" + "8877665544332211",
-		"90" + "01" + "0600" + "022001",
-		"03" + "01ff",
+		"10" + "01" + "0a0a066c6f636b2f322001",
+		"80" + "0101",
 	} {
 		if actual := hex.EncodeToString(packer.AppendPacked(nil, commands[index])); actual != expected {
 			t.Errorf("packed command %d is %s, expected %s", index, actual, expected)
@@ -44,21 +44,53 @@ func TestPackedCommandsHaveFixedEncoding(t *testing.T) {
 	}
 }
 
+// describeCommand formats the fields that apply reads.
+func describeCommand(c *command) string {
+	description := fmt.Sprint(c.kind, c.isMalformed)
+	if c.number.SessionID != 0 {
+		description += fmt.Sprint(c.number)
+	}
+	if c.isMalformed {
+		return description
+	}
+	if description += fmt.Sprint(string(c.name), " ", c.credentialVersion, c.estimate); c.condition.kind != 0 {
+		description += fmt.Sprint(c.condition)
+	}
+	switch c.kind {
+	case KindPut:
+		return description + fmt.Sprint(c.put, c.requestErr)
+	case KindDelete:
+		return description + fmt.Sprint(c.deletion, c.requestErr)
+	case KindLeaseRenew, KindLeaseRevoke:
+		return description + fmt.Sprint(c.leaseID, c.requestErr)
+	default:
+		return description + string(c.request)
+	}
+}
+
 func FuzzPackedCommands(f *testing.F) {
 	seeds := buildLockCommands(f)
-	f.Add(seeds[0], seeds[1], seeds[2])
-	f.Add(seeds[3], []byte{}, new(Packer).AppendPacked(nil, seeds[0]))
-	f.Fuzz(func(t *testing.T, first, second, third []byte) {
-		var packer, unpacker Packer
-		var unpacked []byte
-		for _, command := range [][]byte{first, second, third, first} {
-			offset, scanner := len(unpacked), wire.Scanner{Remaining: packer.AppendPacked(nil, command)}
-			if unpacked = unpacker.AppendUnpacked(unpacked, &scanner); scanner.IsMalformed || len(scanner.Remaining) > 0 || !bytes.Equal(unpacked[offset:], command) {
-				t.Fatalf("unpacked command is %x with scanner %+v, expected %x", unpacked[offset:], scanner, command)
+	f.Add(seeds[0], seeds[1], seeds[2], []byte{})
+	f.Add(seeds[3], []byte{}, seeds[0], packCommands(seeds).Remaining)
+	f.Fuzz(func(t *testing.T, first, second, third, packed []byte) {
+		defer func() {
+			switch cause := recover().(type) {
+			case nil, unknownKindError:
+			default:
+				panic(cause)
+			}
+		}()
+		var actual, expected command
+		commands := [][]byte{first, second, third, first}
+		unpacker := packCommands(commands)
+		for _, data := range commands {
+			expected.decodeCommand(data)
+			if unpacker.unpackCommand(&actual); unpacker.IsMalformed || describeCommand(&actual) != describeCommand(&expected) {
+				t.Fatalf("unpacked command is %s with isMalformed %t, expected %s", describeCommand(&actual), unpacker.IsMalformed, describeCommand(&expected))
 			}
 		}
-		for scanner := (wire.Scanner{Remaining: third}); len(scanner.Remaining) > 0; {
-			unpacker.AppendUnpacked(nil, &scanner)
+		for unpacker.Remaining = packed; len(unpacker.Remaining) > 0 && !unpacker.IsMalformed; {
+			unpacker.unpackCommand(&actual)
 		}
 	})
 }

@@ -5,8 +5,12 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// prefetchState starts to load the session, caller, first key and lease of each command, so that their cache misses overlap.
-func (m *Machine) prefetchState(commands []command) {
+// PrefetchState starts to load the session, caller, first key and lease of each decoded command, so that their cache misses overlap.
+func (m *Machine) PrefetchState() {
+	commands := m.decoded
+	if len(commands) <= 1 {
+		return
+	}
 	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]int64, 0, 2*MaxDecodedCommands)
 	for index := range commands {
 		c := &commands[index]

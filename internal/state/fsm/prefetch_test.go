@@ -29,7 +29,7 @@ func TestPrefetchChangesNoResult(t *testing.T) {
 		for index, command := range group {
 			buffers[index] = append(buffers[index][:0], command...)
 		}
-		prefetching.DecodeCommands(buffers[:len(group)])
+		prefetching.decodePackedCommands(buffers[:len(group)])
 		for _, command := range group {
 			var expected, actual Result
 			plain.Apply(command, &expected)
@@ -84,7 +84,7 @@ func TestBatchesMatchSingleCommandsAcrossAuthAndSessionChanges(t *testing.T) {
 			single.Apply(command, result)
 			commands, expected = append(commands, command), append(expected, formatResult(result))
 		}
-		batching.DecodeCommands(commands)
+		batching.decodePackedCommands(commands)
 		batching.ApplyDecoded(len(commands), func(result *Result) { actual = append(actual, formatResult(result)) })
 		if !slices.Equal(actual, expected) || batching.GetHash() != single.GetHash() {
 			t.Fatalf("results are %q with hash %x, expected %q with %x", actual, batching.GetHash(), expected, single.GetHash())

@@ -152,6 +152,11 @@ func (r *PutRequest) mergeFields(message []byte) error {
 	return reader.GetError()
 }
 
+// HasOptions reports whether any field is set besides Key, Value and Lease.
+func (r *PutRequest) HasOptions() bool {
+	return r.ReturnsPrevious || r.IgnoresValue || r.IgnoresLease || r.ReturnsReceipt
+}
+
 func (r *PutRequest) validateFields() error {
 	switch {
 	case len(r.Key) == 0:

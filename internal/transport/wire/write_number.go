@@ -46,6 +46,10 @@ func (s *Scanner) skipBytes(size int) {
 
 // ReadVarint reads an unsigned varint.
 func (s *Scanner) ReadVarint() uint64 {
+	if remaining := s.Remaining; len(remaining) > 0 && remaining[0] < 0x80 {
+		s.Remaining = remaining[1:]
+		return uint64(remaining[0])
+	}
 	value, size := protowire.ConsumeVarint(s.Remaining)
 	s.skipBytes(size)
 	return value
@@ -60,6 +64,10 @@ func (s *Scanner) ReadFixed64() uint64 {
 
 // ReadBytes reads a varint length and that many bytes.
 func (s *Scanner) ReadBytes() []byte {
+	if remaining := s.Remaining; len(remaining) > 0 && int(remaining[0]) < min(len(remaining), 0x80) {
+		s.Remaining = remaining[1+remaining[0]:]
+		return remaining[1 : 1+remaining[0]]
+	}
 	value, size := protowire.ConsumeBytes(s.Remaining)
 	s.skipBytes(size)
 	return value
