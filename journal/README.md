@@ -62,6 +62,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
+| | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
 | | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |

@@ -11,9 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/api"
 	"quorate/internal/service/usage"
+	"quorate/internal/state/quota"
 )
 
 // scanTimeout is added to --timeout for a scan of all keys.
@@ -63,6 +66,7 @@ type storageRowJSON struct {
 type storageJSON struct {
 	Prefixes []storageRowJSON `json:"prefixes"`
 	Total    storageRowJSON   `json:"total"`
+	Quotas   []quotaJSON      `json:"quotas,omitempty"`
 }
 
 func newDiskUsageCommand() *cobra.Command {
@@ -84,16 +88,21 @@ func newDiskUsageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options.isJSON {
-				return printJSON(command.OutOrStdout(), options.convertStorageReport(report))
+			// A release without the method has no quotas.
+			quotas, err := api.ListQuotasMethod.SendRequest(ctx, client.ActiveConnection(), options.request.Prefix)
+			if err != nil && status.Code(err) != codes.Unimplemented {
+				return err
 			}
-			return options.convertStorageReport(report).printTable(command.OutOrStdout())
+			if options.isJSON {
+				return printJSON(command.OutOrStdout(), options.convertStorageReport(report, quotas))
+			}
+			return options.convertStorageReport(report, quotas).printTable(command.OutOrStdout())
 		})
 	}
 	return command
 }
 
-func (o *usageOptions) convertStorageReport(report usage.StorageReport) storageJSON {
+func (o *usageOptions) convertStorageReport(report usage.StorageReport, quotas []quota.Quota) storageJSON {
 	convertRow := func(row usage.StorageRow) storageRowJSON {
 		return storageRowJSON{quoteUnprintable(row.Prefix), row.KeyCount, row.Bytes, int64(float64(row.GrowthBytes) / o.request.Duration.Seconds()), row.IsEstimated}
 	}
@@ -107,7 +116,7 @@ func (o *usageOptions) convertStorageReport(report usage.StorageReport) storageJ
 		}
 		return cmp.Or(cmp.Compare(right.Bytes, left.Bytes), cmp.Compare(left.Prefix, right.Prefix))
 	})
-	return storageJSON{rows[:min(len(rows), o.rowCount)], convertRow(report.Total)}
+	return storageJSON{rows[:min(len(rows), o.rowCount)], convertRow(report.Total), convertQuotas(quotas)}
 }
 
 func (s storageJSON) printTable(output io.Writer) error {
@@ -119,11 +128,11 @@ func (s storageJSON) printTable(output io.Writer) error {
 		if row.GrowthBytesPerSecond < 0 {
 			growth = "-" + formatBytes(-row.GrowthBytesPerSecond)
 		}
-		size := formatBytes(row.Bytes)
-		if row.IsEstimated {
-			size = "~" + size
-		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", cmp.Or(row.Prefix, "(none)"), row.KeyCount, size, growth)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", cmp.Or(row.Prefix, "(none)"), row.KeyCount, formatSize(row.Bytes, row.IsEstimated), growth)
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil || len(s.Quotas) == 0 {
+		return err
+	}
+	fmt.Fprintln(output)
+	return printQuotas(output, s.Quotas, false)
 }

@@ -76,7 +76,7 @@ func newRootCommand() *cobra.Command {
 		newLockCommand(), newLocksCommand(), newElectCommand(),
 	)
 	addCommandGroup(root, "Operate a cluster:",
-		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
+		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newQuotaCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
 		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(), newRevokeCommand(),
 	)
 	return root

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/service/usage"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/quota"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -97,7 +98,7 @@ func (b *Backend) countRefusals(refusal *status.Status, count int) uint64 {
 // LogRefusal logs a failed call of method, at a limited rate, if err is a refusal at a limit.
 func (b *Backend) LogRefusal(info rpc.CallInfo, connectionHost, method string, err error) {
 	refusal := status.Convert(err)
-	if refusal.Code() != codes.ResourceExhausted && !slices.ContainsFunc(limitErrors, func(limit error) bool {
+	if refusal.Code() != codes.ResourceExhausted && !quota.IsExceeded(refusal) && !slices.ContainsFunc(limitErrors, func(limit error) bool {
 		return status.Code(limit) == refusal.Code() && errors.Is(err, limit)
 	}) {
 		return

@@ -32,6 +32,8 @@ var errTooManyBackups = status.Errorf(codes.ResourceExhausted, "etcdserver: too 
 // RegisterMaintenance adds etcd's Maintenance service and the usage methods to router.
 func RegisterMaintenance(router *rpc.Router, backend *Backend) {
 	MeasureTrafficMethod.RegisterHandler(router, backend.measureTraffic)
+	SetQuotaMethod.RegisterHandler(router, backend.setQuota)
+	ListQuotasMethod.RegisterHandler(router, backend.listQuotas)
 	MeasureStorageMethod.RegisterHandler(router, backend.measureStorage)
 	pb.RegisterMaintenanceServer(router, &maintenanceService{backend: backend, backupSlots: make(chan struct{}, maxConcurrentBackups)})
 }

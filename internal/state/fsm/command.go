@@ -37,6 +37,7 @@ const (
 	KindExtendToken                      // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
 	KindConditionalWrite                 // a condition, and the request of its put or delete
 	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind
+	KindSetQuota                         // the limit in bytes (varint), and the prefix
 )
 
 // AppendCommand appends the command that executes request on behalf of identity.
@@ -85,7 +86,7 @@ func (c *command) getIdentity() auth.Identity {
 
 // hasUnchargedWork reports whether c may take long without a Cost.
 func (c *command) hasUnchargedWork() bool {
-	return c.kind == KindAuthChange || c.kind == KindCompact || (c.kind == KindDelete && len(c.deletion.End) > 0)
+	return c.kind == KindAuthChange || c.kind == KindSetQuota || c.kind == KindCompact || (c.kind == KindDelete && len(c.deletion.End) > 0)
 }
 
 // decodeCommand replaces c, which then refers to data.
@@ -95,7 +96,7 @@ func (c *command) decodeCommand(data []byte) {
 }
 
 func requireKnownKind(value byte) Kind {
-	if Kind(value) < KindPut || Kind(value) >= KindNumberedWrite {
+	if Kind(value) < KindPut || Kind(value) == KindNumberedWrite || Kind(value) > KindSetQuota {
 		// Clients do not choose the kind. Skipping the command would make this replica diverge.
 		panic(unknownKindError(value))
 	}

@@ -44,15 +44,19 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 }
 
 // GetExpiryDeadline returns a lower bound of the log time at which the next lease
-// expires. needsLogTime tells the leader to keep log time advancing. It is true
-// while leases exist, and while auth is enabled, because tokens expire on log time.
+// expires or a count of a quota continues. needsLogTime tells the leader to keep log time advancing. It is true
+// while either exists, and while auth is enabled, because tokens expire on log time.
 func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool) {
+	countDeadline := time.Duration(math.MaxInt64)
+	if m.quotas.IsCounting() {
+		countDeadline = m.GetLogTime() + maxCountSteps*countStepInterval
+	}
 	deadline, hasLeases := m.leases.GetEarliestDeadline()
 	if !hasLeases {
-		return math.MaxInt64, m.GetAuthState().IsEnabled
+		return countDeadline, m.GetAuthState().IsEnabled || m.quotas.IsCounting()
 	}
 	if delay := m.debts.expiry - maxExpiryDebt; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)
 	}
-	return deadline, true
+	return min(deadline, countDeadline), true
 }

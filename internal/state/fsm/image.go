@@ -13,6 +13,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/state/quota"
 )
 
 // An image has the store's chunks. Its metadata is
@@ -30,6 +31,7 @@ const (
 	tokenExtensionSection
 	debtSection
 	sessionRunSection
+	quotaSection
 	sectionCount
 )
 
@@ -54,7 +56,7 @@ type Capture struct {
 	version    Version
 	sessions   []byte
 
-	tokenExtensions, sessionRuns []byte
+	tokenExtensions, sessionRuns, quotas []byte
 }
 
 // Capture records the current content. It copies no lease and no key.
@@ -63,7 +65,7 @@ func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), debts: m.debts, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
-		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns()}
+		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode()}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -78,6 +80,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	}
 	sections[debtSection] = c.debts.encodeDebts()
 	sections[authSection] = c.authState.Encode()
+	sections[quotaSection] = c.quotas
 	sections[sessionSection] = c.sessions
 	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
@@ -112,13 +115,14 @@ func (m *Machine) Restore(image kv.Image) error {
 	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
 	debts, debtErr := decodeDebts(sections[debtSection])
 	authState, authErr := auth.DecodeState(sections[1])
+	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])
 	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
-	if err := errors.Join(leaseErr, debtErr, authErr, sessionErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, debtErr, authErr, sessionErr, quotaErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.
 	m.authState.Store(authState)
-	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases); err != nil {
+	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	m.debts = debts
@@ -128,7 +132,7 @@ func (m *Machine) Restore(image kv.Image) error {
 }
 
 // restoreStore replaces the store and the leases together, because leases refer to the store's key IDs.
-func (m *Machine) restoreStore(image kv.Image, leases *lease.Table) error {
+func (m *Machine) restoreStore(image kv.Image, leases *lease.Table, quotas quota.Table) error {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	keysByLease := map[int64][]restoredKey{}
@@ -142,6 +146,7 @@ func (m *Machine) restoreStore(image kv.Image, leases *lease.Table) error {
 	m.executor.transaction = nil
 	m.leases, m.exactLeases, m.exactLeasesSequence = leases, nil, 0
 	m.leaseCount.Store(int64(leases.GetCount()))
+	m.quotas = quotas
 	m.leaseCosts.Clear()
 	for leaseID, keys := range keysByLease {
 		target := leases.Find(leaseID)

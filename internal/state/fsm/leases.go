@@ -86,6 +86,11 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 	m.leases.Remove(target)
 	m.leaseCount.Add(-1)
 	transaction := m.store.Begin()
+	if !m.quotas.IsEmpty() {
+		for _, id := range m.keyIDs {
+			m.releaseQuota(transaction, m.store.GetKey(id), nil)
+		}
+	}
 	transaction.DeleteKeys(m.keyIDs)
 	transaction.Commit()
 	m.totalCost += cost

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
+	"quorate/internal/state/quota"
 	"quorate/internal/state/session"
 	"quorate/internal/transport/wire"
 )
@@ -79,6 +80,7 @@ type Machine struct {
 	exactLeasesSequence uint64
 	callers             callerTable
 	debts               workDebts
+	quotas              quota.Table
 
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
@@ -154,6 +156,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.store.AdvanceTime(logTime - previous)
 	m.debts.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
+	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
 }
 
@@ -279,6 +282,9 @@ func (m *Machine) executeCommand(c *command) (err error) {
 	if c.kind == KindCompact {
 		return m.applyCompact(c.request)
 	}
+	if c.kind == KindSetQuota {
+		return m.applySetQuota(c.request)
+	}
 	return m.applyAuthChange(c.request)
 }
 
@@ -345,11 +351,11 @@ func (m *Machine) runMaintenance(maintain func(*mvcc.Store) bool) (hasMore bool)
 	return maintain(m.store)
 }
 
-// GetHash returns a hash of the keys, leases, auth state, sessions and cluster version, in constant time.
+// GetHash returns a hash of the keys, leases, auth state, sessions, quotas and cluster version, without reading a key.
 // It is equal on all replicas at one applied index. It completes a pending range delete first.
 func (m *Machine) GetHash() uint64 {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
-		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ uint64(m.debts.expiry<<1^m.debts.overrun<<32)
+		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.debts.expiry<<1^m.debts.overrun<<32)
 }

@@ -63,7 +63,9 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 			request.Lease = previous.Lease
 		}
 	}
-	e.chargeCost(getPutCost(request))
+	if e.chargeCost(getPutCost(request)); e.err == nil && !e.machine.quotas.IsEmpty() {
+		return e.reserveQuota(request)
+	}
 	return e.err
 }
 
@@ -79,7 +81,11 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	if request.ReturnsPrevious && e.isResponding {
 		e.scanOrDefer(wire.OperationPut, &wire.RangeRequest{Key: request.Key})
 	}
-	if previous := e.transaction.Put(request.Key, request.Value, request.Lease); previous.Lease != request.Lease {
+	previous := e.transaction.Put(request.Key, request.Value, request.Lease)
+	if quotas := &e.machine.quotas; !quotas.IsEmpty() {
+		quotas.RecordGrowth(request.Key, getGrowthBytes(request, &previous))
+	}
+	if previous.Lease != request.Lease {
 		if e.machine.detachKey(previous); request.Lease != 0 {
 			e.machine.attachKey(request.Lease, request.Key)
 		}
@@ -99,6 +105,9 @@ func (e *executor) getDeleteCost(request *wire.DeleteRequest) Cost {
 func (e *executor) executeDelete(request *wire.DeleteRequest) {
 	if request.ReturnsPrevious && e.isResponding {
 		e.scanOrDefer(wire.OperationDelete, &wire.RangeRequest{Key: request.Key, End: request.End})
+	}
+	if !e.machine.quotas.IsEmpty() {
+		e.machine.releaseQuota(e.transaction, request.Key, request.End)
 	}
 	count := e.transaction.DeleteRangeLazily(request.Key, request.End, e.deleteVisitor)
 	if e.deletions.addRange(request.Key, request.End, count); e.isResponding {

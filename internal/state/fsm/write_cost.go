@@ -93,6 +93,7 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
 	e.remainingCost, e.unusedWriteCost = limit, limit
+	m.quotas.BeginCommand()
 	switch {
 	case c.condition.kind != 0:
 		err = m.applyConditionalWrite(c)
