@@ -24,15 +24,19 @@ type PeerStatus struct {
 
 // DelayStatus summarizes the probes. It is the zero value before cluster version 3.
 type DelayStatus struct {
-	// QuorumDelay is the round trip to the nearest majority, with a penalty for lost packets.
-	QuorumDelay time.Duration
+	// QuorumDelay is the round trip to the nearest majority, with penalties for lost packets and stalls. LeaderDelay is that to the leader.
+	QuorumDelay, LeaderDelay time.Duration
 	// IsSlow means that a majority is much further from this member than from each other.
 	IsSlow bool
 }
 
 // GetDelayStatus returns a summary of the probes.
 func (n *Node) GetDelayStatus() DelayStatus {
-	return DelayStatus{QuorumDelay: n.probes.quorumDelay, IsSlow: n.isSlowToMajority()}
+	status := DelayStatus{QuorumDelay: n.probes.quorumDelay, IsSlow: n.isSlowToMajority()}
+	if leader := n.probes.findLink(n.follower.leaderID); leader != nil {
+		status.LeaderDelay = n.getDelay(leader)
+	}
+	return status
 }
 
 // GetStatus returns a summary of the node.

@@ -89,7 +89,8 @@ func (c *consensusStage) publishStatus() {
 	}
 	logger := c.config.Logger
 	if status.Suspicion != previous.Suspicion && status.Suspicion != "" {
-		logger.Info("suspecting the leader", "reason", status.Suspicion, "term", status.Term)
+		delays := c.node.GetDelayStatus()
+		logger.Info("suspecting the leader", "reason", status.Suspicion, "term", status.Term, "leaderDelay", delays.LeaderDelay, "quorumDelay", delays.QuorumDelay)
 	}
 	if status.Term != previous.Term || status.LeaderID != previous.LeaderID {
 		c.term.Store(status.Term)
