@@ -50,6 +50,21 @@ func (n *Node) scheduleElection(minDelay time.Duration) {
 	n.election.deadline = n.now.Boot + minDelay + n.drawDelay(minDelay*3/10)
 }
 
+// extendTimeouts keeps a pause of this process from counting as the silence of its peers or its disk. Promises and leases are not extended.
+func (n *Node) extendTimeouts(pause time.Duration) {
+	if n.leaderID == 0 {
+		return
+	}
+	n.election.deadline += pause
+	n.leader.electionTime += pause
+	n.storage.writeStartTime += pause
+	for _, peer := range n.leader.peers {
+		if peer.responseTime != 0 {
+			peer.responseTime += pause
+		}
+	}
+}
+
 func (n *Node) drawDelay(maxDelay time.Duration) time.Duration {
 	return time.Duration(n.config.Random.Int64N(int64(maxDelay) + 1))
 }

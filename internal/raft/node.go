@@ -136,6 +136,9 @@ func (n *Node) SetTime(now Time) {
 	n.now = now
 	n.probes.runTime += min(elapsed, n.getProbeInterval())
 	n.tolerateStall(elapsed)
+	if pause := elapsed - n.getTimeScale()/5; pause > 0 {
+		n.extendTimeouts(pause)
+	}
 }
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.

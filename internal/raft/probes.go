@@ -28,6 +28,9 @@ const lossPenalty = 2500 * time.Millisecond
 // one stall, and for none that both ends have at once. A request waits at each stage, and behind a growing backlog.
 const stallPenalty = 125 * time.Millisecond
 
+// These factors of noiseDelay take effect once this process is stalled for 2% and 5% of the time.
+const slowNoiseFactor, silenceNoiseFactor = 8, 32
+
 // peerLink is this node's estimate of its delay to another member.
 type peerLink struct {
 	id          MemberID
@@ -55,6 +58,9 @@ type probeState struct {
 	nextProbeTime time.Duration
 	// stalledDuration is the sum of the stalls since stallSampleTime. stallDelay is a moving average of their penalty.
 	stalledDuration, stallSampleTime, stallDelay time.Duration
+	// noiseDelay is the average of stallDelay over seconds. Where every process lacks CPU, the leader stalls
+	// several times as much as a follower because it has more work, and so would its successor.
+	noiseDelay time.Duration
 	// quorumDelay is the delay to the nearest majority, which a commit would take if this node led.
 	quorumDelay time.Duration
 }
@@ -142,6 +148,7 @@ func (n *Node) flushProbes() {
 	if isDue {
 		stalledShare := min(float64(p.stalledDuration)/float64(n.now.Boot-p.stallSampleTime+1), 1)
 		p.stallDelay = n.updateAverage(p.stallDelay, time.Duration(stalledShare*float64(stallPenalty)))
+		p.noiseDelay += (p.stallDelay - p.noiseDelay) / 64
 		p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
 		p.nextProbeTime = max(p.nextProbeTime, n.now.Boot-n.getProbeInterval()/2) + n.getProbeInterval()
 		n.updateLinks()
@@ -195,7 +202,7 @@ func (n *Node) computeQuorumDelay() time.Duration {
 // exceedsThreshold has a factor of 2 to exclude cycles among fixed delays: majorities intersect,
 // so by the triangle inequality a node finds another slow only if that one has the higher quorumDelay.
 func (n *Node) exceedsThreshold(link *peerLink) bool {
-	return n.getDelay(link) > 2*n.probes.quorumDelay+n.getSlowMargin()
+	return n.getDelay(link) > max(2*n.probes.quorumDelay+n.getSlowMargin(), slowNoiseFactor*n.probes.noiseDelay)
 }
 
 // classifyLinks runs once per probe interval.

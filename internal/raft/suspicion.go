@@ -36,7 +36,7 @@ type backoffState struct {
 
 // getSilenceTimeout leaves a third of a gap of 0.3 election timeouts for the election and the clients.
 func (n *Node) getSilenceTimeout() time.Duration {
-	return max(n.getTimeScale()/5, n.backoff.toleratedSilence)
+	return max(n.getTimeScale()/5, n.backoff.toleratedSilence, min(silenceNoiseFactor*n.probes.noiseDelay, n.getTimeScale()))
 }
 
 // tolerateStall raises the silence timeout after a stall that was too short for an election to gain much.

@@ -85,6 +85,16 @@ var slowMachineMutations = []mutation{
 		selectSchedule("SlowLeaderIsReplacedOnce/short.*"),
 	},
 	{
+		"own pause ends the election timeout", "internal/raft/node.go",
+		"n.extendTimeouts(pause)", "",
+		selectSchedule("StallOfAllProcessesKeepsLeader"),
+	},
+	{
+		"own stalls raise no threshold", "internal/raft/probes.go",
+		"(p.stallDelay - p.noiseDelay) / 64", "0",
+		selectSchedule("BusyMachineKeepsLeaderThatStallsMost"),
+	},
+	{
 		"successor of a slow leader has no probation", "internal/raft/suspicion.go",
 		"		n.startProbation()\n", "",
 		selectSchedule("OverloadMovesLeadershipOnlyOnce"),

@@ -135,12 +135,13 @@ func TestSilentLeaderIsReplacedEarly(t *testing.T) {
 func TestStallOfAllProcessesKeepsLeader(t *testing.T) {
 	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
 		s.requireLeaderChanges(0, 0, func() {
-			for _, stall := range []time.Duration{600 * time.Millisecond, 450 * time.Millisecond, 250 * time.Millisecond} {
+			for _, stall := range []time.Duration{3 * time.Second, 600 * time.Millisecond, 450 * time.Millisecond, 250 * time.Millisecond} {
 				for _, n := range nodes {
 					n.pausedUntil = s.now + stall
 				}
 				nodes[0].pausedUntil += 30 * time.Millisecond
-				s.runLoad(nodes, 2*time.Second, time.Second)
+				// A pause reorders the proposals that wait for the leader, so some are retransmitted after 200 ms.
+				s.runLoad(nodes, stall+time.Second, stall+300*time.Millisecond)
 			}
 		})
 	})
@@ -161,6 +162,21 @@ func TestSlownessOfAllMachinesKeepsLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBusyMachineKeepsLeaderThatStallsMost(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		s.requireLeaderChanges(0, 0, func() {
+			for _, n := range nodes {
+				n.setSlowdown(slowdown{throttledDuration: 15 * time.Millisecond, quotaPeriod: defaultQuotaPeriod})
+			}
+			s.runFor(5 * time.Second)
+			nodes[0].setSlowdown(slowdown{throttledDuration: 60 * time.Millisecond, quotaPeriod: defaultQuotaPeriod})
+			s.runFor(3 * time.Second)
+			nodes[0].pausedUntil = s.now + 400*time.Millisecond
+			s.runFor(time.Second)
+		})
+	})
 }
 
 func TestMinorityOfFollowersKeepsLeader(t *testing.T) {
