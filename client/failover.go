@@ -17,26 +17,25 @@ import (
 
 // journal/client-failover.md has the measurements behind these values.
 const (
-	// A request or a probe is late after searchDelay, which is latencyFactor times the latency of the
-	// better link of the last comparison, within these bounds. So a slow cluster causes few probes.
-	minSearchDelay = 30 * time.Millisecond
-	maxSearchDelay = 250 * time.Millisecond
-	latencyFactor  = 4
-	// searchDelayLifetime is the time after a comparison at which searchDelay returns to its minimum.
-	searchDelayLifetime = 5 * time.Second
+	// A probe is late after searchDelay. Each late one doubles that, to at least spareInterval, and it halves in every searchDelayHalfLife.
+	// All probes of an overloaded cluster are late, and the handshakes of further spares would use up its capacity.
+	minSearchDelay      = 30 * time.Millisecond
+	spareInterval       = 500 * time.Millisecond
+	maxSearchDelay      = 2 * time.Second
+	searchDelayHalfLife = 2 * time.Second
 	// A spare wins a round of probes if the current link needs over twice its latency plus latencyMargin.
 	// One round proves nothing, because the replicas resume one after another after an election.
 	latencyMargin     = 10 * time.Millisecond
 	winningRoundCount = 3
-	// probeTimeout outlasts an election. A spare that exceeds it is closed, so the next one can reach another server of its endpoint.
-	probeTimeout = 2 * time.Second
-	// connectTimeout is probeTimeout for the first probe of a link, which includes the handshakes.
-	connectTimeout = 5 * time.Second
-	// silenceTimeout without an answer to a probe ends the requests on a link that the client has left.
+	// A spare whose probe exceeds probeTimeout is closed, so that the next one can reach another server of its endpoint.
+	probeTimeout = 5 * time.Second
+	// silenceTimeout, or a longer searchDelay, without an answer to a probe ends the requests on a link that the client has left.
 	silenceTimeout = 500 * time.Millisecond
 	// minSpareCount makes it likely that one spare reaches a working server behind a load balancer.
 	minSpareCount = 4
 )
+
+var errProbeLate = errors.New("no probe was answered in time")
 
 // selector chooses the link that carries the requests. It treats a dead, a frozen and a slow
 // server alike: a late request starts a search, which moves to a link that is clearly faster.
@@ -98,6 +97,9 @@ func (s *selector) publishLink(l *link, c *cluster) {
 
 func (s *selector) getSearchDelay() time.Duration { return time.Duration(s.searchDelay.Load()) }
 
+// getRequestDelay returns the time after which a request is late.
+func (s *selector) getRequestDelay() time.Duration { return min(s.getSearchDelay(), spareInterval) }
+
 func (s *selector) requestSearch() {
 	select {
 	case s.searchRequests <- struct{}{}:
@@ -105,11 +107,11 @@ func (s *selector) requestSearch() {
 	}
 }
 
-// searchWhileWaiting requests a search at every searchDelay until the returned function is called.
+// searchWhileWaiting requests a search at every getRequestDelay until the returned function is called.
 func (s *selector) searchWhileWaiting(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(s.getSearchDelay(), func() {
-		for isWaiting := true; isWaiting; isWaiting = sleepUnlessDone(ctx, s.getSearchDelay()) {
+	timer := time.AfterFunc(s.getRequestDelay(), func() {
+		for isWaiting := true; isWaiting; isWaiting = sleepUnlessDone(ctx, s.getRequestDelay()) {
 			s.requestSearch()
 		}
 	})
@@ -120,13 +122,16 @@ func (s *selector) searchWhileWaiting(ctx context.Context) (stop func()) {
 }
 
 func (s *selector) runSearches(ctx context.Context) {
-	delayReset := time.AfterFunc(searchDelayLifetime, func() { s.searchDelay.Store(int64(minSearchDelay)) })
-	defer delayReset.Stop()
+	halfLifeTicker := time.NewTicker(searchDelayHalfLife)
+	defer halfLifeTicker.Stop()
 	defer s.closeSpares()
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-halfLifeTicker.C:
+			s.searchDelay.Store(int64(max(s.getSearchDelay()/2, minSearchDelay)))
+			continue
 		case <-s.searchRequests:
 		}
 		current := s.current.Load()
@@ -134,14 +139,7 @@ func (s *selector) runSearches(ctx context.Context) {
 			continue
 		}
 		best, needsComparison := s.findAnsweringSpare(ctx, current)
-		if needsComparison {
-			isFaster, latency := compareLinks(ctx, current, best.link)
-			s.searchDelay.Store(int64(min(max(latencyFactor*latency, minSearchDelay), maxSearchDelay)))
-			if delayReset.Reset(searchDelayLifetime); !isFaster {
-				best = nil
-			}
-		}
-		if best != nil {
+		if best != nil && (!needsComparison || isClearlyFaster(ctx, best.link, current)) {
 			s.moveToSpare(ctx, best)
 		}
 		sleepUnlessDone(ctx, minSearchDelay)
@@ -158,55 +156,55 @@ func (s *selector) moveToSpare(ctx context.Context, target *spare) {
 		nextCluster = newCluster(ctx)
 	}
 	s.publishLink(next, nextCluster)
-	context.AfterFunc(next.ctx, func() { next.drainAndClose(ctx) })
+	context.AfterFunc(next.ctx, func() { next.drainAndClose(ctx, max(silenceTimeout, s.getSearchDelay())) })
 	previous.cancel()
 }
 
-// findAnsweringSpare probes current and, if that fails or is late, one more spare at every maxSearchDelay or failure.
+// findAnsweringSpare probes current and then one more spare whenever a probe fails or is late.
 // It returns the first spare that answers for the client's cluster, or nil. It returns one of another cluster only if the
 // client's own has not answered and the other has a majority of the spares, as after a restore at the same addresses.
 func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) (best *spare, needsComparison bool) {
-	ctx, cancel := context.WithTimeout(clientCtx, probeTimeout)
+	ctx, cancel := context.WithCancel(clientCtx)
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	defer cancel()
 	replies := make(chan probeReply, len(s.spares)+1)
 	probes.Go(func() { replies <- probeReply{err: current.sendProbe(ctx, probeTimeout)} })
-	nextProbeTimer := time.NewTimer(s.getSearchDelay())
-	defer nextProbeTimer.Stop()
 	hasCurrentAnswered, hasCurrentFailed, spareCounts := false, false, map[uint64]int{}
-	for startedCount, replyCount := 0, 0; replyCount <= len(s.spares) && ctx.Err() == nil; {
+	for startedCount, pendingCount, delay := 0, 1, s.getSearchDelay(); pendingCount > 0; delay = max(s.getSearchDelay(), spareInterval) {
+		reply := probeReply{err: errProbeLate}
 		select {
-		case <-ctx.Done():
-		case <-nextProbeTimer.C:
-			if next := s.spares[0]; startedCount < len(s.spares) {
-				startedCount++
-				s.spares = append(s.spares[1:], next)
-				probes.Go(func() { replies <- s.probeSpare(clientCtx, ctx, next) })
-				nextProbeTimer.Reset(maxSearchDelay)
+		case reply = <-replies:
+			pendingCount--
+		case <-time.After(delay):
+			s.searchDelay.Store(int64(min(max(2*delay, spareInterval), maxSearchDelay)))
+		}
+		switch isLate := errors.Is(reply.err, errProbeLate); {
+		case ctx.Err() != nil || isLate && hasCurrentAnswered:
+			return nil, false
+		case isLate && startedCount == len(s.spares):
+			return best, false
+		case isLate:
+		case reply.err == nil && startedCount == 0 || outcome.IsOverload(reply.err) && !hasCurrentFailed:
+			// The clients of an overloaded server would only overload the next one.
+			return nil, false
+		case reply.spare == nil:
+			if hasCurrentAnswered, hasCurrentFailed = reply.err == nil, reply.err != nil; pendingCount > 0 {
+				continue
 			}
-		case reply := <-replies:
-			switch replyCount++; {
-			case reply.spare == nil && (reply.err == nil && startedCount == 0 || outcome.IsOverload(reply.err)):
-				// The clients of an overloaded server would only overload the next one.
-				return nil, false
-			case reply.spare == nil && reply.err == nil:
-				if hasCurrentAnswered = true; replyCount <= startedCount {
-					continue
-				}
-			case reply.spare == nil:
-				hasCurrentFailed = true
-			case reply.err != nil:
-				s.lastErr.Store(&reply.err)
-			case current.cluster.acceptID(reply.link.clusterID):
-				return reply.spare, !hasCurrentFailed
-			default:
-				s.lastErr.Store(new(current.cluster.newMismatchError(reply.link.address, reply.link.clusterID)))
-				if spareCounts[reply.link.clusterID]++; spareCounts[reply.link.clusterID] > len(s.spares)/2 {
-					best = reply.spare
-				}
+		case reply.err != nil:
+			s.lastErr.Store(&reply.err)
+		case current.cluster.acceptID(reply.link.clusterID):
+			return reply.spare, !hasCurrentFailed
+		default:
+			s.lastErr.Store(new(current.cluster.newMismatchError(reply.link.address, reply.link.clusterID)))
+			if spareCounts[reply.link.clusterID]++; spareCounts[reply.link.clusterID] > len(s.spares)/2 {
+				best = reply.spare
 			}
-			nextProbeTimer.Reset(0)
+		}
+		if next := s.spares[0]; startedCount < len(s.spares) {
+			startedCount, pendingCount, s.spares = startedCount+1, pendingCount+1, append(s.spares[1:], next)
+			probes.Go(func() { replies <- s.probeSpare(clientCtx, ctx, next) })
 		}
 	}
 	if hasCurrentAnswered {
@@ -239,14 +237,13 @@ func (s *selector) probeSpare(clientCtx, searchCtx context.Context, target *spar
 
 // probeOrOpenLink probes l, or a new link if l is nil or broken. It returns the link unless it has closed it.
 func (s *selector) probeOrOpenLink(ctx context.Context, l *link, address string) (_ *link, err error) {
-	isNew, timeout := l == nil, probeTimeout
+	isNew := l == nil
 	if isNew {
 		if l, err = newLink(address, s.buildCredentials()); err != nil {
 			return nil, err
 		}
-		timeout = connectTimeout
 	}
-	if err = l.sendProbe(ctx, timeout); err == nil || outcome.IsOverload(err) {
+	if err = l.sendProbe(ctx, probeTimeout); err == nil || outcome.IsOverload(err) {
 		return l, err
 	}
 	if l.channel.Close(); l.isBroken.Load() && !isNew {
@@ -266,8 +263,8 @@ func (s *selector) closeSpares() {
 	}
 }
 
-// compareLinks reports whether candidate wins every round, and the lower latency of the last round.
-func compareLinks(ctx context.Context, current, candidate *link) (isFaster bool, latency time.Duration) {
+// isClearlyFaster reports whether candidate wins every round.
+func isClearlyFaster(ctx context.Context, candidate, current *link) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for range winningRoundCount {
@@ -279,12 +276,11 @@ func compareLinks(ctx context.Context, current, candidate *link) (isFaster bool,
 			}
 			endRound()
 		}()
-		err := candidate.sendProbe(roundCtx, probeTimeout)
-		if latency = readClock() - startTime; err != nil || !sleepUnlessDone(roundCtx, latency+latencyMargin) {
-			return false, latency
+		if candidate.sendProbe(roundCtx, probeTimeout) != nil || !sleepUnlessDone(roundCtx, readClock()-startTime+latencyMargin) {
+			return false
 		}
 	}
-	return true, latency
+	return true
 }
 
 // sendProbe returns nil if the server answers a call that needs a read barrier. An auth error follows the barrier, so the
@@ -310,10 +306,10 @@ func (l *link) sendProbe(ctx context.Context, timeout time.Duration) (err error)
 
 // drainAndClose lets the requests on a link that the client has left finish, because a write that is canceled has an
 // unknown outcome. It gives up on a silent server. One that shuts down accepts no probe, and gRPC's pings bound that wait.
-func (l *link) drainAndClose(ctx context.Context) {
+func (l *link) drainAndClose(ctx context.Context, timeout time.Duration) {
 	defer l.channel.Close()
 	for isWorking := true; isWorking && l.callCount.Load() > 0; {
-		err := l.sendProbe(ctx, silenceTimeout)
-		isWorking = outcome.Classify(err) != outcome.Unknown && sleepUnlessDone(ctx, maxSearchDelay)
+		err := l.sendProbe(ctx, timeout)
+		isWorking = outcome.Classify(err) != outcome.Unknown && sleepUnlessDone(ctx, silenceTimeout/2)
 	}
 }

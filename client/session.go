@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 // A session's schedule, as fractions of the TTL since it sent the last acknowledged grant or renewal.
@@ -36,6 +40,8 @@ type Session struct {
 	renewalSendTime atomic.Int64
 	ctx             context.Context
 	cancel          context.CancelCauseFunc
+	// renewalStream is nil or open, and belongs to the goroutine of maintainLease.
+	renewalStream etcdserverpb.Lease_LeaseKeepAliveClient
 	// finished is closed after revokeErr is set.
 	finished  chan struct{}
 	revokeErr error
@@ -145,17 +151,26 @@ func (s *Session) maintainLease() {
 	close(s.finished)
 }
 
-func (s *Session) sendRenewal(ctx context.Context, l *link) error {
-	stream, err := etcdserverpb.NewLeaseClient(l).LeaseKeepAlive(ctx)
-	if err != nil {
-		return err
+// sendRenewal keeps its stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all other calls.
+func (s *Session) sendRenewal(ctx context.Context, l *link) (err error) {
+	if s.renewalStream == nil {
+		callMetadata, _ := metadata.FromOutgoingContext(ctx)
+		streamCtx, cancel := joinContexts(metadata.NewOutgoingContext(s.ctx, callMetadata), l.ctx)
+		if s.renewalStream, err = etcdserverpb.NewLeaseClient(l).LeaseKeepAlive(streamCtx); err != nil {
+			cancel(nil)
+			return err
+		}
+		context.AfterFunc(s.renewalStream.Context(), func() { cancel(nil) })
 	}
 	sendTime := readClock()
 	// Recv reports the cause of a failed Send.
-	_ = stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
-	response, err := stream.Recv()
+	_ = s.renewalStream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
+	response, err := s.renewalStream.Recv()
 	switch s.checkDeadline(); {
 	case err != nil:
+		if s.renewalStream = nil; errors.Is(err, io.EOF) || status.Code(err) == codes.Canceled {
+			return status.Error(codes.Unavailable, "the renewal stream has ended")
+		}
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
 	default:

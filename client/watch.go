@@ -138,11 +138,11 @@ func (w *watcher) handleResponse(response *etcdserverpb.WatchResponse) (isDone b
 func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient, responseSignal <-chan struct{}, links *selector) {
 	request := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{ProgressRequest: &etcdserverpb.WatchProgressRequest{}}}
 	// A server ignores the request of a watch that is catching up, so it is repeated at a growing interval.
-	for delay := links.getSearchDelay(); stream.Send(request) == nil && sleepUnlessDone(ctx, delay); {
+	for delay := links.getRequestDelay(); stream.Send(request) == nil && sleepUnlessDone(ctx, delay); {
 		select {
 		case <-responseSignal:
 			sleepUnlessDone(ctx, progressInterval-delay)
-			delay = links.getSearchDelay()
+			delay = links.getRequestDelay()
 		default:
 			links.requestSearch()
 			delay = min(2*delay, progressInterval)

@@ -104,8 +104,10 @@ def test_client_discards_former_cluster_and_reloads_certificates(deployment: Dep
 
 def test_lock_ends_without_renewals(deployment: Deployment) -> None:
     replica = deployment.start_replica()
-    with quorate.Client(f" HTTP://{deployment.address}/\r\n", ttl=2, request_timeout=TIMEOUT) as client:
+    with quorate.Client(f" HTTP://{deployment.address}/\r\n", ttl=4, request_timeout=TIMEOUT) as client:
         lock = client.acquire_lock("job")
+        first_expiry = time.monotonic() + lock.get_remaining_ttl()
+        wait_until(lambda: time.monotonic() + lock.get_remaining_ttl() > first_expiry + 1)
         replica.send_signal(signal.SIGSTOP)
         assert lock.wait_until_ended(TIMEOUT)
         replica.send_signal(signal.SIGCONT)
@@ -139,6 +141,8 @@ def test_forked_child_neither_uses_nor_closes_client(deployment: Deployment, mon
             child.setattr(os, "getpid", lambda: 0)
             with pytest.raises(quorate.QuorateError, match="before a fork"):
                 client.get_key("key")
+            with pytest.raises(quorate.QuorateError, match="was forked"):
+                quorate.Client(deployment.address)
             lock.close()
             client.close()
         assert lock.commit_operations().succeeded

@@ -81,7 +81,7 @@ class Connection:
     def retry_attempts(self, context: Context, send_attempt: Callable[[Link, Metadata], _Result], is_repeatable: bool = True) -> _Result:
         """Try again after a transient error. Unless is_repeatable, stop after the first attempt that may have been executed."""
         if self.is_inherited():
-            raise QuorateError("the Client was created before a fork, expected one Client for each process")
+            raise QuorateError("the Client was created before a fork: use the start method spawn, and one Client for each process")
         delay, last_failure = MIN_RETRY_DELAY, ""
         while not (cause := context.get_cause()):
             link = self.selector.current

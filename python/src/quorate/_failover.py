@@ -7,7 +7,7 @@ import functools
 import math
 import random
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent import futures
 
 from ._context import Context, read_clock, start_thread
@@ -16,13 +16,12 @@ from ._outcome import is_overload, may_be_executed
 from .errors import ClusterChangedError, RequestError
 
 _MIN_SEARCH_DELAY = 0.03
-_MAX_SEARCH_DELAY = 0.25
-_LATENCY_FACTOR = 4
-_SEARCH_DELAY_LIFETIME = 5.0
+_SPARE_INTERVAL = 0.5
+_MAX_SEARCH_DELAY = 2.0
+_SEARCH_DELAY_HALF_LIFE = 2.0
 _LATENCY_MARGIN = 0.01
 _WINNING_ROUND_COUNT = 3
-_PROBE_TIMEOUT = 2.0
-_CONNECT_TIMEOUT = 5.0
+_PROBE_TIMEOUT = 5.0
 _SILENCE_TIMEOUT = 0.5
 _MIN_SPARE_COUNT = 4
 
@@ -45,7 +44,7 @@ class Selector:
         self._spare_addresses = random.SystemRandom().sample(addresses, len(addresses)) * copy_count
         self._spares: dict[int, Link] = {}
         self._next_index = 0
-        self._latency, self._comparison_time = 0.0, 0.0
+        self._raised_delay, self._raise_time = 0.0, 0.0
         self._search_requested = threading.Event()
         self.last_failure = "no endpoint has answered"
         self.current = open_link(addresses[0])
@@ -56,15 +55,24 @@ class Selector:
     def request_search(self) -> None:
         self._search_requested.set()
 
-    def get_search_delay(self) -> float:
-        if read_clock() > self._comparison_time + _SEARCH_DELAY_LIFETIME:
-            return _MIN_SEARCH_DELAY
-        return min(max(_LATENCY_FACTOR * self._latency, _MIN_SEARCH_DELAY), _MAX_SEARCH_DELAY)
+    def get_request_delay(self) -> float:
+        """Return the time after which a request is late."""
+        return min(self._get_search_delay(), _SPARE_INTERVAL)
+
+    def _get_search_delay(self) -> float:
+        return max(self._raised_delay * math.pow(0.5, (read_clock() - self._raise_time) / _SEARCH_DELAY_HALF_LIFE), _MIN_SEARCH_DELAY)
+
+    def _wait_for_probes(self, probes: Iterable[_Probe], min_delay: float) -> set[_Probe]:
+        """Return the first probes to end, or none if all are late."""
+        delay = max(self._get_search_delay(), min_delay)
+        if not (ended := futures.wait(probes, delay, futures.FIRST_COMPLETED).done):
+            self._raised_delay, self._raise_time = min(max(2 * delay, _SPARE_INTERVAL), _MAX_SEARCH_DELAY), read_clock()
+        return ended
 
     def generate_delays(self) -> Iterator[float]:
         """Yield the times for which a request waits, and request a search after each."""
         while True:
-            yield self.get_search_delay()
+            yield self.get_request_delay()
             self.request_search()
 
     def _run_searches(self) -> None:
@@ -79,24 +87,28 @@ class Selector:
 
     def _find_better_link(self) -> Link | None:
         """Return a link of another cluster only if the client's own has not answered, and the other has a majority of the spares."""
-        cluster, deadline = self.current.cluster, read_clock() + _PROBE_TIMEOUT
-        current_probe = self.current.start_probe(_PROBE_TIMEOUT)
-        futures.wait([current_probe], self.get_search_delay())
+        cluster, current_probe = self.current.cluster, self.current.start_probe(_PROBE_TIMEOUT)
+        self._wait_for_probes([current_probe], 0)
         if _has_answer(current_probe):
             return None
         pending: dict[_Probe, Link] = {}
         spare_counts: collections.Counter[int] = collections.Counter()
         best, remaining_count = None, len(self._spare_addresses)
-        while (pending or remaining_count) and read_clock() < deadline:
+        while pending or remaining_count:
             if remaining_count:
                 remaining_count -= 1
                 pending.update([self._probe_next_spare()])
-            for probe in futures.wait(pending, _MAX_SEARCH_DELAY, futures.FIRST_COMPLETED).done:
+            ended = self._wait_for_probes(pending, _SPARE_INTERVAL)
+            has_current_failed = current_probe.done() and not _has_answer(current_probe)
+            if not ended and (not remaining_count or _has_answer(current_probe)):
+                break
+            for probe in ended:
                 link = pending.pop(probe)
                 if error := probe.result():
                     self.last_failure = error.message
+                    if is_overload(error) and not has_current_failed:
+                        return None
                 elif cluster.accept_id(cluster_id := link.cluster_id or 0):
-                    has_current_failed = current_probe.done() and not _has_answer(current_probe)
                     return link if has_current_failed or self._is_faster(link) else None
                 else:
                     self.last_failure = cluster.describe_mismatch(link.address, cluster_id)
@@ -111,7 +123,7 @@ class Selector:
             start_thread(link.close)
         if not link or link.is_broken:
             link = self._spares[index] = self._open_link(self._spare_addresses[index])
-        probe = link.start_probe(_CONNECT_TIMEOUT if link.cluster_id is None else _PROBE_TIMEOUT)
+        probe = link.start_probe(_PROBE_TIMEOUT)
         probe.add_done_callback(functools.partial(self._discard_failed_spare, link))
         return probe, link
 
@@ -125,8 +137,7 @@ class Selector:
             current_probe, probe = self.current.start_probe(_PROBE_TIMEOUT), candidate.start_probe(_PROBE_TIMEOUT)
             if probe.result():
                 return False
-            self._latency, self._comparison_time = read_clock() - start_time, start_time
-            futures.wait([current_probe], self._latency + _LATENCY_MARGIN)
+            futures.wait([current_probe], read_clock() - start_time + _LATENCY_MARGIN)
             if _has_answer(current_probe):
                 return False
         return True
@@ -146,7 +157,7 @@ class Selector:
     def _drain_link(self, link: Link) -> None:
         """Let the requests finish unless the server is silent, because a write that is canceled has an unknown outcome."""
         while link.calls:
-            error = link.start_probe(_SILENCE_TIMEOUT).result()
-            if (error and may_be_executed(error)) or not self._context.sleep_unless_ended(_MAX_SEARCH_DELAY):
+            error = link.start_probe(max(_SILENCE_TIMEOUT, self._get_search_delay())).result()
+            if (error and may_be_executed(error)) or not self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
                 break
         link.close()

@@ -18,7 +18,7 @@ from .errors import RequestError
 
 RANGE_METHOD = "/etcdserverpb.KV/Range"
 
-Response = TypeVar("Response", pb.HeaderResponse, pb.RangeResponse, pb.TxnResponse, pb.LeaseResponse, pb.LoginResponse)
+Response = TypeVar("Response", pb.HeaderResponse, pb.RangeResponse, pb.TxnResponse, pb.LeaseResponse, pb.LoginResponse, pb.WatchResponse)
 Metadata = Sequence[tuple[str, str]]
 
 _CHANNEL_OPTIONS = (
@@ -107,9 +107,11 @@ class Link:
                     self._check_cluster_id(response.header)
                     return response
 
-    def stream_watch(self, context: Context, requests: Iterator[pb.WatchRequest], metadata: Metadata) -> Iterator[pb.WatchResponse]:
+    def open_stream(
+        self, context: Context, method: str, requests: Iterator[Message], response_type: type[Response], metadata: Metadata
+    ) -> Iterator[Response]:
         def start_call() -> grpc.Future:
-            stub = self._channel.stream_stream("/etcdserverpb.Watch/Watch", _serialize_message, pb.WatchResponse.FromString)
+            stub = self._channel.stream_stream(method, _serialize_message, response_type.FromString)
             return stub(requests, context.get_timeout(), metadata)
 
         with self._track_call(context, start_call) as call:

@@ -34,7 +34,8 @@ class Watcher:
             metadata = [*metadata, ("hasleader", "true"), *([] if self.needs_progress else [("quorate-low-latency", "true")])]
             answered, is_created = threading.Event(), False
             with Context(context, link.use_context) as stream_context:
-                for response in link.stream_watch(stream_context, self._generate_requests(stream_context, answered), metadata):
+                requests = self._generate_requests(stream_context, answered)
+                for response in link.open_stream(stream_context, "/etcdserverpb.Watch/Watch", requests, pb.WatchResponse, metadata):
                     _raise_if_canceled(response)
                     # A progress notice that precedes the creation says nothing about this watch.
                     if not is_created:
@@ -52,13 +53,13 @@ class Watcher:
         creation = pb.WatchCreation(key=self.key, range_end=self.range_end, start_revision=self.revision, progress_notify=True)
         yield pb.WatchRequest(creation=creation)
         selector = self.connection.selector
-        delay = selector.get_search_delay()
+        delay = selector.get_request_delay()
         while self.needs_progress and not context.get_cause():
             yield pb.WatchRequest(progress=pb.Empty())
             if answered.wait(delay):
                 context.sleep_unless_ended(PROGRESS_INTERVAL)
                 answered.clear()
-                delay = selector.get_search_delay()
+                delay = selector.get_request_delay()
             else:
                 selector.request_search()
                 delay = min(2 * delay, PROGRESS_INTERVAL)

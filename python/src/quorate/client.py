@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import math
 import os
 import random
@@ -47,6 +48,12 @@ _MAX_WITHDRAWAL_WAIT = 1.0
 _AnySession = TypeVar("_AnySession", bound=Session)
 
 
+@functools.cache
+def _get_first_process_id() -> int:
+    """A fork inherits the cached result, as it inherits the state of grpcio."""
+    return os.getpid()
+
+
 class Client:
     """A connection to a cluster. Threads may share it, but processes may not. All times are in seconds."""
 
@@ -81,6 +88,10 @@ class Client:
         addresses, is_https = parse_endpoints(endpoints)
         tls_files = TLSFiles(ca_file, cert_file, key_file) if is_https or ca_file or cert_file or key_file else None
         login = pb.LoginRequest(name=username, password=password)
+        if _get_first_process_id() != os.getpid():
+            raise QuorateError(
+                "this process was forked after its parent had created a Client, and grpcio would hang: use the start method spawn"
+            )
         self._ttl, self._request_timeout = math.ceil(ttl), request_timeout
         self._owner = owner or f"{socket.gethostname()} pid {os.getpid()}"
         self._mutex = threading.Lock()

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import math
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 from . import _etcd_pb2 as pb
@@ -22,6 +23,8 @@ _POLL_FRACTION = 0.02
 # It bounds the wait of close. The revocation continues until the Client is closed.
 _RELEASE_TIMEOUT = 5.0
 
+_LEASE_SERVICE = "/etcdserverpb.Lease/"
+
 _Self = TypeVar("_Self", bound="Session")
 
 
@@ -30,9 +33,14 @@ class Session:
 
     def __init__(self, connection: Connection, context: Context, ttl: int) -> None:
         """Use Client.open_session."""
-        self._connection = connection
+
+        def send_grant(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
+            send_time, request, delays = read_clock(), pb.GrantRequest(ttl=ttl), connection.selector.generate_delays()
+            response = link.call_method(context, _LEASE_SERVICE + "LeaseGrant", request, pb.LeaseResponse, metadata, delays)
+            return response, send_time, link.cluster
+
         # The lease of an unanswered attempt has no keys, and expires.
-        response, self._send_time, self._cluster = self._call_lease_method(context, "LeaseGrant", pb.GrantRequest(ttl=ttl))
+        response, self._send_time, self._cluster = connection.retry_attempts(context, send_grant)
         #: Keys that are written with it end with the session.
         self.lease_id: int = response.lease_id
         self._ttl = response.ttl
@@ -89,27 +97,32 @@ class Session:
             pass
 
     def _maintain_lease(self) -> None:
-        request = pb.LeaseRequest(lease_id=self.lease_id)
         while not self.wait_until_ended(max(self._get_time_until(_RENEW_FRACTION), _POLL_FRACTION * self._ttl)):
-            # After any error, the loop tries again until the deadline. A stream of one request is a unary call on the wire.
+            # After any error, the loop tries again until the deadline.
             with contextlib.suppress(QuorateError):
-                response, send_time, _ = self._call_lease_method(self._context, "LeaseKeepAlive", request)
-                if not self.is_valid() or response.ttl <= 0:
-                    self._context.cancel(LeaseEndedError("the lease expired or was revoked"))
-                else:
-                    self._send_time = send_time
+                self._connection.retry_attempts(self._context, self._renew_on_stream)
         # After an error, the lease has ended or expires by itself.
         with contextlib.suppress(QuorateError):
-            self._call_lease_method(self._cluster.context, "LeaseRevoke", request)
+            request = pb.LeaseRequest(lease_id=self.lease_id)
+            self._connection.send_request(self._cluster.context, _LEASE_SERVICE + "LeaseRevoke", request, pb.HeaderResponse)
 
-    def _call_lease_method(
-        self, context: Context, name: str, request: pb.GrantRequest | pb.LeaseRequest
-    ) -> tuple[pb.LeaseResponse, float, Cluster]:
-        """Return the response, and the send time and the cluster of the attempt that got it."""
+    def _renew_on_stream(self, link: Link, metadata: Metadata) -> None:
+        """Use one stream. An overloaded server limits the streams of a connection, and a new one would wait behind all other calls."""
+        acknowledged, send_time = threading.Event(), 0.0
 
-        def send_attempt(link: Link, metadata: Metadata) -> tuple[pb.LeaseResponse, float, Cluster]:
-            send_time, delays = read_clock(), self._connection.selector.generate_delays()
-            response = link.call_method(context, "/etcdserverpb.Lease/" + name, request, pb.LeaseResponse, metadata, delays)
-            return response, send_time, link.cluster
+        def generate_requests() -> Iterator[pb.LeaseRequest]:
+            nonlocal send_time
+            while context.sleep_unless_ended(self._get_time_until(_RENEW_FRACTION)):
+                acknowledged.clear()
+                send_time, delays = read_clock(), self._connection.selector.generate_delays()
+                yield pb.LeaseRequest(lease_id=self.lease_id)
+                while not acknowledged.wait(next(delays)) and not context.get_cause():
+                    pass
 
-        return self._connection.retry_attempts(context, send_attempt)
+        with Context(self._context, link.use_context) as context:
+            for response in link.open_stream(context, _LEASE_SERVICE + "LeaseKeepAlive", generate_requests(), pb.LeaseResponse, metadata):
+                if not self.is_valid() or response.ttl <= 0:
+                    self._context.cancel(LeaseEndedError("the lease expired or was revoked"))
+                    return
+                self._send_time = send_time
+                acknowledged.set()
