@@ -189,6 +189,25 @@ func TestLibraryLeavesSlowServer(t *testing.T) {
 	}
 }
 
+// The handshakes of all clients would keep an overloaded cluster from recovering.
+func TestLibraryOpensFewConnectionsWhileClusterIsStalled(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	backend := newBackends(c)[0]
+	f := newLibraryFixture(t, cluster.StartBalancer(t, backend))
+	testutil.RequireResult(f.stock.Get(f.ctx, "key"))(t)
+	testutil.RequireResult(f.store.Get(f.ctx, "key"))(t)
+	c.Replicas[0].Pause()
+	backend.ConnectionCount.Store(0)
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	_, err := f.store.Get(ctx, "key")
+	requireErrorIs(t, err, context.DeadlineExceeded)
+	if connectionCount := backend.ConnectionCount.Load(); connectionCount > 3 {
+		t.Errorf("the client opened %d connections in a second, expected at most 3", connectionCount)
+	}
+}
+
 func TestCommandsContinueAfterCARotation(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})

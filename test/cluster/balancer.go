@@ -17,7 +17,8 @@ type Backend struct {
 	// ResponseDelay is the time.Duration for which each read from the server is held.
 	ResponseDelay atomic.Int64
 	// ResponseBytes counts what the server has sent.
-	ResponseBytes atomic.Int64
+	ResponseBytes   atomic.Int64
+	ConnectionCount atomic.Int64
 }
 
 // StartBalancer returns the address of a TCP load balancer that assigns connections in turn, without health checks.
@@ -38,6 +39,7 @@ func StartBalancer(t testing.TB, backends ...*Backend) string {
 
 func (b *Backend) relayConnection(ctx context.Context, clientSocket net.Conn) {
 	defer clientSocket.Close()
+	b.ConnectionCount.Add(1)
 	serverSocket, err := net.Dial("tcp", b.Address)
 	if err != nil {
 		return
