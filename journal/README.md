@@ -51,6 +51,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
+| | [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |

@@ -4,7 +4,7 @@
 replica took its lock after the client had retried elsewhere and released it, 20 of 20 times.
 
 **Decision.** The first proxy numbers its writes in a replicated session, and apply executes only the next number.
-docs/proxy.md has the rules. `test/sessionsim` runs the production `Session` against two state machines: 10,000 seeds
+docs/proxy.md has the rules. The first simulation, which [another](proxy-simulation.md) has replaced, ran the production `Session` against two state machines: 10,000 seeds
 (1.2 million writes) pass, and each of nine mutations fails within the default 300. The Raft core, the replica's batch handler
 and the rack proxy are not in that simulation; `test/proxy` and the fault suite cover them with real processes.
 

@@ -2,7 +2,10 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"sync"
+	"time"
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/batchrpc"
@@ -16,6 +19,35 @@ var fetchMethod = &method{path: batchrpc.FetchMethod, isIndependent: true, conve
 	}
 	return outcome.ErrResponseLost
 }}
+
+// ticketLifetime is at least the time for which a replica keeps a response.
+const ticketLifetime = 10 * time.Second
+
+// ticketSources remembers the link on which each ticket arrived, because the writes may have moved before its fetch.
+type ticketSources struct {
+	mutex sync.Mutex
+	// current becomes previous at rotationTime, which drops the tickets that nobody has fetched.
+	current, previous map[string]*link
+	rotationTime      time.Duration
+}
+
+func (s *ticketSources) recordTicket(batch *rpc.Batch, ticket []byte, source batchrpc.Upstream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := batch.GetPollTime(); now >= s.rotationTime {
+		s.current, s.previous, s.rotationTime = map[string]*link{}, s.current, now+ticketLifetime
+	}
+	s.current[string(ticket)] = source.(*link)
+}
+
+// takeLink returns a link that the caller must release, or nil.
+func (s *ticketSources) takeLink(ticket []byte) *link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	source := cmp.Or(s.current[string(ticket)], s.previous[string(ticket)])
+	delete(s.current, string(ticket))
+	return source.acquireReference()
+}
 
 // RetainOutcome implements batchrpc.WriteHandler.
 func (c *forwardedCall) RetainOutcome(retained *batchrpc.RetainedOutcome) {

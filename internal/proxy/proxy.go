@@ -79,6 +79,7 @@ type Proxy struct {
 	reads      []*lane
 	writes     *lane
 	renewals   batchrpc.Channel
+	tickets    ticketSources
 	session    *batchrpc.Session
 	identity   *lentIdentity
 	methods    methodCache
@@ -121,6 +122,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	}
 	p.writes, p.renewals.OnLateRequests = newLane(maxWaitingCost*options.CoreCount, p.routing), p.routing
 	p.dedicatedCalls.limit, p.renewalCalls.limit = maxUnqueuedCost*options.CoreCount, maxUnqueuedCost*options.CoreCount
+	p.writes.channel.OnTicket = p.tickets.recordTicket
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: drawRandom,
 	})

@@ -20,8 +20,8 @@ const unmonitoredTimeout = 500 * time.Millisecond
 type routing struct {
 	proxy    *Proxy
 	executor rpc.Executor
-	// active carries the reads, the feed and the dedicated streams. Any goroutine may load these two, which may be nil.
-	active, writes atomic.Pointer[upstreamLinks]
+	// active carries the reads, the feed and the dedicated streams. Any goroutine may load it. It may be nil.
+	active atomic.Pointer[upstreamLinks]
 
 	// Only tasks of executor use the remaining fields.
 	router *route.Router
@@ -112,7 +112,6 @@ func convertLink(l *link) batchrpc.Upstream {
 func (r *routing) connectLanes(batch *rpc.Batch) {
 	p, routes := r.proxy, r.router.Routes
 	active, standby, writes := r.linksByUpstream[routes.Active], r.linksByUpstream[routes.Standby], r.linksByUpstream[routes.Writes]
-	r.writes.Store(writes)
 	if previous := r.active.Swap(active); active != previous && active != nil {
 		p.options.Logger.Info("using upstream", "endpoint", routes.Active.Address, "reason", routes.Reason)
 		p.connectionCount.Add(1)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"sync/atomic"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
 )
@@ -66,7 +67,11 @@ func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.M
 		c.failCall(batch, err)
 		return nil, nil
 	case c.method == fetchMethod:
-		l = c.proxy.getWriteLink(c.proxy.routing.writes.Load()).acquireReference()
+		if l = c.proxy.tickets.takeLink(c.request); l == nil {
+			c.streamCount++
+			c.failAttempt(batch, outcome.ErrResponseLost)
+			return nil, nil
+		}
 	default:
 		l = c.proxy.acquireActiveLink(batch.GetShardIndex())
 	}

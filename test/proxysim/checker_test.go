@@ -20,6 +20,7 @@ import (
 
 const (
 	serializableKind = "serializable range"
+	streamKind       = "range stream"
 	// minOutageTimeout is below the 5 s without an upstream after which a proxy fails its calls.
 	minOutageTimeout = 4 * time.Second
 	// maxLatency covers an election, a failover in each tier, and two pauses of the host proxy.
@@ -34,7 +35,7 @@ type history struct {
 	leaseEpoch int
 	// sessionEndTime is when apply last reported an ended session. Until outageExcuseTime, a proxy may have had no upstream for minOutageTimeout.
 	sessionEndTime, outageExcuseTime time.Duration
-	// Until latencyExcuseTime, the cluster may be overloaded or have no quorum.
+	// Until latencyExcuseTime, a host may have no healthy path with spare capacity.
 	latencyExcuseTime time.Duration
 }
 
@@ -106,6 +107,10 @@ func (w *world) recordCancellation(c *call) {
 func (w *world) recordResult(c *call, response []byte, err error) {
 	if c.hasEnded {
 		return
+	}
+	if c.kind == streamKind && response != nil {
+		// A stream that has started ends with its connection. This one has only one message.
+		err = nil
 	}
 	c.hasEnded, c.firstLaterIndex, c.err = true, len(w.calls), err
 	w.traceEvent("%v returns %v", c, err)

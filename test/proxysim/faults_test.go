@@ -27,7 +27,13 @@ var longFaults = []fault{
 	{"delay", 8 * time.Second, func(w *world, _ time.Duration) func() {
 		return replaceValue(&w.pickMachine().delay, 50*time.Millisecond)
 	}},
-	{"loss", 8 * time.Second, func(w *world, _ time.Duration) func() { return replaceValue(&w.pickMachine().lossPercent, 3) }},
+	{"loss", 8 * time.Second, func(w *world, duration time.Duration) func() {
+		target := w.pickMachine()
+		if target == w.hosts[0].machine {
+			w.latencyExcuseTime = w.now + duration
+		}
+		return replaceValue(&target.lossPercent, 3)
+	}},
 	{"narrow link", 8 * time.Second, func(w *world, duration time.Duration) func() {
 		target := w.pickMachine()
 		target.bytesPerSecond, target.rateLimitEndTime = pickRandom(w, 100_000, 1_000_000), w.now+duration

@@ -85,7 +85,7 @@ func (k *worker) startRead(timeout time.Duration) *call {
 	kind, path, request := "range", pb.KV_Range_FullMethodName, proto.Message(list)
 	switch k.world.random.IntN(10) {
 	case 0:
-		kind, path = "range stream", pb.KV_RangeStream_FullMethodName
+		kind, path = streamKind, pb.KV_RangeStream_FullMethodName
 	case 1:
 		kind, path, request = "lease query", pb.Lease_LeaseTimeToLive_FullMethodName, &pb.LeaseTimeToLiveRequest{ID: 1}
 	case 2:

@@ -31,6 +31,8 @@ type Upstream interface {
 type Channel struct {
 	// OnLateRequests, if not nil, is deferred when Statistics.IsStalled becomes true, and at intervals while requests are late.
 	OnLateRequests rpc.Flusher
+	// OnTicket, if not nil, precedes the FormSeparate of a write, with the lock held. Only source can redeem ticket.
+	OnTicket func(batch *rpc.Batch, ticket []byte, source Upstream)
 
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex    sync.Mutex

@@ -145,6 +145,9 @@ func (s *channelStream) matchResponsesLocked(batch *rpc.Batch, message []byte) e
 		if s.pacer.isSampled(s.decoder.requestID) {
 			s.pacer.finishSample(batch.ReadClock())
 		}
+		if response.Form == FormSeparate && s.channel.OnTicket != nil {
+			s.channel.OnTicket(batch, response.Body, s.upstream)
+		}
 		// A standby's refusal must not fail a request that its upstream will answer.
 		if request.origin != nil && response.Form <= FormKeyValue {
 			request = request.origin.findRequestLocked(request.originID)

@@ -1,0 +1,30 @@
+# A simulation of the proxies
+
+**Problem.** Five wrong answers of `5c152d4` were in the proxy's call path and session handling. The simulation of that time ran only `batchrpc.Session`,
+without restores or pauses, and the fault suite reached none of them.
+
+**Decision.** `test/proxysim` runs whole proxies on one goroutine. Nearly every function of a proxy already takes a `Batch`, so the batch supplies the clock and
+the scheduler. Only dialing and randomness needed further seams.
+
+| Rejected | Reason |
+|---|---|
+| `testing/synctest` | It fakes time but not the order of goroutines, so a seed would not replay |
+| Real replicas from `test/sim` | Package `api` starts goroutines and reads the clock. The model can also reorder responses far more often than a replica does |
+
+Not simulated: package `api`, HTTP/2 flow control, a poller's limit of turns per iteration, auth, the lock service, member discovery, responses of over one chunk, and unnumbered writes.
+
+## What it found
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 6 of 100 | With two cores, a read passed a put whose cancellation was unread in the other poller's socket | Calls wait unless all pollers have read their sockets in the last 50 ms. An exact order would cost each batch a wake-up of every poller, and gRPC clients send a cancellation asynchronously anyway. The checker allows that delay between connections, and none within one |
+| 1 of 600 | "Unknown session" for a later write overtook an earlier write's response, which then failed with an unknown outcome | Earlier writes wait for their own responses |
+| 3 of 1,500 | That fix stopped all writes for good: a canceled write of the ended session counted as an unnumbered one | One more condition |
+| 2 of 600 | A write's separate response stayed on a cut-off replica, and was lost if that one died | A no-op copy requests a new ticket from any replica |
+| 3 of 1,000 | Calls stayed for 3 to 5 s on an upstream that froze after it had lost its role or one of its connections | It is still compared with the others. Once disconnected, its calls move after 500 ms |
+| 3 of 3,000 | With 50 ms of delay on the leader, fetches followed the current write route to a replica without their ticket | A fetch uses the link that delivered its ticket |
+
+Two checks were wrong at first. A `RangeStream` that has started may fail with its connection. And a limit of 3 s on a call does not hold while the host's
+own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 and 3.1 s, with 200 ms per lost frame and several ended sessions.
+
+Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
