@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"quorate/internal/transport/wire"
 )
@@ -13,7 +14,10 @@ import (
 //
 //	flags (1 byte) | [wire.WriteNumber] | kind or condition | [name] | [credential version] | request, or [key] [value] [lease]
 //
-// A name or key is the length of the prefix that it shares with the previous one (varint), and its other bytes.
+// A name or key is the lengths of the prefix and the suffix that it shares with the previous one, and its other bytes:
+//
+//	2 × prefix length, plus 1 with a suffix (varint) | [suffix length (varint)] | other bytes
+//
 // Those, the value and the request each follow their length (varint). A lease ID has 8 bytes.
 const (
 	hasNumberFlag = 1 << iota
@@ -125,17 +129,24 @@ func (p *Packer) appendRequest(buffer []byte, c *command) (_ []byte, flags byte)
 }
 
 func appendDifference(buffer, previous, next []byte) []byte {
-	sharedBytes, maxBytes := 0, min(len(previous), len(next))
-	for ; sharedBytes+8 <= maxBytes; sharedBytes += 8 {
-		if difference := binary.LittleEndian.Uint64(previous[sharedBytes:]) ^ binary.LittleEndian.Uint64(next[sharedBytes:]); difference != 0 {
-			sharedBytes += bits.TrailingZeros64(difference) / 8
+	prefixBytes, maxBytes := 0, min(len(previous), len(next))
+	for ; prefixBytes+8 <= maxBytes; prefixBytes += 8 {
+		if difference := binary.LittleEndian.Uint64(previous[prefixBytes:]) ^ binary.LittleEndian.Uint64(next[prefixBytes:]); difference != 0 {
+			prefixBytes += bits.TrailingZeros64(difference) / 8
 			break
 		}
 	}
-	for sharedBytes < maxBytes && previous[sharedBytes] == next[sharedBytes] {
-		sharedBytes++
+	for prefixBytes < maxBytes && previous[prefixBytes] == next[prefixBytes] {
+		prefixBytes++
 	}
-	return appendWithLength(binary.AppendUvarint(buffer, uint64(sharedBytes)), next[sharedBytes:])
+	suffixBytes := 0
+	for suffixBytes < maxBytes-prefixBytes && previous[len(previous)-1-suffixBytes] == next[len(next)-1-suffixBytes] {
+		suffixBytes++
+	}
+	if buffer = binary.AppendUvarint(buffer, uint64(2*prefixBytes+min(suffixBytes, 1))); suffixBytes > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(suffixBytes))
+	}
+	return appendWithLength(buffer, next[prefixBytes:len(next)-suffixBytes])
 }
 
 func appendWithLength(buffer, value []byte) []byte {
@@ -226,10 +237,21 @@ func (u *Unpacker) readByte() (value byte) {
 
 // expandDifference is the inverse of appendDifference. It overwrites buffer, which previous may be.
 func (u *Unpacker) expandDifference(buffer, previous []byte) []byte {
-	sharedBytes, suffix := u.ReadVarint(), u.ReadBytes()
-	if sharedBytes > uint64(len(previous)) {
+	header, suffixBytes := u.ReadVarint(), uint64(0)
+	if header%2 == 1 {
+		suffixBytes = u.ReadVarint()
+	}
+	middle, previousBytes := u.ReadBytes(), uint64(len(previous))
+	if max(header/2, suffixBytes) > previousBytes {
 		u.IsMalformed = true
 		return buffer
 	}
-	return append(append(buffer[:0], previous[:sharedBytes]...), suffix...)
+	// The suffix moves first, because the other parts may overwrite it.
+	suffixOffset := int(header/2) + len(middle)
+	buffer = slices.Grow(buffer[:0], suffixOffset)[:suffixOffset]
+	if suffixBytes > 0 {
+		buffer = append(buffer, previous[previousBytes-suffixBytes:]...)
+	}
+	copy(buffer[copy(buffer, previous[:header/2]):], middle)
+	return buffer
 }

@@ -16,12 +16,12 @@ func buildLockCommands(t testing.TB) [][]byte {
 	const leaseID = 0x1122334455667788
 	m, number := newTestMachine(t), wire.WriteNumber{SessionID: 5, Secret: 0xaaaaaaaaaaaaaaaa, Sequence: 9, FirstUnanswered: 7}
 	m.RaiseVersion(Version3)
-	m.caller = auth.Identity{Name: "host-1", CredentialVersion: 4}
+	m.caller = auth.Identity{Name: "host-1.a", CredentialVersion: 4}
 	acquire, release := buildTxn(&pb.PutRequest{Key: []byte("lock/1"), Value: []byte("v"), Lease: leaseID}), buildTxn(&pb.DeleteRangeRequest{Key: []byte("lock/2")})
 	acquire.Compare, acquire.Failure = []*pb.Compare{{Key: []byte("lock/1"), Target: pb.Compare_CREATE}}, buildTxn(&pb.RangeRequest{Key: []byte("lock/1")}).Success
 	release.Compare = []*pb.Compare{{Key: []byte("lock/2"), Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: 300}}}
 	commands := [][]byte{append(AppendWriteNumber(nil, number), m.prepareCommand(acquire)...)}
-	m.caller.Name = "host-2"
+	m.caller.Name = "host-22.a"
 	number.Sequence++
 	return append(commands, append(AppendWriteNumber(nil, number), m.prepareCommand(release)...),
 		m.buildCommand(&pb.LeaseKeepAliveRequest{ID: leaseID}), m.buildCommand(&pb.PutRequest{Key: []byte("lock/2"), PrevKv: true}))
@@ -32,8 +32,8 @@ func TestPackedCommandsHaveFixedEncoding(t *testing.T) {
 	var packer Packer
 	commands := append(buildLockCommands(t), []byte{byte(KindPut)})
 	for index, expected := range []string{
-		"6d" + "05aaaaaaaaaaaaaaaa0902" + "a400" + "0006686f73742d31" + "04" + "00066c6f636b2f31" + "0176" + "8877665544332211",
-		"06" + "caac02" + "050132" + "050132",
+		"6d" + "05aaaaaaaaaaaaaaaa0902" + "a400" + "0008686f73742d312e61" + "04" + "00066c6f636b2f31" + "0176" + "8877665544332211",
+		"06" + "caac02" + "0b02023232" + "0a0132",
 		"40" + "07" + "8877665544332211",
 		"10" + "01" + "0a0a066c6f636b2f322001",
 		"80" + "0101",
