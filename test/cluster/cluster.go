@@ -52,6 +52,8 @@ type Cluster struct {
 	Certificates certs.Generator
 	// ProxyCommandPrefix is the Process.CommandPrefix of the proxies that start next.
 	ProxyCommandPrefix []string
+	// ProxyHost is the IP address of the proxy that starts next. The default is a new loopback address.
+	ProxyHost string
 
 	t       testing.TB
 	options Options
@@ -206,7 +208,7 @@ func (c *Cluster) StartProxy(flags ...string) *Endpoint {
 func (c *Cluster) StartProxyTo(endpoints []string, flags ...string) *Endpoint {
 	c.t.Helper()
 	c.proxyCount++
-	proxy := c.newEndpoint(fmt.Sprintf("proxy%d", c.proxyCount), fmt.Sprintf("%s.%d", c.subnet, 100+c.proxyCount), "proxy")
+	proxy := c.newEndpoint(fmt.Sprintf("proxy%d", c.proxyCount), cmp.Or(c.ProxyHost, fmt.Sprintf("%s.%d", c.subnet, 100+c.proxyCount)), "proxy")
 	proxy.Arguments = slices.Concat(proxy.Arguments, []string{"--listen", proxy.ClientAddress}, c.BuildClientFlags(endpoints...), flags)
 	proxy.CommandPrefix = c.ProxyCommandPrefix
 	// An inherited GOMAXPROCS would change the default of --cores, and so the number of upstream connections.
