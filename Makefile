@@ -5,7 +5,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The tests of internal/bench offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
-PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
+PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/overload test/differential test/proxy test/clients test/unique internal/bench/command)
 
 .PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
 

@@ -35,7 +35,7 @@ func (p *Process) LimitCPU(cores float64) (removeLimit func()) {
 
 // enforceCPULimit returns when the process has exited.
 func enforceCPULimit(setting string) {
-	const period, checkInterval = 50 * time.Millisecond, time.Millisecond
+	const period, checkInterval, maxOverrunCount = 50 * time.Millisecond, 200 * time.Microsecond, 6
 	var pid int32
 	var cores float64
 	if _, err := fmt.Sscan(setting, &pid, &cores); err != nil {
@@ -51,14 +51,15 @@ func enforceCPULimit(setting string) {
 		}
 		usedTime := time.Duration(reading.Nano())
 		if time.Now().After(periodEnd) {
-			// Unused time is discarded. An overrun is charged for at most two periods, so that a late check causes no long pause.
-			allowedTime, periodEnd = min(max(allowedTime, usedTime-2*quota), usedTime)+quota, time.Now().Add(period)
+			// Unused time is discarded. An overrun is charged for at most maxOverrunCount periods, so that a late check causes no long pause.
+			allowedTime, periodEnd = min(max(allowedTime, usedTime-maxOverrunCount*quota), usedTime)+quota, time.Now().Add(period)
 			if usedTime < allowedTime {
 				_ = syscall.Kill(int(pid), syscall.SIGCONT)
 			}
 		}
 		if usedTime < allowedTime {
-			time.Sleep(checkInterval)
+			// time.Sleep rounds up to a millisecond.
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(checkInterval))), nil)
 		} else {
 			_ = syscall.Kill(int(pid), syscall.SIGSTOP)
 			time.Sleep(time.Until(periodEnd))

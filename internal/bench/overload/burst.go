@@ -30,9 +30,12 @@ type BurstConfig struct {
 
 func isValidRate(rate float64) bool { return rate >= 0 && !math.IsInf(rate, 0) }
 
+// GetBurstEnd returns the time from the start of the measurement to the end of the burst.
+func (c *BurstConfig) GetBurstEnd() time.Duration { return burstStart + c.BurstDuration }
+
 // Execute implements driver.Workload.
 func (c *BurstConfig) Execute(ctx context.Context, run *driver.Run) error {
-	burstEnd := burstStart + c.BurstDuration
+	burstEnd := c.GetBurstEnd()
 	switch {
 	case c.BurstDuration < time.Second || c.BurstDuration%time.Second != 0:
 		return fmt.Errorf("--burst-duration is %v, expected a positive number of whole seconds", c.BurstDuration)
@@ -61,7 +64,7 @@ func (b *burst) startLoad(shard *driver.Shard) {
 	}
 	scheduleRate(startTime+peakEnd, normalFactor)
 	scheduleRate(startTime+burstStart, b.config.BurstFactor)
-	scheduleRate(startTime+burstStart+b.config.BurstDuration, normalFactor)
+	scheduleRate(startTime+b.config.GetBurstEnd(), normalFactor)
 	if b.config.PeakRate > 0 {
 		scheduleRate(shard.Now, 1)
 		return
