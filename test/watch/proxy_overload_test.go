@@ -70,14 +70,6 @@ func (c loadConnection) HandleResponse(batch *rpc.Batch, _ []byte, err error) {
 	switch {
 	case err == nil:
 		c.successCount.Add(1)
-	case errors.Is(err, rpc.ErrTooManyCalls):
-		// The call was not sent. Like a call of grpc-go, it waits until the stream limit allows it.
-		time.AfterFunc(100*time.Millisecond, func() {
-			var batch rpc.Batch
-			c.conn.Call(&batch, c.method, c.request, c)
-			batch.Flush()
-		})
-		return
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		c.refusalCount.Add(1)
 	default:

@@ -200,12 +200,13 @@ func TestOutageRefusesNothing(t *testing.T) {
 }
 
 func TestWindowFollowsSlowerPath(t *testing.T) {
-	for _, roundTrip := range []time.Duration{60, 120, 180, 250, 400} {
+	for _, milliseconds := range []int{60, 120, 180, 250, 400} {
+		roundTrip := time.Duration(milliseconds) * time.Millisecond
 		m := newModel(10, 1e6)
-		m.getRoundTrip = buildStep(5*time.Millisecond, roundTrip*time.Millisecond, time.Second, time.Hour)
+		m.getRoundTrip = buildStep(5*time.Millisecond, roundTrip, time.Second, time.Hour)
 		all := m.addWorkers(20, worker{getRate: buildConstant(50.0)}, 12*time.Second, 16*time.Second)
 		m.runModel(t, 16*time.Second)
-		requireService(t, "all", all, 9800, 2*roundTrip*time.Millisecond, false)
+		requireService(t, "all", all, 9800, 2*roundTrip, false)
 	}
 }
 

@@ -15,18 +15,19 @@ func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 
 const (
 	// A sender with one request per client in flight tolerates a queueing delay of unitDelay. Its tolerance falls with the
-	// delayExponent-th root of that ratio, to half at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
-	unitDelay     = 100 * time.Millisecond
-	delayExponent = 8
+	// delayExponent-th root of that ratio, to 70% at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
+	unitDelay     = 130 * time.Millisecond
+	delayExponent = 16
 	// The size is at least minWindowSize, and one for every two clients.
 	minWindowSize = 4
-	// An unused window shrinks to idleWindowSize, so that all senders together cannot start a large burst.
+	// A window shrinks to maxHeadroom times its use, or to idleWindowSize, so that all senders together cannot start a large burst.
 	idleWindowSize = 64
+	maxHeadroom    = 6
 
 	// Latency alone cannot tell a queue from a path that has become slower. So all senders that have seen minStandingDelay for
 	// minStandingTime empty the queue together, in the first drainTime of each drainPeriod of a shared clock. What remains is the base latency.
-	minStandingDelay = 30 * time.Millisecond
-	minStandingTime  = 500 * time.Millisecond
+	minStandingDelay = unitDelay / 2
+	minStandingTime  = time.Second
 	drainPeriod      = 3 * time.Second
 	drainTime        = 300 * time.Millisecond
 	// The window shrinks during drainRampTime, so that light clients are still served. It ends at drainFactor times
@@ -108,15 +109,18 @@ func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 func (w *window) adaptSize(latency time.Duration, clientCount int) {
 	usedSize := float64(w.usedSize)
 	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
-	// The square root damps the loop, whose samples are a round trip old.
-	gain := min(math.Sqrt(float64(w.baseLatency+targetDelay)/float64(latency)), 2)
-	if latency < w.baseLatency+targetDelay/8 {
-		gain = 2
-	}
-	if gain >= 1 {
-		w.fullSize = max(min(w.fullSize, max(usedSize, idleWindowSize/2))*gain, w.fullSize*15/16)
-	} else if w.previousLatency > w.baseLatency+targetDelay {
-		w.fullSize = max(min(w.fullSize, usedSize)*gain, minWindowSize, float64(clientCount)/2)
+	switch ratio := float64(w.baseLatency+targetDelay) / float64(latency); {
+	case ratio < 1 && w.previousLatency > w.baseLatency+targetDelay:
+		// The square root damps the loop, whose samples are a round trip old.
+		w.fullSize = max(min(w.fullSize, usedSize)*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)
+	case ratio < 1:
+	case usedSize < w.fullSize:
+		// The current rate must fit until the latency reaches its target, so that a short stall leaves no backlog here.
+		w.fullSize = max(usedSize*min(ratio, maxHeadroom), min(w.fullSize*ratio, idleWindowSize), w.fullSize*15/16)
+	case latency < w.baseLatency+targetDelay/8:
+		w.fullSize *= 2
+	default:
+		w.fullSize *= min(math.Sqrt(ratio), 2)
 	}
 	w.expectedLatency = min(latency, w.baseLatency+targetDelay)
 }

@@ -8,7 +8,7 @@ const (
 	lateShareDivisor   = 20
 	// A late interval adds 2 to a score, and any other subtracts 1. One stall makes one or two late.
 	minLateScore = 8
-	// Each move away from a slow upstream doubles both thresholds, because it may not help. A backoffPeriod without one halves them.
+	// Each move away from a slow upstream doubles the thresholds of all verdicts, because it may not help. A backoffPeriod without one halves them.
 	maxBackoffLevel = 4
 	backoffPeriod   = 10 * time.Second
 	// A slow upstream has little load. Rebalancing avoids it for a number of intervals that doubles up to maxAvoidanceIntervals.
@@ -56,10 +56,8 @@ func (r *Router) isActiveOutlier() bool {
 	return r.lateScore >= minLateScore<<r.backoffLevel
 }
 
-// recordSlowUpstream follows a move away from u.
-func (r *Router) recordSlowUpstream(u *Upstream) {
+func (r *Router) raiseThresholds() {
 	r.backoffLevel, r.backoffTime = min(r.backoffLevel+1, maxBackoffLevel), r.now
-	r.avoidEndpoint(u.endpointState)
 }
 
 func (r *Router) avoidEndpoint(e *endpointState) {

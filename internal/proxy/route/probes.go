@@ -28,7 +28,7 @@ const (
 	// An upstream is stalled, or has failed, when another has answered that many consecutive probes during one of its own, and that
 	// time has passed. The counts exclude a pause of this process. Leaving a stalled upstream cancels nothing, so that verdict can be early.
 	stalledProbeCount, minStallTime  = 3, 30 * time.Millisecond
-	failedProbeCount, minFailureTime = 10, 600 * time.Millisecond
+	failedProbeCount, minFailureTime = 10, 400 * time.Millisecond
 
 	// latencySmoothing is the number of probes over which the latency is averaged.
 	latencySmoothing = 4
@@ -121,7 +121,7 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 		interval = minProbeInterval
 	case u.isProbeRequested:
 		interval = requestedProbeInterval
-	case r.lateScore > 0 || !r.hasRole(u) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
+	case r.lateScore > 0 || (!r.hasRole(u) && r.now < u.roleTime+lingerTime) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
 		interval = idleProbeInterval
 	}
 	dueTime := u.answerTime + interval
@@ -201,7 +201,11 @@ func (r *Router) recordOvertaking(winner *Upstream) {
 		}
 		u.overtakingCounts[winner]++
 		count, silence := u.overtakingCounts[winner], r.now-u.probeTime
-		u.hasFailed = u.hasFailed || (count >= failedProbeCount && silence >= minFailureTime)
-		u.IsStalled = u.IsStalled || (count >= stalledProbeCount && silence >= minStallTime<<r.backoffLevel)
+		u.hasFailed = u.hasFailed || (u.IsStalled && count >= failedProbeCount && silence >= minFailureTime<<r.backoffLevel)
+		if !u.IsStalled && count >= stalledProbeCount && silence >= minStallTime<<r.backoffLevel {
+			if u.IsStalled = true; u == r.Active || u == r.Writes {
+				r.raiseThresholds()
+			}
+		}
 	}
 }

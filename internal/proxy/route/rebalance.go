@@ -48,7 +48,7 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	target := r.selectEndpoint(func(e *endpointState) bool {
 		return e.Address != r.Active.Address && r.now >= e.avoidanceEndTime && (isInOtherZone || !r.isInOtherZone(e))
 	})
-	if target == nil {
+	if target == nil || r.now < r.settlingEndTime {
 		return r.rebalanceTime
 	}
 	if r.candidate, r.passedProbeCount = r.findUpstream(target), 0; r.candidate == nil {

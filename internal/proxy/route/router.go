@@ -18,6 +18,8 @@ const (
 	lingerTime = 2 * time.Second
 	// connectInterval, times the number of upstreams, separates the attempts that are still pending.
 	connectInterval = 100 * time.Millisecond
+	// maxUpstreamCount bounds the search while upstreams are only slow.
+	maxUpstreamCount = 5
 	// maxStepInterval bounds the time between steps in an outage. A longer gap is a pause of this process, and is not counted.
 	maxStepInterval = 250 * time.Millisecond
 )
@@ -78,6 +80,9 @@ type Router struct {
 	traffic   Traffic
 	// now is the time of the latest input.
 	now, stepTime, connectTime time.Duration
+	// Until settlingEndTime, which follows an overdue probe, no working connection is closed
+	// and no trial starts. Handshakes would otherwise keep overloaded upstreams from recovering.
+	settlingEndTime time.Duration
 	outlierDetector
 	rebalancer
 }
@@ -105,7 +110,9 @@ func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duratio
 	if r.countResponsive() == 0 {
 		r.Outage += min(now-r.stepTime, maxStepInterval)
 	}
-	r.stepTime = now
+	if r.stepTime = now; max(r.Active.getProbeAge(now), r.Writes.getProbeAge(now), r.Standby.getProbeAge(now)) >= overdueTime {
+		r.settlingEndTime = now + r.options.RebalanceInterval
+	}
 	r.selectRoutes()
 	r.disconnectUnused()
 	return min(r.startRebalancing(), r.connectUpstreams(), r.startProbes())
@@ -118,10 +125,11 @@ func (r *Router) selectRoutes() {
 	case r.Active == nil:
 		r.setActive(successor, "disconnected")
 	case !r.Active.isUsable():
-		r.recordSlowUpstream(r.Active)
+		r.avoidEndpoint(r.Active.endpointState)
 		r.setActive(successor, "unresponsive")
 	case isOutlier:
-		r.recordSlowUpstream(r.Active)
+		r.raiseThresholds()
+		r.avoidEndpoint(r.Active.endpointState)
 		r.setActive(successor, "slow")
 	case r.hasCandidatePassed():
 		r.setActive(r.candidate, "rebalanced")
@@ -219,7 +227,7 @@ func (r *Router) disconnectUnused() {
 			r.removeUpstream(u, true)
 		case r.hasRole(u):
 			u.roleTime = r.now
-		case r.now-u.roleTime >= lingerTime && !u.isProbing:
+		case r.now >= max(u.roleTime+lingerTime, r.settlingEndTime) && !u.isProbing:
 			r.removeUpstream(u, false)
 		}
 	}
@@ -258,7 +266,7 @@ func (r *Router) connectUpstreams() (nextTime time.Duration) {
 		r.connectEndpoint(leader)
 	}
 	responsiveCount := r.countResponsive()
-	if responsiveCount >= min(2, max(len(r.endpoints), 1)) {
+	if responsiveCount >= min(2, max(len(r.endpoints), 1)) || (len(r.upstreams) >= maxUpstreamCount && r.Outage < replacementOutage) {
 		return never
 	}
 	isConnecting := slices.ContainsFunc(r.upstreams, func(u *Upstream) bool { return u.Status == nil })

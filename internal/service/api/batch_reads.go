@@ -67,7 +67,8 @@ func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case l.owner.stream.Version < batchrpc.Version2 && batch.ShouldRefuseCall(read.Caller.ClientID):
+	case l.owner.stream.Version < batchrpc.Version2 && batch.ShouldRefuseCall():
+		// Later versions have a window.
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:
 		err = request.Decode(read.Body)

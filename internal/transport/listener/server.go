@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/admission"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
@@ -62,7 +61,7 @@ type Server struct {
 	httpServer      *http.Server
 	httpListener    *channelListener
 	handshakeSlots  chan struct{}
-	descriptorLimit admission.DescriptorLimit
+	descriptorLimit reactor.DescriptorLimit
 	limitLog        rate.Sometimes
 	certificates    certificateMonitor
 	// shutdownCtx ends when Shutdown starts.
@@ -82,7 +81,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 		httpListener:    newChannelListener(),
 		grpcGoListener:  newChannelListener(),
 		handshakeSlots:  make(chan struct{}, maxConcurrentHandshakes),
-		descriptorLimit: admission.ReadDescriptorLimit(),
+		descriptorLimit: reactor.ReadDescriptorLimit(),
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
@@ -135,7 +134,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil && !s.descriptorLimit.AllowsSocket(socket):
-			s.rejectSocket(socket, admission.ErrNoDescriptor)
+			s.rejectSocket(socket, reactor.ErrNoDescriptor)
 		case err == nil:
 			s.handshakeSlots <- struct{}{}
 			go s.serveSocket(socket)
@@ -159,7 +158,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 
 func (s *Server) rejectSocket(socket net.Conn, reason error) {
 	s.options.Logger.Debug("connection rejected", "remoteAddress", socket.RemoteAddr(), "error", reason)
-	if errors.Is(reason, admission.ErrNoDescriptor) {
+	if errors.Is(reason, reactor.ErrNoDescriptor) {
 		s.limitLog.Do(func() { s.options.Logger.Warn("closing new connections", "error", reason) })
 	}
 	_ = socket.Close()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/transport/admission"
 )
 
 // Flusher is work that a Batch runs when it is flushed.
@@ -85,25 +84,14 @@ func (b *Batch) GetShardIndex() int {
 	return b.poller.index
 }
 
-// ShouldRefuseCall reports whether the current call, of the client clientID, should be refused to
-// relieve an overloaded poller. A handler asks once, and only for calls that may be refused.
-func (b *Batch) ShouldRefuseCall(clientID uint64) bool {
-	p := b.poller
-	return p != nil && p.admission.ShouldRefuseCall(p.now, p.inputDelay, p.upstreamDelay.GetDelay(p.now), clientID)
+// ShouldRefuseCall reports whether the current call should be refused to relieve a saturated
+// poller. A handler asks once, while it handles the call's input, and only for calls that may be refused.
+func (b *Batch) ShouldRefuseCall() bool {
+	return b.poller != nil && b.poller.inputLimit.ShouldRefuseCall()
 }
 
 // IsOverloaded is false while ShouldRefuseCall has no effect.
-func (b *Batch) IsOverloaded() bool {
-	p := b.poller
-	return p != nil && max(p.inputDelay, p.upstreamDelay.GetDelay(p.now)) >= admission.MinCountingDelay
-}
-
-// RecordUpstreamResponse tells ShouldRefuseCall that a call has been answered which a proxy forwarded at startTime.
-func (b *Batch) RecordUpstreamResponse(startTime time.Duration) {
-	if p := b.poller; p != nil {
-		p.upstreamDelay.RecordResponse(p.now, p.now-startTime)
-	}
-}
+func (b *Batch) IsOverloaded() bool { return b.poller != nil && b.poller.inputLimit.IsLimiting() }
 
 // GetInputDelay returns how long the input that is being handled has waited for b's poller.
 func (b *Batch) GetInputDelay() time.Duration {

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
-	"quorate/internal/transport/admission"
+	"quorate/internal/platform/flow"
 )
 
 const (
@@ -68,8 +68,7 @@ type Poller struct {
 	// eventCount is the number of socket events that the pacer has not seen.
 	eventCount int
 	scheduler
-	admission     admission.Controller
-	upstreamDelay admission.UpstreamDelay
+	inputLimit flow.InputLimit
 	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
 	earliestWakeTime time.Duration
 	lastScanTime     time.Duration

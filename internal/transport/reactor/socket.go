@@ -179,6 +179,7 @@ func (s *Socket) handleEvents(p *Poller, batch *Batch, events uint32) (byteCount
 	offset := copy(p.readBuffer, s.unconsumed.GetBytes())
 	readBytes, isDrained, err := s.ReadAvailable(p.readBuffer[offset:offset+maxReadBytes], p.ciphertextBuffer)
 	if s.holdTasks(batch, p.now, isDrained); readBytes > 0 {
+		p.inputLimit.StartInput(p.now, p.inputDelay, readBytes)
 		rest, inputErr := s.handler.HandleInput(batch, p.readBuffer[:offset+readBytes])
 		s.unconsumed.ClearBytes()
 		s.unconsumed.AppendBytes(rest)

@@ -39,7 +39,7 @@ func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, hea
 	}
 	path := headers.Entries[pathIndex].Field
 	isRefusable := path == c.refusedPath || c.server.router.routes[path.Value].refusalObserver != nil
-	if !isRefusable || !batch.ShouldRefuseCall(c.connectionID) {
+	if !isRefusable || !batch.ShouldRefuseCall() {
 		return false
 	}
 	if path != c.refusedPath || c.refusedStreamID != 0 {
@@ -61,7 +61,7 @@ func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, hea
 // refuseLateRequest repeats the decision for a request that follows the headers of later calls.
 // Headers alone are cheap to read, so a client that sends them far ahead has caused no delay by then.
 func (c *serverConnection) refuseLateRequest(batch *Batch, s *stream) (isRefused bool) {
-	if s.id == c.lastStreamID || s.refusalObserver == nil || !batch.ShouldRefuseCall(c.connectionID) {
+	if s.id == c.lastStreamID || s.refusalObserver == nil || !batch.ShouldRefuseCall() {
 		return false
 	}
 	s.refusalObserver(s, 1)

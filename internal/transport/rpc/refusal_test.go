@@ -17,7 +17,7 @@ import (
 
 // The whole backlog is in a Unix socket before the poller reads it, and the first read takes 1.6 s.
 func TestDelayedBacklogIsRefused(t *testing.T) {
-	const callCount, minExecutedCount, maxExecutedCount = 700, 256, 270
+	const callCount, minExecutedCount, maxExecutedCount = 700, 1, 15
 	for _, sendsHeadersAhead := range []bool{false, true} {
 		t.Run(fmt.Sprint("sendsHeadersAhead=", sendsHeadersAhead), func(t *testing.T) {
 			t.Parallel()

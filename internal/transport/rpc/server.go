@@ -14,7 +14,6 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/admission"
 	"quorate/internal/transport/http2"
 	"quorate/internal/transport/reactor"
 )
@@ -67,7 +66,7 @@ type Server struct {
 	pollers         *reactor.Group
 	logger          *slog.Logger
 	limits          connectionLimits
-	descriptorLimit admission.DescriptorLimit
+	descriptorLimit reactor.DescriptorLimit
 	maxStreamCount  int
 	outputBudget    *budget.Budget
 	lastFailure     atomic.Pointer[encodedFailure]
@@ -98,7 +97,7 @@ func NewServer(router *Router, options ServerOptions) *Server {
 			keepaliveInterval:         options.KeepaliveInterval,
 			keepaliveTimeout:          options.KeepaliveTimeout,
 		},
-		descriptorLimit: admission.ReadDescriptorLimit(),
+		descriptorLimit: reactor.ReadDescriptorLimit(),
 		maxStreamCount:  options.MaxConcurrentStreams,
 		outputBudget:    options.OutputBudget,
 		connections:     make(map[*connection]struct{}),
@@ -122,7 +121,7 @@ func (server *Server) ServeConn(conn *reactor.Conn, prefaceBytes int) error {
 	// The connection has a duplicate of the accepted descriptor, whose number may be higher.
 	if !server.descriptorLimit.AllowsDescriptor(c.socket.GetDescriptor()) {
 		c.releaseSocketLocked()
-		return admission.ErrNoDescriptor
+		return reactor.ErrNoDescriptor
 	}
 	server.connections[&c.connection] = struct{}{}
 	server.waitGroup.Add(1)

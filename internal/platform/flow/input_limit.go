@@ -1,0 +1,42 @@
+package flow
+
+import "time"
+
+const (
+	// maxInputDelay is how long calls may wait in a socket once that has lasted for detectionPeriod.
+	maxInputDelay = 100 * time.Millisecond
+	// Most of the cost of a call of bytesPerAllowance has been paid when it is received, so a refusal would save little.
+	bytesPerAllowance = 4 << 10
+)
+
+// InputLimit selects the calls that a saturated poller refuses. It serves clients without a window, whose calls wait in
+// socket buffers together with their renewals. The poller reads light connections first, so only the heavy ones are delayed.
+// The zero value is ready for use.
+type InputLimit struct {
+	// Some input was delayed, with no gap of minOutage, from firstDelayTime to lastDelayTime.
+	firstDelayTime, lastDelayTime time.Duration
+	// allowance is the number of further calls to admit from the current input, if isLimiting.
+	allowance  int
+	isLimiting bool
+}
+
+// StartInput precedes the calls of one socket read. The first is always admitted: the system calls
+// cost more than its answer, so the goodput stays near that of one call per packet, in equal shares.
+func (l *InputLimit) StartInput(now, delay time.Duration, byteCount int) {
+	if l.isLimiting = false; delay <= maxInputDelay {
+		return
+	}
+	if now-l.lastDelayTime > minOutage {
+		l.firstDelayTime = now - delay
+	}
+	l.lastDelayTime, l.allowance, l.isLimiting = now, 1+byteCount/bytesPerAllowance, now-l.firstDelayTime >= detectionPeriod
+}
+
+// IsLimiting is false while ShouldRefuseCall has no effect.
+func (l *InputLimit) IsLimiting() bool { return l.isLimiting }
+
+// ShouldRefuseCall is asked once for each call that may be refused.
+func (l *InputLimit) ShouldRefuseCall() bool {
+	l.allowance--
+	return l.isLimiting && l.allowance < 0
+}
