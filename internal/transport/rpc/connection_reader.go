@@ -19,7 +19,6 @@ type readerState struct {
 	lastInputTime       time.Duration
 	keepalivePingTime   time.Duration
 	refusalState
-	throttlingState
 }
 
 // HandleInput implements reactor.Handler.

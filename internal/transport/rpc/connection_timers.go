@@ -67,9 +67,6 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	if c.heldProbeTime != 0 {
 		wakeTime = min(wakeTime, c.heldProbeTime+probeMaxDelay)
 	}
-	if c.callAllowance != 0 {
-		wakeTime = min(wakeTime, c.increaseTime)
-	}
 	if c.lingerDeadline != 0 {
 		wakeTime = min(wakeTime, c.lingerDeadline)
 	}
@@ -93,7 +90,6 @@ func (c *connection) HandleTimer(batch *Batch, now time.Duration) {
 	if c.heldProbeTime != 0 && now >= c.heldProbeTime+probeMaxDelay {
 		c.acknowledgeProbeLocked()
 	}
-	c.relaxThrottlingLocked(batch, now)
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = reactor.NoDeadline
 		for s := range c.streams.IterateStreams() {

@@ -78,7 +78,6 @@ func (c *connection) finishRefusals(batch *Batch) {
 	if c.refusedStreamID != 0 {
 		c.sendResetLocked(batch, c.refusedStreamID, h2.ErrCodeNo)
 	}
-	c.throttleCallsLocked(batch)
 	c.mutex.Unlock()
 	c.server.router.routes[c.refusedPath.Value].refusalObserver(c.firstRefused, int(c.refusedCount))
 	c.firstRefused.recycleStream()

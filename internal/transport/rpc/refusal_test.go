@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 
 	"quorate/internal/testutil"
@@ -75,13 +74,6 @@ func TestDelayedBacklogIsRefused(t *testing.T) {
 			}
 			if executedCount := service.replyCount.Load(); executedCount < minExecutedCount || executedCount > maxExecutedCount || executedCount+refusedCount != callCount {
 				t.Errorf("%d calls were executed and %d refused, expected %d to %d of %d to be executed", executedCount, refusedCount, minExecutedCount, maxExecutedCount, callCount)
-			}
-			if !sendsHeadersAhead {
-				for _, expectedLimit := range []uint32{128, 256} {
-					if limit, _ := readFrameOfType[*h2.SettingsFrame](peer).Value(h2.SettingMaxConcurrentStreams); limit != expectedLimit {
-						t.Errorf("stream limit is %d, expected %d", limit, expectedLimit)
-					}
-				}
 			}
 			testutil.WaitUntil(t, "the observer has counted every refusal", func() bool { return observedCount.Load() == refusedCount })
 		})
