@@ -144,7 +144,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
-	q.window.recordResponse(now, r.time, q.clientWeight)
+	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight)
 	q.detector.recordResponse(now, r.Cost, q.waitingCost, q.inflightCost)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)

@@ -48,8 +48,8 @@ type window struct {
 	// size is fullSize, except in a drain.
 	size, fullSize float64
 	// usedSize is the least size that would have admitted the requests since roundStartTime.
-	usedSize       int
-	roundStartTime time.Duration
+	usedSize, answeredCost int
+	roundStartTime         time.Duration
 	// baseLatency is that of the path without a queue, and expectedLatency that of a request that starts now.
 	baseLatency, expectedLatency time.Duration
 	// previousLatency is that of the previous round.
@@ -79,8 +79,9 @@ func (w *window) updateSize(now time.Duration, hasBacklog bool) {
 	}
 }
 
-func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
+func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount int) {
 	latency := max(now-startTime, 1)
+	w.answeredCost += cost
 	w.baseLatency = cmp.Or(w.baseLatency, latency)
 	if w.drainStartTime != 0 {
 		// The last request that started in the drain met the least queue.
@@ -102,6 +103,7 @@ func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 		w.standingTime = 0
 	}
 	w.adaptSize(latency, clientCount)
+	w.answeredCost = 0
 	w.roundStartTime, w.usedSize, w.previousLatency = now, 1, latency
 }
 
@@ -109,9 +111,11 @@ func (w *window) recordResponse(now, startTime time.Duration, clientCount int) {
 func (w *window) adaptSize(latency time.Duration, clientCount int) {
 	usedSize := float64(w.usedSize)
 	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
-	switch ratio := float64(w.baseLatency+targetDelay) / float64(latency); {
+	ratio := float64(w.baseLatency+targetDelay) / float64(latency)
+	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
+	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)
+	switch {
 	case ratio < 1 && w.previousLatency > w.baseLatency+targetDelay:
-		// The square root damps the loop, whose samples are a round trip old.
 		w.fullSize = max(min(w.fullSize, usedSize)*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)
 	case ratio < 1:
 	case usedSize < w.fullSize:
@@ -122,5 +126,6 @@ func (w *window) adaptSize(latency time.Duration, clientCount int) {
 	default:
 		w.fullSize *= min(math.Sqrt(ratio), 2)
 	}
+	w.fullSize = min(w.fullSize, maxSize)
 	w.expectedLatency = min(latency, w.baseLatency+targetDelay)
 }
