@@ -28,9 +28,9 @@ func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost, 
 	if now-d.queueStartTime < burstTime || now-d.periodStartTime < detectionPeriod {
 		return
 	}
-	// An excess of a tenth starts an overload, and one of a fiftieth continues it. That of waiting clients varies by part of a window.
+	// An excess of a sixteenth starts an overload, and one of a fiftieth continues it. That of waiting clients varies by part of a window.
 	if excessCost := d.arrivedCost - d.servedCost; d.periodStartTime != 0 {
-		d.isOverloaded = excessCost > max(d.servedCost/10, inflightCost/2) || (d.isOverloaded && excessCost > d.servedCost/50)
+		d.isOverloaded = excessCost > max(d.servedCost/16, inflightCost/2) || (d.isOverloaded && excessCost > d.servedCost/50)
 	}
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }

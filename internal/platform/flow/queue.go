@@ -24,6 +24,8 @@ const (
 const (
 	// maxSmallCost is what a client may have in flight without waiting for others' large requests.
 	maxSmallCost = 8
+	// maxLargeCost bounds one client's large requests in flight. It is twice what a replica commits at once, so more would only delay others.
+	maxLargeCost = 4 << 10
 	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
 	maxClientCost = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
@@ -164,6 +166,9 @@ func (q *Queue[Owner]) CancelRequest(r *Request[Owner]) {
 
 func (q *Queue[Owner]) canStart(r *Request[Owner]) bool {
 	size, ownCost := q.window.size, r.client.inflightCost
+	if r.Cost > maxSmallCost && ownCost >= maxLargeCost {
+		return false
+	}
 	return float64(q.inflightCost+ownCost) < size || (ownCost+r.Cost <= maxSmallCost && float64(q.inflightCount+ownCost) < max(size, minWindowSize))
 }
 
