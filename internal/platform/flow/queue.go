@@ -97,7 +97,7 @@ func (q *Queue[Owner]) Initialize(maxWaitingCost int) {
 }
 
 // SetClockOffset sets what must be added to a time to get that of a clock which all senders share.
-func (q *Queue[Owner]) SetClockOffset(offset time.Duration) { q.window.clockOffset = offset }
+func (q *Queue[Owner]) SetClockOffset(offset time.Duration) { q.window.drain.clockOffset = offset }
 
 // GetSizes returns the window, and the cost of the waiting requests.
 func (q *Queue[Owner]) GetSizes() (windowSize, waitingCost int) {
@@ -166,10 +166,15 @@ func (q *Queue[Owner]) CancelRequest(r *Request[Owner]) {
 
 func (q *Queue[Owner]) canStart(r *Request[Owner]) bool {
 	size, ownCost := q.window.size, r.client.inflightCost
-	if r.Cost > maxSmallCost && ownCost >= maxLargeCost {
+	switch {
+	case float64(q.inflightCost+ownCost) < size:
+		return r.Cost <= maxSmallCost || ownCost < maxLargeCost
+	case ownCost+r.Cost > maxSmallCost:
 		return false
 	}
-	return float64(q.inflightCost+ownCost) < size || (ownCost+r.Cost <= maxSmallCost && float64(q.inflightCount+ownCost) < max(size, minWindowSize))
+	// Small requests also pass a drain if those of all clients are negligible.
+	const negligibleDivisor = 8
+	return float64(q.inflightCount+ownCost) < size || float64(len(q.clients)*maxSmallCost) < q.window.fullSize/negligibleDivisor
 }
 
 func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {

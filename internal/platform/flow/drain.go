@@ -1,0 +1,84 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A delay of minStandingDelay in all rounds of minStandingTime needs an explanation.
+	minStandingDelay = unitDelay / 2
+	minStandingTime  = 500 * time.Millisecond
+	// Drains start at multiples of drainPeriod on the shared clock. A sender that has not had one
+	// lately, and whose requests wait, uses the next multiple of firstDrainPeriod.
+	drainPeriod      = 3 * time.Second
+	firstDrainPeriod = drainPeriod / 6
+	// maxClockError is the difference between two senders' views of the shared clock.
+	maxClockError = 50 * time.Millisecond
+)
+
+// drain measures the base latency, because latency alone cannot tell a queue from a path that has become slower.
+// All senders that see a standing delay empty their windows at the same time. One alone would measure the others' queue,
+// then add to it, and so drive the latency up without bound.
+type drain struct {
+	// clockOffset converts a time to the shared clock.
+	clockOffset time.Duration
+	// standingTime is the start of the rounds with minStandingDelay, or 0.
+	standingTime, lowestBase time.Duration
+	// A sender whose base is raised joins every drain, in case that base includes a queue.
+	isStanding, isBaseRaised bool
+
+	// The window shrinks from startTime for rampTime, so that light clients are still served. endTime is 0 between drains.
+	startTime, rampTime, endTime time.Duration
+	minSize                      float64
+	// minLatency is that of the requests that started in the drain, or 0.
+	minLatency time.Duration
+}
+
+func (d *drain) isActive() bool { return d.endTime != 0 }
+
+func (d *drain) recordRound(now, baseLatency, latency time.Duration) {
+	if d.standingTime = cmp.Or(d.standingTime, now); latency < baseLatency+minStandingDelay {
+		d.standingTime = 0
+	}
+	d.lowestBase = min(cmp.Or(d.lowestBase, baseLatency), baseLatency)
+	d.isStanding, d.isBaseRaised = d.standingTime != 0 && now-d.standingTime >= minStandingTime, baseLatency > d.lowestBase+minStandingDelay
+}
+
+// startIfDue lets a sender without a backlog keep its idle window, because it is not the cause of the queue.
+func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
+	if d.isActive() || (!d.isStanding && (!d.isBaseRaised || !hasBacklog)) {
+		return
+	}
+	period := drainPeriod
+	if d.isStanding && hasBacklog && now-d.startTime > 2*drainPeriod {
+		period = firstDrainPeriod
+	}
+	phase := (now + d.clockOffset) % period
+	if phase > 2*maxClockError || now-d.startTime < firstDrainPeriod {
+		return
+	}
+	// After the ramp, the requests in flight need one more latency.
+	d.startTime, d.rampTime, d.minLatency, d.minSize = now-phase, min(latency/2, drainPeriod/5)+1, 0, idleWindowSize
+	if d.endTime = d.startTime + 3*d.rampTime + 2*maxClockError; hasBacklog {
+		d.minSize = minWindowSize
+	}
+}
+
+func (d *drain) limitSize(now time.Duration, size float64) float64 {
+	if now >= d.endTime {
+		return size
+	}
+	return min(size, max(size*(1-float64(now-d.startTime)/float64(d.rampTime)), d.minSize))
+}
+
+// recordResponse finishes the drain with the first request that started after the queue had filled again.
+func (d *drain) recordResponse(startTime, latency time.Duration) (baseLatency time.Duration, isFinished bool) {
+	if startTime >= d.startTime && startTime < d.endTime {
+		d.minLatency = min(cmp.Or(d.minLatency, latency), latency)
+	}
+	if isFinished = startTime >= d.endTime+2*maxClockError; isFinished {
+		d.endTime = 0
+	}
+	return d.minLatency, isFinished
+}

@@ -1,0 +1,35 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyLastingDelayRefusesCallsBeyondAllowance(t *testing.T) {
+	const callCount, delay = 10, 2 * maxInputDelay
+	var limit InputLimit
+	now := origin
+	for index, input := range []struct {
+		elapsed, delay           time.Duration
+		byteCount, expectedCount int
+	}{
+		{0, delay, 500, callCount},
+		{minOutage, delay, 500, callCount},
+		{minOutage, delay, 500, 1},
+		{0, maxInputDelay, 500, callCount},
+		{0, delay, 3 * bytesPerAllowance, 4},
+		{2 * minOutage, delay, 500, callCount},
+	} {
+		now += input.elapsed
+		limit.StartInput(now, input.delay, input.byteCount)
+		admittedCount := 0
+		for range callCount {
+			if !limit.ShouldRefuseCall() {
+				admittedCount++
+			}
+		}
+		if admittedCount != input.expectedCount {
+			t.Errorf("input %d has %d admitted calls, expected %d", index, admittedCount, input.expectedCount)
+		}
+	}
+}
