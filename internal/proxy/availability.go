@@ -87,7 +87,7 @@ func (p *Proxy) getRefusal(requiresLeader bool) error {
 }
 
 // recordAvailability publishes the results of a step of router.
-func (p *Proxy) recordAvailability(batch *rpc.Batch, router *route.Router) {
+func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Router) {
 	p.outage.Store(int64(router.Outage))
 	p.probeTime.Store(int64(router.Active.GetPendingProbeTime()))
 	if p.clockOffset.Swap(int64(router.ClockOffset)) != int64(router.ClockOffset) {
@@ -98,9 +98,9 @@ func (p *Proxy) recordAvailability(batch *rpc.Batch, router *route.Router) {
 	if router.Status != nil {
 		p.recordStatus(router.Status)
 	}
-	if now := batch.GetPollTime(); !p.isAvailable() && now-p.failureTime >= failureInterval {
+	if now := flushQueue.GetPollTime(); !p.isAvailable() && now-p.failureTime >= failureInterval {
 		p.failureTime = now
-		p.failCalls(batch)
+		p.failCalls(flushQueue)
 	}
 }
 
@@ -115,13 +115,13 @@ func (p *Proxy) recordStatus(latest *batchrpc.Status) {
 }
 
 // failCalls ends the waiting calls and the streams, because no upstream is available.
-func (p *Proxy) failCalls(batch *rpc.Batch) {
-	p.session.FailCalls(batch, rpctypes.ErrGRPCTimeout)
+func (p *Proxy) failCalls(flushQueue *rpc.FlushQueue) {
+	p.session.FailCalls(flushQueue, rpctypes.ErrGRPCTimeout)
 	for _, l := range p.listLanes() {
-		l.failWaiting(batch)
+		l.failWaiting(flushQueue)
 	}
-	p.renewals.FailWaiting(batch)
-	p.keepAlives.failAll(batch, p.getUnavailableError)
+	p.renewals.FailWaiting(flushQueue)
+	p.keepAlives.failAll(flushQueue, p.getUnavailableError)
 	p.watches.Hub.CheckAvailability()
 }
 
@@ -149,18 +149,18 @@ func (p *Proxy) CheckReady(ctx context.Context) error {
 }
 
 // handleProbe answers a downstream proxy from this one's own probes, unless it asks for a barrier.
-func (p *Proxy) handleProbe(batch *rpc.Batch, call rpc.Call, request []byte) {
+func (p *Proxy) handleProbe(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) {
 	switch own := *p.status.Load(); {
 	case call.GetMetadata(separateMetadataKey) != "":
-		p.acceptCall(batch, call, forwardedProbeMethod, request)
+		p.acceptCall(flushQueue, call, forwardedProbeMethod, request)
 	case own.Tier == 0 || time.Duration(p.outage.Load()) > unhealthyTimeout:
-		call.Fail(batch, p.getUnavailableError(false))
+		call.Fail(flushQueue, p.getUnavailableError(false))
 	default:
-		now := batch.ReadClock()
+		now := flushQueue.ReadClock()
 		own.Tier, own.Zone, own.ProxyID, own.Clock = own.Tier+1, p.options.Zone, p.id, now+time.Duration(p.clockOffset.Load())
 		own.Load, own.ReadLatency = p.load.MeasureLoad(now)
 		// During an election no read completes, and the downstream proxy must not take this one for a faster alternative.
 		own.ReadLatency = max(own.ReadLatency, now-cmp.Or(time.Duration(p.probeTime.Load()), now))
-		call.Reply(batch, own.Encode())
+		call.Reply(flushQueue, own.Encode())
 	}
 }

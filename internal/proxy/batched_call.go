@@ -21,7 +21,7 @@ var messagePool = sync.Pool{New: func() any { return new(messageParts) }}
 
 // batchedClient is the callClient of a method that can travel in batches.
 type batchedClient interface {
-	ReplyVectored(batch *rpc.Batch, parts [][]byte)
+	ReplyVectored(flushQueue *rpc.FlushQueue, parts [][]byte)
 }
 
 func (c *forwardedCall) fitsBatch() bool {
@@ -30,7 +30,7 @@ func (c *forwardedCall) fitsBatch() bool {
 }
 
 // sendInBatch sends a read or a renewal. The session sends the writes.
-func (c *forwardedCall) sendInBatch(batch *rpc.Batch) {
+func (c *forwardedCall) sendInBatch(flushQueue *rpc.FlushQueue) {
 	channel := &c.proxy.renewals
 	if c.method != renewMethod {
 		channel = &c.lane.channel
@@ -38,7 +38,7 @@ func (c *forwardedCall) sendInBatch(batch *rpc.Batch) {
 	if c.isSerializable {
 		c.requiredRevision = c.proxy.session.GetWriteRevision()
 	}
-	channel.Send(batch, c)
+	channel.Send(flushQueue, c)
 }
 
 // GetRequest implements batchrpc.Exchange.
@@ -57,31 +57,31 @@ func (c *forwardedCall) AwaitsOutcome() bool {
 }
 
 // HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.
-func (c *forwardedCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (c *forwardedCall) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	if response.Form != batchrpc.FormRetry {
 		c.responseBytes = len(response.Body)
 	}
 	switch {
 	case response.Form == batchrpc.FormRetry:
-		c.retryCall(batch)
+		c.retryCall(flushQueue)
 	case response.Form == batchrpc.FormSeparate && c.isWrite:
-		c.startFetch(batch, response.Body)
+		c.startFetch(flushQueue, response.Body)
 	case response.Form == batchrpc.FormSeparate:
-		c.sendSeparately(batch)
+		c.sendSeparately(flushQueue)
 	case c.isSerializable && !c.caller.RequiresBarrier && c.precedesOwnWrite(response):
 		// The client of a single replica can rely on a serializable read to see its own writes.
 		c.caller.RequiresBarrier = true
-		c.sendAttempt(batch)
+		c.sendAttempt(flushQueue)
 	case c.followsCanceledWrite && reportsMissingLease(response):
 		c.skipsCanceledWrites, c.followsCanceledWrite = false, false
-		c.startAttempt(batch)
+		c.startAttempt(flushQueue)
 	case response.Form > batchrpc.FormKeyValue:
-		c.failAttempt(batch, response.GetError())
+		c.failAttempt(flushQueue, response.GetError())
 	default:
 		if c.method.kind.IsRead() {
 			c.proxy.largeReads.recordResponse(c.caller.ClientID, len(response.Body))
 		}
-		c.passResponse(batch, response)
+		c.passResponse(flushQueue, response)
 	}
 }
 
@@ -99,14 +99,14 @@ func reportsMissingLease(renewal *batchrpc.Response) bool {
 	return renewal.Form == batchrpc.FormMessage && err == nil && ttl <= 0
 }
 
-func (c *forwardedCall) passResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	if c.caller.RequiresBarrier {
 		c.proxy.session.LowerWriteRevision(c.requiredRevision, response.Header.Revision)
 	}
 	parts := messagePool.Get().(*messageParts)
 	*parts = messageParts{response.AppendPrefix(parts[0][:0], c.key), response.Body, response.GetSuffix()}
 	client := c.client.(batchedClient)
-	c.releaseCall(batch)
-	client.ReplyVectored(batch, parts[:])
+	c.releaseCall(flushQueue)
+	client.ReplyVectored(flushQueue, parts[:])
 	messagePool.Put(parts)
 }

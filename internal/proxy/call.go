@@ -33,15 +33,15 @@ var (
 type callClient interface {
 	rpc.CallInfo
 	IsAbandoned() bool
-	Fail(batch *rpc.Batch, err error)
+	Fail(flushQueue *rpc.FlushQueue, err error)
 }
 
 // dedicatedStream carries a call that does not travel in batches.
 type dedicatedStream interface {
 	// sendAttempt leads to a response, or to retryCall or failAttempt.
-	sendAttempt(batch *rpc.Batch)
+	sendAttempt(flushQueue *rpc.FlushQueue)
 	// releaseStream follows the last attempt.
-	releaseStream(batch *rpc.Batch)
+	releaseStream(flushQueue *rpc.FlushQueue)
 }
 
 // forwardedCall is one request on its way through the proxy. Every request passes the same stages:
@@ -79,21 +79,23 @@ type forwardedCall struct {
 }
 
 func (p *Proxy) newUnaryHandler(m *method) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, request []byte) { p.acceptCall(batch, call, m, request) }
+	return func(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) {
+		p.acceptCall(flushQueue, call, m, request)
+	}
 }
 
 // acceptCall copies request, and returns a call that starts no earlier than the flush of batch.
 //
 // A call that can change anything also waits until its connection's input has been read. After a pause of this
 // process, that input can hold its cancellation, and another connection a write that its client sent later.
-func (p *Proxy) acceptCall(batch *rpc.Batch, client callClient, m *method, request []byte) *forwardedCall {
+func (p *Proxy) acceptCall(flushQueue *rpc.FlushQueue, client callClient, m *method, request []byte) *forwardedCall {
 	c := callPool.Get().(*forwardedCall)
 	c.proxy, c.client, c.method, c.skipsCanceledWrites = p, client, m, m.isIndependent
 	c.request = append(c.request, request...)
 	if m.isRepeatable {
-		batch.Defer((*acceptedCall)(c))
+		flushQueue.Defer((*acceptedCall)(c))
 	} else {
-		batch.DeferUntilDrained((*acceptedCall)(c))
+		flushQueue.DeferUntilDrained((*acceptedCall)(c))
 	}
 	return c
 }
@@ -101,13 +103,13 @@ func (p *Proxy) acceptCall(batch *rpc.Batch, client callClient, m *method, reque
 // acceptedCall is a forwardedCall as the task that admits it.
 type acceptedCall forwardedCall
 
-func (a *acceptedCall) FlushBatch(batch *rpc.Batch) {
+func (a *acceptedCall) RunFlush(flushQueue *rpc.FlushQueue) {
 	c := (*forwardedCall)(a)
 	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: requiresLeader(c.client)}
 	if err := c.classifyRequest(); err != nil {
-		c.failCall(batch, err)
-	} else if c.method.isIndependent || !c.proxy.barrier.holdCall(batch, c) {
-		c.admitCall(batch)
+		c.failCall(flushQueue, err)
+	} else if c.method.isIndependent || !c.proxy.barrier.holdCall(flushQueue, c) {
+		c.admitCall(flushQueue)
 	}
 }
 
@@ -141,47 +143,47 @@ func (c *forwardedCall) classifyRequest() error {
 }
 
 // admitCall starts the call, or queues it for credit. Nothing has been numbered or sent yet, so a refusal is definite.
-func (c *forwardedCall) admitCall(batch *rpc.Batch) {
+func (c *forwardedCall) admitCall(flushQueue *rpc.FlushQueue) {
 	switch {
 	case c.method == renewMethod:
 		// A keepalive stream limits its renewals itself, by flow control.
-		c.startAttempt(batch)
+		c.startAttempt(flushQueue)
 	case c.isWrite:
-		c.enterLane(batch, c.proxy.writes)
+		c.enterLane(flushQueue, c.proxy.writes)
 	case c.fitsBatch():
 		c.queued.Class = flow.ClassUnordered
-		c.enterLane(batch, c.proxy.getReadLane(batch))
-	case c.reserveDedicatedCall(batch):
-		c.startAttempt(batch)
+		c.enterLane(flushQueue, c.proxy.getReadLane(flushQueue))
+	case c.reserveDedicatedCall(flushQueue):
+		c.startAttempt(flushQueue)
 	}
 }
 
-func (c *forwardedCall) enterLane(batch *rpc.Batch, l *lane) {
+func (c *forwardedCall) enterLane(flushQueue *rpc.FlushQueue, l *lane) {
 	c.lane, c.responseBytes = l, -1
 	c.queued.Owner, c.queued.ClientID, c.queued.Cost = c, c.caller.ClientID, flow.ComputeCost(len(c.request))
 	if remaining, hasDeadline := rpc.GetRemainingTime(c.client); hasDeadline {
-		c.queued.Deadline = batch.ReadClock() + remaining
+		c.queued.Deadline = flushQueue.ReadClock() + remaining
 	}
-	l.submitCall(batch, &c.queued)
+	l.submitCall(flushQueue, &c.queued)
 }
 
-func (c *forwardedCall) refuseCall(batch *rpc.Batch) {
+func (c *forwardedCall) refuseCall(flushQueue *rpc.FlushQueue) {
 	c.lane = nil
-	c.failCall(batch, c.proxy.getRefusal(c.caller.RequiresLeader))
+	c.failCall(flushQueue, c.proxy.getRefusal(c.caller.RequiresLeader))
 }
 
-func (c *forwardedCall) returnCredit(batch *rpc.Batch) {
+func (c *forwardedCall) returnCredit(flushQueue *rpc.FlushQueue) {
 	if l := c.lane; l != nil {
 		c.lane = nil
-		l.finishCall(batch, &c.queued, c.responseBytes)
+		l.finishCall(flushQueue, &c.queued, c.responseBytes)
 	}
 }
 
 // reserveDedicatedCall returns false if it has refused the call.
-func (c *forwardedCall) reserveDedicatedCall(batch *rpc.Batch) bool {
+func (c *forwardedCall) reserveDedicatedCall(flushQueue *rpc.FlushQueue) bool {
 	path, cost := rpc.GetClientPath(c.client), flow.ComputeCost(len(c.request))
 	if c.dedicatedClient = (flow.Client{SenderID: path[0], WorkerID: path[1]}); !c.proxy.dedicatedCalls.reserveCost(c.dedicatedClient, cost) {
-		c.refuseCall(batch)
+		c.refuseCall(flushQueue)
 		return false
 	}
 	c.dedicatedCost = cost
@@ -190,19 +192,19 @@ func (c *forwardedCall) reserveDedicatedCall(batch *rpc.Batch) bool {
 
 // startAttempt orders the call among the proxy's writes. A write gets the next number. Any other call
 // waits for the canceled writes, so that a client that gave up on one learns its outcome from the next response.
-func (c *forwardedCall) startAttempt(batch *rpc.Batch) {
+func (c *forwardedCall) startAttempt(flushQueue *rpc.FlushQueue) {
 	session := c.proxy.session
 	c.caller.Token = c.proxy.getToken(c.client)
 	switch err := c.checkAttempt(); {
 	case err != nil:
-		c.failCall(batch, err)
+		c.failCall(flushQueue, err)
 	case c.isWrite:
-		session.StartWrite(batch, c.GetRequest(), c)
+		session.StartWrite(flushQueue, c.GetRequest(), c)
 	case c.skipsCanceledWrites:
 		c.followsCanceledWrite = session.HasCanceledWrite()
-		c.sendAttempt(batch)
+		c.sendAttempt(flushQueue)
 	case !session.DeferRead(c):
-		c.sendAttempt(batch)
+		c.sendAttempt(flushQueue)
 	}
 }
 
@@ -222,42 +224,42 @@ func (c *forwardedCall) checkAttempt() error {
 	return c.proxy.checkAvailability(c.caller.RequiresLeader)
 }
 
-// FlushBatch implements batchrpc.DeferredRead.
-func (c *forwardedCall) FlushBatch(batch *rpc.Batch) { c.sendAttempt(batch) }
+// RunFlush implements batchrpc.DeferredRead.
+func (c *forwardedCall) RunFlush(flushQueue *rpc.FlushQueue) { c.sendAttempt(flushQueue) }
 
-func (c *forwardedCall) sendAttempt(batch *rpc.Batch) {
+func (c *forwardedCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	switch {
 	case c.stream != nil:
-		c.stream.sendAttempt(batch)
+		c.stream.sendAttempt(flushQueue)
 	case c.lane != nil || c.method == renewMethod:
-		c.sendInBatch(batch)
+		c.sendInBatch(flushQueue)
 	default:
-		c.sendSeparately(batch)
+		c.sendSeparately(flushQueue)
 	}
 }
 
 // retryCall follows an attempt that no upstream could serve.
-func (c *forwardedCall) retryCall(batch *rpc.Batch) {
+func (c *forwardedCall) retryCall(flushQueue *rpc.FlushQueue) {
 	if err := c.proxy.checkAvailability(c.caller.RequiresLeader); err != nil {
-		c.failCall(batch, err)
+		c.failCall(flushQueue, err)
 	} else {
-		batch.RunAfter(retryDelay, c.startAttempt)
+		flushQueue.RunAfter(retryDelay, c.startAttempt)
 	}
 }
 
 // failAttempt ends an attempt that has passed nothing on to the client, and repeats the call if that is safe and can help.
-func (c *forwardedCall) failAttempt(batch *rpc.Batch, err error) {
+func (c *forwardedCall) failAttempt(flushQueue *rpc.FlushQueue, err error) {
 	switch {
-	case c.proxy.renewToken(batch, c.client, c.caller.Token, err, &c.tokenReplacementCount, c.startAttempt):
+	case c.proxy.renewToken(flushQueue, c.client, c.caller.Token, err, &c.tokenReplacementCount, c.startAttempt):
 	case c.stream != nil && errors.Is(err, rpc.ErrTooManyCalls):
 		c.streamCount--
-		c.retryCall(batch)
+		c.retryCall(flushQueue)
 	case c.canReplaceTicket(err):
-		(*ticketRequest)(c).sendRequest(batch)
+		(*ticketRequest)(c).sendRequest(flushQueue)
 	case c.stream != nil && c.canReopenStream(err):
-		batch.Defer(rpc.FlusherFunc(c.startAttempt))
+		flushQueue.Defer(rpc.FlusherFunc(c.startAttempt))
 	default:
-		c.failCall(batch, c.proxy.identity.convertRefusal(c.client, err))
+		c.failCall(flushQueue, c.proxy.identity.convertRefusal(c.client, err))
 	}
 }
 
@@ -268,31 +270,31 @@ func (c *forwardedCall) canReopenStream(err error) bool {
 
 // renewToken reports whether err refuses a lent token that it can replace. If so, it increments replacementCount,
 // and retry runs in a later flush, once the proxy has asked for another token.
-func (p *Proxy) renewToken(batch *rpc.Batch, info rpc.CallInfo, token string, err error, replacementCount *int, retry rpc.FlusherFunc) bool {
+func (p *Proxy) renewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo, token string, err error, replacementCount *int, retry rpc.FlusherFunc) bool {
 	if *replacementCount == maxTokenReplacements || !p.identity.isRefused(info, err) {
 		return false
 	}
 	*replacementCount++
-	p.identity.replaceToken(batch, token, func(batch *rpc.Batch) { batch.Defer(retry) })
+	p.identity.replaceToken(flushQueue, token, func(flushQueue *rpc.FlushQueue) { flushQueue.Defer(retry) })
 	return true
 }
 
-func (c *forwardedCall) failCall(batch *rpc.Batch, err error) {
+func (c *forwardedCall) failCall(flushQueue *rpc.FlushQueue, err error) {
 	if c.method.convertError != nil {
 		err = c.method.convertError(err)
 	}
-	c.client.Fail(batch, err)
-	c.releaseCall(batch)
+	c.client.Fail(flushQueue, err)
+	c.releaseCall(flushQueue)
 }
 
 // releaseCall is the last use of c.
-func (c *forwardedCall) releaseCall(batch *rpc.Batch) {
-	if c.returnCredit(batch); c.dedicatedCost != 0 {
+func (c *forwardedCall) releaseCall(flushQueue *rpc.FlushQueue) {
+	if c.returnCredit(flushQueue); c.dedicatedCost != 0 {
 		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
 	}
 	if c.stream != nil {
 		c.retainedOutcome.Release()
-		c.stream.releaseStream(batch)
+		c.stream.releaseStream(flushQueue)
 	} else {
 		c.recycleCall()
 	}

@@ -33,11 +33,11 @@ func newStreamSlots(totalCount, maxClientCount int) *streamSlots {
 }
 
 // requestSlot defers call to batch, or to that of a later releaseSlot. Once it has run, releaseSlot must follow.
-func (s *streamSlots) requestSlot(batch *rpc.Batch, path budget.ClientPath, call rpc.Flusher) {
+func (s *streamSlots) requestSlot(flushQueue *rpc.FlushQueue, path budget.ClientPath, call rpc.Flusher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if client := s.addCallLocked(path); s.tryStartLocked(client) {
-		batch.Defer(call)
+		flushQueue.Defer(call)
 	} else if client.waiting = append(client.waiting, call); len(client.waiting) == 1 {
 		s.blockedClients = append(s.blockedClients, client)
 	}
@@ -55,13 +55,13 @@ func (s *streamSlots) tryAcquireSlot(path budget.ClientPath) bool {
 	return isAcquired
 }
 
-func (s *streamSlots) releaseSlot(batch *rpc.Batch, path budget.ClientPath) {
+func (s *streamSlots) releaseSlot(flushQueue *rpc.FlushQueue, path budget.ClientPath) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.removeCallLocked(s.accounts[path.GetGroup(budget.PathLength-1)], 1)
 	for index := slices.IndexFunc(s.blockedClients, s.tryStartLocked); index >= 0; index = slices.IndexFunc(s.blockedClients, s.tryStartLocked) {
 		client := s.blockedClients[index]
-		batch.Defer(client.waiting[0])
+		flushQueue.Defer(client.waiting[0])
 		client.waiting[0], client.waiting = nil, client.waiting[1:]
 		if s.blockedClients = slices.Delete(s.blockedClients, index, index+1); len(client.waiting) > 0 {
 			s.blockedClients = append(s.blockedClients, client)

@@ -31,10 +31,10 @@ type ticketSources struct {
 	rotationTime      time.Duration
 }
 
-func (s *ticketSources) recordTicket(batch *rpc.Batch, ticket []byte, source batchrpc.Upstream) {
+func (s *ticketSources) recordTicket(flushQueue *rpc.FlushQueue, ticket []byte, source batchrpc.Upstream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now := batch.GetPollTime(); now >= s.rotationTime {
+	if now := flushQueue.GetPollTime(); now >= s.rotationTime {
 		s.current, s.previous, s.rotationTime = map[string]*link{}, s.current, now+ticketLifetime
 	}
 	s.current[string(ticket)] = source.(*link)
@@ -55,9 +55,9 @@ func (c *forwardedCall) RetainOutcome(retained *batchrpc.RetainedOutcome) {
 }
 
 // startFetch turns a write into the call that fetches its response.
-func (c *forwardedCall) startFetch(batch *rpc.Batch, ticket []byte) {
+func (c *forwardedCall) startFetch(flushQueue *rpc.FlushQueue, ticket []byte) {
 	c.method, c.request, c.isWrite, c.skipsCanceledWrites = fetchMethod, bytes.Clone(ticket), false, true
-	c.sendSeparately(batch)
+	c.sendSeparately(flushQueue)
 }
 
 // canReplaceTicket is false for a response that the client's share of a replica's memory cannot hold.
@@ -69,20 +69,22 @@ func (c *forwardedCall) canReplaceTicket(err error) bool {
 // any builds the response again for a copy of the write, which needs only the write's number.
 type ticketRequest forwardedCall
 
-func (r *ticketRequest) sendRequest(batch *rpc.Batch) { r.proxy.writes.channel.Send(batch, r) }
+func (r *ticketRequest) sendRequest(flushQueue *rpc.FlushQueue) {
+	r.proxy.writes.channel.Send(flushQueue, r)
+}
 
 func (r *ticketRequest) GetRequest() batchrpc.Request {
 	return batchrpc.Request{Kind: batchrpc.KindNoOp, Caller: &r.caller, Number: r.retainedOutcome.Number}
 }
 
-func (r *ticketRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (r *ticketRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch c := (*forwardedCall)(r); {
 	case response.Form == batchrpc.FormSeparate:
 		c.request = bytes.Clone(response.Body)
-		c.startAttempt(batch)
+		c.startAttempt(flushQueue)
 	case response.Form == batchrpc.FormRetry && c.proxy.isAvailable() && !c.client.IsAbandoned():
-		batch.RunAfter(retryDelay, r.sendRequest)
+		flushQueue.RunAfter(retryDelay, r.sendRequest)
 	default:
-		c.failCall(batch, response.GetError())
+		c.failCall(flushQueue, response.GetError())
 	}
 }

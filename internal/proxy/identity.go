@@ -40,7 +40,7 @@ type lentIdentity struct {
 	refreshRequests rpc.WakeSignal
 
 	mutex   sync.Mutex
-	waiters []func(*rpc.Batch)
+	waiters []func(*rpc.FlushQueue)
 }
 
 type tokenFailure struct {
@@ -129,9 +129,9 @@ func (i *lentIdentity) isRefused(info rpc.CallInfo, err error) bool {
 }
 
 // replaceToken calls retry once refusedToken has been replaced, or an attempt to do so has failed.
-func (i *lentIdentity) replaceToken(batch *rpc.Batch, refusedToken string, retry func(*rpc.Batch)) {
+func (i *lentIdentity) replaceToken(flushQueue *rpc.FlushQueue, refusedToken string, retry func(*rpc.FlushQueue)) {
 	if i.getToken() != refusedToken {
-		retry(batch)
+		retry(flushQueue)
 		return
 	}
 	i.mutex.Lock()
@@ -170,10 +170,10 @@ func (i *lentIdentity) resumeWaiters() {
 	waiters := i.waiters
 	i.waiters = nil
 	i.mutex.Unlock()
-	var batch rpc.Batch
-	defer batch.Flush()
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
 	for _, retry := range waiters {
-		retry(&batch)
+		retry(&flushQueue)
 	}
 }
 

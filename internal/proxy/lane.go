@@ -19,9 +19,9 @@ const (
 // queuedCall is a request that needs credit of a lane. Exactly one of its methods is called, with no lock held.
 type queuedCall interface {
 	// startAttempt must lead to lane.finishCall.
-	startAttempt(batch *rpc.Batch)
+	startAttempt(flushQueue *rpc.FlushQueue)
 	// refuseCall ends a request that was never sent, because the proxy is overloaded or has no upstream.
-	refuseCall(batch *rpc.Batch)
+	refuseCall(flushQueue *rpc.FlushQueue)
 }
 
 // lane is a channel, and the queue of the requests that do not fit in its window.
@@ -43,8 +43,8 @@ func newLane(maxCost int, onLateRequests rpc.Flusher) *lane {
 
 func (p *Proxy) listLanes() []*lane { return append([]*lane{p.writes}, p.reads...) }
 
-func (p *Proxy) getReadLane(batch *rpc.Batch) *lane {
-	return p.reads[batch.GetShardIndex()%len(p.reads)]
+func (p *Proxy) getReadLane(flushQueue *rpc.FlushQueue) *lane {
+	return p.reads[flushQueue.GetShardIndex()%len(p.reads)]
 }
 
 func (l *lane) setClockOffset(offset time.Duration) {
@@ -53,52 +53,52 @@ func (l *lane) setClockOffset(offset time.Duration) {
 	l.queue.SetClockOffset(offset)
 }
 
-func (l *lane) submitCall(batch *rpc.Batch, request *flow.Request[queuedCall]) {
-	now, call := batch.GetPollTime(), request.Owner
+func (l *lane) submitCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall]) {
+	now, call := flushQueue.GetPollTime(), request.Owner
 	l.mutex.Lock()
 	verdict := l.queue.AddRequest(now, request)
 	if verdict == flow.Started {
 		l.started = append(l.started, call)
 	}
-	l.scheduleFlushLocked(batch)
-	if l.startCallsAndUnlock(batch); verdict == flow.Refused {
-		call.refuseCall(batch)
+	l.scheduleFlushLocked(flushQueue)
+	if l.startCallsAndUnlock(flushQueue); verdict == flow.Refused {
+		call.refuseCall(flushQueue)
 	}
 }
 
 // finishCall returns the credit of request. responseBytes is negative if no upstream has answered it.
-func (l *lane) finishCall(batch *rpc.Batch, request *flow.Request[queuedCall], responseBytes int) {
+func (l *lane) finishCall(flushQueue *rpc.FlushQueue, request *flow.Request[queuedCall], responseBytes int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if responseBytes < 0 {
 		l.queue.CancelRequest(request)
 	} else {
-		l.queue.FinishRequest(batch.GetPollTime(), request, responseBytes)
+		l.queue.FinishRequest(flushQueue.GetPollTime(), request, responseBytes)
 	}
-	l.scheduleFlushLocked(batch)
+	l.scheduleFlushLocked(flushQueue)
 }
 
-func (l *lane) scheduleFlushLocked(batch *rpc.Batch) {
+func (l *lane) scheduleFlushLocked(flushQueue *rpc.FlushQueue) {
 	if !l.isFlushScheduled && l.queue.HasBacklog() {
 		l.isFlushScheduled = true
-		batch.Defer(l)
+		flushQueue.Defer(l)
 	}
 }
 
-// FlushBatch starts and refuses waiting calls. By then the poller has parsed the cancellations that arrived with the responses.
-func (l *lane) FlushBatch(batch *rpc.Batch) {
-	now := batch.GetPollTime()
+// RunFlush starts and refuses waiting calls. By then the poller has parsed the cancellations that arrived with the responses.
+func (l *lane) RunFlush(flushQueue *rpc.FlushQueue) {
+	now := flushQueue.GetPollTime()
 	l.mutex.Lock()
 	l.isFlushScheduled = false
 	for request := l.queue.TakeStarted(now); request != nil; request = l.queue.TakeStarted(now) {
 		l.started = append(l.started, request.Owner)
 	}
 	refused := l.queue.TakeRefused(now)
-	l.startCallsAndUnlock(batch)
-	refuseCalls(batch, refused)
+	l.startCallsAndUnlock(flushQueue)
+	refuseCalls(flushQueue, refused)
 }
 
-func (l *lane) startCallsAndUnlock(batch *rpc.Batch) {
+func (l *lane) startCallsAndUnlock(flushQueue *rpc.FlushQueue) {
 	defer l.mutex.Unlock()
 	if l.isStarting {
 		return
@@ -108,24 +108,24 @@ func (l *lane) startCallsAndUnlock(batch *rpc.Batch) {
 		call := l.started[index]
 		l.started[index] = nil
 		l.mutex.Unlock()
-		call.startAttempt(batch)
+		call.startAttempt(flushQueue)
 		l.mutex.Lock()
 	}
 	l.started, l.isStarting = l.started[:0], false
 }
 
 // failWaiting ends the requests that have not been sent.
-func (l *lane) failWaiting(batch *rpc.Batch) {
+func (l *lane) failWaiting(flushQueue *rpc.FlushQueue) {
 	l.mutex.Lock()
 	waiting := l.queue.TakeAll()
 	l.mutex.Unlock()
-	refuseCalls(batch, waiting)
-	l.channel.FailWaiting(batch)
+	refuseCalls(flushQueue, waiting)
+	l.channel.FailWaiting(flushQueue)
 }
 
-func refuseCalls(batch *rpc.Batch, requests []*flow.Request[queuedCall]) {
+func refuseCalls(flushQueue *rpc.FlushQueue, requests []*flow.Request[queuedCall]) {
 	for _, request := range requests {
-		request.Owner.refuseCall(batch)
+		request.Owner.refuseCall(flushQueue)
 	}
 }
 

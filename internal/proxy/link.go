@@ -19,8 +19,8 @@ var errLinkAbandoned = status.Error(codes.Unavailable, "quorate proxy: the upstr
 
 // upstreamConn is an *rpc.ClientConn, except in a Simulation.
 type upstreamConn interface {
-	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
-	Call(batch *rpc.Batch, method *rpc.Method, request []byte, handler rpc.ResponseHandler)
+	OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
+	Call(flushQueue *rpc.FlushQueue, method *rpc.Method, request []byte, handler rpc.ResponseHandler)
 	CallAndWait(ctx context.Context, method *rpc.Method, request []byte) ([]byte, error)
 	Done() <-chan struct{}
 	Close()
@@ -52,7 +52,7 @@ func newLink(conn upstreamConn, executor rpc.Executor) *link {
 // movableCall is a call that another upstream may be able to complete.
 type movableCall interface {
 	// leaveAbandonedLink runs as a task of the link's executor.
-	leaveAbandonedLink(batch *rpc.Batch)
+	leaveAbandonedLink(flushQueue *rpc.FlushQueue)
 }
 
 func (l *link) addMovableCall(call movableCall) {
@@ -125,9 +125,9 @@ func (l *link) isDone() bool {
 }
 
 // openStream starts a call that holds a reference until it ends. The caller holds another.
-func (l *link) openStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (l *link) openStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	l.referenceCount.Add(1)
-	return l.conn.OpenStream(batch, method, linkReceiver{receiver, l})
+	return l.conn.OpenStream(flushQueue, method, linkReceiver{receiver, l})
 }
 
 type linkReceiver struct {
@@ -135,8 +135,8 @@ type linkReceiver struct {
 	link *link
 }
 
-func (r linkReceiver) HandleClose(batch *rpc.Batch, err error) {
-	r.Receiver.HandleClose(batch, err)
+func (r linkReceiver) HandleClose(flushQueue *rpc.FlushQueue, err error) {
+	r.Receiver.HandleClose(flushQueue, err)
 	r.link.releaseReference()
 }
 
@@ -144,9 +144,9 @@ func (r linkReceiver) HandleClose(batch *rpc.Batch, err error) {
 func (l *link) GetVersion() batchrpc.Version { return l.status.Version }
 
 // OpenStream implements batchrpc.Upstream.
-func (l *link) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (l *link) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	call := &batchCall{Receiver: receiver, link: l}
-	call.stream = l.openStream(batch, method, call)
+	call.stream = l.openStream(flushQueue, method, call)
 	l.addMovableCall(call)
 	return call.stream
 }
@@ -158,11 +158,11 @@ type batchCall struct {
 	stream rpc.ClientStream
 }
 
-func (c *batchCall) leaveAbandonedLink(batch *rpc.Batch) { c.stream.Cancel(batch) }
+func (c *batchCall) leaveAbandonedLink(flushQueue *rpc.FlushQueue) { c.stream.Cancel(flushQueue) }
 
-func (c *batchCall) HandleClose(batch *rpc.Batch, err error) {
+func (c *batchCall) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	if c.link.removeMovableCall(c); err != nil && !c.link.isAbandoned.Load() && !c.link.isDone() {
 		c.link.conn.Close()
 	}
-	c.Receiver.HandleClose(batch, err)
+	c.Receiver.HandleClose(flushQueue, err)
 }

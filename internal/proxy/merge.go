@@ -45,11 +45,11 @@ func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Ha
 	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID()}
 }
 
-func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	for index, request := range requests {
 		id := firstID + uint64(index)
 		if len(request.Body)+len(request.Caller.Token)+len(request.Caller.Host) > maxMergedRequestBytes {
-			d.stream.Respond(batch, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
+			d.stream.Respond(flushQueue, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
 			continue
 		}
 		m := mergedRequestPool.Get().(*mergedRequest)
@@ -60,84 +60,84 @@ func (d *downstreamProxy) HandleRequests(batch *rpc.Batch, firstID uint64, reque
 			// A replica refuses the writes of the heaviest worker, and uses 32 bits of its ID. Reads share one caller, whose token it then resolves once.
 			m.caller.ClientID = d.clientID<<16 | request.Caller.ClientID&math.MaxUint16
 		}
-		m.admitRequest(batch)
+		m.admitRequest(flushQueue)
 	}
 }
 
-func (m *mergedRequest) admitRequest(batch *rpc.Batch) {
+func (m *mergedRequest) admitRequest(flushQueue *rpc.FlushQueue) {
 	p, clientID := m.downstream.proxy, m.downstream.clientID
 	m.queued = flow.Request[queuedCall]{Owner: m, ClientID: clientID, ClientWeight: downstreamWeight, Cost: flow.ComputeCost(len(m.request.Body))}
 	switch {
 	case m.request.Kind.IsRead():
-		m.lane, m.queued.Deadline = p.getReadLane(batch), m.request.Deadline
-		m.lane.submitCall(batch, &m.queued)
+		m.lane, m.queued.Deadline = p.getReadLane(flushQueue), m.request.Deadline
+		m.lane.submitCall(flushQueue, &m.queued)
 	case m.request.Kind != batchrpc.KindRenew:
 		// The first proxy has numbered the write, and would have to send it and all later ones again.
 		m.lane, m.queued.Class = p.writes, flow.ClassEssential
 		if m.request.Deadline = 0; m.request.IsHarmfulWhenLate() {
-			m.request.Deadline = batch.GetPollTime() + batchrpc.MaxUnnumberedDelay
+			m.request.Deadline = flushQueue.GetPollTime() + batchrpc.MaxUnnumberedDelay
 		}
-		m.lane.submitCall(batch, &m.queued)
+		m.lane.submitCall(flushQueue, &m.queued)
 	case p.renewalCalls.reserveCost(flow.Client{SenderID: clientID}, m.queued.Cost):
-		m.startAttempt(batch)
+		m.startAttempt(flushQueue)
 	default:
-		m.refuseCall(batch)
+		m.refuseCall(flushQueue)
 	}
 }
 
-func (m *mergedRequest) startAttempt(batch *rpc.Batch) {
+func (m *mergedRequest) startAttempt(flushQueue *rpc.FlushQueue) {
 	switch {
 	case !m.downstream.proxy.isAvailable():
-		m.HandleResponse(batch, &batchrpc.Response{Form: batchrpc.FormRetry})
-	case m.request.HasExpired(batch.GetPollTime()):
-		m.HandleResponse(batch, new(batchrpc.NewDroppedResponse(m.request.Kind)))
+		m.HandleResponse(flushQueue, &batchrpc.Response{Form: batchrpc.FormRetry})
+	case m.request.HasExpired(flushQueue.GetPollTime()):
+		m.HandleResponse(flushQueue, new(batchrpc.NewDroppedResponse(m.request.Kind)))
 	case m.request.IsHarmfulWhenLate():
-		batch.Defer(m)
+		flushQueue.Defer(m)
 	default:
-		m.lane.channel.Send(batch, m)
+		m.lane.channel.Send(flushQueue, m)
 	}
 }
 
-// FlushBatch sends a request that IsHarmfulWhenLate, once the input that arrived with it has been parsed.
-func (m *mergedRequest) FlushBatch(batch *rpc.Batch) {
+// RunFlush sends a request that IsHarmfulWhenLate, once the input that arrived with it has been parsed.
+func (m *mergedRequest) RunFlush(flushQueue *rpc.FlushQueue) {
 	switch {
 	case m.downstream.stream.HasSenderMoved():
-		m.HandleResponse(batch, new(batchrpc.NewDroppedResponse(m.request.Kind)))
+		m.HandleResponse(flushQueue, new(batchrpc.NewDroppedResponse(m.request.Kind)))
 	case m.lane != nil:
-		m.lane.channel.Send(batch, m)
+		m.lane.channel.Send(flushQueue, m)
 	default:
-		m.downstream.proxy.renewals.Send(batch, m)
+		m.downstream.proxy.renewals.Send(flushQueue, m)
 	}
 }
 
 // refuseCall gives a numbered write no outcome, because an earlier copy may have been executed.
-func (m *mergedRequest) refuseCall(batch *rpc.Batch) {
+func (m *mergedRequest) refuseCall(flushQueue *rpc.FlushQueue) {
 	response := batchrpc.Response{Form: batchrpc.FormRetry}
 	if p := m.downstream.proxy; p.isAvailable() && m.lane != nil && m.request.Number.SessionID == 0 {
 		response = batchrpc.NewErrorResponse(p.recordRefusal())
 	}
-	m.passResponse(batch, &response)
+	m.passResponse(flushQueue, &response)
 }
 
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 
-func (m *mergedRequest) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (m *mergedRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch {
 	case m.lane == nil:
 		m.downstream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: m.queued.ClientID}, m.queued.Cost)
 	case response.Form == batchrpc.FormRetry || response.Form == batchrpc.FormUnknownSession:
-		m.lane.finishCall(batch, &m.queued, -1)
+		m.lane.finishCall(flushQueue, &m.queued, -1)
 	default:
-		m.lane.finishCall(batch, &m.queued, len(response.Body))
+		m.lane.finishCall(flushQueue, &m.queued, len(response.Body))
 	}
-	m.passResponse(batch, response)
+	m.passResponse(flushQueue, response)
 }
 
-func (m *mergedRequest) passResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (m *mergedRequest) passResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	if m.request.Kind.IsRead() {
-		m.downstream.stream.RespondToRead(batch, m.id, *response)
+		m.downstream.stream.RespondToRead(flushQueue, m.id, *response)
 	} else {
-		m.downstream.stream.Respond(batch, m.id, *response)
+		m.downstream.stream.Respond(flushQueue, m.id, *response)
 	}
 	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
 		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}

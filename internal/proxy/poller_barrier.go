@@ -31,11 +31,11 @@ type pollerBarrier struct {
 }
 
 // holdCall reports whether the barrier will admit c later.
-func (b *pollerBarrier) holdCall(batch *rpc.Batch, c *forwardedCall) bool {
+func (b *pollerBarrier) holdCall(flushQueue *rpc.FlushQueue, c *forwardedCall) bool {
 	if len(b.executors) == 1 {
 		return false
 	}
-	now := batch.GetPollTime()
+	now := flushQueue.GetPollTime()
 	if now-time.Duration(b.confirmedTime.Load()) > barrierInterval {
 		b.startRound(now)
 	}
@@ -45,7 +45,7 @@ func (b *pollerBarrier) holdCall(batch *rpc.Batch, c *forwardedCall) bool {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	held := &b.held[batch.GetShardIndex()]
+	held := &b.held[flushQueue.GetShardIndex()]
 	if len(*held) == 0 && isConfirmed() {
 		return false
 	}
@@ -60,7 +60,7 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 		return
 	}
 	var finishedCount atomic.Int64
-	finishPoll := rpc.FlusherFunc(func(*rpc.Batch) {
+	finishPoll := rpc.FlusherFunc(func(*rpc.FlushQueue) {
 		if finishedCount.Add(1) < int64(len(b.executors)) {
 			return
 		}
@@ -72,24 +72,24 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 	})
 	for _, executor := range b.executors {
 		// A poller reads its sockets between a task and one that it posts.
-		executor.Post(rpc.FlusherFunc(func(*rpc.Batch) { executor.Post(finishPoll) }))
+		executor.Post(rpc.FlusherFunc(func(*rpc.FlushQueue) { executor.Post(finishPoll) }))
 	}
 }
 
-// FlushBatch admits the held calls of batch's poller that the latest round covers. That round may have started before a pause.
-func (b *pollerBarrier) FlushBatch(batch *rpc.Batch) {
+// RunFlush admits the held calls of batch's poller that the latest round covers. That round may have started before a pause.
+func (b *pollerBarrier) RunFlush(flushQueue *rpc.FlushQueue) {
 	b.mutex.Lock()
-	held, count := b.held[batch.GetShardIndex()], 0
+	held, count := b.held[flushQueue.GetShardIndex()], 0
 	for count < len(held) && held[count].holdTime-time.Duration(b.confirmedTime.Load()) <= MaxCancellationDelay {
 		count++
 	}
-	if b.held[batch.GetShardIndex()] = held[count:]; count < len(held) {
-		b.startRound(batch.GetPollTime())
+	if b.held[flushQueue.GetShardIndex()] = held[count:]; count < len(held) {
+		b.startRound(flushQueue.GetPollTime())
 	}
 	b.heldCount.Add(-int64(count))
 	b.mutex.Unlock()
 	for index, c := range held[:count] {
 		held[index] = nil
-		c.admitCall(batch)
+		c.admitCall(flushQueue)
 	}
 }

@@ -32,109 +32,111 @@ type relay struct {
 }
 
 func (p *Proxy) newRelayHandler(m *method) rpc.StreamHandler {
-	return func(batch *rpc.Batch, downstream rpc.ServerStream) rpc.Receiver {
+	return func(flushQueue *rpc.FlushQueue, downstream rpc.ServerStream) rpc.Receiver {
 		r := &relay{ServerStream: downstream, proxy: p, method: m, hasSlot: p.relays.tryAcquireSlot(rpc.GetClientPath(downstream))}
 		if !r.hasSlot {
-			r.Finish(batch, errRelayCount)
+			r.Finish(flushQueue, errRelayCount)
 		}
 		return r
 	}
 }
 
-func (r *relay) HandleMessage(batch *rpc.Batch, message []byte) {
+func (r *relay) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	if r.call != nil {
-		r.Finish(batch, rpc.ErrExtraRequest)
+		r.Finish(flushQueue, rpc.ErrExtraRequest)
 		return
 	}
-	r.call = r.proxy.acceptCall(batch, r, r.method, message)
+	r.call = r.proxy.acceptCall(flushQueue, r, r.method, message)
 	r.call.stream = r
 }
 
-func (r *relay) HandleHalfClose(batch *rpc.Batch) {
+func (r *relay) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 	if r.call == nil {
-		r.Finish(batch, rpc.ErrMissingRequest)
+		r.Finish(flushQueue, rpc.ErrMissingRequest)
 	}
 }
 
-func (r *relay) Fail(batch *rpc.Batch, err error) { r.Finish(batch, rpc.ConvertCallFailure(err)) }
+func (r *relay) Fail(flushQueue *rpc.FlushQueue, err error) {
+	r.Finish(flushQueue, rpc.ConvertCallFailure(err))
+}
 
-func (r *relay) sendAttempt(batch *rpc.Batch) {
-	l, headers := r.call.prepareStream(batch)
+func (r *relay) sendAttempt(flushQueue *rpc.FlushQueue) {
+	l, headers := r.call.prepareStream(flushQueue)
 	if l == nil {
 		return
 	}
 	defer l.releaseReference()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.link, r.upstream = l, l.openStream(batch, headers, relayResponses{r})
+	r.link, r.upstream = l, l.openStream(flushQueue, headers, relayResponses{r})
 	l.addMovableCall(r)
-	r.upstream.Send(batch, r.call.request)
-	if r.upstream.CloseSend(batch); r.isClosed {
-		r.upstream.Cancel(batch)
+	r.upstream.Send(flushQueue, r.call.request)
+	if r.upstream.CloseSend(flushQueue); r.isClosed {
+		r.upstream.Cancel(flushQueue)
 	}
 }
 
-func (r *relay) releaseStream(*rpc.Batch) { r.call.request = nil }
+func (r *relay) releaseStream(*rpc.FlushQueue) { r.call.request = nil }
 
-func (r *relay) leaveAbandonedLink(batch *rpc.Batch) {
+func (r *relay) leaveAbandonedLink(flushQueue *rpc.FlushQueue) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.method.isRepeatable && !r.hasResponse && r.upstream != nil && r.link.isAbandoned.Load() {
-		r.upstream.Cancel(batch)
+		r.upstream.Cancel(flushQueue)
 	}
 }
 
-func (r *relay) HandleWritable(batch *rpc.Batch) {
+func (r *relay) HandleWritable(flushQueue *rpc.FlushQueue) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.upstream != nil {
-		r.upstream.SetReceivePaused(batch, false)
+		r.upstream.SetReceivePaused(flushQueue, false)
 	}
 }
 
-func (r *relay) HandleClose(batch *rpc.Batch, _ error) {
+func (r *relay) HandleClose(flushQueue *rpc.FlushQueue, _ error) {
 	if r.hasSlot {
-		r.proxy.relays.releaseSlot(batch, rpc.GetClientPath(r))
+		r.proxy.relays.releaseSlot(flushQueue, rpc.GetClientPath(r))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed = true; r.upstream != nil {
-		r.upstream.Cancel(batch)
+		r.upstream.Cancel(flushQueue)
 	}
 }
 
 type relayResponses struct{ relay *relay }
 
-func (s relayResponses) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s relayResponses) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.hasResponse {
 		// No further attempt is possible, and an unread stream must not hold a share of the calls.
 		r.hasResponse = true
-		r.call.releaseCall(batch)
+		r.call.releaseCall(flushQueue)
 	}
-	if r.Send(batch, message); !r.IsWritable() {
-		r.upstream.SetReceivePaused(batch, true)
+	if r.Send(flushQueue, message); !r.IsWritable() {
+		r.upstream.SetReceivePaused(flushQueue, true)
 	}
 }
 
-func (relayResponses) HandleHalfClose(*rpc.Batch) {}
+func (relayResponses) HandleHalfClose(*rpc.FlushQueue) {}
 
-func (s relayResponses) HandleWritable(batch *rpc.Batch) {
+func (s relayResponses) HandleWritable(flushQueue *rpc.FlushQueue) {
 	s.relay.mutex.Lock()
 	defer s.relay.mutex.Unlock()
-	s.relay.SetReceivePaused(batch, false)
+	s.relay.SetReceivePaused(flushQueue, false)
 }
 
-func (s relayResponses) HandleClose(batch *rpc.Batch, err error) {
+func (s relayResponses) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.link.removeMovableCall(r)
 	if r.upstream, err = nil, r.link.convertCallError(err); r.hasResponse {
-		r.Finish(batch, err)
+		r.Finish(flushQueue, err)
 	} else {
-		r.call.failAttempt(batch, err)
+		r.call.failAttempt(flushQueue, err)
 	}
 }

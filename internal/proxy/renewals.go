@@ -45,9 +45,9 @@ type renewal struct {
 	ordinal uint64
 }
 
-func (p *Proxy) acceptKeepAlive(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+func (p *Proxy) acceptKeepAlive(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 	if err := p.checkAvailability(requiresLeader(transport)); err != nil {
-		return rpc.NewRefusingHandler(err)(batch, transport)
+		return rpc.NewRefusingHandler(err)(flushQueue, transport)
 	}
 	s := &keepAliveStream{proxy: p}
 	s.Transport, s.Renewer = transport, s
@@ -76,33 +76,33 @@ func (s *keepAliveStream) scheduleTokenRequest() {
 }
 
 // failAll ends every stream because no upstream is available.
-func (k *keepAliveStreams) failAll(batch *rpc.Batch, getError func(requiresLeader bool) error) {
+func (k *keepAliveStreams) failAll(flushQueue *rpc.FlushQueue, getError func(requiresLeader bool) error) {
 	k.mutex.Lock()
 	streams := slices.Collect(maps.Keys(k.streams))
 	k.mutex.Unlock()
 	for _, s := range streams {
-		s.HandleClose(batch, getError(requiresLeader(s.Transport)))
+		s.HandleClose(flushQueue, getError(requiresLeader(s.Transport)))
 	}
 }
 
-func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
+func (s *keepAliveStream) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	s.Mutex.Lock()
-	s.FinishLocked(batch, err)
+	s.FinishLocked(flushQueue, err)
 	s.Mutex.Unlock()
 	s.proxy.keepAlives.mutex.Lock()
 	defer s.proxy.keepAlives.mutex.Unlock()
 	delete(s.proxy.keepAlives.streams, s)
 }
 
-func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
+func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID int64, ordinal uint64) bool {
 	if !s.proxy.renewalCalls.reserveCost(flow.Client{SenderID: s.Transport.GetConnectionID()}, 1) {
 		// A stream with renewals in flight is only slowed down.
 		if isWaiting, _ := s.GetProgressLocked(); !isWaiting {
-			s.FinishLocked(batch, s.proxy.recordRefusal())
+			s.FinishLocked(flushQueue, s.proxy.recordRefusal())
 		}
 		return false
 	}
-	s.proxy.acceptCall(batch, &renewal{s.Transport, s, ordinal}, renewMethod, wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID))
+	s.proxy.acceptCall(flushQueue, &renewal{s.Transport, s, ordinal}, renewMethod, wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID))
 	return true
 }
 
@@ -116,13 +116,15 @@ func (r *renewal) GetMetadata(key string) string {
 // IsAbandoned drops the renewal of a client that has gone, which must not extend its lease any further.
 func (r *renewal) IsAbandoned() bool { return r.stream.Transport.IsAbandoned() }
 
-func (r *renewal) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
-	r.completeRenewal(batch, parts, nil)
+func (r *renewal) ReplyVectored(flushQueue *rpc.FlushQueue, parts [][]byte) {
+	r.completeRenewal(flushQueue, parts, nil)
 }
 
-func (r *renewal) Fail(batch *rpc.Batch, err error) { r.completeRenewal(batch, nil, err) }
+func (r *renewal) Fail(flushQueue *rpc.FlushQueue, err error) {
+	r.completeRenewal(flushQueue, nil, err)
+}
 
-func (r *renewal) completeRenewal(batch *rpc.Batch, parts [][]byte, err error) {
+func (r *renewal) completeRenewal(flushQueue *rpc.FlushQueue, parts [][]byte, err error) {
 	r.stream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: r.GetConnectionID()}, 1)
-	r.stream.CompleteRenewal(batch, r.ordinal, parts, err)
+	r.stream.CompleteRenewal(flushQueue, r.ordinal, parts, err)
 }

@@ -77,7 +77,7 @@ func (p *Proxy) maintainEndpoints(ctx context.Context) {
 				endpoints[index].MemberAddress = member.Name
 			}
 		}
-		p.routing.postInput(func(*rpc.Batch) { p.routing.router.SetEndpoints(endpoints) })
+		p.routing.postInput(func(*rpc.FlushQueue) { p.routing.router.SetEndpoints(endpoints) })
 		// The second resolution discovers the leader.
 		if resolutionCount > 0 {
 			clock.SleepUnlessDone(ctx, minResolutionInterval)

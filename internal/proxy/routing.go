@@ -26,10 +26,10 @@ type routing struct {
 	// Only tasks of executor use the remaining fields.
 	router *route.Router
 	// batch is that of the running task.
-	batch           *rpc.Batch
+	flushQueue      *rpc.FlushQueue
 	linksByUpstream map[*route.Upstream]*upstreamLinks
 	// startConnection calls done on executor.
-	startConnection func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error))
+	startConnection func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error))
 	// stepTime is that of the earliest pending timer.
 	stepTime time.Duration
 }
@@ -40,16 +40,16 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
 		Random: rand.New(rand.NewPCG(seed, 0)),
 	})
-	r.startConnection = func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error)) {
+	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
 		go func() {
 			links, latency, err := p.connectLinks(ctx, target)
-			if r.postInput(func(batch *rpc.Batch) { done(batch, links, latency, err) }); err != nil {
+			if r.postInput(func(flushQueue *rpc.FlushQueue) { done(flushQueue, links, latency, err) }); err != nil {
 				return
 			}
 			for _, l := range links.listLinks() {
 				go func() {
 					<-l.conn.Done()
-					r.postInput(func(batch *rpc.Batch) { r.handleClose(batch, links) })
+					r.postInput(func(flushQueue *rpc.FlushQueue) { r.handleClose(flushQueue, links) })
 				}()
 			}
 		}()
@@ -61,30 +61,30 @@ func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.
 func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }
 
 // postInput runs input, which may use the router, and then a step. Any goroutine may call it.
-func (r *routing) postInput(input func(*rpc.Batch)) {
-	r.executor.Post(rpc.FlusherFunc(func(batch *rpc.Batch) {
-		r.batch = batch
-		input(batch)
-		r.runStep(batch)
+func (r *routing) postInput(input func(*rpc.FlushQueue)) {
+	r.executor.Post(rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) {
+		r.flushQueue = flushQueue
+		input(flushQueue)
+		r.runStep(flushQueue)
 	}))
 }
 
-// FlushBatch is the batchrpc.Channel.OnLateRequests of the lanes.
-func (r *routing) FlushBatch(*rpc.Batch) { r.executor.Post(rpc.FlusherFunc(r.runStep)) }
+// RunFlush is the batchrpc.Channel.OnLateRequests of the lanes.
+func (r *routing) RunFlush(*rpc.FlushQueue) { r.executor.Post(rpc.FlusherFunc(r.runStep)) }
 
-func (r *routing) runStep(batch *rpc.Batch) {
-	now := batch.ReadClock()
-	r.batch = batch
+func (r *routing) runStep(flushQueue *rpc.FlushQueue) {
+	now := flushQueue.ReadClock()
+	r.flushQueue = flushQueue
 	nextTime := r.router.Step(now, r.proxy.measureTraffic())
-	r.proxy.recordAvailability(batch, r.router)
-	r.connectLanes(batch)
+	r.proxy.recordAvailability(flushQueue, r.router)
+	r.connectLanes(flushQueue)
 	if r.stepTime > now && r.stepTime <= nextTime {
 		return
 	}
 	r.stepTime = nextTime
-	r.executor.PostAt(nextTime, rpc.FlusherFunc(func(batch *rpc.Batch) {
+	r.executor.PostAt(nextTime, rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) {
 		if r.stepTime == nextTime {
-			r.runStep(batch)
+			r.runStep(flushQueue)
 		}
 	}))
 }
@@ -109,25 +109,25 @@ func convertLink(l *link) batchrpc.Upstream {
 	return l
 }
 
-func (r *routing) connectLanes(batch *rpc.Batch) {
+func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 	p, routes := r.proxy, r.router.Routes
 	active, standby, writes := r.linksByUpstream[routes.Active], r.linksByUpstream[routes.Standby], r.linksByUpstream[routes.Writes]
 	if previous := r.active.Swap(active); active != previous && active != nil {
 		p.options.Logger.Info("using upstream", "endpoint", routes.Active.Address, "reason", routes.Reason)
 		p.connectionCount.Add(1)
-		p.watches.Reconnect(batch)
+		p.watches.Reconnect(flushQueue)
 	}
 	for index, l := range p.reads {
-		l.channel.SetStandby(batch, convertLink(standby.getDataLink(index)), routes.LateThreshold)
-		l.channel.Connect(batch, convertLink(active.getDataLink(index)))
+		l.channel.SetStandby(flushQueue, convertLink(standby.getDataLink(index)), routes.LateThreshold)
+		l.channel.Connect(flushQueue, convertLink(active.getDataLink(index)))
 	}
-	p.renewals.SetStandby(batch, nil, routes.LateThreshold)
-	p.renewals.Connect(batch, convertLink(writes.getControlLink()))
-	p.writes.channel.SetStandby(batch, nil, routes.LateThreshold)
-	p.writes.channel.Connect(batch, convertLink(p.getWriteLink(writes)))
+	p.renewals.SetStandby(flushQueue, nil, routes.LateThreshold)
+	p.renewals.Connect(flushQueue, convertLink(writes.getControlLink()))
+	p.writes.channel.SetStandby(flushQueue, nil, routes.LateThreshold)
+	p.writes.channel.Connect(flushQueue, convertLink(p.getWriteLink(writes)))
 	for _, u := range r.router.GetUpstreams() {
 		if u.IsStalled {
-			p.writes.channel.RetryWrites(batch, p.getWriteLink(r.linksByUpstream[u]))
+			p.writes.channel.RetryWrites(flushQueue, p.getWriteLink(r.linksByUpstream[u]))
 		}
 	}
 }
@@ -144,18 +144,18 @@ func (p *Proxy) acquireActiveLink(pollerIndex int) *link {
 
 // Connect implements route.Network.
 func (r *routing) Connect(u *route.Upstream) {
-	r.startConnection(u.Endpoint, func(batch *rpc.Batch, links *upstreamLinks, latency time.Duration, err error) {
+	r.startConnection(u.Endpoint, func(flushQueue *rpc.FlushQueue, links *upstreamLinks, latency time.Duration, err error) {
 		var status *batchrpc.Status
 		if err == nil {
 			r.linksByUpstream[u], status = links, links.control.status
 		}
-		r.handleProbe(batch, u, status, latency, err)
+		r.handleProbe(flushQueue, u, status, latency, err)
 	})
 }
 
 // Probe implements route.Network.
 func (r *routing) Probe(u *route.Upstream) {
-	r.linksByUpstream[u].control.conn.Call(r.batch, probeMethod, nil, &probe{r, u, r.batch.ReadClock()})
+	r.linksByUpstream[u].control.conn.Call(r.flushQueue, probeMethod, nil, &probe{r, u, r.flushQueue.ReadClock()})
 }
 
 // probe is answered on the first poller, which has every control link.
@@ -165,27 +165,27 @@ type probe struct {
 	startTime time.Duration
 }
 
-func (p *probe) HandleResponse(batch *rpc.Batch, response []byte, err error) {
+func (p *probe) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err error) {
 	var status *batchrpc.Status
 	if err == nil {
 		status, err = batchrpc.DecodeStatus(response)
 	}
-	p.routing.batch = batch
-	p.routing.handleProbe(batch, p.upstream, status, batch.ReadClock()-p.startTime, err)
-	p.routing.runStep(batch)
+	p.routing.flushQueue = flushQueue
+	p.routing.handleProbe(flushQueue, p.upstream, status, flushQueue.ReadClock()-p.startTime, err)
+	p.routing.runStep(flushQueue)
 }
 
-func (r *routing) handleProbe(batch *rpc.Batch, u *route.Upstream, status *batchrpc.Status, latency time.Duration, err error) {
-	if err = r.router.HandleProbe(batch.ReadClock(), u, status, latency, err); err != nil {
+func (r *routing) handleProbe(flushQueue *rpc.FlushQueue, u *route.Upstream, status *batchrpc.Status, latency time.Duration, err error) {
+	if err = r.router.HandleProbe(flushQueue.ReadClock(), u, status, latency, err); err != nil {
 		r.proxy.recordFailure(u.Address, err)
 	}
 }
 
-func (r *routing) handleClose(batch *rpc.Batch, links *upstreamLinks) {
+func (r *routing) handleClose(flushQueue *rpc.FlushQueue, links *upstreamLinks) {
 	for _, u := range slices.Collect(maps.Keys(r.linksByUpstream)) {
 		if r.linksByUpstream[u] == links {
 			r.proxy.options.Logger.Warn("connection to the upstream ended", "endpoint", u.Address)
-			r.router.HandleClose(batch.ReadClock(), u)
+			r.router.HandleClose(flushQueue.ReadClock(), u)
 		}
 	}
 }
@@ -195,9 +195,9 @@ func (r *routing) Disconnect(u *route.Upstream, hasFailed bool) {
 	if links := r.linksByUpstream[u]; links != nil {
 		delete(r.linksByUpstream, u)
 		// The lanes leave the links first.
-		r.batch.Defer(rpc.FlusherFunc(func(*rpc.Batch) { links.releaseLinks(hasFailed) }))
+		r.flushQueue.Defer(rpc.FlusherFunc(func(*rpc.FlushQueue) { links.releaseLinks(hasFailed) }))
 		// No probe would notice any more if the upstream froze with calls.
-		r.batch.RunAfter(unmonitoredTimeout, func(*rpc.Batch) {
+		r.flushQueue.RunAfter(unmonitoredTimeout, func(*rpc.FlushQueue) {
 			for _, l := range links.listLinks() {
 				l.abandonLink()
 			}

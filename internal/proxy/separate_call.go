@@ -28,14 +28,14 @@ type separateCall struct {
 }
 
 // sendSeparately makes all further attempts separate calls, and starts one when the worker has a slot.
-func (c *forwardedCall) sendSeparately(batch *rpc.Batch) {
-	if c.returnCredit(batch); c.dedicatedCost == 0 && !c.reserveDedicatedCall(batch) {
+func (c *forwardedCall) sendSeparately(flushQueue *rpc.FlushQueue) {
+	if c.returnCredit(flushQueue); c.dedicatedCost == 0 && !c.reserveDedicatedCall(flushQueue) {
 		return
 	}
 	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
 	c.stream = separate
 	c.NotifyAbandoned(separate)
-	c.proxy.separateCalls.requestSlot(batch, separate.clientPath, c)
+	c.proxy.separateCalls.requestSlot(flushQueue, separate.clientPath, c)
 }
 
 // Cancel implements rpc.Canceler.
@@ -46,17 +46,17 @@ func (c *separateCall) Cancel() {
 	}
 }
 
-func (c *separateCall) sendAttempt(batch *rpc.Batch) {
+func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(separateCallBytes); !c.hasMemory {
-		c.retryCall(batch)
-	} else if l, headers := c.prepareStream(batch); l != nil {
-		c.openResponse(batch, l, headers, c.request, c)
+		c.retryCall(flushQueue)
+	} else if l, headers := c.prepareStream(flushQueue); l != nil {
+		c.openResponse(flushQueue, l, headers, c.request, c)
 	}
 }
 
 // prepareStream returns the link for a dedicated stream, which the caller must release, and the stream's headers.
 // If it returns nil, it has ended the attempt.
-func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.Method) {
+func (c *forwardedCall) prepareStream(flushQueue *rpc.FlushQueue) (l *link, headers *rpc.Method) {
 	// The call may have waited since startAttempt.
 	err := c.checkAttempt()
 	if err == nil {
@@ -64,19 +64,19 @@ func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.M
 	}
 	switch {
 	case err != nil:
-		c.failCall(batch, err)
+		c.failCall(flushQueue, err)
 		return nil, nil
 	case c.method == fetchMethod:
 		if l = c.proxy.tickets.takeLink(c.request); l == nil {
 			c.streamCount++
-			c.failAttempt(batch, outcome.ErrResponseLost)
+			c.failAttempt(flushQueue, outcome.ErrResponseLost)
 			return nil, nil
 		}
 	default:
-		l = c.proxy.acquireActiveLink(batch.GetShardIndex())
+		l = c.proxy.acquireActiveLink(flushQueue.GetShardIndex())
 	}
 	if l == nil {
-		c.retryCall(batch)
+		c.retryCall(flushQueue)
 	} else {
 		c.streamCount++
 	}
@@ -84,22 +84,22 @@ func (c *forwardedCall) prepareStream(batch *rpc.Batch) (l *link, headers *rpc.M
 }
 
 // handleResult ends an attempt that has passed nothing on to the client.
-func (c *separateCall) handleResult(batch *rpc.Batch, message []byte, err error) {
+func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, err error) {
 	if err == nil && c.method.convertResponse != nil {
 		message, err = c.method.convertResponse(c.client, message)
 	}
 	if err != nil {
-		c.failAttempt(batch, err)
+		c.failAttempt(flushQueue, err)
 		return
 	}
 	c.proxy.largeReads.recordResponse(c.caller.ClientID, len(message))
-	c.client.(rpc.Call).Reply(batch, message)
-	c.releaseCall(batch)
+	c.client.(rpc.Call).Reply(flushQueue, message)
+	c.releaseCall(flushQueue)
 }
 
-func (c *separateCall) releaseStream(batch *rpc.Batch) {
+func (c *separateCall) releaseStream(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory {
 		c.proxy.options.OutputBudget.Release(separateCallBytes)
 	}
-	c.proxy.separateCalls.releaseSlot(batch, c.clientPath)
+	c.proxy.separateCalls.releaseSlot(flushQueue, c.clientPath)
 }

@@ -30,10 +30,10 @@ type SimulatedConn interface {
 func (s *Simulation) StartProxy(router *rpc.Router, options Options) *Proxy {
 	p := newProxy(context.Background(), router, options, s.Executors, s.StartTime, s.DrawRandom)
 	r := p.routing
-	r.startConnection = func(target route.Endpoint, done func(*rpc.Batch, *upstreamLinks, time.Duration, error)) {
+	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
 		s.Connect(target.Address, func(conns []SimulatedConn, status *batchrpc.Status, latency time.Duration, err error) {
 			links := new(upstreamLinks)
-			r.postInput(func(batch *rpc.Batch) { done(batch, links, latency, err) })
+			r.postInput(func(flushQueue *rpc.FlushQueue) { done(flushQueue, links, latency, err) })
 			for index, conn := range conns {
 				l := newLink(conn, r.executor)
 				if l.status = status; index == 0 {
@@ -41,7 +41,7 @@ func (s *Simulation) StartProxy(router *rpc.Router, options Options) *Proxy {
 				} else {
 					links.data = append(links.data, l)
 				}
-				conn.NotifyClosed(func() { r.postInput(func(batch *rpc.Batch) { r.handleClose(batch, links) }) })
+				conn.NotifyClosed(func() { r.postInput(func(flushQueue *rpc.FlushQueue) { r.handleClose(flushQueue, links) }) })
 			}
 		})
 	}
@@ -49,6 +49,6 @@ func (s *Simulation) StartProxy(router *rpc.Router, options Options) *Proxy {
 	for _, address := range options.Endpoints {
 		endpoints = append(endpoints, route.Endpoint{Name: address, Address: address})
 	}
-	r.postInput(func(*rpc.Batch) { r.router.SetEndpoints(endpoints) })
+	r.postInput(func(*rpc.FlushQueue) { r.router.SetEndpoints(endpoints) })
 	return p
 }

@@ -60,10 +60,10 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 			return s.writeChunk(write)
 		},
 	})
-	var batch rpc.Batch
-	s.source.stream.Cancel(&batch)
-	c.releaseCall(&batch)
-	batch.Flush()
+	var flushQueue rpc.FlushQueue
+	s.source.stream.Cancel(&flushQueue)
+	c.releaseCall(&flushQueue)
+	flushQueue.Flush()
 }
 
 // readHeader takes the first chunk of source and removes its header, which the response to a write may lack.
@@ -127,8 +127,8 @@ func (s *streamedResponse) resumeResponse() error {
 }
 
 func (s *streamedResponse) reopenSource() error {
-	var batch rpc.Batch
-	defer batch.Flush()
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
 	s.streamCount++
 	headers, err := s.proxy.methods.getMethod(s.method.path, s.client, s.proxy.getToken(s.client))
 	if err != nil {
@@ -142,7 +142,7 @@ func (s *streamedResponse) reopenSource() error {
 	if s.isResumable() {
 		request = pinRangeRevision(request, s.header.Revision)
 	}
-	s.source = s.openResponse(&batch, l, headers, request, nil)
+	s.source = s.openResponse(&flushQueue, l, headers, request, nil)
 	return nil
 }
 

@@ -47,38 +47,40 @@ type upstreamResponse struct {
 }
 
 // openResponse takes over the caller's reference to l. owner is c or nil.
-func (c *separateCall) openResponse(batch *rpc.Batch, l *link, method *rpc.Method, request []byte, owner *separateCall) *upstreamResponse {
-	r := &upstreamResponse{link: l, executor: batch.GetExecutor(), isResumable: c.isResumable(), owner: owner}
+func (c *separateCall) openResponse(flushQueue *rpc.FlushQueue, l *link, method *rpc.Method, request []byte, owner *separateCall) *upstreamResponse {
+	r := &upstreamResponse{link: l, executor: flushQueue.GetExecutor(), isResumable: c.isResumable(), owner: owner}
 	r.changes.L, r.chunks = &r.mutex, r.firstChunk[:0]
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.stream = l.conn.OpenStream(batch, method, r)
-	r.stream.Send(batch, request)
-	r.stream.CloseSend(batch)
+	r.stream = l.conn.OpenStream(flushQueue, method, r)
+	r.stream.Send(flushQueue, request)
+	r.stream.CloseSend(flushQueue)
 	if c.method.isRepeatable || c.method == fetchMethod {
 		l.addMovableCall(r)
 	}
 	if c.response.Store(r); c.isCanceled.Load() {
-		r.stream.Cancel(batch)
+		r.stream.Cancel(flushQueue)
 	}
 	return r
 }
 
 // leaveAbandonedLink cancels the call if another upstream can complete it.
-func (r *upstreamResponse) leaveAbandonedLink(batch *rpc.Batch) { r.cancelUnlessAdvancing(batch, -1) }
+func (r *upstreamResponse) leaveAbandonedLink(flushQueue *rpc.FlushQueue) {
+	r.cancelUnlessAdvancing(flushQueue, -1)
+}
 
-func (r *upstreamResponse) cancelUnlessAdvancing(batch *rpc.Batch, previousMissingBytes int) {
+func (r *upstreamResponse) cancelUnlessAdvancing(flushQueue *rpc.FlushQueue, previousMissingBytes int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if missingBytes := r.missingBytes; r.owner != nil || missingBytes == previousMissingBytes {
-		r.stream.Cancel(batch)
+		r.stream.Cancel(flushQueue)
 	} else if r.isResumable {
-		batch.RunAfter(stalledTransferTimeout, func(batch *rpc.Batch) { r.cancelUnlessAdvancing(batch, missingBytes) })
+		flushQueue.RunAfter(stalledTransferTimeout, func(flushQueue *rpc.FlushQueue) { r.cancelUnlessAdvancing(flushQueue, missingBytes) })
 	}
 }
 
 // HandleData replaces HandleMessage.
-func (r *upstreamResponse) HandleData(batch *rpc.Batch, data []byte) {
+func (r *upstreamResponse) HandleData(flushQueue *rpc.FlushQueue, data []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.prefixBytes < messagePrefixBytes {
@@ -91,7 +93,7 @@ func (r *upstreamResponse) HandleData(batch *rpc.Batch, data []byte) {
 	}
 	for data = data[:min(len(data), r.missingBytes)]; len(data) > 0; {
 		if len(r.chunks) == 0 || r.chunks[len(r.chunks)-1].GetLength() == responseChunkBytes {
-			r.addChunkLocked(batch)
+			r.addChunkLocked(flushQueue)
 		}
 		chunk := &r.chunks[len(r.chunks)-1]
 		byteCount := min(len(data), responseChunkBytes-chunk.GetLength())
@@ -100,7 +102,7 @@ func (r *upstreamResponse) HandleData(batch *rpc.Batch, data []byte) {
 	}
 }
 
-func (r *upstreamResponse) addChunkLocked(batch *rpc.Batch) {
+func (r *upstreamResponse) addChunkLocked(flushQueue *rpc.FlushQueue) {
 	var chunk reactor.ByteQueue
 	chunk.ReserveBytes(min(r.missingBytes, responseChunkBytes))
 	switch r.chunks = append(r.chunks, chunk); {
@@ -110,15 +112,15 @@ func (r *upstreamResponse) addChunkLocked(batch *rpc.Batch) {
 	case len(r.chunks) == 2:
 		r.changes.Signal()
 	case len(r.chunks) == maxUnpausedChunks+1:
-		r.stream.SetReceivePaused(batch, true)
+		r.stream.SetReceivePaused(flushQueue, true)
 	}
 }
 
-func (*upstreamResponse) HandleMessage(*rpc.Batch, []byte) {}
-func (*upstreamResponse) HandleHalfClose(*rpc.Batch)       {}
-func (*upstreamResponse) HandleWritable(*rpc.Batch)        {}
+func (*upstreamResponse) HandleMessage(*rpc.FlushQueue, []byte) {}
+func (*upstreamResponse) HandleHalfClose(*rpc.FlushQueue)       {}
+func (*upstreamResponse) HandleWritable(*rpc.FlushQueue)        {}
 
-func (r *upstreamResponse) HandleClose(batch *rpc.Batch, err error) {
+func (r *upstreamResponse) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	r.mutex.Lock()
 	if err == nil && (r.prefixBytes < messagePrefixBytes || r.missingBytes > 0) {
 		err = errIncompleteResponse
@@ -130,15 +132,15 @@ func (r *upstreamResponse) HandleClose(batch *rpc.Batch, err error) {
 	r.link.releaseReference()
 	if r.changes.Signal(); owner != nil {
 		message, err := r.firstChunk[0].TakeBytes(), r.err
-		owner.handleResult(batch, message.GetBytes(), err)
+		owner.handleResult(flushQueue, message.GetBytes(), err)
 		message.ClearBytes()
 	}
 }
 
 // takeChunk waits for the next chunk, which the caller must clear. The last one comes with the call's status.
 func (r *upstreamResponse) takeChunk() (chunk reactor.ByteQueue, err error) {
-	var batch rpc.Batch
-	defer batch.Flush()
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for len(r.chunks) < 2 && !r.isClosed {
@@ -152,7 +154,7 @@ func (r *upstreamResponse) takeChunk() (chunk reactor.ByteQueue, err error) {
 	case 0:
 		err = r.err
 	case maxUnpausedChunks:
-		r.stream.SetReceivePaused(&batch, false)
+		r.stream.SetReceivePaused(&flushQueue, false)
 	}
 	return chunk, err
 }

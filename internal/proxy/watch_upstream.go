@@ -16,22 +16,22 @@ import (
 type watchUpstream struct{ proxy *Proxy }
 
 // OpenStream returns nil while there is no upstream.
-func (u watchUpstream) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (u watchUpstream) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	l := u.proxy.acquireActiveLink(0)
 	if l == nil {
 		return nil
 	}
 	defer l.releaseReference()
-	return l.openStream(batch, method, receiver)
+	return l.openStream(flushQueue, method, receiver)
 }
 
 func (u watchUpstream) GetToken(info rpc.CallInfo) string { return u.proxy.getToken(info) }
 
-func (u watchUpstream) RenewToken(batch *rpc.Batch, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool {
+func (u watchUpstream) RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool {
 	// A feed reports only the text of an error.
 	for _, err := range []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty} {
 		if strings.HasSuffix(refusal, rpctypes.ErrorDesc(err)) {
-			return u.proxy.renewToken(batch, info, token, err, replacementCount, retry)
+			return u.proxy.renewToken(flushQueue, info, token, err, replacementCount, retry)
 		}
 	}
 	return false

@@ -61,7 +61,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its cancellation is read", "internal/proxy/call.go",
-		"batch.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).FlushBatch(batch)",
+		"batch.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).RunFlush(batch)",
 		proxySeeds,
 	},
 	{

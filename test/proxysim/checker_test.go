@@ -180,7 +180,7 @@ func (w *world) newTransmissionChecker(stream rpc.ServerStream) rpc.Receiver {
 	return batchrpc.NewStreamHandler(new(batchrpc.LoadMeter), func(*batchrpc.ServerStream) batchrpc.Handler { return transmissionChecker{w} })(nil, stream)
 }
 
-func (w transmissionChecker) HandleRequests(_ *rpc.Batch, _ uint64, requests []batchrpc.Request) {
+func (w transmissionChecker) HandleRequests(_ *rpc.FlushQueue, _ uint64, requests []batchrpc.Request) {
 	// A message can be encoded before a cancellation and a pause, and be sent after them.
 	const maxSendDelay = maxHostPause + 100*time.Millisecond
 	for _, request := range requests {

@@ -48,7 +48,7 @@ type proposal struct {
 	onCommit func()
 	// onApply runs when proposer applies the entry.
 	proposer *process
-	onApply  func(*rpc.Batch, *fsm.Result)
+	onApply  func(*rpc.FlushQueue, *fsm.Result)
 }
 
 func newCluster(w *world, version fsm.Version) *cluster {
@@ -125,7 +125,7 @@ func (c *cluster) commitEntry(committed *entry) {
 	committed.stateHash = c.state.GetHash()
 	for _, r := range c.replicas {
 		if commitCount := len(c.log); r.isConnected() {
-			r.process.pollers[0].batch.RunAfter(r.applyLag+r.delay, func(batch *rpc.Batch) { r.applyEntries(batch, commitCount) })
+			r.process.pollers[0].flushQueue.RunAfter(r.applyLag+r.delay, func(flushQueue *rpc.FlushQueue) { r.applyEntries(flushQueue, commitCount) })
 		}
 	}
 }

@@ -31,7 +31,7 @@ var (
 // frame runs in the receiving process.
 type frame struct {
 	byteCount int
-	deliver   func(*rpc.Batch)
+	deliver   func(*rpc.FlushQueue)
 }
 
 // socket is one end of a reliable, ordered connection. The dialing end implements the methods of rpc.ClientConn.
@@ -70,7 +70,7 @@ func (p *poller) dialMachine(target *machine) *socket {
 func (s *socket) isClosed() bool { return s.streams == nil }
 
 // sendFrame returns the time at which the frame is in the peer's socket.
-func (s *socket) sendFrame(payloadBytes int, deliver func(*rpc.Batch)) time.Duration {
+func (s *socket) sendFrame(payloadBytes int, deliver func(*rpc.FlushQueue)) time.Duration {
 	w, peer, sent := s.world, s.peer, frame{frameOverheadBytes + payloadBytes, deliver}
 	var transferTime, delay time.Duration
 	for _, end := range []*socket{s, peer} {
@@ -106,10 +106,10 @@ func (s *socket) countBusyConnections() (count int) {
 	return max(count, 1)
 }
 
-func (s *socket) readFrames(batch *rpc.Batch) (byteCount int) {
+func (s *socket) readFrames(flushQueue *rpc.FlushQueue) (byteCount int) {
 	for _, received := range s.input {
 		if byteCount += received.byteCount; !s.isClosed() {
-			received.deliver(batch)
+			received.deliver(flushQueue)
 		}
 	}
 	s.input = nil
@@ -121,7 +121,7 @@ func (s *socket) Close() {
 	if s.isClosed() {
 		return
 	}
-	s.sendFrame(0, func(*rpc.Batch) { s.peer.Close() })
+	s.sendFrame(0, func(*rpc.FlushQueue) { s.peer.Close() })
 	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
 		s.streams[id].endStream(errConnectionClosed)
 	}
@@ -146,7 +146,7 @@ func (*socket) CallAndWait(context.Context, *rpc.Method, []byte) ([]byte, error)
 
 func (s *socket) Done() <-chan struct{} { return s.closed }
 
-func (s *socket) OpenStream(_ *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (s *socket) OpenStream(_ *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	return s.openStream(method, 0, receiver)
 }
 
@@ -162,35 +162,37 @@ func (s *socket) openStream(method *rpc.Method, timeout time.Duration, receiver 
 	if s.streams[client.id], client.peer = client, server; method.GetPath() == batchrpc.ExchangeMethod && strings.HasPrefix(s.address, "host") {
 		client.observer = s.world.newTransmissionChecker(server)
 	}
-	s.sendFrame(0, func(batch *rpc.Batch) { server.acceptStream(batch, method.GetPath(), timeout) })
+	s.sendFrame(0, func(flushQueue *rpc.FlushQueue) { server.acceptStream(flushQueue, method.GetPath(), timeout) })
 	return client
 }
 
-func (s *socket) Call(batch *rpc.Batch, method *rpc.Method, request []byte, handler rpc.ResponseHandler) {
-	s.startCall(batch, method, 0, request, handler.HandleResponse)
+func (s *socket) Call(flushQueue *rpc.FlushQueue, method *rpc.Method, request []byte, handler rpc.ResponseHandler) {
+	s.startCall(flushQueue, method, 0, request, handler.HandleResponse)
 }
 
 // startCall passes handle the last message of the response.
-func (s *socket) startCall(batch *rpc.Batch, method *rpc.Method, timeout time.Duration, request []byte, handle func(*rpc.Batch, []byte, error)) *stream {
+func (s *socket) startCall(flushQueue *rpc.FlushQueue, method *rpc.Method, timeout time.Duration, request []byte, handle func(*rpc.FlushQueue, []byte, error)) *stream {
 	var response []byte
 	call := s.openStream(method, timeout, receiverFuncs{
-		onMessage: func(_ *rpc.Batch, message []byte) { response = message },
-		onClose:   func(batch *rpc.Batch, err error) { handle(batch, response, err) },
+		onMessage: func(_ *rpc.FlushQueue, message []byte) { response = message },
+		onClose:   func(flushQueue *rpc.FlushQueue, err error) { handle(flushQueue, response, err) },
 	})
-	call.Send(batch, request)
-	call.CloseSend(batch)
+	call.Send(flushQueue, request)
+	call.CloseSend(flushQueue)
 	return call
 }
 
 type receiverFuncs struct {
-	onMessage func(*rpc.Batch, []byte)
-	onClose   func(*rpc.Batch, error)
+	onMessage func(*rpc.FlushQueue, []byte)
+	onClose   func(*rpc.FlushQueue, error)
 }
 
-func (r receiverFuncs) HandleMessage(batch *rpc.Batch, message []byte) { r.onMessage(batch, message) }
-func (r receiverFuncs) HandleClose(batch *rpc.Batch, err error)        { r.onClose(batch, err) }
-func (receiverFuncs) HandleHalfClose(*rpc.Batch)                       {}
-func (receiverFuncs) HandleWritable(*rpc.Batch)                        {}
+func (r receiverFuncs) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
+	r.onMessage(flushQueue, message)
+}
+func (r receiverFuncs) HandleClose(flushQueue *rpc.FlushQueue, err error) { r.onClose(flushQueue, err) }
+func (receiverFuncs) HandleHalfClose(*rpc.FlushQueue)                     {}
+func (receiverFuncs) HandleWritable(*rpc.FlushQueue)                      {}
 
 // stream is one end of a call. It implements rpc.Call, rpc.ServerStream and rpc.ClientStream.
 // It is always writable, so only the proxies' own flow control bounds what is in flight.
@@ -208,17 +210,17 @@ type stream struct {
 	hasEnded, isCompleted bool
 }
 
-func (s *stream) acceptStream(batch *rpc.Batch, path string, timeout time.Duration) {
+func (s *stream) acceptStream(flushQueue *rpc.FlushQueue, path string, timeout time.Duration) {
 	if s.socket.streams[s.id] = s; timeout != 0 {
 		s.deadline = s.socket.world.now + timeout
 	}
 	switch route, err := s.socket.router.FindRoute(path); {
 	case err != nil:
-		s.Finish(batch, err)
+		s.Finish(flushQueue, err)
 	case route.UnaryHandler != nil:
-		s.receiver = receiverFuncs{func(batch *rpc.Batch, request []byte) { route.UnaryHandler(batch, s, request) }, func(*rpc.Batch, error) {}}
+		s.receiver = receiverFuncs{func(flushQueue *rpc.FlushQueue, request []byte) { route.UnaryHandler(flushQueue, s, request) }, func(*rpc.FlushQueue, error) {}}
 	default:
-		s.receiver = route.StreamHandler(batch, s)
+		s.receiver = route.StreamHandler(flushQueue, s)
 	}
 }
 
@@ -230,61 +232,63 @@ func (s *stream) endStream(err error) {
 	if s.hasEnded = true; s.canceler != nil {
 		s.canceler.Cancel()
 	}
-	s.socket.postTask(func(batch *rpc.Batch) {
+	s.socket.postTask(func(flushQueue *rpc.FlushQueue) {
 		if s.receiver != nil {
-			s.receiver.HandleClose(batch, err)
+			s.receiver.HandleClose(flushQueue, err)
 		}
 	})
 }
 
-func (s *stream) sendFrame(payloadBytes int, deliver func(*rpc.Batch)) {
+func (s *stream) sendFrame(payloadBytes int, deliver func(*rpc.FlushQueue)) {
 	if s.hasEnded {
 		return
 	}
-	s.socket.sendFrame(payloadBytes, func(batch *rpc.Batch) {
+	s.socket.sendFrame(payloadBytes, func(flushQueue *rpc.FlushQueue) {
 		if !s.peer.hasEnded {
-			deliver(batch)
+			deliver(flushQueue)
 		}
 	})
 }
 
-func (s *stream) Send(_ *rpc.Batch, parts ...[]byte) {
+func (s *stream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	message := bytes.Join(parts, nil)
 	if s.observer != nil && !s.hasEnded {
-		s.observer.HandleMessage(s.socket.batch, message)
+		s.observer.HandleMessage(s.socket.flushQueue, message)
 	}
-	s.sendFrame(len(message), func(batch *rpc.Batch) {
+	s.sendFrame(len(message), func(flushQueue *rpc.FlushQueue) {
 		if receiver, takesData := s.peer.receiver.(rpc.DataReceiver); takesData {
-			receiver.HandleData(batch, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
+			receiver.HandleData(flushQueue, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
 		} else {
-			s.peer.receiver.HandleMessage(batch, message)
+			s.peer.receiver.HandleMessage(flushQueue, message)
 		}
 	})
 }
 
-func (s *stream) CloseSend(*rpc.Batch) {
-	s.sendFrame(0, func(batch *rpc.Batch) { s.peer.receiver.HandleHalfClose(batch) })
+func (s *stream) CloseSend(*rpc.FlushQueue) {
+	s.sendFrame(0, func(flushQueue *rpc.FlushQueue) { s.peer.receiver.HandleHalfClose(flushQueue) })
 }
 
-func (s *stream) Finish(_ *rpc.Batch, err error) {
+func (s *stream) Finish(_ *rpc.FlushQueue, err error) {
 	err = rpc.ConvertToStatus(err).Err()
-	s.sendFrame(0, func(*rpc.Batch) { s.peer.endStream(err) })
+	s.sendFrame(0, func(*rpc.FlushQueue) { s.peer.endStream(err) })
 	s.endStream(err)
 }
 
-func (s *stream) Cancel(batch *rpc.Batch) { s.Finish(batch, errStreamCanceled) }
+func (s *stream) Cancel(flushQueue *rpc.FlushQueue) { s.Finish(flushQueue, errStreamCanceled) }
 
-func (s *stream) Reply(batch *rpc.Batch, message []byte) { s.ReplyVectored(batch, [][]byte{message}) }
-
-func (s *stream) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
-	s.Send(batch, parts...)
-	s.Fail(batch, nil)
+func (s *stream) Reply(flushQueue *rpc.FlushQueue, message []byte) {
+	s.ReplyVectored(flushQueue, [][]byte{message})
 }
 
-func (s *stream) Fail(batch *rpc.Batch, err error) {
+func (s *stream) ReplyVectored(flushQueue *rpc.FlushQueue, parts [][]byte) {
+	s.Send(flushQueue, parts...)
+	s.Fail(flushQueue, nil)
+}
+
+func (s *stream) Fail(flushQueue *rpc.FlushQueue, err error) {
 	s.requireIncomplete()
 	s.isCompleted, s.canceler = true, nil
-	s.Finish(batch, rpc.ConvertCallFailure(err))
+	s.Finish(flushQueue, rpc.ConvertCallFailure(err))
 }
 
 // requireIncomplete stands for the real transport, which reuses the memory of a completed call.
@@ -309,9 +313,11 @@ func (s *stream) GetRemainingTime() (time.Duration, bool) {
 	return cmp.Or(s.deadline, time.Hour) - s.socket.world.now, s.deadline != 0
 }
 
-func (s *stream) GetConnectionID() uint64           { return s.socket.connectionID }
-func (*stream) IsWritable() bool                    { return true }
-func (*stream) GetWritableBytes() int               { return 1 << 20 }
-func (*stream) SetReceivePaused(*rpc.Batch, bool)   {}
-func (*stream) SendPart(*rpc.Batch, int, ...[]byte) { panic("no simulated response is sent in parts") }
-func (*stream) ReplyInParts(rpc.PartialResponse)    { panic("no simulated response is sent in parts") }
+func (s *stream) GetConnectionID() uint64              { return s.socket.connectionID }
+func (*stream) IsWritable() bool                       { return true }
+func (*stream) GetWritableBytes() int                  { return 1 << 20 }
+func (*stream) SetReceivePaused(*rpc.FlushQueue, bool) {}
+func (*stream) SendPart(*rpc.FlushQueue, int, ...[]byte) {
+	panic("no simulated response is sent in parts")
+}
+func (*stream) ReplyInParts(rpc.PartialResponse) { panic("no simulated response is sent in parts") }

@@ -69,7 +69,7 @@ func (m *proxyMachine) startProxy() {
 	m.run, m.options.OutputBudget = new(proxyRun), budget.New(budget.DefaultLimitBytes)
 	simulation := proxy.Simulation{StartTime: w.now, DrawRandom: w.random.Uint64, Connect: m.connectUpstream}
 	for _, p := range started.pollers {
-		simulation.Executors = append(simulation.Executors, p.batch.GetExecutor())
+		simulation.Executors = append(simulation.Executors, p.flushQueue.GetExecutor())
 	}
 	simulation.StartProxy(started.router, m.options)
 }
@@ -86,7 +86,7 @@ func (m *proxyMachine) connectUpstream(address string, done func([]proxy.Simulat
 	for _, p := range pollers {
 		conns = append(conns, p.dialMachine(target))
 	}
-	probe := control.startCall(control.batch, probeMethod, 0, nil, func(_ *rpc.Batch, response []byte, err error) {
+	probe := control.startCall(control.flushQueue, probeMethod, 0, nil, func(_ *rpc.FlushQueue, response []byte, err error) {
 		if err == nil {
 			status, err := batchrpc.DecodeStatus(response)
 			done(conns, status, w.now-startTime, err)
@@ -97,7 +97,7 @@ func (m *proxyMachine) connectUpstream(address string, done func([]proxy.Simulat
 		}
 		done(nil, nil, 0, err)
 	})
-	control.batch.RunAfter(connectTimeout, probe.Cancel)
+	control.flushQueue.RunAfter(connectTimeout, probe.Cancel)
 }
 
 // buildSiblingRegistration returns the first command of a proxy in another container with the same listen address.

@@ -55,20 +55,22 @@ func (r *replica) startReplica() {
 	router.HandleStream(batchrpc.ExchangeMethod, batchrpc.NewStreamHandler(load, func(stream *batchrpc.ServerStream) batchrpc.Handler {
 		return &batchHandler{r, stream}
 	}))
-	router.HandleUnary(wire.ProbeMethod, func(_ *rpc.Batch, call rpc.Call, _ []byte) {
-		r.addProposal(true, &proposal{onApply: func(batch *rpc.Batch, _ *fsm.Result) { call.Reply(batch, r.encodeStatus(load)) }})
+	router.HandleUnary(wire.ProbeMethod, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) {
+		r.addProposal(true, &proposal{onApply: func(flushQueue *rpc.FlushQueue, _ *fsm.Result) { call.Reply(flushQueue, r.encodeStatus(load)) }})
 	})
-	router.HandleUnary(batchrpc.FetchMethod, func(batch *rpc.Batch, call rpc.Call, ticket []byte) {
+	router.HandleUnary(batchrpc.FetchMethod, func(flushQueue *rpc.FlushQueue, call rpc.Call, ticket []byte) {
 		if response := r.responsesByTicket[string(ticket)]; response != nil {
-			call.Reply(batch, response)
+			call.Reply(flushQueue, response)
 		} else {
-			call.Fail(batch, outcome.ErrResponseLost)
+			call.Fail(flushQueue, outcome.ErrResponseLost)
 		}
 	})
 	// The checkers need only the header of a read.
 	for _, path := range []string{pb.KV_Range_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName} {
-		router.HandleUnary(path, func(_ *rpc.Batch, call rpc.Call, _ []byte) {
-			r.addProposal(false, &proposal{onApply: func(batch *rpc.Batch, _ *fsm.Result) { call.Reply(batch, wire.AppendHeader(nil, r.getHeader())) }})
+		router.HandleUnary(path, func(_ *rpc.FlushQueue, call rpc.Call, _ []byte) {
+			r.addProposal(false, &proposal{onApply: func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
+				call.Reply(flushQueue, wire.AppendHeader(nil, r.getHeader()))
+			}})
 		})
 	}
 }
@@ -98,7 +100,7 @@ func (r *replica) addProposal(hasPriority bool, p *proposal) {
 	}
 }
 
-func (r *replica) applyEntries(batch *rpc.Batch, commitCount int) {
+func (r *replica) applyEntries(flushQueue *rpc.FlushQueue, commitCount int) {
 	for r.appliedCount < commitCount {
 		applied := r.cluster.log[r.appliedCount]
 		r.appliedCount++
@@ -109,7 +111,7 @@ func (r *replica) applyEntries(batch *rpc.Batch, commitCount int) {
 				r.state.Apply(p.command, &result)
 			}
 			if p.proposer == r.process {
-				p.onApply(batch, &result)
+				p.onApply(flushQueue, &result)
 			}
 			result.Deferred.Close()
 		}
@@ -124,55 +126,57 @@ type batchHandler struct {
 	stream *batchrpc.ServerStream
 }
 
-func (h *batchHandler) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+func (h *batchHandler) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	for index, request := range requests {
 		if request.Body = bytes.Clone(request.Body); request.Kind == batchrpc.KindRange || request.Kind == batchrpc.KindReadTxn {
-			h.startRead(batch, firstID+uint64(index), request)
+			h.startRead(flushQueue, firstID+uint64(index), request)
 		} else {
-			batch.Defer(rpc.FlusherFunc(func(batch *rpc.Batch) { h.startCommand(batch, firstID+uint64(index), request) }))
+			flushQueue.Defer(rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) { h.startCommand(flushQueue, firstID+uint64(index), request) }))
 		}
 	}
 }
 
-func (h *batchHandler) sendResponse(batch *rpc.Batch, id uint64, response batchrpc.Response) {
+func (h *batchHandler) sendResponse(flushQueue *rpc.FlushQueue, id uint64, response batchrpc.Response) {
 	if h.maxResponseDelay == 0 || h.world.drawChance(70) {
-		h.stream.Respond(batch, id, response)
+		h.stream.Respond(flushQueue, id, response)
 		return
 	}
 	response.Body = bytes.Clone(response.Body)
-	batch.RunAfter(h.world.drawDuration(h.maxResponseDelay), func(batch *rpc.Batch) { h.stream.Respond(batch, id, response) })
+	flushQueue.RunAfter(h.world.drawDuration(h.maxResponseDelay), func(flushQueue *rpc.FlushQueue) { h.stream.Respond(flushQueue, id, response) })
 }
 
-func (h *batchHandler) startRead(batch *rpc.Batch, id uint64, request batchrpc.Request) {
+func (h *batchHandler) startRead(flushQueue *rpc.FlushQueue, id uint64, request batchrpc.Request) {
 	var decoded wire.RangeRequest
 	if request.Kind == batchrpc.KindRange {
 		testutil.RequireNoError(h.world.t, decoded.Decode(request.Body))
 	}
-	answerRead := func(batch *rpc.Batch, _ *fsm.Result) {
+	answerRead := func(flushQueue *rpc.FlushQueue, _ *fsm.Result) {
 		var message []byte
 		if decoded.Key != nil {
 			message = testutil.RequireResult(h.query.ReadRange(&fsm.QueryOptions{Budget: fsm.UnlimitedBudget, OmitsHeader: true}, &decoded))(h.world.t)
 			defer h.query.ReleaseResponse()
 		}
 		if len(message) > maxBatchedResponseBytes {
-			h.sendResponse(batch, id, batchrpc.Response{Form: batchrpc.FormSeparate})
+			h.sendResponse(flushQueue, id, batchrpc.Response{Form: batchrpc.FormSeparate})
 		} else {
-			h.sendResponse(batch, id, batchrpc.NewRangeResponse(h.getHeader(), message, true))
+			h.sendResponse(flushQueue, id, batchrpc.NewRangeResponse(h.getHeader(), message, true))
 		}
 	}
 	if decoded.IsSerializable && !request.Caller.RequiresBarrier {
-		answerRead(batch, nil)
+		answerRead(flushQueue, nil)
 	} else {
 		h.addProposal(false, &proposal{onApply: answerRead})
 	}
 }
 
-func (h *batchHandler) startCommand(batch *rpc.Batch, id uint64, request batchrpc.Request) {
+func (h *batchHandler) startCommand(flushQueue *rpc.FlushQueue, id uint64, request batchrpc.Request) {
 	if request.IsHarmfulWhenLate() && h.stream.HasSenderMoved() {
-		h.sendResponse(batch, id, batchrpc.NewDroppedResponse(request.Kind))
+		h.sendResponse(flushQueue, id, batchrpc.NewDroppedResponse(request.Kind))
 		return
 	}
-	p := &proposal{onApply: func(batch *rpc.Batch, result *fsm.Result) { h.sendResponse(batch, id, h.convertResult(result)) }}
+	p := &proposal{onApply: func(flushQueue *rpc.FlushQueue, result *fsm.Result) {
+		h.sendResponse(flushQueue, id, h.convertResult(result))
+	}}
 	kind, body := commandKinds[request.Kind], request.Body
 	if request.Number.SessionID != 0 {
 		p.command = fsm.AppendWriteNumber(nil, request.Number)

@@ -101,7 +101,7 @@ func (k *worker) startCall(c *call, method *rpc.Method, request proto.Message, t
 	w := k.world
 	c.worker, c.conn = k, k.conn
 	w.recordCall(c)
-	sent := k.conn.startCall(k.batch, method, pickRandom(w, 0, timeout), k.encodeMessage(request), func(_ *rpc.Batch, response []byte, err error) {
+	sent := k.conn.startCall(k.flushQueue, method, pickRandom(w, 0, timeout), k.encodeMessage(request), func(_ *rpc.FlushQueue, response []byte, err error) {
 		if w.recordResult(c, response, err); c.kind == "put" && k.meanInterval != 0 && w.drawChance(20) && k.tryConnect() {
 			k.startRead(0)
 		}
@@ -109,7 +109,7 @@ func (k *worker) startCall(c *call, method *rpc.Method, request proto.Message, t
 	if timeout != 0 {
 		w.runAfter(timeout, func() {
 			if !sent.hasEnded {
-				sent.Cancel(k.batch)
+				sent.Cancel(k.flushQueue)
 				w.recordCancellation(c)
 			}
 		})
@@ -126,7 +126,7 @@ func (k *worker) keepLease() {
 		id, epoch := int64(w.allocateID()), w.leaseEpoch
 		k.isGranting = true
 		startTime := w.now
-		k.conn.startCall(k.batch, grantMethod, 0, k.encodeMessage(&pb.LeaseGrantRequest{ID: id, TTL: leaseTTLSeconds}), func(_ *rpc.Batch, _ []byte, err error) {
+		k.conn.startCall(k.flushQueue, grantMethod, 0, k.encodeMessage(&pb.LeaseGrantRequest{ID: id, TTL: leaseTTLSeconds}), func(_ *rpc.FlushQueue, _ []byte, err error) {
 			// A client counts the TTL from its request.
 			if k.isGranting = false; err == nil && epoch == w.leaseEpoch && w.now-startTime < renewalInterval {
 				k.leaseID = id
@@ -134,14 +134,14 @@ func (k *worker) keepLease() {
 		})
 	default:
 		if k.renewals == nil || k.renewals.hasEnded {
-			k.renewalTimes, k.renewals = nil, k.conn.openStream(keepAliveMethod, 0, receiverFuncs{k.checkRenewal, func(*rpc.Batch, error) {}})
+			k.renewalTimes, k.renewals = nil, k.conn.openStream(keepAliveMethod, 0, receiverFuncs{k.checkRenewal, func(*rpc.FlushQueue, error) {}})
 		}
 		k.renewalTimes = append(k.renewalTimes, w.now)
-		k.renewals.Send(k.batch, wire.AppendInt(nil, wire.LeaseIDField, k.leaseID))
+		k.renewals.Send(k.flushQueue, wire.AppendInt(nil, wire.LeaseIDField, k.leaseID))
 	}
 }
 
-func (k *worker) checkRenewal(_ *rpc.Batch, message []byte) {
+func (k *worker) checkRenewal(_ *rpc.FlushQueue, message []byte) {
 	var response pb.LeaseKeepAliveResponse
 	w, sendTime := k.world, k.renewalTimes[0]
 	testutil.RequireNoError(w.t, proto.Unmarshal(message, &response))

@@ -122,11 +122,11 @@ func (m *machine) startProcess(pollerCount int) *process {
 	p := &process{machine: m, router: rpc.NewRouter()}
 	for index := range pollerCount {
 		added := &poller{process: p}
-		added.batch = (&reactor.Simulation{
+		added.flushQueue = (&reactor.Simulation{
 			ShardIndex: index,
 			ReadClock:  func() time.Duration { return m.world.now },
 			PostTask: func(dueTime time.Duration, task rpc.Flusher) {
-				m.world.runAfter(min(dueTime-m.world.now, time.Hour), func() { added.postTask(task.FlushBatch) })
+				m.world.runAfter(min(dueTime-m.world.now, time.Hour), func() { added.postTask(task.RunFlush) })
 			},
 		}).NewBatch()
 		p.pollers = append(p.pollers, added)
@@ -150,14 +150,14 @@ func (m *machine) killProcess() {
 // poller models reactor.Poller: an iteration runs the tasks, and then reads each ready socket to its end, in the order in which they became ready.
 type poller struct {
 	*process
-	batch        *rpc.Batch
-	tasks        []func(*rpc.Batch)
+	flushQueue   *rpc.FlushQueue
+	tasks        []func(*rpc.FlushQueue)
 	readySockets []*socket
 	busyEndTime  time.Duration
 	isScheduled  bool
 }
 
-func (p *poller) postTask(task func(*rpc.Batch)) {
+func (p *poller) postTask(task func(*rpc.FlushQueue)) {
 	p.tasks = append(p.tasks, task)
 	p.scheduleIteration()
 }
@@ -181,12 +181,12 @@ func (p *poller) runIteration() {
 	tasks, sockets, byteCount := p.tasks, p.readySockets, 0
 	p.tasks, p.readySockets = nil, nil
 	for _, task := range tasks {
-		task(p.batch)
+		task(p.flushQueue)
 	}
-	p.batch.Flush()
+	p.flushQueue.Flush()
 	for _, s := range sockets {
-		byteCount += s.readFrames(p.batch)
+		byteCount += s.readFrames(p.flushQueue)
 	}
-	p.batch.Flush()
+	p.flushQueue.Flush()
 	p.busyEndTime = p.world.now + p.timePerKilobyte*time.Duration(byteCount)/1000
 }

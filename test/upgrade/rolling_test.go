@@ -38,7 +38,7 @@ func (c *loadedCluster) waitForWritesTo(addresses ...string) {
 	}
 }
 
-func (c *loadedCluster) restartInTurn(commandPrefix []string, replicas ...*cluster.Replica) {
+func (c *loadedCluster) restartSequentially(commandPrefix []string, replicas ...*cluster.Replica) {
 	c.t.Helper()
 	for _, replica := range replicas {
 		replica.Stop()
@@ -88,7 +88,7 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 	c.waitForWrites()
 
 	t.Log("mixed cluster, led by each release")
-	c.restartInTurn(nil, first, second)
+	c.restartSequentially(nil, first, second)
 	c.requireFinalizeFails(fmt.Sprintf("%q runs a release that supports cluster version %d", third.Name, previous.version))
 	c.rebuildFollower(first, third)
 	c.rebuildFollower(third, first)
@@ -101,10 +101,10 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 	third.CommandPrefix = nil
 	c.waitForWrites()
 	waitForVersion(t, c.Cluster, previous.version)
-	c.restartInTurn(previousPrefix, c.Replicas...)
+	c.restartSequentially(previousPrefix, c.Replicas...)
 
 	t.Log("upgrade and finalize")
-	c.restartInTurn(nil, c.Replicas...)
+	c.restartSequentially(nil, c.Replicas...)
 	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
 
@@ -135,7 +135,7 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 		upgraded.WaitUntilReady()
 		c.waitForWritesTo(proxy.ClientAddress)
 	}
-	c.restartInTurn(nil, third, first)
+	c.restartSequentially(nil, third, first)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
 
 	cluster.WaitUntil(t, "every checker has input", c.recorder.CheckCoverage)

@@ -43,11 +43,11 @@ func newCallLoad(t *testing.T, path string, request proto.Message) *callLoad {
 func (l *callLoad) startCalls(t *testing.T, address string, callCount int) {
 	conn := testutil.RequireResult(rpc.Dial(newContext(t), address, rpc.ClientOptions{Poller: reactortest.StartGroup(t).SelectPoller()}))(t)
 	t.Cleanup(conn.Close)
-	var batch rpc.Batch
-	defer batch.Flush()
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
 	l.calls.Add(callCount)
 	for range callCount {
-		conn.Call(&batch, l.method, l.request, loadConnection{l, conn})
+		conn.Call(&flushQueue, l.method, l.request, loadConnection{l, conn})
 	}
 }
 
@@ -66,7 +66,7 @@ type loadConnection struct {
 	conn *rpc.ClientConn
 }
 
-func (c loadConnection) HandleResponse(batch *rpc.Batch, _ []byte, err error) {
+func (c loadConnection) HandleResponse(flushQueue *rpc.FlushQueue, _ []byte, err error) {
 	switch {
 	case err == nil:
 		c.successCount.Add(1)
@@ -76,7 +76,7 @@ func (c loadConnection) HandleResponse(batch *rpc.Batch, _ []byte, err error) {
 		c.failure.CompareAndSwap(nil, &err)
 	}
 	if c.shouldRepeat.Load() && c.failure.Load() == nil {
-		c.conn.Call(batch, c.method, c.request, c)
+		c.conn.Call(flushQueue, c.method, c.request, c)
 	} else {
 		c.calls.Done()
 	}

@@ -55,7 +55,7 @@ type resumePut struct {
 	prefix  string
 }
 
-func (p resumePut) HandleResponse(_ *rpc.Batch, response []byte, err error) {
+func (p resumePut) HandleResponse(_ *rpc.FlushQueue, response []byte, err error) {
 	h := p.history
 	header, _ := wire.DecodeResponseHeader(response)
 	if err != nil {
@@ -74,14 +74,14 @@ func listWatchedPrefixes(host int) []string {
 
 func (h *resumeHistory) writeChanges(conn *rpc.ClientConn, changeCount int) {
 	method := rpc.NewMethod(pb.KV_Put_FullMethodName)
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for index := range changeCount {
 		class, _ := slices.BinarySearch([]int{17_999, 19_899, 19_999}, rand.IntN(20_001))
 		prefix := listWatchedPrefixes(rand.IntN(3000))[class]
 		request := wire.AppendBytes(wire.AppendBytes(nil, 1, fmt.Append(nil, prefix, min(class, 1)*rand.IntN(10))), 2, make([]byte, 32))
 		h.slots <- struct{}{}
-		if conn.Call(&batch, method, request, resumePut{h, prefix}); index%100 == 99 {
-			batch.Flush()
+		if conn.Call(&flushQueue, method, request, resumePut{h, prefix}); index%100 == 99 {
+			flushQueue.Flush()
 		}
 	}
 	for range cap(h.slots) {
@@ -98,7 +98,7 @@ type resumeCounter struct {
 	done           chan struct{}
 }
 
-func (c *resumeCounter) HandleMessage(_ *rpc.Batch, message []byte) {
+func (c *resumeCounter) HandleMessage(_ *rpc.FlushQueue, message []byte) {
 	var eventCount int64
 	for reader := wire.NewReader(message); reader.Next(); {
 		if reader.Tag == 11<<3|wire.BytesType {
@@ -110,9 +110,9 @@ func (c *resumeCounter) HandleMessage(_ *rpc.Batch, message []byte) {
 	}
 }
 
-func (*resumeCounter) HandleHalfClose(*rpc.Batch)    {}
-func (*resumeCounter) HandleWritable(*rpc.Batch)     {}
-func (*resumeCounter) HandleClose(*rpc.Batch, error) {}
+func (*resumeCounter) HandleHalfClose(*rpc.FlushQueue)    {}
+func (*resumeCounter) HandleWritable(*rpc.FlushQueue)     {}
+func (*resumeCounter) HandleClose(*rpc.FlushQueue, error) {}
 
 // latencyProbe starts its operation every millisecond, whether or not the earlier ones have ended.
 type latencyProbe struct {
@@ -164,7 +164,7 @@ func BenchmarkResumeStreams(b *testing.B) {
 		b.StopTimer()
 		var counters []*resumeCounter
 		// The requests are encoded in advance, so that this process does not delay the probes.
-		var batches [pollerCount]rpc.Batch
+		var batches [pollerCount]rpc.FlushQueue
 		streams, eventCount := make([]rpc.ClientStream, hostCount*streamsPerHost), int64(0)
 		for host, conn := range conns {
 			counter := &resumeCounter{done: make(chan struct{})}
@@ -202,11 +202,11 @@ func BenchmarkResumeStreams(b *testing.B) {
 		b.StopTimer()
 		isDone.Store(true)
 		senders.Wait()
-		var batch rpc.Batch
+		var flushQueue rpc.FlushQueue
 		for _, stream := range streams {
-			stream.Cancel(&batch)
+			stream.Cancel(&flushQueue)
 		}
-		batch.Flush()
+		flushQueue.Flush()
 		b.ReportMetric(float64(eventCount), "deliveries")
 		b.StartTimer()
 	}

@@ -78,16 +78,16 @@ func (c *client) requestProgress() {
 	c.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 }
 
-func (*client) HandleHalfClose(*rpc.Batch) {}
-func (*client) HandleWritable(*rpc.Batch)  {}
+func (*client) HandleHalfClose(*rpc.FlushQueue) {}
+func (*client) HandleWritable(*rpc.FlushQueue)  {}
 
-func (c *client) HandleClose(_ *rpc.Batch, err error) {
+func (c *client) HandleClose(_ *rpc.FlushQueue, err error) {
 	if c.closeError = err; status.Code(err) != codes.Unavailable {
 		c.world.reportViolation("resumability", "the stream ended with %v, expected Unavailable", err)
 	}
 }
 
-func (c *client) HandleMessage(_ *rpc.Batch, message []byte) {
+func (c *client) HandleMessage(_ *rpc.FlushQueue, message []byte) {
 	response := &pb.WatchResponse{}
 	if err := proto.Unmarshal(message, response); err != nil {
 		c.world.reportViolation("framing", "%v", err)

@@ -22,7 +22,7 @@ func TestDeliveryFollowsConnectionToAnotherPoller(t *testing.T) {
 			}
 			w.settleWork()
 			for _, p := range w.pipes {
-				if w.executorByBatch[p.lastBatch] != p.serverExecutor {
+				if w.executorByQueue[p.lastQueue] != p.serverExecutor {
 					t.Fatal("a poller sent an event on a connection that it no longer owns")
 				}
 			}

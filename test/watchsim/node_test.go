@@ -43,7 +43,7 @@ type replica struct {
 
 type barrier struct {
 	entryCount int
-	done       func(*rpc.Batch)
+	done       func(*rpc.FlushQueue)
 }
 
 func (w *world) addReplica() *replica {
@@ -95,10 +95,12 @@ func (r *replica) OpenTokenSession(token string) watch.Session {
 	return &session{replica: r, token: token}
 }
 
-func (*replica) CheckAvailability(rpc.CallInfo) error                    { return nil }
-func (*replica) GetHeader() wire.Header                                  { return wire.Header{ClusterID: 1} }
-func (*replica) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) { done(batch) }
-func (r *replica) OpenReader() watch.Reader                              { return r.hub.OpenStoreReader(r.store) }
+func (*replica) CheckAvailability(rpc.CallInfo) error { return nil }
+func (*replica) GetHeader() wire.Header               { return wire.Header{ClusterID: 1} }
+func (*replica) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
+	done(flushQueue)
+}
+func (r *replica) OpenReader() watch.Reader { return r.hub.OpenStoreReader(r.store) }
 
 // GetPermissionVersion also lets apply run in the middle of a shard's turn, as it does on another thread.
 func (r *replica) GetPermissionVersion() uint64 {
@@ -114,10 +116,10 @@ type session struct {
 	isIdentified bool
 }
 
-func (s *session) RequestGrant(_ *rpc.Batch, _ watch.Selector, needsBarrier bool, done func(*rpc.Batch, watch.Approval)) {
+func (s *session) RequestGrant(_ *rpc.FlushQueue, _ watch.Selector, needsBarrier bool, done func(*rpc.FlushQueue, watch.Approval)) {
 	r := s.replica
-	added := barrier{done: func(batch *rpc.Batch) {
-		done(batch, watch.Approval{Grant: s, Revision: r.store.GetRevision(), CompactRevision: r.store.GetCompactRevision()})
+	added := barrier{done: func(flushQueue *rpc.FlushQueue) {
+		done(flushQueue, watch.Approval{Grant: s, Revision: r.store.GetRevision(), CompactRevision: r.store.GetCompactRevision()})
 	}}
 	if needsBarrier || s.token != "" {
 		added.entryCount = len(r.world.model.log)
@@ -136,7 +138,7 @@ func (s *session) CheckAccess(selector *watch.Selector) error {
 	return nil
 }
 
-func (*session) ReleaseGrant(*rpc.Batch) {}
+func (*session) ReleaseGrant(*rpc.FlushQueue) {}
 
 // proxy is a feed.Upstream.
 type proxy struct {
@@ -156,7 +158,7 @@ func (w *world) addProxy(historyBytes int, upstreams ...*node) *proxy {
 	return p
 }
 
-func (p *proxy) OpenStream(_ *rpc.Batch, _ *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (p *proxy) OpenStream(_ *rpc.FlushQueue, _ *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	if len(p.upstreams) == 0 {
 		return nil
 	}
@@ -172,7 +174,7 @@ func (p *proxy) GetToken(info rpc.CallInfo) string {
 	return p.hostToken
 }
 
-func (*proxy) RenewToken(*rpc.Batch, rpc.CallInfo, string, string, *int, rpc.FlusherFunc) bool {
+func (*proxy) RenewToken(*rpc.FlushQueue, rpc.CallInfo, string, string, *int, rpc.FlusherFunc) bool {
 	return false
 }
 

@@ -31,8 +31,8 @@ type pipe struct {
 	followingBytes int
 	// partialMessage is what the client has read of an incomplete message.
 	partialMessage []byte
-	// lastBatch is that of the last part.
-	lastBatch *rpc.Batch
+	// lastQueue is that of the last part.
+	lastQueue *rpc.FlushQueue
 	// finishError is the status that follows parts.
 	finishError                                         error
 	isStalled, isReceivePaused, needsWritable, isClosed bool
@@ -49,7 +49,7 @@ func (w *world) openPipe(target *node, accept rpc.StreamHandler, token string, c
 		CallInfo: rpc.NewCallInfo(metadata.Pairs(tokenKey, token, wire.FeedCompressionKey, wire.FeedCompressionZstd, wire.FeedDeltaKey, wire.FeedDeltaVersion), nil), world: w, client: client, target: target,
 		serverExecutor: pickRandom(w, target.executors...), clientExecutor: clientExecutor, windowBytes: windowBytes,
 	}
-	p.server = accept(&p.serverExecutor.batch, p)
+	p.server = accept(&p.serverExecutor.flushQueue, p)
 	w.pipes = append(w.pipes, p)
 	return p
 }
@@ -60,10 +60,10 @@ func (p *pipe) GetWritableBytes() int {
 	return writableBytes
 }
 
-func (p *pipe) IsWritable() bool                       { return p.GetWritableBytes() > 0 }
-func (p *pipe) Send(batch *rpc.Batch, parts ...[]byte) { p.SendPart(batch, 0, parts...) }
+func (p *pipe) IsWritable() bool                                 { return p.GetWritableBytes() > 0 }
+func (p *pipe) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) { p.SendPart(flushQueue, 0, parts...) }
 
-func (p *pipe) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
+func (p *pipe) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
 	data := bytes.Join(parts, nil)
 	if p.followingBytes != 0 && p.followingBytes != len(data)+followingBytes {
 		p.world.reportViolation("framing", "a part has %d + %d bytes, expected %d", len(data), followingBytes, p.followingBytes)
@@ -73,12 +73,12 @@ func (p *pipe) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
 	}
 	p.parts, p.unreadBytes = append(p.parts, messagePart{data, followingBytes == 0}), p.unreadBytes+len(data)
 	p.maxUnreadBytes, p.responseBytes = max(p.maxUnreadBytes, p.unreadBytes), p.responseBytes+len(data)
-	p.lastBatch = batch
-	batch.Defer(p)
+	p.lastQueue = flushQueue
+	flushQueue.Defer(p)
 }
 
-// FlushBatch makes one part readable.
-func (p *pipe) FlushBatch(*rpc.Batch) {
+// RunFlush makes one part readable.
+func (p *pipe) RunFlush(*rpc.FlushQueue) {
 	if !p.isStalled {
 		p.clientExecutor.postFunc(p.readPart)
 	}
@@ -86,14 +86,14 @@ func (p *pipe) FlushBatch(*rpc.Batch) {
 
 func (p *pipe) IsAbandoned() bool { return p.isClosed }
 
-func (p *pipe) Finish(_ *rpc.Batch, err error) {
+func (p *pipe) Finish(_ *rpc.FlushQueue, err error) {
 	if p.finishError == nil {
 		p.finishError = err
 		p.clientExecutor.postFunc(p.readPart)
 	}
 }
 
-func (p *pipe) readPart(batch *rpc.Batch) {
+func (p *pipe) readPart(flushQueue *rpc.FlushQueue) {
 	if p.isClosed || p.isStalled {
 		return
 	}
@@ -112,7 +112,7 @@ func (p *pipe) readPart(batch *rpc.Batch) {
 	if message := p.partialMessage; part.endsMessage {
 		p.partialMessage = nil
 		p.world.trace.Write(message)
-		p.client.HandleMessage(batch, message)
+		p.client.HandleMessage(flushQueue, message)
 		// A message is valid only during the callback.
 		clear(message)
 	}
@@ -136,13 +136,13 @@ func (p *pipe) setStalled(isStalled bool) {
 	}
 }
 
-func (p *pipe) SetReceivePaused(_ *rpc.Batch, isPaused bool) {
+func (p *pipe) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	if p.isReceivePaused = isPaused; !isPaused {
 		p.serverExecutor.postFunc(p.readRequest)
 	}
 }
 
-func (p *pipe) readRequest(batch *rpc.Batch) {
+func (p *pipe) readRequest(flushQueue *rpc.FlushQueue) {
 	const maxRequestBytes = 4 << 20
 	if p.isClosed || p.isReceivePaused || len(p.requests) == 0 {
 		return
@@ -155,7 +155,7 @@ func (p *pipe) readRequest(batch *rpc.Batch) {
 		p.closePipe(status.Error(codes.ResourceExhausted, "the message is too large"))
 		return
 	}
-	p.server.HandleMessage(batch, request)
+	p.server.HandleMessage(flushQueue, request)
 	clear(request)
 }
 
@@ -166,20 +166,22 @@ func (p *pipe) closePipe(err error) {
 	}
 	p.isClosed = true
 	p.world.pipes = slices.DeleteFunc(p.world.pipes, func(other *pipe) bool { return other == p })
-	p.serverExecutor.postFunc(func(batch *rpc.Batch) { p.server.HandleClose(batch, err) })
-	p.clientExecutor.postFunc(func(batch *rpc.Batch) { p.client.HandleClose(batch, err) })
+	p.serverExecutor.postFunc(func(flushQueue *rpc.FlushQueue) { p.server.HandleClose(flushQueue, err) })
+	p.clientExecutor.postFunc(func(flushQueue *rpc.FlushQueue) { p.client.HandleClose(flushQueue, err) })
 }
 
 type clientEnd struct{ pipe *pipe }
 
-func (c clientEnd) Send(_ *rpc.Batch, parts ...[]byte) {
+func (c clientEnd) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	p := c.pipe
 	if p.requests, p.requestCount = append(p.requests, bytes.Join(parts, nil)), p.requestCount+1; len(p.requests) == 1 {
 		p.serverExecutor.postFunc(p.readRequest)
 	}
 }
 
-func (c clientEnd) Cancel(*rpc.Batch)               { c.pipe.closePipe(status.Error(codes.Canceled, "canceled")) }
-func (clientEnd) IsWritable() bool                  { return true }
-func (clientEnd) CloseSend(*rpc.Batch)              {}
-func (clientEnd) SetReceivePaused(*rpc.Batch, bool) {}
+func (c clientEnd) Cancel(*rpc.FlushQueue) {
+	c.pipe.closePipe(status.Error(codes.Canceled, "canceled"))
+}
+func (clientEnd) IsWritable() bool                       { return true }
+func (clientEnd) CloseSend(*rpc.FlushQueue)              {}
+func (clientEnd) SetReceivePaused(*rpc.FlushQueue, bool) {}

@@ -36,7 +36,7 @@ func runSchedule(t *testing.T, seed uint64) *world {
 	s.limits = watch.Limits{
 		PageBytes: pickRandom(s.world, 100, 400, 5000), FragmentBytes: pickRandom(s.world, 150, 3000),
 		BufferBytes: pickRandom(s.world, 300, 8000), RoundBytes: pickRandom(s.world, 1000, 50_000), HeldBytes: pickRandom(s.world, 500, 50_000),
-		OverrunBytes: pickRandom(s.world, 1, 200), TurnCost: pickRandom(s.world, 1, 4, 100),
+		OverrunBytes: pickRandom(s.world, 1, 200), QuantumCost: pickRandom(s.world, 1, 4, 100),
 		MatchCount: pickRandom(s.world, 2, 4, 64), FeedOverlapCount: pickRandom(s.world, 1, 2, 8), WatchesPerConnection: 6, WatchesPerProxy: 1000, WatchesPerProcess: 1000,
 	}
 	upstreams := []*node{s.addReplica().node, s.addReplica().node}

@@ -11,12 +11,12 @@ import (
 // feedRecorder is the client of a feed. It keeps the concatenated messages.
 type feedRecorder struct{ messages []byte }
 
-func (r *feedRecorder) HandleMessage(_ *rpc.Batch, message []byte) {
+func (r *feedRecorder) HandleMessage(_ *rpc.FlushQueue, message []byte) {
 	r.messages = append(r.messages, message...)
 }
-func (*feedRecorder) HandleHalfClose(*rpc.Batch)    {}
-func (*feedRecorder) HandleWritable(*rpc.Batch)     {}
-func (*feedRecorder) HandleClose(*rpc.Batch, error) {}
+func (*feedRecorder) HandleHalfClose(*rpc.FlushQueue)    {}
+func (*feedRecorder) HandleWritable(*rpc.FlushQueue)     {}
+func (*feedRecorder) HandleClose(*rpc.FlushQueue, error) {}
 
 func TestReplayNamesNoKeyOutsideItsSubscriptions(t *testing.T) {
 	const secretPrefix, permittedKey = "secret/", "permitted"

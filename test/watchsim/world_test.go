@@ -26,7 +26,7 @@ type world struct {
 	// tasks run in random order.
 	tasks           []func()
 	timers          []timer
-	executorByBatch map[*rpc.Batch]*executor
+	executorByQueue map[*rpc.FlushQueue]*executor
 	timerExecutor   *executor
 
 	model    *model
@@ -43,7 +43,7 @@ type timer struct {
 }
 
 func newWorld(t testing.TB, seed uint64, limits watch.Limits) *world {
-	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), limits: limits, now: time.Second, executorByBatch: map[*rpc.Batch]*executor{}}
+	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), limits: limits, now: time.Second, executorByQueue: map[*rpc.FlushQueue]*executor{}}
 	w.trace.SetSeed(traceSeed)
 	w.timerExecutor, w.model = w.newExecutor(), newModel()
 	return w
@@ -56,8 +56,8 @@ func (w *world) reportViolation(promise, format string, arguments ...any) {
 
 func (w *world) GetTime() time.Duration { return w.now }
 
-func (w *world) GetExecutor(batch *rpc.Batch) watch.Executor {
-	if owner := w.executorByBatch[batch]; owner != nil {
+func (w *world) GetExecutor(flushQueue *rpc.FlushQueue) watch.Executor {
+	if owner := w.executorByQueue[flushQueue]; owner != nil {
 		return owner
 	}
 	return w.timerExecutor
@@ -65,31 +65,31 @@ func (w *world) GetExecutor(batch *rpc.Batch) watch.Executor {
 
 // executor stands for one poller.
 type executor struct {
-	world *world
-	batch rpc.Batch
+	world      *world
+	flushQueue rpc.FlushQueue
 }
 
 func (w *world) newExecutor() *executor {
 	e := &executor{world: w}
-	w.executorByBatch[&e.batch] = e
+	w.executorByQueue[&e.flushQueue] = e
 	return e
 }
 
-func (e *executor) bindTask(task func(*rpc.Batch)) func() {
+func (e *executor) bindTask(task func(*rpc.FlushQueue)) func() {
 	return func() {
-		task(&e.batch)
-		e.batch.Flush()
+		task(&e.flushQueue)
+		e.flushQueue.Flush()
 	}
 }
 
-func (e *executor) postFunc(task func(*rpc.Batch)) {
+func (e *executor) postFunc(task func(*rpc.FlushQueue)) {
 	e.world.tasks = append(e.world.tasks, e.bindTask(task))
 }
 
-func (e *executor) PostTask(_ *rpc.Batch, task rpc.Flusher) { e.postFunc(task.FlushBatch) }
+func (e *executor) PostTask(_ *rpc.FlushQueue, task rpc.Flusher) { e.postFunc(task.RunFlush) }
 
 func (e *executor) PostTaskAfter(delay time.Duration, task rpc.Flusher) {
-	e.world.timers = append(e.world.timers, timer{e.world.now + delay, e.bindTask(task.FlushBatch)})
+	e.world.timers = append(e.world.timers, timer{e.world.now + delay, e.bindTask(task.RunFlush)})
 }
 
 // runTasks runs at most maxCount tasks, and reports whether others remain.

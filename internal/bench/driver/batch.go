@@ -69,10 +69,10 @@ func (p *batchPool) dialTransport(ctx context.Context, d *dialer, address string
 	return &batchTransport{leanTransport{d, slot.current.ClientConn}, slot.current}, nil
 }
 
-func runInBatch(task func(*rpc.Batch)) {
-	var batch rpc.Batch
-	task(&batch)
-	batch.Flush()
+func runWithFlushQueue(task func(*rpc.FlushQueue)) {
+	var flushQueue rpc.FlushQueue
+	task(&flushQueue)
+	flushQueue.Flush()
 }
 
 func newBatchConnection(connection *rpc.ClientConn, slot *batchSlot) *batchConnection {
@@ -81,7 +81,7 @@ func newBatchConnection(connection *rpc.ClientConn, slot *batchSlot) *batchConne
 	c.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		SocketName: name, AddressName: name, Send: c.channel.Send, GenerateSecret: rand.Uint64,
 	})
-	runInBatch(func(batch *rpc.Batch) { c.channel.Connect(batch, c) })
+	runWithFlushQueue(func(flushQueue *rpc.FlushQueue) { c.channel.Connect(flushQueue, c) })
 	return c
 }
 
@@ -98,8 +98,8 @@ func (c *batchConnection) isDone() bool {
 func (*batchConnection) GetVersion() batchrpc.Version { return batchrpc.Version1 }
 
 // OpenStream implements batchrpc.Upstream.
-func (c *batchConnection) OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
-	return c.ClientConn.OpenStream(batch, method, channelReceiver{receiver, c})
+func (c *batchConnection) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+	return c.ClientConn.OpenStream(flushQueue, method, channelReceiver{receiver, c})
 }
 
 // channelReceiver ends the connection with its Channel's stream, so that the links move.
@@ -108,15 +108,15 @@ type channelReceiver struct {
 	connection *batchConnection
 }
 
-func (r channelReceiver) HandleClose(batch *rpc.Batch, err error) {
-	r.Receiver.HandleClose(batch, err)
-	r.connection.failCalls(batch)
+func (r channelReceiver) HandleClose(flushQueue *rpc.FlushQueue, err error) {
+	r.Receiver.HandleClose(flushQueue, err)
+	r.connection.failCalls(flushQueue)
 	go r.connection.Close()
 }
 
-func (c *batchConnection) failCalls(batch *rpc.Batch) {
-	c.session.FailCalls(batch, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
-	c.channel.FailWaiting(batch)
+func (c *batchConnection) failCalls(flushQueue *rpc.FlushQueue) {
+	c.session.FailCalls(flushQueue, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+	c.channel.FailWaiting(flushQueue)
 }
 
 // batchTransport is one link's use of a batchConnection.
@@ -133,7 +133,7 @@ func (t *batchTransport) closeConnection() {
 	c.slot.mutex.Unlock()
 	if isUnused || c.isDone() {
 		c.Close()
-		runInBatch(c.failCalls)
+		runWithFlushQueue(c.failCalls)
 	}
 }
 
@@ -148,10 +148,10 @@ type batchCall struct {
 
 var batchCalls = sync.Pool{New: func() any { return new(batchCall) }}
 
-func (t *batchTransport) sendCall(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *batchTransport) sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
 	kind := batchKinds[method]
 	if kind == 0 {
-		t.leanTransport.sendCall(batch, method, request, handler)
+		t.leanTransport.sendCall(flushQueue, method, request, handler)
 		return
 	}
 	call := batchCalls.Get().(*batchCall)
@@ -159,9 +159,9 @@ func (t *batchTransport) sendCall(batch *rpc.Batch, method Method, request []byt
 	call.request = batchrpc.Request{Kind: kind, Caller: &t.dialer.credentials.Load().caller, Body: request}
 	if kind.IsWrite() {
 		call.request.Body = bytes.Clone(request)
-		t.shared.session.StartWrite(batch, call.request, call)
+		t.shared.session.StartWrite(flushQueue, call.request, call)
 	} else {
-		t.shared.channel.Send(batch, call)
+		t.shared.channel.Send(flushQueue, call)
 	}
 }
 
@@ -173,28 +173,28 @@ func (*batchCall) AwaitsOutcome() bool { return false }
 
 func (c *batchCall) GetRequest() batchrpc.Request { return c.request }
 
-func (c *batchCall) HandleResponse(batch *rpc.Batch, response *batchrpc.Response) {
+func (c *batchCall) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch {
 	case response.Form == batchrpc.FormMessage || response.Form == batchrpc.FormKeyValue:
 		// Only a Range has FormKeyValue, and codec encodes its key first.
 		key, _ := protowire.ConsumeBytes(c.request.Body[1:])
 		c.buffer = response.AppendMessage(c.buffer[:0], key)
-		c.handler.HandleResponse(batch, c.buffer, nil)
+		c.handler.HandleResponse(flushQueue, c.buffer, nil)
 	case response.Form == batchrpc.FormSeparate && c.request.Kind.IsWrite():
-		c.transport.connection.Call(batch, fetchMethod, response.Body, c.handler)
+		c.transport.connection.Call(flushQueue, fetchMethod, response.Body, c.handler)
 	case response.Form == batchrpc.FormSeparate:
-		c.transport.leanTransport.sendCall(batch, c.method, c.request.Body, c.handler)
+		c.transport.leanTransport.sendCall(flushQueue, c.method, c.request.Body, c.handler)
 	case response.Form == batchrpc.FormRetry:
-		c.handler.HandleResponse(batch, nil, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
+		c.handler.HandleResponse(flushQueue, nil, rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 	default:
-		c.handler.HandleResponse(batch, nil, response.GetError())
+		c.handler.HandleResponse(flushQueue, nil, response.GetError())
 	}
 	batchCalls.Put(c)
 }
 
-func (t *batchTransport) openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
+func (t *batchTransport) openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {
 	if method != LeaseKeepAlive {
-		return t.leanTransport.openStream(batch, method, receiver)
+		return t.leanTransport.openStream(flushQueue, method, receiver)
 	}
 	return &renewalStream{transport: t, receiver: receiver}
 }
@@ -206,17 +206,17 @@ type renewalStream struct {
 	receiver  rpc.Receiver
 }
 
-func (s *renewalStream) Send(batch *rpc.Batch, parts ...[]byte) {
-	s.transport.sendCall(batch, LeaseKeepAlive, bytes.Join(parts, nil), s)
+func (s *renewalStream) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) {
+	s.transport.sendCall(flushQueue, LeaseKeepAlive, bytes.Join(parts, nil), s)
 }
 
 // Cancel has nothing to do, because Stream ignores the events of an attempt that it canceled or that closed.
-func (*renewalStream) Cancel(*rpc.Batch) {}
+func (*renewalStream) Cancel(*rpc.FlushQueue) {}
 
-func (s *renewalStream) HandleResponse(batch *rpc.Batch, response []byte, err error) {
+func (s *renewalStream) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err error) {
 	if err != nil {
-		s.receiver.HandleClose(batch, err)
+		s.receiver.HandleClose(flushQueue, err)
 	} else {
-		s.receiver.HandleMessage(batch, response)
+		s.receiver.HandleMessage(flushQueue, response)
 	}
 }

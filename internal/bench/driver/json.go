@@ -43,7 +43,7 @@ func newJSONTransport(dialer *dialer, address string) *jsonTransport {
 	return &jsonTransport{dialer: dialer, baseURL: scheme + address, pool: pool, ctx: ctx, cancel: cancel}
 }
 
-func (t *jsonTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *jsonTransport) sendCall(_ *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
 	go func() {
 		response, err := t.postRequest(method, request)
 		deliverResponse(handler, response, err)
@@ -84,7 +84,7 @@ func (t *jsonTransport) postRequest(method Method, encodedRequest []byte) ([]byt
 	return proto.Marshal(response)
 }
 
-func (t *jsonTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientStream {
+func (t *jsonTransport) openStream(*rpc.FlushQueue, Method, rpc.Receiver) rpc.ClientStream {
 	panic("workloads with streams must reject the JSON client")
 }
 

@@ -117,7 +117,7 @@ func (l *Link) useConnection(ctx context.Context, connection transport, target *
 			stream.openAttempt()
 		}
 		for _, call := range l.takeWaitingCalls() {
-			connection.sendCall(l.Shard.batch, call.method, call.Request, call)
+			connection.sendCall(l.Shard.flushQueue, call.method, call.Request, call)
 		}
 	})
 	select {
@@ -183,13 +183,13 @@ func (l *Link) Send(call *Call, method Method, completer Completer) {
 		l.waitingCalls = append(l.waitingCalls, call)
 		return
 	}
-	l.transport.sendCall(l.Shard.batch, method, call.Request, call)
+	l.transport.sendCall(l.Shard.flushQueue, method, call.Request, call)
 }
 
 // HandleResponse implements rpc.ResponseHandler.
-func (c *Call) HandleResponse(batch *rpc.Batch, response []byte, err error) {
+func (c *Call) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err error) {
 	shard := c.shard
-	shard.lockShard(batch)
+	shard.lockShard(flushQueue)
 	c.completeCall(response, err)
 	shard.unlockShard()
 }

@@ -26,10 +26,10 @@ const (
 func (s *Shard) runPacer(ctx context.Context) {
 	defer s.poller.Close()
 	loop := s.Run.Options.Threads.BindPoller(s.Index)
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	var flushTime time.Duration
 	for flushCount := 1; ctx.Err() == nil; flushCount++ {
-		s.lockShard(&batch)
+		s.lockShard(&flushQueue)
 		for _, scheduledTime := range s.sentTimes {
 			s.recorder.RecordLatency(report.SendLag, flushTime-scheduledTime, 1)
 		}
@@ -37,15 +37,15 @@ func (s *Shard) runPacer(ctx context.Context) {
 		wakeTime := s.runDueWork()
 		isBehind := wakeTime <= s.Now
 		s.unlockShard()
-		batch.Flush()
+		flushQueue.Flush()
 		flushTime = clock.ReadMonotonic()
 		loop.YieldIfDue(flushTime)
 		switch timeout := wakeTime - flushTime; {
 		case isBehind && flushCount%maxFlushesPerPoll != 0:
 		case timeout < minPacerSleep:
-			s.poller.Poll(&batch, 0)
+			s.poller.Poll(&flushQueue, 0)
 		default:
-			s.poller.Poll(&batch, timeout)
+			s.poller.Poll(&flushQueue, timeout)
 		}
 	}
 }

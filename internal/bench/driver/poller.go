@@ -10,7 +10,7 @@ import (
 
 // poller is what a pacer waits in. It may run the callbacks of the shard's connections meanwhile.
 type poller interface {
-	Poll(batch *rpc.Batch, timeout time.Duration)
+	Poll(flushQueue *rpc.FlushQueue, timeout time.Duration)
 	Close()
 }
 
@@ -28,7 +28,7 @@ func newPoller(client ClientKind) (poller, error) {
 // processor to them, at the price of up to a millisecond of send lag in an idle process.
 type sleepingPoller struct{}
 
-func (sleepingPoller) Poll(_ *rpc.Batch, timeout time.Duration) {
+func (sleepingPoller) Poll(_ *rpc.FlushQueue, timeout time.Duration) {
 	time.Sleep(max(timeout, time.Microsecond))
 }
 
@@ -38,11 +38,11 @@ type echoTransport struct {
 	connection *echo.Connection
 }
 
-func (t echoTransport) sendCall(batch *rpc.Batch, _ Method, request []byte, handler rpc.ResponseHandler) {
-	t.connection.Call(batch, request, handler)
+func (t echoTransport) sendCall(flushQueue *rpc.FlushQueue, _ Method, request []byte, handler rpc.ResponseHandler) {
+	t.connection.Call(flushQueue, request, handler)
 }
 
-func (echoTransport) openStream(*rpc.Batch, Method, rpc.Receiver) rpc.ClientStream {
+func (echoTransport) openStream(*rpc.FlushQueue, Method, rpc.Receiver) rpc.ClientStream {
 	panic("the echo client has no streams")
 }
 

@@ -27,14 +27,14 @@ type Shard struct {
 	Buffer   []byte
 	Response codec.Response
 
-	mutex     sync.Mutex
-	batch     *rpc.Batch
-	poller    poller
-	recorder  *report.Recorder
-	timers    timerHeap
-	arrivals  arrivalProcess
-	puts      Pool[putRequest]
-	keyBuffer []byte
+	mutex      sync.Mutex
+	flushQueue *rpc.FlushQueue
+	poller     poller
+	recorder   *report.Recorder
+	timers     timerHeap
+	arrivals   arrivalProcess
+	puts       Pool[putRequest]
+	keyBuffer  []byte
 	// outstandingCount counts unanswered calls and the work added by AddOutstanding.
 	outstandingCount int
 	// loadEndTime is 0 until the measurement has ended.
@@ -68,16 +68,16 @@ type arrivalProcess struct {
 
 // RunFunction runs function as a callback of the shard, and sends what it queued.
 func (s *Shard) RunFunction(function func()) {
-	var batch rpc.Batch
-	s.lockShard(&batch)
+	var flushQueue rpc.FlushQueue
+	s.lockShard(&flushQueue)
 	function()
 	s.unlockShard()
-	batch.Flush()
+	flushQueue.Flush()
 }
 
-func (s *Shard) lockShard(batch *rpc.Batch) {
+func (s *Shard) lockShard(flushQueue *rpc.FlushQueue) {
 	s.mutex.Lock()
-	s.batch, s.Now = batch, clock.ReadMonotonic()
+	s.flushQueue, s.Now = flushQueue, clock.ReadMonotonic()
 }
 
 func (s *Shard) unlockShard() {

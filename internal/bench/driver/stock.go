@@ -60,7 +60,7 @@ func (rawCodec) Unmarshal(data []byte, message any) error {
 
 var rawCallOptions = []grpc.CallOption{grpc.ForceCodec(rawCodec{}), grpc.WaitForReady(true)}
 
-func (t *stockTransport) sendCall(_ *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
+func (t *stockTransport) sendCall(_ *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
 	// grpc-go may still read the request after a failed call has returned.
 	request = bytes.Clone(request)
 	go func() {
@@ -71,17 +71,17 @@ func (t *stockTransport) sendCall(_ *rpc.Batch, method Method, request []byte, h
 }
 
 func deliverResponse(handler rpc.ResponseHandler, response []byte, err error) {
-	var batch rpc.Batch
-	handler.HandleResponse(&batch, response, err)
-	batch.Flush()
+	var flushQueue rpc.FlushQueue
+	handler.HandleResponse(&flushQueue, response, err)
+	flushQueue.Flush()
 }
 
-func (t *stockTransport) openStream(_ *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
+func (t *stockTransport) openStream(_ *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {
 	ctx, cancel := context.WithCancel(t.dialer.attachToken(t.client.Ctx()))
 	stream := &stockStream{cancel: cancel, sendSignal: make(chan struct{}, 1)}
 	go func() {
 		defer cancel()
-		var batch rpc.Batch
+		var flushQueue rpc.FlushQueue
 		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 		call, err := t.client.ActiveConnection().NewStream(ctx, description, methodPaths[method], rawCallOptions...)
 		if err == nil {
@@ -90,15 +90,15 @@ func (t *stockTransport) openStream(_ *rpc.Batch, method Method, receiver rpc.Re
 		for err == nil {
 			var message []byte
 			if err = call.RecvMsg(&message); err == nil {
-				receiver.HandleMessage(&batch, message)
-				batch.Flush()
+				receiver.HandleMessage(&flushQueue, message)
+				flushQueue.Flush()
 			}
 		}
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
-		receiver.HandleClose(&batch, err)
-		batch.Flush()
+		receiver.HandleClose(&flushQueue, err)
+		flushQueue.Flush()
 	}()
 	return stream
 }
@@ -116,7 +116,7 @@ type stockStream struct {
 	queue [][]byte
 }
 
-func (s *stockStream) Send(_ *rpc.Batch, parts ...[]byte) {
+func (s *stockStream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	s.mutex.Lock()
 	s.queue = append(s.queue, bytes.Join(parts, nil))
 	s.mutex.Unlock()
@@ -126,7 +126,7 @@ func (s *stockStream) Send(_ *rpc.Batch, parts ...[]byte) {
 	}
 }
 
-func (s *stockStream) Cancel(*rpc.Batch) { s.cancel() }
+func (s *stockStream) Cancel(*rpc.FlushQueue) { s.cancel() }
 
 func (s *stockStream) sendMessages(ctx context.Context, call grpc.ClientStream) {
 	for {

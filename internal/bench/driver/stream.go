@@ -50,14 +50,14 @@ func (l *Link) OpenStream(method Method, owner StreamOwner) *Stream {
 // Send sends message, or discards it if the stream is between calls.
 func (s *Stream) Send(message []byte) {
 	if s.attempt != nil {
-		s.attempt.call.Send(s.link.Shard.batch, message)
+		s.attempt.call.Send(s.link.Shard.flushQueue, message)
 	}
 }
 
 // SetReceivePaused withholds or resumes flow-control credit for the current call.
 func (s *Stream) SetReceivePaused(isPaused bool) {
 	if s.attempt != nil {
-		s.attempt.call.SetReceivePaused(s.link.Shard.batch, isPaused)
+		s.attempt.call.SetReceivePaused(s.link.Shard.flushQueue, isPaused)
 	}
 }
 
@@ -83,29 +83,29 @@ func (s *Stream) openAttempt() {
 		return
 	}
 	s.attempt = &streamAttempt{shard: s.link.Shard, owner: s.owner, stream: s}
-	s.attempt.call = s.link.transport.openStream(s.link.Shard.batch, s.method, s.attempt)
+	s.attempt.call = s.link.transport.openStream(s.link.Shard.flushQueue, s.method, s.attempt)
 	s.owner.HandleOpen(s)
 }
 
 func (s *Stream) abandonAttempt() {
 	if s.attempt != nil {
-		s.attempt.call.Cancel(s.link.Shard.batch)
+		s.attempt.call.Cancel(s.link.Shard.flushQueue)
 		s.attempt.owner = nil
 		s.attempt, s.BreakTime = nil, s.link.Shard.Now
 	}
 }
 
-func (a *streamAttempt) HandleMessage(batch *rpc.Batch, message []byte) {
-	a.shard.lockShard(batch)
+func (a *streamAttempt) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
+	a.shard.lockShard(flushQueue)
 	if a.owner != nil {
 		a.owner.HandleMessage(message)
 	}
 	a.shard.unlockShard()
 }
 
-func (a *streamAttempt) HandleClose(batch *rpc.Batch, err error) {
+func (a *streamAttempt) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	stream, shard := a.stream, a.shard
-	shard.lockShard(batch)
+	shard.lockShard(flushQueue)
 	defer shard.unlockShard()
 	if a.owner == nil || shard.Run.ctx.Err() != nil {
 		return
@@ -122,5 +122,5 @@ func (a *streamAttempt) HandleClose(batch *rpc.Batch, err error) {
 	}
 }
 
-func (*streamAttempt) HandleHalfClose(*rpc.Batch) {}
-func (*streamAttempt) HandleWritable(*rpc.Batch)  {}
+func (*streamAttempt) HandleHalfClose(*rpc.FlushQueue) {}
+func (*streamAttempt) HandleWritable(*rpc.FlushQueue)  {}

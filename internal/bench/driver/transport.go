@@ -73,8 +73,8 @@ var methodPaths = [methodCount]string{
 
 // transport is one connection of any client stack. No method blocks or runs a callback synchronously, except close.
 type transport interface {
-	sendCall(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler)
-	openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream
+	sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler)
+	openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream
 	// getDone returns a channel that is closed when the connection has failed, or nil if the stack reconnects by itself.
 	getDone() <-chan struct{}
 	closeConnection()
@@ -199,12 +199,12 @@ type leanTransport struct {
 	connection *rpc.ClientConn
 }
 
-func (t *leanTransport) sendCall(batch *rpc.Batch, method Method, request []byte, handler rpc.ResponseHandler) {
-	t.connection.Call(batch, t.dialer.credentials.Load().methods[method], request, handler)
+func (t *leanTransport) sendCall(flushQueue *rpc.FlushQueue, method Method, request []byte, handler rpc.ResponseHandler) {
+	t.connection.Call(flushQueue, t.dialer.credentials.Load().methods[method], request, handler)
 }
 
-func (t *leanTransport) openStream(batch *rpc.Batch, method Method, receiver rpc.Receiver) rpc.ClientStream {
-	return t.connection.OpenStream(batch, t.dialer.credentials.Load().methods[method], receiver)
+func (t *leanTransport) openStream(flushQueue *rpc.FlushQueue, method Method, receiver rpc.Receiver) rpc.ClientStream {
+	return t.connection.OpenStream(flushQueue, t.dialer.credentials.Load().methods[method], receiver)
 }
 
 func (t *leanTransport) getDone() <-chan struct{} { return t.connection.Done() }

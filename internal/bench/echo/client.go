@@ -35,7 +35,7 @@ func NewPoller() (*Poller, error) {
 }
 
 // Poll waits up to timeout for responses, runs their handlers and flushes batch.
-func (p *Poller) Poll(batch *rpc.Batch, timeout time.Duration) {
+func (p *Poller) Poll(flushQueue *rpc.FlushQueue, timeout time.Duration) {
 	if timeout > 0 {
 		// Unlike epoll_wait, ppoll has a timeout in nanoseconds. An interrupted wait merely returns early.
 		timespec := unix.NsecToTimespec(int64(timeout))
@@ -46,24 +46,24 @@ func (p *Poller) Poll(batch *rpc.Batch, timeout time.Duration) {
 		entry, _ := p.connections.Load(event.Fd)
 		connection := entry.(*Connection)
 		if data, isOpen := receiveBytes(connection.socket, p.buffer[:]); isOpen {
-			connection.deliverResponses(batch, data)
+			connection.deliverResponses(flushQueue, data)
 		} else {
-			p.closeConnection(batch, connection)
+			p.closeConnection(flushQueue, connection)
 		}
 	}
-	batch.Flush()
+	flushQueue.Flush()
 }
 
 // Close ends all connections.
 func (p *Poller) Close() {
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for _, entry := range p.connections.Range {
-		p.closeConnection(&batch, entry.(*Connection))
+		p.closeConnection(&flushQueue, entry.(*Connection))
 	}
 	_ = unix.Close(p.descriptor)
 }
 
-func (p *Poller) closeConnection(batch *rpc.Batch, c *Connection) {
+func (p *Poller) closeConnection(flushQueue *rpc.FlushQueue, c *Connection) {
 	p.connections.Delete(int32(c.socket))
 	c.mutex.Lock()
 	calls := c.calls
@@ -72,7 +72,7 @@ func (p *Poller) closeConnection(batch *rpc.Batch, c *Connection) {
 	c.mutex.Unlock()
 	close(c.Done)
 	for _, call := range calls {
-		call.handler.HandleResponse(batch, nil, errConnectionEnded)
+		call.handler.HandleResponse(flushQueue, nil, errConnectionEnded)
 	}
 }
 
@@ -109,26 +109,26 @@ func (p *Poller) Dial(ctx context.Context, address string) (*Connection, error) 
 }
 
 // Call sends the non-empty request when batch is flushed. It never runs handler synchronously.
-func (c *Connection) Call(batch *rpc.Batch, request []byte, handler rpc.ResponseHandler) {
+func (c *Connection) Call(flushQueue *rpc.FlushQueue, request []byte, handler rpc.ResponseHandler) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		go func() {
-			var batch rpc.Batch
-			handler.HandleResponse(&batch, nil, errConnectionEnded)
-			batch.Flush()
+			var flushQueue rpc.FlushQueue
+			handler.HandleResponse(&flushQueue, nil, errConnectionEnded)
+			flushQueue.Flush()
 		}()
 		return
 	}
 	if len(c.unsent) == 0 {
-		batch.Defer(c)
+		flushQueue.Defer(c)
 	}
 	c.unsent = append(c.unsent, request...)
 	c.calls = append(c.calls, call{size: len(request), handler: handler})
 }
 
-// FlushBatch implements rpc.Flusher. It blocks only while the socket's buffer is full.
-func (c *Connection) FlushBatch(*rpc.Batch) {
+// RunFlush implements rpc.Flusher. It blocks only while the socket's buffer is full.
+func (c *Connection) RunFlush(*rpc.FlushQueue) {
 	c.mutex.Lock()
 	isSent := c.isClosed || sendBytes(c.socket, c.unsent)
 	c.unsent = c.unsent[:0]
@@ -147,7 +147,7 @@ func (c *Connection) Close() {
 	}
 }
 
-func (c *Connection) deliverResponses(batch *rpc.Batch, data []byte) {
+func (c *Connection) deliverResponses(flushQueue *rpc.FlushQueue, data []byte) {
 	if len(c.incomplete) > 0 {
 		data = append(c.incomplete, data...)
 	}
@@ -160,7 +160,7 @@ func (c *Connection) deliverResponses(batch *rpc.Batch, data []byte) {
 		oldest := c.calls[0]
 		c.calls = slices.Delete(c.calls, 0, 1)
 		c.mutex.Unlock()
-		oldest.handler.HandleResponse(batch, data[:oldest.size], nil)
+		oldest.handler.HandleResponse(flushQueue, data[:oldest.size], nil)
 		data = data[oldest.size:]
 	}
 	c.incomplete = append(c.incomplete[:0], data...)

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// turnDuration is below the 10 ms after which the Go runtime preempts a goroutine.
-const turnDuration = 7 * time.Millisecond
+// yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
+const yieldInterval = 7 * time.Millisecond
 
 // Loop is a goroutine that blocks in the kernel instead of the Go scheduler. The zero value is not bound to any core.
 type Loop struct {
@@ -19,15 +19,15 @@ type Loop struct {
 	threadID  int
 	placement Placement
 	// ownsThread is cleared if another loop takes that thread while this one is in the scheduler.
-	ownsThread  atomic.Bool
-	turnEndTime time.Duration
-	// turnStartCPUTime is the CPU time of the thread when the loop locked it.
-	turnStartCPUTime time.Duration
+	ownsThread    atomic.Bool
+	nextYieldTime time.Duration
+	// lockCPUTime is the CPU time of the thread when the loop locked it.
+	lockCPUTime time.Duration
 }
 
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
-	l.turnStartCPUTime = readThreadCPUTime()
+	l.lockCPUTime = readThreadCPUTime()
 	if threadID := unix.Gettid(); threadID != l.threadID || !l.ownsThread.Load() {
 		l.threads.assignThread(l, threadID)
 	}
@@ -37,12 +37,12 @@ func (l *Loop) lockThread() {
 // The loop calls it in every iteration. A preemption takes a signal and several thread wake-ups,
 // during which the loop stands still; here the loop usually continues on its thread at once.
 func (l *Loop) YieldIfDue(now time.Duration) {
-	if now < l.turnEndTime {
+	if now < l.nextYieldTime {
 		return
 	}
-	l.turnEndTime = now + turnDuration
+	l.nextYieldTime = now + yieldInterval
 	if l.cores != nil {
-		l.threads.recordUsage(now, readThreadCPUTime()-l.turnStartCPUTime)
+		l.threads.recordUsage(now, readThreadCPUTime()-l.lockCPUTime)
 		// A locked goroutine would be handed back by a second thread.
 		runtime.UnlockOSThread()
 		defer l.lockThread()

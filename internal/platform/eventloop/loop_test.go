@@ -16,18 +16,18 @@ func TestLoopKeepsItsCoreAcrossThreads(t *testing.T) {
 	}
 	threads := NewThreads(t.Context(), ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: runtime.NumCPU() - 1, IsPinned: true})
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const loopCount, turnCount = 4, 200
+	const loopCount, quantumCount = 4, 200
 	var loops sync.WaitGroup
 	for index := range loopCount {
 		loops.Go(func() {
 			loop := threads.BindPoller(index % threads.pollerCount)
 			var expected, actual unix.CPUSet
 			expected.Set(threads.cores[index%threads.pollerCount])
-			for turn := range turnCount {
+			for turn := range quantumCount {
 				if turn%50 == 0 {
 					go runtime.GC()
 				}
-				loop.YieldIfDue(time.Duration(turn) * turnDuration)
+				loop.YieldIfDue(time.Duration(turn) * yieldInterval)
 				if err := unix.SchedGetaffinity(0, &actual); err != nil || actual != expected {
 					t.Errorf("loop %d, turn %d: affinity is %x (error %v), expected %x", index, turn, actual[0], err, expected[0])
 					return

@@ -34,12 +34,12 @@ var errUpstreamTooOld = status.Error(codes.FailedPrecondition, "quorate proxy: t
 // Upstream is the rest of the proxy. Its methods are safe for concurrent use, never block, and never call the Client.
 type Upstream interface {
 	// OpenStream returns nil if no upstream is available. It does not call receiver.
-	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
+	OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 	// GetToken returns the current token of a caller.
 	GetToken(info rpc.CallInfo) string
 	// RenewToken reports whether it replaces a caller's token that the upstream has answered with refusal. If so, it
 	// increments replacementCount, which it limits, and retry runs in a later flush.
-	RenewToken(batch *rpc.Batch, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool
+	RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo, token, refusal string, replacementCount *int, retry rpc.FlusherFunc) bool
 	// GetHeader and CheckAvailability are those of watch.Backend.
 	GetHeader() wire.Header
 	CheckAvailability(info rpc.CallInfo) error
@@ -81,7 +81,7 @@ type Client struct {
 	// generation counts the replacements of the cluster.
 	generation int
 	// sentRefreshes wait for the FeedRefresh in flight, and nextRefreshes for the one after it.
-	sentRefreshes, nextRefreshes []func(*rpc.Batch)
+	sentRefreshes, nextRefreshes []func(*rpc.FlushQueue)
 }
 
 // New returns a Client without watches.
@@ -114,37 +114,37 @@ func (c *Client) GetHeader() wire.Header { return c.upstream.GetHeader() }
 func (c *Client) GetPermissionVersion() uint64 { return c.permissionVersion.Load() }
 
 // RefreshRevision implements watch.Backend.
-func (c *Client) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) {
+func (c *Client) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isIdle() {
-		done(batch)
+		done(flushQueue)
 		return
 	}
 	c.nextRefreshes = append(c.nextRefreshes, done)
-	c.sendRefresh(batch)
+	c.sendRefresh(flushQueue)
 }
 
-func (c *Client) sendRefresh(batch *rpc.Batch) {
+func (c *Client) sendRefresh(flushQueue *rpc.FlushQueue) {
 	if c.canSendRequests() && len(c.sentRefreshes) == 0 && len(c.nextRefreshes) > 0 {
 		c.sentRefreshes, c.nextRefreshes = c.nextRefreshes, nil
-		c.sendRequest(batch, &wire.FeedRequest{Kind: wire.FeedRefresh})
+		c.sendRequest(flushQueue, &wire.FeedRequest{Kind: wire.FeedRefresh})
 	}
 }
 
-func completeRefreshes(batch *rpc.Batch, refreshes *[]func(*rpc.Batch)) {
+func completeRefreshes(flushQueue *rpc.FlushQueue, refreshes *[]func(*rpc.FlushQueue)) {
 	for _, done := range *refreshes {
-		done(batch)
+		done(flushQueue)
 	}
 	*refreshes = nil
 }
 
 // Reconnect resumes all watches on a new stream of the Upstream.
-func (c *Client) Reconnect(batch *rpc.Batch) {
+func (c *Client) Reconnect(flushQueue *rpc.FlushQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.closeFeed(batch)
-	c.openFeed(batch)
+	c.closeFeed(flushQueue)
+	c.openFeed(flushQueue)
 }
 
 // connection is one attempt of the feed, and its rpc.Receiver.
@@ -159,24 +159,24 @@ type connection struct {
 }
 
 // openFeed does nothing if the feed is open or not needed.
-func (c *Client) openFeed(batch *rpc.Batch) {
+func (c *Client) openFeed(flushQueue *rpc.FlushQueue) {
 	if c.connection != nil || c.isIdle() {
 		return
 	}
 	opened := &connection{client: c}
-	if opened.transport = c.upstream.OpenStream(batch, c.method, opened); opened.transport == nil {
+	if opened.transport = c.upstream.OpenStream(flushQueue, c.method, opened); opened.transport == nil {
 		c.scheduleRetry()
 		return
 	}
 	c.connection, opened.unsentGrants = opened, c.listActiveGrants()
-	c.resubscribeGrants(batch)
+	c.resubscribeGrants(flushQueue)
 }
 
-func (c *Client) closeFeed(batch *rpc.Batch) {
+func (c *Client) closeFeed(flushQueue *rpc.FlushQueue) {
 	if c.connection == nil {
 		return
 	}
-	c.connection.transport.Cancel(batch)
+	c.connection.transport.Cancel(flushQueue)
 	c.connection = nil
 	c.sentRefreshes, c.nextRefreshes = nil, append(c.sentRefreshes, c.nextRefreshes...)
 	c.forgetSubscriptions()
@@ -184,11 +184,11 @@ func (c *Client) closeFeed(batch *rpc.Batch) {
 }
 
 // closeIdleFeed closes the feed if no watch needs it.
-func (c *Client) closeIdleFeed(batch *rpc.Batch) {
+func (c *Client) closeIdleFeed(flushQueue *rpc.FlushQueue) {
 	if c.isIdle() {
-		c.closeFeed(batch)
-		completeRefreshes(batch, &c.nextRefreshes)
-		c.dropFetches(batch)
+		c.closeFeed(flushQueue)
+		completeRefreshes(flushQueue, &c.nextRefreshes)
+		c.dropFetches(flushQueue)
 		c.log.evictBlocks(0)
 	}
 }
@@ -196,54 +196,54 @@ func (c *Client) closeIdleFeed(batch *rpc.Batch) {
 func (c *Client) scheduleRetry() {
 	if !c.isRetryScheduled {
 		c.isRetryScheduled, c.retryDelay = true, min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
-		c.options.Watch.Scheduler.GetExecutor(&rpc.Batch{}).PostTaskAfter(c.retryDelay, (*retryTimer)(c))
+		c.options.Watch.Scheduler.GetExecutor(&rpc.FlushQueue{}).PostTaskAfter(c.retryDelay, (*retryTimer)(c))
 	}
 }
 
 // retryTimer is a Client as the task of a timer.
 type retryTimer Client
 
-func (t *retryTimer) FlushBatch(batch *rpc.Batch) {
+func (t *retryTimer) RunFlush(flushQueue *rpc.FlushQueue) {
 	c := (*Client)(t)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isRetryScheduled = false
-	c.openFeed(batch)
+	c.openFeed(flushQueue)
 }
 
-func (c *Client) sendRequest(batch *rpc.Batch, request *wire.FeedRequest) {
+func (c *Client) sendRequest(flushQueue *rpc.FlushQueue, request *wire.FeedRequest) {
 	message := request.Append(c.buffer[:0])
-	if c.connection.transport.Send(batch, message); len(message) <= largeRequestBytes {
+	if c.connection.transport.Send(flushQueue, message); len(message) <= largeRequestBytes {
 		c.buffer = message
 	}
 }
 
-func (*connection) HandleHalfClose(*rpc.Batch) {}
-func (*connection) HandleWritable(*rpc.Batch)  {}
+func (*connection) HandleHalfClose(*rpc.FlushQueue) {}
+func (*connection) HandleWritable(*rpc.FlushQueue)  {}
 
-func (n *connection) HandleClose(batch *rpc.Batch, err error) {
+func (n *connection) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	c := n.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection != n {
 		return
 	}
-	c.closeFeed(batch)
+	c.closeFeed(flushQueue)
 	if status.Code(err) == codes.Unimplemented {
 		err = errUpstreamTooOld
-		c.failPendingGrants(batch, err)
+		c.failPendingGrants(flushQueue, err)
 	}
 	if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
 		c.options.Watch.Logger.Warn("feed ended", "error", err)
 	}
 	c.scheduleRetry()
-	c.closeIdleFeed(batch)
+	c.closeIdleFeed(flushQueue)
 }
 
-func (n *connection) HandleMessage(batch *rpc.Batch, message []byte) {
+func (n *connection) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	var response wire.FeedResponse
 	if err := response.Decode(message); err != nil {
-		n.HandleClose(batch, err)
+		n.HandleClose(flushQueue, err)
 		return
 	}
 	c := n.client
@@ -252,19 +252,19 @@ func (n *connection) HandleMessage(batch *rpc.Batch, message []byte) {
 	switch {
 	case c.connection != n:
 	case response.Page.FetchID != 0:
-		c.receivePage(batch, &response)
+		c.receivePage(flushQueue, &response)
 	default:
-		c.receiveUpdate(batch, &response)
+		c.receiveUpdate(flushQueue, &response)
 	}
 }
 
-func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
+func (c *Client) receiveUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResponse) {
 	if c.isFromAnotherCluster(update) {
-		c.replaceCluster(batch)
+		c.replaceCluster(flushQueue)
 		return
 	}
 	if c.hasRefusedOldToken(update) {
-		c.closeFeed(batch)
+		c.closeFeed(flushQueue)
 		c.scheduleRetry()
 		return
 	}
@@ -272,22 +272,22 @@ func (c *Client) receiveUpdate(batch *rpc.Batch, update *wire.FeedResponse) {
 	c.clusterID, c.knownRevision = cmp.Or(update.Header.ClusterID, c.clusterID), max(c.knownRevision, revision)
 	for _, id := range update.RevokedIDs {
 		if revoked := c.subscriptionsByID[id]; revoked != nil {
-			c.revokeSubscription(batch, revoked)
+			c.revokeSubscription(flushQueue, revoked)
 		}
 	}
 	for _, reply := range update.Replies[:min(len(update.Replies), len(c.sentSubscribes))] {
-		c.receiveReply(batch, reply, max(revision, c.log.revision)+1)
+		c.receiveReply(flushQueue, reply, max(revision, c.log.revision)+1)
 	}
 	if c.connection.hasResumed {
 		c.log.appendBlock(revision, update)
 		c.log.evictBlocks(c.options.HistoryBytes)
-		c.Hub.NotifyChange(batch)
+		c.Hub.NotifyChange(flushQueue)
 	}
 	if update.IsRefreshed {
-		completeRefreshes(batch, &c.sentRefreshes)
-		c.sendRefresh(batch)
+		completeRefreshes(flushQueue, &c.sentRefreshes)
+		c.sendRefresh(flushQueue)
 	}
-	c.closeIdleFeed(batch)
+	c.closeIdleFeed(flushQueue)
 }
 
 // isFromAnotherCluster also compares revisions, because a cluster that is started again with the same flags has the same ID.
@@ -301,16 +301,16 @@ func (c *Client) isFromAnotherCluster(update *wire.FeedResponse) bool {
 }
 
 // replaceCluster forgets everything about the former cluster, which cuts off all watchers.
-func (c *Client) replaceCluster(batch *rpc.Batch) {
-	c.closeFeed(batch)
-	c.dropFetches(batch)
+func (c *Client) replaceCluster(flushQueue *rpc.FlushQueue) {
+	c.closeFeed(flushQueue)
+	c.dropFetches(flushQueue)
 	for _, g := range c.listActiveGrants() {
-		c.revokeGrant(batch, g)
+		c.revokeGrant(flushQueue, g)
 	}
 	c.log, c.clusterID, c.knownRevision = eventLog{}, 0, 0
 	c.generation++
 	c.permissionVersion.Add(1)
-	c.Hub.NotifyChange(batch)
-	c.openFeed(batch)
-	c.closeIdleFeed(batch)
+	c.Hub.NotifyChange(flushQueue)
+	c.openFeed(flushQueue)
+	c.closeIdleFeed(flushQueue)
 }

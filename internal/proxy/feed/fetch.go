@@ -39,7 +39,7 @@ func (c *Client) findRange(selector watch.Selector) *watchedRange {
 	return c.ranges[watch.Selector{Key: selector.Key, End: selector.End, HasPrevious: true}]
 }
 
-func (c *Client) fetchPage(batch *rpc.Batch, query watch.PageQuery, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
+func (c *Client) fetchPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
 	if page = c.pages.GetPage(query); page != nil {
 		return page, false
 	}
@@ -51,7 +51,7 @@ func (c *Client) fetchPage(batch *rpc.Batch, query watch.PageQuery, waiter watch
 	created := &fetch{query: query, id: c.lastID, waiters: []watch.PageWaiter{waiter}}
 	q := c.selectQueue(created)
 	c.fetchesByQuery[query], q.unsent = created, append(q.unsent, created)
-	c.sendFetches(batch)
+	c.sendFetches(flushQueue)
 	return nil, true
 }
 
@@ -62,32 +62,32 @@ func (c *Client) selectQueue(f *fetch) *fetchQueue {
 	return &c.smallFetches
 }
 
-func (c *Client) sendFetches(batch *rpc.Batch) {
+func (c *Client) sendFetches(flushQueue *rpc.FlushQueue) {
 	if c.connection != nil && c.connection.hasResumed {
-		c.sendQueue(batch, &c.smallFetches, wire.MaxFeedFetchCount-maxBulkFetchCount)
-		c.sendQueue(batch, &c.bulkFetches, maxBulkFetchCount)
+		c.sendQueue(flushQueue, &c.smallFetches, wire.MaxFeedFetchCount-maxBulkFetchCount)
+		c.sendQueue(flushQueue, &c.bulkFetches, maxBulkFetchCount)
 	}
 }
 
-func (c *Client) sendQueue(batch *rpc.Batch, q *fetchQueue, maxSentCount int) {
+func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCount int) {
 	for len(q.unsent) > 0 && q.sentCount < maxSentCount {
 		next := q.unsent[0]
 		q.unsent[0] = nil
 		q.unsent = q.unsent[1:]
 		query, watched := &next.query, c.findRange(next.query.Selector)
 		if watched == nil {
-			c.completeFetch(batch, next, nil)
+			c.completeFetch(flushQueue, next, nil)
 			continue
 		}
 		c.sentFetches, q.sentCount = append(c.sentFetches, next), q.sentCount+1
-		c.sendRequest(batch, &wire.FeedRequest{
+		c.sendRequest(flushQueue, &wire.FeedRequest{
 			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From, IsBulk: query.IsBulk,
 			ExcludesPut: query.ExcludesPut, ExcludesDelete: query.ExcludesDelete, HasPrevious: query.HasPrevious, IsMeasurement: query.IsMeasurement,
 		})
 	}
 }
 
-func (c *Client) receivePage(batch *rpc.Batch, response *wire.FeedResponse) {
+func (c *Client) receivePage(flushQueue *rpc.FlushQueue, response *wire.FeedResponse) {
 	received := &response.Page
 	index := slices.IndexFunc(c.sentFetches, func(sent *fetch) bool { return sent.id == received.FetchID })
 	if index < 0 {
@@ -105,14 +105,14 @@ func (c *Client) receivePage(batch *rpc.Batch, response *wire.FeedResponse) {
 		page = &watch.Page{Events: response.Events, ByteCount: len(response.Events) + received.MeasuredBytes, EventCount: received.EventCount, Next: received.Next}
 		c.pages.AddPage(answered.query, page)
 	}
-	c.completeFetch(batch, answered, page)
-	c.sendFetches(batch)
+	c.completeFetch(flushQueue, answered, page)
+	c.sendFetches(flushQueue)
 }
 
-func (c *Client) completeFetch(batch *rpc.Batch, completed *fetch, page *watch.Page) {
+func (c *Client) completeFetch(flushQueue *rpc.FlushQueue, completed *fetch, page *watch.Page) {
 	delete(c.fetchesByQuery, completed.query)
 	for _, waiter := range completed.waiters {
-		waiter.ReceivePage(batch, page)
+		waiter.ReceivePage(flushQueue, page)
 	}
 }
 
@@ -126,9 +126,9 @@ func (c *Client) requeueFetches() {
 }
 
 // dropFetches requires a closed feed. It also empties the cache.
-func (c *Client) dropFetches(batch *rpc.Batch) {
+func (c *Client) dropFetches(flushQueue *rpc.FlushQueue) {
 	for _, dropped := range slices.Concat(c.smallFetches.unsent, c.bulkFetches.unsent) {
-		c.completeFetch(batch, dropped, nil)
+		c.completeFetch(flushQueue, dropped, nil)
 	}
 	c.smallFetches.unsent, c.bulkFetches.unsent = nil, nil
 	c.pages.ClearPages()

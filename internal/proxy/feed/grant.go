@@ -107,7 +107,7 @@ type grantRequest struct {
 	session      *session
 	selector     watch.Selector
 	needsBarrier bool
-	done         func(*rpc.Batch, watch.Approval)
+	done         func(*rpc.FlushQueue, watch.Approval)
 	// tokenReplacementCount belongs to Upstream.RenewToken.
 	tokenReplacementCount int
 }
@@ -127,20 +127,20 @@ type sentSubscribe struct {
 func (c *Client) isIdle() bool { return len(c.ranges)+c.pendingCount == 0 }
 
 // RequestGrant always asks the upstream, because only a replica knows whether the token is still valid.
-func (s *session) RequestGrant(batch *rpc.Batch, selector watch.Selector, needsBarrier bool, done func(*rpc.Batch, watch.Approval)) {
+func (s *session) RequestGrant(flushQueue *rpc.FlushQueue, selector watch.Selector, needsBarrier bool, done func(*rpc.FlushQueue, watch.Approval)) {
 	selector.ExcludesPut, selector.ExcludesDelete = false, false
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	request := &grantRequest{session: s, selector: selector, needsBarrier: needsBarrier, done: done}
 	if request.isLarge() && !c.admitLargeRequest(request) {
-		done(batch, watch.Approval{Err: errTooManyLargeRequests})
+		done(flushQueue, watch.Approval{Err: errTooManyLargeRequests})
 		return
 	}
 	c.pendingCount++
-	c.sendGrantRequest(batch, request)
+	c.sendGrantRequest(flushQueue, request)
 	if !c.isRetryScheduled {
-		c.openFeed(batch)
+		c.openFeed(flushQueue)
 	}
 }
 
@@ -151,32 +151,32 @@ func (c *Client) admitLargeRequest(request *grantRequest) bool {
 		return false
 	}
 	c.largeRequestBytes += size
-	request.done = func(batch *rpc.Batch, approval watch.Approval) {
+	request.done = func(flushQueue *rpc.FlushQueue, approval watch.Approval) {
 		c.largeRequestBytes -= size
-		done(batch, approval)
+		done(flushQueue, approval)
 	}
 	return true
 }
 
-func (c *Client) sendGrantRequest(batch *rpc.Batch, request *grantRequest) {
+func (c *Client) sendGrantRequest(flushQueue *rpc.FlushQueue, request *grantRequest) {
 	if !c.canSendRequests() || (request.isLarge() && c.isLargeRequestSent) {
 		c.unsentRequests = append(c.unsentRequests, request)
 		return
 	}
 	c.isLargeRequestSent = c.isLargeRequestSent || request.isLarge()
-	c.sendSubscribe(batch, c.acquireSubscription(subscriptionKey{request.selector, request.session.getToken()}), request)
+	c.sendSubscribe(flushQueue, c.acquireSubscription(subscriptionKey{request.selector, request.session.getToken()}), request)
 }
 
-func (c *Client) sendUnsentRequests(batch *rpc.Batch) {
+func (c *Client) sendUnsentRequests(flushQueue *rpc.FlushQueue) {
 	requests := c.unsentRequests
 	c.unsentRequests, c.isLargeRequestSent = nil, false
 	for _, request := range requests {
-		c.sendGrantRequest(batch, request)
+		c.sendGrantRequest(flushQueue, request)
 	}
 }
 
 // sendSubscribe takes over one reference to sent.
-func (c *Client) sendSubscribe(batch *rpc.Batch, sent *subscription, request *grantRequest) {
+func (c *Client) sendSubscribe(flushQueue *rpc.FlushQueue, sent *subscription, request *grantRequest) {
 	message := wire.FeedRequest{
 		Kind: wire.FeedSubscribe, SubscriptionID: sent.id, Token: sent.token,
 		Key: sent.selector.Key, End: sent.selector.End, HasPrevious: sent.selector.HasPrevious,
@@ -189,7 +189,7 @@ func (c *Client) sendSubscribe(batch *rpc.Batch, sent *subscription, request *gr
 		record.minRevision = c.knownRevision
 	}
 	c.sentSubscribes, c.connection.hasSubscribed = append(c.sentSubscribes, record), true
-	c.sendRequest(batch, &message)
+	c.sendRequest(flushQueue, &message)
 }
 
 func (c *Client) acquireSubscription(key subscriptionKey) *subscription {
@@ -203,18 +203,18 @@ func (c *Client) acquireSubscription(key subscriptionKey) *subscription {
 	return found
 }
 
-func (c *Client) releaseSubscription(batch *rpc.Batch, released *subscription) {
+func (c *Client) releaseSubscription(flushQueue *rpc.FlushQueue, released *subscription) {
 	if released.referenceCount--; released.referenceCount == 0 {
-		c.removeSubscription(batch, released)
+		c.removeSubscription(flushQueue, released)
 	}
 }
 
-func (c *Client) removeSubscription(batch *rpc.Batch, removed *subscription) {
+func (c *Client) removeSubscription(flushQueue *rpc.FlushQueue, removed *subscription) {
 	if !removed.isRemoved {
 		removed.isRemoved = true
 		delete(c.subscriptionsByKey, removed.subscriptionKey)
 		delete(c.subscriptionsByID, removed.id)
-		c.sendRequest(batch, &wire.FeedRequest{Kind: wire.FeedUnsubscribe, SubscriptionID: removed.id})
+		c.sendRequest(flushQueue, &wire.FeedRequest{Kind: wire.FeedUnsubscribe, SubscriptionID: removed.id})
 	}
 }
 
@@ -243,62 +243,62 @@ func (c *Client) hasRefusedOldToken(update *wire.FeedResponse) bool {
 	})
 }
 
-func (c *Client) revokeSubscription(batch *rpc.Batch, revoked *subscription) {
+func (c *Client) revokeSubscription(flushQueue *rpc.FlushQueue, revoked *subscription) {
 	for _, g := range c.listGrants(revoked) {
-		c.revokeGrant(batch, g)
+		c.revokeGrant(flushQueue, g)
 	}
-	c.removeSubscription(batch, revoked)
+	c.removeSubscription(flushQueue, revoked)
 	c.permissionVersion.Add(1)
-	c.Hub.NotifyChange(batch)
+	c.Hub.NotifyChange(flushQueue)
 }
 
 // receiveReply handles the reply to the oldest subscribe request. The feed covers an accepted range from firstRevision on.
-func (c *Client) receiveReply(batch *rpc.Batch, reply wire.FeedReply, firstRevision int64) {
+func (c *Client) receiveReply(flushQueue *rpc.FlushQueue, reply wire.FeedReply, firstRevision int64) {
 	sent := c.sentSubscribes[0]
 	c.sentSubscribes[0] = sentSubscribe{}
 	if c.sentSubscribes = c.sentSubscribes[1:]; sent.subscription == nil {
 		c.connection.hasResumed, c.retryDelay = true, 0
-		c.sendFetches(batch)
+		c.sendFetches(flushQueue)
 		return
 	}
 	c.knownRevision = max(c.knownRevision, reply.Revision)
 	request := sent.request
 	if request != nil && request.isLarge() {
-		c.sendUnsentRequests(batch)
+		c.sendUnsentRequests(flushQueue)
 	}
 	switch {
 	case request == nil:
 		if reply.Refusal != "" {
-			c.revokeSubscription(batch, sent.subscription)
+			c.revokeSubscription(flushQueue, sent.subscription)
 		}
-	case reply.Refusal != "" && c.renewToken(batch, request, sent.subscription.token, reply.Refusal):
+	case reply.Refusal != "" && c.renewToken(flushQueue, request, sent.subscription.token, reply.Refusal):
 	case reply.Refusal != "":
 		c.pendingCount--
-		request.done(batch, watch.Approval{Err: watch.RefusalError(reply.Refusal), Revision: reply.Revision})
+		request.done(flushQueue, watch.Approval{Err: watch.RefusalError(reply.Refusal), Revision: reply.Revision})
 	case sent.subscription.isRemoved:
 		// The revocation may be older or newer than this approval.
-		c.sendGrantRequest(batch, request)
+		c.sendGrantRequest(flushQueue, request)
 	default:
 		c.pendingCount--
 		g := c.addGrant(request.session, sent.subscription, firstRevision)
-		request.done(batch, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
+		request.done(flushQueue, watch.Approval{Grant: g, Revision: reply.Revision, CompactRevision: reply.CompactRevision, FirstScanRevision: g.watchedRange.firstRevision})
 	}
-	c.releaseSubscription(batch, sent.subscription)
+	c.releaseSubscription(flushQueue, sent.subscription)
 }
 
 // renewToken reports whether request will be sent again with another token.
-func (c *Client) renewToken(batch *rpc.Batch, request *grantRequest, token, refusal string) bool {
+func (c *Client) renewToken(flushQueue *rpc.FlushQueue, request *grantRequest, token, refusal string) bool {
 	info := request.session.info
-	return info != nil && c.upstream.RenewToken(batch, info, token, refusal, &request.tokenReplacementCount, func(batch *rpc.Batch) {
+	return info != nil && c.upstream.RenewToken(flushQueue, info, token, refusal, &request.tokenReplacementCount, func(flushQueue *rpc.FlushQueue) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.sendGrantRequest(batch, request)
+		c.sendGrantRequest(flushQueue, request)
 	})
 }
 
-func (c *Client) failPendingGrants(batch *rpc.Batch, err error) {
+func (c *Client) failPendingGrants(flushQueue *rpc.FlushQueue, err error) {
 	for _, request := range c.unsentRequests {
-		request.done(batch, watch.Approval{Err: err})
+		request.done(flushQueue, watch.Approval{Err: err})
 	}
 	c.unsentRequests, c.pendingCount = nil, c.pendingCount-len(c.unsentRequests)
 }
@@ -318,7 +318,7 @@ func (c *Client) addGrant(caller *session, accepted *subscription, firstRevision
 }
 
 // revokeGrant makes g inactive.
-func (c *Client) revokeGrant(batch *rpc.Batch, g *grant) {
+func (c *Client) revokeGrant(flushQueue *rpc.FlushQueue, g *grant) {
 	if g.isInactive.Swap(true) {
 		return
 	}
@@ -331,7 +331,7 @@ func (c *Client) revokeGrant(batch *rpc.Batch, g *grant) {
 		delete(c.ranges, watched.selector)
 	}
 	if g.subscription != nil {
-		c.releaseSubscription(batch, g.subscription)
+		c.releaseSubscription(flushQueue, g.subscription)
 	}
 }
 
@@ -342,10 +342,10 @@ func (g *grant) CheckAccess(*watch.Selector) error {
 	return nil
 }
 
-func (g *grant) ReleaseGrant(batch *rpc.Batch) {
+func (g *grant) ReleaseGrant(flushQueue *rpc.FlushQueue) {
 	c := g.session.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.revokeGrant(batch, g)
-	c.closeIdleFeed(batch)
+	c.revokeGrant(flushQueue, g)
+	c.closeIdleFeed(flushQueue)
 }

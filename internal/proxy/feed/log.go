@@ -108,7 +108,7 @@ func (r *logReader) ScanEvents(fromRevision, toRevision int64, visitor watch.Vis
 	}
 }
 
-func (r *logReader) ReadPage(batch *rpc.Batch, query watch.PageQuery, toRevision int64, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
+func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, toRevision int64, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
 	c := r.client
 	c.mutex.Lock()
 	watched := c.findRange(query.Selector)
@@ -124,7 +124,7 @@ func (r *logReader) ReadPage(batch *rpc.Batch, query watch.PageQuery, toRevision
 	if r.generation != c.generation || watched == nil {
 		return nil, false
 	}
-	return c.fetchPage(batch, query, waiter)
+	return c.fetchPage(flushQueue, query, waiter)
 }
 
 // buildPage replaces r.page with events of blocks, and reports whether that is better than a fetch.

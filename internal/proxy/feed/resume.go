@@ -5,21 +5,21 @@ import (
 	"quorate/internal/transport/wire"
 )
 
-// FlushBatch continues resubscribeGrants.
-func (n *connection) FlushBatch(batch *rpc.Batch) {
+// RunFlush continues resubscribeGrants.
+func (n *connection) RunFlush(flushQueue *rpc.FlushQueue) {
 	c := n.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connection == n {
-		c.resubscribeGrants(batch)
+		c.resubscribeGrants(flushQueue)
 	}
 }
 
 // resubscribeGrants has a new connection authorize every grant again, with its caller's current token, and then
 // asks for the revisions that the log lacks. It works in turns, because every poller needs the mutex.
-func (c *Client) resubscribeGrants(batch *rpc.Batch) {
+func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 	n := c.connection
-	grantCount := min(len(n.unsentGrants), c.options.Watch.Limits.TurnCost)
+	grantCount := min(len(n.unsentGrants), c.options.Watch.Limits.QuantumCost)
 	for _, g := range n.unsentGrants[:grantCount] {
 		if g.isInactive.Load() {
 			continue
@@ -27,11 +27,11 @@ func (c *Client) resubscribeGrants(batch *rpc.Batch) {
 		g.subscription = c.acquireSubscription(subscriptionKey{g.watchedRange.selector, g.session.getToken()})
 		if g.subscription.referenceCount == 1 {
 			g.subscription.referenceCount++
-			c.sendSubscribe(batch, g.subscription, nil)
+			c.sendSubscribe(flushQueue, g.subscription, nil)
 		}
 	}
 	if n.unsentGrants = n.unsentGrants[grantCount:]; len(n.unsentGrants) > 0 {
-		c.options.Watch.Scheduler.GetExecutor(&rpc.Batch{}).PostTask(nil, n)
+		c.options.Watch.Scheduler.GetExecutor(&rpc.FlushQueue{}).PostTask(nil, n)
 		return
 	}
 	resume := wire.FeedRequest{Kind: wire.FeedResume}
@@ -39,12 +39,12 @@ func (c *Client) resubscribeGrants(batch *rpc.Batch) {
 		resume.From.Revision = c.log.revision + 1
 	}
 	n.unsentGrants = nil
-	c.sendUnsentRequests(batch)
+	c.sendUnsentRequests(flushQueue)
 	c.sentSubscribes = append(c.sentSubscribes, sentSubscribe{})
-	c.sendRequest(batch, &resume)
+	c.sendRequest(flushQueue, &resume)
 	// An upstream proxy may be behind this one, and would not advance without an event.
-	c.nextRefreshes = append(c.nextRefreshes, func(*rpc.Batch) {})
-	c.sendRefresh(batch)
+	c.nextRefreshes = append(c.nextRefreshes, func(*rpc.FlushQueue) {})
+	c.sendRefresh(flushQueue)
 }
 
 // canSendRequests reports whether the feed is open, and resubscribeGrants has ended.

@@ -13,13 +13,13 @@ import (
 type barrierWaiter interface {
 	// runAfterBarrier runs exactly once, on the call's executor, and must not block. err is nil if
 	// the barrier succeeded, and otherwise the error for the client.
-	runAfterBarrier(batch *rpc.Batch, err error)
+	runAfterBarrier(flushQueue *rpc.FlushQueue, err error)
 }
 
 // maxReadsPerGroup bounds the work of one task.
 const maxReadsPerGroup = 64
 
-// readGroup holds reads that arrived in one rpc.Batch and share one RequestRead.
+// readGroup holds reads that arrived in one rpc.FlushQueue and share one RequestRead.
 // That call follows the arrival of all of them, as linearizability requires.
 type readGroup struct {
 	backend  *Backend
@@ -33,26 +33,26 @@ type readGroup struct {
 var readGroupPool = sync.Pool{New: func() any { return new(readGroup) }}
 
 // deferRead runs read after a barrier that starts when batch is flushed. The caller bounds its pending reads.
-func (b *Backend) deferRead(batch *rpc.Batch, read barrierWaiter) {
-	openGroup := reactor.GetBatchState[*readGroup](batch)
+func (b *Backend) deferRead(flushQueue *rpc.FlushQueue, read barrierWaiter) {
+	openGroup := reactor.GetQueueState[*readGroup](flushQueue)
 	group := *openGroup
 	if group == nil || group.backend != b || len(group.reads) == maxReadsPerGroup {
 		group = readGroupPool.Get().(*readGroup)
-		group.backend, group.executor = b, batch.GetExecutor()
+		group.backend, group.executor = b, flushQueue.GetExecutor()
 		*openGroup = group
-		batch.Defer(group)
+		flushQueue.Defer(group)
 	}
 	group.reads = append(group.reads, read)
 }
 
-// FlushBatch closes the group and requests its barrier. After the barrier, it runs the reads.
-func (g *readGroup) FlushBatch(batch *rpc.Batch) {
+// RunFlush closes the group and requests its barrier. After the barrier, it runs the reads.
+func (g *readGroup) RunFlush(flushQueue *rpc.FlushQueue) {
 	if g.isRequested {
-		g.executeReads(batch)
+		g.executeReads(flushQueue)
 		return
 	}
 	g.isRequested = true
-	if openGroup := reactor.GetBatchState[*readGroup](batch); *openGroup == g {
+	if openGroup := reactor.GetQueueState[*readGroup](flushQueue); *openGroup == g {
 		*openGroup = nil
 	}
 	if err := g.backend.replica.RequestRead(g); err != nil {
@@ -66,11 +66,11 @@ func (g *readGroup) CompleteRead(err error) {
 	g.executor.PostAtLowPriority(g)
 }
 
-func (g *readGroup) executeReads(batch *rpc.Batch) {
+func (g *readGroup) executeReads(flushQueue *rpc.FlushQueue) {
 	err := convertError(g.err)
 	g.prefetchReads()
 	for _, read := range g.reads {
-		read.runAfterBarrier(batch, err)
+		read.runAfterBarrier(flushQueue, err)
 	}
 	clear(g.reads)
 	*g = readGroup{reads: g.reads[:0]}

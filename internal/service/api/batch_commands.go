@@ -48,41 +48,41 @@ type batchedCommand struct {
 
 var batchedCommandPool = sync.Pool{New: func() any { return new(batchedCommand) }}
 
-func (s *batchStream) startCommand(batch *rpc.Batch, request *batchedRequest, startTime time.Duration) {
+func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, request *batchedRequest, startTime time.Duration) {
 	c := batchedCommandPool.Get().(*batchedCommand)
 	*c = batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
 	s.held.mutex.Lock()
 	defer s.held.mutex.Unlock()
-	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(batch, false) {
+	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(flushQueue, false) {
 		return
 	}
 	var isReserved bool
-	if c.reservation, isReserved = s.backend.pendingReads.reserveRead(batch, c.Caller, c.Body); !isReserved {
-		c.failCopy(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	if c.reservation, isReserved = s.backend.pendingReads.reserveRead(flushQueue, c.Caller, c.Body); !isReserved {
+		c.failCopy(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	c.Body = bytes.Clone(c.Body)
 	if s.held.commands = append(s.held.commands, c); len(s.held.commands) == 1 {
-		s.requestBarrierLocked(batch)
+		s.requestBarrierLocked(flushQueue)
 	}
 }
 
-func (s *batchStream) requestBarrierLocked(batch *rpc.Batch) {
+func (s *batchStream) requestBarrierLocked(flushQueue *rpc.FlushQueue) {
 	s.held.coveredCount = len(s.held.commands)
-	s.backend.deferRead(batch, s)
+	s.backend.deferRead(flushQueue, s)
 }
 
-func (s *batchStream) runAfterBarrier(batch *rpc.Batch, err error) {
+func (s *batchStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	held := &s.held
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
 	for index, c := range held.commands {
 		reservation := c.reservation
 		if err != nil {
-			c.failCopy(batch, err)
-		} else if !c.tryPropose(batch, index < held.coveredCount) {
+			c.failCopy(flushQueue, err)
+		} else if !c.tryPropose(flushQueue, index < held.coveredCount) {
 			held.commands = held.commands[index:]
-			s.requestBarrierLocked(batch)
+			s.requestBarrierLocked(flushQueue)
 			return
 		}
 		s.backend.pendingReads.releaseReservation(reservation)
@@ -94,10 +94,10 @@ func (c *batchedCommand) isNumbered() bool { return c.Number.SessionID != 0 }
 
 // tryPropose returns false if the command needs a barrier first. It proposes the refusal of a numbered
 // write under that number, because an earlier copy may have been executed: only apply knows the outcome.
-func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
+func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool) bool {
 	b := c.owner.backend
 	if !b.replica.IsVerified() {
-		c.failCopy(batch, ErrUnverified)
+		c.failCopy(flushQueue, ErrUnverified)
 		return true
 	}
 	identity, write, err := c.checkRequest(hasBarrier)
@@ -108,21 +108,21 @@ func (c *batchedCommand) tryPropose(batch *rpc.Batch, hasBarrier bool) bool {
 	case err == errAuthStateBehind || (isUnknown && !hasBarrier): //nolint:errorlint // It is never wrapped.
 		return false
 	case isUnknown && c.isNumbered():
-		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case isUnknown:
-		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormMessage})
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormMessage})
 	case c.isNumbered() && err != nil:
-		b.deferCommand(batch, client, replica.PriorityNormal, c, 0, c.buildRefusal(err))
+		b.deferCommand(flushQueue, client, replica.PriorityNormal, c, 0, c.buildRefusal(err))
 	case c.isNumbered():
 		prefix := write.AppendPrefix(fsm.AppendWriteNumber(make([]byte, 0, 128), c.Number), identity)
-		b.deferCommand(batch, client, replica.PriorityNormal, c, write.Cost, prefix, write.Request)
+		b.deferCommand(flushQueue, client, replica.PriorityNormal, c, write.Cost, prefix, write.Request)
 	case err != nil:
-		c.failCopy(batch, err)
+		c.failCopy(flushQueue, err)
 	default:
 		if c.Kind == batchrpc.KindRenew {
 			b.renewalCount.Add(1)
 		}
-		b.deferRequest(batch, client, c, identity, write)
+		b.deferRequest(flushQueue, client, c, identity, write)
 	}
 	return true
 }
@@ -173,32 +173,32 @@ func (c *batchedCommand) isCanceled() bool {
 }
 
 // failCopy answers with an error that is not apply's outcome, and so says nothing about a numbered write.
-func (c *batchedCommand) failCopy(batch *rpc.Batch, err error) {
+func (c *batchedCommand) failCopy(flushQueue *rpc.FlushQueue, err error) {
 	if c.isNumbered() {
-		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormRetry})
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormRetry})
 	} else {
-		c.owner.failRequest(batch, &c.batchedRequest, err)
+		c.owner.failRequest(flushQueue, &c.batchedRequest, err)
 	}
 }
 
-func (c *batchedCommand) completeCommand(batch *rpc.Batch, result *fsm.Result) {
+func (c *batchedCommand) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	b := c.owner.backend
 	switch err := result.Err; err {
 	case nil:
-		b.observeBatched(batch, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
+		b.observeBatched(flushQueue, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
 		if result.LargeDelete != nil {
 			b.logLargeDelete(c.Caller, c.owner.stream.Transport.GetRemoteHost(), result)
 		}
-		c.finishCommand(batch, c.buildResponse(result))
+		c.finishCommand(flushQueue, c.buildResponse(result))
 	case replica.ErrCanceled: //nolint:errorlint // These errors are never wrapped.
-		c.finishCommand(batch, batchrpc.NewDroppedResponse(c.Kind))
+		c.finishCommand(flushQueue, batchrpc.NewDroppedResponse(c.Kind))
 	case fsm.ErrUnknownSession:
-		c.finishCommand(batch, batchrpc.Response{Form: batchrpc.FormUnknownSession})
+		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
 	case fsm.ErrSequenceGap, replica.ErrOverloaded, replica.ErrTimeout, replica.ErrOutcomeUnknown, replica.ErrStopped:
-		c.failCopy(batch, convertError(err))
+		c.failCopy(flushQueue, convertError(err))
 	default:
-		c.owner.observeFailure(batch, &c.batchedRequest, err)
-		c.finishCommand(batch, batchrpc.NewErrorResponse(err))
+		c.owner.observeFailure(flushQueue, &c.batchedRequest, err)
+		c.finishCommand(flushQueue, batchrpc.NewErrorResponse(err))
 	}
 }
 
@@ -217,8 +217,8 @@ func (c *batchedCommand) buildResponse(result *fsm.Result) batchrpc.Response {
 	return batchrpc.Response{Form: batchrpc.FormMessage, Header: header, Body: body}
 }
 
-func (c *batchedCommand) finishCommand(batch *rpc.Batch, response batchrpc.Response) {
-	c.owner.stream.Respond(batch, c.id, response)
+func (c *batchedCommand) finishCommand(flushQueue *rpc.FlushQueue, response batchrpc.Response) {
+	c.owner.stream.Respond(flushQueue, c.id, response)
 	*c = batchedCommand{}
 	batchedCommandPool.Put(c)
 }

@@ -66,10 +66,10 @@ func (p *parkedResponses) takeResponse(ticket string) (parkedResponse, bool) {
 	return response, exists
 }
 
-func (s *proxyService) handleFetch(batch *rpc.Batch, call rpc.Call, ticket []byte) {
+func (s *proxyService) handleFetch(flushQueue *rpc.FlushQueue, call rpc.Call, ticket []byte) {
 	if response, exists := s.parkedResponses.takeResponse(string(ticket)); exists {
-		(&pendingWrite{backend: s.backend, call: call}).completeCommand(batch, &response.Result)
+		(&pendingWrite{backend: s.backend, call: call}).completeCommand(flushQueue, &response.Result)
 	} else {
-		call.Fail(batch, outcome.ErrResponseLost)
+		call.Fail(flushQueue, outcome.ErrResponseLost)
 	}
 }

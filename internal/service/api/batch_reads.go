@@ -61,13 +61,13 @@ func (l *readList) resetResponseLimit() {
 }
 
 // addRead answers an invalid or serializable read at once, and copies any other.
-func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
+func (l *readList) addRead(flushQueue *rpc.FlushQueue, read *batchedRequest) {
 	b := l.owner.backend
 	var request wire.RangeRequest
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case l.owner.stream.Version < batchrpc.Version2 && batch.ShouldRefuseCall():
+	case l.owner.stream.Version < batchrpc.Version2 && flushQueue.ShouldRefuseCall():
 		// Later versions have a window.
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:
@@ -80,12 +80,12 @@ func (l *readList) addRead(batch *rpc.Batch, read *batchedRequest) {
 		request.IsSerializable = summary.IsSerializable
 	}
 	if err != nil {
-		l.owner.failRequest(batch, read, err)
+		l.owner.failRequest(flushQueue, read, err)
 		return
 	}
 	if request.IsSerializable && !read.Caller.RequiresBarrier {
 		if _, err := b.identifyCaller(read.Caller); err == nil {
-			l.answerReads(batch, []batchedRequest{*read})
+			l.answerReads(flushQueue, []batchedRequest{*read})
 			return
 		}
 	}
@@ -100,21 +100,21 @@ func (l *readList) getMemoryBytes() int64 {
 }
 
 // requestBarrier answers the copied reads after a barrier, and then releases the list.
-func (l *readList) requestBarrier(batch *rpc.Batch) {
+func (l *readList) requestBarrier(flushQueue *rpc.FlushQueue) {
 	b := l.owner.backend
 	var isReserved bool
-	if l.reservation, isReserved = b.pendingReads.reserveBytes(batch, l.owner.stream.Transport, l.getMemoryBytes()); !isReserved || len(l.reads) == 0 {
-		l.runAfterBarrier(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	if l.reservation, isReserved = b.pendingReads.reserveBytes(flushQueue, l.owner.stream.Transport, l.getMemoryBytes()); !isReserved || len(l.reads) == 0 {
+		l.runAfterBarrier(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 	} else {
-		b.deferRead(batch, l)
+		b.deferRead(flushQueue, l)
 	}
 }
 
-func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
+func (l *readList) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	b := l.owner.backend
 	if err != nil {
 		for index := range l.reads {
-			l.owner.failRequest(batch, &l.reads[index], err)
+			l.owner.failRequest(flushQueue, &l.reads[index], err)
 		}
 	} else {
 		l.resetResponseLimit()
@@ -123,7 +123,7 @@ func (l *readList) runAfterBarrier(batch *rpc.Batch, err error) {
 			prefetchCallers(reads)
 			b.store.PrefetchKeys(keyHashes[:len(reads)])
 			keyHashes = keyHashes[len(reads):]
-			l.answerReads(batch, reads)
+			l.answerReads(flushQueue, reads)
 		}
 	}
 	b.pendingReads.releaseReservation(l.reservation)
@@ -149,7 +149,7 @@ func prefetchCallers(reads []batchedRequest) {
 	}
 }
 
-func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
+func (l *readList) answerReads(flushQueue *rpc.FlushQueue, reads []batchedRequest) {
 	s, b := l.owner, l.owner.backend
 	query := b.queries.Get().(*fsm.Query)
 	defer b.releaseQuery(query)
@@ -159,7 +159,7 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 	for index := range reads {
 		read := &reads[index]
 		if read.HasExpired(l.startTime + latency) {
-			s.stream.Respond(batch, read.id, batchrpc.Response{Form: batchrpc.FormRetry})
+			s.stream.Respond(flushQueue, read.id, batchrpc.Response{Form: batchrpc.FormRetry})
 			continue
 		}
 		var response batchrpc.Response
@@ -173,12 +173,12 @@ func (l *readList) answerReads(batch *rpc.Batch, reads []batchedRequest) {
 		case nil:
 			l.remainingResponseBytes -= len(response.Body)
 			b.sampleResponse(read.Caller, read.Kind, read.Body, response.Body)
-			b.observeBatched(batch, read.Kind, latency, nil)
-			s.stream.Respond(batch, read.id, response)
+			b.observeBatched(flushQueue, read.Kind, latency, nil)
+			s.stream.Respond(flushQueue, read.id, response)
 		case fsm.ErrOverBudget: //nolint:errorlint // errors.Is compares status messages by reflection
-			s.stream.Respond(batch, read.id, batchrpc.Response{Form: batchrpc.FormSeparate})
+			s.stream.Respond(flushQueue, read.id, batchrpc.Response{Form: batchrpc.FormSeparate})
 		default:
-			s.failRequest(batch, read, err)
+			s.failRequest(flushQueue, read, err)
 		}
 	}
 }

@@ -33,29 +33,29 @@ func registerProxyService(router *rpc.Router, backend *Backend) {
 }
 
 // BatchObserver is told of each answered request of a batch, on its poller.
-type BatchObserver func(batch *rpc.Batch, kind batchrpc.Kind, latency time.Duration, err error)
+type BatchObserver func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, latency time.Duration, err error)
 
 // ObserveBatchedRequests must precede the first call.
 func (b *Backend) ObserveBatchedRequests(observer BatchObserver) { b.observeBatched = observer }
 
 // barrierFunc adapts a function to barrierWaiter.
-type barrierFunc func(batch *rpc.Batch, err error)
+type barrierFunc func(flushQueue *rpc.FlushQueue, err error)
 
-func (f barrierFunc) runAfterBarrier(batch *rpc.Batch, err error) { f(batch, err) }
+func (f barrierFunc) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) { f(flushQueue, err) }
 
 // buildBarrierHandler returns the handler of a method with an empty request, which respond answers after a barrier.
 func (b *Backend) buildBarrierHandler(respond func(rpc.CallInfo) ([]byte, error)) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, _ []byte) {
+	return func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
 		if err := b.admitCall(call); err != nil {
-			call.Fail(batch, err)
+			call.Fail(flushQueue, err)
 			return
 		}
-		b.deferRead(batch, barrierFunc(func(batch *rpc.Batch, err error) {
+		b.deferRead(flushQueue, barrierFunc(func(flushQueue *rpc.FlushQueue, err error) {
 			var response []byte
 			if err == nil {
 				response, err = respond(call)
 			}
-			completeCall(batch, call, response, err)
+			completeCall(flushQueue, call, response, err)
 		}))
 	}
 }
@@ -110,32 +110,32 @@ type batchedRequest struct {
 }
 
 // HandleRequests implements batchrpc.Handler.
-func (s *batchStream) HandleRequests(batch *rpc.Batch, firstID uint64, requests []batchrpc.Request) {
+func (s *batchStream) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	startTime := clock.ReadMonotonic()
 	reads := s.newReadList(startTime)
 	for index := range requests {
 		request := batchedRequest{requests[index], firstID + uint64(index)}
 		s.backend.sampleRequest(request.Caller, request.Kind, request.Body)
 		if request.Kind.IsRead() {
-			reads.addRead(batch, &request)
+			reads.addRead(flushQueue, &request)
 		} else {
-			s.startCommand(batch, &request, startTime)
+			s.startCommand(flushQueue, &request, startTime)
 		}
 	}
-	reads.requestBarrier(batch)
+	reads.requestBarrier(flushQueue)
 }
 
-func (s *batchStream) observeFailure(batch *rpc.Batch, request *batchedRequest, err error) {
-	s.backend.observeBatched(batch, request.Kind, 0, err)
+func (s *batchStream) observeFailure(flushQueue *rpc.FlushQueue, request *batchedRequest, err error) {
+	s.backend.observeBatched(flushQueue, request.Kind, 0, err)
 	s.backend.LogRefusal(request.Caller, s.stream.Transport.GetRemoteHost(), cmp.Or(request.Kind.GetMethod(), batchrpc.ExchangeMethod), err)
 }
 
 // failRequest answers with err, or with FormRetry if another attempt or another replica may succeed.
-func (s *batchStream) failRequest(batch *rpc.Batch, request *batchedRequest, err error) {
-	s.observeFailure(batch, request, err)
+func (s *batchStream) failRequest(flushQueue *rpc.FlushQueue, request *batchedRequest, err error) {
+	s.observeFailure(flushQueue, request, err)
 	if slices.Contains([]error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped}, err) {
-		s.stream.Respond(batch, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
+		s.stream.Respond(flushQueue, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
 	} else {
-		s.stream.Respond(batch, request.id, batchrpc.NewErrorResponse(err))
+		s.stream.Respond(flushQueue, request.id, batchrpc.NewErrorResponse(err))
 	}
 }

@@ -58,8 +58,8 @@ func compareHashWaiters(first, second *hashWaiter) (difference int) {
 	return difference
 }
 
-// runInTurn returns the result of work, or an error without running it. Any error counts as a failed attempt.
-func (q *hashQueue) runInTurn(ctx context.Context, user string, work func() error) (err error) {
+// runQueued returns the result of work, or an error without running it. Any error counts as a failed attempt.
+func (q *hashQueue) runQueued(ctx context.Context, user string, work func() error) (err error) {
 	waiter := q.enqueueWaiter(rpc.GetCallInfo(ctx), user)
 	defer context.AfterFunc(ctx, func() {
 		q.mutex.Lock()

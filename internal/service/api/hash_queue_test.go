@@ -43,7 +43,7 @@ func TestCorrectLoginOvertakesWrongPasswords(t *testing.T) {
 			for index := range wrongCount {
 				ctx, user := getWrongAttempt(index)
 				attempts.Go(func() {
-					_ = queue.runInTurn(ctx, user, func() error {
+					_ = queue.runQueued(ctx, user, func() error {
 						if hashCount++; hashCount == 1 {
 							close(started)
 						}
@@ -56,7 +56,7 @@ func TestCorrectLoginOvertakesWrongPasswords(t *testing.T) {
 			waitForWaiters(wrongCount - 1)
 			precedingCount := 0
 			attempts.Go(func() {
-				_ = queue.runInTurn(newAttemptContext(t.Context(), 0), "alice", func() error {
+				_ = queue.runQueued(newAttemptContext(t.Context(), 0), "alice", func() error {
 					precedingCount = hashCount
 					return nil
 				})

@@ -36,15 +36,15 @@ var renewalPool = sync.Pool{New: func() any { return new(renewal) }}
 // GetRenewalCount returns the number of lease renewals that this replica has proposed.
 func (b *Backend) GetRenewalCount() uint64 { return b.renewalCount.Load() }
 
-func (m *keepAliveMonitor) acceptStream(batch *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
+func (m *keepAliveMonitor) acceptStream(flushQueue *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
 	b := m.backend
 	s := &keepAliveStream{backend: b, monitor: m}
 	s.Transport, s.Renewer = stream, s
 	defer m.addStream(s)
 	if err := b.admitCall(stream); err != nil {
-		s.FinishLocked(batch, err)
+		s.FinishLocked(flushQueue, err)
 	} else if s.identity, err = b.identifyCaller(stream); err != nil {
-		b.deferRead(batch, s)
+		b.deferRead(flushQueue, s)
 	} else {
 		s.isIdentified = true
 	}
@@ -52,39 +52,39 @@ func (m *keepAliveMonitor) acceptStream(batch *rpc.Batch, stream rpc.ServerStrea
 }
 
 // runAfterBarrier identifies a caller that the local auth state did not accept at first.
-func (s *keepAliveStream) runAfterBarrier(batch *rpc.Batch, err error) {
+func (s *keepAliveStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	if err == nil && !s.IsFinishedLocked() {
 		s.identity, err = s.backend.confirmCaller(s.Transport)
 	}
 	if err != nil {
-		s.FinishLocked(batch, err)
+		s.FinishLocked(flushQueue, err)
 		return
 	}
 	s.isIdentified = true
-	s.AdvanceLocked(batch)
+	s.AdvanceLocked(flushQueue)
 }
 
 // HandleMessage implements rpc.Receiver.
-func (s *keepAliveStream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *keepAliveStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	s.backend.sampleRequest(s.Transport, batchrpc.KindRenew, message)
 	if s.backend.isImpaired() {
-		s.finishIfStalled(batch, true)
+		s.finishIfStalled(flushQueue, true)
 	}
-	s.Stream.HandleMessage(batch, message)
+	s.Stream.HandleMessage(flushQueue, message)
 }
 
 // HandleClose implements rpc.Receiver.
-func (s *keepAliveStream) HandleClose(batch *rpc.Batch, err error) {
+func (s *keepAliveStream) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	s.monitor.removeStream(s)
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	s.FinishLocked(batch, err)
+	s.FinishLocked(flushQueue, err)
 }
 
 // StartRenewalLocked implements keepalive.Renewer.
-func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool {
+func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID int64, ordinal uint64) bool {
 	if !s.isIdentified {
 		return false
 	}
@@ -92,14 +92,14 @@ func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, or
 		s.authVersion = state.Version
 		if _, err := state.ResolveUser(s.identity); err != nil {
 			s.isIdentified = false
-			s.backend.deferRead(batch, s)
+			s.backend.deferRead(flushQueue, s)
 			return false
 		}
 	}
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID)
-	s.backend.deferRequest(batch, getClientKey(s.Transport), proposed, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
+	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), proposed, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
 	s.backend.renewalCount.Add(1)
 	return true
 }
@@ -107,9 +107,9 @@ func (s *keepAliveStream) StartRenewalLocked(batch *rpc.Batch, leaseID int64, or
 // isCanceled is false, because a renewal that outlives its stream ends no lease and takes no lock.
 func (r *renewal) isCanceled() bool { return false }
 
-func (r *renewal) completeCommand(batch *rpc.Batch, result *fsm.Result) {
+func (r *renewal) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	r.response[0] = result.Response
-	r.owner.CompleteRenewal(batch, r.ordinal, r.response[:], convertError(result.Err))
+	r.owner.CompleteRenewal(flushQueue, r.ordinal, r.response[:], convertError(result.Err))
 	*r = renewal{}
 	renewalPool.Put(r)
 }

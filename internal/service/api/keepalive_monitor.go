@@ -57,10 +57,10 @@ func (m *keepAliveMonitor) checkStreams() {
 	}
 	m.scheduleCheck()
 	m.mutex.Unlock()
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for _, s := range streams {
-		s.finishIfStalled(&batch, false)
-		batch.Flush()
+		s.finishIfStalled(&flushQueue, false)
+		flushQueue.Flush()
 	}
 }
 
@@ -77,7 +77,7 @@ func (b *Backend) hasLostLeader() bool {
 func (b *Backend) isImpaired() bool { return b.isCutOff() || !b.replica.IsAvailable() }
 
 // finishIfStalled ends an idle stream only if it requires a leader, as etcd does.
-func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasNewRequest bool) {
+func (s *keepAliveStream) finishIfStalled(flushQueue *rpc.FlushQueue, hasNewRequest bool) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	b := s.backend
@@ -85,9 +85,9 @@ func (s *keepAliveStream) finishIfStalled(batch *rpc.Batch, hasNewRequest bool) 
 	switch isAvailable := b.replica.IsAvailable(); {
 	case s.IsFinishedLocked():
 	case b.hasLostLeader() && requiresLeader(s.Transport):
-		s.FinishLocked(batch, rpctypes.ErrGRPCNoLeader)
+		s.FinishLocked(flushQueue, rpctypes.ErrGRPCNoLeader)
 	case (hasNewRequest || isWaiting) && b.isCutOff(),
 		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.options.ElectionTimeout:
-		s.FinishLocked(batch, rpctypes.ErrGRPCUnhealthy)
+		s.FinishLocked(flushQueue, rpctypes.ErrGRPCUnhealthy)
 	}
 }

@@ -38,28 +38,28 @@ func (b *Backend) buildRefusalObserver(method string) rpc.RefusalObserver {
 	}
 }
 
-func (b *Backend) handleRange(batch *rpc.Batch, call rpc.Call, message []byte) {
+func (b *Backend) handleRange(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
 	var request wire.RangeRequest
 	if err := request.Decode(message); err != nil {
-		call.Fail(batch, err)
+		call.Fail(flushQueue, err)
 		return
 	}
 	var keyHash mvcc.KeyHash
 	if len(request.End) == 0 {
 		keyHash = mvcc.HashKey(request.Key)
 	}
-	b.startRead(batch, call, message, keyHash, readRange, request.IsSerializable)
+	b.startRead(flushQueue, call, message, keyHash, readRange, request.IsSerializable)
 }
 
-func (b *Backend) handleTxn(batch *rpc.Batch, call rpc.Call, message []byte) {
+func (b *Backend) handleTxn(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
 	write, summary, err := b.checkTxn(message)
 	switch {
 	case err != nil:
-		call.Fail(batch, err)
+		call.Fail(flushQueue, err)
 	case summary.PutCount+summary.DeleteCount == 0:
-		b.startRead(batch, call, message, 0, readTxn, summary.IsSerializable)
+		b.startRead(flushQueue, call, message, 0, readTxn, summary.IsSerializable)
 	default:
-		b.startWrite(batch, call, write)
+		b.startWrite(flushQueue, call, write)
 	}
 }
 
@@ -135,11 +135,11 @@ func (b *Backend) checkWrite(kind fsm.Kind, message []byte) (write fsm.Write, er
 }
 
 func (b *Backend) buildWriteHandler(kind fsm.Kind) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
+	return func(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
 		if write, err := b.checkWrite(kind, message); err != nil {
-			call.Fail(batch, err)
+			call.Fail(flushQueue, err)
 		} else {
-			b.startWrite(batch, call, write)
+			b.startWrite(flushQueue, call, write)
 		}
 	}
 }

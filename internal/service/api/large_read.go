@@ -116,30 +116,30 @@ func (r *largeRead) describeError(err error) error {
 
 // startEvaluation answers call with the result of evaluate, whose request holds requestBytes, without
 // blocking. It then calls finish, which must fail call if err is not nil.
-func (r *largeRead) startEvaluation(batch *rpc.Batch, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(batch *rpc.Batch, err error)) {
+func (r *largeRead) startEvaluation(flushQueue *rpc.FlushQueue, call rpc.Call, requestBytes int, evaluate fsm.Evaluation, finish func(flushQueue *rpc.FlushQueue, err error)) {
 	if !r.admitRequest(requestBytes) {
-		finish(batch, r.describeError(rpctypes.ErrGRPCRequestTooManyRequests))
+		finish(flushQueue, r.describeError(rpctypes.ErrGRPCRequestTooManyRequests))
 		return
 	}
 	r.backend.readCores.requestCore(r.client, math.MaxInt, func() {
 		go func() {
-			var batch rpc.Batch
-			defer batch.Flush()
+			var flushQueue rpc.FlushQueue
+			defer flushQueue.Flush()
 			defer r.releaseMemory()
-			finish(&batch, r.describeError(r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&batch, call, query, evaluate) })))
+			finish(&flushQueue, r.describeError(r.runQuery(func(query *fsm.Query) error { return r.sendResponse(&flushQueue, call, query, evaluate) })))
 		}()
 	})
 }
 
 // sendResponse completes call unless it returns an error.
-func (r *largeRead) sendResponse(batch *rpc.Batch, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
+func (r *largeRead) sendResponse(flushQueue *rpc.FlushQueue, call rpc.Call, query *fsm.Query, evaluate fsm.Evaluation) error {
 	output, maxBytes := r.backend.options.OutputBudget, responsePartBytes
 	if output.GetReservedBytes() < output.GetLimitBytes()/8 {
 		maxBytes = maxBufferedResponseBytes
 	}
 	response, err := evaluate(query, r.buildBudget(maxBytes))
 	if err == nil {
-		call.Reply(batch, response)
+		call.Reply(flushQueue, response)
 		return nil
 	}
 	if _, isAboveLimit := errors.AsType[*budget.LimitError](err); !isAboveLimit && !errors.Is(err, fsm.ErrOverBudget) {

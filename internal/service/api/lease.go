@@ -40,11 +40,11 @@ func (b *Backend) checkGrant(message []byte) ([]byte, error) {
 }
 
 func (b *Backend) buildLeaseQueryHandler(kind readKind) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, message []byte) {
+	return func(flushQueue *rpc.FlushQueue, call rpc.Call, message []byte) {
 		if _, err := wire.DecodeInt(message, wire.LeaseIDField); err != nil {
-			call.Fail(batch, err)
+			call.Fail(flushQueue, err)
 		} else {
-			b.startRead(batch, call, message, 0, kind, false)
+			b.startRead(flushQueue, call, message, 0, kind, false)
 		}
 	}
 }

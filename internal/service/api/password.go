@@ -43,7 +43,7 @@ func newPasswordHasher(coreCount int) *passwordHasher {
 }
 
 func (h *passwordHasher) hashPassword(ctx context.Context, password string) (passwordHash []byte, err error) {
-	err = h.queue.runInTurn(ctx, "", func() (err error) {
+	err = h.queue.runQueued(ctx, "", func() (err error) {
 		passwordHash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 		return err
 	})
@@ -62,7 +62,7 @@ func (h *passwordHasher) checkPassword(ctx context.Context, user string, passwor
 		time.Sleep(repeatedFailureDelay)
 		return rpctypes.ErrGRPCAuthFailed
 	}
-	return h.queue.runInTurn(ctx, user, func() error {
+	return h.queue.runQueued(ctx, user, func() error {
 		isMatch, isKnown := h.findOutcome(digest)
 		if !isKnown {
 			if len(passwordHash) == 0 {

@@ -31,48 +31,48 @@ type rangeStream struct {
 	hasRequest bool
 }
 
-func (b *Backend) handleRangeStream(_ *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
+func (b *Backend) handleRangeStream(_ *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
 	ctx, cancel := context.WithCancel(rpc.WithCallInfo(context.Background(), stream))
 	return &rangeStream{backend: b, stream: stream, ctx: ctx, cancel: cancel, writable: make(chan struct{}, 1)}
 }
 
 // HandleMessage implements rpc.Receiver.
-func (s *rangeStream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *rangeStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	if s.hasRequest {
-		s.stream.Finish(batch, errStreamRequest)
+		s.stream.Finish(flushQueue, errStreamRequest)
 		return
 	}
 	s.hasRequest = true
 	s.backend.sampleRequest(s.stream, batchrpc.KindRange, message)
-	reservation, isReserved := s.backend.pendingReads.reserveRead(batch, s.stream, message)
+	reservation, isReserved := s.backend.pendingReads.reserveRead(flushQueue, s.stream, message)
 	if !isReserved {
-		s.stream.Finish(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		s.stream.Finish(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	message = slices.Clone(message)
 	go func() {
-		var batch rpc.Batch
+		var flushQueue rpc.FlushQueue
 		var request wire.RangeRequest
 		identity, err := s.admitRequest(message, &request)
 		// An unread stream must not hold the limit that all reads share.
 		s.backend.pendingReads.releaseReservation(reservation)
 		if err == nil {
-			err = s.serveRange(&batch, message, request, identity)
+			err = s.serveRange(&flushQueue, message, request, identity)
 		}
-		s.stream.Finish(&batch, err)
-		batch.Flush()
+		s.stream.Finish(&flushQueue, err)
+		flushQueue.Flush()
 	}()
 }
 
 // HandleHalfClose implements rpc.Receiver.
-func (s *rangeStream) HandleHalfClose(batch *rpc.Batch) {
+func (s *rangeStream) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 	if !s.hasRequest {
-		s.stream.Finish(batch, errStreamRequest)
+		s.stream.Finish(flushQueue, errStreamRequest)
 	}
 }
 
 // HandleWritable implements rpc.Receiver.
-func (s *rangeStream) HandleWritable(*rpc.Batch) {
+func (s *rangeStream) HandleWritable(*rpc.FlushQueue) {
 	select {
 	case s.writable <- struct{}{}:
 	default:
@@ -80,7 +80,7 @@ func (s *rangeStream) HandleWritable(*rpc.Batch) {
 }
 
 // HandleClose implements rpc.Receiver.
-func (s *rangeStream) HandleClose(*rpc.Batch, error) {
+func (s *rangeStream) HandleClose(*rpc.FlushQueue, error) {
 	s.cancel()
 }
 
@@ -107,7 +107,7 @@ func (s *rangeStream) admitRequest(message []byte, request *wire.RangeRequest) (
 	return caller.identity, nil
 }
 
-func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte, request wire.RangeRequest, identity auth.Identity) error {
+func (s *rangeStream) serveRange(flushQueue *rpc.FlushQueue, message []byte, request wire.RangeRequest, identity auth.Identity) error {
 	read := s.backend.newLargeRead(s.stream, func() bool { return s.ctx.Err() != nil })
 	if !read.admitRequest(len(message)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
@@ -117,10 +117,10 @@ func (s *rangeStream) serveRange(batch *rpc.Batch, message []byte, request wire.
 	options := fsm.QueryOptions{Header: s.backend.getQueryHeader(), Identity: identity, Budget: fsm.UnlimitedBudget}
 	cursor := fsm.NewRangeCursor(request)
 	for s.waitUntilWritable() {
-		if isLast, err := s.sendChunk(batch, message, read, &options, cursor); isLast || err != nil {
+		if isLast, err := s.sendChunk(flushQueue, message, read, &options, cursor); isLast || err != nil {
 			return err
 		}
-		batch.Flush()
+		flushQueue.Flush()
 	}
 	return s.ctx.Err()
 }
@@ -137,7 +137,7 @@ func (s *rangeStream) waitUntilWritable() bool {
 }
 
 // sendChunk reserves the memory that the chunk occupies until the client reads it.
-func (s *rangeStream) sendChunk(batch *rpc.Batch, request []byte, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
+func (s *rangeStream) sendChunk(flushQueue *rpc.FlushQueue, request []byte, read *largeRead, options *fsm.QueryOptions, cursor *fsm.RangeCursor) (isLast bool, err error) {
 	read.waitForCore()
 	err = read.runQuery(func(query *fsm.Query) error {
 		var chunk []byte
@@ -146,7 +146,7 @@ func (s *rangeStream) sendChunk(batch *rpc.Batch, request []byte, read *largeRea
 		}
 		if err = read.ReserveMemory(len(chunk) / responsePartBytes * responsePartBytes); err == nil {
 			s.backend.sampleResponse(s.stream, batchrpc.KindRange, request, chunk)
-			s.stream.Send(batch, chunk)
+			s.stream.Send(flushQueue, chunk)
 		}
 		return err
 	})

@@ -53,14 +53,14 @@ var (
 func maySkipBarrier(info rpc.CallInfo) bool { return !info.HasMetadata(wire.ProxiedMetadataKey) }
 
 // startRead answers a validated read, after a barrier unless it is serializable.
-func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, keyHash mvcc.KeyHash, kind readKind, isSerializable bool) {
+func (b *Backend) startRead(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte, keyHash mvcc.KeyHash, kind readKind, isSerializable bool) {
 	if err := b.admitCall(call); err != nil {
-		call.Fail(batch, err)
+		call.Fail(flushQueue, err)
 		return
 	}
-	reservation, isReserved := b.pendingReads.reserveRead(batch, call, request)
+	reservation, isReserved := b.pendingReads.reserveRead(flushQueue, call, request)
 	if !isReserved {
-		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		call.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	read := pendingReadPool.Get().(*pendingRead)
@@ -68,14 +68,14 @@ func (b *Backend) startRead(batch *rpc.Batch, call rpc.Call, request []byte, key
 	read.keyHash, read.reservation = keyHash, reservation
 	if isSerializable && maySkipBarrier(call) {
 		if _, err := b.identifyCaller(call); err == nil {
-			read.runAfterBarrier(batch, nil)
+			read.runAfterBarrier(flushQueue, nil)
 			return
 		}
 	}
-	b.deferRead(batch, read)
+	b.deferRead(flushQueue, read)
 }
 
-func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
+func (r *pendingRead) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	if err == nil {
 		var caller auth.Resolution
 		caller, err = r.backend.resolveCaller(r.call)
@@ -83,22 +83,22 @@ func (r *pendingRead) runAfterBarrier(batch *rpc.Batch, err error) {
 	}
 	r.options.Header = r.backend.getQueryHeader()
 	if err != nil {
-		r.finishRead(batch, nil, err)
-	} else if r.kind > readTxn || !r.tryInlineRead(batch) {
+		r.finishRead(flushQueue, nil, err)
+	} else if r.kind > readTxn || !r.tryInlineRead(flushQueue) {
 		r.options.ValueReference = nil
 		r.backend.pendingReads.releaseReservation(r.reservation)
-		r.backend.newLargeRead(r.call, r.call.IsAbandoned).startEvaluation(batch, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
+		r.backend.newLargeRead(r.call, r.call.IsAbandoned).startEvaluation(flushQueue, r.call, len(r.request), r.evaluateRequest, r.finishLargeRead)
 	}
 }
 
 // tryInlineRead answers the call and returns true, unless the read exceeds inlineBudget.
-func (r *pendingRead) tryInlineRead(batch *rpc.Batch) (isFinished bool) {
+func (r *pendingRead) tryInlineRead(flushQueue *rpc.FlushQueue) (isFinished bool) {
 	query := r.backend.queries.Get().(*fsm.Query)
 	defer r.backend.releaseQuery(query)
 	r.options.ValueReference = &r.value
 	response, err := r.evaluateRequest(query, inlineBudget)
 	if isFinished = err != fsm.ErrOverBudget; isFinished { //nolint:errorlint // errors.Is compares status messages by reflection
-		r.finishRead(batch, response, err)
+		r.finishRead(flushQueue, response, err)
 	}
 	return isFinished
 }
@@ -131,18 +131,18 @@ func (r *pendingRead) evaluateRequest(query *fsm.Query, budget fsm.Budget) ([]by
 	}
 }
 
-func (r *pendingRead) finishLargeRead(batch *rpc.Batch, err error) {
+func (r *pendingRead) finishLargeRead(flushQueue *rpc.FlushQueue, err error) {
 	if err != nil {
-		r.call.Fail(batch, err)
+		r.call.Fail(flushQueue, err)
 	}
 	r.recycleRead()
 }
 
-func (r *pendingRead) finishRead(batch *rpc.Batch, response []byte, err error) {
+func (r *pendingRead) finishRead(flushQueue *rpc.FlushQueue, response []byte, err error) {
 	if value := r.value; err == nil && value.Value != nil {
-		r.call.ReplyVectored(batch, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
+		r.call.ReplyVectored(flushQueue, [][]byte{response[:value.Offset], value.Value, response[value.Offset:]})
 	} else {
-		completeCall(batch, r.call, response, err)
+		completeCall(flushQueue, r.call, response, err)
 	}
 	r.backend.pendingReads.releaseReservation(r.reservation)
 	r.recycleRead()

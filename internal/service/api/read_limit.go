@@ -33,13 +33,13 @@ type readReservation struct {
 }
 
 // reserveRead counts one request. If it fits, releaseReservation must follow.
-func (l *readLimit) reserveRead(batch *rpc.Batch, info rpc.CallInfo, request []byte) (_ readReservation, isReserved bool) {
-	return l.reserveBytes(batch, info, int64(len(request))+readOverheadBytes)
+func (l *readLimit) reserveRead(flushQueue *rpc.FlushQueue, info rpc.CallInfo, request []byte) (_ readReservation, isReserved bool) {
+	return l.reserveBytes(flushQueue, info, int64(len(request))+readOverheadBytes)
 }
 
 // reserveBytes returns an empty reservation if byteCount does not fit.
-func (l *readLimit) reserveBytes(batch *rpc.Batch, info rpc.CallInfo, byteCount int64) (_ readReservation, isReserved bool) {
-	stripe := &l.stripes[batch.GetShardIndex()%pollerStripeCount][info.GetConnectionID()%clientStripeCount]
+func (l *readLimit) reserveBytes(flushQueue *rpc.FlushQueue, info rpc.CallInfo, byteCount int64) (_ readReservation, isReserved bool) {
+	stripe := &l.stripes[flushQueue.GetShardIndex()%pollerStripeCount][info.GetConnectionID()%clientStripeCount]
 	if l.addBytes(stripe, byteCount) >= stripeChunkBytes && l.chunkCount.Load() > maxPendingReadBytes/stripeChunkBytes {
 		l.addBytes(stripe, -byteCount)
 		return readReservation{stripe: stripe}, false

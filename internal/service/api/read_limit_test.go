@@ -9,18 +9,18 @@ import (
 
 func TestReadLimitRefusesOnlyTheHeavyClient(t *testing.T) {
 	var limit readLimit
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	heavy, light := &batchrpc.Caller{ClientID: 1}, &batchrpc.Caller{ClientID: 2}
 	var reservations []readReservation
 	for range 2 * maxPendingReadBytes / readOverheadBytes {
-		if reservation, isReserved := limit.reserveRead(&batch, heavy, nil); isReserved {
+		if reservation, isReserved := limit.reserveRead(&flushQueue, heavy, nil); isReserved {
 			reservations = append(reservations, reservation)
 		}
 	}
 	if byteCount := len(reservations) * readOverheadBytes; byteCount < maxPendingReadBytes || byteCount > maxPendingReadBytes+stripeChunkBytes {
 		t.Fatalf("one client reserved %d bytes, expected about %d", byteCount, maxPendingReadBytes)
 	}
-	lightReservation, isReserved := limit.reserveRead(&batch, light, nil)
+	lightReservation, isReserved := limit.reserveRead(&flushQueue, light, nil)
 	if !isReserved {
 		t.Fatal("the light client is refused")
 	}

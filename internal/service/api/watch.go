@@ -83,7 +83,9 @@ func (s *watchService) GetHeader() wire.Header       { return s.backend.getHeade
 func (s *watchService) GetPermissionVersion() uint64 { return s.backend.getAuthVersion() }
 func (s *watchService) OpenReader() watch.Reader     { return s.hub.OpenStoreReader(s.backend.store) }
 
-func (*watchService) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) { done(batch) }
+func (*watchService) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
+	done(flushQueue)
+}
 
 func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
 	return &watchSession{backend: s.backend, info: info}
@@ -103,27 +105,27 @@ type watchSession struct {
 }
 
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
-func (s *watchSession) RequestGrant(batch *rpc.Batch, _ watch.Selector, needsBarrier bool, done func(*rpc.Batch, watch.Approval)) {
+func (s *watchSession) RequestGrant(flushQueue *rpc.FlushQueue, _ watch.Selector, needsBarrier bool, done func(*rpc.FlushQueue, watch.Approval)) {
 	pending := pendingGrant{s, done}
 	if needsBarrier || s.info == nil || getToken(s.info) != "" || s.backend.machine.GetAuthState().IsEnabled {
-		s.backend.deferRead(batch, pending)
+		s.backend.deferRead(flushQueue, pending)
 	} else {
-		pending.runAfterBarrier(batch, nil)
+		pending.runAfterBarrier(flushQueue, nil)
 	}
 }
 
 type pendingGrant struct {
 	session *watchSession
-	done    func(*rpc.Batch, watch.Approval)
+	done    func(*rpc.FlushQueue, watch.Approval)
 }
 
 // runAfterBarrier reports every failure as Unavailable, the only code after which clients resume their watches.
-func (p pendingGrant) runAfterBarrier(batch *rpc.Batch, err error) {
+func (p pendingGrant) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	if err != nil && status.Code(err) != codes.Unavailable {
 		err = rpctypes.ErrGRPCTimeout
 	}
 	store := p.session.backend.store
-	p.done(batch, watch.Approval{Err: err, Grant: p.session, CompactRevision: store.GetCompactRevision(), Revision: store.GetRevision()})
+	p.done(flushQueue, watch.Approval{Err: err, Grant: p.session, CompactRevision: store.GetCompactRevision(), Revision: store.GetRevision()})
 }
 
 func (s *watchSession) CheckAccess(selector *watch.Selector) error {
@@ -142,4 +144,4 @@ func (s *watchSession) CheckAccess(selector *watch.Selector) error {
 	return nil
 }
 
-func (*watchSession) ReleaseGrant(*rpc.Batch) {}
+func (*watchSession) ReleaseGrant(*rpc.FlushQueue) {}

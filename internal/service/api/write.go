@@ -23,52 +23,52 @@ type pendingWrite struct {
 var pendingWritePool = sync.Pool{New: func() any { return new(pendingWrite) }}
 
 // startWrite proposes a validated request and answers call with the result.
-func (b *Backend) startWrite(batch *rpc.Batch, call rpc.Call, write fsm.Write) {
+func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fsm.Write) {
 	if err := b.admitCall(call); err != nil {
-		call.Fail(batch, err)
+		call.Fail(flushQueue, err)
 		return
 	}
 	identity, err := b.identifyCaller(call)
 	if err == nil {
-		b.proposeWrite(batch, call, identity, write)
-	} else if reservation, isReserved := b.pendingReads.reserveRead(batch, call, write.Request); isReserved {
+		b.proposeWrite(flushQueue, call, identity, write)
+	} else if reservation, isReserved := b.pendingReads.reserveRead(flushQueue, call, write.Request); isReserved {
 		write.Request = slices.Clone(write.Request)
-		b.deferRead(batch, &unidentifiedWrite{backend: b, call: call, write: write, reservation: reservation})
+		b.deferRead(flushQueue, &unidentifiedWrite{backend: b, call: call, write: write, reservation: reservation})
 	} else {
-		call.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+		call.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 }
 
-func (b *Backend) proposeWrite(batch *rpc.Batch, call rpc.Call, identity auth.Identity, write fsm.Write) {
+func (b *Backend) proposeWrite(flushQueue *rpc.FlushQueue, call rpc.Call, identity auth.Identity, write fsm.Write) {
 	pending := pendingWritePool.Get().(*pendingWrite)
 	pending.backend, pending.call = b, call
-	b.deferRequest(batch, getClientKey(call), pending, identity, write)
+	b.deferRequest(flushQueue, getClientKey(call), pending, identity, write)
 }
 
 func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }
 
-func (w *pendingWrite) completeCommand(batch *rpc.Batch, result *fsm.Result) {
+func (w *pendingWrite) completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result) {
 	if result.LargeDelete != nil {
 		w.backend.logLargeDelete(w.call, w.call.GetRemoteHost(), result)
 	}
 	if result.Deferred != nil {
-		w.sendDeferredResponse(batch, result.Deferred)
+		w.sendDeferredResponse(flushQueue, result.Deferred)
 		return
 	}
-	completeCall(batch, w.call, result.Response, convertError(result.Err))
+	completeCall(flushQueue, w.call, result.Response, convertError(result.Err))
 	w.releaseWrite()
 }
 
 // sendDeferredResponse builds a large response like a large read, while apply goes on.
-func (w *pendingWrite) sendDeferredResponse(batch *rpc.Batch, deferred *fsm.DeferredResponse) {
+func (w *pendingWrite) sendDeferredResponse(flushQueue *rpc.FlushQueue, deferred *fsm.DeferredResponse) {
 	evaluate := func(query *fsm.Query, budget fsm.Budget) ([]byte, error) {
 		return query.ReadDeferredResponse(deferred, budget)
 	}
 	read := w.backend.newLargeRead(w.call, w.call.IsAbandoned)
 	read.followsWrite = true
-	read.startEvaluation(batch, w.call, deferred.GetMemoryBytes(), evaluate, func(batch *rpc.Batch, err error) {
+	read.startEvaluation(flushQueue, w.call, deferred.GetMemoryBytes(), evaluate, func(flushQueue *rpc.FlushQueue, err error) {
 		if err != nil {
-			w.call.Fail(batch, err)
+			w.call.Fail(flushQueue, err)
 		}
 		deferred.Close()
 		w.releaseWrite()
@@ -80,11 +80,11 @@ func (w *pendingWrite) releaseWrite() {
 	pendingWritePool.Put(w)
 }
 
-func completeCall(batch *rpc.Batch, call rpc.Call, response []byte, err error) {
+func completeCall(flushQueue *rpc.FlushQueue, call rpc.Call, response []byte, err error) {
 	if err != nil {
-		call.Fail(batch, err)
+		call.Fail(flushQueue, err)
 	} else {
-		call.Reply(batch, response)
+		call.Reply(flushQueue, response)
 	}
 }
 
@@ -97,15 +97,15 @@ type unidentifiedWrite struct {
 	reservation readReservation
 }
 
-func (w *unidentifiedWrite) runAfterBarrier(batch *rpc.Batch, err error) {
+func (w *unidentifiedWrite) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	w.backend.pendingReads.releaseReservation(w.reservation)
 	var identity auth.Identity
 	if err == nil {
 		identity, err = w.backend.confirmCaller(w.call)
 	}
 	if err != nil {
-		w.call.Fail(batch, err)
+		w.call.Fail(flushQueue, err)
 		return
 	}
-	w.backend.proposeWrite(batch, w.call, identity, w.write)
+	w.backend.proposeWrite(flushQueue, w.call, identity, w.write)
 }

@@ -17,7 +17,7 @@ type commandWaiter interface {
 	isCanceled() bool
 	// completeCommand runs exactly once, on the executor of the batch that deferred the command. It must
 	// not block or keep result, and must close result.Deferred. convertError translates result.Err.
-	completeCommand(batch *rpc.Batch, result *fsm.Result)
+	completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result)
 }
 
 // substitutingWaiter is a commandWaiter whose command must leave no gap in a sequence.
@@ -27,7 +27,7 @@ type substitutingWaiter interface {
 	buildSubstitute() []byte
 }
 
-// writeGroup holds commands that arrived in one rpc.Batch. They are proposed
+// writeGroup holds commands that arrived in one rpc.FlushQueue. They are proposed
 // with one lock acquisition, and their results return in one task.
 type writeGroup struct {
 	backend  *Backend
@@ -35,37 +35,37 @@ type writeGroup struct {
 	// waiters has nil in place of a refused command.
 	waiters  []commandWaiter
 	executor rpc.Executor
-	// proposingBatch is nil until the first of the group's two flushes.
-	proposingBatch *rpc.Batch
+	// proposingQueue is nil until the first of the group's two flushes.
+	proposingQueue *rpc.FlushQueue
 	refusal        fsm.Result
 }
 
 var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 
 // deferRequest is deferCommand for one request. Renewals have priority, so that overload costs no live client its lease.
-func (b *Backend) deferRequest(batch *rpc.Batch, client replica.ClientKey, waiter commandWaiter, identity auth.Identity, write fsm.Write) {
+func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.ClientKey, waiter commandWaiter, identity auth.Identity, write fsm.Write) {
 	priority := replica.PriorityNormal
 	if write.Kind == fsm.KindLeaseRenew {
 		priority = replica.PriorityHigh
 	}
-	b.deferCommand(batch, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)
+	b.deferCommand(flushQueue, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)
 }
 
 // deferCommand copies the concatenation of parts, and proposes it when batch is flushed. The input that the
 // poller has read is parsed by then, so a command is not proposed if that input also holds its cancellation.
 // Commands are proposed in the order of the calls. waiter is not called before the flush.
-func (b *Backend) deferCommand(batch *rpc.Batch, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, cost fsm.Cost, parts ...[]byte) {
+func (b *Backend) deferCommand(flushQueue *rpc.FlushQueue, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, cost fsm.Cost, parts ...[]byte) {
 	byteCount := 0
 	for _, part := range parts {
 		byteCount += len(part)
 	}
-	openGroup := reactor.GetBatchState[*writeGroup](batch)
+	openGroup := reactor.GetQueueState[*writeGroup](flushQueue)
 	group := *openGroup
 	if group == nil || group.backend != b || !group.commands.HasRoomFor(byteCount, cost) {
 		group = writeGroupPool.Get().(*writeGroup)
-		group.backend, group.executor = b, batch.GetExecutor()
+		group.backend, group.executor = b, flushQueue.GetExecutor()
 		*openGroup = group
-		batch.Defer(group)
+		flushQueue.Defer(group)
 	}
 	group.commands.AddCommand(client, priority, parts...)
 	group.commands.SetApplyCost(cost)
@@ -77,11 +77,11 @@ func getClientKey(info rpc.CallInfo) replica.ClientKey {
 	return replica.ClientKey(info.GetConnectionID())
 }
 
-// FlushBatch closes the group and proposes it. Once it is applied, it delivers the results.
-func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
-	if g.proposingBatch == nil {
-		g.proposingBatch = batch
-		if openGroup := reactor.GetBatchState[*writeGroup](batch); *openGroup == g {
+// RunFlush closes the group and proposes it. Once it is applied, it delivers the results.
+func (g *writeGroup) RunFlush(flushQueue *rpc.FlushQueue) {
+	if g.proposingQueue == nil {
+		g.proposingQueue = flushQueue
+		if openGroup := reactor.GetQueueState[*writeGroup](flushQueue); *openGroup == g {
 			*openGroup = nil
 		}
 		if write, isUnary := g.waiters[0].(*pendingWrite); isUnary && len(g.waiters) == 1 && write.call.GetMetadata(wire.AwaitOutcomeMetadataKey) != "" {
@@ -93,12 +93,12 @@ func (g *writeGroup) FlushBatch(batch *rpc.Batch) {
 	}
 	for index, waiter := range g.waiters {
 		if waiter != nil {
-			waiter.completeCommand(batch, g.commands.GetResult(index))
+			waiter.completeCommand(flushQueue, g.commands.GetResult(index))
 		}
 	}
 	clear(g.waiters)
 	g.commands.Reset()
-	g.waiters, g.executor, g.proposingBatch = g.waiters[:0], rpc.Executor{}, nil
+	g.waiters, g.executor, g.proposingQueue = g.waiters[:0], rpc.Executor{}, nil
 	writeGroupPool.Put(g)
 }
 
@@ -116,7 +116,7 @@ func (g *writeGroup) BuildSubstitute(index int) []byte {
 // RefuseCommand implements replica.GroupWaiter.
 func (g *writeGroup) RefuseCommand(index int, err error) {
 	g.refusal.Err = err
-	g.waiters[index].completeCommand(g.proposingBatch, &g.refusal)
+	g.waiters[index].completeCommand(g.proposingQueue, &g.refusal)
 	g.waiters[index] = nil
 }
 

@@ -23,7 +23,7 @@ const (
 type Renewer interface {
 	// StartRenewalLocked reports whether CompleteRenewal will follow for ordinal.
 	// If not, it is called again after the next completion or AdvanceLocked.
-	StartRenewalLocked(batch *rpc.Batch, leaseID int64, ordinal uint64) bool
+	StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID int64, ordinal uint64) bool
 }
 
 // Stream answers the requests of a call in their order. A Renewer embeds it, and adds HandleClose to be an rpc.Receiver.
@@ -44,85 +44,85 @@ type Stream struct {
 }
 
 // HandleMessage implements rpc.Receiver.
-func (s *Stream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *Stream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	switch {
 	case s.isFinished:
 	case err != nil:
-		s.FinishLocked(batch, err)
+		s.FinishLocked(flushQueue, err)
 	case len(s.queuedIDs) == maxQueuedRenewals:
-		s.FinishLocked(batch, rpctypes.ErrGRPCRequestTooManyRequests)
-	case len(s.queuedIDs) > 0 || !s.tryStartLocked(batch, leaseID):
+		s.FinishLocked(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
+	case len(s.queuedIDs) > 0 || !s.tryStartLocked(flushQueue, leaseID):
 		s.queuedIDs = append(s.queuedIDs, leaseID)
-		s.AdvanceLocked(batch)
+		s.AdvanceLocked(flushQueue)
 	}
 }
 
 // HandleHalfClose implements rpc.Receiver.
-func (s *Stream) HandleHalfClose(batch *rpc.Batch) {
+func (s *Stream) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	s.isHalfClosed = true
-	s.AdvanceLocked(batch)
+	s.AdvanceLocked(flushQueue)
 }
 
 // HandleWritable implements rpc.Receiver.
-func (s *Stream) HandleWritable(batch *rpc.Batch) {
+func (s *Stream) HandleWritable(flushQueue *rpc.FlushQueue) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	s.AdvanceLocked(batch)
+	s.AdvanceLocked(flushQueue)
 }
 
 // tryStartLocked fails while the client does not read its responses, which bounds their memory.
-func (s *Stream) tryStartLocked(batch *rpc.Batch, leaseID int64) bool {
+func (s *Stream) tryStartLocked(flushQueue *rpc.FlushQueue, leaseID int64) bool {
 	if s.isFinished || s.startedCount-s.answeredCount == maxStartedRenewals || !s.Transport.IsWritable() ||
-		!s.Renewer.StartRenewalLocked(batch, leaseID, s.startedCount) {
+		!s.Renewer.StartRenewalLocked(flushQueue, leaseID, s.startedCount) {
 		return false
 	}
 	if s.startedCount == s.answeredCount {
-		s.progressTime = batch.GetPollTime()
+		s.progressTime = flushQueue.GetPollTime()
 	}
 	s.startedCount++
 	return true
 }
 
 // AdvanceLocked starts queued requests, adjusts flow control, and ends a stream that is done.
-func (s *Stream) AdvanceLocked(batch *rpc.Batch) {
-	for len(s.queuedIDs) > 0 && s.tryStartLocked(batch, s.queuedIDs[0]) {
+func (s *Stream) AdvanceLocked(flushQueue *rpc.FlushQueue) {
+	for len(s.queuedIDs) > 0 && s.tryStartLocked(flushQueue, s.queuedIDs[0]) {
 		s.queuedIDs = s.queuedIDs[1:]
 	}
 	hasQueue := len(s.queuedIDs) > 0
 	if hasQueue != s.isPaused {
 		s.isPaused = hasQueue
-		s.Transport.SetReceivePaused(batch, hasQueue)
+		s.Transport.SetReceivePaused(flushQueue, hasQueue)
 	}
 	if s.isHalfClosed && !hasQueue && s.startedCount == s.answeredCount {
-		s.FinishLocked(batch, nil)
+		s.FinishLocked(flushQueue, nil)
 	}
 }
 
 // CompleteRenewal sends a copy of response in its turn, or ends the stream if err is not nil.
-func (s *Stream) CompleteRenewal(batch *rpc.Batch, ordinal uint64, response [][]byte, err error) {
+func (s *Stream) CompleteRenewal(flushQueue *rpc.FlushQueue, ordinal uint64, response [][]byte, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
 	switch {
 	case err != nil:
-		s.FinishLocked(batch, err)
+		s.FinishLocked(flushQueue, err)
 	case ordinal != s.answeredCount:
 		if s.earlyResponses == nil {
 			s.earlyResponses = map[uint64][]byte{}
 		}
 		s.earlyResponses[ordinal] = bytes.Join(response, nil)
 	default:
-		s.Transport.Send(batch, response...)
+		s.Transport.Send(flushQueue, response...)
 		for s.answeredCount++; s.earlyResponses[s.answeredCount] != nil; s.answeredCount++ {
-			s.Transport.Send(batch, s.earlyResponses[s.answeredCount])
+			s.Transport.Send(flushQueue, s.earlyResponses[s.answeredCount])
 			delete(s.earlyResponses, s.answeredCount)
 		}
-		s.progressTime = batch.GetPollTime()
-		s.AdvanceLocked(batch)
+		s.progressTime = flushQueue.GetPollTime()
+		s.AdvanceLocked(flushQueue)
 	}
 }
 
@@ -132,9 +132,9 @@ func (s *Stream) GetProgressLocked() (isWaiting bool, progressTime time.Duration
 }
 
 // FinishLocked ends the stream with the status of err, unless it has ended.
-func (s *Stream) FinishLocked(batch *rpc.Batch, err error) {
+func (s *Stream) FinishLocked(flushQueue *rpc.FlushQueue, err error) {
 	s.isFinished, s.queuedIDs = true, nil
-	s.Transport.Finish(batch, err)
+	s.Transport.Finish(flushQueue, err)
 }
 
 // IsFinishedLocked reports whether FinishLocked has been called.

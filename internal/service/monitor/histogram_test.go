@@ -25,13 +25,13 @@ func (discardedCall) NotifyAbandoned(rpc.Canceler)     {}
 func (discardedCall) IsAbandoned() bool                { return false }
 func (discardedCall) ReplyInParts(rpc.PartialResponse) {}
 
-func (discardedCall) Reply(*rpc.Batch, []byte)           {}
-func (discardedCall) ReplyVectored(*rpc.Batch, [][]byte) {}
-func (discardedCall) Fail(*rpc.Batch, error)             {}
+func (discardedCall) Reply(*rpc.FlushQueue, []byte)           {}
+func (discardedCall) ReplyVectored(*rpc.FlushQueue, [][]byte) {}
+func (discardedCall) Fail(*rpc.FlushQueue, error)             {}
 
 // BenchmarkMeasuredCall reports the cost that monitoring adds to a request.
 func BenchmarkMeasuredCall(b *testing.B) {
-	handler := (&methodStatistics{sampler: new(usage.Sampler)}).wrapHandler(func(batch *rpc.Batch, call rpc.Call, _ []byte) { call.Reply(batch, nil) })
+	handler := (&methodStatistics{sampler: new(usage.Sampler)}).wrapHandler(func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) { call.Reply(flushQueue, nil) })
 	b.ReportAllocs()
 	b.RunParallel(func(iterations *testing.PB) {
 		var call rpc.Call = discardedCall{rpc.NewCallInfo(nil, nil)}

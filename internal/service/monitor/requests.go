@@ -72,19 +72,19 @@ func buildBatchObserver(methods []*methodStatistics) api.BatchObserver {
 			methodsByKind[kind] = methods[index]
 		}
 	}
-	return func(batch *rpc.Batch, kind batchrpc.Kind, latency time.Duration, err error) {
+	return func(flushQueue *rpc.FlushQueue, kind batchrpc.Kind, latency time.Duration, err error) {
 		switch m := methodsByKind[kind]; {
 		case m == nil:
 		case err == nil:
-			m.recordSuccess(batch, latency)
+			m.recordSuccess(flushQueue, latency)
 		default:
 			m.recordFailure(err)
 		}
 	}
 }
 
-func (m *methodStatistics) recordSuccess(batch *rpc.Batch, latency time.Duration) {
-	m.latencyShards[batch.GetShardIndex()%shardCount].Observe(latency)
+func (m *methodStatistics) recordSuccess(flushQueue *rpc.FlushQueue, latency time.Duration) {
+	m.latencyShards[flushQueue.GetShardIndex()%shardCount].Observe(latency)
 }
 
 func (m *methodStatistics) recordFailure(err error) {
@@ -92,7 +92,7 @@ func (m *methodStatistics) recordFailure(err error) {
 }
 
 func (m *methodStatistics) wrapHandler(handler rpc.UnaryHandler) rpc.UnaryHandler {
-	return func(batch *rpc.Batch, call rpc.Call, request []byte) {
+	return func(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) {
 		measured := measuredCallPool.Get().(*measuredCall)
 		*measured = measuredCall{Call: call, statistics: m, startTime: clock.ReadMonotonic(), key: measured.key[:0]}
 		if measured.isSampled = m.sampler.IsActive(); measured.isSampled {
@@ -100,7 +100,7 @@ func (m *methodStatistics) wrapHandler(handler rpc.UnaryHandler) rpc.UnaryHandle
 			measured.key = append(measured.key, key[:min(len(key), usage.MaxKeyBytes)]...)
 			m.sampler.RecordMessage(call, usage.Message{Key: key, RequestCount: 1, ByteCount: len(request)})
 		}
-		handler(batch, measured, request)
+		handler(flushQueue, measured, request)
 	}
 }
 
@@ -116,16 +116,16 @@ type measuredCall struct {
 
 var measuredCallPool = sync.Pool{New: func() any { return new(measuredCall) }}
 
-func (c *measuredCall) Reply(batch *rpc.Batch, message []byte) {
+func (c *measuredCall) Reply(flushQueue *rpc.FlushQueue, message []byte) {
 	c.sampleResponse(len(message))
-	c.recordSuccess(batch).Reply(batch, message)
+	c.recordSuccess(flushQueue).Reply(flushQueue, message)
 }
 
-func (c *measuredCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
+func (c *measuredCall) ReplyVectored(flushQueue *rpc.FlushQueue, parts [][]byte) {
 	for _, part := range parts {
 		c.sampleResponse(len(part))
 	}
-	c.recordSuccess(batch).ReplyVectored(batch, parts)
+	c.recordSuccess(flushQueue).ReplyVectored(flushQueue, parts)
 }
 
 func (c *measuredCall) sampleResponse(byteCount int) {
@@ -134,8 +134,8 @@ func (c *measuredCall) sampleResponse(byteCount int) {
 	}
 }
 
-func (c *measuredCall) recordSuccess(batch *rpc.Batch) rpc.Call {
-	c.statistics.recordSuccess(batch, clock.ReadMonotonic()-c.startTime)
+func (c *measuredCall) recordSuccess(flushQueue *rpc.FlushQueue) rpc.Call {
+	c.statistics.recordSuccess(flushQueue, clock.ReadMonotonic()-c.startTime)
 	return c.releaseCall()
 }
 
@@ -147,10 +147,10 @@ func (c *measuredCall) ReplyInParts(response rpc.PartialResponse) {
 	c.releaseCall()
 }
 
-func (c *measuredCall) Fail(batch *rpc.Batch, err error) {
+func (c *measuredCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 	c.statistics.recordFailure(err)
 	c.statistics.backend.LogRefusal(c.Call, c.GetRemoteHost(), c.statistics.name, err)
-	c.releaseCall().Fail(batch, err)
+	c.releaseCall().Fail(flushQueue, err)
 }
 
 func (c *measuredCall) PrefetchState() { rpc.Prefetch(c.Call) }

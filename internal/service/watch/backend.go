@@ -33,7 +33,7 @@ type Backend interface {
 	// GetPermissionVersion changes whenever a Grant may have been revoked, before any later revision is readable.
 	GetPermissionVersion() uint64
 	// RefreshRevision calls done, from any goroutine, once the history has reached a revision that was current after the call.
-	RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch))
+	RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue))
 	// OpenReader returns the history for one shard.
 	OpenReader() Reader
 }
@@ -41,7 +41,7 @@ type Backend interface {
 // Session is one caller. Once it has had a Grant, it outlives the expiry of its token.
 type Session interface {
 	// RequestGrant calls done once, from any goroutine. Only the range and HasPrevious of selector matter.
-	RequestGrant(batch *rpc.Batch, selector Selector, needsBarrier bool, done func(*rpc.Batch, Approval))
+	RequestGrant(flushQueue *rpc.FlushQueue, selector Selector, needsBarrier bool, done func(*rpc.FlushQueue, Approval))
 }
 
 // Approval is the result of Session.RequestGrant.
@@ -59,7 +59,7 @@ type Approval struct {
 type Grant interface {
 	// CheckAccess returns an error, as in Approval.Err, unless the caller may read the range now.
 	CheckAccess(selector *Selector) error
-	ReleaseGrant(batch *rpc.Batch)
+	ReleaseGrant(flushQueue *rpc.FlushQueue)
 }
 
 // RefusalError refuses one watch. Its text is the response's cancel_reason.
@@ -78,7 +78,7 @@ type Reader interface {
 	ScanEvents(fromRevision, toRevision int64, visitor Visitor)
 	// ReadPage returns the page, or nil. If isLoading is set, waiter receives the result later.
 	// Any other nil page means that the query must be repeated after a delay.
-	ReadPage(batch *rpc.Batch, query PageQuery, toRevision int64, waiter PageWaiter) (page *Page, isLoading bool)
+	ReadPage(flushQueue *rpc.FlushQueue, query PageQuery, toRevision int64, waiter PageWaiter) (page *Page, isLoading bool)
 	// ReleaseHistory reports that the shard has scanned through revision. It returns the time of the next call, or 0.
 	ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration)
 	Close()
@@ -97,5 +97,5 @@ type Visitor interface {
 
 // PageWaiter receives a page that was loading, or nil, from any goroutine.
 type PageWaiter interface {
-	ReceivePage(batch *rpc.Batch, page *Page)
+	ReceivePage(flushQueue *rpc.FlushQueue, page *Page)
 }

@@ -15,7 +15,7 @@ import (
 // discardingStream accepts everything and keeps nothing.
 type discardingStream struct{ *fakeStream }
 
-func (discardingStream) SendPart(*rpc.Batch, int, ...[]byte) {}
+func (discardingStream) SendPart(*rpc.FlushQueue, int, ...[]byte) {}
 
 const benchmarkLockCount = 8000
 

@@ -90,7 +90,7 @@ func (r *pageRead) endRead() {
 		return
 	}
 	if s.backlog = nil; s.needsProgress {
-		s.postTask(s.shard.batch, s.answerProgress)
+		s.postTask(s.shard.flushQueue, s.answerProgress)
 	}
 }
 
@@ -102,8 +102,8 @@ func (s *stream) scheduleBacklog() {
 }
 
 // ReceivePage implements PageWaiter.
-func (r *pageRead) ReceivePage(batch *rpc.Batch, page *Page) {
-	r.stream.postTask(batch, func() { r.resumeRead(page) })
+func (r *pageRead) ReceivePage(flushQueue *rpc.FlushQueue, page *Page) {
+	r.stream.postTask(flushQueue, func() { r.resumeRead(page) })
 }
 
 // resumeRead ends the wait of r. A nil page repeats the query.
@@ -123,7 +123,7 @@ func (r *pageRead) resumeRead(page *Page) {
 func (r *pageRead) readPage(query PageQuery, toRevision int64) *Page {
 	owner, page, isLoading := r.stream.shard, r.page, false
 	if r.page = nil; page == nil && query.From.Revision <= toRevision {
-		page, isLoading = owner.reader.ReadPage(owner.batch, query, toRevision, r)
+		page, isLoading = owner.reader.ReadPage(owner.flushQueue, query, toRevision, r)
 	}
 	if owner.remainingCost -= pageReadCost; page != nil {
 		owner.remainingCost -= page.Cost / eventsPerCostUnit
@@ -270,7 +270,7 @@ func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 	if s.isVersion1Proxy {
 		revision = prefix.next.Revision - 1
 	}
-	s.sendResponse(s.shard.batch, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
+	s.sendResponse(s.shard.flushQueue, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
 	s.shard.statistics.eventCount.Add(uint64(prefix.eventCount))
 	r.watcher.hasRecentEvents = true
 }

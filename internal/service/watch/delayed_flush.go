@@ -9,8 +9,8 @@ import (
 const (
 	// maxDelayedBytes excludes responses whose cost is mostly bytes, not the system call.
 	maxDelayedBytes = 1 << 10
-	// sendsPerDelayedBatch and delayedSendCost bound the socket writes of one turn.
-	sendsPerDelayedBatch = 32
+	// sendsPerDelayedQueue and delayedSendCost bound the socket writes of one turn.
+	sendsPerDelayedQueue = 32
 	delayedSendCost      = 4
 	flushDelayPerWatcher = 2 * time.Microsecond
 )
@@ -19,49 +19,49 @@ const (
 // leave in a write that their connection makes anyway, for another response, and cost no packet of their own.
 type delayedFlusher struct {
 	// flushDelay is 0 while nothing is postponed.
-	flushDelay     time.Duration
-	delayedBatches queue[*delayedBatch]
-	freeBatches    []*delayedBatch
+	flushDelay    time.Duration
+	delayedQueues queue[*delayedQueue]
+	freeQueues    []*delayedQueue
 }
 
-type delayedBatch struct {
-	rpc.Batch
+type delayedQueue struct {
+	rpc.FlushQueue
 	flushTime time.Duration
 	sendCount int
 }
 
 // selectLiveBatch returns the batch for one response of d. A fan-out of several turns is flushed after
 // about the last of them, because each turn would otherwise write most of the group's connections.
-func (s *shard) selectLiveBatch(d *delivery) *rpc.Batch {
+func (s *shard) selectLiveBatch(d *delivery) *rpc.FlushQueue {
 	delay := s.flushDelay
-	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.TurnCost {
+	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.QuantumCost {
 		delay = max(delay, min(time.Duration(watcherCount)*flushDelayPerWatcher, maxFlushDelay))
 	}
 	if delay == 0 || len(d.events) > maxDelayedBytes {
-		return s.batch
+		return s.flushQueue
 	}
-	if count := len(s.delayedBatches); count == 0 || s.delayedBatches[count-1].sendCount == sendsPerDelayedBatch {
-		if len(s.freeBatches) == 0 {
-			s.freeBatches = append(s.freeBatches, &delayedBatch{Batch: rpc.Batch{IsDelayed: true}})
+	if count := len(s.delayedQueues); count == 0 || s.delayedQueues[count-1].sendCount == sendsPerDelayedQueue {
+		if len(s.freeQueues) == 0 {
+			s.freeQueues = append(s.freeQueues, &delayedQueue{FlushQueue: rpc.FlushQueue{IsDelayed: true}})
 		}
-		added := s.freeBatches[len(s.freeBatches)-1]
-		s.freeBatches, added.flushTime, added.sendCount = s.freeBatches[:len(s.freeBatches)-1], s.now+delay, 0
-		s.delayedBatches.pushBack(added)
+		added := s.freeQueues[len(s.freeQueues)-1]
+		s.freeQueues, added.flushTime, added.sendCount = s.freeQueues[:len(s.freeQueues)-1], s.now+delay, 0
+		s.delayedQueues.pushBack(added)
 	}
-	last := s.delayedBatches[len(s.delayedBatches)-1]
+	last := s.delayedQueues[len(s.delayedQueues)-1]
 	last.sendCount++
-	return &last.Batch
+	return &last.FlushQueue
 }
 
-// flushDelayedBatches flushes batches that are due by dueTime, for at most maxCost, and returns when the next one is due, or 0.
-func (f *delayedFlusher) flushDelayedBatches(dueTime time.Duration, maxCost int) (nextTime time.Duration) {
-	for len(f.delayedBatches) > 0 {
-		if nextTime = f.delayedBatches[0].flushTime; nextTime > dueTime || maxCost <= 0 {
+// flushDelayedQueues flushes batches that are due by dueTime, for at most maxCost, and returns when the next one is due, or 0.
+func (f *delayedFlusher) flushDelayedQueues(dueTime time.Duration, maxCost int) (nextTime time.Duration) {
+	for len(f.delayedQueues) > 0 {
+		if nextTime = f.delayedQueues[0].flushTime; nextTime > dueTime || maxCost <= 0 {
 			return nextTime
 		}
-		due := f.delayedBatches.popFront()
+		due := f.delayedQueues.popFront()
 		due.Flush()
-		f.freeBatches, maxCost = append(f.freeBatches, due), maxCost-due.sendCount*delayedSendCost
+		f.freeQueues, maxCost = append(f.freeQueues, due), maxCost-due.sendCount*delayedSendCost
 	}
 	return 0
 }

@@ -11,7 +11,7 @@ import (
 // fakeConnection counts the socket writes for the messages of its streams.
 type fakeConnection struct{ unflushedCount, messageCount, writeCount int }
 
-func (c *fakeConnection) FlushBatch(*rpc.Batch) {
+func (c *fakeConnection) RunFlush(*rpc.FlushQueue) {
 	if c.unflushedCount > 0 {
 		*c = fakeConnection{0, c.messageCount + c.unflushedCount, c.writeCount + 1}
 	}
@@ -22,9 +22,9 @@ type multiplexedStream struct {
 	connection *fakeConnection
 }
 
-func (s multiplexedStream) SendPart(batch *rpc.Batch, _ int, _ ...[]byte) {
+func (s multiplexedStream) SendPart(flushQueue *rpc.FlushQueue, _ int, _ ...[]byte) {
 	s.connection.unflushedCount++
-	batch.Defer(s.connection)
+	flushQueue.Defer(s.connection)
 }
 
 func TestLargeFanOutWritesEachConnectionOnce(t *testing.T) {
@@ -71,7 +71,7 @@ func TestOnlyFeedsWithEqualEventsAreCompressed(t *testing.T) {
 	}
 }
 
-func TestClosedStreamLosesItsWatchesInSeveralTurns(t *testing.T) {
+func TestClosedStreamLosesItsWatchesInSeveralQuanta(t *testing.T) {
 	const watchCount = 5000
 	h := newHarness(t, Options{})
 	s := h.openStream()
@@ -80,9 +80,9 @@ func TestClosedStreamLosesItsWatchesInSeveralTurns(t *testing.T) {
 	}
 	h.runUntilIdle()
 	s.receiver.HandleClose(nil, nil)
-	firstTurn := h.tasks[0]
+	firstQuantum := h.tasks[0]
 	h.tasks = nil
-	if firstTurn.FlushBatch(&rpc.Batch{}); h.hub.GetStatistics().WatcherCount < watchCount/2 {
+	if firstQuantum.RunFlush(&rpc.FlushQueue{}); h.hub.GetStatistics().WatcherCount < watchCount/2 {
 		t.Errorf("one turn left %d of %d watchers, expected most", h.hub.GetStatistics().WatcherCount, watchCount)
 	}
 	if h.runUntilIdle(); h.hub.GetStatistics().WatcherCount != 0 {

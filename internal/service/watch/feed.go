@@ -48,20 +48,20 @@ type feedCaller struct {
 }
 
 // AcceptFeed is the rpc.StreamHandler of wire.FeedMethod.
-func (h *Hub) AcceptFeed(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+func (h *Hub) AcceptFeed(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 	s := &stream{transport: transport}
 	s.feed = &feed{stream: s, subscriptions: map[int64]feedSubscription{}, ranges: map[Selector]feedRange{}, callers: map[string]feedCaller{}}
-	return h.addStream(batch, s)
+	return h.addStream(flushQueue, s)
 }
 
 // handleMessage is stream.HandleMessage for a feed.
-func (f *feed) handleMessage(batch *rpc.Batch, message []byte) {
+func (f *feed) handleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	var decoded wire.FeedRequest
 	err := decoded.Decode(message)
 	if err == nil && decoded.Kind == wire.FeedFetch {
 		fetch := decoded
 		fetch.Token, fetch.Key, fetch.End = "", "", ""
-		f.stream.postTask(batch, func() { f.startFetch(&fetch) })
+		f.stream.postTask(flushQueue, func() { f.startFetch(&fetch) })
 		return
 	}
 	r := &request{id: decoded.SubscriptionID}
@@ -77,7 +77,7 @@ func (f *feed) handleMessage(batch *rpc.Batch, message []byte) {
 	case wire.FeedResume:
 		r.kind, r.startRevision = resumeRequest, decoded.From.Revision
 	}
-	f.stream.postRequest(batch, r, len(message), err)
+	f.stream.postRequest(flushQueue, r, len(message), err)
 }
 
 func (f *feed) startFetch(fetch *wire.FeedRequest) {
@@ -123,7 +123,7 @@ func (f *feed) answerSubscribe(r *request) {
 	if err == nil && !isRepeated {
 		f.addSubscription(r)
 	} else {
-		r.releaseGrant(s.shard.batch)
+		r.releaseGrant(s.shard.flushQueue)
 	}
 	refusal, isRefusal := errors.AsType[RefusalError](err)
 	if err != nil && !isRefusal {
@@ -155,7 +155,7 @@ func (f *feed) removeSubscription(id int64) {
 	}
 	owner, selector := f.stream.shard, removed.watcher.group.Selector
 	delete(f.subscriptions, id)
-	removed.grant.ReleaseGrant(owner.batch)
+	removed.grant.ReleaseGrant(owner.flushQueue)
 	owner.hub.limiter.releaseWatches(f.stream, getWatchWeight(&selector, removed.token))
 	subscribed, caller := f.ranges[selector], f.callers[removed.token]
 	subscribed.subscriptionCount--

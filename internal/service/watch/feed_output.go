@@ -100,7 +100,7 @@ func (s *shard) reportCompaction() {
 }
 
 func (s *shard) flushFeeds() {
-	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
+	for s.remainingCost = s.quantumCost; s.remainingCost > 0 && len(s.dirtyFeeds) > 0; s.remainingCost-- {
 		f := s.dirtyFeeds.popFront()
 		if f.isDirty, s.roundFeedCount = false, max(s.roundFeedCount-1, 0); !f.stream.isClosed && f.flushFeed() && !f.isLive() {
 			f.continueReplay()
@@ -186,7 +186,7 @@ func (f *feed) answerFetch(r *pageRead) {
 		}
 	}
 	owner.message = response.AppendPrefix(owner.message[:0])
-	s.transport.SendPart(owner.batch, byteCount, owner.message)
+	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
 	f.sendPage(page, byteCount)
 	r.endRead()
 	if s.addQueuedBytes(-requestOverheadBytes); s.isPaused {

@@ -30,16 +30,16 @@ func (f *feed) startReplay(fromRevision int64) {
 func (f *feed) advanceReplay() {
 	owner := f.stream.shard
 	_, compactRevision := owner.reader.GetRevisions()
-	maxRevisionCount := owner.limits.TurnCost*eventsPerCostUnit + len(f.ranges)*replayedRevisionsPerRange
+	maxRevisionCount := owner.limits.QuantumCost*eventsPerCostUnit + len(f.ranges)*replayedRevisionsPerRange
 	if f.replayRevision <= compactRevision || owner.position-f.replayRevision > int64(maxRevisionCount) {
 		f.addGap(wire.AllKeysGap.Key, wire.AllKeysGap.End)
 	} else {
 		f.replayRevision = owner.scanEvents(f.replayRevision, owner.position-1, (*feedReplay)(f))
-		owner.remainingCost -= owner.turnCost - owner.remainingEventCount/eventsPerCostUnit
+		owner.remainingCost -= owner.quantumCost - owner.remainingEventCount/eventsPerCostUnit
 	}
 	if f.markDirty(); f.replayRevision == owner.position || f.hasGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) {
 		f.replayRevision = 0
-		f.stream.waitForTurn()
+		f.stream.waitForQuantum()
 	}
 }
 

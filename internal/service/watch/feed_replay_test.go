@@ -9,7 +9,7 @@ import (
 )
 
 func TestReplaysDelayNoLiveWatcher(t *testing.T) {
-	const feedCount, revisionCount, keysPerRevision, maxTurnCount = 200, 100, 100, 4
+	const feedCount, revisionCount, keysPerRevision, maxQuantumCount = 200, 100, 100, 4
 	h := newHarness(t, Options{})
 	live := h.openStream()
 	live.createWatch(&createMessage{Key: []byte("a")})
@@ -32,14 +32,14 @@ func TestReplaysDelayNoLiveWatcher(t *testing.T) {
 		live.takeResponses()
 		h.now += bulkInterval
 		h.putKeys(nil, "a")
-		var batch rpc.Batch
-		turnCount := 0
-		for ; len(live.flushed) == 0; h.tasks, turnCount = h.tasks[1:], turnCount+1 {
-			h.tasks[0].FlushBatch(&batch)
-			batch.Flush()
+		var flushQueue rpc.FlushQueue
+		quantumCount := 0
+		for ; len(live.flushed) == 0; h.tasks, quantumCount = h.tasks[1:], quantumCount+1 {
+			h.tasks[0].RunFlush(&flushQueue)
+			flushQueue.Flush()
 		}
-		if turnCount > maxTurnCount {
-			t.Fatalf("the event took %d turns, expected at most %d", turnCount, maxTurnCount)
+		if quantumCount > maxQuantumCount {
+			t.Fatalf("the event took %d turns, expected at most %d", quantumCount, maxQuantumCount)
 		}
 	}
 }

@@ -53,19 +53,21 @@ func (h *harness) GetHeader() wire.Header               { return wire.Header{} }
 func (h *harness) GetPermissionVersion() uint64         { return h.permissionVersion }
 func (h *harness) OpenReader() Reader                   { return h.hub.OpenStoreReader(h.store) }
 func (h *harness) CheckAvailability(rpc.CallInfo) error { return h.availabilityError }
-func (h *harness) ReleaseGrant(*rpc.Batch)              {}
+func (h *harness) ReleaseGrant(*rpc.FlushQueue)         {}
 func (h *harness) GetTime() time.Duration               { return h.now }
-func (h *harness) GetExecutor(*rpc.Batch) Executor      { return h }
+func (h *harness) GetExecutor(*rpc.FlushQueue) Executor { return h }
 
-func (h *harness) RefreshRevision(batch *rpc.Batch, done func(*rpc.Batch)) { done(batch) }
+func (h *harness) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.FlushQueue)) {
+	done(flushQueue)
+}
 
-func (h *harness) PostTask(_ *rpc.Batch, task rpc.Flusher) { h.tasks = append(h.tasks, task) }
+func (h *harness) PostTask(_ *rpc.FlushQueue, task rpc.Flusher) { h.tasks = append(h.tasks, task) }
 
 func (h *harness) PostTaskAfter(delay time.Duration, task rpc.Flusher) {
 	h.timers = append(h.timers, fakeTimer{h.now + delay, task})
 }
 
-func (h *harness) RequestGrant(_ *rpc.Batch, _ Selector, _ bool, done func(*rpc.Batch, Approval)) {
+func (h *harness) RequestGrant(_ *rpc.FlushQueue, _ Selector, _ bool, done func(*rpc.FlushQueue, Approval)) {
 	approve := func() {
 		done(nil, Approval{Grant: h, Revision: h.store.GetRevision(), CompactRevision: h.store.GetCompactRevision()})
 	}
@@ -92,10 +94,10 @@ func (h *harness) advanceTime(elapsed time.Duration) {
 		}
 		return timer.fireTime <= h.now
 	})
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for ; len(h.tasks) > 0; h.tasks = h.tasks[1:] {
-		h.tasks[0].FlushBatch(&batch)
-		batch.Flush()
+		h.tasks[0].RunFlush(&flushQueue)
+		flushQueue.Flush()
 	}
 }
 
@@ -143,10 +145,10 @@ func (h *harness) openStream() *fakeStream {
 	return s
 }
 
-func (s *fakeStream) GetConnectionID() uint64                      { return 1 }
-func (s *fakeStream) GetMetadata(string) string                    { return "" }
-func (s *fakeStream) Finish(_ *rpc.Batch, err error)               { s.finishErr = err }
-func (s *fakeStream) SetReceivePaused(_ *rpc.Batch, isPaused bool) { s.isPaused = isPaused }
+func (s *fakeStream) GetConnectionID() uint64                           { return 1 }
+func (s *fakeStream) GetMetadata(string) string                         { return "" }
+func (s *fakeStream) Finish(_ *rpc.FlushQueue, err error)               { s.finishErr = err }
+func (s *fakeStream) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) { s.isPaused = isPaused }
 
 func (s *fakeStream) GetWritableBytes() int {
 	if s.isFull {
@@ -155,14 +157,14 @@ func (s *fakeStream) GetWritableBytes() int {
 	return 64 << 10
 }
 
-func (s *fakeStream) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
+func (s *fakeStream) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
 	if s.incomplete = append(s.incomplete, slices.Concat(parts...)...); followingBytes == 0 {
 		s.unflushed, s.incomplete = append(s.unflushed, s.incomplete), nil
-		batch.Defer(s)
+		flushQueue.Defer(s)
 	}
 }
 
-func (s *fakeStream) FlushBatch(*rpc.Batch) {
+func (s *fakeStream) RunFlush(*rpc.FlushQueue) {
 	if len(s.unflushed) > 0 {
 		s.flushed, s.unflushed = append(s.flushed, s.unflushed...), nil
 		s.writeCount++

@@ -83,11 +83,11 @@ func (h *Hub) Register(router *rpc.Router) {
 
 // NotifyChange reports a new revision, compaction or permission version. batch is the caller's, or nil.
 // Its cost does not depend on the watchers, and it wakes no shard that is pacing its rounds.
-func (h *Hub) NotifyChange(batch *rpc.Batch) {
+func (h *Hub) NotifyChange(flushQueue *rpc.FlushQueue) {
 	h.changeCount.Add(1)
 	for _, s := range *h.shards.Load() {
 		if s.isListening.Load() && s.isListening.Swap(false) {
-			s.postTask(batch, nil)
+			s.postTask(flushQueue, nil)
 		}
 	}
 }

@@ -281,7 +281,7 @@ func TestClosedStreamsShareTheCostOfOneTurn(t *testing.T) {
 		opened.receiver.HandleClose(nil, nil)
 	}
 	for previousCount := streamCount * watchesPerStream; previousCount > 0; h.tasks, previousCount = h.tasks[1:], h.hub.limiter.totalCount {
-		h.tasks[0].FlushBatch(&rpc.Batch{})
+		h.tasks[0].RunFlush(&rpc.FlushQueue{})
 		if removedCount := previousCount - h.hub.limiter.totalCount; removedCount > maxRemovedCount {
 			t.Fatalf("one turn removed %d watches, expected at most %d", removedCount, maxRemovedCount)
 		}

@@ -17,8 +17,8 @@ type Limits struct {
 	HeldBytes int
 	// OverrunBytes is the size up to which a response is queued whole although it exceeds the stream's window.
 	OverrunBytes int
-	// TurnCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
-	TurnCost int
+	// QuantumCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
+	QuantumCost int
 	// MatchCount bounds the groups of Watch streams that one event matches. More are moved to catch-up, where streams take turns.
 	MatchCount int
 	// FeedOverlapCount bounds the intervals of one feed that an event matches in the shard's index; see feedIndex.
@@ -32,13 +32,13 @@ func GetDefaultLimits(budgetBytes int) Limits {
 	return Limits{
 		PageBytes: 256 << 10, FragmentBytes: 3 << 19,
 		BufferBytes: 256 << 10, RoundBytes: budgetBytes / 64, HeldBytes: budgetBytes / 32,
-		OverrunBytes: 2 << 10, TurnCost: 512, MatchCount: 64, FeedOverlapCount: 8,
+		OverrunBytes: 2 << 10, QuantumCost: 512, MatchCount: 64, FeedOverlapCount: 8,
 		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: 1 << 21,
 	}
 }
 
 const (
-	// bytesPerCostUnit are sent, and eventsPerCostUnit are inspected, in one unit of Limits.TurnCost.
+	// bytesPerCostUnit are sent, and eventsPerCostUnit are inspected, in one unit of Limits.QuantumCost.
 	bytesPerCostUnit  = 2 << 10
 	eventsPerCostUnit = 8
 	// watchUnitBytes is about the memory of a watch with a short range.

@@ -10,8 +10,8 @@ import (
 
 const (
 	moveRetryInterval = 10 * time.Millisecond
-	// A stream with more watchers than maxMoveTurnCount turns can index stays, because its move would stall both pollers.
-	maxMoveTurnCount = 8
+	// A stream with more watchers than maxMoveQuantumCount turns can index stays, because its move would stall both pollers.
+	maxMoveQuantumCount = 8
 )
 
 // moveState is the part of a shard that passes a stream to the shard of the poller that has taken over its connection.
@@ -22,12 +22,12 @@ type moveState struct {
 }
 
 // HandleMove implements rpc.MoveReceiver.
-func (s *stream) HandleMove(batch *rpc.Batch) {
+func (s *stream) HandleMove(flushQueue *rpc.FlushQueue) {
 	s.postMutex.Lock()
 	hub := s.shard.hub
 	s.postMutex.Unlock()
-	executor := hub.options.Scheduler.GetExecutor(batch)
-	s.postTask(batch, func() {
+	executor := hub.options.Scheduler.GetExecutor(flushQueue)
+	s.postTask(flushQueue, func() {
 		if s.nextShard == nil {
 			s.shard.movingStreams.pushBack(s)
 		}
@@ -40,14 +40,14 @@ func (s *shard) moveStreams() {
 	if len(s.movingStreams) == 0 || s.now < s.nextMoveTime || !s.isRoundComplete() {
 		return
 	}
-	s.nextMoveTime, s.remainingCost = s.now+moveRetryInterval, s.turnCost
+	s.nextMoveTime, s.remainingCost = s.now+moveRetryInterval, s.quantumCost
 	for count := len(s.movingStreams); count > 0 && s.remainingCost > 0; count, s.remainingCost = count-1, s.remainingCost-1 {
 		moving := s.movingStreams.popFront()
 		watchCount := len(moving.watchers)
 		if moving.feed != nil {
 			watchCount = len(moving.feed.subscriptions)
 		}
-		if moving.isClosed || moving.nextShard == s || watchCount > maxMoveTurnCount*s.limits.TurnCost {
+		if moving.isClosed || moving.nextShard == s || watchCount > maxMoveQuantumCount*s.limits.QuantumCost {
 			moving.nextShard = nil
 		} else if !moving.isIdle() || !moving.moveStream() {
 			s.movingStreams.pushBack(moving)
@@ -88,7 +88,7 @@ func (s *stream) moveStream() bool {
 	s.leaveShard()
 	reader, position := source.reader, source.position
 	s.shard, s.nextShard = s.nextShard, nil
-	s.shard.postTask(source.batch, func() { s.completeMove(watchers, selectors, reader, position) })
+	s.shard.postTask(source.flushQueue, func() { s.completeMove(watchers, selectors, reader, position) })
 	return true
 }
 

@@ -25,7 +25,7 @@ type revisionChecker struct {
 	revision atomic.Int64
 }
 
-func (c *revisionChecker) HandleMessage(_ *rpc.Batch, message []byte) {
+func (c *revisionChecker) HandleMessage(_ *rpc.FlushQueue, message []byte) {
 	for reader := wire.NewEventReader(message); reader.Next(); {
 		if expected := c.revision.Add(1); reader.Event.ModRevision != expected {
 			c.t.Errorf("received revision %d, expected %d", reader.Event.ModRevision, expected)
@@ -33,9 +33,9 @@ func (c *revisionChecker) HandleMessage(_ *rpc.Batch, message []byte) {
 	}
 }
 
-func (*revisionChecker) HandleHalfClose(*rpc.Batch)    {}
-func (*revisionChecker) HandleWritable(*rpc.Batch)     {}
-func (*revisionChecker) HandleClose(*rpc.Batch, error) {}
+func (*revisionChecker) HandleHalfClose(*rpc.FlushQueue)    {}
+func (*revisionChecker) HandleWritable(*rpc.FlushQueue)     {}
+func (*revisionChecker) HandleClose(*rpc.FlushQueue, error) {}
 
 func TestStreamLeavesBusyPollerWithItsConnection(t *testing.T) {
 	const pollerCount, connectionsPerPoller, blockingPath = 2, 4, "/test/Block"
@@ -46,11 +46,11 @@ func TestStreamLeavesBusyPollerWithItsConnection(t *testing.T) {
 	h, router := newHarness(t, Options{}), rpc.NewRouter()
 	h.hub = NewHub(h, Options{})
 	h.hub.Register(router)
-	router.HandleUnary(blockingPath, func(batch *rpc.Batch, call rpc.Call, _ []byte) {
-		if batch.GetShardIndex() == 0 {
+	router.HandleUnary(blockingPath, func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
+		if flushQueue.GetShardIndex() == 0 {
 			time.Sleep(50 * time.Millisecond)
 		}
-		call.Reply(batch, nil)
+		call.Reply(flushQueue, nil)
 	})
 	server := listener.NewServer(router, listener.Options{ServerOptions: rpc.ServerOptions{Pollers: pollers}})
 	socket := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
@@ -64,9 +64,9 @@ func TestStreamLeavesBusyPollerWithItsConnection(t *testing.T) {
 		conn, checker := testutil.RequireResult(rpc.Dial(t.Context(), socket.Addr().String(), options))(t), &revisionChecker{t: t}
 		defer conn.Close()
 		checker.revision.Store(1)
-		var batch rpc.Batch
-		conn.OpenStream(&batch, rpc.NewMethod(pb.Watch_Watch_FullMethodName), checker).Send(&batch, testutil.RequireResult(proto.Marshal(create))(t))
-		batch.Flush()
+		var flushQueue rpc.FlushQueue
+		conn.OpenStream(&flushQueue, rpc.NewMethod(pb.Watch_Watch_FullMethodName), checker).Send(&flushQueue, testutil.RequireResult(proto.Marshal(create))(t))
+		flushQueue.Flush()
 		checkers[conn] = checker
 	}
 	waitForRevision := func(revision int64) {

@@ -80,13 +80,13 @@ func (c *PageCache) releaseBytes(byteCount int) {
 
 func (c *PageCache) startTimer() {
 	c.isTimerRunning = true
-	c.options.Scheduler.GetExecutor(&rpc.Batch{}).PostTaskAfter(cacheIdleInterval, (*cacheTimer)(c))
+	c.options.Scheduler.GetExecutor(&rpc.FlushQueue{}).PostTaskAfter(cacheIdleInterval, (*cacheTimer)(c))
 }
 
 // cacheTimer is a PageCache as the task of a timer.
 type cacheTimer PageCache
 
-func (t *cacheTimer) FlushBatch(*rpc.Batch) {
+func (t *cacheTimer) RunFlush(*rpc.FlushQueue) {
 	c := (*PageCache)(t)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -27,7 +27,7 @@ func (s *stream) waitForRound() {
 	}
 }
 
-func (s *stream) waitForTurn() {
+func (s *stream) waitForQuantum() {
 	if !s.isDeferred {
 		s.isDeferred = true
 		s.shard.deferredStreams.pushBack(s)
@@ -38,7 +38,7 @@ func (s *shard) answerWaitingStreams() {
 	if s.waitPosition != s.position {
 		for _, open := range s.waitingStreams {
 			open.isWaiting = false
-			open.waitForTurn()
+			open.waitForQuantum()
 		}
 		s.waitingStreams, s.waitPosition = nil, s.position
 	}
@@ -61,7 +61,7 @@ func (s *stream) answerProgress() {
 		if w.nextRevision > position {
 			if s.needsProgress = false; !w.hasFutureStart {
 				// The watch was created after the request, at a revision that the shard has not reached.
-				s.postRequest(s.shard.batch, &request{kind: progressRequest}, 0, nil)
+				s.postRequest(s.shard.flushQueue, &request{kind: progressRequest}, 0, nil)
 			}
 			return
 		}
@@ -83,8 +83,8 @@ func (s *shard) sendProgressNotices() {
 		s.noticeTime = s.now + s.hub.options.ProgressInterval
 	case s.now >= s.noticeTime:
 		s.noticeTime = s.now + s.hub.options.ProgressInterval
-		s.hub.backend.RefreshRevision(s.batch, func(batch *rpc.Batch) {
-			s.postTask(batch, func() { s.areNoticesDue, s.nextRoundTime = true, 0 })
+		s.hub.backend.RefreshRevision(s.flushQueue, func(flushQueue *rpc.FlushQueue) {
+			s.postTask(flushQueue, func() { s.areNoticesDue, s.nextRoundTime = true, 0 })
 		})
 	}
 	if !s.areNoticesDue {

@@ -36,7 +36,7 @@ type encodedEvent struct {
 
 // scanEvents returns the revision before which visitor has stopped through matchEvent, or toRevision + 1.
 func (s *shard) scanEvents(fromRevision, toRevision int64, visitor Visitor) (nextRevision int64) {
-	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = fromRevision, s.turnCost*eventsPerCostUnit, false, false
+	s.scanRevision, s.remainingEventCount, s.isScanFull, s.isScanStopped = fromRevision, s.quantumCost*eventsPerCostUnit, false, false
 	if s.reader.ScanEvents(fromRevision, toRevision, visitor); s.skippedRange.End != "" {
 		s.VisitGap([]byte(s.skippedRange.Key), []byte(s.skippedRange.End))
 		s.skippedRange = Selector{}
@@ -98,22 +98,22 @@ func (s *shard) VisitEvent(event *kv.Event, encoding []byte) bool {
 	return true
 }
 
-// hasExceededTurns reports whether one revision, which a scan cannot divide, has cost turnCount turns.
-func (s *shard) hasExceededTurns(turnCount int) bool {
-	return s.remainingEventCount < -turnCount*s.limits.TurnCost*eventsPerCostUnit
+// hasExceededQuanta reports whether one revision, which a scan cannot divide, has cost quantumCount turns.
+func (s *shard) hasExceededQuanta(quantumCount int) bool {
+	return s.remainingEventCount < -quantumCount*s.limits.QuantumCost*eventsPerCostUnit
 }
 
 // isRevisionTooCostly can be true only if its events match many feeds.
 func (s *shard) isRevisionTooCostly() bool {
-	const maxTurnCount = 64
-	return s.hasExceededTurns(maxTurnCount)
+	const maxQuantumCount = 64
+	return s.hasExceededQuanta(maxQuantumCount)
 }
 
 // hasTooManyMatches uses a lower limit in a costly revision.
 func (s *shard) hasTooManyMatches() bool {
-	const costlyTurnCount, strictDivisor = 16, 16
+	const costlyQuantumCount, strictDivisor = 16, 16
 	remainingCount := s.limits.MatchCount
-	if s.hasExceededTurns(costlyTurnCount) {
+	if s.hasExceededQuanta(costlyQuantumCount) {
 		remainingCount /= strictDivisor
 	}
 	return len(s.matches) > remainingCount && slices.ContainsFunc(s.matches, func(g *group) bool {

@@ -12,13 +12,13 @@ type Scheduler interface {
 	// GetTime returns a positive monotonic time.
 	GetTime() time.Duration
 	// GetExecutor returns a comparable value for the thread that owns batch.
-	GetExecutor(batch *rpc.Batch) Executor
+	GetExecutor(flushQueue *rpc.FlushQueue) Executor
 }
 
 // Executor runs tasks, and flushes the batch that each receives. Any goroutine may call its methods.
 type Executor interface {
 	// PostTask runs task soon, but not during the call. batch is the caller's, or nil.
-	PostTask(batch *rpc.Batch, task rpc.Flusher)
+	PostTask(flushQueue *rpc.FlushQueue, task rpc.Flusher)
 	PostTaskAfter(delay time.Duration, task rpc.Flusher)
 }
 
@@ -29,15 +29,15 @@ type PollerScheduler struct{}
 func (PollerScheduler) GetTime() time.Duration { return clock.ReadMonotonic() }
 
 // GetExecutor implements Scheduler.
-func (PollerScheduler) GetExecutor(batch *rpc.Batch) Executor {
-	return pollerExecutor{batch.GetExecutor()}
+func (PollerScheduler) GetExecutor(flushQueue *rpc.FlushQueue) Executor {
+	return pollerExecutor{flushQueue.GetExecutor()}
 }
 
 type pollerExecutor struct{ executor rpc.Executor }
 
-func (e pollerExecutor) PostTask(batch *rpc.Batch, task rpc.Flusher) {
-	if batch != nil && batch.GetExecutor() == e.executor {
-		batch.Defer(task)
+func (e pollerExecutor) PostTask(flushQueue *rpc.FlushQueue, task rpc.Flusher) {
+	if flushQueue != nil && flushQueue.GetExecutor() == e.executor {
+		flushQueue.Defer(task)
 	} else {
 		e.executor.PostAtLowPriority(task)
 	}

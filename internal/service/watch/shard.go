@@ -20,7 +20,7 @@ const (
 	// reservationStepBytes is the granularity with which a shard charges the budget.
 	reservationStepBytes = 256 << 10
 	timePerCostUnit      = time.Microsecond
-	// The tasks of a turn may use 1/taskCostDivisor of Limits.TurnCost. Further requests join progressState.deferredStreams.
+	// The tasks of a turn may use 1/taskCostDivisor of Limits.QuantumCost. Further requests join progressState.deferredStreams.
 	taskCostDivisor = 4
 )
 
@@ -48,12 +48,12 @@ type shard struct {
 
 	// The remaining fields belong to the running turn.
 
-	batch      *rpc.Batch
+	flushQueue *rpc.FlushQueue
 	now        time.Duration
 	header     wire.Header
 	spareInbox []func()
-	// remainingCost is the part of turnCost that the current kind of work has not used.
-	turnCost, remainingCost int
+	// remainingCost is the part of quantumCost that the current kind of work has not used.
+	quantumCost, remainingCost int
 	// yieldTime is when the previous turn ended, if it left work. Otherwise it is 0.
 	yieldTime        time.Duration
 	previousWaitCost int
@@ -83,26 +83,26 @@ type shard struct {
 }
 
 // postTask schedules a turn that runs task, if it is not nil, after the tasks posted earlier. batch may be nil.
-func (s *shard) postTask(batch *rpc.Batch, task func()) {
+func (s *shard) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	s.inboxMutex.Lock()
 	wasScheduled := s.isScheduled
 	s.inbox, s.isScheduled = append(s.inbox, task), true
 	s.inboxMutex.Unlock()
 	if !wasScheduled {
-		s.executor.PostTask(batch, s)
+		s.executor.PostTask(flushQueue, s)
 	}
 }
 
-// FlushBatch runs one turn.
-func (s *shard) FlushBatch(batch *rpc.Batch) {
+// RunFlush runs one turn.
+func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.inboxMutex.Lock()
 	tasks := s.inbox
 	s.inbox = s.spareInbox
 	s.inboxMutex.Unlock()
 
-	s.batch, s.now, s.header = batch, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
-	s.planTurn()
-	s.remainingCost = 1 + s.limits.TurnCost/taskCostDivisor
+	s.flushQueue, s.now, s.header = flushQueue, s.hub.options.Scheduler.GetTime(), s.hub.backend.GetHeader()
+	s.planQuantum()
+	s.remainingCost = 1 + s.limits.QuantumCost/taskCostDivisor
 	for _, task := range tasks {
 		if task != nil {
 			task()
@@ -112,14 +112,14 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	hasMoreWork := len(s.streams) > 0 && s.serveStreams()
 	if len(s.streams) == 0 && s.reader != nil {
 		s.reader.Close()
-		s.flushDelayedBatches(math.MaxInt64, math.MaxInt)
+		s.flushDelayedQueues(math.MaxInt64, math.MaxInt)
 		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState, s.moveState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}, moveState{}
 		s.statistics.lagReport.Store(nil)
 	}
 	if s.updateReservation(); hasMoreWork {
 		s.yieldTime = s.hub.options.Scheduler.GetTime()
 	}
-	s.batch, s.spareInbox = nil, tasks[:0]
+	s.flushQueue, s.spareInbox = nil, tasks[:0]
 
 	s.inboxMutex.Lock()
 	hasMoreWork = hasMoreWork || len(s.inbox) > 0
@@ -131,15 +131,15 @@ func (s *shard) FlushBatch(batch *rpc.Batch) {
 	}
 }
 
-// planTurn lets a shard that is behind work for about as long as the poller's other work takes between its turns.
+// planQuantum lets a shard that is behind work for about as long as the poller's other work takes between its turns.
 // With a fixed cost, the share of the watches would shrink as the poller's load grows. A single long wait may be a stall.
-func (s *shard) planTurn() {
+func (s *shard) planQuantum() {
 	const maxCostFactor = 32
 	var waitCost int
 	if s.yieldTime != 0 {
 		waitCost = int((s.now - s.yieldTime) / timePerCostUnit)
 	}
-	s.turnCost = max(min(waitCost, s.previousWaitCost, maxCostFactor*s.limits.TurnCost), s.limits.TurnCost)
+	s.quantumCost = max(min(waitCost, s.previousWaitCost, maxCostFactor*s.limits.QuantumCost), s.limits.QuantumCost)
 	s.previousWaitCost, s.yieldTime = waitCost, 0
 }
 
@@ -150,8 +150,8 @@ func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Eleme
 		return
 	}
 	scheduler := s.hub.options.Scheduler
-	endTime := scheduler.GetTime() + time.Duration(s.turnCost)*timePerCostUnit/2
-	for s.remainingCost = s.turnCost; s.remainingCost > 0 && len(*pending) > 0; s.remainingCost-- {
+	endTime := scheduler.GetTime() + time.Duration(s.quantumCost)*timePerCostUnit/2
+	for s.remainingCost = s.quantumCost; s.remainingCost > 0 && len(*pending) > 0; s.remainingCost-- {
 		if serve(pending.popFront()); scheduler.GetTime() > endTime {
 			return
 		}
@@ -171,7 +171,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.checkDelays()
 	s.sendProgressNotices()
 	s.moveStreams()
-	flushTime := s.flushDelayedBatches(s.now, s.limits.TurnCost)
+	flushTime := s.flushDelayedQueues(s.now, s.limits.QuantumCost)
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
@@ -195,7 +195,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 // shardTimer is a shard as the task of a timer.
 type shardTimer shard
 
-func (t *shardTimer) FlushBatch(batch *rpc.Batch) { (*shard)(t).postTask(batch, nil) }
+func (t *shardTimer) RunFlush(flushQueue *rpc.FlushQueue) { (*shard)(t).postTask(flushQueue, nil) }
 
 // startTimer ensures a turn by wakeTime, unless that is 0.
 func (s *shard) startTimer(wakeTime time.Duration) {

@@ -103,7 +103,7 @@ func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTim
 	return r.rotationTime
 }
 
-func (r *storeReader) ReadPage(_ *rpc.Batch, query PageQuery, toRevision int64, _ PageWaiter) (page *Page, isLoading bool) {
+func (r *storeReader) ReadPage(_ *rpc.FlushQueue, query PageQuery, toRevision int64, _ PageWaiter) (page *Page, isLoading bool) {
 	if page = r.cache.GetPage(query); page != nil {
 		return page, false
 	}

@@ -22,7 +22,7 @@ const (
 	maxShardRequestBytes = 64 << 20
 	// requestOverheadBytes is charged per request in addition to its encoded size.
 	requestOverheadBytes = 256
-	// requestCost is the share of Limits.TurnCost for preparing one request, and for answering it.
+	// requestCost is the share of Limits.QuantumCost for preparing one request, and for answering it.
 	requestCost = 4
 	// InvalidWatchID addresses a refusal, or a progress response for all watches.
 	InvalidWatchID = -1
@@ -71,14 +71,14 @@ type stream struct {
 }
 
 // AcceptWatchStream is the rpc.StreamHandler of the Watch method.
-func (h *Hub) AcceptWatchStream(batch *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+func (h *Hub) AcceptWatchStream(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 	isVersion1Proxy := transport.GetMetadata(wire.Version1ProxyMetadataKey) != ""
-	return h.addStream(batch, &stream{transport: transport, session: h.backend.OpenSession(transport), isVersion1Proxy: isVersion1Proxy})
+	return h.addStream(flushQueue, &stream{transport: transport, session: h.backend.OpenSession(transport), isVersion1Proxy: isVersion1Proxy})
 }
 
-func (h *Hub) addStream(batch *rpc.Batch, s *stream) *stream {
-	s.shard = h.findShard(h.options.Scheduler.GetExecutor(batch), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
-	s.postTask(batch, func() {
+func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
+	s.shard = h.findShard(h.options.Scheduler.GetExecutor(flushQueue), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
+	s.postTask(flushQueue, func() {
 		s.joinShard()
 		s.checkAvailability()
 	})
@@ -110,28 +110,28 @@ func (s *stream) leaveShard() {
 }
 
 // postTask runs task in a turn, unless the stream has ended by then.
-func (s *stream) postTask(batch *rpc.Batch, task func()) {
+func (s *stream) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	s.postMutex.Lock()
 	defer s.postMutex.Unlock()
 	s.postedCount.Add(1)
-	s.shard.postTask(batch, func() {
+	s.shard.postTask(flushQueue, func() {
 		if s.postedCount.Add(-1); !s.isClosed {
 			task()
 		}
 	})
 }
 
-func (s *stream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *stream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	if s.feed != nil {
-		s.feed.handleMessage(batch, message)
+		s.feed.handleMessage(flushQueue, message)
 		return
 	}
-	s.postRequest(batch, &request{message: bytes.Clone(message)}, len(message), nil)
+	s.postRequest(flushQueue, &request{message: bytes.Clone(message)}, len(message), nil)
 }
 
 // postRequest enqueues r, or ends the stream if err is not nil.
-func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err error) {
-	s.postTask(batch, func() {
+func (s *stream) postRequest(flushQueue *rpc.FlushQueue, r *request, encodedBytes int, err error) {
+	s.postTask(flushQueue, func() {
 		if err != nil {
 			s.finishStream(err)
 			return
@@ -145,11 +145,13 @@ func (s *stream) postRequest(batch *rpc.Batch, r *request, encodedBytes int, err
 }
 
 // HandleHalfClose keeps the watches, as etcd does.
-func (s *stream) HandleHalfClose(*rpc.Batch) {}
+func (s *stream) HandleHalfClose(*rpc.FlushQueue) {}
 
-func (s *stream) HandleWritable(batch *rpc.Batch) { s.postTask(batch, s.resumeStream) }
+func (s *stream) HandleWritable(flushQueue *rpc.FlushQueue) { s.postTask(flushQueue, s.resumeStream) }
 
-func (s *stream) HandleClose(batch *rpc.Batch, _ error) { s.postTask(batch, s.removeStream) }
+func (s *stream) HandleClose(flushQueue *rpc.FlushQueue, _ error) {
+	s.postTask(flushQueue, s.removeStream)
+}
 
 func (s *stream) resumeStream() {
 	if s.feed != nil {
@@ -190,7 +192,7 @@ func (s *stream) addQueuedBytes(byteCount int) {
 
 // finishStream ends the call with err, after the responses that were already sent.
 func (s *stream) finishStream(err error) {
-	s.transport.Finish(s.shard.batch, err)
+	s.transport.Finish(s.shard.flushQueue, err)
 	s.removeStream()
 }
 
@@ -201,7 +203,7 @@ func (s *stream) removeStream() {
 	}
 	owner := s.shard
 	for _, r := range s.requests {
-		r.releaseGrant(owner.batch)
+		r.releaseGrant(owner.flushQueue)
 	}
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
@@ -226,7 +228,7 @@ type closedStream struct {
 // removeWatches removes a few watches of closed. It queues the rest, so that all closed streams share the cost of one turn.
 func (s *shard) removeWatches(closed closedStream) {
 	const stepsPerTurn = 32
-	for remainingCount := 1 + s.limits.TurnCost/stepsPerTurn; len(closed.subscriptionIDs)+len(closed.watchers) > 0; remainingCount-- {
+	for remainingCount := 1 + s.limits.QuantumCost/stepsPerTurn; len(closed.subscriptionIDs)+len(closed.watchers) > 0; remainingCount-- {
 		switch s.remainingCost--; {
 		case remainingCount == 0:
 			s.closedStreams.pushBack(closed)
@@ -241,9 +243,9 @@ func (s *shard) removeWatches(closed closedStream) {
 	closed.leaveShard()
 }
 
-func (r *request) releaseGrant(batch *rpc.Batch) {
+func (r *request) releaseGrant(flushQueue *rpc.FlushQueue) {
 	if r.approval.Grant != nil {
-		r.approval.Grant.ReleaseGrant(batch)
+		r.approval.Grant.ReleaseGrant(flushQueue)
 	}
 }
 
@@ -255,12 +257,12 @@ func (s *stream) prepareRequest(r *request) {
 		if r.session = s.session; s.feed != nil {
 			r.session = s.feed.findSession(r)
 		}
-		r.session.RequestGrant(owner.batch, r.selector, r.needsBarrier, func(batch *rpc.Batch, approval Approval) {
-			owner.postTask(batch, func() { s.receiveApproval(r, approval) })
+		r.session.RequestGrant(owner.flushQueue, r.selector, r.needsBarrier, func(flushQueue *rpc.FlushQueue, approval Approval) {
+			owner.postTask(flushQueue, func() { s.receiveApproval(r, approval) })
 		})
 	case r.kind == progressRequest:
-		owner.hub.backend.RefreshRevision(owner.batch, func(batch *rpc.Batch) {
-			s.postTask(batch, func() {
+		owner.hub.backend.RefreshRevision(owner.flushQueue, func(flushQueue *rpc.FlushQueue) {
+			s.postTask(flushQueue, func() {
 				s.requireCurrentRevision(r)
 				s.answerRequests()
 			})
@@ -285,7 +287,7 @@ func (s *stream) receiveApproval(r *request, approval Approval) {
 	}
 	r.isPrepared, r.approval, r.minPosition = true, approval, approval.FirstScanRevision
 	if s.isClosed {
-		r.releaseGrant(s.shard.batch)
+		r.releaseGrant(s.shard.flushQueue)
 		return
 	}
 	if s.omitsFirstPrevious(r) {
@@ -308,7 +310,7 @@ func (s *stream) omitsFirstPrevious(r *request) bool {
 func (s *stream) prepareRequests() {
 	for ; s.startedCount < len(s.requests); s.startedCount++ {
 		if s.shard.remainingCost <= 0 {
-			s.waitForTurn()
+			s.waitForQuantum()
 			return
 		}
 		s.shard.remainingCost -= requestCost
@@ -330,7 +332,7 @@ func (s *stream) answerRequests() {
 			break
 		}
 		if s.shard.remainingCost <= 0 {
-			s.waitForTurn()
+			s.waitForQuantum()
 			break
 		}
 		s.shard.remainingCost -= requestCost
@@ -352,7 +354,7 @@ func (s *stream) answerRequests() {
 	s.answerProgress()
 	if shouldPause := s.queuedBytes > maxQueuedRequestBytes; shouldPause != s.isPaused && !s.isClosed {
 		s.isPaused = shouldPause
-		s.transport.SetReceivePaused(s.shard.batch, shouldPause)
+		s.transport.SetReceivePaused(s.shard.flushQueue, shouldPause)
 	}
 }
 
@@ -376,7 +378,7 @@ func (s *stream) answerCreate(r *request) {
 		s.addWatcher(r)
 		return
 	}
-	r.releaseGrant(s.shard.batch)
+	r.releaseGrant(s.shard.flushQueue)
 	switch _, isRefusal := errors.AsType[RefusalError](err); {
 	case !isRefusal:
 		s.finishStream(err)
@@ -433,11 +435,11 @@ func (s *stream) answerCancel(watchID int64) {
 
 // sendControl sends a response without events, at revision.
 func (s *stream) sendControl(revision int64, response wire.WatchResponse) {
-	s.sendResponse(s.shard.batch, revision, &response, nil, 0)
+	s.sendResponse(s.shard.flushQueue, revision, &response, nil, 0)
 }
 
 // sendResponse sends response with events, and leaves it incomplete if followingBytes is not 0.
-func (s *stream) sendResponse(batch *rpc.Batch, revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
+func (s *stream) sendResponse(flushQueue *rpc.FlushQueue, revision int64, response *wire.WatchResponse, events []byte, followingBytes int) {
 	if s.isClosed {
 		return
 	}
@@ -445,7 +447,7 @@ func (s *stream) sendResponse(batch *rpc.Batch, revision int64, response *wire.W
 	response.Header = owner.header
 	response.Header.Revision = revision
 	owner.parts[0], owner.parts[1] = response.AppendPrefix(owner.parts[0][:0]), events
-	s.transport.SendPart(batch, followingBytes, owner.parts[:]...)
+	s.transport.SendPart(flushQueue, followingBytes, owner.parts[:]...)
 	owner.parts[1] = nil
 	owner.remainingCost -= 1 + len(events)/bytesPerCostUnit
 	owner.statistics.responseCount.Add(1)
@@ -459,7 +461,7 @@ func (s *stream) sendParts(data []byte, followingBytes int) (sentBytes int) {
 			break
 		}
 		sentBytes += len(part)
-		s.transport.SendPart(s.shard.batch, len(data)-sentBytes+followingBytes, part)
+		s.transport.SendPart(s.shard.flushQueue, len(data)-sentBytes+followingBytes, part)
 	}
 	s.shard.remainingCost -= 1 + sentBytes/bytesPerCostUnit
 	return sentBytes

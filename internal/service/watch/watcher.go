@@ -145,7 +145,7 @@ func (w *watcher) removeWatcher() {
 		w.catchUp.endRead()
 	}
 	s.shard.hub.limiter.releaseWatches(s, getWatchWeight(&w.group.Selector, ""))
-	w.grant.ReleaseGrant(s.shard.batch)
+	w.grant.ReleaseGrant(s.shard.flushQueue)
 	w.grant = nil
 	w.leaveGroup()
 }

@@ -14,7 +14,7 @@ const (
 	// Version 2 paces expiry by its cost, so that it takes about half of the apply loop and at most about 5 ms plus one lease at a time.
 	expiryCost        Cost = 4
 	expiryTimePerCost      = 400 * time.Nanosecond
-	maxExpiryDebt          = 10 * time.Millisecond
+	maxExpiryLevel         = 10 * time.Millisecond
 	// Once a lease is this late, every second expiry is that of a short TTL, for which a delay matters most.
 	minBacklogDelay = 500 * time.Millisecond
 )
@@ -30,7 +30,7 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 	if isVersion1 {
 		maxCount, timePerCost = int64(min(max(logTime/timePerExpiry-previousTime/timePerExpiry, 1), MaxExpiriesPerEntry)), 0
 	}
-	for ; maxCount > 0 && m.debts.expiry <= maxExpiryDebt; maxCount-- {
+	for ; maxCount > 0 && m.costBuckets.expiry <= maxExpiryLevel; maxCount-- {
 		expired := m.leases.FindExpired(logTime, false)
 		if expired == nil {
 			return
@@ -38,7 +38,7 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 		if !isVersion1 && logTime-expired.Deadline > minBacklogDelay && m.leases.GetCount()%2 == 0 {
 			expired = m.leases.FindExpired(logTime, true)
 		}
-		m.debts.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
+		m.costBuckets.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
 		m.expiredCount.Add(1)
 	}
 }
@@ -55,7 +55,7 @@ func (m *Machine) GetExpiryDeadline() (logTime time.Duration, needsLogTime bool)
 	if !hasLeases {
 		return countDeadline, m.GetAuthState().IsEnabled || m.quotas.IsCounting()
 	}
-	if delay := m.debts.expiry - maxExpiryDebt; delay > 0 {
+	if delay := m.costBuckets.expiry - maxExpiryLevel; delay > 0 {
 		deadline = max(deadline, m.GetLogTime()+delay)
 	}
 	return min(deadline, countDeadline), true

@@ -29,7 +29,7 @@ const (
 	authSection
 	sessionSection
 	tokenExtensionSection
-	debtSection
+	costBucketSection
 	sessionRunSection
 	quotaSection
 	sectionCount
@@ -40,21 +40,21 @@ func countSections(version Version) int {
 		return authSection + 1
 	}
 	if version == Version2 {
-		return debtSection + 1
+		return costBucketSection + 1
 	}
 	return sectionCount
 }
 
 // Capture is the machine's content at one applied index.
 type Capture struct {
-	store      *mvcc.Capture
-	leases     *lease.Snapshot
-	leaseCount int
-	debts      workDebts
-	authState  *auth.State
-	logTime    time.Duration
-	version    Version
-	sessions   []byte
+	store       *mvcc.Capture
+	leases      *lease.Snapshot
+	leaseCount  int
+	costBuckets leakyBuckets
+	authState   *auth.State
+	logTime     time.Duration
+	version     Version
+	sessions    []byte
 
 	tokenExtensions, sessionRuns, quotas []byte
 }
@@ -64,7 +64,7 @@ type Capture struct {
 func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
-	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), debts: m.debts, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
+	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
 		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode()}
 }
 
@@ -78,7 +78,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	for target := range c.leases.VisitLeases {
 		sections[leaseSection] = lease.AppendRecord(sections[leaseSection], target.Record)
 	}
-	sections[debtSection] = c.debts.encodeDebts()
+	sections[costBucketSection] = c.costBuckets.encodeLevels()
 	sections[authSection] = c.authState.Encode()
 	sections[quotaSection] = c.quotas
 	sections[sessionSection] = c.sessions
@@ -113,11 +113,11 @@ func (m *Machine) Restore(image kv.Image) error {
 		sections[index], remaining = section, remaining[size:]
 	}
 	leases, leaseErr := lease.DecodeTable(sections[0], m.store.GetKey)
-	debts, debtErr := decodeDebts(sections[debtSection])
+	costBuckets, bucketErr := decodeLeakyBuckets(sections[costBucketSection])
 	authState, authErr := auth.DecodeState(sections[1])
 	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])
 	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
-	if err := errors.Join(leaseErr, debtErr, authErr, sessionErr, quotaErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.
@@ -125,7 +125,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
-	m.debts = debts
+	m.costBuckets = costBuckets
 	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	return nil

@@ -79,7 +79,7 @@ type Machine struct {
 	exactLeases         map[int64]bool
 	exactLeasesSequence uint64
 	callers             callerTable
-	debts               workDebts
+	costBuckets         leakyBuckets
 	quotas              quota.Table
 
 	sessions        *session.Table
@@ -154,7 +154,7 @@ func (m *Machine) BeginEntry(index, term uint64, logTime time.Duration) {
 	m.executor.header.Term = term
 	m.logTime.Store(int64(logTime))
 	m.store.AdvanceTime(logTime - previous)
-	m.debts.advanceTime(logTime - previous)
+	m.costBuckets.advanceTime(logTime - previous)
 	m.expireLeases(previous, logTime)
 	m.advanceQuotaCounts(index, previous, logTime)
 	m.sessions.ExpireSessions(previous, logTime)
@@ -357,5 +357,5 @@ func (m *Machine) GetHash() uint64 {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return m.store.GetHash() ^ bits.RotateLeft64(m.leases.GetHash(), 21) ^ bits.RotateLeft64(m.GetAuthState().GetHash(), 42) ^
-		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.debts.expiry<<1^m.debts.overrun<<32)
+		uint64(m.GetVersion()-Version1) ^ m.sessions.GetHash() ^ m.hashQuotas() ^ uint64(m.costBuckets.expiry<<1^m.costBuckets.overrun<<32)
 }

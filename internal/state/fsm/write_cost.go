@@ -88,7 +88,7 @@ func decodeEstimatedWrite(data []byte) (kind Kind, estimate Cost, request []byte
 // applyLimitedWrite applies a put, a transaction or a conditional write within its cost limit.
 func (m *Machine) applyLimitedWrite(c *command) (err error) {
 	estimate := c.estimate
-	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.debts.overrun/overrunRefillTime))
+	e, limit := &m.executor, min(MaxWriteCost, estimate+maxOverrunCost-Cost(m.costBuckets.overrun/overrunRefillTime))
 	if m.GetVersion() == Version1 {
 		estimate, limit = math.MaxInt64, math.MaxInt64
 	}
@@ -103,7 +103,7 @@ func (m *Machine) applyLimitedWrite(c *command) (err error) {
 		err = m.applyTxn(c)
 	}
 	cost := limit - max(e.unusedWriteCost, 0)
-	m.debts.overrun += time.Duration(max(cost-estimate, 0)) * overrunRefillTime
+	m.costBuckets.overrun += time.Duration(max(cost-estimate, 0)) * overrunRefillTime
 	m.totalCost += cost
 	switch {
 	case e.unusedWriteCost >= 0:
@@ -119,19 +119,19 @@ func (e *executor) endPlanning() {
 	e.unusedWriteCost, e.remainingCost = e.remainingCost, maxInlineKeyCount
 }
 
-// workDebts is the log time that must pass to pay for recent work. It is replicated state.
-type workDebts struct{ expiry, overrun time.Duration }
+// leakyBuckets is the log time that must pass to pay for recent work. It is replicated state.
+type leakyBuckets struct{ expiry, overrun time.Duration }
 
-func (d *workDebts) advanceTime(elapsed time.Duration) {
+func (d *leakyBuckets) advanceTime(elapsed time.Duration) {
 	d.expiry, d.overrun = max(d.expiry-elapsed, 0), max(d.overrun-elapsed, 0)
 }
 
-func (d *workDebts) encodeDebts() []byte {
+func (d *leakyBuckets) encodeLevels() []byte {
 	return wire.AppendInt(wire.AppendInt(nil, 1, int64(d.expiry)), 2, int64(d.overrun))
 }
 
-func decodeDebts(data []byte) (workDebts, error) {
+func decodeLeakyBuckets(data []byte) (leakyBuckets, error) {
 	expiry, _ := wire.DecodeInt(data, 1)
 	overrun, err := wire.DecodeInt(data, 2)
-	return workDebts{time.Duration(expiry), time.Duration(overrun)}, err
+	return leakyBuckets{time.Duration(expiry), time.Duration(overrun)}, err
 }

@@ -16,12 +16,12 @@ type Exchange interface {
 	// GetRequest is called each time the request is encoded, with the Channel's lock held.
 	GetRequest() Request
 	// HandleResponse is called exactly once, with no lock held. It must not block or keep response.Body.
-	HandleResponse(batch *rpc.Batch, response *Response)
+	HandleResponse(flushQueue *rpc.FlushQueue, response *Response)
 }
 
 // Upstream opens the streams of a Channel. It never calls receiver itself.
 type Upstream interface {
-	OpenStream(batch *rpc.Batch, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
+	OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 	GetVersion() Version
 }
 
@@ -32,7 +32,7 @@ type Channel struct {
 	// OnLateRequests, if not nil, is deferred when Statistics.IsStalled becomes true, and at intervals while requests are late.
 	OnLateRequests rpc.Flusher
 	// OnTicket, if not nil, precedes the FormSeparate of a write, with the lock held. Only source can redeem ticket.
-	OnTicket func(batch *rpc.Batch, ticket []byte, source Upstream)
+	OnTicket func(flushQueue *rpc.FlushQueue, ticket []byte, source Upstream)
 
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex    sync.Mutex
@@ -63,34 +63,34 @@ func (c *Channel) GetStatistics() Statistics {
 }
 
 // Send starts exchange. It never calls HandleResponse itself.
-func (c *Channel) Send(batch *rpc.Batch, exchange Exchange) {
+func (c *Channel) Send(flushQueue *rpc.FlushQueue, exchange Exchange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.statistics.StartedCount++
-	c.sendLocked(batch, exchange)
+	c.sendLocked(flushQueue, exchange)
 }
 
-func (c *Channel) sendLocked(batch *rpc.Batch, exchange Exchange) {
+func (c *Channel) sendLocked(flushQueue *rpc.FlushQueue, exchange Exchange) {
 	if c.current == nil || c.awaited != nil {
 		c.waiting = append(c.waiting, exchange)
 		return
 	}
-	c.current.appendRequestLocked(batch, exchange.GetRequest(), pendingRequest{exchange: exchange})
-	c.scheduleLatenessCheckLocked(batch)
+	c.current.appendRequestLocked(flushQueue, exchange.GetRequest(), pendingRequest{exchange: exchange})
+	c.scheduleLatenessCheckLocked(flushQueue)
 }
 
 // sendWaitingLocked sends earlier, and then the waiting requests.
-func (c *Channel) sendWaitingLocked(batch *rpc.Batch, earlier []Exchange) {
+func (c *Channel) sendWaitingLocked(flushQueue *rpc.FlushQueue, earlier []Exchange) {
 	exchanges := slices.Concat(earlier, c.waiting)
 	c.waiting = nil
 	for _, exchange := range exchanges {
-		c.sendLocked(batch, exchange)
+		c.sendLocked(flushQueue, exchange)
 	}
 }
 
 // Connect sends all further requests to upstream, or queues them if that is nil. It also repeats
 // the unanswered reads and renewals there. The former stream ends when its writes are answered.
-func (c *Channel) Connect(batch *rpc.Batch, upstream Upstream) {
+func (c *Channel) Connect(flushQueue *rpc.FlushQueue, upstream Upstream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if upstream == c.upstream {
@@ -99,30 +99,30 @@ func (c *Channel) Connect(batch *rpc.Batch, upstream Upstream) {
 	var repeated []Exchange
 	if s := c.current; s != nil {
 		repeated = s.takeExchangesLocked(func(request Request) bool { return !request.Kind.IsWrite() })
-		if s.closeSendLocked(batch); slices.ContainsFunc(s.pending.getItems(), func(request pendingRequest) bool { return request.exchange != nil }) {
-			c.awaitStreamLocked(batch, s)
+		if s.closeSendLocked(flushQueue); slices.ContainsFunc(s.pending.getItems(), func(request pendingRequest) bool { return request.exchange != nil }) {
+			c.awaitStreamLocked(flushQueue, s)
 		}
 	}
 	if c.upstream, c.current, c.statistics.IsStalled = upstream, nil, false; upstream != nil {
-		c.current = c.openStreamLocked(batch, upstream)
+		c.current = c.openStreamLocked(flushQueue, upstream)
 	}
-	c.sendWaitingLocked(batch, repeated)
+	c.sendWaitingLocked(flushQueue, repeated)
 }
 
-func (c *Channel) awaitStreamLocked(batch *rpc.Batch, s *channelStream) {
+func (c *Channel) awaitStreamLocked(flushQueue *rpc.FlushQueue, s *channelStream) {
 	c.former, c.awaited = append(c.former, s), s
-	batch.RunAfter(handoverTimeout, func(batch *rpc.Batch) {
+	flushQueue.RunAfter(handoverTimeout, func(flushQueue *rpc.FlushQueue) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.awaited == s {
 			c.awaited = nil
-			c.sendWaitingLocked(batch, nil)
+			c.sendWaitingLocked(flushQueue, nil)
 		}
 	})
 }
 
 // RetryWrites gives FormRetry to the numbered writes that wait for a response from a former upstream.
-func (c *Channel) RetryWrites(batch *rpc.Batch, stalled Upstream) {
+func (c *Channel) RetryWrites(flushQueue *rpc.FlushQueue, stalled Upstream) {
 	var writes []Exchange
 	c.mutex.Lock()
 	for _, s := range c.former {
@@ -132,10 +132,10 @@ func (c *Channel) RetryWrites(batch *rpc.Batch, stalled Upstream) {
 	}
 	if len(writes) > 0 {
 		writes, c.awaited = c.takeWaitingWritesLocked(writes), nil
-		c.sendWaitingLocked(batch, nil)
+		c.sendWaitingLocked(flushQueue, nil)
 	}
 	c.mutex.Unlock()
-	failExchanges(batch, writes)
+	failExchanges(flushQueue, writes)
 }
 
 func isNumberedWrite(request Request) bool { return request.Number.SessionID != 0 }
@@ -153,21 +153,21 @@ func (c *Channel) takeWaitingWritesLocked(writes []Exchange) []Exchange {
 }
 
 // FailWaiting gives FormRetry to the requests that have not been sent.
-func (c *Channel) FailWaiting(batch *rpc.Batch) {
+func (c *Channel) FailWaiting(flushQueue *rpc.FlushQueue) {
 	c.mutex.Lock()
 	failed := c.waiting
 	c.waiting = nil
 	c.mutex.Unlock()
-	failExchanges(batch, failed)
+	failExchanges(flushQueue, failed)
 }
 
-func failExchanges(batch *rpc.Batch, exchanges []Exchange) {
+func failExchanges(flushQueue *rpc.FlushQueue, exchanges []Exchange) {
 	for _, exchange := range exchanges {
-		exchange.HandleResponse(batch, &Response{Form: FormRetry})
+		exchange.HandleResponse(flushQueue, &Response{Form: FormRetry})
 	}
 }
 
-func (c *Channel) removeStream(batch *rpc.Batch, s *channelStream) {
+func (c *Channel) removeStream(flushQueue *rpc.FlushQueue, s *channelStream) {
 	c.mutex.Lock()
 	for _, reference := range []**channelStream{&c.current, &c.awaited, &c.hedgeStream} {
 		if *reference == s {
@@ -179,7 +179,7 @@ func (c *Channel) removeStream(batch *rpc.Batch, s *channelStream) {
 	if len(writes) > 0 {
 		writes = c.takeWaitingWritesLocked(writes)
 	}
-	c.sendWaitingLocked(batch, s.takeExchangesLocked(func(Request) bool { return true }))
+	c.sendWaitingLocked(flushQueue, s.takeExchangesLocked(func(Request) bool { return true }))
 	c.mutex.Unlock()
-	failExchanges(batch, writes)
+	failExchanges(flushQueue, writes)
 }

@@ -43,14 +43,14 @@ type answeredExchange struct {
 	response Response
 }
 
-func (c *Channel) openStreamLocked(batch *rpc.Batch, upstream Upstream) *channelStream {
+func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
 	s := &channelStream{channel: c, upstream: upstream}
-	s.transport = upstream.OpenStream(batch, exchangeMethod, s)
+	s.transport = upstream.OpenStream(flushQueue, exchangeMethod, s)
 	return s
 }
 
-func (s *channelStream) appendRequestLocked(batch *rpc.Batch, request Request, pending pendingRequest) {
-	if pending.sendTime = batch.GetPollTime(); request.Deadline == 0 || !request.Kind.IsRead() || s.upstream.GetVersion() < Version2 {
+func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request Request, pending pendingRequest) {
+	if pending.sendTime = flushQueue.GetPollTime(); request.Deadline == 0 || !request.Kind.IsRead() || s.upstream.GetVersion() < Version2 {
 		request.Deadline = 0
 	} else {
 		request.Deadline = max(request.Deadline-pending.sendTime, 1)
@@ -58,42 +58,42 @@ func (s *channelStream) appendRequestLocked(batch *rpc.Batch, request Request, p
 	s.encoder.appendRequest(&request)
 	s.pending.pushItem(pending)
 	if s.unansweredCount++; len(s.encoder.message) >= targetMessageBytes || s.encoder.requestCount == maxMessageRequests {
-		s.sendMessageLocked(batch)
+		s.sendMessageLocked(flushQueue)
 	} else if !s.isFlushScheduled {
 		s.isFlushScheduled = true
-		batch.Defer(s)
+		flushQueue.Defer(s)
 	}
 }
 
-// FlushBatch implements rpc.Flusher.
-func (s *channelStream) FlushBatch(batch *rpc.Batch) {
+// RunFlush implements rpc.Flusher.
+func (s *channelStream) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.channel.mutex.Lock()
 	defer s.channel.mutex.Unlock()
-	if s.isFlushScheduled = s.isHeld(batch); s.isFlushScheduled {
-		batch.GetExecutor().PostAt(s.pacer.dueTime, s)
+	if s.isFlushScheduled = s.isHeld(flushQueue); s.isFlushScheduled {
+		flushQueue.GetExecutor().PostAt(s.pacer.dueTime, s)
 	} else {
-		s.sendMessageLocked(batch)
+		s.sendMessageLocked(flushQueue)
 	}
 }
 
 // isHeld reports whether the unsent requests must wait. They never do while so few others
 // are unanswered that the stream is within messagesPerLatency anyway, as that of a host usually is.
-func (s *channelStream) isHeld(batch *rpc.Batch) bool {
+func (s *channelStream) isHeld(flushQueue *rpc.FlushQueue) bool {
 	unsentCount := s.encoder.requestCount
-	return unsentCount > 0 && s.unansweredCount-unsentCount >= messagesPerLatency && batch.ReadClock() < s.pacer.dueTime
+	return unsentCount > 0 && s.unansweredCount-unsentCount >= messagesPerLatency && flushQueue.ReadClock() < s.pacer.dueTime
 }
 
-func (s *channelStream) sendMessageLocked(batch *rpc.Batch) {
+func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 	if s.encoder.requestCount == 0 {
 		return
 	}
-	s.pacer.recordMessage(batch.ReadClock(), s.firstID+uint64(len(s.pending.getItems()))-1)
-	s.encoder.message, s.encoder.requestCount = sendMessage(batch, s.transport, s.encoder.message), 0
+	s.pacer.recordMessage(flushQueue.ReadClock(), s.firstID+uint64(len(s.pending.getItems()))-1)
+	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
 }
 
-func (s *channelStream) closeSendLocked(batch *rpc.Batch) {
-	s.sendMessageLocked(batch)
-	s.transport.CloseSend(batch)
+func (s *channelStream) closeSendLocked(flushQueue *rpc.FlushQueue) {
+	s.sendMessageLocked(flushQueue)
+	s.transport.CloseSend(flushQueue)
 }
 
 // takeExchangesLocked returns the unanswered exchanges whose requests match, in order. The stream will ignore their responses.
@@ -115,25 +115,25 @@ func (s *channelStream) findRequestLocked(requestID uint64) *pendingRequest {
 	return nil
 }
 
-func (s *channelStream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	c := s.channel
 	c.mutex.Lock()
-	if err := s.matchResponsesLocked(batch, message); err != nil {
-		s.transport.Cancel(batch)
-	} else if s.isFlushScheduled && !s.isHeld(batch) {
-		s.sendMessageLocked(batch)
+	if err := s.matchResponsesLocked(flushQueue, message); err != nil {
+		s.transport.Cancel(flushQueue)
+	} else if s.isFlushScheduled && !s.isHeld(flushQueue) {
+		s.sendMessageLocked(flushQueue)
 	}
-	s.responseTime, c.statistics.IsStalled = batch.GetPollTime(), c.statistics.IsStalled && s != c.current
+	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
 	c.mutex.Unlock()
 	for index := range s.answered {
 		answered := &s.answered[index]
-		answered.exchange.HandleResponse(batch, &answered.response)
+		answered.exchange.HandleResponse(flushQueue, &answered.response)
 	}
 	clear(s.answered)
 	s.answered = s.answered[:0]
 }
 
-func (s *channelStream) matchResponsesLocked(batch *rpc.Batch, message []byte) error {
+func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue, message []byte) error {
 	for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
 		response, err := s.decoder.readResponse(&scanner)
 		request := s.findRequestLocked(s.decoder.requestID)
@@ -143,10 +143,10 @@ func (s *channelStream) matchResponsesLocked(batch *rpc.Batch, message []byte) e
 		request.isAnswered = true
 		s.unansweredCount--
 		if s.pacer.isSampled(s.decoder.requestID) {
-			s.pacer.finishSample(batch.ReadClock())
+			s.pacer.finishSample(flushQueue.ReadClock())
 		}
 		if response.Form == FormSeparate && s.channel.OnTicket != nil {
-			s.channel.OnTicket(batch, response.Body, s.upstream)
+			s.channel.OnTicket(flushQueue, response.Body, s.upstream)
 		}
 		// A standby's refusal must not fail a request that its upstream will answer.
 		if request.origin != nil && response.Form <= FormKeyValue {
@@ -160,8 +160,10 @@ func (s *channelStream) matchResponsesLocked(batch *rpc.Batch, message []byte) e
 	return nil
 }
 
-func (*channelStream) HandleHalfClose(*rpc.Batch) {}
+func (*channelStream) HandleHalfClose(*rpc.FlushQueue) {}
 
-func (*channelStream) HandleWritable(*rpc.Batch) {}
+func (*channelStream) HandleWritable(*rpc.FlushQueue) {}
 
-func (s *channelStream) HandleClose(batch *rpc.Batch, _ error) { s.channel.removeStream(batch, s) }
+func (s *channelStream) HandleClose(flushQueue *rpc.FlushQueue, _ error) {
+	s.channel.removeStream(flushQueue, s)
+}

@@ -22,33 +22,33 @@ type fakeUpstream struct {
 	answeredCount int
 }
 
-func (u *fakeUpstream) OpenStream(_ *rpc.Batch, _ *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
+func (u *fakeUpstream) OpenStream(_ *rpc.FlushQueue, _ *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	u.stream = receiver.(*channelStream)
 	return u
 }
 
-func (u *fakeUpstream) CloseSend(*rpc.Batch) {}
+func (u *fakeUpstream) CloseSend(*rpc.FlushQueue) {}
 
-func (u *fakeUpstream) Send(_ *rpc.Batch, parts ...[]byte) {
+func (u *fakeUpstream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	u.requests = append(u.requests, testutil.RequireResult(u.decoder.decodeMessage(nil, parts[0]))(u.t)...)
 }
 
 // listUnanswered includes the requests that the pacer holds.
-func (u *fakeUpstream) listUnanswered(batch *rpc.Batch) []Request {
+func (u *fakeUpstream) listUnanswered(flushQueue *rpc.FlushQueue) []Request {
 	u.stream.channel.mutex.Lock()
 	defer u.stream.channel.mutex.Unlock()
-	u.stream.sendMessageLocked(batch)
+	u.stream.sendMessageLocked(flushQueue)
 	return u.requests[u.answeredCount:]
 }
 
-func (u *fakeUpstream) answerRequests(batch *rpc.Batch) []Request {
+func (u *fakeUpstream) answerRequests(flushQueue *rpc.FlushQueue) []Request {
 	var message []byte
-	requests := u.listUnanswered(batch)
+	requests := u.listUnanswered(flushQueue)
 	for range requests {
 		message = u.encoder.appendResponse(message, uint64(u.answeredCount), &Response{Form: FormMessage})
 		u.answeredCount++
 	}
-	u.stream.HandleMessage(batch, message)
+	u.stream.HandleMessage(flushQueue, message)
 	return requests
 }
 
@@ -59,7 +59,7 @@ type countingExchange struct {
 
 func (e countingExchange) GetRequest() Request { return e.request }
 
-func (e countingExchange) HandleResponse(_ *rpc.Batch, response *Response) {
+func (e countingExchange) HandleResponse(_ *rpc.FlushQueue, response *Response) {
 	e.countsByForm[response.Form]++
 }
 
@@ -69,7 +69,7 @@ func (*fakeUpstream) GetVersion() Version { return CurrentVersion }
 type channelFixture struct {
 	Channel
 	t            *testing.T
-	batch        *rpc.Batch
+	flushQueue   *rpc.FlushQueue
 	now          time.Duration
 	timers       []func() bool
 	countsByForm map[Form]int
@@ -77,12 +77,12 @@ type channelFixture struct {
 
 func newChannelFixture(t *testing.T) *channelFixture {
 	f := &channelFixture{t: t, now: time.Hour, countsByForm: map[Form]int{}}
-	f.batch = (&reactor.Simulation{
+	f.flushQueue = (&reactor.Simulation{
 		ReadClock: func() time.Duration { return f.now },
 		PostTask: func(dueTime time.Duration, task rpc.Flusher) {
 			f.timers = append(f.timers, func() bool {
 				if f.now >= dueTime {
-					f.batch.Defer(task)
+					f.flushQueue.Defer(task)
 				}
 				return f.now >= dueTime
 			})
@@ -94,12 +94,12 @@ func newChannelFixture(t *testing.T) *channelFixture {
 func (f *channelFixture) advanceClock(duration time.Duration) {
 	f.now += duration
 	f.timers = slices.DeleteFunc(f.timers, func(runIfDue func() bool) bool { return runIfDue() })
-	f.batch.Flush()
+	f.flushQueue.Flush()
 }
 
 func (f *channelFixture) connectUpstream() *fakeUpstream {
 	upstream := &fakeUpstream{t: f.t}
-	f.Connect(f.batch, upstream)
+	f.Connect(f.flushQueue, upstream)
 	return upstream
 }
 
@@ -109,13 +109,13 @@ func (f *channelFixture) sendRequests(kind Kind, count int) {
 		if kind.IsWrite() {
 			request.Number = wire.WriteNumber{SessionID: 1}
 		}
-		f.Send(f.batch, countingExchange{request, f.countsByForm})
+		f.Send(f.flushQueue, countingExchange{request, f.countsByForm})
 	}
 }
 
 func (f *channelFixture) requireCounts(upstream *fakeUpstream, unansweredCount, answeredCount, retriedCount int) {
 	f.t.Helper()
-	actual := [...]int{len(upstream.listUnanswered(f.batch)), f.countsByForm[FormMessage], f.countsByForm[FormRetry]}
+	actual := [...]int{len(upstream.listUnanswered(f.flushQueue)), f.countsByForm[FormMessage], f.countsByForm[FormRetry]}
 	if expected := [...]int{unansweredCount, answeredCount, retriedCount}; actual != expected {
 		f.t.Fatalf("the unanswered, answered and retried requests are %v, expected %v", actual, expected)
 	}
@@ -127,9 +127,9 @@ func TestMoveRepeatsReadsAndAnswersEachOnce(t *testing.T) {
 	f.sendRequests(KindRange, 3)
 	f.advanceClock(400 * time.Millisecond)
 	next := f.connectUpstream()
-	former.answerRequests(f.batch)
+	former.answerRequests(f.flushQueue)
 	f.requireCounts(next, 3, 0, 0)
-	if remaining := next.answerRequests(f.batch)[0].Deadline; remaining != 600*time.Millisecond {
+	if remaining := next.answerRequests(f.flushQueue)[0].Deadline; remaining != 600*time.Millisecond {
 		t.Errorf("the repeated read has %v left, expected 600ms", remaining)
 	}
 	f.requireCounts(next, 0, 3, 0)
@@ -138,17 +138,17 @@ func TestMoveRepeatsReadsAndAnswersEachOnce(t *testing.T) {
 func TestWritesDoNotOvertakeThoseOfFormerStream(t *testing.T) {
 	for name, finishMove := range map[string]func(f *channelFixture, former, next *fakeUpstream){
 		"answered": func(f *channelFixture, former, next *fakeUpstream) {
-			former.answerRequests(f.batch)
-			former.stream.HandleClose(f.batch, nil)
+			former.answerRequests(f.flushQueue)
+			former.stream.HandleClose(f.flushQueue, nil)
 			f.requireCounts(next, 2, 3, 0)
 		},
 		"failed": func(f *channelFixture, former, next *fakeUpstream) {
-			former.stream.HandleClose(f.batch, rpc.ErrNotProcessed)
+			former.stream.HandleClose(f.flushQueue, rpc.ErrNotProcessed)
 			f.requireCounts(next, 0, 0, 5)
 		},
 		"stalled": func(f *channelFixture, former, next *fakeUpstream) {
-			f.RetryWrites(f.batch, former)
-			former.answerRequests(f.batch)
+			f.RetryWrites(f.flushQueue, former)
+			former.answerRequests(f.flushQueue)
 			f.sendRequests(KindPut, 5)
 			f.requireCounts(next, 5, 0, 5)
 		},
@@ -173,8 +173,8 @@ func TestOnlyLateReadsAreHedgedWithinBudget(t *testing.T) {
 	const threshold = 20 * time.Millisecond
 	f, standby := newChannelFixture(t), &fakeUpstream{t: t}
 	active, reportCount := f.connectUpstream(), 0
-	f.OnLateRequests = rpc.FlusherFunc(func(*rpc.Batch) { reportCount++ })
-	f.SetStandby(f.batch, standby, threshold)
+	f.OnLateRequests = rpc.FlusherFunc(func(*rpc.FlushQueue) { reportCount++ })
+	f.SetStandby(f.flushQueue, standby, threshold)
 	f.sendRequests(KindPut, requestsPerHedge)
 	f.sendRequests(KindRange, 2*requestsPerHedge)
 	if f.advanceClock(threshold - 1); standby.stream != nil || reportCount != 0 {
@@ -183,10 +183,10 @@ func TestOnlyLateReadsAreHedgedWithinBudget(t *testing.T) {
 	if f.advanceClock(1); reportCount != 1 || !f.GetStatistics().IsStalled {
 		t.Fatalf("the stall was reported %d times with %+v, expected once", reportCount, f.GetStatistics())
 	}
-	if slices.ContainsFunc(standby.answerRequests(f.batch), isNumberedWrite) {
+	if slices.ContainsFunc(standby.answerRequests(f.flushQueue), isNumberedWrite) {
 		t.Fatal("a write was hedged")
 	}
 	f.requireCounts(active, 3*requestsPerHedge, 3, 0)
-	active.answerRequests(f.batch)
+	active.answerRequests(f.flushQueue)
 	f.requireCounts(active, 0, 3*requestsPerHedge, 0)
 }

@@ -109,7 +109,7 @@ func (s *recordingStream) GetMetadata(string) string { return s.version }
 func (*recordingStream) GetConnectionID() uint64     { return 1 }
 func (*recordingStream) GetRemoteHost() string       { return "" }
 func (*recordingStream) IsWritable() bool            { return true }
-func (s *recordingStream) Send(_ *rpc.Batch, parts ...[]byte) {
+func (s *recordingStream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	s.lastMessage = slices.Concat(parts...)
 }
 
@@ -121,9 +121,9 @@ func TestOnlyBusyStreamsOfVersion2UseReferences(t *testing.T) {
 		transport := &recordingStream{version: version}
 		stream = NewStreamHandler(&meter, func(*ServerStream) Handler { return nil })(nil, transport).(*ServerStream)
 		for requestID := range uint64(responseCount) {
-			var batch rpc.Batch
-			stream.Respond(&batch, requestID, Response{Form: FormMessage, Body: make([]byte, bodyBytes)})
-			if batch.Flush(); isCompactResponse(transport.lastMessage) != (version != "") {
+			var flushQueue rpc.FlushQueue
+			stream.Respond(&flushQueue, requestID, Response{Form: FormMessage, Body: make([]byte, bodyBytes)})
+			if flushQueue.Flush(); isCompactResponse(transport.lastMessage) != (version != "") {
 				t.Fatalf("a response for version %q starts with %#x", version, transport.lastMessage[0])
 			}
 		}

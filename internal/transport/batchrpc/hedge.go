@@ -34,35 +34,35 @@ type hedger struct {
 }
 
 // SetStandby sets the latency from which requests are late, and the upstream for hedged reads, which may be nil.
-func (c *Channel) SetStandby(batch *rpc.Batch, standby Upstream, lateThreshold time.Duration) {
+func (c *Channel) SetStandby(flushQueue *rpc.FlushQueue, standby Upstream, lateThreshold time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hedgeStream != nil && (standby != c.standby || batch.GetPollTime()-c.hedgeTime > hedgeIdleTimeout) {
-		c.hedgeStream.closeSendLocked(batch)
+	if c.hedgeStream != nil && (standby != c.standby || flushQueue.GetPollTime()-c.hedgeTime > hedgeIdleTimeout) {
+		c.hedgeStream.closeSendLocked(flushQueue)
 		c.hedgeStream = nil
 	}
 	c.standby, c.lateThreshold = standby, lateThreshold
 }
 
-func (c *Channel) scheduleLatenessCheckLocked(batch *rpc.Batch) {
+func (c *Channel) scheduleLatenessCheckLocked(flushQueue *rpc.FlushQueue) {
 	if c.isCheckScheduled || c.lateThreshold == 0 {
 		return
 	}
 	s := c.current
-	c.checkTime = batch.GetPollTime() + c.lateThreshold/latenessResolution
+	c.checkTime = flushQueue.GetPollTime() + c.lateThreshold/latenessResolution
 	if next := s.findRequestLocked(s.firstID); next != nil && s.uncheckedID <= s.firstID {
 		c.checkTime = max(c.checkTime, max(next.sendTime, c.resumeTime)+c.lateThreshold)
 	}
 	if c.isCheckScheduled = s.unansweredCount > 0; c.isCheckScheduled {
-		batch.GetExecutor().PostAt(c.checkTime, (*latenessCheck)(c))
+		flushQueue.GetExecutor().PostAt(c.checkTime, (*latenessCheck)(c))
 	}
 }
 
 // latenessCheck is a Channel as the task of its timer.
 type latenessCheck Channel
 
-func (check *latenessCheck) FlushBatch(batch *rpc.Batch) {
-	c, now := (*Channel)(check), batch.GetPollTime()
+func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
+	c, now := (*Channel)(check), flushQueue.GetPollTime()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := c.current
@@ -79,27 +79,27 @@ func (check *latenessCheck) FlushBatch(batch *rpc.Batch) {
 		}
 		if request.exchange != nil {
 			c.statistics.LateCount++
-			c.hedgeRequestLocked(batch, request.exchange.GetRequest())
+			c.hedgeRequestLocked(flushQueue, request.exchange.GetRequest())
 		}
 	}
 	wasStalled, isLate := c.statistics.IsStalled, s.uncheckedID > s.firstID
 	c.statistics.IsStalled = isLate && now-s.responseTime >= c.lateThreshold
 	if isLate && c.OnLateRequests != nil && (c.statistics.IsStalled != wasStalled || now-c.reportTime >= lateReportInterval) {
 		c.reportTime = now
-		batch.Defer(c.OnLateRequests)
+		flushQueue.Defer(c.OnLateRequests)
 	}
-	c.scheduleLatenessCheckLocked(batch)
+	c.scheduleLatenessCheckLocked(flushQueue)
 }
 
 // hedgeRequestLocked copies only reads. A copy of a write could be executed twice, and a renewal has seconds to spare.
-func (c *Channel) hedgeRequestLocked(batch *rpc.Batch, request Request) {
+func (c *Channel) hedgeRequestLocked(flushQueue *rpc.FlushQueue, request Request) {
 	unspentCount := min(c.statistics.StartedCount-c.spentCount, maxHedgeBurst*requestsPerHedge)
 	if c.standby == nil || !request.Kind.IsRead() || unspentCount < requestsPerHedge {
 		return
 	}
-	c.spentCount, c.hedgeTime = c.statistics.StartedCount-unspentCount+requestsPerHedge, batch.GetPollTime()
+	c.spentCount, c.hedgeTime = c.statistics.StartedCount-unspentCount+requestsPerHedge, flushQueue.GetPollTime()
 	if c.statistics.HedgedCount++; c.hedgeStream == nil {
-		c.hedgeStream = c.openStreamLocked(batch, c.standby)
+		c.hedgeStream = c.openStreamLocked(flushQueue, c.standby)
 	}
-	c.hedgeStream.appendRequestLocked(batch, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
+	c.hedgeStream.appendRequestLocked(flushQueue, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
 }

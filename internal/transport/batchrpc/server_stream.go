@@ -12,7 +12,7 @@ import (
 type Handler interface {
 	// HandleRequests must not block, and must not keep requests or their bodies. requests[index] has the
 	// ID firstID+index, and needs exactly one call of ServerStream.Respond.
-	HandleRequests(batch *rpc.Batch, firstID uint64, requests []Request)
+	HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []Request)
 }
 
 // ServerStream is the upstream end of an ExchangeMethod call.
@@ -46,7 +46,7 @@ type ServerStream struct {
 
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
 func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
-	return func(_ *rpc.Batch, transport rpc.ServerStream) rpc.Receiver {
+	return func(_ *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
 		s.Version = readStreamVersion(transport)
 		s.encoder.isCompact = s.Version >= Version2
@@ -57,67 +57,67 @@ func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) 
 }
 
 // Respond queues response, which it copies. Any goroutine may call it.
-func (s *ServerStream) Respond(batch *rpc.Batch, requestID uint64, response Response) {
+func (s *ServerStream) Respond(flushQueue *rpc.FlushQueue, requestID uint64, response Response) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.respondLocked(batch, requestID, &response)
+	s.respondLocked(flushQueue, requestID, &response)
 }
 
 // RespondToRead is Respond, but replaces a large response with FormSeparate while the client is far behind.
 // Flow control alone bounds only the bytes of the requests.
-func (s *ServerStream) RespondToRead(batch *rpc.Batch, requestID uint64, response Response) {
+func (s *ServerStream) RespondToRead(flushQueue *rpc.FlushQueue, requestID uint64, response Response) {
 	const maxBacklogBytes, maxSmallBodyBytes = 4 << 20, 2 << 10
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.backlogBytes > maxBacklogBytes && len(response.Body) > maxSmallBodyBytes {
 		response = Response{Form: FormSeparate}
 	}
-	s.respondLocked(batch, requestID, &response)
+	s.respondLocked(flushQueue, requestID, &response)
 }
 
-func (s *ServerStream) respondLocked(batch *rpc.Batch, requestID uint64, response *Response) {
+func (s *ServerStream) respondLocked(flushQueue *rpc.FlushQueue, requestID uint64, response *Response) {
 	if s.unansweredCount--; requestID == s.timedReadID && s.timedReadTime != 0 {
-		s.meter.recordReadLatency(max(batch.GetPollTime()-s.timedReadTime, 0))
+		s.meter.recordReadLatency(max(flushQueue.GetPollTime()-s.timedReadTime, 0))
 		s.timedReadTime = 0
 	}
 	s.backlogBytes += len(response.Body)
 	s.rate.byteCount += len(response.Body)
 	if s.message = s.encoder.appendResponse(s.message, requestID, response); len(s.message) >= targetMessageBytes {
-		s.sendMessageLocked(batch)
+		s.sendMessageLocked(flushQueue)
 	}
 	if !s.isFlushScheduled {
 		s.isFlushScheduled = true
-		batch.Defer(s)
+		flushQueue.Defer(s)
 	}
 }
 
-// FlushBatch implements rpc.Flusher.
-func (s *ServerStream) FlushBatch(batch *rpc.Batch) {
+// RunFlush implements rpc.Flusher.
+func (s *ServerStream) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFlushScheduled = false
-	s.updateIndexLocked(batch.GetPollTime())
-	s.sendMessageLocked(batch)
+	s.updateIndexLocked(flushQueue.GetPollTime())
+	s.sendMessageLocked(flushQueue)
 	if s.isHalfClosed.Load() && s.unansweredCount == 0 {
-		s.Transport.Finish(batch, nil)
+		s.Transport.Finish(flushQueue, nil)
 	} else if shouldPause := !s.Transport.IsWritable(); shouldPause != s.isPaused {
 		// A client that does not read its responses gets no credit for further requests.
 		s.isPaused = shouldPause
-		s.Transport.SetReceivePaused(batch, shouldPause)
+		s.Transport.SetReceivePaused(flushQueue, shouldPause)
 	}
 	if !s.isPaused {
 		s.backlogBytes = 0
 	}
 }
 
-func (s *ServerStream) sendMessageLocked(batch *rpc.Batch) {
-	s.message = sendMessage(batch, s.Transport, s.message)
+func (s *ServerStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
+	s.message = sendMessage(flushQueue, s.Transport, s.message)
 }
 
 // sendMessage sends message unless it is empty, and returns the buffer for the next one.
-func sendMessage(batch *rpc.Batch, sender rpc.Sender, message []byte) []byte {
+func sendMessage(flushQueue *rpc.FlushQueue, sender rpc.Sender, message []byte) []byte {
 	if len(message) > 0 {
-		sender.Send(batch, message)
+		sender.Send(flushQueue, message)
 	}
 	if cap(message) > 4*targetMessageBytes {
 		return nil
@@ -126,33 +126,33 @@ func sendMessage(batch *rpc.Batch, sender rpc.Sender, message []byte) []byte {
 }
 
 // HandleMessage implements rpc.Receiver.
-func (s *ServerStream) HandleMessage(batch *rpc.Batch, message []byte) {
+func (s *ServerStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	requests, err := s.decoder.decodeMessage(s.requests[:0], message)
 	if err != nil {
-		s.Transport.Finish(batch, err)
+		s.Transport.Finish(flushQueue, err)
 		return
 	}
 	s.mutex.Lock()
 	if s.unansweredCount += len(requests); s.timedReadTime == 0 && len(requests) > 0 && requests[0].Kind == KindRange {
-		s.timedReadID, s.timedReadTime = s.nextID, batch.GetPollTime()-batch.GetInputDelay()
+		s.timedReadID, s.timedReadTime = s.nextID, flushQueue.GetPollTime()-flushQueue.GetInputDelay()
 	}
 	s.mutex.Unlock()
 	s.meter.recordRequests(requests)
 	for index := range requests {
 		if request := &requests[index]; request.Deadline != 0 {
-			request.Deadline += batch.GetPollTime()
+			request.Deadline += flushQueue.GetPollTime()
 		}
 	}
-	s.handler.HandleRequests(batch, s.nextID, requests)
+	s.handler.HandleRequests(flushQueue, s.nextID, requests)
 	s.nextID += uint64(len(requests))
 	clear(requests)
 	s.requests = requests
 }
 
 // HandleHalfClose implements rpc.Receiver.
-func (s *ServerStream) HandleHalfClose(batch *rpc.Batch) {
+func (s *ServerStream) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 	s.isHalfClosed.Store(true)
-	s.FlushBatch(batch)
+	s.RunFlush(flushQueue)
 }
 
 // HasSenderMoved reports whether the proxy has turned to another stream. See Request.IsHarmfulWhenLate.
@@ -161,10 +161,10 @@ func (s *ServerStream) HasSenderMoved() bool {
 }
 
 // HandleWritable implements rpc.Receiver.
-func (s *ServerStream) HandleWritable(batch *rpc.Batch) { s.FlushBatch(batch) }
+func (s *ServerStream) HandleWritable(flushQueue *rpc.FlushQueue) { s.RunFlush(flushQueue) }
 
 // HandleClose implements rpc.Receiver.
-func (s *ServerStream) HandleClose(*rpc.Batch, error) {
+func (s *ServerStream) HandleClose(*rpc.FlushQueue, error) {
 	s.meter.streamCount.Add(-1)
 	s.closeIndex()
 }

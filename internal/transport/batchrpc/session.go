@@ -33,7 +33,7 @@ type SessionEnvironment struct {
 	// SocketName and AddressName are those of wire.Registration.
 	SocketName, AddressName [16]byte
 	// Send is Channel.Send.
-	Send func(*rpc.Batch, Exchange)
+	Send func(*rpc.FlushQueue, Exchange)
 	// GenerateSecret returns a number that no other client can guess.
 	GenerateSecret func() uint64
 }
@@ -72,7 +72,7 @@ type Session struct {
 	isUnnumbered, isRegistering, isResendScheduled bool
 }
 
-// DeferredRead is a read that waits for a write. It gets FlushBatch when it may be sent, or FormRetry from FailCalls.
+// DeferredRead is a read that waits for a write. It gets RunFlush when it may be sent, or FormRetry from FailCalls.
 type DeferredRead interface {
 	rpc.Flusher
 	Exchange
@@ -86,7 +86,7 @@ type deferredRead struct {
 // WriteHandler receives the outcome of a write.
 type WriteHandler interface {
 	// HandleResponse is called exactly once, with FormMessage, FormError or FormSeparate.
-	HandleResponse(batch *rpc.Batch, response *Response)
+	HandleResponse(flushQueue *rpc.FlushQueue, response *Response)
 	// NotifyAbandoned is that of rpc.Call.
 	NotifyAbandoned(canceler rpc.Canceler)
 	// RetainOutcome precedes the FormSeparate of a numbered write. The handler must release retained.
@@ -127,7 +127,7 @@ func NewSession(environment SessionEnvironment) *Session {
 
 // StartWrite sends request, whose body must not change afterwards. It never calls HandleResponse itself.
 // A write that is abandoned before it gets its position among the others is sent only as a no-op.
-func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHandler) {
+func (s *Session) StartWrite(flushQueue *rpc.FlushQueue, request Request, handler WriteHandler) {
 	write := &Write{session: s, request: request, caller: *request.Caller, handler: handler}
 	write.request.Caller = &write.caller
 	s.mutex.Lock()
@@ -135,7 +135,7 @@ func (s *Session) StartWrite(batch *rpc.Batch, request Request, handler WriteHan
 	write.ordinal = s.settledCount.Load() + uint64(len(s.writes.getItems()))
 	s.writes.pushItem(write)
 	handler.NotifyAbandoned(write)
-	s.sendWritesLocked(batch)
+	s.sendWritesLocked(flushQueue)
 }
 
 // Cancel makes all further copies no-ops, and makes DeferRead wait for the write. It takes no lock.
@@ -170,7 +170,7 @@ func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {
 }
 
 // FailCalls cancels all writes, answers them with err, and fails the deferred reads.
-func (s *Session) FailCalls(batch *rpc.Batch, err error) {
+func (s *Session) FailCalls(flushQueue *rpc.FlushQueue, err error) {
 	var reads []Exchange
 	var handlers []WriteHandler
 	s.mutex.Lock()
@@ -187,9 +187,9 @@ func (s *Session) FailCalls(batch *rpc.Batch, err error) {
 	s.mutex.Unlock()
 	response := NewErrorResponse(err)
 	for _, handler := range handlers {
-		handler.HandleResponse(batch, &response)
+		handler.HandleResponse(flushQueue, &response)
 	}
-	failExchanges(batch, reads)
+	failExchanges(flushQueue, reads)
 }
 
 // hasAbandonedCopyLocked reports whether an unnumbered write can still take effect although its client may
@@ -201,16 +201,16 @@ func (s *Session) hasAbandonedCopyLocked() bool {
 	return s.lostCopyCount > 0 || (s.id == 0 && s.HasCanceledWrite() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
 }
 
-func (s *Session) recordLostCopyLocked(batch *rpc.Batch) {
+func (s *Session) recordLostCopyLocked(flushQueue *rpc.FlushQueue) {
 	s.lostCopyCount++
-	batch.RunAfter(unnumberedWriteLifetime, func(batch *rpc.Batch) {
+	flushQueue.RunAfter(unnumberedWriteLifetime, func(flushQueue *rpc.FlushQueue) {
 		s.mutex.Lock()
 		s.lostCopyCount--
-		s.finishUpdate(batch, nil, nil)
+		s.finishUpdate(flushQueue, nil, nil)
 	})
 }
 
-func (s *Session) sendWritesLocked(batch *rpc.Batch) {
+func (s *Session) sendWritesLocked(flushQueue *rpc.FlushQueue) {
 	if s.hasAbandonedCopyLocked() {
 		return
 	}
@@ -226,16 +226,16 @@ func (s *Session) sendWritesLocked(batch *rpc.Batch) {
 				return
 			}
 			s.isRegistering = true
-			s.environment.Send(batch, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), Registration: wire.Registration{
+			s.environment.Send(flushQueue, &registration{write: s.selectRegistrantLocked(writes[s.sentCount:]), Registration: wire.Registration{
 				SocketName: s.environment.SocketName, Secret: s.secret, HasRun: !s.lacksRuns, AddressName: s.environment.AddressName, FirstSessionID: s.firstID,
 			}})
 			return
 		}
-		s.sendCopyLocked(batch, write)
+		s.sendCopyLocked(flushQueue, write)
 	}
 }
 
-func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
+func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
 	if write.copyCount++; write.copyCount == 1 && s.id != 0 {
 		write.sessionID, write.secret, write.sequence = s.id, s.secret, s.nextSequence
 		s.nextSequence++
@@ -249,7 +249,7 @@ func (s *Session) sendCopyLocked(batch *rpc.Batch, write *Write) {
 		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
 		transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
 	}
-	s.environment.Send(batch, transmission)
+	s.environment.Send(flushQueue, transmission)
 }
 
 func (c *writeCopy) GetRequest() Request {
@@ -262,22 +262,22 @@ func (c *writeCopy) GetRequest() Request {
 
 var outcomeUnknown = NewErrorResponse(rpctypes.ErrGRPCTimeoutDueToConnectionLost)
 
-func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
+func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Response) {
 	write, s := c.write, c.write.session
 	handlers := make([]WriteHandler, 0, 1)
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID || c.number.Secret != write.secret:
 	case response.Form == FormUnknownSession && write.sessionID == 0:
-		s.environment.Send(batch, c)
+		s.environment.Send(flushQueue, c)
 	case response.Form == FormRetry && write.sessionID == 0:
-		s.recordLostCopyLocked(batch)
+		s.recordLostCopyLocked(flushQueue)
 		fallthrough
 	case response.Form == FormUnknownSession && write.copyCount > 1:
 		handlers, response = write.settleLocked(handlers, &outcomeUnknown), &outcomeUnknown
 	case response.Form == FormRetry:
 		if c.generation == s.generation {
-			s.scheduleResendLocked(batch)
+			s.scheduleResendLocked(flushQueue)
 		}
 	case response.Form == FormUnknownSession:
 		s.endRegistrationLocked(write)
@@ -288,7 +288,7 @@ func (c *writeCopy) HandleResponse(batch *rpc.Batch, response *Response) {
 		}
 		handlers, s.resendDelay = write.settleLocked(handlers, response), 0
 	}
-	s.finishUpdate(batch, handlers, response)
+	s.finishUpdate(flushQueue, handlers, response)
 }
 
 // endRegistrationLocked handles the end of the session, which apply reported for the only copy of refused. Apply then
@@ -313,7 +313,7 @@ func (w *Write) settleLocked(handlers []WriteHandler, response *Response) []Writ
 }
 
 // finishUpdate removes the settled writes, sends what is due, releases the mutex, and passes response to handlers.
-func (s *Session) finishUpdate(batch *rpc.Batch, handlers []WriteHandler, response *Response) {
+func (s *Session) finishUpdate(flushQueue *rpc.FlushQueue, handlers []WriteHandler, response *Response) {
 	removedCount := s.writes.removePrefix(func(write *Write) bool {
 		if write.retainedOutcome != nil {
 			s.retainedOutcomes.pushItem(write.retainedOutcome)
@@ -324,26 +324,26 @@ func (s *Session) finishUpdate(batch *rpc.Batch, handlers []WriteHandler, respon
 	s.sentCount = max(s.sentCount-removedCount, 0)
 	s.deferredReads.removePrefix(func(read deferredRead) bool {
 		if read.requiredCount <= settledCount {
-			batch.Defer(read.task)
+			flushQueue.Defer(read.task)
 		}
 		return read.requiredCount <= settledCount
 	})
-	s.sendWritesLocked(batch)
+	s.sendWritesLocked(flushQueue)
 	s.mutex.Unlock()
 	for _, handler := range handlers {
-		handler.HandleResponse(batch, response)
+		handler.HandleResponse(flushQueue, response)
 	}
 }
 
 // scheduleResendLocked sends all unanswered writes again, because apply refuses every write that follows a missing one.
-func (s *Session) scheduleResendLocked(batch *rpc.Batch) {
+func (s *Session) scheduleResendLocked(flushQueue *rpc.FlushQueue) {
 	s.generation++
 	s.sentCount, s.isResendScheduled = 0, true
 	s.resendDelay = min(max(2*s.resendDelay, minResendDelay), maxResendDelay)
-	batch.RunAfter(s.resendDelay, func(batch *rpc.Batch) {
+	flushQueue.RunAfter(s.resendDelay, func(flushQueue *rpc.FlushQueue) {
 		s.mutex.Lock()
 		s.isResendScheduled = false
-		s.finishUpdate(batch, nil, nil)
+		s.finishUpdate(flushQueue, nil, nil)
 	})
 }
 
@@ -369,7 +369,7 @@ func (r *registration) GetRequest() Request {
 	return Request{Kind: KindRegister, Caller: r.write.request.Caller, Body: r.Encode()}
 }
 
-func (r *registration) HandleResponse(batch *rpc.Batch, response *Response) {
+func (r *registration) HandleResponse(flushQueue *rpc.FlushQueue, response *Response) {
 	s := r.write.session
 	var handlers []WriteHandler
 	s.mutex.Lock()
@@ -382,16 +382,16 @@ func (r *registration) HandleResponse(batch *rpc.Batch, response *Response) {
 		clear(s.refusedClients)
 		s.id, _ = binary.Uvarint(response.Body)
 		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
-			batch.RunAfter(registrationInterval, func(batch *rpc.Batch) {
+			flushQueue.RunAfter(registrationInterval, func(flushQueue *rpc.FlushQueue) {
 				s.mutex.Lock()
 				s.isUnnumbered = false
-				s.finishUpdate(batch, nil, nil)
+				s.finishUpdate(flushQueue, nil, nil)
 			})
 		} else if r.HasRun {
 			s.firstID = min(cmp.Or(s.firstID, s.id), s.id)
 		}
 	default:
-		s.scheduleResendLocked(batch)
+		s.scheduleResendLocked(flushQueue)
 	}
-	s.finishUpdate(batch, handlers, response)
+	s.finishUpdate(flushQueue, handlers, response)
 }

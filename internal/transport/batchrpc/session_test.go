@@ -12,14 +12,14 @@ import (
 
 type ignoringHandler struct{ canceler rpc.Canceler }
 
-func (*ignoringHandler) HandleResponse(*rpc.Batch, *Response)    {}
-func (*ignoringHandler) RetainOutcome(*RetainedOutcome)          {}
-func (*ignoringHandler) AwaitsOutcome() bool                     { return false }
-func (h *ignoringHandler) NotifyAbandoned(canceler rpc.Canceler) { h.canceler = canceler }
+func (*ignoringHandler) HandleResponse(*rpc.FlushQueue, *Response) {}
+func (*ignoringHandler) RetainOutcome(*RetainedOutcome)            {}
+func (*ignoringHandler) AwaitsOutcome() bool                       { return false }
+func (h *ignoringHandler) NotifyAbandoned(canceler rpc.Canceler)   { h.canceler = canceler }
 
 func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 	var last Exchange
-	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, sent Exchange) { last = sent }, GenerateSecret: func() uint64 { return 1 }})
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, sent Exchange) { last = sent }, GenerateSecret: func() uint64 { return 1 }})
 	refused, valid := &Caller{ClientID: 1}, &Caller{ClientID: 2, Token: "valid"}
 	for _, caller := range []*Caller{refused, refused, refused, valid} {
 		session.StartWrite(nil, Request{Kind: KindPut, Caller: caller}, &ignoringHandler{})
@@ -32,7 +32,7 @@ func TestRefusedClientDelaysRegistrationByOneRoundTrip(t *testing.T) {
 
 func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 	var sent []Exchange
-	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return 1 }})
 	session.isUnnumbered = true
 	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
 	if sent[0].HandleResponse(nil, new(NewDroppedResponse(KindPut))); len(sent) != 2 || sent[1].GetRequest().Kind != KindPut {
@@ -42,10 +42,10 @@ func TestDroppedUnnumberedWriteIsSentAgain(t *testing.T) {
 
 func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
 	var sent []Exchange
-	var expireCopy func(*rpc.Batch)
-	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.FlushBatch }}
+	var expireCopy func(*rpc.FlushQueue)
+	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.RunFlush }}
 	session := NewSession(SessionEnvironment{
-		Send:           func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) },
+		Send:           func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) },
 		GenerateSecret: func() uint64 { return 1 },
 	})
 	session.isUnnumbered = true
@@ -63,7 +63,7 @@ func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
 
 func TestLateReplyDoesNotEndNextSessionWithSameID(t *testing.T) {
 	var sent []Exchange
-	session := NewSession(SessionEnvironment{Send: func(_ *rpc.Batch, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return uint64(len(sent) + 1) }})
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = append(sent, next) }, GenerateSecret: func() uint64 { return uint64(len(sent) + 1) }})
 	for range 2 {
 		session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
 	}

@@ -52,7 +52,7 @@ type bridgedCall struct {
 // If shutdownCtx ends, a streaming call ends with Unavailable.
 func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, description *rpc.CallDescription, transport blockingTransport) error {
 	call := &bridgedCall{CallDescription: description, ctx: ctx}
-	call.responses = rpc.NewMessageQueue(func(_ *rpc.Batch, isFull bool) { call.isFull.Store(isFull) })
+	call.responses = rpc.NewMessageQueue(func(_ *rpc.FlushQueue, isFull bool) { call.isFull.Store(isFull) })
 	if local, isLocal := transport.(*localUnaryTransport); isLocal {
 		call.rawResponse, _ = local.response.(RawResponse)
 	}
@@ -65,17 +65,17 @@ func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, descri
 	if !target.IsUnary {
 		defer context.AfterFunc(shutdownCtx, func() { call.responses.CloseQueue(rpc.ErrShuttingDown) })()
 	}
-	var batch rpc.Batch
-	receiver := target.StreamHandler(&batch, call)
-	batch.Flush()
+	var flushQueue rpc.FlushQueue
+	receiver := target.StreamHandler(&flushQueue, call)
+	flushQueue.Flush()
 	go call.forwardRequests(transport, receiver)
 	err := call.forwardResponses(transport, receiver)
 	call.responses.CloseQueue(err)
 	call.receiverMutex.Lock()
 	call.isClosed = true
-	receiver.HandleClose(&batch, err)
+	receiver.HandleClose(&flushQueue, err)
 	call.receiverMutex.Unlock()
-	batch.Flush()
+	flushQueue.Flush()
 	return err
 }
 
@@ -91,14 +91,14 @@ func (c *bridgedCall) serveUnary(handler rpc.UnaryHandler, transport blockingTra
 	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
-	batch, tasks := reactor.NewWaitingBatch()
-	handler(batch, c, request)
-	batch.Flush()
+	flushQueue, tasks := reactor.NewWaitingQueue()
+	handler(flushQueue, c, request)
+	flushQueue.Flush()
 	// This goroutine runs the task that usually completes the call, which saves starting and waking another.
 	select {
 	case task := <-tasks:
-		task.FlushBatch(batch)
-		batch.Flush()
+		task.RunFlush(flushQueue)
+		flushQueue.Flush()
 	case <-c.responses.Signal:
 	case <-c.ctx.Done():
 	}
@@ -115,7 +115,7 @@ func (c *bridgedCall) serveUnary(handler rpc.UnaryHandler, transport blockingTra
 }
 
 func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver rpc.Receiver) {
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for {
 		for c.isReceivePaused.Load() {
 			if c.resumeSignal.WaitForSignal(c.ctx) != nil {
@@ -128,14 +128,14 @@ func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver rpc.
 		switch {
 		case isClosed:
 		case err == nil:
-			receiver.HandleMessage(&batch, request)
+			receiver.HandleMessage(&flushQueue, request)
 		case errors.Is(err, io.EOF):
-			receiver.HandleHalfClose(&batch)
+			receiver.HandleHalfClose(&flushQueue)
 		default:
 			c.responses.CloseQueue(err)
 		}
 		c.receiverMutex.Unlock()
-		batch.Flush()
+		flushQueue.Flush()
 		if isClosed || err != nil {
 			return
 		}
@@ -144,7 +144,7 @@ func (c *bridgedCall) forwardRequests(transport blockingTransport, receiver rpc.
 
 // forwardResponses returns the call's status. receiver is nil for a unary call.
 func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver rpc.Receiver) error {
-	var batch rpc.Batch
+	var flushQueue rpc.FlushQueue
 	for {
 		response, err := c.responses.PopMessage(c.ctx)
 		if err == io.EOF { //nolint:errorlint // A handler's error that wraps io.EOF is a failure.
@@ -156,14 +156,14 @@ func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver rpc
 			return err
 		}
 		if receiver != nil && !c.isFull.Load() && c.needsWritable.Swap(false) {
-			receiver.HandleWritable(&batch)
-			batch.Flush()
+			receiver.HandleWritable(&flushQueue)
+			flushQueue.Flush()
 		}
 	}
 }
 
-func (c *bridgedCall) Send(batch *rpc.Batch, parts ...[]byte) {
-	c.responses.PushMessage(batch, bytes.Join(parts, nil))
+func (c *bridgedCall) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) {
+	c.responses.PushMessage(flushQueue, bytes.Join(parts, nil))
 }
 
 func (c *bridgedCall) IsWritable() bool {
@@ -184,28 +184,30 @@ func (c *bridgedCall) NotifyAbandoned(canceler rpc.Canceler) {
 	}
 }
 
-func (c *bridgedCall) Finish(_ *rpc.Batch, err error) {
+func (c *bridgedCall) Finish(_ *rpc.FlushQueue, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.canceler = nil
 	c.responses.CloseQueue(rpc.ConvertToStatus(err).Err())
 }
 
-func (c *bridgedCall) Reply(batch *rpc.Batch, message []byte) {
-	c.Send(batch, message)
-	c.Finish(batch, nil)
+func (c *bridgedCall) Reply(flushQueue *rpc.FlushQueue, message []byte) {
+	c.Send(flushQueue, message)
+	c.Finish(flushQueue, nil)
 }
 
-func (c *bridgedCall) ReplyVectored(batch *rpc.Batch, parts [][]byte) {
-	c.Send(batch, parts...)
-	c.Finish(batch, nil)
+func (c *bridgedCall) ReplyVectored(flushQueue *rpc.FlushQueue, parts [][]byte) {
+	c.Send(flushQueue, parts...)
+	c.Finish(flushQueue, nil)
 }
 
-func (c *bridgedCall) Fail(batch *rpc.Batch, err error) { c.Finish(batch, rpc.ConvertCallFailure(err)) }
+func (c *bridgedCall) Fail(flushQueue *rpc.FlushQueue, err error) {
+	c.Finish(flushQueue, rpc.ConvertCallFailure(err))
+}
 
 func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
 
-func (c *bridgedCall) SetReceivePaused(_ *rpc.Batch, isPaused bool) {
+func (c *bridgedCall) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)
 	c.resumeSignal.NotifyWaiter()
 }
@@ -217,15 +219,15 @@ func (c *bridgedCall) GetRemainingTime() (time.Duration, bool) {
 
 // ReplyInParts assembles the message, unless a RawResponse takes its parts.
 func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
-	var batch rpc.Batch
-	defer batch.Flush()
+	var flushQueue rpc.FlushQueue
+	defer flushQueue.Flush()
 	if c.rawResponse != nil {
 		err := context.Canceled
 		if c.receiverMutex.Lock(); !c.isClosed {
 			err = c.rawResponse.ReceiveParts(response)
 		}
 		c.receiverMutex.Unlock()
-		c.Finish(&batch, err)
+		c.Finish(&flushQueue, err)
 		return
 	}
 	message := make([]byte, 0, response.TotalBytes)
@@ -236,7 +238,7 @@ func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
 		}
 	}
 	if err == nil {
-		c.responses.PushMessage(&batch, message)
+		c.responses.PushMessage(&flushQueue, message)
 	}
-	c.Finish(&batch, err)
+	c.Finish(&flushQueue, err)
 }

@@ -29,7 +29,7 @@ func (c *bridgedCall) GetWritableBytes() int {
 }
 
 // SendPart assembles the message, unless the call's context comes from WithResponseParts.
-func (c *bridgedCall) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]byte) {
+func (c *bridgedCall) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
 	forwardsParts := c.ctx.Value(responsePartsKey{}) != nil
 	if forwardsParts && !c.isInsideMessage {
 		prefix, _ := rpc.EncodePartPrefix(parts, followingBytes)
@@ -37,7 +37,7 @@ func (c *bridgedCall) SendPart(batch *rpc.Batch, followingBytes int, parts ...[]
 	}
 	c.assembledMessage, c.isInsideMessage = append(c.assembledMessage, slices.Concat(parts...)...), followingBytes > 0
 	if forwardsParts || !c.isInsideMessage {
-		c.responses.PushMessage(batch, c.assembledMessage)
+		c.responses.PushMessage(flushQueue, c.assembledMessage)
 		c.assembledMessage = nil
 	}
 }

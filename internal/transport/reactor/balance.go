@@ -63,7 +63,7 @@ func (g *Group) balanceLoad(p *Poller, now time.Duration) {
 // moveSockets gives target the costliest sockets that together have at most maxShare of p's cost.
 func (p *Poller) moveSockets(target *Poller, maxShare float64) (movedShare float64) {
 	// Deferred work of earlier input must precede the socket's next input.
-	p.lowPriorityBatch.Flush()
+	p.lowPriorityQueue.Flush()
 	var candidates priorityQueue[*Socket]
 	var totalBytes int64
 	for index := range p.slots {

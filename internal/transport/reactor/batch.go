@@ -8,18 +8,18 @@ import (
 	"quorate/internal/platform/clock"
 )
 
-// Flusher is work that a Batch runs when it is flushed.
+// Flusher is work that a FlushQueue runs when it is flushed.
 type Flusher interface {
-	FlushBatch(batch *Batch)
+	RunFlush(flushQueue *FlushQueue)
 }
 
 // FlusherFunc adapts a function to Flusher.
-type FlusherFunc func(batch *Batch)
+type FlusherFunc func(flushQueue *FlushQueue)
 
-// FlushBatch calls f.
-func (f FlusherFunc) FlushBatch(batch *Batch) { f(batch) }
+// RunFlush calls f.
+func (f FlusherFunc) RunFlush(flushQueue *FlushQueue) { f(flushQueue) }
 
-// Simulation replaces the clock and the scheduler of a Batch, for a deterministic test of the code that takes both from it.
+// Simulation replaces the clock and the scheduler of a FlushQueue, for a deterministic test of the code that takes both from it.
 type Simulation struct {
 	ShardIndex int
 	ReadClock  func() time.Duration
@@ -28,21 +28,21 @@ type Simulation struct {
 }
 
 // NewBatch returns a batch that uses s.
-func (s *Simulation) NewBatch() *Batch { return &Batch{simulation: s} }
+func (s *Simulation) NewBatch() *FlushQueue { return &FlushQueue{simulation: s} }
 
-// Batch collects work so that each connection is written once for many messages.
-// The zero value is ready for use. One goroutine owns a Batch.
-type Batch struct {
+// FlushQueue collects work so that each connection is written once for many messages.
+// The zero value is ready for use. One goroutine owns a FlushQueue.
+type FlushQueue struct {
 	// IsDelayed marks a batch that is flushed late, in the expectation that other writes carry its messages.
 	// Its flush skips the connections that were written meanwhile, whatever they have queued since.
 	IsDelayed bool
 
 	flushers []Flusher
-	// states holds one pointer for each type argument of GetBatchState.
+	// states holds one pointer for each type argument of GetQueueState.
 	states []any
 	// poller is set if a Poller owns the batch.
 	poller *Poller
-	// waiter is set by NewWaitingBatch.
+	// waiter is set by NewWaitingQueue.
 	waiter chan Flusher
 	// simulation is set by Simulation.NewBatch.
 	simulation *Simulation
@@ -50,31 +50,31 @@ type Batch struct {
 	held *heldTasks
 }
 
-// NewWaitingBatch returns a batch for a goroutine that waits for one call. Its Executor passes
+// NewWaitingQueue returns a batch for a goroutine that waits for one call. Its Executor passes
 // a task through the channel if that goroutine is receiving, which saves starting another.
-func NewWaitingBatch() (*Batch, <-chan Flusher) {
+func NewWaitingQueue() (*FlushQueue, <-chan Flusher) {
 	waiter := make(chan Flusher)
-	return &Batch{waiter: waiter}, waiter
+	return &FlushQueue{waiter: waiter}, waiter
 }
 
-// GetBatchState returns the batch's one value of type State, which starts as zero and survives flushes.
+// GetQueueState returns the batch's one value of type State, which starts as zero and survives flushes.
 // A package uses a type of its own, for deferred work that it extends or for scratch memory.
-func GetBatchState[State any](batch *Batch) *State {
-	for _, state := range batch.states {
+func GetQueueState[State any](flushQueue *FlushQueue) *State {
+	for _, state := range flushQueue.states {
 		if typed, isMatch := state.(*State); isMatch {
 			return typed
 		}
 	}
 	state := new(State)
-	batch.states = append(batch.states, state)
+	flushQueue.states = append(flushQueue.states, state)
 	return state
 }
 
 // GetExecutor returns the Executor of the goroutine that owns b.
-func (b *Batch) GetExecutor() Executor { return Executor{b.poller, b.waiter, b.simulation} }
+func (b *FlushQueue) GetExecutor() Executor { return Executor{b.poller, b.waiter, b.simulation} }
 
 // GetShardIndex returns the index of b's poller in its Group, or 0, to spread state over cache lines.
-func (b *Batch) GetShardIndex() int {
+func (b *FlushQueue) GetShardIndex() int {
 	if b.simulation != nil {
 		return b.simulation.ShardIndex
 	}
@@ -86,15 +86,15 @@ func (b *Batch) GetShardIndex() int {
 
 // ShouldRefuseCall reports whether the current call should be refused to relieve a saturated
 // poller. A handler asks once, while it handles the call's input, and only for calls that may be refused.
-func (b *Batch) ShouldRefuseCall() bool {
+func (b *FlushQueue) ShouldRefuseCall() bool {
 	return b.poller != nil && b.poller.inputLimit.ShouldRefuseCall()
 }
 
 // IsOverloaded is false while ShouldRefuseCall has no effect.
-func (b *Batch) IsOverloaded() bool { return b.poller != nil && b.poller.inputLimit.IsLimiting() }
+func (b *FlushQueue) IsOverloaded() bool { return b.poller != nil && b.poller.inputLimit.IsLimiting() }
 
 // GetInputDelay returns how long the input that is being handled has waited for b's poller.
-func (b *Batch) GetInputDelay() time.Duration {
+func (b *FlushQueue) GetInputDelay() time.Duration {
 	if b.poller == nil {
 		return 0
 	}
@@ -102,7 +102,7 @@ func (b *Batch) GetInputDelay() time.Duration {
 }
 
 // ReadClock is clock.ReadMonotonic, or the clock of a Simulation.
-func (b *Batch) ReadClock() time.Duration {
+func (b *FlushQueue) ReadClock() time.Duration {
 	if b.simulation != nil {
 		return b.simulation.ReadClock()
 	}
@@ -110,12 +110,12 @@ func (b *Batch) ReadClock() time.Duration {
 }
 
 // RunAfter posts task to b's Executor with a delay.
-func (b *Batch) RunAfter(delay time.Duration, task FlusherFunc) {
+func (b *FlushQueue) RunAfter(delay time.Duration, task FlusherFunc) {
 	b.GetExecutor().PostAt(b.ReadClock()+delay, task)
 }
 
 // GetPollTime is ReadClock, but on a poller returns the start of its iteration, which is cheaper.
-func (b *Batch) GetPollTime() time.Duration {
+func (b *FlushQueue) GetPollTime() time.Duration {
 	if b.poller == nil {
 		return b.ReadClock()
 	}
@@ -124,7 +124,7 @@ func (b *Batch) GetPollTime() time.Duration {
 
 // RecordBulkWrite offsets the poller's event rate by a large response. Pacing saves a wake-up
 // per event, which is little beside the cost of such a response, and would idle its clients.
-func (b *Batch) RecordBulkWrite(byteCount int) {
+func (b *FlushQueue) RecordBulkWrite(byteCount int) {
 	const bytesPerEvent = 16 << 10
 	if b.poller != nil {
 		b.poller.eventCount -= byteCount / bytesPerEvent
@@ -132,27 +132,27 @@ func (b *Batch) RecordBulkWrite(byteCount int) {
 }
 
 // Defer schedules flusher for the next Flush. It does not remove duplicates.
-func (b *Batch) Defer(flusher Flusher) {
+func (b *FlushQueue) Defer(flusher Flusher) {
 	b.flushers = append(b.flushers, flusher)
 }
 
 // Flush runs the deferred work, including work that is deferred meanwhile. It never blocks on a socket.
-func (b *Batch) Flush() { b.flushOldest(math.MaxInt) }
+func (b *FlushQueue) Flush() { b.flushOldest(math.MaxInt) }
 
 // flushOldest is Flush for at most maxCount flushers.
-func (b *Batch) flushOldest(maxCount int) {
+func (b *FlushQueue) flushOldest(maxCount int) {
 	index := 0
 	for ; index < min(len(b.flushers), maxCount); index++ {
 		if index == 0 {
 			b.prefetchFlusher(0)
 		}
 		b.prefetchFlusher(index + 1)
-		b.flushers[index].FlushBatch(b)
+		b.flushers[index].RunFlush(b)
 	}
 	b.flushers = slices.Delete(b.flushers, 0, index)
 }
 
-func (b *Batch) prefetchFlusher(index int) {
+func (b *FlushQueue) prefetchFlusher(index int) {
 	if index < len(b.flushers) {
 		if prefetcher, canPrefetch := b.flushers[index].(FlushPrefetcher); canPrefetch {
 			prefetcher.PrefetchFlush()
@@ -196,7 +196,7 @@ func (e Executor) postTask(task postedTask) {
 		select {
 		case e.waiter <- task.Flusher:
 		default:
-			go (&Batch{flushers: []Flusher{task.Flusher}}).Flush()
+			go (&FlushQueue{flushers: []Flusher{task.Flusher}}).Flush()
 		}
 		return
 	}

@@ -14,10 +14,10 @@ type recordingFlusher struct {
 	calls    *[]string
 }
 
-func (f *recordingFlusher) FlushBatch(batch *Batch) {
+func (f *recordingFlusher) RunFlush(flushQueue *FlushQueue) {
 	*f.calls = append(*f.calls, f.name)
 	if f.followUp != nil {
-		batch.Defer(f.followUp)
+		flushQueue.Defer(f.followUp)
 	}
 }
 
@@ -41,21 +41,21 @@ func TestPacedPollerDefersOnlyLowPriorityWrites(t *testing.T) {
 	executor.PostAtLowPriority(newTask("read 1"))
 	executor.PostAtLowPriority(newTask("read 2"))
 	executor.Post(newTask("write"))
-	poller.Poll(new(Batch), 0)
+	poller.Poll(new(FlushQueue), 0)
 	requireCalls("write", "send write", "read 1", "read 2")
-	poller.lowPriorityBatch.flushOldest(1)
+	poller.lowPriorityQueue.flushOldest(1)
 	requireCalls("send read 1")
 
 	poller.isPaced = false
 	executor.PostAtLowPriority(newTask("read 3"))
-	poller.Poll(new(Batch), 0)
+	poller.Poll(new(FlushQueue), 0)
 	requireCalls("read 3", "send read 2", "send read 3")
 }
 
 type countingWriter struct{ writeCount atomic.Int64 }
 
-func (w *countingWriter) FlushBatch(*Batch) { w.WriteSocket() }
-func (w *countingWriter) WriteSocket()      { w.writeCount.Add(1) }
+func (w *countingWriter) RunFlush(*FlushQueue) { w.WriteSocket() }
+func (w *countingWriter) WriteSocket()         { w.writeCount.Add(1) }
 
 func TestOnlySocketWritesLeaveThePoller(t *testing.T) {
 	poller := newTestPoller(t)
@@ -63,15 +63,15 @@ func TestOnlySocketWritesLeaveThePoller(t *testing.T) {
 	var calls []string
 	var writer countingWriter
 	poller.slots = make([]pollerSlot, minOffloadingSocketCount)
-	poller.lowPriorityBatch.Defer(&recordingFlusher{name: "task", calls: &calls})
+	poller.lowPriorityQueue.Defer(&recordingFlusher{name: "task", calls: &calls})
 	for range 2 * maxOffloadedWrites {
-		poller.lowPriorityBatch.Defer(&writer)
+		poller.lowPriorityQueue.Defer(&writer)
 	}
 	group.offloadWrites(poller)
 	if group.waitGroup.Wait(); writer.writeCount.Load() != maxOffloadedWrites || len(calls) != 0 {
 		t.Fatalf("%d writes and the tasks %q were offloaded, expected %d writes only", writer.writeCount.Load(), calls, maxOffloadedWrites)
 	}
-	if poller.lowPriorityBatch.Flush(); writer.writeCount.Load() != 2*maxOffloadedWrites || len(calls) != 1 {
+	if poller.lowPriorityQueue.Flush(); writer.writeCount.Load() != 2*maxOffloadedWrites || len(calls) != 1 {
 		t.Fatalf("%d writes and the tasks %q ran, expected %d and one", writer.writeCount.Load(), calls, 2*maxOffloadedWrites)
 	}
 }

@@ -19,7 +19,7 @@ type heldTasks struct {
 
 // DeferUntilDrained is Defer for a task that must first see the input that has already arrived behind
 // the current one, such as the cancellation of a request. The tasks of one socket keep their order.
-func (b *Batch) DeferUntilDrained(task Flusher) {
+func (b *FlushQueue) DeferUntilDrained(task Flusher) {
 	if b.held != nil {
 		b.held.tasks = append(b.held.tasks, task)
 	} else {
@@ -28,22 +28,22 @@ func (b *Batch) DeferUntilDrained(task Flusher) {
 }
 
 // holdTasks precedes the handling of one read.
-func (s *Socket) holdTasks(batch *Batch, now time.Duration, isDrained bool) {
+func (s *Socket) holdTasks(flushQueue *FlushQueue, now time.Duration, isDrained bool) {
 	if isDrained {
 		s.lastDrainTime = now
 	} else if s.held == nil && now-s.lastDrainTime > maxFreshInputAge {
 		s.held = new(heldTasks)
 	}
-	batch.held = s.held
+	flushQueue.held = s.held
 }
 
 // releaseTasks follows the handling of one read. isLast means that no further read is certain to follow.
-func (s *Socket) releaseTasks(batch *Batch, readBytes int, isLast bool) {
-	if batch.held = nil; s.held == nil {
+func (s *Socket) releaseTasks(flushQueue *FlushQueue, readBytes int, isLast bool) {
+	if flushQueue.held = nil; s.held == nil {
 		return
 	}
 	if s.held.readBytes += readBytes; isLast || s.held.readBytes >= maxHeldInputBytes {
-		batch.flushers, s.held = append(batch.flushers, s.held.tasks...), nil
+		flushQueue.flushers, s.held = append(flushQueue.flushers, s.held.tasks...), nil
 	}
 }
 
@@ -51,6 +51,6 @@ func (s *Socket) releaseTasks(batch *Batch, readBytes int, isLast bool) {
 func (s *Socket) postHeldTasks() {
 	if held := s.held; held != nil {
 		s.held = nil
-		s.poller.Load().GetExecutor().Post(FlusherFunc(func(batch *Batch) { batch.flushers = append(batch.flushers, held.tasks...) }))
+		s.poller.Load().GetExecutor().Post(FlusherFunc(func(flushQueue *FlushQueue) { flushQueue.flushers = append(flushQueue.flushers, held.tasks...) }))
 	}
 }

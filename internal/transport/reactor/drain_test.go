@@ -8,7 +8,7 @@ import (
 
 func TestTasksOfOldInputWaitUntilSocketIsDrained(t *testing.T) {
 	var socket Socket
-	var batch Batch
+	var flushQueue FlushQueue
 	var finishedIndexes []int
 	for index, read := range []struct {
 		now           time.Duration
@@ -23,10 +23,10 @@ func TestTasksOfOldInputWaitUntilSocketIsDrained(t *testing.T) {
 		{2 * time.Second, maxReadBytes, false, 4},
 		{2 * time.Second, maxHeldInputBytes, false, 6},
 	} {
-		socket.holdTasks(&batch, read.now, read.isDrained)
-		batch.DeferUntilDrained(FlusherFunc(func(*Batch) { finishedIndexes = append(finishedIndexes, index) }))
-		socket.releaseTasks(&batch, read.byteCount, read.isDrained)
-		if batch.Flush(); len(finishedIndexes) != read.expectedCount || !slices.IsSorted(finishedIndexes) {
+		socket.holdTasks(&flushQueue, read.now, read.isDrained)
+		flushQueue.DeferUntilDrained(FlusherFunc(func(*FlushQueue) { finishedIndexes = append(finishedIndexes, index) }))
+		socket.releaseTasks(&flushQueue, read.byteCount, read.isDrained)
+		if flushQueue.Flush(); len(finishedIndexes) != read.expectedCount || !slices.IsSorted(finishedIndexes) {
 			t.Fatalf("after read %d the tasks %v have run, expected the first %d in order", index, finishedIndexes, read.expectedCount)
 		}
 	}

@@ -46,7 +46,7 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 	return g, nil
 }
 
-// GetPollers returns the pollers in the order of Batch.GetShardIndex. The caller must not modify the slice.
+// GetPollers returns the pollers in the order of FlushQueue.GetShardIndex. The caller must not modify the slice.
 func (g *Group) GetPollers() []*Poller { return g.pollers }
 
 // SelectPoller returns the poller for a new socket.
@@ -77,10 +77,10 @@ func (g *Group) runInScheduler(p *Poller) {
 	file := os.NewFile(uintptr(descriptor), "epoll")
 	defer file.Close()
 	rawConn, _ := file.SyscallConn() // It fails only for a nil file.
-	var batch Batch
+	var flushQueue FlushQueue
 	armedTime := NoDeadline
 	runIteration := func(uintptr) (isDone bool) {
-		p.Poll(&batch, 0)
+		p.Poll(&flushQueue, 0)
 		if timerTime := p.getNextTimerTime(); timerTime < armedTime {
 			armedTime = timerTime
 			_ = file.SetReadDeadline(time.Now().Add(timerTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
@@ -105,15 +105,15 @@ const (
 	// these bounds. So a burst of read responses delays neither the requests nor the responses of writes.
 	lowPriorityDivisor   = 4
 	minLowPriorityWrites = 6
-	maxLowPriorityWrites = 2 * maxTurnsPerPoll
+	maxLowPriorityWrites = 2 * maxQuantaPerPoll
 )
 
 func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	loop := threads.BindPoller(p.index)
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond), Threads: threads}
-	var batch Batch
+	var flushQueue FlushQueue
 	for timeout := NoDeadline; !g.isClosing.Load(); {
-		hasMoreWork := p.handleEvents(&batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
+		hasMoreWork := p.handleEvents(&flushQueue, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
 		if p.hasBurst() {
 			threads.SpreadLoops(p.now)
 		}
@@ -122,15 +122,15 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 		}
 		p.isPaced, p.eventCount, timeout = pacer.RecordEvents(p.now, p.eventCount), 0, 0
 		if !p.isPaced {
-			p.lowPriorityBatch.Flush()
+			p.lowPriorityQueue.Flush()
 		}
-		p.lowPriorityBatch.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityBatch.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
+		p.lowPriorityQueue.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityQueue.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
 		g.offloadWrites(p)
 		g.balanceLoad(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {
 			timeout = NoDeadline
-		} else if p.isPaced && !hasMoreWork && len(p.lowPriorityBatch.flushers) == 0 {
+		} else if p.isPaced && !hasMoreWork && len(p.lowPriorityQueue.flushers) == 0 {
 			pacer.Sleep(pacer.GetInterval(minPacedInterval))
 		}
 	}

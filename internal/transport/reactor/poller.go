@@ -1,7 +1,7 @@
 // Package reactor runs non-blocking sockets, with or without TLS, on epoll loops.
 //
 // A Poller reads its sockets and runs their callbacks, which must not block. Callbacks
-// defer their socket writes to a Batch, so that one write carries many messages.
+// defer their socket writes to a FlushQueue, so that one write carries many messages.
 package reactor
 
 import (
@@ -63,7 +63,7 @@ type Poller struct {
 	// The polling goroutine owns the remaining fields.
 	// now is iterationStartTime, or the end of a later long turn.
 	now, iterationStartTime time.Duration
-	// isPaced means that the caller of handleEvents flushes lowPriorityBatch.
+	// isPaced means that the caller of handleEvents flushes lowPriorityQueue.
 	isPaced bool
 	// eventCount is the number of socket events that the pacer has not seen.
 	eventCount int
@@ -78,8 +78,8 @@ type Poller struct {
 	freeSlotIndexes  []int32
 	spareNotified    []*Socket
 	spareTasks       []postedTask
-	// lowPriorityBatch holds the socket writes of low-priority tasks, also between iterations.
-	lowPriorityBatch Batch
+	// lowPriorityQueue holds the socket writes of low-priority tasks, also between iterations.
+	lowPriorityQueue FlushQueue
 	// readBuffer has room for a socket's unconsumed input followed by new input.
 	readBuffer       []byte
 	ciphertextBuffer []byte
@@ -105,8 +105,8 @@ func (p *Poller) GetExecutor() Executor { return Executor{poller: p} }
 
 // Poll waits up to timeout for events, runs their callbacks and flushes batch.
 // It may return early. Calls of Poll and Close must not overlap.
-func (p *Poller) Poll(batch *Batch, timeout time.Duration) {
-	if !p.prepareWait(p.handleEvents(batch, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))) {
+func (p *Poller) Poll(flushQueue *FlushQueue, timeout time.Duration) {
+	if !p.prepareWait(p.handleEvents(flushQueue, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))) {
 		p.epoll.Interrupt()
 	}
 }
@@ -114,15 +114,15 @@ func (p *Poller) Poll(batch *Batch, timeout time.Duration) {
 // Close ends the poller's sockets, runs their last callbacks and releases its descriptors.
 // Tasks that are posted afterwards never run.
 func (p *Poller) Close() {
-	var batch Batch
-	p.handleNotifications(&batch)
+	var flushQueue FlushQueue
+	p.handleNotifications(&flushQueue)
 	for _, slot := range p.slots {
 		if slot.socket != nil {
-			slot.socket.handler.HandleError(&batch, ErrClosedLocally)
+			slot.socket.handler.HandleError(&flushQueue, ErrClosedLocally)
 		}
 	}
-	p.handleNotifications(&batch)
-	batch.Flush()
+	p.handleNotifications(&flushQueue)
+	flushQueue.Flush()
 	p.mutex.Lock()
 	p.needsWake = false
 	p.mutex.Unlock()
@@ -138,8 +138,8 @@ func (p *Poller) limitTimeout(timeout time.Duration) time.Duration {
 }
 
 // handleEvents runs one iteration, and reports whether input or timers remain.
-func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWork bool) {
-	batch.poller, p.lowPriorityBatch.poller = p, p
+func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) (hasMoreWork bool) {
+	flushQueue.poller, p.lowPriorityQueue.poller = p, p
 	p.now = clock.ReadMonotonic()
 	p.iterationStartTime = p.now
 	for _, event := range events {
@@ -154,23 +154,23 @@ func (p *Poller) handleEvents(batch *Batch, events []unix.EpollEvent) (hasMoreWo
 	for len(p.timedTasks) > 0 && p.timedTasks[0].key <= int64(p.now) {
 		tasks = append(tasks, postedTask{Flusher: p.timedTasks.popEntry().value, isLowPriority: true})
 	}
-	p.runTasks(batch, tasks, false)
-	batch.Flush()
-	p.runTasks(&p.lowPriorityBatch, tasks, true)
+	p.runTasks(flushQueue, tasks, false)
+	flushQueue.Flush()
+	p.runTasks(&p.lowPriorityQueue, tasks, true)
 	if !p.isPaced {
-		p.lowPriorityBatch.Flush()
+		p.lowPriorityQueue.Flush()
 	}
 	clear(tasks)
 	p.spareTasks = tasks[:0]
 
-	p.serveReadySockets(batch)
-	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(batch)
-	p.handleNotifications(batch)
-	batch.Flush()
+	p.serveReadySockets(flushQueue)
+	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
+	p.handleNotifications(flushQueue)
+	flushQueue.Flush()
 	return hasMoreWork || len(p.readySlots) > 0
 }
 
-func (p *Poller) runTasks(batch *Batch, tasks []postedTask, isLowPriority bool) {
+func (p *Poller) runTasks(flushQueue *FlushQueue, tasks []postedTask, isLowPriority bool) {
 	taskCount := 0
 	for _, task := range tasks {
 		switch {
@@ -178,9 +178,9 @@ func (p *Poller) runTasks(batch *Batch, tasks []postedTask, isLowPriority bool) 
 		case task.dueTime > p.now:
 			p.timedTasks.pushEntry(int64(task.dueTime), task.Flusher)
 		default:
-			task.FlushBatch(batch)
+			task.RunFlush(flushQueue)
 			if taskCount++; taskCount%maxTasksPerFlush == 0 {
-				batch.Flush()
+				flushQueue.Flush()
 			}
 		}
 	}
@@ -219,7 +219,7 @@ func (p *Poller) getNextTimerTime() time.Duration {
 }
 
 // runTimers continues the scan for expired timers, and reports whether it is incomplete.
-func (p *Poller) runTimers(batch *Batch) bool {
+func (p *Poller) runTimers(flushQueue *FlushQueue) bool {
 	if p.timerScanIndex == 0 {
 		p.earliestWakeTime = NoDeadline
 	}
@@ -233,13 +233,13 @@ func (p *Poller) runTimers(batch *Batch) bool {
 			return true
 		}
 		slot.wakeTime = NoDeadline
-		slot.socket.handler.HandleTimer(batch, p.now)
+		slot.socket.handler.HandleTimer(flushQueue, p.now)
 	}
 	p.timerScanIndex, p.lastScanTime = 0, p.now
 	return false
 }
 
-func (p *Poller) handleNotifications(batch *Batch) {
+func (p *Poller) handleNotifications(flushQueue *FlushQueue) {
 	p.mutex.Lock()
 	notified := p.notified
 	p.notified = p.spareNotified
@@ -248,10 +248,10 @@ func (p *Poller) handleNotifications(batch *Batch) {
 		if socket.poller.Load() != p {
 			socket.Notify()
 		} else if err := socket.register(p); err != nil {
-			socket.handler.HandleError(batch, err)
-			socket.handler.HandleNotification(batch)
+			socket.handler.HandleError(flushQueue, err)
+			socket.handler.HandleNotification(flushQueue)
 		} else {
-			socket.handler.HandleNotification(batch)
+			socket.handler.HandleNotification(flushQueue)
 		}
 	}
 	clear(notified)

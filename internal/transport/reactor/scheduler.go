@@ -15,11 +15,11 @@ import (
 const (
 	// maxReadBytes is the most that a socket reads in one turn.
 	maxReadBytes = 128 << 10
-	// turnCostBytes is the amount of input that costs as much CPU as the system calls of a turn.
-	turnCostBytes = 512
-	// maxTurnsPerPoll and maxBytesPerPoll bound the work between two flushes.
-	maxTurnsPerPoll = 64
-	maxBytesPerPoll = 2 * maxReadBytes
+	// quantumCostBytes is the amount of input that costs as much CPU as the system calls of a turn.
+	quantumCostBytes = 512
+	// maxQuantaPerPoll and maxBytesPerPoll bound the work between two flushes.
+	maxQuantaPerPoll = 64
+	maxBytesPerPoll  = 2 * maxReadBytes
 	// A socket with read priority may read priorityReadFactor times as much, so that its responses share the socket writes.
 	priorityReadFactor = 8
 	// Input that has waited for minPauseDuration, as in a paused process, can hold a request and its cancellation.
@@ -72,14 +72,14 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 		}
 		p.readySlots.pushEntry(startTime, slotIndex)
 		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
-		p.virtualTime += max(turnCostBytes/int64(len(p.readySlots)), 1)
+		p.virtualTime += max(quantumCostBytes/int64(len(p.readySlots)), 1)
 	}
 	slot.readyEvents |= events
 }
 
-func (p *Poller) serveReadySockets(batch *Batch) {
+func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 	var burstEndTime time.Duration
-	for turnCount, totalBytes := 0, 0; len(p.readySlots) > 0 && turnCount < maxTurnsPerPoll && totalBytes < maxBytesPerPoll; turnCount++ {
+	for quantumCount, totalBytes := 0, 0; len(p.readySlots) > 0 && quantumCount < maxQuantaPerPoll && totalBytes < maxBytesPerPoll; quantumCount++ {
 		if p.hasBurst() {
 			now := clock.ReadMonotonic()
 			if burstEndTime = cmp.Or(burstEndTime, now+maxBurstPollDuration); now > burstEndTime {
@@ -97,17 +97,17 @@ func (p *Poller) serveReadySockets(batch *Batch) {
 		slot := &p.slots[next.value]
 		if socket := slot.socket; socket != nil {
 			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
-			byteCount, remainingEvents := p.runTurn(batch, slot)
+			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			if p.eventCount++; !socket.HasReadPriority {
 				p.recordTurnBytes(byteCount)
 			}
-			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getTurnCost(byteCount, len(p.readySlots))
+			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getQuantumCost(byteCount, len(p.readySlots))
 			if remainingEvents&unix.EPOLLIN == 0 {
 				slot.readyTime = p.now
 			}
 			slot.markedBytes -= int32(byteCount)
-			slot.costBytes += int64(turnCostBytes + byteCount)
+			slot.costBytes += int64(quantumCostBytes + byteCount)
 		}
 		if slot.socket == nil {
 			slot.readyEvents = 0
@@ -129,21 +129,21 @@ func (s *Socket) getPollCost(byteCount int) int {
 	return byteCount
 }
 
-// getTurnCost gives a socket with read priority at least as many turns as the other ready sockets together, up to turnCostBytes of them.
-func (s *Socket) getTurnCost(byteCount, otherReadyCount int) int64 {
+// getQuantumCost gives a socket with read priority at least as many turns as the other ready sockets together, up to quantumCostBytes of them.
+func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 	if s.HasReadPriority {
-		return int64(max(turnCostBytes/(otherReadyCount+1), 1))
+		return int64(max(quantumCostBytes/(otherReadyCount+1), 1))
 	}
-	return int64(turnCostBytes + byteCount)
+	return int64(quantumCostBytes + byteCount)
 }
 
-func (p *Poller) runTurn(batch *Batch, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
+func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
 	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
 	slot.drainTime = 0
 	for remainingEvents = slot.readyEvents; ; {
 		var readBytes int
-		readBytes, remainingEvents = slot.socket.handleEvents(p, batch, remainingEvents)
+		readBytes, remainingEvents = slot.socket.handleEvents(p, flushQueue, remainingEvents)
 		if byteCount += readBytes; remainingEvents == 0 {
 			slot.drainTime = p.now
 		} else {

@@ -27,14 +27,14 @@ var ErrClosedLocally = errors.New("closed by this process")
 // Handler is the protocol of a Socket. Only the socket's poller calls it, so calls never overlap.
 type Handler interface {
 	// HandleInput receives plaintext, which is valid during the call. The next input starts with rest.
-	HandleInput(batch *Batch, input []byte) (rest []byte, err error)
+	HandleInput(flushQueue *FlushQueue, input []byte) (rest []byte, err error)
 	// HandleWritable follows SetInterest. It reports whether it has more to write to a socket that is not full.
 	HandleWritable() (hasMoreWork bool)
 	// HandleNotification follows Notify and a move to another poller. It must schedule the timer again.
-	HandleNotification(batch *Batch)
-	HandleTimer(batch *Batch, now time.Duration)
+	HandleNotification(flushQueue *FlushQueue)
+	HandleTimer(flushQueue *FlushQueue, now time.Duration)
 	// HandleError reports the end of the input or an error of HandleInput. It must call Unregister.
-	HandleError(batch *Batch, err error)
+	HandleError(flushQueue *FlushQueue, err error)
 }
 
 // Socket is a Stream that a Poller reads.
@@ -166,30 +166,30 @@ func (s *Socket) controlEpollLocked(operation int) error {
 }
 
 // handleEvents runs one turn, and returns the events that epoll will not report again.
-func (s *Socket) handleEvents(p *Poller, batch *Batch, events uint32) (byteCount int, remainingEvents uint32) {
+func (s *Socket) handleEvents(p *Poller, flushQueue *FlushQueue, events uint32) (byteCount int, remainingEvents uint32) {
 	if events&unix.EPOLLOUT != 0 && s.handler.HandleWritable() {
 		byteCount, remainingEvents = maxReadBytes, unix.EPOLLOUT
 	}
 	// When reading resumes, epoll_ctl reports the waiting input again.
 	if events&(s.interest.Load()&readEvents|unix.EPOLLHUP|unix.EPOLLERR) == 0 {
-		s.releaseTasks(batch, 0, true)
+		s.releaseTasks(flushQueue, 0, true)
 		return byteCount, remainingEvents
 	}
 	s.prefetchReadState()
 	offset := copy(p.readBuffer, s.unconsumed.GetBytes())
 	readBytes, isDrained, err := s.ReadAvailable(p.readBuffer[offset:offset+maxReadBytes], p.ciphertextBuffer)
-	if s.holdTasks(batch, p.now, isDrained); readBytes > 0 {
+	if s.holdTasks(flushQueue, p.now, isDrained); readBytes > 0 {
 		p.inputLimit.StartInput(p.now, p.inputDelay, readBytes)
-		rest, inputErr := s.handler.HandleInput(batch, p.readBuffer[:offset+readBytes])
+		rest, inputErr := s.handler.HandleInput(flushQueue, p.readBuffer[:offset+readBytes])
 		s.unconsumed.ClearBytes()
 		s.unconsumed.AppendBytes(rest)
 		if inputErr != nil {
 			err = inputErr
 		}
 	}
-	if s.releaseTasks(batch, readBytes, isDrained); err != nil {
+	if s.releaseTasks(flushQueue, readBytes, isDrained); err != nil {
 		s.unconsumed.ClearBytes()
-		s.handler.HandleError(batch, err)
+		s.handler.HandleError(flushQueue, err)
 	} else if !isDrained || events&hangUpEvents != 0 {
 		// After a short read only an end of file can remain, and epoll reported it if it preceded the event.
 		remainingEvents |= events &^ unix.EPOLLOUT

@@ -33,20 +33,20 @@ func buildInput(offset, byteCount int) []byte {
 }
 
 // HandleInput consumes records of ten bytes.
-func (h *recordingHandler) HandleInput(batch *Batch, input []byte) ([]byte, error) {
+func (h *recordingHandler) HandleInput(flushQueue *FlushQueue, input []byte) ([]byte, error) {
 	if !bytes.Equal(input, buildInput(h.byteCount, len(input))) {
 		h.t.Errorf("input at offset %d differs from what was sent", h.byteCount)
 	}
 	consumedBytes := len(input) / 10 * 10
-	h.byteCount, h.shardIndex = h.byteCount+consumedBytes, batch.GetShardIndex()
+	h.byteCount, h.shardIndex = h.byteCount+consumedBytes, flushQueue.GetShardIndex()
 	return input[consumedBytes:], nil
 }
 
-func (*recordingHandler) HandleWritable() bool              { return false }
-func (*recordingHandler) HandleNotification(*Batch)         {}
-func (*recordingHandler) HandleTimer(*Batch, time.Duration) {}
+func (*recordingHandler) HandleWritable() bool                   { return false }
+func (*recordingHandler) HandleNotification(*FlushQueue)         {}
+func (*recordingHandler) HandleTimer(*FlushQueue, time.Duration) {}
 
-func (h *recordingHandler) HandleError(_ *Batch, err error) {
+func (h *recordingHandler) HandleError(_ *FlushQueue, err error) {
 	h.err = err
 	h.socket.Unregister()
 	h.socket.Close()
@@ -67,7 +67,7 @@ func connectHandler(t *testing.T, poller *Poller) *recordingHandler {
 	handler := &recordingHandler{t: t, remote: sockets[1], socket: Socket{IsMovable: true}}
 	testutil.RequireNoError(t, handler.socket.Attach(&Conn{Conn: sockets[0]}, poller, handler))
 	handler.socket.Notify()
-	poller.Poll(new(Batch), 0)
+	poller.Poll(new(FlushQueue), 0)
 	return handler
 }
 
@@ -83,16 +83,16 @@ func TestLightSocketOvertakesBackloggedOnes(t *testing.T) {
 		heavy.sendInput(0, heavyBytes)
 	}
 	for slices.ContainsFunc(heavyHandlers, func(heavy *recordingHandler) bool { return heavy.byteCount == 0 }) {
-		poller.Poll(new(Batch), 0)
+		poller.Poll(new(FlushQueue), 0)
 	}
 	for index := range 10 {
 		light.sendInput(10*index, 10)
-		if poller.Poll(new(Batch), 0); light.byteCount != 10*(index+1) {
+		if poller.Poll(new(FlushQueue), 0); light.byteCount != 10*(index+1) {
 			t.Fatalf("request %d of the light socket waits behind %d ready sockets", index, len(poller.readySlots))
 		}
 	}
 	for range heavyCount {
-		poller.Poll(new(Batch), 0)
+		poller.Poll(new(FlushQueue), 0)
 	}
 	for index, heavy := range heavyHandlers {
 		if heavy.byteCount != heavyBytes {
@@ -105,17 +105,17 @@ func TestSmallRequestOvertakesBurst(t *testing.T) {
 	poller := newTestPoller(t)
 	light := connectHandler(t, poller)
 	var burstHandlers []*recordingHandler
-	for range 3 * maxTurnsPerPoll {
+	for range 3 * maxQuantaPerPoll {
 		burstHandlers = append(burstHandlers, connectHandler(t, poller))
 	}
 	for _, handler := range burstHandlers {
 		handler.sendInput(0, 4000)
 	}
 	for burstHandlers[10].byteCount == 0 {
-		poller.Poll(new(Batch), 0)
+		poller.Poll(new(FlushQueue), 0)
 	}
 	light.sendInput(0, 10)
-	if poller.Poll(new(Batch), 0); light.byteCount != 10 {
+	if poller.Poll(new(FlushQueue), 0); light.byteCount != 10 {
 		t.Fatalf("the small request waits behind %d ready sockets", len(poller.readySlots))
 	}
 }
@@ -125,7 +125,7 @@ func TestEndOfInputFollowsInputOfTheSameEvent(t *testing.T) {
 	handler := connectHandler(t, poller)
 	handler.sendInput(0, 10)
 	testutil.RequireNoError(t, handler.remote.Close())
-	if poller.Poll(new(Batch), 0); handler.byteCount != 10 || !errors.Is(handler.err, io.EOF) {
+	if poller.Poll(new(FlushQueue), 0); handler.byteCount != 10 || !errors.Is(handler.err, io.EOF) {
 		t.Fatalf("handler received %d bytes and the error %v, expected 10 and io.EOF", handler.byteCount, handler.err)
 	}
 }
@@ -141,7 +141,7 @@ func TestBusyPollerGivesSocketsToIdleOne(t *testing.T) {
 			handler.sendInput(1004*intervalIndex, 1004)
 		}
 		for _, poller := range []*Poller{busy, idle, idle} {
-			poller.Poll(new(Batch), 0)
+			poller.Poll(new(FlushQueue), 0)
 		}
 		if intervalIndex < 2 {
 			busy.iterationStartTime = time.Duration(intervalIndex) * balanceInterval

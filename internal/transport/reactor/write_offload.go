@@ -18,12 +18,12 @@ type SocketWriter interface {
 
 // offloadWrites runs on p. At most one goroutine of the group writes at a time.
 func (g *Group) offloadWrites(p *Poller) {
-	batch := &p.lowPriorityBatch
-	if len(batch.flushers) < minOffloadedWrites || len(p.slots)-len(p.freeSlotIndexes) < minOffloadingSocketCount || len(g.pollers) == 1 || g.isOffloading.Swap(true) {
+	flushQueue := &p.lowPriorityQueue
+	if len(flushQueue.flushers) < minOffloadedWrites || len(p.slots)-len(p.freeSlotIndexes) < minOffloadingSocketCount || len(g.pollers) == 1 || g.isOffloading.Swap(true) {
 		return
 	}
 	writers := make([]SocketWriter, 0, maxOffloadedWrites)
-	batch.flushers = slices.DeleteFunc(batch.flushers, func(flusher Flusher) bool {
+	flushQueue.flushers = slices.DeleteFunc(flushQueue.flushers, func(flusher Flusher) bool {
 		writer, isWriter := flusher.(SocketWriter)
 		if isWriter = isWriter && len(writers) < maxOffloadedWrites; isWriter {
 			writers = append(writers, writer)

@@ -8,7 +8,7 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
-func TestDelayedBatchSkipsOnlyWrittenConnections(t *testing.T) {
+func TestDelayedQueueSkipsOnlyWrittenConnections(t *testing.T) {
 	server := startTestServer(t, listener.Options{})
 	_, responses := openTestStream(server.dialNative(t, ClientOptions{}), NewMethod("/test/Stream"))
 	sender := receiveValue(t, server.streams).stream
@@ -18,7 +18,7 @@ func TestDelayedBatchSkipsOnlyWrittenConnections(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		requireBytes(t, message, []byte(expected))
 	}
-	first, second := &Batch{IsDelayed: true}, &Batch{IsDelayed: true}
+	first, second := &FlushQueue{IsDelayed: true}, &FlushQueue{IsDelayed: true}
 
 	sender.Send(first, []byte("a"))
 	sender.Send(second, []byte("b"))
@@ -28,7 +28,7 @@ func TestDelayedBatchSkipsOnlyWrittenConnections(t *testing.T) {
 	second.Flush()
 
 	sender.Send(first, []byte("c"))
-	runBatch(func(batch *Batch) { sender.Send(batch, []byte("d")) })
+	runBatch(func(flushQueue *FlushQueue) { sender.Send(flushQueue, []byte("d")) })
 	requireMessage("c")
 	requireMessage("d")
 	sender.Send(second, []byte("e"))

@@ -109,27 +109,27 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 }
 
 // Call starts a unary call. It copies request.
-func (c *ClientConn) Call(batch *Batch, method *Method, request []byte, handler ResponseHandler) {
+func (c *ClientConn) Call(flushQueue *FlushQueue, method *Method, request []byte, handler ResponseHandler) {
 	s := c.connection.newStream()
 	s.responseHandler, s.isUnary = handler, true
 	staged := stageLargeMessage(request)
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
-	if c.connection.openStreamLocked(batch, s, method) {
+	if c.connection.openStreamLocked(flushQueue, s, method) {
 		s.appendMessageLocked(staged, request)
-		c.connection.closeSendLocked(batch, s)
+		c.connection.closeSendLocked(flushQueue, s)
 	}
 }
 
 // OpenStream starts a streaming call. It also suits a unary call that may have to be canceled.
 // If the call cannot be started, receiver.HandleClose reports why.
-func (c *ClientConn) OpenStream(batch *Batch, method *Method, receiver Receiver) ClientStream {
+func (c *ClientConn) OpenStream(flushQueue *FlushQueue, method *Method, receiver Receiver) ClientStream {
 	s := c.connection.newStream()
 	s.receiver = receiver
 	s.dataReceiver, _ = receiver.(DataReceiver)
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
-	c.connection.openStreamLocked(batch, s, method)
+	c.connection.openStreamLocked(flushQueue, s, method)
 	return s
 }
 
@@ -140,17 +140,17 @@ func (c *ClientConn) CallAndWait(ctx context.Context, method *Method, request []
 		method = method.WithTimeout(time.Until(deadline)) //nolint:forbidigo // The deadline has a monotonic reading.
 	}
 	receiver := &waitingReceiver{done: make(chan struct{})}
-	var batch Batch
-	s := c.OpenStream(&batch, method, receiver)
-	s.Send(&batch, request)
-	s.CloseSend(&batch)
-	batch.Flush()
+	var flushQueue FlushQueue
+	s := c.OpenStream(&flushQueue, method, receiver)
+	s.Send(&flushQueue, request)
+	s.CloseSend(&flushQueue)
+	flushQueue.Flush()
 	select {
 	case <-receiver.done:
 		return receiver.response, receiver.err
 	case <-ctx.Done():
-		s.Cancel(&batch)
-		batch.Flush()
+		s.Cancel(&flushQueue)
+		flushQueue.Flush()
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 }
@@ -162,16 +162,16 @@ type waitingReceiver struct {
 	err          error
 }
 
-func (r *waitingReceiver) HandleMessage(_ *Batch, message []byte) {
+func (r *waitingReceiver) HandleMessage(_ *FlushQueue, message []byte) {
 	r.response = bytes.Clone(message)
 	r.messageCount++
 }
 
-func (r *waitingReceiver) HandleHalfClose(*Batch) {}
+func (r *waitingReceiver) HandleHalfClose(*FlushQueue) {}
 
-func (r *waitingReceiver) HandleWritable(*Batch) {}
+func (r *waitingReceiver) HandleWritable(*FlushQueue) {}
 
-func (r *waitingReceiver) HandleClose(_ *Batch, err error) {
+func (r *waitingReceiver) HandleClose(_ *FlushQueue, err error) {
 	if err == nil && r.messageCount == 0 {
 		err = errMissingResponse
 	} else if err == nil && r.messageCount > 1 {
@@ -207,19 +207,19 @@ func (c *ClientConn) Abort() {
 func (c *ClientConn) Done() <-chan struct{} { return c.connection.done }
 
 // CloseSend implements ClientStream.
-func (s *stream) CloseSend(batch *Batch) {
+func (s *stream) CloseSend(flushQueue *FlushQueue) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	if !s.isSendClosed {
-		s.connection.closeSendLocked(batch, s)
+		s.connection.closeSendLocked(flushQueue, s)
 	}
 }
 
 // Cancel implements ClientStream.
-func (s *stream) Cancel(batch *Batch) { s.abortStream(batch, errCanceled) }
+func (s *stream) Cancel(flushQueue *FlushQueue) { s.abortStream(flushQueue, errCanceled) }
 
 // openStreamLocked sends the request headers, or schedules the failure of s and returns false.
-func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Method) bool {
+func (c *clientConnection) openStreamLocked(flushQueue *FlushQueue, s *stream, method *Method) bool {
 	var err error
 	if c.isDraining || c.closeError != nil {
 		err = ErrNotProcessed
@@ -245,6 +245,6 @@ func (c *clientConnection) openStreamLocked(batch *Batch, s *stream, method *Met
 		c.requestEncoder.limitTableSize(c.peerHeaderTableBytes)
 	}
 	c.appendHeadersLocked(s.id, c.requestEncoder.encodeHeaders(method), 0)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	return true
 }

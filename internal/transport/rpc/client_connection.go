@@ -87,7 +87,7 @@ func (h *responseHeaders) getStatusError() error {
 	return status.Error(codes.Code(code), decodeStatusMessage(h.statusMessage))
 }
 
-func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
+func (c *clientConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
 	parsed := parseResponseHeaders(headers)
 	c.mutex.Lock()
 	s, err := c.findStreamLocked(streamID)
@@ -105,54 +105,54 @@ func (c *clientConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 		err = errMalformedStream
 	}
 	if err != nil {
-		c.abortStreamLocked(batch, s, err)
+		c.abortStreamLocked(flushQueue, s, err)
 	}
 	if err != nil || !endsStream {
 		c.mutex.Unlock()
 		return nil
 	}
 	if isRequestIncomplete := !s.isSendClosed || s.pending.GetLength() > 0; isRequestIncomplete {
-		c.sendResetLocked(batch, streamID, h2.ErrCodeNo)
+		c.sendResetLocked(flushQueue, streamID, h2.ErrCodeNo)
 	}
-	c.unlinkStreamLocked(batch, s)
+	c.unlinkStreamLocked(flushQueue, s)
 	c.mutex.Unlock()
-	s.deliverStatus(batch, parsed.getStatusError())
+	s.deliverStatus(flushQueue, parsed.getStatusError())
 	return nil
 }
 
 // deliverStatus runs the last callback of an unlinked stream that ended with trailers.
-func (s *stream) deliverStatus(batch *Batch, err error) {
+func (s *stream) deliverStatus(flushQueue *FlushQueue, err error) {
 	if err == nil && s.input.GetLength() > 0 && !s.hasCompleteInput() {
 		err = errTruncatedMessage
 	}
 	if !s.isUnary {
 		s.releaseInput()
-		s.receiver.HandleClose(batch, err)
+		s.receiver.HandleClose(flushQueue, err)
 		return
 	}
 	var response []byte
 	if err == nil && s.hasCompleteInput() {
-		response, err = s.decodeMessage(batch, s.input.GetBytes())
+		response, err = s.decodeMessage(flushQueue, s.input.GetBytes())
 	} else if err == nil {
 		err = errMissingResponse
 	}
-	s.responseHandler.HandleResponse(batch, response, err)
+	s.responseHandler.HandleResponse(flushQueue, response, err)
 	s.releaseInput()
 	s.recycleStream()
 }
 
-func (c *clientConnection) handleEndOfData(batch *Batch, s *stream, _ []byte) {
-	s.abortStream(batch, errMissingTrailers)
+func (c *clientConnection) handleEndOfData(flushQueue *FlushQueue, s *stream, _ []byte) {
+	s.abortStream(flushQueue, errMissingTrailers)
 }
 
-func (c *clientConnection) handleGoAway(batch *Batch, lastStreamID uint32) {
+func (c *clientConnection) handleGoAway(flushQueue *FlushQueue, lastStreamID uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stopAcceptingCallsLocked()
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	for s := range c.streams.IterateStreams() {
 		if s.id > lastStreamID {
-			c.removeStreamLocked(batch, s, ErrNotProcessed)
+			c.removeStreamLocked(flushQueue, s, ErrNotProcessed)
 		}
 	}
 }

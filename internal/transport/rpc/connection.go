@@ -31,18 +31,18 @@ type connectionLimits struct {
 // connectionRole is the behavior in which a server's and a client's connection differ.
 // Only the poller calls these methods, and without the connection's mutex.
 type connectionRole interface {
-	handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error
+	handleHeaders(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) error
 	// handleEndOfData is called when a DATA frame ends the peer's half of a stream.
 	// message is a unary call's message with its prefix, or nil.
-	handleEndOfData(batch *Batch, s *stream, message []byte)
-	handleGoAway(batch *Batch, lastStreamID uint32)
+	handleEndOfData(flushQueue *FlushQueue, s *stream, message []byte)
+	handleGoAway(flushQueue *FlushQueue, lastStreamID uint32)
 	handleClose(err error)
 }
 
 // connection is one HTTP/2 connection of a server or a client.
 //
 // Its poller reads it and runs all its callbacks. Any goroutine may append frames to
-// output under mutex; the goroutine that flushes the Batch writes them to the socket.
+// output under mutex; the goroutine that flushes the FlushQueue writes them to the socket.
 // Methods whose name ends in Locked require mutex.
 type connection struct {
 	socket reactor.Socket
@@ -109,14 +109,14 @@ func (c *connection) requestCloseLocked(err error) {
 }
 
 // HandleNotification does the work that other goroutines, or code that holds mutex, left for the poller.
-func (c *connection) HandleNotification(batch *Batch) {
+func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	c.mutex.Lock()
 	if isNew := c.lastInputTime == 0; isNew {
 		c.lastInputTime = c.socket.GetPollTime()
-		c.scheduleFlushLocked(batch)
+		c.scheduleFlushLocked(flushQueue)
 	}
 	if c.isShutdownRequested && !c.isDraining {
-		c.startServerShutdownLocked(batch)
+		c.startServerShutdownLocked(flushQueue)
 	}
 	c.isNotified = false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
@@ -125,18 +125,18 @@ func (c *connection) HandleNotification(batch *Batch) {
 	c.mutex.Unlock()
 
 	for _, s := range endedStreams {
-		s.deliverClose(batch)
+		s.deliverClose(flushQueue)
 	}
 	if closeError != nil {
-		c.HandleError(batch, closeError)
+		c.HandleError(flushQueue, closeError)
 		return
 	}
-	c.deliverMove(batch)
-	c.deliverWritable(batch)
+	c.deliverMove(flushQueue)
+	c.deliverWritable(flushQueue)
 }
 
 // HandleError releases the socket and ends all streams. Only the poller calls it.
-func (c *connection) HandleError(batch *Batch, err error) {
+func (c *connection) HandleError(flushQueue *FlushQueue, err error) {
 	c.mutex.Lock()
 	if c.isClosed {
 		c.mutex.Unlock()
@@ -149,7 +149,7 @@ func (c *connection) HandleError(batch *Batch, err error) {
 	c.isClosed, c.isDraining, c.closeError = true, true, err
 	streamError := status.Errorf(codes.Unavailable, "rpc: connection closed: %v", err)
 	for s := range c.streams.IterateStreams() {
-		c.removeStreamLocked(batch, s, streamError)
+		c.removeStreamLocked(flushQueue, s, streamError)
 	}
 	c.output.ClearBytes()
 	c.chargeOutputLocked()

@@ -22,32 +22,32 @@ type readerState struct {
 }
 
 // HandleInput implements reactor.Handler.
-func (c *connection) HandleInput(batch *Batch, input []byte) (rest []byte, err error) {
+func (c *connection) HandleInput(flushQueue *FlushQueue, input []byte) (rest []byte, err error) {
 	c.lastInputTime = c.socket.GetPollTime()
-	headers := reactor.GetBatchState[http2.HeaderList](batch)
-	defer c.finishRefusals(batch)
+	headers := reactor.GetQueueState[http2.HeaderList](flushQueue)
+	defer c.finishRefusals(flushQueue)
 	return c.reader.ReadFrames(input, func(f http2.Frame) error {
 		switch f.Kind {
 		case h2.FrameData:
-			return c.handleDataFrame(batch, f)
+			return c.handleDataFrame(flushQueue, f)
 		case h2.FrameHeaders, h2.FrameContinuation:
-			return c.handleHeadersFrame(batch, f, headers)
+			return c.handleHeadersFrame(flushQueue, f, headers)
 		default:
-			return c.handleControlFrame(batch, f)
+			return c.handleControlFrame(flushQueue, f)
 		}
 	})
 }
 
-func (c *connection) handleHeadersFrame(batch *Batch, f http2.Frame, headers *http2.HeaderList) error {
+func (c *connection) handleHeadersFrame(flushQueue *FlushQueue, f http2.Frame, headers *http2.HeaderList) error {
 	if isComplete, err := c.reader.DecodeHeaders(f, headers); err != nil {
 		return err
 	} else if !isComplete {
 		return c.countControlFrame()
 	}
-	return c.role.handleHeaders(batch, f.StreamID, headers, c.reader.EndsStream)
+	return c.role.handleHeaders(flushQueue, f.StreamID, headers, c.reader.EndsStream)
 }
 
-func (c *connection) handleDataFrame(batch *Batch, f http2.Frame) error {
+func (c *connection) handleDataFrame(flushQueue *FlushQueue, f http2.Frame) error {
 	data, err := f.GetContent()
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (c *connection) handleDataFrame(batch *Batch, f http2.Frame) error {
 	endsStream := f.Flags.Has(h2.FlagDataEndStream)
 	if c.unacknowledgedBytes += len(f.Payload); c.unacknowledgedBytes >= connectionWindowBytes/2 {
 		c.mutex.Lock()
-		c.sendWindowUpdateLocked(batch, 0, c.unacknowledgedBytes)
+		c.sendWindowUpdateLocked(flushQueue, 0, c.unacknowledgedBytes)
 		c.mutex.Unlock()
 		c.unacknowledgedBytes = 0
 	}
@@ -65,13 +65,13 @@ func (c *connection) handleDataFrame(batch *Batch, f http2.Frame) error {
 	}
 	c.mutex.Lock()
 	s, err := c.findStreamLocked(f.StreamID)
-	isAccepted := s != nil && c.acceptDataLocked(batch, s, len(f.Payload), len(data), endsStream)
+	isAccepted := s != nil && c.acceptDataLocked(flushQueue, s, len(f.Payload), len(data), endsStream)
 	c.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	if isAccepted {
-		s.receiveData(batch, data, endsStream)
+		s.receiveData(flushQueue, data, endsStream)
 	}
 	if len(data) == 0 && (!endsStream || !isAccepted) {
 		return c.countControlFrame()

@@ -24,7 +24,7 @@ const (
 	lingerTimeout = time.Second
 )
 
-func (c *connection) handlePingLocked(batch *Batch, payload []byte) {
+func (c *connection) handlePingLocked(flushQueue *FlushQueue, payload []byte) {
 	if c.heldProbeTime != 0 {
 		c.acknowledgeProbeLocked()
 	} else if c.server != nil && string(payload) == bandwidthProbePayload {
@@ -36,7 +36,7 @@ func (c *connection) handlePingLocked(batch *Batch, payload []byte) {
 		c.bytesSinceProbeAck = 0
 	}
 	c.output.AppendPing(h2.FlagPingAck, string(payload))
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 }
 
 // piggybackProbeAckLocked adds a held ACK that is due to output that is about to be written.
@@ -73,7 +73,7 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	return wakeTime
 }
 
-func (c *connection) HandleTimer(batch *Batch, now time.Duration) {
+func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.lingerDeadline != 0 && now >= c.lingerDeadline {
@@ -98,13 +98,13 @@ func (c *connection) HandleTimer(batch *Batch, now time.Duration) {
 				deadline, err = deadline+cancellationDelay, errCallTimedOut
 			}
 			if deadline <= now {
-				c.abortStreamLocked(batch, s, err)
+				c.abortStreamLocked(flushQueue, s, err)
 			} else {
 				c.earliestDeadline = min(c.earliestDeadline, deadline)
 			}
 		}
 	}
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 }
 

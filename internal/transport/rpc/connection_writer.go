@@ -43,10 +43,10 @@ type writerState struct {
 	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
 	isSocketFull bool
 	isReadPaused bool
-	// scheduledBatch is the batch in which a flush was last scheduled.
-	scheduledBatch *Batch
-	// delayedBatch is the first delayed batch that has added to output.
-	delayedBatch *Batch
+	// scheduledQueue is the batch in which a flush was last scheduled.
+	scheduledQueue *FlushQueue
+	// delayedQueue is the first delayed batch that has added to output.
+	delayedQueue *FlushQueue
 
 	sendWindowBytes       int
 	peerStreamWindowBytes int
@@ -126,29 +126,29 @@ func (c *connection) drainBlockedStreamsLocked() {
 }
 
 // scheduleFlushLocked registers the connection in batch. A nil batch means that a write is in progress.
-func (c *connection) scheduleFlushLocked(batch *Batch) {
+func (c *connection) scheduleFlushLocked(flushQueue *FlushQueue) {
 	switch {
-	case batch == nil:
-	case batch.IsDelayed:
-		if c.delayedBatch == nil {
-			c.delayedBatch = batch
-			batch.Defer((*delayedFlush)(c))
+	case flushQueue == nil:
+	case flushQueue.IsDelayed:
+		if c.delayedQueue == nil {
+			c.delayedQueue = flushQueue
+			flushQueue.Defer((*delayedFlush)(c))
 		}
-	case c.scheduledBatch != batch:
-		c.scheduledBatch = batch
-		batch.Defer(c)
+	case c.scheduledQueue != flushQueue:
+		c.scheduledQueue = flushQueue
+		flushQueue.Defer(c)
 	}
 }
 
-// delayedFlush is a connection in a delayed Batch.
+// delayedFlush is a connection in a delayed FlushQueue.
 type delayedFlush connection
 
-// FlushBatch writes the queued frames, unless those of batch have been written.
-func (d *delayedFlush) FlushBatch(batch *Batch) {
+// RunFlush writes the queued frames, unless those of batch have been written.
+func (d *delayedFlush) RunFlush(flushQueue *FlushQueue) {
 	c := (*connection)(d)
 	c.mutex.Lock()
-	if c.delayedBatch == batch {
-		c.delayedBatch = nil
+	if c.delayedQueue == flushQueue {
+		c.delayedQueue = nil
 		c.socket.PrefetchWriteState()
 		c.writeOutputLocked()
 	}
@@ -161,13 +161,13 @@ func (c *connection) PrefetchFlush() { c.socket.PrefetchWriteState() }
 // PrefetchFlush leaves out the TLS state, because most delayed flushes write nothing.
 func (d *delayedFlush) PrefetchFlush() { cacheline.PrefetchValue(d) }
 
-// FlushBatch implements Flusher.
-func (c *connection) FlushBatch(*Batch) { c.WriteSocket() }
+// RunFlush implements Flusher.
+func (c *connection) RunFlush(*FlushQueue) { c.WriteSocket() }
 
 // WriteSocket implements reactor.SocketWriter. It writes the queued frames, whichever batch they were queued with.
 func (c *connection) WriteSocket() {
 	c.mutex.Lock()
-	c.scheduledBatch = nil
+	c.scheduledQueue = nil
 	c.writeOutputLocked()
 	c.mutex.Unlock()
 }
@@ -207,7 +207,7 @@ func (c *connection) writeOutputLocked() {
 		}
 		if isNewOutput {
 			c.piggybackProbeAckLocked()
-			c.unsent, c.delayedBatch = c.output.TakeBytes(), nil
+			c.unsent, c.delayedQueue = c.output.TakeBytes(), nil
 			c.unsentBytes = c.unsent.GetLength()
 		}
 		c.mutex.Unlock()
@@ -261,7 +261,7 @@ func (c *connection) hasOutputRoomLocked() bool {
 }
 
 // deliverWritable calls the waiting receivers in order, for as long as output has room.
-func (c *connection) deliverWritable(batch *Batch) {
+func (c *connection) deliverWritable(flushQueue *FlushQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for remainingCount := len(c.writableWaiters); remainingCount > 0 && len(c.writableWaiters) > 0 && c.writableWaiters[0].hasOutputRoomLocked(); remainingCount-- {
@@ -274,7 +274,7 @@ func (c *connection) deliverWritable(batch *Batch) {
 		}
 		s.needsWritable = false
 		c.mutex.Unlock()
-		s.receiver.HandleWritable(batch)
+		s.receiver.HandleWritable(flushQueue)
 		c.mutex.Lock()
 	}
 }

@@ -30,14 +30,14 @@ func (c *connection) countControlFrame() error {
 	return nil
 }
 
-func (c *connection) handleControlFrame(batch *Batch, f http2.Frame) error {
+func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) error {
 	if f.Kind != h2.FrameWindowUpdate || f.GetUint31() < minUsefulWindowIncrement {
 		if err := c.countControlFrame(); err != nil {
 			return err
 		}
 	}
 	if f.Kind == h2.FrameGoAway {
-		c.role.handleGoAway(batch, f.GetUint31())
+		c.role.handleGoAway(flushQueue, f.GetUint31())
 		return nil
 	}
 	c.mutex.Lock()
@@ -47,15 +47,15 @@ func (c *connection) handleControlFrame(batch *Batch, f http2.Frame) error {
 	}
 	switch {
 	case f.Kind == h2.FrameSettings && !f.Flags.Has(h2.FlagSettingsAck):
-		return c.applySettingsLocked(batch, f)
+		return c.applySettingsLocked(flushQueue, f)
 	case f.Kind == h2.FramePing && !f.Flags.Has(h2.FlagPingAck):
-		c.handlePingLocked(batch, f.Payload)
+		c.handlePingLocked(flushQueue, f.Payload)
 	case f.Kind == h2.FrameWindowUpdate:
-		return c.applyWindowUpdateLocked(batch, f.StreamID, int(f.GetUint31()))
+		return c.applyWindowUpdateLocked(flushQueue, f.StreamID, int(f.GetUint31()))
 	case f.Kind == h2.FrameRSTStream:
 		s, err := c.findStreamLocked(f.StreamID)
 		if s != nil {
-			c.removeStreamLocked(batch, s, c.convertResetCode(s, h2.ErrCode(binary.BigEndian.Uint32(f.Payload))))
+			c.removeStreamLocked(flushQueue, s, c.convertResetCode(s, h2.ErrCode(binary.BigEndian.Uint32(f.Payload))))
 		}
 		return err
 	}
@@ -81,7 +81,7 @@ func (c *connection) convertResetCode(s *stream, resetCode h2.ErrCode) error {
 	return status.Errorf(code, "stream terminated by RST_STREAM with error code: %v", resetCode)
 }
 
-func (c *connection) applySettingsLocked(batch *Batch, f http2.Frame) error {
+func (c *connection) applySettingsLocked(flushQueue *FlushQueue, f http2.Frame) error {
 	oldWindowBytes := c.peerStreamWindowBytes
 	for setting := range f.IterateSettings {
 		if err, isInvalid := setting.Valid().(h2.ConnectionError); isInvalid { //nolint:errorlint // It is never wrapped.
@@ -101,7 +101,7 @@ func (c *connection) applySettingsLocked(batch *Batch, f http2.Frame) error {
 		}
 	}
 	c.output.AppendSettings(h2.FlagSettingsAck)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	if delta := c.peerStreamWindowBytes - oldWindowBytes; delta != 0 {
 		// The work is proportional to the stream count, so it is charged to the rate limit.
 		c.controlFrameCount += c.streams.Count / 16
@@ -115,7 +115,7 @@ func (c *connection) applySettingsLocked(batch *Batch, f http2.Frame) error {
 	return nil
 }
 
-func (c *connection) applyWindowUpdateLocked(batch *Batch, streamID uint32, increment int) error {
+func (c *connection) applyWindowUpdateLocked(flushQueue *FlushQueue, streamID uint32, increment int) error {
 	if increment == 0 {
 		return http2.NewProtocolError(h2.ErrCodeProtocol, "WINDOW_UPDATE has increment 0")
 	}
@@ -129,13 +129,13 @@ func (c *connection) applyWindowUpdateLocked(batch *Batch, streamID uint32, incr
 			return err
 		}
 		if s.sendWindowBytes += increment; s.sendWindowBytes > http2.MaxWindowBytes {
-			c.resetStreamLocked(batch, s, h2.ErrCodeFlowControl, errFlowControl)
+			c.resetStreamLocked(flushQueue, s, h2.ErrCodeFlowControl, errFlowControl)
 			return nil
 		}
 		c.enqueueBlockedStreamLocked(s)
 	}
 	if len(c.blockedStreamIDs) > 0 {
-		c.scheduleFlushLocked(batch)
+		c.scheduleFlushLocked(flushQueue)
 	}
 	return nil
 }
@@ -148,12 +148,12 @@ func (c *connection) appendPrefaceLocked(roleSetting h2.Setting) {
 	c.output.AppendWindowUpdate(0, connectionWindowBytes-http2.DefaultWindowBytes)
 }
 
-func (c *connection) sendWindowUpdateLocked(batch *Batch, streamID uint32, increment int) {
+func (c *connection) sendWindowUpdateLocked(flushQueue *FlushQueue, streamID uint32, increment int) {
 	c.output.AppendWindowUpdate(streamID, increment)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 }
 
-func (c *connection) sendResetLocked(batch *Batch, streamID uint32, code h2.ErrCode) {
+func (c *connection) sendResetLocked(flushQueue *FlushQueue, streamID uint32, code h2.ErrCode) {
 	c.output.AppendReset(streamID, code)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 }

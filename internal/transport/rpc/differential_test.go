@@ -161,11 +161,11 @@ func TestStreamsAgreeWithGRPCGo(t *testing.T) {
 		testutil.RequireNoError(t, receiveValue(t, receiveValue(t, server.streams).closeErrors))
 
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{StreamWindowBytes: 1}), NewMethod("/test/Stream"))
-		runBatch(func(batch *Batch) {
+		runBatch(func(flushQueue *FlushQueue) {
 			for _, size := range boundarySizes {
-				stream.Send(batch, makePayload(size))
+				stream.Send(flushQueue, makePayload(size))
 			}
-			stream.CloseSend(batch)
+			stream.CloseSend(flushQueue)
 		})
 		for _, size := range boundarySizes {
 			response, err := responses.PopMessage(newTestContext(t))
@@ -198,7 +198,7 @@ func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 		request := encodeSize(messageCount)
 		for range streamCount {
 			nativeStream, responses := openTestStream(nativeConn, NewMethod("/test/Flood"))
-			runBatch(func(batch *Batch) { nativeStream.Send(batch, request) })
+			runBatch(func(flushQueue *FlushQueue) { nativeStream.Send(flushQueue, request) })
 			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.PopMessage(ctx) }) })
 
 			stream, err := grpcGoConn.NewStream(ctx, bidirectionalStream, "/test/Flood")

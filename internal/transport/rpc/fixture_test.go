@@ -74,24 +74,26 @@ func formatMetadata(info CallInfo) string {
 func newTestService() *testService {
 	service := &testService{router: NewRouter(), heldCalls: make(chan Call, 1024), streams: make(chan *echoReceiver, 1024)}
 	router := service.router
-	router.HandleUnary("/test/Echo", func(batch *Batch, call Call, request []byte) { call.Reply(batch, request) })
-	router.HandleUnary("/test/AsyncEcho", func(_ *Batch, call Call, request []byte) {
+	router.HandleUnary("/test/Echo", func(flushQueue *FlushQueue, call Call, request []byte) { call.Reply(flushQueue, request) })
+	router.HandleUnary("/test/AsyncEcho", func(_ *FlushQueue, call Call, request []byte) {
 		response := bytes.Clone(request)
-		go runBatch(func(batch *Batch) { call.Reply(batch, response) })
+		go runBatch(func(flushQueue *FlushQueue) { call.Reply(flushQueue, response) })
 	})
-	router.HandleUnary("/test/Generate", func(batch *Batch, call Call, request []byte) {
+	router.HandleUnary("/test/Generate", func(flushQueue *FlushQueue, call Call, request []byte) {
 		service.replyCount.Add(1)
-		call.Reply(batch, make([]byte, binary.BigEndian.Uint32(request)))
+		call.Reply(flushQueue, make([]byte, binary.BigEndian.Uint32(request)))
 	})
-	router.HandleUnary("/test/Fail", func(batch *Batch, call Call, request []byte) {
-		call.Fail(batch, status.Error(codes.NotFound, string(request)))
+	router.HandleUnary("/test/Fail", func(flushQueue *FlushQueue, call Call, request []byte) {
+		call.Fail(flushQueue, status.Error(codes.NotFound, string(request)))
 	})
-	router.HandleUnary("/test/FailWithDetails", func(batch *Batch, call Call, request []byte) {
-		call.Fail(batch, makeDetailedError(string(request)))
+	router.HandleUnary("/test/FailWithDetails", func(flushQueue *FlushQueue, call Call, request []byte) {
+		call.Fail(flushQueue, makeDetailedError(string(request)))
 	})
-	router.HandleUnary("/test/Metadata", func(batch *Batch, call Call, _ []byte) { call.Reply(batch, []byte(formatMetadata(call))) })
-	router.HandleUnary("/test/Hold", func(_ *Batch, call Call, _ []byte) { service.heldCalls <- call })
-	router.HandleStream("/test/Stream", func(_ *Batch, stream ServerStream) Receiver {
+	router.HandleUnary("/test/Metadata", func(flushQueue *FlushQueue, call Call, _ []byte) {
+		call.Reply(flushQueue, []byte(formatMetadata(call)))
+	})
+	router.HandleUnary("/test/Hold", func(_ *FlushQueue, call Call, _ []byte) { service.heldCalls <- call })
+	router.HandleStream("/test/Stream", func(_ *FlushQueue, stream ServerStream) Receiver {
 		receiver := &echoReceiver{stream: stream, closeErrors: make(chan error, 1)}
 		select {
 		case service.streams <- receiver:
@@ -99,16 +101,16 @@ func newTestService() *testService {
 		}
 		return receiver
 	})
-	router.HandleStream("/test/Flood", func(_ *Batch, stream ServerStream) Receiver {
+	router.HandleStream("/test/Flood", func(_ *FlushQueue, stream ServerStream) Receiver {
 		return &floodReceiver{stream: stream, service: service}
 	})
 	return service
 }
 
-func runBatch(operation func(batch *Batch)) {
-	var batch Batch
-	operation(&batch)
-	batch.Flush()
+func runBatch(operation func(flushQueue *FlushQueue)) {
+	var flushQueue FlushQueue
+	operation(&flushQueue)
+	flushQueue.Flush()
 }
 
 // echoReceiver returns each message in two parts, and ends with OK after the client's last.
@@ -117,12 +119,12 @@ type echoReceiver struct {
 	closeErrors chan error
 }
 
-func (r *echoReceiver) HandleMessage(batch *Batch, message []byte) {
-	r.stream.Send(batch, message[:len(message)/2], message[len(message)/2:])
+func (r *echoReceiver) HandleMessage(flushQueue *FlushQueue, message []byte) {
+	r.stream.Send(flushQueue, message[:len(message)/2], message[len(message)/2:])
 }
-func (r *echoReceiver) HandleHalfClose(batch *Batch)    { r.stream.Finish(batch, nil) }
-func (r *echoReceiver) HandleWritable(*Batch)           {}
-func (r *echoReceiver) HandleClose(_ *Batch, err error) { r.closeErrors <- err }
+func (r *echoReceiver) HandleHalfClose(flushQueue *FlushQueue) { r.stream.Finish(flushQueue, nil) }
+func (r *echoReceiver) HandleWritable(*FlushQueue)             {}
+func (r *echoReceiver) HandleClose(_ *FlushQueue, err error)   { r.closeErrors <- err }
 
 const floodMessageBytes = 1000
 
@@ -135,26 +137,26 @@ type floodReceiver struct {
 	sentCount, messageCount uint32
 }
 
-func (r *floodReceiver) HandleMessage(batch *Batch, message []byte) {
+func (r *floodReceiver) HandleMessage(flushQueue *FlushQueue, message []byte) {
 	r.mutex.Lock()
 	r.messageCount = binary.BigEndian.Uint32(message)
 	r.mutex.Unlock()
-	r.HandleWritable(batch)
+	r.HandleWritable(flushQueue)
 }
 
-func (r *floodReceiver) HandleWritable(batch *Batch) {
+func (r *floodReceiver) HandleWritable(flushQueue *FlushQueue) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for ; r.sentCount < r.messageCount && r.stream.IsWritable(); r.sentCount++ {
-		r.stream.Send(batch, encodeSize(int(r.sentCount)), make([]byte, floodMessageBytes-4))
+		r.stream.Send(flushQueue, encodeSize(int(r.sentCount)), make([]byte, floodMessageBytes-4))
 		r.service.floodedBytes.Add(floodMessageBytes)
 	}
 	if r.sentCount == r.messageCount {
-		r.stream.Finish(batch, nil)
+		r.stream.Finish(flushQueue, nil)
 	}
 }
-func (r *floodReceiver) HandleHalfClose(*Batch)    {}
-func (r *floodReceiver) HandleClose(*Batch, error) {}
+func (r *floodReceiver) HandleHalfClose(*FlushQueue)    {}
+func (r *floodReceiver) HandleClose(*FlushQueue, error) {}
 
 // getTestTLSConfigs returns a server's and a client's configuration for 127.0.0.1.
 var getTestTLSConfigs = sync.OnceValues(func() (*tls.Config, *tls.Config) {
@@ -241,8 +243,8 @@ type callResult struct {
 
 func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResult {
 	results := make(chan callResult, 1)
-	runBatch(func(batch *Batch) {
-		conn.Call(batch, method, request, responseHandlerFunc(func(_ *Batch, response []byte, err error) {
+	runBatch(func(flushQueue *FlushQueue) {
+		conn.Call(flushQueue, method, request, responseHandlerFunc(func(_ *FlushQueue, response []byte, err error) {
 			results <- callResult{bytes.Clone(response), err}
 		}))
 	})
@@ -252,22 +254,22 @@ func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResu
 // queueReceiver lets a test read a client stream with blocking calls.
 type queueReceiver struct{ *MessageQueue }
 
-func (r queueReceiver) HandleMessage(batch *Batch, message []byte) {
-	r.PushMessage(batch, bytes.Clone(message))
+func (r queueReceiver) HandleMessage(flushQueue *FlushQueue, message []byte) {
+	r.PushMessage(flushQueue, bytes.Clone(message))
 }
-func (r queueReceiver) HandleHalfClose(*Batch)          {}
-func (r queueReceiver) HandleWritable(*Batch)           {}
-func (r queueReceiver) HandleClose(_ *Batch, err error) { r.CloseQueue(err) }
+func (r queueReceiver) HandleHalfClose(*FlushQueue)          {}
+func (r queueReceiver) HandleWritable(*FlushQueue)           {}
+func (r queueReceiver) HandleClose(_ *FlushQueue, err error) { r.CloseQueue(err) }
 
 // openTestStream returns a stream that pauses while its unread messages fill the queue.
 func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, responses *MessageQueue) {
 	opened := make(chan struct{})
 	defer close(opened)
-	responses = NewMessageQueue(func(batch *Batch, isFull bool) {
+	responses = NewMessageQueue(func(flushQueue *FlushQueue, isFull bool) {
 		<-opened
-		stream.SetReceivePaused(batch, isFull)
+		stream.SetReceivePaused(flushQueue, isFull)
 	})
-	runBatch(func(batch *Batch) { stream = conn.OpenStream(batch, method, queueReceiver{responses}) })
+	runBatch(func(flushQueue *FlushQueue) { stream = conn.OpenStream(flushQueue, method, queueReceiver{responses}) })
 	return stream, responses
 }
 
@@ -299,8 +301,8 @@ func requireBytes(t testing.TB, actual, expected []byte) {
 }
 
 // responseHandlerFunc adapts a function to a ResponseHandler.
-type responseHandlerFunc func(batch *Batch, response []byte, err error)
+type responseHandlerFunc func(flushQueue *FlushQueue, response []byte, err error)
 
-func (f responseHandlerFunc) HandleResponse(batch *Batch, response []byte, err error) {
-	f(batch, response, err)
+func (f responseHandlerFunc) HandleResponse(flushQueue *FlushQueue, response []byte, err error) {
+	f(flushQueue, response, err)
 }

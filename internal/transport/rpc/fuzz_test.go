@@ -24,15 +24,15 @@ func parseFuzzInput(t *testing.T, c FuzzConnection, poller *reactor.Poller, remo
 		_ = remote.Close()
 		outputs <- output
 	}()
-	var batch Batch
-	poller.Poll(&batch, 0)
+	var flushQueue FlushQueue
+	poller.Poll(&flushQueue, 0)
 	var rest []byte
 	var err error
 	for chunk := range slices.Chunk(slices.Concat(encodeFrame(h2.FrameSettings, 0, 0, nil), input), int(chunkBytes)+1) {
-		if rest, err = c.HandleInput(&batch, slices.Concat(rest, chunk)); err != nil {
-			c.HandleError(&batch, err)
+		if rest, err = c.HandleInput(&flushQueue, slices.Concat(rest, chunk)); err != nil {
+			c.HandleError(&flushQueue, err)
 		}
-		if poller.Poll(&batch, 0); c.IsClosed() {
+		if poller.Poll(&flushQueue, 0); c.IsClosed() {
 			break
 		}
 	}
@@ -88,9 +88,9 @@ func FuzzClientInput(f *testing.F) {
 		completionCount := 0
 		// A second HandleClose panics, because it closes done again.
 		receiver, done := NewWaitingReceiver()
-		runBatch(func(batch *Batch) {
-			conn.Call(batch, NewMethod("/test/Echo"), make([]byte, http2.DefaultWindowBytes), responseHandlerFunc(func(*Batch, []byte, error) { completionCount++ }))
-			conn.OpenStream(batch, NewMethod("/test/Stream"), receiver)
+		runBatch(func(flushQueue *FlushQueue) {
+			conn.Call(flushQueue, NewMethod("/test/Echo"), make([]byte, http2.DefaultWindowBytes), responseHandlerFunc(func(*FlushQueue, []byte, error) { completionCount++ }))
+			conn.OpenStream(flushQueue, NewMethod("/test/Stream"), receiver)
 		})
 		parseFuzzInput(t, conn.GetFuzzConnection(), poller, sockets[1], input, chunkBytes)
 		if receiveValue(t, done); completionCount != 1 {

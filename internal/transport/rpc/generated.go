@@ -25,11 +25,11 @@ type generatedStream struct {
 	// Without acceptsManyRequests the handler never reads a second request, which would stay in memory.
 	acceptsManyRequests, hasRequest bool
 	// batch belongs to the handler's sending goroutine.
-	batch Batch
+	flushQueue FlushQueue
 }
 
 func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHandler, acceptsManyRequests bool) StreamHandler {
-	return func(_ *Batch, stream ServerStream) Receiver {
+	return func(_ *FlushQueue, stream ServerStream) Receiver {
 		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
 		adapter.acceptsManyRequests = acceptsManyRequests
 		adapter.ctx, adapter.cancel = newCallContext(stream)
@@ -39,9 +39,9 @@ func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHa
 				adapter.memory = memory
 				return handler(implementation, adapter)
 			})
-			var batch Batch
-			stream.Finish(&batch, err)
-			batch.Flush()
+			var flushQueue FlushQueue
+			stream.Finish(&flushQueue, err)
+			flushQueue.Flush()
 		}()
 		return adapter
 	}
@@ -64,20 +64,20 @@ func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 	}
 }
 
-func (g *generatedStream) HandleMessage(batch *Batch, message []byte) {
+func (g *generatedStream) HandleMessage(flushQueue *FlushQueue, message []byte) {
 	if g.hasRequest && !g.acceptsManyRequests {
-		g.stream.Finish(batch, ErrExtraRequest)
+		g.stream.Finish(flushQueue, ErrExtraRequest)
 		return
 	}
 	g.hasRequest = true
-	g.requests.PushMessage(batch, bytes.Clone(message))
+	g.requests.PushMessage(flushQueue, bytes.Clone(message))
 }
 
-func (g *generatedStream) HandleHalfClose(*Batch) { g.requests.CloseQueue(nil) }
+func (g *generatedStream) HandleHalfClose(*FlushQueue) { g.requests.CloseQueue(nil) }
 
-func (g *generatedStream) HandleWritable(*Batch) { g.writableSignal.NotifyWaiter() }
+func (g *generatedStream) HandleWritable(*FlushQueue) { g.writableSignal.NotifyWaiter() }
 
-func (g *generatedStream) HandleClose(*Batch, error) { g.cancel() }
+func (g *generatedStream) HandleClose(*FlushQueue, error) { g.cancel() }
 
 func (g *generatedStream) Context() context.Context { return g.ctx }
 
@@ -105,8 +105,8 @@ func (g *generatedStream) SendMsg(message any) error {
 	if err := g.ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
 	}
-	g.stream.Send(&g.batch, encoded)
-	g.batch.Flush()
+	g.stream.Send(&g.flushQueue, encoded)
+	g.flushQueue.Flush()
 	return nil
 }
 

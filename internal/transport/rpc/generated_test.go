@@ -117,10 +117,10 @@ func TestLocalConnPassesCallInfo(t *testing.T) {
 
 func TestRawHandlerPrecedesGeneratedAndUnknownHandlers(t *testing.T) {
 	router := NewRouter()
-	router.HandleUnary(testpb.TestService_UnaryCall_FullMethodName, func(batch *Batch, call Call, _ []byte) { call.Reply(batch, []byte("raw")) })
+	router.HandleUnary(testpb.TestService_UnaryCall_FullMethodName, func(flushQueue *FlushQueue, call Call, _ []byte) { call.Reply(flushQueue, []byte("raw")) })
 	testpb.RegisterTestServiceServer(router, &generatedService{})
 	router.HandleUnknown(func(string) StreamHandler {
-		return func(_ *Batch, stream ServerStream) Receiver {
+		return func(_ *FlushQueue, stream ServerStream) Receiver {
 			return &echoReceiver{stream: stream, closeErrors: make(chan error, 1)}
 		}
 	})

@@ -46,7 +46,7 @@ func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
 		results := startCall(conn, NewMethod("/test/Hold").WithTimeout(300*time.Millisecond), nil)
 		requireCode(t, receiveValue(t, results).err, codes.DeadlineExceeded)
 		for len(server.heldCalls) > 0 {
-			runBatch(func(batch *Batch) { (<-server.heldCalls).Reply(batch, []byte("late")) })
+			runBatch(func(flushQueue *FlushQueue) { (<-server.heldCalls).Reply(flushQueue, []byte("late")) })
 		}
 		response, err := conn.CallAndWait(newTestContext(t), NewMethod("/test/Echo"), []byte("next"))
 		testutil.RequireNoError(t, err)
@@ -71,7 +71,7 @@ func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
 		if err := receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrNotProcessed) {
 			t.Fatalf("call after GOAWAY returned %v, expected ErrNotProcessed", err)
 		}
-		runBatch(func(batch *Batch) { heldCall.Reply(batch, makePayload(2<<20)) })
+		runBatch(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, makePayload(2<<20)) })
 		result := receiveValue(t, results)
 		testutil.RequireNoError(t, result.err)
 		requireBytes(t, result.response, makePayload(2<<20))
@@ -92,7 +92,7 @@ func TestShutdownTimeoutClosesConnections(t *testing.T) {
 		if requireCode(t, err, codes.Unavailable); errors.Is(err, ErrNotProcessed) {
 			t.Fatal("a started call was reported as not processed")
 		}
-		runBatch(func(batch *Batch) { heldCall.Reply(batch, nil) })
+		runBatch(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, nil) })
 	})
 }
 
@@ -165,7 +165,7 @@ func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
 	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrCanceled, ErrDeadlineExceeded} {
 			results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
-			runBatch(func(batch *Batch) { receiveValue(t, server.heldCalls).Fail(batch, cause) })
+			runBatch(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).Fail(flushQueue, cause) })
 			requireCode(t, receiveValue(t, results).err, codes.Unavailable)
 		}
 	})
@@ -193,16 +193,16 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	conn, err := Dial(newTestContext(t), startTestServer(t, listener.Options{}).address, ClientOptions{Poller: poller})
 	testutil.RequireNoError(t, err)
-	var batch Batch
+	var flushQueue FlushQueue
 	var isCompleted bool
 	var callErr error
-	handler := responseHandlerFunc(func(_ *Batch, _ []byte, err error) { isCompleted, callErr = true, err })
+	handler := responseHandlerFunc(func(_ *FlushQueue, _ []byte, err error) { isCompleted, callErr = true, err })
 	method, request := NewMethod("/test/Echo", "token", "value").WithTimeout(testTimeout), makePayload(100)
 	allocationCount := testing.AllocsPerRun(500, func() {
 		isCompleted = false
-		conn.Call(&batch, method, request, handler)
-		for batch.Flush(); !isCompleted; {
-			poller.Poll(&batch, time.Second)
+		conn.Call(&flushQueue, method, request, handler)
+		for flushQueue.Flush(); !isCompleted; {
+			poller.Poll(&flushQueue, time.Second)
 		}
 		testutil.RequireNoError(t, callErr)
 	})
@@ -210,7 +210,7 @@ func TestOwnPollerRunsCallbacksWithoutAllocation(t *testing.T) {
 	if allocationCount > 0 && !isRaceBuild() {
 		t.Errorf("client and server allocate %v times per call, expected 0", allocationCount)
 	}
-	conn.Call(&batch, NewMethod("/test/Echo"), nil, handler)
+	conn.Call(&flushQueue, NewMethod("/test/Echo"), nil, handler)
 	poller.Close()
 	requireCode(t, callErr, codes.Unavailable)
 }
@@ -247,7 +247,7 @@ func TestStalledStreamBoundsSenderAndSparesOtherCalls(t *testing.T) {
 	server := startTestServer(t, listener.Options{})
 	conn := server.dialNative(t, ClientOptions{StreamWindowBytes: 64 << 10})
 	stream, _ := openTestStream(conn, NewMethod("/test/Flood"))
-	runBatch(func(batch *Batch) { stream.Send(batch, encodeSize(1<<20)) })
+	runBatch(func(flushQueue *FlushQueue) { stream.Send(flushQueue, encodeSize(1<<20)) })
 	testutil.WaitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= MessageQueueLimitBytes })
 	for range 100 {
 		testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), makePayload(1000))).err)

@@ -55,7 +55,7 @@ func EncodePartPrefix(parts [][]byte, followingBytes int) (prefix [messageHeader
 }
 
 // SendPart implements ServerStream.
-func (s *stream) SendPart(batch *Batch, followingBytes int, parts ...[]byte) {
+func (s *stream) SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[]byte) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -74,5 +74,5 @@ func (s *stream) SendPart(batch *Batch, followingBytes int, parts ...[]byte) {
 	s.isInsideMessage = followingBytes > 0
 	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 }

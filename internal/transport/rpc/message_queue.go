@@ -40,7 +40,7 @@ type MessageQueue struct {
 	// Signal is notified when the queue changes.
 	Signal WakeSignal
 	// handleFullChange is called with mutex held, so that its calls keep their order.
-	handleFullChange func(batch *Batch, isFull bool)
+	handleFullChange func(flushQueue *FlushQueue, isFull bool)
 
 	mutex     sync.Mutex
 	messages  [][]byte
@@ -51,26 +51,26 @@ type MessageQueue struct {
 }
 
 // NewMessageQueue returns an empty queue that calls handleFullChange when its producer must pause or resume.
-func NewMessageQueue(handleFullChange func(batch *Batch, isFull bool)) *MessageQueue {
+func NewMessageQueue(handleFullChange func(flushQueue *FlushQueue, isFull bool)) *MessageQueue {
 	return &MessageQueue{Signal: NewWakeSignal(), handleFullChange: handleFullChange}
 }
 
 // PushMessage takes ownership of message. It does nothing after CloseQueue.
-func (q *MessageQueue) PushMessage(batch *Batch, message []byte) {
+func (q *MessageQueue) PushMessage(flushQueue *FlushQueue, message []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.endError == nil {
 		q.messages = append(q.messages, message)
-		q.addBytes(batch, messageHeaderBytes+len(message))
+		q.addBytes(flushQueue, messageHeaderBytes+len(message))
 		q.Signal.NotifyWaiter()
 	}
 }
 
-func (q *MessageQueue) addBytes(batch *Batch, delta int) {
+func (q *MessageQueue) addBytes(flushQueue *FlushQueue, delta int) {
 	q.byteCount += delta
 	if isFull := q.byteCount >= messageQueueLimitBytes; isFull != q.isFull {
 		q.isFull = isFull
-		q.handleFullChange(batch, isFull)
+		q.handleFullChange(flushQueue, isFull)
 	}
 }
 
@@ -89,15 +89,15 @@ func (q *MessageQueue) CloseQueue(err error) {
 
 // PopMessage waits for the next message.
 func (q *MessageQueue) PopMessage(ctx context.Context) ([]byte, error) {
-	var batch Batch
-	defer batch.Flush()
+	var flushQueue FlushQueue
+	defer flushQueue.Flush()
 	for {
 		q.mutex.Lock()
 		if len(q.messages) > 0 {
 			message := q.messages[0]
 			q.messages[0] = nil
 			q.messages = q.messages[1:]
-			q.addBytes(&batch, -messageHeaderBytes-len(message))
+			q.addBytes(&flushQueue, -messageHeaderBytes-len(message))
 			q.mutex.Unlock()
 			return message, nil
 		}

@@ -3,15 +3,15 @@ package rpc
 // MoveReceiver is a Receiver that keeps its state on the poller of its connection.
 type MoveReceiver interface {
 	// HandleMove runs on the poller that has taken over the connection.
-	HandleMove(batch *Batch)
+	HandleMove(flushQueue *FlushQueue)
 }
 
 // deliverMove does nothing unless batch belongs to another poller than at the last call.
-func (c *connection) deliverMove(batch *Batch) {
-	if c.pollerIndex == int32(batch.GetShardIndex()) {
+func (c *connection) deliverMove(flushQueue *FlushQueue) {
+	if c.pollerIndex == int32(flushQueue.GetShardIndex()) {
 		return
 	}
-	c.pollerIndex = int32(batch.GetShardIndex())
+	c.pollerIndex = int32(flushQueue.GetShardIndex())
 	var receivers []MoveReceiver
 	c.mutex.Lock()
 	for s := range c.streams.IterateStreams() {
@@ -21,6 +21,6 @@ func (c *connection) deliverMove(batch *Batch) {
 	}
 	c.mutex.Unlock()
 	for _, receiver := range receivers {
-		receiver.HandleMove(batch)
+		receiver.HandleMove(flushQueue)
 	}
 }

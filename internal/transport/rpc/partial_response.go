@@ -20,18 +20,18 @@ type PartialResponse struct {
 func (s *stream) ReplyInParts(response PartialResponse) {
 	ctx, cancel := context.WithTimeout(context.Background(), response.Timeout)
 	defer cancel()
-	var batch Batch
-	defer batch.Flush()
+	var flushQueue FlushQueue
+	defer flushQueue.Flush()
 	c, drainSignal := s.connection, NewWakeSignal()
 	remainingBytes := messageHeaderBytes + response.TotalBytes
 	writePart := func(part []byte) {
 		remainingBytes -= len(part)
-		s.queuePart(&batch, part, drainSignal)
+		s.queuePart(&flushQueue, part, drainSignal)
 	}
 	writePart(binary.BigEndian.AppendUint32([]byte{0}, uint32(response.TotalBytes)))
 	var err error
 	for err == nil && remainingBytes > 0 {
-		batch.Flush()
+		flushQueue.Flush()
 		if err = s.waitUntilDrained(ctx, drainSignal); err == nil {
 			err = response.WritePart(writePart)
 		}
@@ -40,15 +40,15 @@ func (s *stream) ReplyInParts(response PartialResponse) {
 	defer c.mutex.Unlock()
 	if remainingBytes > 0 && !s.isRemoved {
 		// Trailers cannot follow an incomplete message.
-		c.resetStreamLocked(&batch, s, serverAbortCode, err)
+		c.resetStreamLocked(&flushQueue, s, serverAbortCode, err)
 	}
 	if s.markCompletedLocked() {
-		c.finishStreamLocked(&batch, s, err)
+		c.finishStreamLocked(&flushQueue, s, err)
 	}
 }
 
 // queuePart goes through pending if the connection has a backlog, so that the part takes turns with other streams' messages.
-func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
+func (s *stream) queuePart(flushQueue *FlushQueue, part []byte, drainSignal WakeSignal) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -63,7 +63,7 @@ func (s *stream) queuePart(batch *Batch, part []byte, drainSignal WakeSignal) {
 	s.pending.AppendBytes(part)
 	s.updatePendingLocked()
 	c.enqueueBlockedStreamLocked(s)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 }
 
 func (s *stream) waitUntilDrained(ctx context.Context, drainSignal WakeSignal) error {

@@ -29,8 +29,8 @@ type refusalState struct {
 }
 
 // refuseIfOverloaded reports whether it has refused the call that headers start.
-func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) bool {
-	if !batch.IsOverloaded() {
+func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) bool {
+	if !flushQueue.IsOverloaded() {
 		return false
 	}
 	pathIndex := slices.IndexFunc(headers.Entries, func(entry http2.HeaderEntry) bool { return entry.Field.Kind == http2.HeaderPath })
@@ -39,11 +39,11 @@ func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, hea
 	}
 	path := headers.Entries[pathIndex].Field
 	isRefusable := path == c.refusedPath || c.server.router.routes[path.Value].refusalObserver != nil
-	if !isRefusable || !batch.ShouldRefuseCall() {
+	if !isRefusable || !flushQueue.ShouldRefuseCall() {
 		return false
 	}
 	if path != c.refusedPath || c.refusedStreamID != 0 {
-		c.finishRefusals(batch)
+		c.finishRefusals(flushQueue)
 		c.firstRefused, c.refusedPath = c.newStream(), path
 		_, _, _ = c.parseRequestHeaders(c.firstRefused, headers) // An invalid call is refused like any other.
 	}
@@ -53,30 +53,30 @@ func (c *serverConnection) refuseIfOverloaded(batch *Batch, streamID uint32, hea
 	c.mutex.Lock()
 	c.lastStreamID = streamID
 	c.appendHeadersLocked(streamID, refusalBlock, h2.FlagHeadersEndStream)
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	c.mutex.Unlock()
 	return true
 }
 
 // refuseLateRequest repeats the decision for a request that follows the headers of later calls.
 // Headers alone are cheap to read, so a client that sends them far ahead has caused no delay by then.
-func (c *serverConnection) refuseLateRequest(batch *Batch, s *stream) (isRefused bool) {
-	if s.id == c.lastStreamID || s.refusalObserver == nil || !batch.ShouldRefuseCall() {
+func (c *serverConnection) refuseLateRequest(flushQueue *FlushQueue, s *stream) (isRefused bool) {
+	if s.id == c.lastStreamID || s.refusalObserver == nil || !flushQueue.ShouldRefuseCall() {
 		return false
 	}
 	s.refusalObserver(s, 1)
-	s.Fail(batch, rpctypes.ErrGRPCRequestTooManyRequests)
+	s.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 	return true
 }
 
 // finishRefusals reports the refusals so far, and tells the client to stop sending an incomplete request.
-func (c *connection) finishRefusals(batch *Batch) {
+func (c *connection) finishRefusals(flushQueue *FlushQueue) {
 	if c.refusedCount == 0 {
 		return
 	}
 	c.mutex.Lock()
 	if c.refusedStreamID != 0 {
-		c.sendResetLocked(batch, c.refusedStreamID, h2.ErrCodeNo)
+		c.sendResetLocked(flushQueue, c.refusedStreamID, h2.ErrCodeNo)
 	}
 	c.mutex.Unlock()
 	c.server.router.routes[c.refusedPath.Value].refusalObserver(c.firstRefused, int(c.refusedCount))

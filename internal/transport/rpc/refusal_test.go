@@ -22,14 +22,14 @@ func TestDelayedBacklogIsRefused(t *testing.T) {
 			t.Parallel()
 			var observedCount atomic.Int64
 			service, pollerBarrier := newTestService(), make(chan struct{})
-			service.router.HandleUnary("/test/Block", func(batch *Batch, call Call, _ []byte) {
+			service.router.HandleUnary("/test/Block", func(flushQueue *FlushQueue, call Call, _ []byte) {
 				pollerBarrier <- struct{}{}
 				pollerBarrier <- struct{}{}
-				call.Reply(batch, nil)
+				call.Reply(flushQueue, nil)
 			})
-			service.router.HandleUnary("/test/Sleep", func(batch *Batch, call Call, _ []byte) {
+			service.router.HandleUnary("/test/Sleep", func(flushQueue *FlushQueue, call Call, _ []byte) {
 				time.Sleep(1600 * time.Millisecond)
-				call.Reply(batch, nil)
+				call.Reply(flushQueue, nil)
 			})
 			service.router.RefuseUnderOverload("/test/Generate", func(firstCall CallInfo, callCount int) {
 				if value := firstCall.GetMetadata("k"); value != "v" {

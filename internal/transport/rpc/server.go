@@ -183,13 +183,13 @@ func (server *Server) Shutdown(ctx context.Context) {
 }
 
 // startServerShutdownLocked sends GOAWAY and ends the streaming calls. Only the poller calls it.
-func (c *connection) startServerShutdownLocked(batch *Batch) {
+func (c *connection) startServerShutdownLocked(flushQueue *FlushQueue) {
 	c.isDraining = true
 	c.output.AppendGoAway(c.lastAcceptedStreamID, h2.ErrCodeNo, "")
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	for s := range c.streams.IterateStreams() {
 		if s.endsOnShutdown && !s.isSendClosed {
-			c.finishStreamLocked(batch, s, ErrShuttingDown)
+			c.finishStreamLocked(flushQueue, s, ErrShuttingDown)
 		}
 	}
 }

@@ -21,12 +21,12 @@ type serverConnection struct {
 	connection
 }
 
-func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
+func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
 	// Only the poller writes a server's lastStreamID.
 	if streamID <= c.lastStreamID || streamID%2 == 0 {
-		return c.handleRequestTrailers(batch, streamID)
+		return c.handleRequestTrailers(flushQueue, streamID)
 	}
-	if c.refuseIfOverloaded(batch, streamID, headers, endsStream) {
+	if c.refuseIfOverloaded(flushQueue, streamID, headers, endsStream) {
 		return nil
 	}
 	s := c.newStream()
@@ -38,7 +38,7 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 	c.mutex.Lock()
 	c.lastStreamID = streamID
 	if c.isDraining || c.streams.Count+c.abandonedCallCount >= c.server.maxStreamCount {
-		c.sendResetLocked(batch, streamID, h2.ErrCodeRefusedStream)
+		c.sendResetLocked(flushQueue, streamID, h2.ErrCodeRefusedStream)
 		c.mutex.Unlock()
 		s.recycleStream()
 		return c.countControlFrame()
@@ -50,30 +50,30 @@ func (c *serverConnection) handleHeaders(batch *Batch, streamID uint32, headers 
 			s.hasSentHeaders = true
 			c.appendHeadersLocked(streamID, encodeStatelessHeaders(":status", httpStatus, "content-type", grpcContentType), 0)
 		}
-		c.finishStreamLocked(batch, s, err)
+		c.finishStreamLocked(flushQueue, s, err)
 		c.mutex.Unlock()
 		return c.countControlFrame()
 	}
 	c.mutex.Unlock()
 
 	if !s.isUnary {
-		s.receiver = target.StreamHandler(batch, s)
+		s.receiver = target.StreamHandler(flushQueue, s)
 	}
 	if endsStream {
-		c.handleEndOfData(batch, s, nil)
+		c.handleEndOfData(flushQueue, s, nil)
 	}
 	return nil
 }
 
 // handleRequestTrailers handles a second header block, which gRPC does not allow.
-func (c *serverConnection) handleRequestTrailers(batch *Batch, streamID uint32) error {
+func (c *serverConnection) handleRequestTrailers(flushQueue *FlushQueue, streamID uint32) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := c.streams.GetStream(streamID)
 	if s == nil {
 		return http2.NewProtocolError(h2.ErrCodeProtocol, "HEADERS does not open a new odd-numbered stream")
 	}
-	c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errMalformedStream)
+	c.resetStreamLocked(flushQueue, s, h2.ErrCodeProtocol, errMalformedStream)
 	return c.countControlFrame()
 }
 
@@ -136,32 +136,32 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 	return target, "", err
 }
 
-func (c *serverConnection) handleEndOfData(batch *Batch, s *stream, message []byte) {
+func (c *serverConnection) handleEndOfData(flushQueue *FlushQueue, s *stream, message []byte) {
 	if !s.isUnary {
-		s.receiver.HandleHalfClose(batch)
+		s.receiver.HandleHalfClose(flushQueue)
 		return
 	}
 	if message == nil {
-		s.abortStream(batch, ErrMissingRequest)
+		s.abortStream(flushQueue, ErrMissingRequest)
 		return
 	}
-	request, err := s.decodeMessage(batch, message)
+	request, err := s.decodeMessage(flushQueue, message)
 	if err != nil {
-		s.abortStream(batch, err)
+		s.abortStream(flushQueue, err)
 		return
 	}
 	// No other goroutine can reach s before the handler runs, and s may be recycled before it returns.
 	input := s.input.TakeBytes()
 	s.releaseInput()
 	s.isDispatched = true
-	if !c.refuseLateRequest(batch, s) {
-		s.unaryHandler(batch, s, request)
+	if !c.refuseLateRequest(flushQueue, s) {
+		s.unaryHandler(flushQueue, s, request)
 	}
 	input.ClearBytes()
 }
 
 // handleGoAway has nothing to do: a server opens no streams, and the client closes the socket.
-func (c *serverConnection) handleGoAway(*Batch, uint32) {}
+func (c *serverConnection) handleGoAway(*FlushQueue, uint32) {}
 
 func (c *serverConnection) handleClose(err error) {
 	if _, isViolation := errors.AsType[http2.ProtocolError](err); isViolation || errors.Is(err, errKeepaliveTimeout) || errors.Is(err, errOutputStalled) {
@@ -171,16 +171,16 @@ func (c *serverConnection) handleClose(err error) {
 }
 
 // finishStreamLocked ends a server's stream after its pending bytes. It may recycle s.
-func (c *connection) finishStreamLocked(batch *Batch, s *stream, err error) {
+func (c *connection) finishStreamLocked(flushQueue *FlushQueue, s *stream, err error) {
 	if err != nil {
 		failure := c.server.encodeFailure(err)
 		s.trailerBlock, s.closeError = failure.trailerBlock, failure.statusError
 	}
 	if s.isInsideMessage && err == nil {
-		c.resetStreamLocked(batch, s, serverAbortCode, errTruncatedMessage)
+		c.resetStreamLocked(flushQueue, s, serverAbortCode, errTruncatedMessage)
 		return
 	}
-	c.closeSendLocked(batch, s)
+	c.closeSendLocked(flushQueue, s)
 }
 
 // encodedFailure is a call's error in the forms that end a stream.
@@ -203,7 +203,7 @@ func (server *Server) encodeFailure(err error) *encodedFailure {
 	return failure
 }
 
-func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
+func (c *connection) appendTrailersLocked(flushQueue *FlushQueue, s *stream) {
 	block := s.trailerBlock
 	if block == nil {
 		block = successTrailerBlock
@@ -214,7 +214,7 @@ func (c *connection) appendTrailersLocked(batch *Batch, s *stream) {
 	}
 	c.appendHeadersLocked(s.id, block, h2.FlagHeadersEndStream)
 	if !s.isReceiveClosed {
-		c.sendResetLocked(batch, s.id, s.resetCode)
+		c.sendResetLocked(flushQueue, s.id, s.resetCode)
 	}
-	c.removeStreamLocked(batch, s, s.closeError)
+	c.removeStreamLocked(flushQueue, s, s.closeError)
 }

@@ -14,13 +14,19 @@ import (
 )
 
 // Reply implements Call.
-func (s *stream) Reply(batch *Batch, message []byte) { s.completeCall(batch, nil, message) }
+func (s *stream) Reply(flushQueue *FlushQueue, message []byte) {
+	s.completeCall(flushQueue, nil, message)
+}
 
 // ReplyVectored implements Call.
-func (s *stream) ReplyVectored(batch *Batch, parts [][]byte) { s.completeCall(batch, nil, parts...) }
+func (s *stream) ReplyVectored(flushQueue *FlushQueue, parts [][]byte) {
+	s.completeCall(flushQueue, nil, parts...)
+}
 
 // Fail implements Call.
-func (s *stream) Fail(batch *Batch, err error) { s.completeCall(batch, ConvertCallFailure(err)) }
+func (s *stream) Fail(flushQueue *FlushQueue, err error) {
+	s.completeCall(flushQueue, ConvertCallFailure(err))
+}
 
 // IsAbandoned implements Call.
 func (s *stream) IsAbandoned() bool {
@@ -38,7 +44,7 @@ func (s *stream) NotifyAbandoned(canceler Canceler) {
 	}
 }
 
-func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
+func (s *stream) completeCall(flushQueue *FlushQueue, err error, parts ...[]byte) {
 	c := s.connection
 	if c == nil || !s.isDispatched {
 		panic("rpc: a unary call was completed twice")
@@ -58,13 +64,13 @@ func (s *stream) completeCall(batch *Batch, err error, parts ...[]byte) {
 		err = outcome.ErrResponseDropped
 	}
 	if err == nil && s.canWriteVectoredLocked(responseBytes) {
-		s.writeVectoredResponseLocked(batch, parts)
+		s.writeVectoredResponseLocked(flushQueue, parts)
 		return
 	}
 	if err == nil {
 		s.appendMessageLocked(staged, parts...)
 	}
-	c.finishStreamLocked(batch, s, err)
+	c.finishStreamLocked(flushQueue, s, err)
 }
 
 // markCompletedLocked returns false, and recycles s, if the call has ended without its response.
@@ -82,14 +88,14 @@ func (s *stream) markCompletedLocked() (isOpen bool) {
 }
 
 // Finish implements ServerStream.
-func (s *stream) Finish(batch *Batch, err error) {
+func (s *stream) Finish(flushQueue *FlushQueue, err error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !s.isSendClosed {
 		s.isOutputReserved = false
 		s.updatePendingLocked()
-		c.finishStreamLocked(batch, s, err)
+		c.finishStreamLocked(flushQueue, s, err)
 	}
 }
 

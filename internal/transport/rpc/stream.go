@@ -2,8 +2,8 @@
 //
 // Handlers and receivers run on I/O goroutines and must not block. A message
 // passed to one is valid only until it returns. Sending copies the message into
-// the connection's buffer and registers the connection in a Batch; the socket
-// is written once, when that Batch is flushed. A large unary response is instead
+// the connection's buffer and registers the connection in a FlushQueue; the socket
+// is written once, when that FlushQueue is flushed. A large unary response is instead
 // written at once and without that copy, if its connection is idle.
 package rpc
 
@@ -16,8 +16,8 @@ import (
 
 // Handlers use these types of package reactor in every signature.
 type (
-	// Batch is reactor.Batch.
-	Batch = reactor.Batch
+	// FlushQueue is reactor.FlushQueue.
+	FlushQueue = reactor.FlushQueue
 	// Executor is reactor.Executor.
 	Executor = reactor.Executor
 	// Flusher is reactor.Flusher.
@@ -52,13 +52,13 @@ type CallInfo interface {
 type Call interface {
 	CallInfo
 	// Reply sends the response message and the OK status.
-	Reply(batch *Batch, message []byte)
+	Reply(flushQueue *FlushQueue, message []byte)
 	// ReplyVectored is Reply for the concatenation of parts.
-	ReplyVectored(batch *Batch, parts [][]byte)
+	ReplyVectored(flushQueue *FlushQueue, parts [][]byte)
 	// ReplyInParts is Reply for a message that is built as the client reads it. It blocks until the call ends.
 	ReplyInParts(response PartialResponse)
 	// Fail sends err, converted by status.Convert.
-	Fail(batch *Batch, err error)
+	Fail(flushQueue *FlushQueue, err error)
 	// IsAbandoned reports whether the call was canceled or has timed out. It must still be completed.
 	IsAbandoned() bool
 	// NotifyAbandoned makes the call's abandonment, even an earlier one, call canceler. It replaces the previous one.
@@ -72,14 +72,14 @@ type Canceler interface {
 }
 
 // UnaryHandler starts to serve a unary call.
-type UnaryHandler func(batch *Batch, call Call, request []byte)
+type UnaryHandler func(flushQueue *FlushQueue, call Call, request []byte)
 
 // Sender is the sending half of a stream. Its methods are safe for concurrent
 // use, never block, never call the Receiver, and do nothing once the stream has ended.
 type Sender interface {
 	// Send queues one message, the concatenation of parts. It never drops a
 	// message: callers bound memory by pausing while IsWritable is false.
-	Send(batch *Batch, parts ...[]byte)
+	Send(flushQueue *FlushQueue, parts ...[]byte)
 	// IsWritable reports whether the unsent bytes of the stream and its connection
 	// are below their limits. After it returns false, Receiver.HandleWritable
 	// is called when it becomes true.
@@ -95,62 +95,62 @@ type ServerStream interface {
 	GetWritableBytes() int
 	// SendPart is Send for a piece of a message, after which followingBytes of that message remain.
 	// If the stream ends before they are sent, the client receives an error.
-	SendPart(batch *Batch, followingBytes int, parts ...[]byte)
+	SendPart(flushQueue *FlushQueue, followingBytes int, parts ...[]byte)
 	// IsAbandoned reports whether the stream has ended, possibly before Receiver.HandleClose has run.
 	IsAbandoned() bool
 	// Finish ends the stream after the queued messages, with the status of err (nil is OK).
-	Finish(batch *Batch, err error)
+	Finish(flushQueue *FlushQueue, err error)
 	// SetReceivePaused withholds or resumes flow-control credit for the client's messages.
-	SetReceivePaused(batch *Batch, isPaused bool)
+	SetReceivePaused(flushQueue *FlushQueue, isPaused bool)
 }
 
 // Receiver handles the events of one stream. HandleMessage, HandleHalfClose and
 // HandleClose are serialized; HandleWritable may run concurrently with them.
 // No transport lock is held during a callback.
 type Receiver interface {
-	HandleMessage(batch *Batch, message []byte)
+	HandleMessage(flushQueue *FlushQueue, message []byte)
 	// HandleHalfClose reports that the client will send no more messages. Only servers get it.
-	HandleHalfClose(batch *Batch)
-	HandleWritable(batch *Batch)
+	HandleHalfClose(flushQueue *FlushQueue)
+	HandleWritable(flushQueue *FlushQueue)
 	// HandleClose is called exactly once, however the stream ended. On a client,
 	// err is the call's status error, or nil for OK.
-	HandleClose(batch *Batch, err error)
+	HandleClose(flushQueue *FlushQueue, err error)
 }
 
 // DataReceiver is a client's Receiver that takes the response bytes as they arrive, instead of by HandleMessage.
 type DataReceiver interface {
 	// HandleData receives the next bytes of the messages, including each one's 5-byte prefix.
-	HandleData(batch *Batch, data []byte)
+	HandleData(flushQueue *FlushQueue, data []byte)
 }
 
 // StreamHandler accepts a streaming call and returns its non-nil Receiver.
-type StreamHandler func(batch *Batch, stream ServerStream) Receiver
+type StreamHandler func(flushQueue *FlushQueue, stream ServerStream) Receiver
 
 // NewRefusingHandler returns a StreamHandler that ends every call with err.
 func NewRefusingHandler(err error) StreamHandler {
-	return func(batch *Batch, stream ServerStream) Receiver {
-		stream.Finish(batch, err)
+	return func(flushQueue *FlushQueue, stream ServerStream) Receiver {
+		stream.Finish(flushQueue, err)
 		return discardingReceiver{}
 	}
 }
 
 type discardingReceiver struct{}
 
-func (discardingReceiver) HandleMessage(*Batch, []byte) {}
-func (discardingReceiver) HandleHalfClose(*Batch)       {}
-func (discardingReceiver) HandleWritable(*Batch)        {}
-func (discardingReceiver) HandleClose(*Batch, error)    {}
+func (discardingReceiver) HandleMessage(*FlushQueue, []byte) {}
+func (discardingReceiver) HandleHalfClose(*FlushQueue)       {}
+func (discardingReceiver) HandleWritable(*FlushQueue)        {}
+func (discardingReceiver) HandleClose(*FlushQueue, error)    {}
 
 // ClientStream is the client side of a streaming call.
 type ClientStream interface {
 	Sender
-	CloseSend(batch *Batch)
-	Cancel(batch *Batch)
+	CloseSend(flushQueue *FlushQueue)
+	Cancel(flushQueue *FlushQueue)
 	// SetReceivePaused withholds or resumes flow-control credit for the server's messages.
-	SetReceivePaused(batch *Batch, isPaused bool)
+	SetReceivePaused(flushQueue *FlushQueue, isPaused bool)
 }
 
 // ResponseHandler receives the outcome of a client's unary call, exactly once.
 type ResponseHandler interface {
-	HandleResponse(batch *Batch, response []byte, err error)
+	HandleResponse(flushQueue *FlushQueue, response []byte, err error)
 }

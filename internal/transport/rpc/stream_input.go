@@ -19,51 +19,51 @@ import (
 const maxInputPreallocationBytes = 8 << 20
 
 // acceptDataLocked applies flow control to a DATA frame, and reports whether its content must be delivered.
-func (c *connection) acceptDataLocked(batch *Batch, s *stream, frameBytes, contentBytes int, endsStream bool) bool {
+func (c *connection) acceptDataLocked(flushQueue *FlushQueue, s *stream, frameBytes, contentBytes int, endsStream bool) bool {
 	s.receiveWindowBytes -= frameBytes
 	s.missingContentBytes -= contentBytes
 	switch {
 	case s.isReceiveClosed:
-		c.resetStreamLocked(batch, s, h2.ErrCodeStreamClosed, errMalformedStream)
+		c.resetStreamLocked(flushQueue, s, h2.ErrCodeStreamClosed, errMalformedStream)
 		return false
 	case !s.hasReceivedHeaders:
-		c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errMalformedStream)
+		c.resetStreamLocked(flushQueue, s, h2.ErrCodeProtocol, errMalformedStream)
 		return false
 	case s.hasContentLength && (s.missingContentBytes < 0 || (endsStream && s.missingContentBytes > 0)):
-		c.resetStreamLocked(batch, s, h2.ErrCodeProtocol, errContentLength)
+		c.resetStreamLocked(flushQueue, s, h2.ErrCodeProtocol, errContentLength)
 		return false
 	case s.receiveWindowBytes < 0:
-		c.resetStreamLocked(batch, s, h2.ErrCodeFlowControl, errFlowControl)
+		c.resetStreamLocked(flushQueue, s, h2.ErrCodeFlowControl, errFlowControl)
 		return false
 	}
 	s.isReceiveClosed = endsStream
-	s.replenishWindowLocked(batch, 0)
+	s.replenishWindowLocked(flushQueue, 0)
 	isFinished := c.server != nil && s.isSendClosed
 	return !isFinished
 }
 
 // replenishWindowLocked restores the receive window if it is half used or below requiredBytes.
-func (s *stream) replenishWindowLocked(batch *Batch, requiredBytes int) {
+func (s *stream) replenishWindowLocked(flushQueue *FlushQueue, requiredBytes int) {
 	windowBytes := s.connection.limits.streamWindowBytes
 	if !s.isReceivePaused && !s.isReceiveClosed && s.receiveWindowBytes < max(windowBytes/2, requiredBytes) {
 		targetBytes := min(windowBytes+requiredBytes, http2.MaxWindowBytes)
-		s.connection.sendWindowUpdateLocked(batch, s.id, targetBytes-s.receiveWindowBytes)
+		s.connection.sendWindowUpdateLocked(flushQueue, s.id, targetBytes-s.receiveWindowBytes)
 		s.receiveWindowBytes = targetBytes
 	}
 }
 
 // SetReceivePaused implements ServerStream and ClientStream.
-func (s *stream) SetReceivePaused(batch *Batch, isPaused bool) {
+func (s *stream) SetReceivePaused(flushQueue *FlushQueue, isPaused bool) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.isReceivePaused = isPaused
-	s.replenishWindowLocked(batch, 0)
+	s.replenishWindowLocked(flushQueue, 0)
 }
 
 // receiveData splits the content of a DATA frame into messages. It may recycle s.
-func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
+func (s *stream) receiveData(flushQueue *FlushQueue, data []byte, endsStream bool) {
 	if s.dataReceiver != nil {
-		s.dataReceiver.HandleData(batch, data)
+		s.dataReceiver.HandleData(flushQueue, data)
 		data = nil
 	}
 	var message []byte
@@ -71,28 +71,28 @@ func (s *stream) receiveData(batch *Batch, data []byte, endsStream bool) {
 		var err error
 		if s.isUnary && (message != nil || s.hasCompleteInput()) {
 			err = s.connection.getExtraMessageError()
-		} else if message, data, err = s.readMessage(batch, data); message != nil && !s.isUnary {
-			if message, err = s.decodeMessage(batch, message); err == nil {
-				s.receiver.HandleMessage(batch, message)
+		} else if message, data, err = s.readMessage(flushQueue, data); message != nil && !s.isUnary {
+			if message, err = s.decodeMessage(flushQueue, message); err == nil {
+				s.receiver.HandleMessage(flushQueue, message)
 			}
 			message = nil
 			s.releaseInput()
 		}
 		if err != nil {
-			s.abortStream(batch, err)
+			s.abortStream(flushQueue, err)
 			return
 		}
 	}
 	switch {
 	case endsStream && s.input.GetLength() > 0 && !s.hasCompleteInput():
-		s.abortStream(batch, errTruncatedMessage)
+		s.abortStream(flushQueue, errTruncatedMessage)
 	case endsStream && message != nil:
-		s.connection.role.handleEndOfData(batch, s, message)
+		s.connection.role.handleEndOfData(flushQueue, s, message)
 	case endsStream:
-		s.connection.role.handleEndOfData(batch, s, s.input.GetBytes())
+		s.connection.role.handleEndOfData(flushQueue, s, s.input.GetBytes())
 	case message != nil && s.inputBytes == 0:
 		if err := s.reserveInput(len(message)); err != nil {
-			s.abortStream(batch, err)
+			s.abortStream(flushQueue, err)
 			return
 		}
 		s.input.AppendBytes(message)
@@ -112,7 +112,7 @@ func (s *stream) hasCompleteInput() bool {
 
 // readMessage returns the next message with its prefix, or nil if data does not complete one.
 // A message that lies within data is not copied; any other is in s.input.
-func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, err error) {
+func (s *stream) readMessage(flushQueue *FlushQueue, data []byte) (message, rest []byte, err error) {
 	if s.inputBytes == 0 {
 		prefix := data
 		isPrefixSplit := s.input.GetLength() > 0 || len(data) < messageHeaderBytes
@@ -135,7 +135,7 @@ func (s *stream) readMessage(batch *Batch, data []byte) (message, rest []byte, e
 		}
 		if totalBytes > s.connection.limits.streamWindowBytes/2 {
 			s.connection.mutex.Lock()
-			s.replenishWindowLocked(batch, min(totalBytes, http2.MaxWindowBytes))
+			s.replenishWindowLocked(flushQueue, min(totalBytes, http2.MaxWindowBytes))
 			s.connection.mutex.Unlock()
 		}
 	}
@@ -192,7 +192,7 @@ func (c *connection) releaseInputBytes(byteCount int) {
 }
 
 // decodeMessage removes the prefix and decompresses. The result is valid until the poller's next message.
-func (s *stream) decodeMessage(batch *Batch, message []byte) ([]byte, error) {
+func (s *stream) decodeMessage(flushQueue *FlushQueue, message []byte) ([]byte, error) {
 	switch format, body := message[0], message[messageHeaderBytes:]; {
 	case format == 0:
 		return body, nil
@@ -201,7 +201,7 @@ func (s *stream) decodeMessage(batch *Batch, message []byte) ([]byte, error) {
 	case s.encoding != "gzip":
 		return nil, status.Error(codes.Internal, "grpc: compressed flag set with identity or empty encoding")
 	default:
-		return reactor.GetBatchState[decompressor](batch).decompressMessage(body, s.connection.limits.maxMessageBytes)
+		return reactor.GetQueueState[decompressor](flushQueue).decompressMessage(body, s.connection.limits.maxMessageBytes)
 	}
 }
 

@@ -40,14 +40,14 @@ func stageLargeMessage(parts ...[]byte) (staged reactor.ByteQueue) {
 }
 
 // Send implements Sender.
-func (s *stream) Send(batch *Batch, parts ...[]byte) {
+func (s *stream) Send(flushQueue *FlushQueue, parts ...[]byte) {
 	staged := stageLargeMessage(parts...)
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !s.isSendClosed {
 		s.appendMessageLocked(staged, parts...)
-		c.scheduleFlushLocked(batch)
+		c.scheduleFlushLocked(flushQueue)
 	}
 }
 

@@ -101,18 +101,18 @@ func (c *connection) addStreamLocked(s *stream) {
 }
 
 // unlinkStreamLocked closes s without scheduling a callback.
-func (c *connection) unlinkStreamLocked(batch *Batch, s *stream) {
+func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	c.streams.RemoveStream(s.id)
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
 	if c.isDraining && !c.isClosed {
-		c.scheduleFlushLocked(batch)
+		c.scheduleFlushLocked(flushQueue)
 	}
 }
 
 // removeStreamLocked closes s and schedules its last callback, with err. It may recycle s.
-func (c *connection) removeStreamLocked(batch *Batch, s *stream, err error) {
-	c.unlinkStreamLocked(batch, s)
+func (c *connection) removeStreamLocked(flushQueue *FlushQueue, s *stream, err error) {
+	c.unlinkStreamLocked(flushQueue, s)
 	switch {
 	case !s.isDispatched:
 		c.scheduleCloseLocked(s, err)
@@ -133,19 +133,19 @@ func (c *connection) scheduleCloseLocked(s *stream, err error) {
 }
 
 // deliverClose runs the last callback of a removed stream.
-func (s *stream) deliverClose(batch *Batch) {
+func (s *stream) deliverClose(flushQueue *FlushQueue) {
 	s.releaseInput()
 	s.connection.releaseInputBytes(s.metadataBytes)
 	if s.receiver != nil {
-		s.receiver.HandleClose(batch, s.closeError)
+		s.receiver.HandleClose(flushQueue, s.closeError)
 	} else if s.responseHandler != nil {
-		s.responseHandler.HandleResponse(batch, nil, s.closeError)
+		s.responseHandler.HandleResponse(flushQueue, nil, s.closeError)
 	}
 }
 
-func (c *connection) resetStreamLocked(batch *Batch, s *stream, code h2.ErrCode, err error) {
-	c.sendResetLocked(batch, s.id, code)
-	c.removeStreamLocked(batch, s, err)
+func (c *connection) resetStreamLocked(flushQueue *FlushQueue, s *stream, code h2.ErrCode, err error) {
+	c.sendResetLocked(flushQueue, s.id, code)
+	c.removeStreamLocked(flushQueue, s, err)
 }
 
 // serverAbortCode ends an incomplete response. gRPC reports CANCEL as Canceled, after which
@@ -153,37 +153,37 @@ func (c *connection) resetStreamLocked(batch *Batch, s *stream, code h2.ErrCode,
 const serverAbortCode = h2.ErrCodeInternal
 
 // abortStreamLocked ends s at once with the status error err, which a server also sends if it can.
-func (c *connection) abortStreamLocked(batch *Batch, s *stream, err error) {
+func (c *connection) abortStreamLocked(flushQueue *FlushQueue, s *stream, err error) {
 	switch {
 	case s.isRemoved:
 	case c.server != nil && s.pending.GetLength() == 0:
-		c.finishStreamLocked(batch, s, err)
+		c.finishStreamLocked(flushQueue, s, err)
 	case c.server != nil:
-		c.resetStreamLocked(batch, s, serverAbortCode, err)
+		c.resetStreamLocked(flushQueue, s, serverAbortCode, err)
 	default:
-		c.resetStreamLocked(batch, s, h2.ErrCodeCancel, err)
+		c.resetStreamLocked(flushQueue, s, h2.ErrCodeCancel, err)
 	}
 }
 
-func (s *stream) abortStream(batch *Batch, err error) {
+func (s *stream) abortStream(flushQueue *FlushQueue, err error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.abortStreamLocked(batch, s, err)
+	c.abortStreamLocked(flushQueue, s, err)
 }
 
 // closeSendLocked ends the local half of s after its pending bytes. It may recycle s.
-func (c *connection) closeSendLocked(batch *Batch, s *stream) {
+func (c *connection) closeSendLocked(flushQueue *FlushQueue, s *stream) {
 	s.isSendClosed = true
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	if s.pending.GetLength() == 0 {
-		c.appendEndOfStreamLocked(batch, s)
+		c.appendEndOfStreamLocked(flushQueue, s)
 	}
 }
 
-func (c *connection) appendEndOfStreamLocked(batch *Batch, s *stream) {
+func (c *connection) appendEndOfStreamLocked(flushQueue *FlushQueue, s *stream) {
 	if c.server != nil {
-		c.appendTrailersLocked(batch, s)
+		c.appendTrailersLocked(flushQueue, s)
 	} else {
 		c.output.AppendEndOfData(s.id)
 	}

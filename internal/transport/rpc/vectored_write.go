@@ -43,7 +43,7 @@ func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 
 // writeVectoredResponseLocked writes the queued output, the message and the trailers with at most one system call,
 // and copies only what the socket does not take. It releases the mutex meanwhile, and may recycle s.
-func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
+func (s *stream) writeVectoredResponseLocked(flushQueue *FlushQueue, parts [][]byte) {
 	c, write := s.connection, vectoredWritePool.Get().(*vectoredWrite)
 	s.sendHeadersLocked()
 	precedingOutput := c.output.TakeBytes()
@@ -51,8 +51,8 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 	messageBytes := write.addMessage(s.id, parts, c.output.MaxFrameBytes)
 	c.sendWindowBytes -= messageBytes
 	c.bytesSinceProbeAck += messageBytes
-	batch.RecordBulkWrite(messageBytes)
-	c.finishStreamLocked(batch, s, nil)
+	flushQueue.RecordBulkWrite(messageBytes)
+	c.finishStreamLocked(flushQueue, s, nil)
 	c.piggybackProbeAckLocked()
 	trailingOutput := c.output.TakeBytes()
 	write.addBuffer(trailingOutput.GetBytes())
@@ -72,7 +72,7 @@ func (s *stream) writeVectoredResponseLocked(batch *Batch, parts [][]byte) {
 		c.requestCloseLocked(err)
 	}
 	// Another goroutine may have left its output to this writer. The flush of batch sends it.
-	c.scheduleFlushLocked(batch)
+	c.scheduleFlushLocked(flushQueue)
 	c.finishWriteLocked()
 }
 

@@ -30,10 +30,12 @@ type echoReceiver struct {
 	openStreamCount *atomic.Int64
 }
 
-func (r echoReceiver) HandleMessage(batch *rpc.Batch, message []byte) { r.stream.Send(batch, message) }
-func (r echoReceiver) HandleHalfClose(batch *rpc.Batch)               { r.stream.Finish(batch, nil) }
-func (r echoReceiver) HandleWritable(*rpc.Batch)                      {}
-func (r echoReceiver) HandleClose(*rpc.Batch, error)                  { r.openStreamCount.Add(-1) }
+func (r echoReceiver) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
+	r.stream.Send(flushQueue, message)
+}
+func (r echoReceiver) HandleHalfClose(flushQueue *rpc.FlushQueue) { r.stream.Finish(flushQueue, nil) }
+func (r echoReceiver) HandleWritable(*rpc.FlushQueue)             {}
+func (r echoReceiver) HandleClose(*rpc.FlushQueue, error)         { r.openStreamCount.Add(-1) }
 
 // startServer serves the methods that the scripts in testdata call, and returns its address.
 func startServer(t *testing.T, tlsConfig *tls.Config) string {
@@ -43,22 +45,22 @@ func startServer(t *testing.T, tlsConfig *tls.Config) string {
 		TLSConfig:     tlsConfig,
 	})
 	var openStreamCount atomic.Int64
-	router.HandleUnary("/test/Echo", func(batch *rpc.Batch, call rpc.Call, request []byte) { call.Reply(batch, request) })
-	router.HandleUnary("/test/Fail", func(batch *rpc.Batch, call rpc.Call, request []byte) {
-		call.Fail(batch, status.Error(codes.NotFound, string(request)))
+	router.HandleUnary("/test/Echo", func(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) { call.Reply(flushQueue, request) })
+	router.HandleUnary("/test/Fail", func(flushQueue *rpc.FlushQueue, call rpc.Call, request []byte) {
+		call.Fail(flushQueue, status.Error(codes.NotFound, string(request)))
 	})
-	router.HandleUnary("/test/GetMetadata", func(batch *rpc.Batch, call rpc.Call, key []byte) {
-		call.Reply(batch, []byte(call.GetMetadata(string(key))))
+	router.HandleUnary("/test/GetMetadata", func(flushQueue *rpc.FlushQueue, call rpc.Call, key []byte) {
+		call.Reply(flushQueue, []byte(call.GetMetadata(string(key))))
 	})
-	router.HandleUnary("/test/CountStreams", func(batch *rpc.Batch, call rpc.Call, _ []byte) {
-		call.Reply(batch, strconv.AppendInt(nil, openStreamCount.Load(), 10))
+	router.HandleUnary("/test/CountStreams", func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
+		call.Reply(flushQueue, strconv.AppendInt(nil, openStreamCount.Load(), 10))
 	})
-	router.HandleUnary("/test/Ignore", func(*rpc.Batch, rpc.Call, []byte) {})
-	router.HandleUnary("/test/ShutDown", func(batch *rpc.Batch, call rpc.Call, _ []byte) {
+	router.HandleUnary("/test/Ignore", func(*rpc.FlushQueue, rpc.Call, []byte) {})
+	router.HandleUnary("/test/ShutDown", func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) {
 		go func() { _ = server.Shutdown(t.Context()) }()
-		call.Reply(batch, nil)
+		call.Reply(flushQueue, nil)
 	})
-	router.HandleStream("/test/Stream", func(_ *rpc.Batch, stream rpc.ServerStream) rpc.Receiver {
+	router.HandleStream("/test/Stream", func(_ *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
 		openStreamCount.Add(1)
 		return echoReceiver{stream: stream, openStreamCount: &openStreamCount}
 	})
