@@ -9,7 +9,7 @@ import (
 const (
 	// A proxy with busyReadRate reads per second, or outside its zone, rebalances urgentFactor times as often.
 	busyReadRate = 2000
-	urgentFactor = 5
+	urgentFactor = 10
 	// loadMargin keeps the noise of the loads from moving proxies.
 	loadMargin = 1.08
 	// A candidate must answer trialProbeCount consecutive probes about as fast as the active upstream. A slow one, or
@@ -35,7 +35,9 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	if elapsed := r.now - r.rateTime; elapsed >= statusInterval/2 {
 		r.readRate = float64(r.traffic.ReadCount-r.rated.ReadCount) / elapsed.Seconds()
 		r.writeRate = float64(r.traffic.WriteCount-r.rated.WriteCount) / elapsed.Seconds()
-		r.rateTime, r.rated = r.now, r.traffic
+		if r.rateTime, r.rated = r.now, r.traffic; r.readRate >= busyReadRate && r.rebalanceTime > r.now+r.options.RebalanceInterval/4 {
+			r.scheduleRebalancing()
+		}
 	}
 	if r.Active == nil || r.candidate != nil {
 		return never
@@ -45,10 +47,15 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	}
 	r.scheduleRebalancing()
 	isInOtherZone := r.isInOtherZone(r.Active.endpointState)
-	target := r.selectEndpoint(func(e *endpointState) bool {
+	isEligible := func(e *endpointState) bool {
 		return e.Address != r.Active.Address && r.now >= e.avoidanceEndTime && (isInOtherZone || !r.isInOtherZone(e))
+	}
+	// The load of a connected upstream is known, so only the others are sampled.
+	target := r.selectEndpoint(func(e *endpointState) bool {
+		u := r.findUpstream(e)
+		return isEligible(e) && ((u == nil && r.now >= r.settlingEndTime) || (u != nil && u.isUsable() && r.isImprovement(u)))
 	})
-	if target == nil || r.now < r.settlingEndTime {
+	if target == nil {
 		return r.rebalanceTime
 	}
 	if r.candidate, r.passedProbeCount = r.findUpstream(target), 0; r.candidate == nil {
@@ -80,7 +87,12 @@ func (r *Router) recordCandidateProbe(u *Upstream, latency time.Duration) {
 }
 
 func (r *Router) hasCandidatePassed() bool {
-	return r.candidate != nil && r.passedProbeCount >= trialProbeCount
+	requiredCount := trialProbeCount
+	// Staying on a late upstream or on the leader is the greater risk.
+	if r.lateScore > 0 || r.isLeader(r.Active.endpointState) {
+		requiredCount /= urgentFactor
+	}
+	return r.candidate != nil && r.passedProbeCount >= requiredCount
 }
 
 // isImprovement prefers the proxy's zone, and otherwise an upstream that would still have the lower load after the move.

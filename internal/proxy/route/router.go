@@ -81,7 +81,7 @@ type Router struct {
 	// now is the time of the latest input.
 	now, stepTime, connectTime time.Duration
 	// Until settlingEndTime, which follows an overdue probe, no working connection is closed
-	// and no trial starts. Handshakes would otherwise keep overloaded upstreams from recovering.
+	// and no trial opens one. Handshakes would otherwise keep overloaded upstreams from recovering.
 	settlingEndTime time.Duration
 	outlierDetector
 	rebalancer
