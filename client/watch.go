@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -55,6 +56,8 @@ func (c *Client) Watch(ctx context.Context, key, rangeEnd string, revision int64
 func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	// Without this, etcd keeps a stream open on a member that is cut off.
 	ctx = clientv3.WithRequireLeader(ctx)
+	// As from etcd's client, this key tells a proxy that is being replaced that the watch will resume.
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 	if !w.needsProgress {
 		ctx = metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true")
 	}

@@ -6,12 +6,15 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/name: quorate-host-proxy}
   updateStrategy:
-    rollingUpdate: {maxUnavailable: 5%}
+    # The new pod starts beside the old one, and takes over its socket.
+    rollingUpdate: {maxSurge: 5%, maxUnavailable: 0}
   template:
     metadata:
       labels: {app.kubernetes.io/name: quorate-host-proxy}
     spec:
       priorityClassName: quorate
+      # It exceeds --linger.
+      terminationGracePeriodSeconds: 86430
       # A worker can run on any node, whatever its taints.
       tolerations:
         - {operator: Exists}
@@ -44,6 +47,8 @@ spec:
           args:
             - proxy
             - --listen=unix:/run/quorate/socket
+            - --replace
+            - --linger=24h
             - --socket-mode=660
             - --lend-identity
             - --listen-health=:2381

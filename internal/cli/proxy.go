@@ -34,6 +34,9 @@ func newProxyCommand() *cobra.Command {
 			if min(config.StallTimeout, config.ProgressInterval, config.RebalanceInterval) <= 0 {
 				return errors.New("--watch-stall-timeout, --watch-progress-interval and --rebalance-interval must be positive")
 			}
+			if config.LingerDuration < 0 {
+				return fmt.Errorf("--linger is %v, expected at least 0", config.LingerDuration)
+			}
 			config.Logger = logging.buildLogger(command)
 			config.HistoryBytes, config.DisablesCompression = int(historyBytes), compression == "none"
 			endpoints, loadTLSConfig, err := connection.loadTransport()
@@ -70,6 +73,8 @@ func newProxyCommand() *cobra.Command {
 		}
 		return nil
 	})
+	flags.BoolVar(&config.ReplacesProxy, "replace", false, "take over from the proxy that listens at --listen, if there is one, without failing a call")
+	flags.DurationVar(&config.LingerDuration, "linger", 0, "once replaced, wait for SIGTERM and then up to this long for open calls; for supervisors that restart a process that exits")
 	connection.addTransportFlags(flags, "")
 	flags.BoolVar(&config.LendsIdentity, "lend-identity", false, "let clients of the Unix socket that send no token act as the user of --cert")
 	// Further processors only add wake-ups of idle threads, on a host whose cores belong to the workers.

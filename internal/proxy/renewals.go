@@ -75,12 +75,15 @@ func (s *keepAliveStream) scheduleTokenRequest() {
 	})
 }
 
+func (k *keepAliveStreams) listStreams() []*keepAliveStream {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Collect(maps.Keys(k.streams))
+}
+
 // failAll ends every stream because no upstream is available.
 func (k *keepAliveStreams) failAll(flushQueue *rpc.FlushQueue, getError func(requiresLeader bool) error) {
-	k.mutex.Lock()
-	streams := slices.Collect(maps.Keys(k.streams))
-	k.mutex.Unlock()
-	for _, s := range streams {
+	for _, s := range k.listStreams() {
 		s.HandleClose(flushQueue, getError(requiresLeader(s.Transport)))
 	}
 }

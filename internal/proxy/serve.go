@@ -2,12 +2,12 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"sync"
-	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -37,9 +37,13 @@ type Config struct {
 	Security     listener.Security
 	AllowedHosts []string
 	EnablePprof  bool
+	// ReplacesProxy takes over from the proxy that has the address Listen, if there is one.
+	ReplacesProxy bool
+	// LingerDuration, if positive, keeps a replaced proxy running until ctx ends, and for up to that long afterwards.
+	LingerDuration time.Duration
 }
 
-// Serve runs a proxy on config.Listen until ctx ends, and then drains its clients.
+// Serve runs a proxy on config.Listen until ctx ends or another proxy replaces it, and then drains its clients.
 func Serve(ctx context.Context, config Config) error {
 	if (config.LendsIdentity || config.SocketMode != 0) && listener.GetSocketPath(config.Listen) == "" {
 		return fmt.Errorf("--lend-identity or --socket-mode needs --listen unix:PATH, whose file permissions select the workers; --listen is %q, which is no file", config.Listen)
@@ -48,24 +52,21 @@ func Serve(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("client TLS: %w", err)
 	}
-	healthServer, err := listener.StartHealthServer(config.ListenHealth)
+	listeners, err := openListeners(&config)
+	defer listeners.closeAll()
 	if err != nil {
 		return err
 	}
-	defer healthServer.Close()
-	if config.SocketMode != 0 {
-		// A proxy creates no other file, and a later chmod would leave the socket open for a moment.
-		syscall.Umask(int(os.ModePerm &^ config.SocketMode))
+	// An inherited listener is the predecessor's to answer until the takeover.
+	getHealthServer := sync.OnceValue(func() *listener.HealthServer { return listener.StartHealthServer(listeners.health) })
+	if !listeners.isHealthInherited {
+		getHealthServer()
 	}
-	clientListener, err := config.Security.Listen(config.Listen)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	if err = config.deriveNames(clientListener.Addr()); err != nil {
+	if err = config.deriveNames(listeners.client.Addr()); err != nil {
 		return err
 	}
 	if config.Pollers, err = startPollers(ctx, config.CoreCount); err != nil {
-		return errors.Join(err, clientListener.Close())
+		return err
 	}
 	defer config.Pollers.Close()
 	config.OutputBudget = newOutputBudget(memory.ReadLimitBytes())
@@ -81,7 +82,7 @@ func Serve(ctx context.Context, config Config) error {
 	router := rpc.NewRouter()
 	p, err := New(proxyCtx, router, config.Options)
 	if err != nil {
-		return errors.Join(err, clientListener.Close())
+		return err
 	}
 	router.SetOutputBudget(p.options.OutputBudget)
 	gateway.RegisterHealth(router, p.CheckReady)
@@ -102,19 +103,37 @@ func Serve(ctx context.Context, config Config) error {
 
 	waitGroup.Go(func() { p.Run(proxyCtx) })
 	p.identity.waitForFirstToken(ctx)
-	serveErrors := make(chan error, 1)
-	waitGroup.Go(func() { serveErrors <- server.Serve(clientListener) })
-	healthServer.SetHandler(handler)
+	if listeners.predecessor != nil {
+		if err := p.waitUntilReady(ctx); err != nil {
+			return err
+		}
+		listeners.takeOver(&config)
+		p.session.InheritWrites()
+	}
+	getHealthServer().SetHandler(handler)
+	p.serveClients(ctx, server, listeners, &config)
+	return nil
+}
+
+func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, listeners *listenerSet, config *Config) {
+	successors := make(chan net.Conn, 1)
+	go func() {
+		if successor := listeners.waitForSuccessor(config); successor != nil {
+			successors <- successor
+		}
+	}()
+	// Serve fails only when its listener is closed for a successor.
+	go func() { _ = server.Serve(listeners.client) }()
 	config.Logger.Info("serving clients", "address", config.Listen)
 	go memory.CollapsePages()
 	select {
-	case err = <-serveErrors:
+	case successor := <-successors:
+		p.handOver(ctx, server, successor, config.LingerDuration)
 	case <-ctx.Done():
 	}
 	p.locks.Shutdown()
 	// The timeout covers a failover.
 	server.Drain(unavailableTimeout)
-	return err
 }
 
 // newOutputBudget leaves most of the memory for requests, watches and garbage. Any separate call must fit.

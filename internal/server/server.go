@@ -91,9 +91,11 @@ func runMember(ctx context.Context, config Config) (err error) {
 	if err := cmp.Or(checkDivergenceMarker(config.DataDirectory), s.loadIdentity(directory), s.loadMembershipRecord()); err != nil {
 		return err
 	}
-	if s.healthServer, err = listener.StartHealthServer(config.ListenHealth); err != nil {
+	healthListener, err := listener.ListenForHealthChecks(config.ListenHealth)
+	if err != nil {
 		return err
 	}
+	s.healthServer = listener.StartHealthServer(healthListener)
 	defer s.healthServer.Close()
 	peerListener, err := reactor.ListenTCP(config.ListenPeer)
 	if err != nil {

@@ -109,7 +109,13 @@ func TestManifestsSurvivePodDeletionsAndReboots(t *testing.T) {
 		commandLine = append(commandLine, r.pods[getName(index)].link)
 	}
 	testutil.RequireResult(r.runClientProgram(commandLine...))(t)
+
+	// A rollout starts the new pod beside the old one, which must not exit before its deletion, or the kubelet would restart it.
+	r.startPod("next-proxy", specs["DaemonSet"].Template.Spec, nodes[1])
+	replaced := r.pods["other-proxy"]
+	replaced.WaitForLog("replaced by another proxy")
 	requireIdentityPerNode(t, r, workerPrefix, otherPrefix)
+	testutil.RequireNoError(t, r.runProbe(replaced, replaced.spec.Containers[0].LivenessProbe))
 }
 
 const socketFlag = "--endpoints=unix:/run/quorate/socket"

@@ -103,6 +103,22 @@ func (h *Hub) CheckAvailability() {
 	}
 }
 
+// HandOverStreams ends the watch streams that isSelected selects with Unavailable. A progress
+// notice comes first, so that their idle watches do not resume at a compacted revision.
+func (h *Hub) HandOverStreams(isSelected func(rpc.CallInfo) bool) {
+	for _, s := range *h.shards.Load() {
+		s.postTask(nil, func() {
+			for _, open := range slices.Clone(s.streams) {
+				if open.feed == nil && isSelected(open.transport) {
+					open.needsProgress = true
+					open.answerProgress()
+					open.finishStream(rpc.ErrShuttingDown)
+				}
+			}
+		})
+	}
+}
+
 // Stop ends all streams with Unavailable, and refuses new ones.
 func (h *Hub) Stop() {
 	h.isStopped.Store(true)

@@ -154,6 +154,13 @@ func (s *Session) HasCanceledWrite() bool {
 	return canceledCount != 0 && s.settledCount.Load() < canceledCount
 }
 
+// HasUnsettledWrite reports whether any write can still take effect.
+func (s *Session) HasUnsettledWrite() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.writes.getItems()) > 0 || s.lostCopyCount > 0
+}
+
 // DeferRead is HasCanceledWrite. If it returns true, task runs once that write has settled.
 // A client that gave up on a write thus learns its outcome from the next read.
 func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {

@@ -25,24 +25,32 @@ type HealthServer struct {
 	handler atomic.Pointer[http.Handler]
 }
 
-// StartHealthServer listens on address unless that is empty. Until SetHandler, the process is live but not ready.
-func StartHealthServer(address string) (*HealthServer, error) {
-	mux := http.NewServeMux()
-	s := &HealthServer{server: http.Server{Handler: mux, ReadTimeout: healthRequestTimeout, WriteTimeout: healthRequestTimeout, MaxHeaderBytes: maxHealthHeaderBytes}}
+// ListenForHealthChecks returns nil if address is empty.
+func ListenForHealthChecks(address string) (net.Listener, error) {
 	if address == "" {
-		return s, nil
-	}
-	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	for _, path := range []string{"/readyz", "/health", "/metrics"} {
-		mux.HandleFunc("GET "+path, s.forwardRequest)
+		return nil, nil
 	}
 	listener, err := net.Listen("tcp", netaddr.StripScheme(address))
 	if err != nil {
 		return nil, fmt.Errorf("--listen-health: %w", err)
 	}
+	return listener, nil
+}
+
+// StartHealthServer serves listener unless that is nil. Until SetHandler, the process is live but not ready.
+func StartHealthServer(listener net.Listener) *HealthServer {
+	mux := http.NewServeMux()
+	s := &HealthServer{server: http.Server{Handler: mux, ReadTimeout: healthRequestTimeout, WriteTimeout: healthRequestTimeout, MaxHeaderBytes: maxHealthHeaderBytes}}
+	if listener == nil {
+		return s
+	}
+	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	for _, path := range []string{"/readyz", "/health", "/metrics"} {
+		mux.HandleFunc("GET "+path, s.forwardRequest)
+	}
 	// Serve retries temporary errors, so it returns only after Close.
 	go func() { _ = s.server.Serve(netutil.LimitListener(listener, maxHealthConnections)) }()
-	return s, nil
+	return s
 }
 
 func (s *HealthServer) forwardRequest(writer http.ResponseWriter, request *http.Request) {

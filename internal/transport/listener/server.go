@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -64,6 +65,7 @@ type Server struct {
 	descriptorLimit reactor.DescriptorLimit
 	limitLog        rate.Sometimes
 	certificates    certificateMonitor
+	isHandingOver   atomic.Bool
 	// shutdownCtx ends when Shutdown starts.
 	shutdownCtx   context.Context
 	beginShutdown context.CancelFunc
@@ -86,7 +88,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
-		Handler:           applyRefusal(grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts))),
+		Handler:           s.closeAfterHandover(applyRefusal(grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts)))),
 		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,

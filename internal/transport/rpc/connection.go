@@ -115,8 +115,10 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 		c.lastInputTime = c.socket.GetPollTime()
 		c.scheduleFlushLocked(flushQueue)
 	}
-	if c.isShutdownRequested && !c.isDraining {
+	if c.isShutdownRequested {
 		c.startServerShutdownLocked(flushQueue)
+	} else if c.server != nil && c.server.isRefusingCalls.Load() {
+		c.startDrainingLocked(flushQueue)
 	}
 	c.isNotified = false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())

@@ -72,6 +72,7 @@ type Server struct {
 	lastFailure     atomic.Pointer[encodedFailure]
 	// chargedOutputBytes is the part of outputBudget that the connections hold.
 	chargedOutputBytes atomic.Int64
+	isRefusingCalls    atomic.Bool
 	isReclaiming       atomic.Bool
 	_                  cacheline.Padding
 	bufferedInputBytes atomic.Int64
@@ -184,9 +185,8 @@ func (server *Server) Shutdown(ctx context.Context) {
 
 // startServerShutdownLocked sends GOAWAY and ends the streaming calls. Only the poller calls it.
 func (c *connection) startServerShutdownLocked(flushQueue *FlushQueue) {
-	c.isDraining = true
-	c.output.AppendGoAway(c.lastAcceptedStreamID, h2.ErrCodeNo, "")
-	c.scheduleFlushLocked(flushQueue)
+	c.isShutdownRequested = false
+	c.startDrainingLocked(flushQueue)
 	for s := range c.streams.IterateStreams() {
 		if s.endsOnShutdown && !s.isSendClosed {
 			c.finishStreamLocked(flushQueue, s, ErrShuttingDown)

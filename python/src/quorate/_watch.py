@@ -31,6 +31,8 @@ class Watcher:
 
         def follow_stream(link: Link, metadata: Metadata) -> None:
             # Without hasleader, etcd keeps a stream open on a member that is cut off.
+            # As from etcd's Go client, this key tells a proxy that is being replaced that the watch will resume.
+            metadata = [*metadata, ("client-api-version", "3.7")]
             metadata = [*metadata, ("hasleader", "true"), *([] if self.needs_progress else [("quorate-low-latency", "true")])]
             answered, is_created = threading.Event(), False
             with Context(context, link.use_context) as stream_context:

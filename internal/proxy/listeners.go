@@ -1,0 +1,225 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/transport/listener"
+	"quorate/internal/transport/netaddr"
+)
+
+// A proxy passes its listeners to its successor on a control socket. The listeners never close, so no connection is refused.
+//
+//  1. The predecessor sends handoverVersion with the descriptors of the client, control and optional health listeners, and goes on serving.
+//  2. Once it is ready, the successor sends 1 if it uses that health listener, and otherwise 0.
+//  3. The predecessor stops accepting, lets its writes settle, and closes the connection. The successor then starts to accept.
+const (
+	handoverVersion = 1
+	// handoverTimeout bounds each wait for a predecessor, which itself waits up to unavailableTimeout for its writes.
+	handoverTimeout = unavailableTimeout + time.Second
+)
+
+// listenerSet holds the listeners of a proxy. health and control may be nil.
+type listenerSet struct {
+	client, control, health net.Listener
+	// predecessor is nil unless the listeners belong to a proxy that is being replaced.
+	predecessor       net.Conn
+	isHealthInherited bool
+}
+
+// openListeners returns a set that the caller must close even after an error.
+func openListeners(config *Config) (l *listenerSet, err error) {
+	l = &listenerSet{}
+	if config.SocketMode != 0 {
+		// A proxy creates only sockets, and a later chmod would leave them open for a moment.
+		syscall.Umask(int(os.ModePerm &^ config.SocketMode))
+	}
+	switch l.client, err = config.Security.Listen(config.Listen); {
+	case err == nil:
+		if l.control, err = config.Security.Listen("unix:" + getControlPath(config.Listen)); err != nil {
+			config.Logger.Warn("cannot open the control socket, so --replace cannot replace this proxy", "error", err)
+		}
+	case !errors.Is(err, syscall.EADDRINUSE):
+		return l, fmt.Errorf("--listen: %w", err)
+	case !config.ReplacesProxy:
+		return l, fmt.Errorf("--listen: %w (--replace takes over from a running proxy)", err)
+	default:
+		if err := l.receiveListeners(getControlPath(config.Listen)); err != nil {
+			return l, fmt.Errorf("--replace: %s is in use, but not by a running proxy of this user that supports --replace: %w", config.Listen, err)
+		}
+	}
+	return l, l.openHealthListener(config.ListenHealth)
+}
+
+// getControlPath names a socket that is visible wherever address is: beside its file, or else in its network namespace.
+func getControlPath(address string) string {
+	if path := listener.GetSocketPath(address); path != "" {
+		return path + ".ctl"
+	}
+	if resolved, err := net.ResolveTCPAddr("tcp", netaddr.StripScheme(address)); err == nil && resolved.IP.IsUnspecified() {
+		address = fmt.Sprint(":", resolved.Port)
+	} else if err == nil {
+		address = resolved.String()
+	}
+	return "@quorate-proxy/" + strings.TrimPrefix(address, "unix:")
+}
+
+// openHealthListener prefers a listener of its own, because a predecessor in another container has one at another IP address.
+func (l *listenerSet) openHealthListener(address string) error {
+	own, err := listener.ListenForHealthChecks(address)
+	if failure, isFailure := errors.AsType[*net.OpError](err); isFailure && l.health != nil && errors.Is(err, syscall.EADDRINUSE) {
+		if l.isHealthInherited = failure.Addr.(*net.TCPAddr).Port == l.health.Addr().(*net.TCPAddr).Port; l.isHealthInherited {
+			return nil
+		}
+	}
+	closeListeners(l.health)
+	l.health = own
+	return err
+}
+
+func closeListeners(listeners ...net.Listener) {
+	for _, open := range listeners {
+		if open != nil {
+			_ = open.Close()
+		}
+	}
+}
+
+func (l *listenerSet) closeAll() {
+	if closeListeners(l.client, l.control, l.health); l.predecessor != nil {
+		_ = l.predecessor.Close()
+	}
+}
+
+func getDescriptor(socket syscall.Conn) (descriptor int, err error) {
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(value uintptr) { descriptor = int(value) })
+	}
+	return descriptor, err
+}
+
+// checkPeerUser keeps the listeners from the workers, who can open the control socket too.
+func checkPeerUser(conn *net.UnixConn) error {
+	descriptor, err := getDescriptor(conn)
+	if err != nil {
+		return err
+	}
+	peer, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err == nil && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("the other process has user ID %d, expected %d", peer.Uid, os.Geteuid())
+	}
+	return err
+}
+
+func (l *listenerSet) limitWait() (stop func() bool) {
+	return time.AfterFunc(handoverTimeout, func() { _ = l.predecessor.SetDeadline(time.Unix(1, 0)) }).Stop
+}
+
+func (l *listenerSet) receiveListeners(controlPath string) (err error) {
+	if l.predecessor, err = net.Dial("unix", controlPath); err != nil {
+		return err
+	}
+	conn := l.predecessor.(*net.UnixConn)
+	if err := checkPeerUser(conn); err != nil {
+		return err
+	}
+	defer l.limitWait()()
+	targets := []*net.Listener{&l.client, &l.control, &l.health}
+	version, ancillary := make([]byte, 1), make([]byte, unix.CmsgLen(4*len(targets)))
+	_, ancillaryBytes, _, _, err := conn.ReadMsgUnix(version, ancillary)
+	messages, parseErr := unix.ParseSocketControlMessage(ancillary[:max(ancillaryBytes, 0)])
+	if err := cmp.Or(err, parseErr); err != nil {
+		return err
+	}
+	if version[0] != handoverVersion || len(messages) != 1 {
+		return fmt.Errorf("its handover has version %d and %d control messages, expected %d and 1", version[0], len(messages), handoverVersion)
+	}
+	descriptors, err := unix.ParseUnixRights(&messages[0])
+	for index := 0; index < len(descriptors) && err == nil; index++ {
+		file := os.NewFile(uintptr(descriptors[index]), controlPath)
+		*targets[index], err = net.FileListener(file)
+		_ = file.Close()
+	}
+	return err
+}
+
+// takeOver runs the successor's steps 2 and 3. It cannot fail: the listeners also work if the predecessor has died or is frozen.
+func (l *listenerSet) takeOver(config *Config) {
+	// Otherwise systemd would take the predecessor's exit for the end of the service.
+	_, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid()))
+	if config.SocketMode != 0 {
+		err = errors.Join(err, os.Chmod(listener.GetSocketPath(config.Listen), config.SocketMode))
+	}
+	message := []byte{0}
+	if l.isHealthInherited {
+		message[0] = 1
+	}
+	defer l.limitWait()()
+	_, _ = l.predecessor.Write(message)
+	if _, readErr := l.predecessor.Read(message); os.IsTimeout(readErr) {
+		err = errors.Join(err, readErr)
+	}
+	if err != nil {
+		config.Logger.Warn("a step of the replacement failed", "error", err)
+	}
+}
+
+// waitForSuccessor runs the predecessor's steps 1 and 2, and closes the listeners that were taken.
+// It returns the connection for step 3, or nil once the control listener is closed.
+func (l *listenerSet) waitForSuccessor(config *Config) net.Conn {
+	for l.control != nil {
+		conn, err := l.control.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err == nil {
+			if err = l.offerListeners(conn.(*net.UnixConn)); err == nil {
+				return conn
+			}
+			_ = conn.Close()
+		}
+		config.Logger.Warn("an attempt to replace this proxy failed", "error", err)
+		time.Sleep(retryDelay)
+	}
+	return nil
+}
+
+func (l *listenerSet) offerListeners(conn *net.UnixConn) error {
+	if err := checkPeerUser(conn); err != nil {
+		return err
+	}
+	var descriptors []int
+	for _, offered := range []net.Listener{l.client, l.control, l.health} {
+		if socket, isUnix := offered.(*net.UnixListener); isUnix {
+			socket.SetUnlinkOnClose(false)
+		}
+		if offered != nil {
+			descriptor, err := getDescriptor(offered.(syscall.Conn))
+			if err != nil {
+				return err
+			}
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	message := []byte{handoverVersion}
+	if _, _, err := conn.WriteMsgUnix(message, unix.UnixRights(descriptors...), nil); err != nil {
+		return err
+	}
+	if _, err := conn.Read(message); err != nil {
+		return err
+	}
+	if closeListeners(l.client, l.control); message[0] == 1 {
+		closeListeners(l.health)
+	}
+	return nil
+}
