@@ -42,6 +42,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
 | | [release-comparison](release-comparison.md) | What is faster and slower than in `237f258` |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
+| | [flow-control](flow-control.md) | Not sending the excess: who sizes a window, and how a queue differs from a slow path |
+| | [routing](routing.md) | Leaving a slow upstream, hedging, and when not to move |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |
 | | [watch-memory](watch-memory.md) | Large events for streams that do not read |

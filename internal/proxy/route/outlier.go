@@ -3,11 +3,10 @@ package route
 import "time"
 
 const (
-	// An interval is late if over 1/lateShareDivisor of its reads were, which is more than hedging hides.
+	// An interval adds 2 to a score if its 99th percentile is late, and 4 if a quarter of its reads are, as after
+	// a retransmission timeout. Any other subtracts 1. One stall affects two intervals, and must not reach minLateScore.
 	evaluationInterval = 200 * time.Millisecond
-	lateShareDivisor   = 20
-	// A late interval adds 2 to a score, and any other subtracts 1. One stall makes one or two late.
-	minLateScore = 8
+	minLateScore       = 9
 	// Each move away from a slow upstream doubles the thresholds of all verdicts, because it may not help. A backoffPeriod without one halves them.
 	maxBackoffLevel = 4
 	backoffPeriod   = 10 * time.Second
@@ -47,9 +46,12 @@ func (r *Router) isActiveOutlier() bool {
 	}
 	// While the standby is slowing down too, as in an election or an overload, it is no reference.
 	isComparable := r.Standby != nil && max(r.Standby.getProbeAge(r.now), r.Standby.lastLatency*3/2) < r.LateThreshold
-	if isComparable && (lateCount*lateShareDivisor > readCount || r.traffic.AreReadsStalled) {
+	switch {
+	case isComparable && (4*lateCount > readCount || r.traffic.AreReadsStalled):
+		r.lateScore += 4
+	case isComparable && 100*lateCount > readCount:
 		r.lateScore += 2
-	} else {
+	default:
 		r.lateScore = max(r.lateScore-1, 0)
 	}
 	r.evaluationTime, r.evaluated, r.probeCount, r.lateProbeCount = r.now, r.traffic, 0, 0

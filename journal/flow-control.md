@@ -1,0 +1,70 @@
+# Flow control: not sending the excess
+
+## Problem
+
+[Refusals](overload.md) acted in the process that had no CPU left. With etcd's Go client, a rack proxy at three times its peak answered 4% of that peak,
+lost 260 of 300 leases and did not recover. Renewals shared sockets with the backlog, and queues were bounded by count.
+
+## Decision
+
+Each stream of a proxy has a window, and a fair queue in front of it (`platform/flow`). Renewals have their own connection and no window.
+It replaced the count-min sketch, the refusal shares, the upstream delay, the call budget, the election window, the lowered stream limit, and the rack's no-ops.
+`api/read_limit.go` stayed: it is the only bound on the memory of direct clients' waiting reads.
+
+Figures marked *model* come from the package's test: hosts of 20 workers behind one first-in, first-out server, with a round trip of 5 ms.
+
+## Who sizes the window
+
+| Model, 15 hosts, 10,000 requests/s, three times that offered | p99, queue in the receiver | p99, queue in the network |
+|---|---|---|
+| The receiver grants it from its own delay ([patch](experiments/receiver-grants.patch)) | 130 ms | 22 s, and no refusal |
+| **The sender derives it from the latency** | 147 ms | 147 ms |
+
+A grant is slightly better where it can see the queue, and needs the sender's rule as well where it cannot. The sender's rule alone needs no
+protocol, and covers apply and the disk too. A first grant that could grow unused to 4,096 gave 12 s: an unused window must shrink.
+
+## A queue or a slower path
+
+Delay-based windows need the latency without a queue. Each of these was tried:
+
+| Base latency | Result |
+|---|---|
+| The least ever seen, raised after 500 ms at the smallest window | Model: a path that became 120 ms long kept 57% of its throughput, and one of 180 ms kept 16% |
+| The latency of probes on the control connection | Not built. On a shared link they wait in the same queue |
+| The least latency in a drain of 300 ms, common to all senders | Model: full throughput at 60 to 400 ms. Real processes on a link of 30 KB/s: the queue outlasted the drain, and the base rose from 186 to 1,444 ms in 20 s |
+| The same, times 7/8 | Model: a path of 400 ms kept 6% |
+| **A common drain of 1.5 latencies plus 100 ms** | Model: full throughput. That link: the base stayed below 210 ms from the third drain on. It costs under 1% of the model's goodput |
+
+Under a CPU quota one request in many is answered within a millisecond, and a base that followed it at once kept the windows at 4. It now falls over four rounds.
+
+## How much delay
+
+The first target was 100 ms, halved for a window of 256 per client, with 15% of room above the use. That passed the model, but on separate machines at
+`--rate 10` ordinary stalls became backlogs and 74,000 refusals. The target is now 130 ms, 70% of that for such a window, and an unfilled window may be six times its use.
+That room alone let a tenfold burst queue for 1.9 s in the model, so the rate of the responses also bounds the growth.
+
+## When to refuse
+
+| Rule | Result in the model |
+|---|---|
+| Growth in consecutive periods of 200 ms | Noise reset it: p99 1.1 to 1.7 s at 100 requests/s per host |
+| A decaying sum of the excess | It left the overload and waited out the grace period again: 1.0 s |
+| **Arrivals against responses over a second, after 400 ms** | 220 ms. An excess of a fifth at that low rate still takes seconds to detect: 600 ms |
+
+The backlog of an outage of 1.3 s at 70% load shrinks, so nothing of it is refused. Neither are 960 writers that each wait for their response.
+
+Self-clocked fair queuing made a light writer wait behind all large ones with the same tag (p99 1.9 s). Virtual time now advances by the cost per ready client,
+and small requests pass large ones: 149 ms. A small put still waited for 19 of one worker's 32 puts of 1 MiB, until one client was limited to 4 MiB in flight.
+
+## Direct clients
+
+The plan was to apply HTTP/2's stream limit early. grpc-go queues calls at that limit in order, and computes `grpc-timeout` before the wait. So the server
+receives every call anyway, just before its deadline, followed by its cancellation, and cannot tell. Three replicas at 3.5% of a core, 9,000 requests/s, one run each:
+
+| | Answered per second | Timeouts | Sessions lost of 160 |
+|---|---|---|---|
+| With the limit from 1.5 s of delay | 4,682 | 75,764 | 22 |
+| **Without it** | 5,913 | 29,930 | 0 |
+
+It had only helped the generator's own client, which fails such a call at once. A delayed connection now gets one call admitted per socket read. The reads are already fair,
+and their system calls cost more than the answer.
