@@ -88,6 +88,9 @@ func (h *harness) listAllLinks(targets ...*cluster.Replica) []link {
 	links := listLinksBetween(targets, h.ListReplicasExcept(targets...))
 	for _, target := range targets {
 		links = append(links, link{from: h.network.getClientHost(), to: target.Host})
+		for _, rackProxy := range h.rackProxies {
+			links = append(links, link{from: rackProxy.Host, to: target.Host})
+		}
 	}
 	return links
 }

@@ -21,6 +21,7 @@ import (
 
 const (
 	replicaCount    = 5
+	rackProxyCount  = 2
 	electionTimeout = time.Second
 	// faultDuration outlasts an election and the expiry of the workload's short leases.
 	faultDuration     = 4 * electionTimeout
@@ -93,7 +94,11 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	h.StartAll()
 	h.client = h.NewClient()
 	proxyFlags := []string{"--watch-stall-timeout", watchStallTimeout.String()}
-	h.rackProxies = []*cluster.Endpoint{h.StartProxy(proxyFlags...), h.StartProxy(proxyFlags...)}
+	for index := range rackProxyCount {
+		h.ProxyHost, h.ProxyCommandPrefix = h.network.getHost(replicaCount+index), h.network.buildCommandPrefix(replicaCount+index)
+		h.rackProxies = append(h.rackProxies, h.StartProxy(proxyFlags...))
+	}
+	h.ProxyHost, h.ProxyCommandPrefix = "", nil
 	h.proxy = h.StartProxyTo([]string{h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress}, proxyFlags...)
 	t.Cleanup(h.saveLogs)
 	fleetConnectionFlags := h.BuildClientFlags(append(h.GetEndpoints(), h.listProxyAddresses()...)...)

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 	case os.Getenv(runBenchVariable) != "":
 		os.Exit(benchcommand.Execute(os.Args[1:]))
 	case os.Getenv(runSuiteVariable) != "":
-		setup := fmt.Sprintf("ip link set lo up && mkdir -p %[1]s && mount -t tmpfs none %[1]s", namespaceDirectory)
+		setup := fmt.Sprintf("ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward && mkdir -p %[1]s && mount -t tmpfs none %[1]s", namespaceDirectory)
 		if output, err := exec.Command("sh", "-c", setup).CombinedOutput(); err != nil {
 			fmt.Printf("%s: %v: %s", setup, err, output)
 			os.Exit(1)

@@ -14,7 +14,7 @@ import (
 
 var networkCount atomic.Int32
 
-// network is a bridge with one network namespace for each replica. Clients use the bridge's own address.
+// network is a bridge with one network namespace for each replica and rack proxy. Clients use the bridge's own address.
 type network struct {
 	t  testing.TB
 	id int32
@@ -28,7 +28,7 @@ type link struct{ from, to string }
 func createNetwork(t testing.TB) *network {
 	n := &network{t: t, id: networkCount.Add(1), rules: map[string]string{}}
 	runCommand(t, fmt.Sprintf("link add bridge%d type bridge\naddress add %s/24 dev bridge%[1]d\nlink set bridge%[1]d up\n", n.id, n.getClientHost()), "ip", "-batch", "-")
-	for index := range replicaCount {
+	for index := range replicaCount + rackProxyCount {
 		host, device := n.getHost(index), fmt.Sprintf("veth%d-%d", n.id, index)
 		runCommand(t, fmt.Sprintf("netns add %s\nlink add %s type veth peer name eth0 netns %[1]s\nlink set %[2]s master bridge%d up\n", host, device, n.id), "ip", "-batch", "-")
 		t.Cleanup(func() { runCommand(t, "", "ip", "netns", "delete", host) })
@@ -63,7 +63,7 @@ func (n *network) dropPackets(lossPercent int, links ...link) {
 		// Filtering at the receiver keeps the sender's kernel unaware of the loss.
 		rules[l.to] += rule
 	}
-	for index := range replicaCount {
+	for index := range replicaCount + rackProxyCount {
 		if host := n.getHost(index); rules[host] != n.rules[host] {
 			script := fmt.Sprintf("flush ruleset\ntable ip faults { chain input { type filter hook input priority 0; %s }; }\n", rules[host])
 			runCommand(n.t, script, append(buildNamespacePrefix(host), "nft", "-f", "-")...)

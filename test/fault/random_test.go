@@ -14,7 +14,7 @@ var minorityFaults = []faultFunc{
 	(*harness).partitionBothWays, (*harness).cutIncomingLinks, (*harness).cutOutgoingLinks, (*harness).disconnectHosts, (*harness).losePackets,
 	(*harness).stallDisks, (*harness).failDisks, (*harness).fillDisks,
 	(*harness).wipeDisks, (*harness).rollBackDisks, (*harness).damageLogs, (*harness).damageSnapshots,
-	(*harness).transferLeadership, (*harness).removeAndAddMembers,
+	(*harness).transferLeadership, (*harness).removeAndAddMembers, (*harness).slowReplicas,
 }
 
 // TestRandomFaults draws faults for -duration. A seed repeats the draws, but not the processes' timing.

@@ -1,0 +1,103 @@
+package fault
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// slowdown makes one machine slow without stopping it.
+type slowdown func(h *harness, target *cluster.Endpoint) (undo func())
+
+var slowdowns = []slowdown{
+	func(h *harness, target *cluster.Endpoint) func() {
+		const delay = 50 * time.Millisecond
+		h.logStep("delay the packets of %s by %v", target.Name, delay)
+		removeDelay, startTime := h.network.delayOutput(target.Host, delay), time.Now()
+		testutil.RequireResult(net.DialTimeout("tcp", target.ClientAddress, cluster.Timeout))(h.t).Close()
+		if roundTrip := time.Since(startTime); roundTrip < delay {
+			h.t.Fatalf("round trip to %s is %v, expected at least %v", target.Name, roundTrip, delay)
+		}
+		return removeDelay
+	},
+	func(h *harness, target *cluster.Endpoint) func() {
+		h.logStep("lose 3%% of the packets of %s", target.Name)
+		links := []link{{from: h.network.getClientHost(), to: target.Host}}
+		for index := range replicaCount + rackProxyCount {
+			links = append(links, link{from: h.network.getHost(index), to: target.Host}, link{from: target.Host, to: h.network.getHost(index)})
+		}
+		h.network.dropPackets(3, links...)
+		return h.network.restoreLinks
+	},
+	func(h *harness, target *cluster.Endpoint) func() {
+		h.logStep("limit the link of %s to 256 kbit/s", target.Name)
+		return h.network.limitOutput(target.Host, 256)
+	},
+	func(h *harness, target *cluster.Endpoint) func() {
+		h.logStep("limit %s to 2%% of a core", target.Name)
+		return target.LimitCPU(0.02)
+	},
+}
+
+// slowReplicas gives each target a random slowdown.
+func (h *harness) slowReplicas(duration time.Duration, targets ...*cluster.Replica) {
+	var undoFunctions []func()
+	for index, slowdownIndex := range h.random.Perm(len(slowdowns))[:len(targets)] {
+		undoFunctions = append(undoFunctions, slowdowns[slowdownIndex](h, &targets[index].Endpoint))
+	}
+	h.holdFault(duration, targets...)
+	for _, undo := range undoFunctions {
+		undo()
+	}
+	h.restoreCluster()
+}
+
+// runSlowdowns calls injectFault with each slowdown and the running replicas, the leader first.
+func runSlowdowns(t *testing.T, injectFault func(h *harness, slowDown slowdown, replicas []*cluster.Replica)) {
+	t.Parallel()
+	for name, deadCount := range map[string]int{"alone": 0, "beside a dead replica": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(h *harness) {
+				killReplicas(h.shuffleReplicas(1)[:deadCount]...)
+				for _, slowDown := range slowdowns {
+					replicas := slices.DeleteFunc(h.shuffleReplicas(0), func(replica *cluster.Replica) bool { return !replica.IsRunning() })
+					injectFault(h, slowDown, replicas)
+					h.waitForWrites(replicas...)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowLeader(t *testing.T) {
+	runSlowdowns(t, func(h *harness, slowDown slowdown, replicas []*cluster.Replica) {
+		defer slowDown(h, &replicas[0].Endpoint)()
+		time.Sleep(faultDuration)
+		h.waitForWrites(replicas[1:]...)
+	})
+}
+
+func TestSlowFollower(t *testing.T) {
+	runSlowdowns(t, func(h *harness, slowDown slowdown, replicas []*cluster.Replica) {
+		lastIndex := len(replicas) - 1
+		defer slowDown(h, &replicas[lastIndex].Endpoint)()
+		time.Sleep(faultDuration)
+		h.waitForWrites(replicas[:lastIndex]...)
+	})
+}
+
+// The host proxy may be using either rack proxy, so each is slow in turn.
+func TestSlowRackProxy(t *testing.T) {
+	runSlowdowns(t, func(h *harness, slowDown slowdown, _ []*cluster.Replica) {
+		for _, rackProxy := range h.rackProxies {
+			undo := slowDown(h, rackProxy)
+			time.Sleep(faultDuration / rackProxyCount)
+			h.waitForWritesAt(h.proxy.ClientAddress)
+			undo()
+		}
+	})
+}
