@@ -26,6 +26,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | State | [store](store.md) | Slabs, indexes and history without a heap object per key |
 | | [command-encoding](command-encoding.md) | What the log holds, and transactions without rollback |
 | | [write-path](write-path.md) | Proposing in groups, fair admission, and what limits the write rate |
+| | [log-bytes](log-bytes.md) | Commands as differences from the previous one |
+| | [large-writes](large-writes.md) | Duplicates behind a proxy, a fixed window, and thresholds from measured load |
 | | [apply-prefetch](apply-prefetch.md) | Cache misses in apply: nil checks, tombstones and the length of a prefetch |
 | | [apply-time](apply-time.md) | Apply's time per write, the pace of reclamation and the commit window |
 | | [lease-expiry](lease-expiry.md) | Finding due leases without an expiry command |

@@ -125,3 +125,19 @@ Thousands a second, on three replicas of three cores beside other load. The seco
 
 A decoding stage on another core was not built. Decompression and decoding are now 11% of the thread, and a decoded command is five lines that apply would fetch from that core.
 A lock's key stays in the ordered index while its tombstone is retained, so only the counts change, which is 7%.
+
+## At twenty times the fleet
+
+880,000 writes a second leave 1.14 µs each. On an idle machine the `fleet` mix takes 0.67 µs, and 0.08 for reclamation. Between machines at rate 10, the loop of a follower without readers
+took 0.67 µs, and that of one with readers 1.16. The leader's took 1.13, and 0.99 at rate 14, where batches are longer. Its profile at rate 10:
+
+| Part | ns | Least needed |
+|---|---|---|
+| Prefetching, which takes most cache misses | 260 | About 200: six lines at 35 ns |
+| The store: lookup, record, event and tree counts | 280 | About 150 |
+| Permissions, leases, sessions and responses | 320 | About 150 |
+| Expanding and decoding | 145 | 50. They are [one step](log-bytes.md) now |
+| Waking pollers | 70 | One wake-up per step |
+
+The last column is an estimate. Apply allocates only slabs and event chunks, and a lease with up to six keys has no pointer.
+Passing each lease's slot from the prefetch to the command, and starting its index's prefetch earlier ([patch](experiments/apply-lease-hints.patch)), gave 659-687 ns against 660-682, and was dropped.

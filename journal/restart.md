@@ -94,3 +94,8 @@ The cost, in one run each before the slow phase, is 160-200 puts a second during
 
 This was profiled and not changed. In the second of `fleet --scenario reconnect`, the read p99 was 74 ms, and the generator's own send lag 39 ms (one run, 0.7 core of steal).
 The pollers of all replicas spend 0.4 s of CPU on the new streams. The hubs spend 1.3 s, mostly on catch-up, at the pollers' priority and on their cores. A lower priority [did not help](lock-latency.md#the-hubs-priority-under-overload).
+
+## Many users
+
+Each auth change cloned the maps of users and roles, and a change of a role scanned all users. The replay of 10,000 users with a role each was quadratic, and its estimate of 1 µs per command started no snapshot.
+The maps are now copy-on-write B-trees, with an index of each role's holders. With 10,000 users a change takes 31 µs on a busy machine, and one of a role that all hold 92 ms. The estimate counts the bytes of the users and roles that a change replaces.

@@ -106,3 +106,9 @@ Longer intervals would save only the metadata, and lengthen the replay. Profiles
 Half of the latter was building the image, which sorted the leases and grew three copies. `BenchmarkBuildImage` fell from 239-284 ms and 111 MB to 50-64 ms and 29 MB, on a busy machine.
 
 One replica on eight cores of that machine, killed after 100 s of that load with 2 GB and a full history, was ready again after 7.4 and 6.4 s, with 3.8 GiB resident.
+
+## Compacted values in backups
+
+A backup consisted of whole slabs, dead records included. Copying the live records would need up to twice the memory, or a header that does not list the chunks' lengths.
+Instead each chunk passes through one buffer, in which unreadable keys and values become zeros. Their lengths remain.
+Dead records were not all of them: compacted events expire later, and the events of the compaction revision keep the values that they replaced.

@@ -22,8 +22,6 @@ const (
 	minPacedInterval = 240 * time.Microsecond
 	// pacedCommandsPerSecond is the load at which a cycle holds enough commands to be worth waiting for.
 	pacedCommandsPerSecond = 20_000
-	// busyApplyCommandsPerSecond is the load from which apply gets a core of its own. Below it, the other loops would lose more than apply gains.
-	busyApplyCommandsPerSecond = 320_000
 )
 
 // minStall exceeds a consensus step with its paced sleep, and a time slice of another thread.
@@ -48,8 +46,13 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 			if stage == StageStorage || stage == StageApply {
 				loop, waitForSignal = threads.BindService(), r.signals[stage].Wait
 			}
-			for r.Step(stage) == nil {
-				loop.YieldIfDue(clock.ReadMonotonic())
+			var load stepLoad
+			for startTime := clock.ReadMonotonic(); r.Step(stage) == nil; startTime = clock.ReadMonotonic() {
+				now := clock.ReadMonotonic()
+				if stage == StageApply && load.recordStep(startTime, now) {
+					r.isApplyBusy.Store(load.isBusy)
+				}
+				loop.YieldIfDue(now)
 				loop.SetPlacement(r.selectPlacement(stage))
 				waitForSignal()
 			}
@@ -81,14 +84,10 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond, Threads: threads}
-	applyLoad := eventloop.Pacer{MinEventsPerSecond: busyApplyCommandsPerSecond}
 	for wakeTime := clock.ReadMonotonic(); r.Step(StageConsensus) == nil; {
 		now := clock.ReadMonotonic()
 		loop.YieldIfDue(now)
 		commandCount := int(r.commandCount.Swap(0))
-		if isBusy := applyLoad.RecordEvents(now, commandCount); isBusy != r.isApplyBusy.Load() {
-			r.isApplyBusy.Store(isBusy)
-		}
 		loop.SetPlacement(r.selectPlacement(StageConsensus))
 		isPaced := pacer.RecordEvents(now, commandCount)
 		schedule := ScheduleImmediate
