@@ -68,6 +68,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
 | | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
+| | [revocation](revocation.md) | Tokens that end with their certificate, and local users on the peer port |
+| | [proxy-replacement](proxy-replacement.md) | Passing listeners to a new proxy, and the streams that cannot move |
 | | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |

@@ -26,3 +26,5 @@ The first draft restarted the count from 0 after each large delete. A client tha
 upper bound, and a running count always ends before the next starts.
 
 `TestQuotaUseIsExactAndIndependentOfLocalTiming` applies one random log to a machine that leaves deletes pending and to one that completes them and restarts from images.
+
+`BenchmarkQuotas`, three runs on a busy machine: a lock write took 1.83 to 1.98 µs without quotas, 1.57 to 1.82 with one, and 1.84 to 2.16 with 1,024. The noise exceeds the differences.

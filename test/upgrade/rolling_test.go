@@ -105,6 +105,11 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 
 	t.Log("upgrade and finalize")
 	c.restartSequentially(nil, c.Replicas...)
+	for _, commandLine := range []string{"quota set a/ 1MiB", "revoke tokens", "revoke certificate " + strings.Repeat("ab", 32)} {
+		if _, err := c.RunQuorate(strings.Fields(commandLine)...); err == nil || !strings.Contains(err.Error(), "quorate upgrade finalize") {
+			t.Errorf("%s returned %v, expected a refusal until the upgrade is finalized", commandLine, err)
+		}
+	}
 	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
 

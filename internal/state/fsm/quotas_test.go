@@ -112,3 +112,20 @@ func TestQuotaUseIsExactAndIndependentOfLocalTiming(t *testing.T) {
 		t.Errorf("%d refusals, %d recounts and %d exact uses, expected some of each; the hashes are %x and %x", refusalCount, recountCount, exactCount, lazy.GetHash(), eager.GetHash())
 	}
 }
+
+// BenchmarkQuotas applies lock writes under one of quotaCount quotas.
+func BenchmarkQuotas(b *testing.B) {
+	for _, quotaCount := range []int{0, 1, quota.MaxQuotaCount} {
+		b.Run(fmt.Sprint(quotaCount), func(b *testing.B) {
+			m := buildFleetMachine(b, fleetLeaseCount, false)
+			m.RaiseVersion(Version3)
+			for index := range quotaCount {
+				m.Apply(buildLimitCommand(fmt.Sprintf("a/%.0d", index), 1<<40), nil)
+			}
+			commands := m.generateCommands("locks")
+			for index := 0; b.Loop(); index++ {
+				m.Apply(commands[index%len(commands)], nil)
+			}
+		})
+	}
+}
