@@ -23,4 +23,5 @@ A client of a rack proxy was refused 1.43, 0.99, 0.96, 0.96 and 0.96 s after the
 ## The plaintext peer port
 
 Any local user could speak the peer protocol on loopback. A shared secret needs a file that all replicas can find, and a new handshake that earlier releases lack.
-Instead each side looks up the owner of the other's socket in `/proc/net/tcp`, once per connection. The dialer examines the listener, since a connection has no owner before it is accepted.
+Instead each side looks up the owner of the other's socket with sock_diag(7), once per connection. The dialer examines the listener, since a connection has no owner before it is accepted.
+The first version read `/proc/net/tcp`. One read of it took 2.3 s on a busy machine with 5,500 sockets, which exceeds the handshake timeout.

@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"quorate/client"
 	"quorate/internal/launcher"
@@ -160,6 +162,26 @@ func TestAbandonedWriteOfReplacedProxyCannotOvertakeLaterOne(t *testing.T) {
 	requireExitCode(t, predecessor, 0)
 	slowRack.WaitUntilReady()
 	if value := testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: hostPut.Key}))(t).Kvs[0].Value; string(value) != "later" {
+		t.Errorf("the value is %q, expected the later one", value)
+	}
+}
+
+func TestSuccessorWaitsForPendingWritesOfReplacedProxy(t *testing.T) {
+	t.Parallel()
+	c, ctx := startSecuredCluster(t), newContext(t)
+	slowRack := c.StartProxy()
+	predecessor, address := c.startReplaceableProxy(slowRack.ClientAddress)
+	conn := dialWithoutRetries(t, address)
+	slowRack.Pause()
+	earlier := testutil.RequireResult(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Put_FullMethodName))(t)
+	testutil.RequireNoError(t, earlier.SendMsg(&pb.PutRequest{Key: hostPut.Key, Value: []byte("earlier")}))
+	startSuccessor(t, predecessor, "--endpoints", c.Replicas[0].ClientAddress)
+	conn.WaitForStateChange(ctx, connectivity.Ready)
+	time.AfterFunc(300*time.Millisecond, slowRack.Resume)
+	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: hostPut.Key, Value: []byte("later")}))(t)
+	// On a slow machine the earlier put times out, which permits no other order.
+	t.Log("the earlier put returned", earlier.RecvMsg(&pb.PutResponse{}))
+	if value := testutil.RequireResult(c.root.Get(ctx, string(hostPut.Key)))(t).Kvs[0].Value; string(value) != "later" {
 		t.Errorf("the value is %q, expected the later one", value)
 	}
 }

@@ -1,88 +1,122 @@
 package peer
 
 import (
-	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"math"
 	"net"
-	"net/netip"
 	"os"
-	"strconv"
-	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
-// Columns of /proc/net/tcp, which proc_net(5) describes.
-const (
-	localAddressColumn  = 1
-	remoteAddressColumn = 2
-	userColumn          = 7
-	inodeColumn         = 9
-)
+// socketID is struct inet_diag_sockid of sock_diag(7). Ports and addresses are in network byte order.
+type socketID struct {
+	LocalPort, RemotePort [2]byte
+	LocalIP, RemoteIP     [16]byte
+	_                     uint32
+	Cookie                uint64
+}
+
+// socketRequest is a netlink message with a struct inet_diag_req_v2.
+type socketRequest struct {
+	Header           unix.NlMsghdr
+	Family, Protocol uint8
+	_                [6]byte
+	ID               socketID
+}
+
+// socketResponse is a netlink message with a struct inet_diag_msg.
+type socketResponse struct {
+	Header unix.NlMsghdr
+	// NegatedErrno has that meaning only in an NLMSG_ERROR.
+	NegatedErrno  int32
+	ID            socketID
+	_             [3]uint32
+	UserID, Inode uint32
+}
+
+// verifyOwnerLookup keeps a replica usable on a kernel without sock_diag, such as that of a sandbox.
+func (o *Options) verifyOwnerLookup(listener net.Listener) {
+	if !o.RequiresSameUser {
+		return
+	}
+	if _, err := findSocketOwner(listener.Addr().(*net.TCPAddr), &net.TCPAddr{}); err != nil {
+		o.RequiresSameUser = false
+		o.Logger.Error("the kernel does not report the owners of sockets, so only peer TLS can keep local users from the peer port", "error", err)
+	}
+}
 
 // checkDialingUser applies Options.RequiresSameUser to an accepted connection.
 func (t *Transport) checkDialingUser(conn net.Conn) error {
 	if !t.options.RequiresSameUser {
 		return nil
 	}
-	source, destination := convertAddress(conn.RemoteAddr()), convertAddress(conn.LocalAddr())
-	return checkSocketOwner(source, func(local, remote netip.AddrPort) bool { return local == source && remote == destination })
+	return checkSocketOwner(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
 }
 
 // checkListeningUser applies Options.RequiresSameUser to a dialed connection, because any user can bind the port of a stopped replica.
 // It examines the listener: the connection's other socket has no owner until it is accepted.
 func (t *Transport) checkListeningUser(conn net.Conn) error {
-	destination := convertAddress(conn.RemoteAddr())
-	if !t.options.RequiresSameUser || !destination.Addr().IsLoopback() {
+	destination := conn.RemoteAddr().(*net.TCPAddr)
+	if !t.options.RequiresSameUser || !destination.IP.IsLoopback() {
 		return nil
 	}
-	return checkSocketOwner(destination, func(local, remote netip.AddrPort) bool {
-		return remote.Port() == 0 && (local == destination || local.Addr().IsUnspecified())
-	})
+	return checkSocketOwner(destination, &net.TCPAddr{})
 }
 
-func convertAddress(address net.Addr) netip.AddrPort {
-	converted := address.(*net.TCPAddr).AddrPort()
-	return netip.AddrPortFrom(converted.Addr().Unmap(), converted.Port())
+func checkSocketOwner(local, remote *net.TCPAddr) error {
+	switch userID, err := findSocketOwner(local, remote); {
+	case err != nil:
+		return fmt.Errorf("find the user of %s: %w", local, err)
+	case userID != 0 && userID != os.Geteuid():
+		return fmt.Errorf("%s belongs to user ID %d, expected %d: replicas of different users need peer TLS, or --insecure", local, userID, os.Geteuid())
+	}
+	return nil
 }
 
-// checkSocketOwner returns nil if the first open socket with the port of address that isMatch selects belongs to this user or to root.
-// It parses only the rows with that port, because the table has a row for each client connection.
-func checkSocketOwner(address netip.AddrPort, isMatch func(local, remote netip.AddrPort) bool) error {
-	port := fmt.Sprintf(":%04X ", address.Port())
-	for _, path := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		table, err := os.Open(path)
-		if err != nil {
-			return fmt.Errorf("find the user of %s: %w", address, err)
-		}
-		defer table.Close()
-		for rows := bufio.NewScanner(table); rows.Scan(); {
-			if !strings.Contains(rows.Text(), port) {
-				continue
-			}
-			// A closed socket has the inode 0, and is listed as root's.
-			row := strings.Fields(rows.Text())
-			if len(row) <= inodeColumn || row[inodeColumn] == "0" || !isMatch(parseTableAddress(row[localAddressColumn]), parseTableAddress(row[remoteAddressColumn])) {
-				continue
-			}
-			if user := row[userColumn]; user != "0" && user != strconv.Itoa(os.Geteuid()) {
-				return fmt.Errorf("%s belongs to user ID %s, expected %d: replicas of different users need peer TLS, or --insecure", address, user, os.Geteuid())
-			}
-			return nil
-		}
+// findSocketOwner returns the user of the open socket with these addresses. The zero remote selects a listener.
+func findSocketOwner(local, remote *net.TCPAddr) (userID int, err error) {
+	request := socketRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Cookie: math.MaxUint64}}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	localIP, remoteIP := local.IP, remote.IP
+	if local.IP.To4() != nil {
+		request.Family, localIP, remoteIP = unix.AF_INET, local.IP.To4(), remote.IP.To4()
 	}
-	return fmt.Errorf("find the user of %s: /proc/net lists no such open socket", address)
+	copy(request.ID.LocalIP[:], localIP)
+	copy(request.ID.RemoteIP[:], remoteIP)
+	binary.BigEndian.PutUint16(request.ID.LocalPort[:], uint16(local.Port))
+	binary.BigEndian.PutUint16(request.ID.RemotePort[:], uint16(remote.Port))
+	switch response, err := sendSocketRequest(&request); {
+	case err != nil:
+		return 0, err
+	case response.Header.Type == unix.NLMSG_ERROR:
+		return 0, unix.Errno(-response.NegatedErrno)
+	case response.Inode == 0 || response.ID.RemotePort != request.ID.RemotePort:
+		// The kernel reports a closed socket as root's, and a listener in place of one that is gone.
+		return 0, errors.New("the socket is closed")
+	default:
+		return int(response.UserID), nil
+	}
 }
 
-// parseTableAddress decodes hexadecimal 32-bit words in host byte order, a colon and a hexadecimal port. Other text matches no address.
-func parseTableAddress(text string) netip.AddrPort {
-	var words []byte
-	var port uint16
-	if _, err := fmt.Sscanf(text, "%X:%X", &words, &port); err != nil {
-		return netip.AddrPort{}
+// sendSocketRequest does not block, because the kernel answers within the write.
+func sendSocketRequest(request *socketRequest) (response socketResponse, err error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return response, err
 	}
-	for offset := 0; offset+4 <= len(words); offset += 4 {
-		binary.NativeEndian.PutUint32(words[offset:], binary.BigEndian.Uint32(words[offset:]))
+	defer unix.Close(descriptor)
+	message, err := binary.Append(nil, binary.NativeEndian, request)
+	if err == nil {
+		_, err = unix.Write(descriptor, message)
 	}
-	address, _ := netip.AddrFromSlice(words)
-	return netip.AddrPortFrom(address.Unmap(), port)
+	if message = make([]byte, binary.Size(response)); err == nil {
+		_, err = unix.Read(descriptor, message)
+	}
+	if err == nil {
+		_, err = binary.Decode(message, binary.NativeEndian, &response)
+	}
+	return response, err
 }

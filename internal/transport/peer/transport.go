@@ -106,6 +106,7 @@ type Transport struct {
 
 // NewTransport takes ownership of listener. Until Start, it only answers discovery.
 func NewTransport(listener net.Listener, options Options) (*Transport, error) {
+	options.verifyOwnerLookup(listener)
 	epoll, err := eventloop.NewEpoll()
 	if err != nil {
 		return nil, err
