@@ -141,3 +141,17 @@ took 0.67 µs, and that of one with readers 1.16. The leader's took 1.13, and 0.
 
 The last column is an estimate. Apply allocates only slabs and event chunks, and a lease with up to six keys has no pointer.
 Passing each lease's slot from the prefetch to the command, and starting its index's prefetch earlier ([patch](experiments/apply-lease-hints.patch)), gave 659-687 ns against 660-682, and was dropped.
+
+`fleet --client batch --rate 20 --read-factor 0.2 --data-scale 0.25` on one replica of 14 cores, direct with mutual TLS and auth. That replica also answers 1.2 million reads a second.
+Three alternating runs, each build with its own generator. The host was busy in the first.
+
+| | `5c152d4` | `0ccf24a` |
+|---|---|---|
+| Thousand writes a second | 766, 805, 827 | 774, 831, 828 |
+| Apply's CPU time per write, µs | 1.15, 1.18, 1.13 | 1.18, 1.09, 1.11 |
+| Read p50, ms | 58, 31, 16 | 39, 13, 15 |
+| Read p99 | 342, 103, 60 | 954, 130, 98 |
+| The generator's send lag, p99 | 162, 69, 34 | 167, 69, 56 |
+| `txn --value-size 16 --clients 8000` on five replicas, thousands a second | 878, 891, 1,161 | 927, 1,030, 1,152 |
+
+Apply keeps up, at over 90% of its core. Fewer locks are won at that latency, so there are fewer releases than the 880,000 writes assume. The cause of the worse p99 is unknown.
