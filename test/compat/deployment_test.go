@@ -111,8 +111,8 @@ func TestManifestsSurvivePodDeletionsAndReboots(t *testing.T) {
 	testutil.RequireResult(r.runClientProgram(commandLine...))(t)
 
 	// A rollout starts the new pod beside the old one, which must not exit before its deletion, or the kubelet would restart it.
-	r.startPod("next-proxy", specs["DaemonSet"].Template.Spec, nodes[1])
-	replaced := r.pods["other-proxy"]
+	r.startPod("next-proxy", specs["DaemonSet"].Template.Spec, nodes[0])
+	replaced := r.pods["proxy"]
 	replaced.WaitForLog("replaced by another proxy")
 	requireIdentityPerNode(t, r, workerPrefix, otherPrefix)
 	testutil.RequireNoError(t, r.runProbe(replaced, replaced.spec.Containers[0].LivenessProbe))
