@@ -101,7 +101,7 @@ func (n *Node) handleResign() {
 
 func (n *Node) abandonLeader() {
 	n.leaderID, n.election.leaderAliveUntil = 0, 0
-	n.election.deadline = max(n.now.Boot, n.election.promisedUntil) + n.getCampaignDelay()
+	n.election.deadline = max(n.now.Boot, n.election.promisedUntil, n.follower.postponedUntil) + n.getCampaignDelay()
 	n.deferUntil(n.election.deadline)
 }
 
@@ -208,6 +208,7 @@ func (n *Node) handleVoteRequest(m *Message) {
 		response.IsRejected = isLeaderProtected || !isLogCurrent || m.Term <= n.term
 		if !response.IsRejected {
 			response.Term = m.Term
+			n.postponeCampaign()
 		}
 		n.queueMessage(response)
 		return
@@ -223,6 +224,15 @@ func (n *Node) handleVoteRequest(m *Message) {
 		n.scheduleElection(3 * n.getHeartbeatInterval())
 		response.Type = MessageVoteResponse
 		n.sendAfterSave(response)
+	}
+}
+
+// postponeCampaign gives a pre-candidate the time to save its vote, however slow its disk is compared with getCampaignDelay.
+// It applies once per term, because one that receives no responses repeats its request.
+func (n *Node) postponeCampaign() {
+	if f := &n.follower; n.role == roleFollower && f.postponedUntil == 0 {
+		f.postponedUntil = n.now.Boot + n.getHeartbeatInterval()
+		n.election.deadline = max(n.election.deadline, f.postponedUntil+n.getCampaignDelay())
 	}
 }
 

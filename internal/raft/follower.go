@@ -29,6 +29,7 @@ type followerState struct {
 	admissionIndex    uint64
 	isUnanimous       bool
 	hasLeaderResigned bool
+	postponedUntil    time.Duration
 	isThrottled       bool
 	reads             overlappedReads
 
@@ -168,7 +169,7 @@ func (n *Node) flushFollower() {
 	response.Commit, response.IsApplyStalled = n.commitIndex, summary.isApplyStalled
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, f.promise
 	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
-	if response.MayOvertake = n.isLongQueue(n.proposals.countForwardedBytes()); response.MayOvertake {
+	if response.MayOvertake = n.hasProposalQueue(); response.MayOvertake {
 		n.queueMessage(response)
 	}
 	if !response.MayOvertake || len(proposals) > 0 {

@@ -101,11 +101,13 @@ func (n *Node) takeProposalsToForward() []Entry {
 	return p.unaccepted[start:p.forwardedCount]
 }
 
-func (p *proposalState) countForwardedBytes() (byteCount int64) {
+// hasProposalQueue reports whether a response would wait behind the forwarded proposals, because they are large or their connection is stalled.
+func (n *Node) hasProposalQueue() bool {
+	p, byteCount := &n.proposals, int64(0)
 	for index := range p.forwardedCount {
 		byteCount += int64(len(p.unaccepted[index].Data))
 	}
-	return byteCount
+	return n.isLongQueue(byteCount) || (n.isVersion3 && byteCount > 0 && n.now.Boot-p.progressTime > n.getHeartbeatInterval()/4)
 }
 
 func (n *Node) acknowledgeProposals(acceptedSequence uint64) {

@@ -58,6 +58,11 @@ var slowMachineMutations = []mutation{
 		"earlierCount++", "",
 		selectSchedule("SilentLeaderIsReplacedEarly"),
 	},
+	{
+		"voter campaigns during the candidate's sync", "internal/raft/election.go",
+		"			n.postponeCampaign()\n", "",
+		selectSchedule("SlowSyncsDoNotSplitVotes"),
+	},
 	// Stability
 	{
 		"one follower abandons the leader", "internal/raft/suspicion.go",
@@ -121,9 +126,14 @@ var slowMachineMutations = []mutation{
 		selectSchedule("ReadsDoNotWaitForQueuedEntries"),
 	},
 	{
-		"responses queue behind proposals", "internal/raft/follower.go",
-		"n.isLongQueue(n.proposals.countForwardedBytes())", "false",
+		"responses queue behind proposals", "internal/raft/proposals.go",
+		"n.isLongQueue(byteCount)", "false",
 		selectSchedule("ReadsDoNotWaitForQueuedEntries"),
+	},
+	{
+		"responses wait for a stalled connection", "internal/raft/proposals.go",
+		"byteCount > 0", "false",
+		selectSchedule("StalledProposalsKeepLeaderAndCommits"),
 	},
 	{
 		"catch-up window ignores the distance", "internal/raft/log_reads.go",

@@ -285,3 +285,27 @@ func TestDistantFollowerCatchesUpInFewRoundTrips(t *testing.T) {
 		s.runFor(13 * roundTripTime)
 	})
 }
+
+// The followers' first proposals after an election are a burst, which can stall a connection that has carried only short messages.
+func TestStalledProposalsKeepLeaderAndCommits(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		nodes[4].killProcess()
+		s.setFilter(actionHold, func(m *raft.Message) bool { return m.From >= nodes[2].id && !m.MayOvertake })
+		for _, n := range nodes[2:4] {
+			n.submitWrite(&write{key: "key"})
+		}
+		s.requireLeaderChanges(0, 0, func() { s.runLoad(nodes[:2], 2*time.Second, 60*time.Millisecond) })
+	})
+}
+
+func TestSlowSyncsDoNotSplitVotes(t *testing.T) {
+	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
+		s.config.maxSyncDelay = 40 * time.Millisecond
+		expectedTerm := nodes[0].replica.GetTerm() + 1
+		nodes[0].closeProcess()
+		s.waitUntil("an election", func() bool { return s.findLeader() != nil })
+		if term := s.findLeader().replica.GetTerm(); term != expectedTerm {
+			reportViolation("election", "term is %d, expected %d", term, expectedTerm)
+		}
+	})
+}
