@@ -86,7 +86,7 @@ func newProxyCommand() *cobra.Command {
 	addListenerFlags(flags, &config.Security, &config.AllowedHosts, &config.ListenHealth)
 	addChoiceFlag(flags, &compression, "compression", "compression of the events that replicas send", "zstd", "none")
 	flags.Var(&historyBytes, "history-size", "recent events kept for watches that lag or resume")
-	flags.Var((*zoneFlag)(&config.Zone), "zone", "zone of this machine; reads and watches use an upstream in it while one is healthy")
+	addZoneFlag(flags, &config.Zone)
 	flags.DurationVar(&config.RebalanceInterval, "rebalance-interval", proxy.DefaultRebalanceInterval, "mean time between comparisons of the upstream's load with that of another")
 	addWatchFlags(flags, &config.StallTimeout, &config.ProgressInterval)
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to every client")

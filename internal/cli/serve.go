@@ -54,7 +54,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.ListenPeer, "listen-peer", defaultPeerAddress, "address for other replicas")
 	flags.StringVar(&config.AdvertiseClient, "advertise-client", "", "client address in the member list (default: --listen-client)")
 	flags.StringVar(&config.WitnessDirectory, "witness-dir", "", "tmpfs directory of the file that shows that the disk is current (default /dev/shm/quorate-UID)")
-	flags.Var((*zoneFlag)(&config.Zone), "zone", "failure domain of this replica, such as its availability zone")
+	addZoneFlag(flags, &config.Zone)
 	flags.Var((*zoneFlag)(&config.LeaderZone), "leader-zone", "zone whose replicas lead while one of them is healthy")
 
 	addChoiceFlag(flags, &readMode, "read-mode", "lease skips the quorum round of reads, but needs clocks that never freeze", "read-index", "lease")

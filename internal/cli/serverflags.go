@@ -96,6 +96,10 @@ type zoneFlag string
 
 const maxZoneBytes = 63
 
+func addZoneFlag(flags *pflag.FlagSet, zone *string) {
+	flags.Var((*zoneFlag)(zone), "zone", "availability zone of this machine; a proxy reads and watches in its own while that has a healthy upstream")
+}
+
 func (z *zoneFlag) Type() string   { return "name" }
 func (z *zoneFlag) String() string { return string(*z) }
 

@@ -123,6 +123,7 @@ func (n *Node) acceptEntry(entry Entry) {
 	}
 	n.log.appendEntry(entry)
 	n.lastEntryTime = n.now.Raw
+	n.probes.receivedBytes += int64(len(entry.Data))
 }
 
 // HandleSnapshot processes a received snapshot with its header. If it returns true, the

@@ -21,15 +21,20 @@ type Probe struct {
 	IsPreferredLeader bool
 }
 
-// lossPenalty converts a loss ratio into a delay. From 1% on, retransmission timeouts set the p99, and the delay exceeds getSlowMargin.
-const lossPenalty = 2500 * time.Millisecond
+// The delay of a pair is the largest of its round trip time and two penalties. Their sum would exceed getSlowMargin on a merely busy machine.
+const (
+	// lossPenalty times the loss ratio reaches the threshold at about 1.5%. Retransmission timeouts then set the p99.
+	lossPenalty = 2 * time.Second
+	// stallPenalty times the share of the time in which a process is stalled reaches it at about 45%. A hypervisor
+	// takes up to 25% from a busy leader. Round trips are no measure of that: a request waits at each stage, and a probe once.
+	stallPenalty = 75 * time.Millisecond
+)
 
-// stallPenalty converts the share of the time in which this process is stalled into a delay. A probe waits for
-// one stall, and for none that both ends have at once. A request waits at each stage, and behind a growing backlog.
-const stallPenalty = 125 * time.Millisecond
+// These factors of noiseDelay take effect once this process is stalled for about 5% of the time.
+const slowNoiseFactor, silenceNoiseFactor = 8, 56
 
-// These factors of noiseDelay take effect once this process is stalled for 2% and 5% of the time.
-const slowNoiseFactor, silenceNoiseFactor = 8, 32
+// minSurgeBytes per probe interval is a rise of the load that can saturate a leader.
+const minSurgeBytes = 32 << 10
 
 // peerLink is this node's estimate of its delay to another member.
 type peerLink struct {
@@ -41,7 +46,7 @@ type peerLink struct {
 	sendTime, receiveTime time.Duration
 	// contactTime is the probeState.runTime of the latest evidence that probes pass in both directions.
 	contactTime time.Duration
-	// roundTripTime is a moving average.
+	// roundTripTime rises like a moving average and falls at once, so it follows a standing queue and not a burst.
 	roundTripTime, lossDelay time.Duration
 	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
 	excessDuration time.Duration
@@ -61,6 +66,8 @@ type probeState struct {
 	// noiseDelay is the average of stallDelay over seconds. Where every process lacks CPU, the leader stalls
 	// several times as much as a follower because it has more work, and so would its successor.
 	noiseDelay time.Duration
+	// recentBytes and usualBytes are a fast and a slow average of the entries received per probe interval. receivedBytes is the next sample.
+	receivedBytes, recentBytes, usualBytes int64
 	// quorumDelay is the delay to the nearest majority, which a commit would take if this node led.
 	quorumDelay time.Duration
 }
@@ -71,7 +78,7 @@ func (n *Node) getTimeScale() time.Duration { return max(n.config.ElectionTimeou
 func (n *Node) getProbeInterval() time.Duration { return n.getTimeScale() / 25 }
 
 // getSlowMargin is above the differences between healthy machines of one region.
-func (n *Node) getSlowMargin() time.Duration { return n.getTimeScale() / 64 }
+func (n *Node) getSlowMargin() time.Duration { return n.getTimeScale() / 40 }
 
 func (p *probeState) findLink(id MemberID) *peerLink {
 	for index := range p.links {
@@ -83,7 +90,7 @@ func (p *probeState) findLink(id MemberID) *peerLink {
 }
 
 func (n *Node) getOwnEstimate(l *peerLink) time.Duration {
-	return l.roundTripTime + l.lossDelay + n.probes.stallDelay
+	return max(l.roundTripTime, l.lossDelay, n.probes.stallDelay)
 }
 
 func (n *Node) getDelay(l *peerLink) time.Duration { return max(n.getOwnEstimate(l), l.probe.Delay) }
@@ -134,7 +141,7 @@ func (n *Node) handleProbe(m *Message) {
 		// Probes overtake a queue of appends. The allowance covers the heartbeat interval, and the queue that large writes keep.
 		sample = max(sample, m.SendTime-f.appendSendTime-n.getTimeScale()/4)
 	}
-	link.roundTripTime = n.updateAverage(link.roundTripTime, sample)
+	link.roundTripTime = min(n.updateAverage(link.roundTripTime, sample), max(sample, 0))
 }
 
 // updateAverage bounds the sample, so that one stall is forgotten before a peer can become slow.
@@ -146,10 +153,7 @@ func (n *Node) flushProbes() {
 	p := &n.probes
 	isDue := n.now.Boot >= p.nextProbeTime
 	if isDue {
-		stalledShare := min(float64(p.stalledDuration)/float64(n.now.Boot-p.stallSampleTime+1), 1)
-		p.stallDelay = n.updateAverage(p.stallDelay, time.Duration(stalledShare*float64(stallPenalty)))
-		p.noiseDelay += (p.stallDelay - p.noiseDelay) / 64
-		p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
+		n.updateOwnAverages()
 		p.nextProbeTime = max(p.nextProbeTime, n.now.Boot-n.getProbeInterval()/2) + n.getProbeInterval()
 		n.updateLinks()
 		n.classifyLinks()
@@ -165,6 +169,17 @@ func (n *Node) flushProbes() {
 			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.config.IsPreferredLeader,
 		}})
 	}
+}
+
+func (n *Node) updateOwnAverages() {
+	p := &n.probes
+	stalledShare := min(float64(p.stalledDuration)/float64(n.now.Boot-p.stallSampleTime+1), 1)
+	p.stallDelay = n.updateAverage(p.stallDelay, time.Duration(stalledShare*float64(stallPenalty)))
+	p.noiseDelay += (p.stallDelay - p.noiseDelay) / 64
+	p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
+	p.recentBytes += (p.receivedBytes - p.recentBytes) / 4
+	p.usualBytes += (p.receivedBytes - p.usualBytes) / 128
+	p.receivedBytes = 0
 }
 
 func (n *Node) updateLinks() {
@@ -209,13 +224,15 @@ func (n *Node) exceedsThreshold(link *peerLink) bool {
 func (n *Node) classifyLinks() {
 	p, interval := &n.probes, n.getProbeInterval()
 	p.quorumDelay = n.computeQuorumDelay()
+	// A fault does not double the throughput. The proxies need a few seconds to move reads off a leader that a new load saturates.
+	isLoadSurging := p.recentBytes > 2*p.usualBytes+minSurgeBytes
 	for index := range p.links {
 		link := &p.links[index]
 		silence := n.getSilence(link)
-		if n.exceedsThreshold(link) && silence < n.getTimeScale() {
-			link.excessDuration = min(link.excessDuration+interval, n.getTimeScale())
-		} else {
+		if !n.exceedsThreshold(link) || silence >= n.getTimeScale() {
 			link.excessDuration = max(link.excessDuration-2*interval, 0)
+		} else if !isLoadSurging {
+			link.excessDuration = min(link.excessDuration+interval, n.getTimeScale())
 		}
 		link.isSlow = link.excessDuration == n.getTimeScale() || (link.isSlow && link.excessDuration > 0)
 		if link.healthyDuration += interval; link.isSlow || silence >= n.getTimeScale() {

@@ -24,10 +24,13 @@ type PeerStatus struct {
 
 // DelayStatus summarizes the probes. It is the zero value before cluster version 3.
 type DelayStatus struct {
-	// QuorumDelay is the round trip to the nearest majority, with penalties for lost packets and stalls. LeaderDelay is that to the leader.
+	// QuorumDelay is the round trip to the nearest majority, or the penalty for lost packets or stalls. LeaderDelay is that to the leader.
 	QuorumDelay, LeaderDelay time.Duration
 	// IsSlow means that a majority is much further from this member than from each other.
 	IsSlow bool
+	// These are the causes that this member measures itself: the lowest of any peer, the highest of any peer, and its own.
+	RoundTripTime           time.Duration
+	LossRatio, StalledShare float64
 }
 
 // GetDelayStatus returns a summary of the probes.
@@ -35,6 +38,13 @@ func (n *Node) GetDelayStatus() DelayStatus {
 	status := DelayStatus{QuorumDelay: n.probes.quorumDelay, IsSlow: n.isSlowToMajority()}
 	if leader := n.probes.findLink(n.follower.leaderID); leader != nil {
 		status.LeaderDelay = n.getDelay(leader)
+	}
+	status.StalledShare = float64(n.probes.stallDelay) / float64(stallPenalty)
+	for index, link := range n.probes.links {
+		if index == 0 || link.roundTripTime < status.RoundTripTime {
+			status.RoundTripTime = link.roundTripTime
+		}
+		status.LossRatio = max(status.LossRatio, float64(link.lossDelay)/float64(lossPenalty))
 	}
 	return status
 }

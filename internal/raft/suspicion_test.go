@@ -112,3 +112,18 @@ func TestSuspectingVoterKeepsEarlierPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestSurgeOfLoadDelaysSuspicion(t *testing.T) {
+	c := newProbingCluster(t, 3, false)
+	leader, startTime := c.getLeader(), c.now
+	for _, follower := range c.listFollowers() {
+		leader.ReportPeerLoss(follower.config.ID, 0.03)
+	}
+	for c.getLeader() == leader && c.now-startTime < time.Minute {
+		leader.Propose(EntryCommands, make([]byte, 4*minSurgeBytes))
+		c.advanceTime(leader.getProbeInterval())
+	}
+	if elapsed := c.now - startTime; elapsed < 3*time.Second || elapsed > 5*time.Second {
+		t.Fatalf("the leader was replaced after %v, expected 3 to 5 s", elapsed)
+	}
+}

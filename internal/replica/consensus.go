@@ -39,6 +39,7 @@ type consensusStage struct {
 
 	status            raft.Status
 	leaderChangeCount uint64
+	isSlow            bool
 	// committedMembership and latestMembership are those that the transport knows.
 	committedMembership, latestMembership raft.Membership
 	floor                                 raft.Floor
@@ -207,6 +208,7 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 	c.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*c.config.ElectionTimeout)
 	c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})
 	c.expireReads(now)
+	c.logSlowness()
 	c.proposer.failTimedOut(now)
 	c.enqueueApplyTask(applyTask{})
 	c.signalStage(StageSnapshot)

@@ -114,4 +114,13 @@ func (c *consensusStage) publishStatus() {
 	}
 }
 
+func (c *consensusStage) logSlowness() {
+	delays := c.node.GetDelayStatus()
+	if delays.IsSlow && !c.isSlow {
+		c.config.Logger.Warn("a majority finds this member slow",
+			"roundTripTime", delays.RoundTripTime, "lossRatio", delays.LossRatio, "stalledShare", delays.StalledShare)
+	}
+	c.isSlow = delays.IsSlow
+}
+
 func formatID(id raft.MemberID) string { return strconv.FormatUint(uint64(id), 16) }

@@ -40,7 +40,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"packet loss is no delay", "internal/raft/probes.go",
-		" + l.lossDelay", "",
+		", l.lossDelay", "",
 		selectSchedule("SlowLeaderIsReplacedOnce/loss.*"),
 	},
 	{
@@ -86,7 +86,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"short stalls are no delay", "internal/raft/probes.go",
-		" + n.probes.stallDelay", "",
+		", n.probes.stallDelay", "",
 		selectSchedule("SlowLeaderIsReplacedOnce/short.*"),
 	},
 	{
@@ -98,6 +98,11 @@ var slowMachineMutations = []mutation{
 		"own stalls raise no threshold", "internal/raft/probes.go",
 		"(p.stallDelay - p.noiseDelay) / 64", "0",
 		selectSchedule("BusyMachineKeepsLeaderThatStallsMost"),
+	},
+	{
+		"surge of the load counts as a fault", "internal/raft/probes.go",
+		"if !isLoadSurging {", "if true || isLoadSurging {",
+		selectRaftTest("SurgeOfLoadDelaysSuspicion"),
 	},
 	{
 		"successor of a slow leader has no probation", "internal/raft/suspicion.go",

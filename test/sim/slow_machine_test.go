@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/raft"
+	"quorate/internal/replica"
 	"quorate/internal/state/fsm"
 )
 
@@ -299,10 +300,12 @@ func TestStalledProposalsKeepLeaderAndCommits(t *testing.T) {
 }
 
 func TestSlowSyncsDoNotSplitVotes(t *testing.T) {
-	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
-		s.config.maxSyncDelay = 40 * time.Millisecond
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
 		expectedTerm := nodes[0].replica.GetTerm() + 1
 		nodes[0].closeProcess()
+		for _, n := range nodes[1:] {
+			n.stalledUntil[replica.StageStorage] = s.now + 40*time.Millisecond
+		}
 		s.waitUntil("an election", func() bool { return s.findLeader() != nil })
 		if term := s.findLeader().replica.GetTerm(); term != expectedTerm {
 			reportViolation("election", "term is %d, expected %d", term, expectedTerm)

@@ -51,7 +51,7 @@ func (m *monitor) collectConsensus(w metricWriter) {
 	w.writeFlag("is_verified", "Whether the replica's disk is known to be current.", status.IsVerified, nil)
 	w.writeFlag("is_available", "Whether a read barrier succeeded within three election timeouts.", status.IsAvailable, nil)
 	w.writeCounter("leader_changes_total", "Elected leaders that this process has seen.", status.LeaderChangeCount, nil)
-	w.writeGauge("quorum_delay_seconds", "Round trip to the nearest majority, with a penalty for lost packets.", status.QuorumDelay.Seconds(), nil)
+	w.writeGauge("quorum_delay_seconds", "Round trip to the nearest majority, or the penalty for lost packets or stalls.", status.QuorumDelay.Seconds(), nil)
 	w.writeGauge("raft_term", "Current Raft term.", float64(status.Term), nil)
 	w.writeGauge("raft_commit_index", "Highest log index known to be committed.", float64(status.CommitIndex), nil)
 	w.writeGauge("raft_applied_index", "Highest applied log index.", float64(status.AppliedIndex), nil)
