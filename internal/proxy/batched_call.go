@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
@@ -110,3 +111,9 @@ func (c *forwardedCall) passResponse(flushQueue *rpc.FlushQueue, response *batch
 	client.ReplyVectored(flushQueue, parts[:])
 	messagePool.Put(parts)
 }
+
+// PrefetchState implements batchrpc.ClientExchange.
+func (c *forwardedCall) PrefetchState() { cacheline.PrefetchValue(c) }
+
+// GetClient implements batchrpc.ClientExchange.
+func (c *forwardedCall) GetClient() rpc.CallInfo { return c.client }

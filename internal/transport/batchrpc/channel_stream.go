@@ -1,8 +1,10 @@
 package batchrpc
 
 import (
+	"slices"
 	"time"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/transport/wire"
 )
@@ -125,12 +127,36 @@ func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte
 	}
 	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
 	c.mutex.Unlock()
-	for index := range s.answered {
-		answered := &s.answered[index]
-		answered.exchange.HandleResponse(flushQueue, &answered.response)
+	for group := range slices.Chunk(s.answered, cacheline.GroupLength) {
+		prefetchExchanges(group)
+		for index := range group {
+			group[index].exchange.HandleResponse(flushQueue, &group[index].response)
+		}
 	}
+	s.decoder.dictionary.releaseBodies()
 	clear(s.answered)
 	s.answered = s.answered[:0]
+}
+
+// ClientExchange is an Exchange whose response completes a call.
+type ClientExchange interface {
+	rpc.Prefetcher
+	GetClient() rpc.CallInfo
+}
+
+// prefetchExchanges follows each pointer for the whole group before the next one, so that the cache misses overlap.
+func prefetchExchanges(group []answeredExchange) {
+	exchanges := make([]ClientExchange, 0, cacheline.GroupLength)
+	for index := range group {
+		cacheline.PrefetchBytes(group[index].response.Body, 3*cacheline.Bytes)
+		if exchange, hasClient := group[index].exchange.(ClientExchange); hasClient {
+			exchange.PrefetchState()
+			exchanges = append(exchanges, exchange)
+		}
+	}
+	for _, exchange := range exchanges {
+		rpc.Prefetch(exchange.GetClient())
+	}
 }
 
 func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue, message []byte) error {

@@ -48,7 +48,7 @@ func FuzzResponses(f *testing.F) {
 	message := seed.appendResponse(nil, 9, &Response{Form: FormKeyValue, Header: wire.Header{ClusterID: 1, MemberID: 2, Revision: 300, Term: 4}, Body: []byte("value")})
 	f.Add(seed.appendResponse(message, 2, &Response{Form: FormRetry}))
 	compact, repeated := newResponsePipe(), &Response{Form: FormKeyValue, Body: make([]byte, minEntryBodyBytes)}
-	f.Add(compact.encoder.appendResponse(compact.encoder.appendResponse(nil, 4, repeated), 5, repeated))
+	f.Add(compact.encoder.finishResponse(compact.encoder.appendResponse(compact.encoder.appendResponse(nil, 4, repeated), 5, repeated)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		var decoder responseState
 		pipes := []*responsePipe{{}, newResponsePipe()}

@@ -47,20 +47,28 @@ func (s *responseState) appendCompactResponse(message []byte, requestID uint64, 
 	}
 	s.requestID, s.header = requestID, response.Header
 
-	mode, position := bodyLiteral, uint64(0)
 	if len(response.Body) == 0 {
-		mode = bodyEmpty
-	} else if s.index != nil {
-		mode, position = s.index.selectBodyMode(response.Body, &s.dictionary.endPosition)
-	}
-	switch message[flagsOffset] = flags | byte(mode); mode {
-	case bodyEmpty:
+		message[flagsOffset] = flags | byte(bodyEmpty)
 		return message
-	case bodyReference:
-		return append(message, byte(position), byte(position>>8), byte(position>>16))
-	default:
-		return protowire.AppendBytes(message, response.Body)
 	}
+	if message[flagsOffset] = flags | byte(bodyLiteral); s.index != nil && s.index.startLookup(response.Body, s.dictionary.endPosition) {
+		s.flagsOffset, s.bodyOffset = flagsOffset, len(message)
+	}
+	return protowire.AppendBytes(message, response.Body)
+}
+
+// finishResponse must precede the sending of message. It selects the bodyMode of the last response,
+// whose lookup has overlapped its cache miss with the evaluation of the next request.
+func (s *responseState) finishResponse(message []byte) []byte {
+	if s.bodyOffset == 0 {
+		return message
+	}
+	mode, position := s.index.finishLookup(&s.dictionary.endPosition)
+	if message[s.flagsOffset] = message[s.flagsOffset]&^bodyModeMask | byte(mode); mode == bodyReference {
+		message = append(message[:s.bodyOffset], byte(position), byte(position>>8), byte(position>>16))
+	}
+	s.bodyOffset = 0
+	return message
 }
 
 func isCompactResponse(input []byte) bool { return len(input) > 0 && input[0]&flagCompact != 0 }

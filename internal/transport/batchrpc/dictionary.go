@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/wire"
 )
 
@@ -37,10 +39,18 @@ func allocateEntry(endPosition *uint64, bodyBytes int) (position uint64) {
 	return position
 }
 
-// dictionary is the receiver's end. A chunk is replaced, never overwritten, so the bodies that it returns stay valid.
+// dictionary is the receiver's end. The bodies that it returns stay valid until releaseBodies.
 type dictionary struct {
 	chunks      [][]byte
 	endPosition uint64
+	// replacedChunk may still back a body, and spareChunk does not.
+	replacedChunk, spareChunk []byte
+}
+
+func (d *dictionary) releaseBodies() {
+	if d.replacedChunk != nil {
+		d.spareChunk, d.replacedChunk = d.replacedChunk[:0], nil
+	}
 }
 
 // storeBody requires at most maxEntryBodyBytes.
@@ -51,7 +61,7 @@ func (d *dictionary) storeBody(body []byte) {
 		d.chunks = append(d.chunks, nil)
 	}
 	if position%chunkBytes == 0 {
-		d.chunks[index] = make([]byte, 0, chunkBytes)
+		d.chunks[index], d.replacedChunk, d.spareChunk = slices.Grow(d.spareChunk, chunkBytes), d.chunks[index], nil
 	}
 	d.chunks[index] = protowire.AppendBytes(d.chunks[index], body)
 }
@@ -85,9 +95,16 @@ type dictionaryIndex struct {
 	mac     cipher.AEAD
 	nonce   [12]byte
 	digest  [16]byte
+	lookup  indexLookup
 	buckets *[bucketCount][slotsPerBucket]indexSlot
 	// searchedBytes and savedBytes count the bodies and the references since the last decision on bypassBytes.
 	searchedBytes, savedBytes, bypassBytes int
+}
+
+type indexLookup struct {
+	bucket      *[slotsPerBucket]indexSlot
+	digest, tag uint64
+	bodyBytes   int
 }
 
 type indexSlot struct {
@@ -110,24 +127,31 @@ func newDictionaryIndex() *dictionaryIndex {
 	return x
 }
 
-// selectBodyMode returns bodyReference and its position if the dictionary that ends at endPosition has body.
-// If it returns bodyStored, it has allocated an entry, and the caller must send body in that mode.
-func (x *dictionaryIndex) selectBodyMode(body []byte, endPosition *uint64) (mode bodyMode, position uint64) {
-	if len(body) < minEntryBodyBytes || len(body) > maxEntryBodyBytes || *endPosition > positionMask-chunkBytes || x.shouldBypass(len(body)) {
-		return bodyLiteral, 0
+// startLookup reports whether body may have an entry. If so, finishLookup must follow. The bucket is loaded meanwhile.
+func (x *dictionaryIndex) startLookup(body []byte, endPosition uint64) bool {
+	if len(body) < minEntryBodyBytes || len(body) > maxEntryBodyBytes || endPosition > positionMask-chunkBytes || x.shouldBypass(len(body)) {
+		return false
 	}
 	x.mac.Seal(x.digest[:0], x.nonce[:], nil, body)
 	digest, rest := binary.LittleEndian.Uint64(x.digest[:]), binary.LittleEndian.Uint64(x.digest[8:])
 	// GMAC is linear, so without the product, bodies that differ in a counter would use only some of the buckets.
 	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
-	bucket, tag := &x.buckets[(rest+digest*goldenRatioMultiplier>>48)%bucketCount], rest&^positionMask
+	x.lookup = indexLookup{bucket: &x.buckets[(rest+digest*goldenRatioMultiplier>>48)%bucketCount], digest: digest, tag: rest &^ positionMask, bodyBytes: len(body)}
+	cacheline.PrefetchValue(x.lookup.bucket)
+	return true
+}
+
+// finishLookup returns bodyReference and its position if the dictionary that ends at endPosition has the body.
+// If it returns bodyStored, it has allocated an entry, and the caller must send the body in that mode.
+func (x *dictionaryIndex) finishLookup(endPosition *uint64) (mode bodyMode, position uint64) {
+	bucket, digest, tag, bodyBytes := x.lookup.bucket, x.lookup.digest, x.lookup.tag, x.lookup.bodyBytes
 	replaced := &bucket[0]
 	for index := range bucket {
 		slot := &bucket[index]
 		position = slot.taggedPosition & positionMask
 		if slot.digest == digest && slot.taggedPosition&^positionMask == tag {
 			if *endPosition/chunkBytes-position/chunkBytes < chunkCount {
-				x.savedBytes += len(body)
+				x.savedBytes += bodyBytes
 				return bodyReference, position
 			}
 			replaced = slot
@@ -137,7 +161,7 @@ func (x *dictionaryIndex) selectBodyMode(body []byte, endPosition *uint64) (mode
 			replaced = slot
 		}
 	}
-	*replaced = indexSlot{digest: digest, taggedPosition: tag | allocateEntry(endPosition, len(body))}
+	*replaced = indexSlot{digest: digest, taggedPosition: tag | allocateEntry(endPosition, bodyBytes)}
 	return bodyStored, 0
 }
 

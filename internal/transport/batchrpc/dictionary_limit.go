@@ -36,6 +36,7 @@ func (s *ServerStream) updateIndexLocked(now time.Duration) {
 
 func (s *ServerStream) releaseIndexLocked() {
 	if s.encoder.index != nil {
+		s.message = s.encoder.finishResponse(s.message)
 		s.encoder.index = nil
 		s.meter.indexCount.Add(-1)
 	}

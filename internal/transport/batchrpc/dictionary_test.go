@@ -27,7 +27,7 @@ func newResponsePipe() *responsePipe {
 
 // passResponse returns the decoded body.
 func (p *responsePipe) passResponse(t testing.TB, requestID uint64, expected *Response) []byte {
-	p.message = p.encoder.appendResponse(p.message[:0], requestID, expected)
+	p.message = p.encoder.finishResponse(p.encoder.appendResponse(p.message[:0], requestID, expected))
 	scanner := wire.Scanner{Remaining: p.message}
 	actual, err := p.decoder.readResponse(&scanner)
 	if err != nil || len(scanner.Remaining) > 0 || p.decoder.requestID != requestID || actual.Form != expected.Form ||
@@ -55,6 +55,9 @@ func TestResponsesSurviveManyDictionaryReplacements(t *testing.T) {
 		pipe.passResponse(t, random.Uint64N(3), &Response{Form: Form(1 + random.IntN(3)), Header: header, Body: body})
 		if len(pipe.message) < len(body) {
 			referenceCount++
+		}
+		if random.IntN(20) == 0 {
+			pipe.decoder.dictionary.releaseBodies()
 		}
 		if random.IntN(20_000) == 0 {
 			pipe.encoder.index = newDictionaryIndex()

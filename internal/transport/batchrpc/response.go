@@ -111,10 +111,12 @@ type responseState struct {
 	// isCompact and index, which may be nil, are the sender's.
 	isCompact bool
 	index     *dictionaryIndex
+	// flagsOffset and bodyOffset locate the response that awaits finishResponse. bodyOffset is 0 if there is none.
+	flagsOffset, bodyOffset int
 }
 
 func (s *responseState) appendResponse(message []byte, requestID uint64, response *Response) []byte {
-	header := response.Header
+	message, header := s.finishResponse(message), response.Header
 	if response.Form > FormKeyValue {
 		header = s.header
 	}

@@ -111,7 +111,7 @@ func (s *ServerStream) RunFlush(flushQueue *rpc.FlushQueue) {
 }
 
 func (s *ServerStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
-	s.message = sendMessage(flushQueue, s.Transport, s.message)
+	s.message = sendMessage(flushQueue, s.Transport, s.encoder.finishResponse(s.message))
 }
 
 // sendMessage sends message unless it is empty, and returns the buffer for the next one.
