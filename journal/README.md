@@ -52,6 +52,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-fan-out](proxy-fan-out.md) | Direct against proxied fan-out, compression, failover |
 | | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
 | | [large-responses](large-responses.md) | Large reads and lists through a proxy |
+| | [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |
 | | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |

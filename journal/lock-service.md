@@ -76,3 +76,12 @@ By itself the overlap gained 48%. By the medians of the three runs, a hand-over 
   credentials it used.
 - **etcd's `header.revision` is the token.** It is the revision of the confirming read, so a transaction cannot compare it with
   anything. Quorate returns the key's create revision.
+
+## Interruptions and revocations
+
+- **`Observe`** listed the queue again after any interruption, and skipped the values in between. It now resumes its watch. After a cut-off it continues only if
+  the same leader has proclaimed at most once since, which proves that nothing was missed. Failing at every cut-off would have ended idle observers after each compaction.
+- **A waiter** shared the tracker of whoever came first, so only that caller's revocation was noticed. A tracker per credential would copy a queue of n waiters n times.
+  Instead a call that waits for 250 ms opens a watch that excludes all events, and only a revocation ends it.
+- **The listing** cannot tell from the keys whether a contender respects a try-lock of the same name. It assumes so if the key has a value, as that of package `client` does.
+  That is wrong for an election of etcd's API whose name is also a leased key, and for a `client.Campaign` with an empty value.

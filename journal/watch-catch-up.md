@@ -116,4 +116,5 @@ The price is that a watch requested just after a revocation can be created befor
 Streams with fewer than 64 watches gain little, and keep the exact refusal.
 
 **Removed later.** A relaxed authorization check was too high a price, and the mechanism touched four packages. Every `created` response follows its authorization again,
-so one Go client resumes its watches at one read barrier each. Commit `b11da1f` has the design.
+so one Go client resumes its watches at one read barrier each: 2.8, 2.3 and 2.4 s for 3,000 on a busy machine, where as many consecutive reads took 2.7, 2.6 and 2.3 s.
+That misses the target of 1 s, which no design that authorizes each request after its arrival can meet there. Commit `b11da1f` has the design.

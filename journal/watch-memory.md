@@ -45,3 +45,4 @@ One with a full socket is now closed from 16 KiB on.
 
 Each closed stream removed 512 watches per turn, so 100 of them made turns of 51,200 removals. They now share one queue and one turn's cost.
 The longest read of another client fell from 278 and 248 ms to 6.9 and 10 ms (`BenchmarkWatchChurn`, one replica on three cores, alternating runs).
+During the creation it was 118-403 ms in both builds while the benchmark's clients shared those cores, and 50 ms in one run where they did not. The slow reads coincided with collections.
