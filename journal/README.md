@@ -65,6 +65,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | Measuring | [baseline](baseline.md) | The first complete version, and what tuning gained |
 | | [load-generator](load-generator.md) | An open-loop generator that checks every answer, and its own cost |
 | | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
+| | [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |

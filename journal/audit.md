@@ -481,6 +481,19 @@ The machine could not sustain the full rate of about 340,000 requests/s: the fir
 
 **The first run failed.** The generator described eight of its ten lost leases. For each, the next renewal was first due 10 to 18 s after the last acknowledged grant or renewal
 was sent, which is after the TTL. So a response had taken most of the TTL to reach the worker. At least four were seen to end over a minute after the last fault, while the send lag was 7 s and growing.
-The likely cause is the saturated generator, but a delay in an overloaded proxy or replica was not excluded. The second run changed the generator, so it does not show that the first would pass.
+The second run changed the generator, so it does not show that the first would pass.
+
+Renewals follow a fixed schedule of 3 s that does not wait for responses. Only the *first* is scheduled by a response, the grant's. So all eight were new leases
+that were never renewed, and their grants had taken at least 7 s. The audit blamed the saturated generator. Later runs of `0666286` without faults contradict that:
+
+| Saturated part; three replicas, plaintext, one run each | Send lag p99 | Slowest renewal | Leases lost | Of those, never renewed after a grant of over 7 s |
+|---|---|---|---|---|
+| The generator: scale 0.5 on half a core; on 30% | 65 s; 69 s | 2.8 s; 3.2 s | 0; 0 | |
+| A rack and a host proxy: scale 0.3 on 45% of a core each; on 30% | 2 s; 2 s | 13 s; 17 s | 18,837; 36,663 | 18; 12,367 |
+
+A generator with a minute of send lag still reads each response within about 3 s. An overloaded proxy does delay grants that long. In the audit's run, one rack proxy with one core on a
+saturated machine served at least a seventh of the fleet, and hosts that leave a failed replica may join it and never move back.
+So the probable cause is the product's [collapse under overload](overload-benchmark.md), for a few seconds. That is an inference: the run kept no endpoint of a lost lease,
+and these runs also lost older leases, which the audit's eight do not include.
 
 Not audited: wall-clock jumps, memory over time, performance targets, and a finalization under faults.
