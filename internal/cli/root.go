@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(), newTopCommand(), newDiskUsageCommand(), newQuotaCommand(), newMemberCommand(), newSnapshotCommand(), newImportCommand(),
 		newUpgradeCommand(), newRecoverCommand(), newTLSCommand(), newRevokeCommand(),
 	)
+	root.AddCommand(newLockGuardCommand())
 	return root
 }
 

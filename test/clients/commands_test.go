@@ -131,24 +131,23 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
 }
 
-func TestLockCommandStopsProcessGroupHoweverItEnds(t *testing.T) {
+func TestLockCommandStopsDescendantsHoweverItEnds(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	// With signal 0, the command itself exits and leaves the worker in the background.
-	holders := map[syscall.Signal]*cluster.Process{}
-	for _, signal := range []syscall.Signal{0, syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGKILL} {
-		holders[signal] = startCommand(t, c, "lock", signal.String(), "--ttl", "5s", "--", "sh", "-c",
-			`trap "" TERM; sleep 600 & trap - TERM; echo "$! started"; [ "$0" = 0 ] || wait`, strconv.Itoa(int(signal)))
-	}
-	successors := map[syscall.Signal]*cluster.Process{}
-	for signal, holder := range holders {
+	// The worker ignores SIGTERM, and may leave the process group. The command's parent is the guard. $0 says when the command may go on.
+	const script = `trap "" TERM; $1 sleep 600 & trap - TERM; echo "$! started"; until [ -s "$0" ]; do sleep 0.02; done; lock=$(cat "$0"); eval "$2"; wait`
+	var successors []*cluster.Process
+	for action, launcher := range map[string]string{
+		"exit": "setsid", "kill -HUP $lock": "setsid", "kill -INT $lock": "setsid", "kill -QUIT $lock": "setsid", "kill -TERM $lock": "setsid",
+		"kill -KILL $lock": "setsid", "kill -STOP $lock": "setsid", "kill -KILL $PPID": "setsid", "kill -STOP $lock $PPID; kill -KILL $PPID $lock": "env",
+	} {
+		name, pidPath := fmt.Sprint("job", len(successors)), t.TempDir()+"/pid"
+		holder := startCommand(t, c, "lock", name, "--ttl", "5s", "--", "sh", "-c", script, pidPath, launcher, action)
 		holder.WaitForLog("started")
 		workerID, _, _ := strings.Cut(holder.ReadLog(), " ")
-		successors[signal] = startCommand(t, c, "lock", signal.String(), "--", "sh", "-c", `! grep -s "^State:.[^Z]" "/proc/$0/status"`, workerID)
-		if signal != 0 {
-			cluster.WaitForKeyCount(t, c.NewClient(), signal.String()+"/", 2)
-		}
-		holder.SendSignal(signal)
+		successors = append(successors, startCommand(t, c, "lock", name, "--", "sh", "-c", `! grep -s "^State:.[^Z]" "/proc/$0/status"`, workerID, action))
+		cluster.WaitForKeyCount(t, c.NewClient(), name+"/", 2)
+		testutil.RequireNoError(t, os.WriteFile(pidPath, []byte(strconv.Itoa(holder.GetPID())), 0o600))
 	}
 	for _, successor := range successors {
 		expectExit(t, successor, 0, "")
