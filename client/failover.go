@@ -31,6 +31,11 @@ const (
 	probeTimeout = 5 * time.Second
 	// silenceTimeout, or a longer searchDelay, without an answer to a probe ends the requests on a link that the client has left.
 	silenceTimeout = 500 * time.Millisecond
+	// A spare is connected in advance, at a random time within maxWarmUpDelay. Only a failed or silent link
+	// justifies a handshake at once: when a cluster slows down, all its clients notice that at the same moment.
+	maxWarmUpDelay = 10 * time.Second
+	// rotationInterval is how long one spare is used for comparisons, in case it is as slow as the current link.
+	rotationInterval = 20 * time.Second
 	// minSpareCount makes it likely that one spare reaches a working server behind a load balancer.
 	minSpareCount = 4
 )
@@ -46,7 +51,7 @@ type selector struct {
 	lastErr          atomic.Pointer[error]
 	searchRequests   chan struct{}
 	buildCredentials func() credentials.TransportCredentials
-	// spares belongs to the goroutine of runSearches, and starts with the one that was probed least recently.
+	// spares belongs to the goroutine of runSearches, which probes them in this order.
 	spares []*spare
 }
 
@@ -58,6 +63,8 @@ type spare struct {
 	// reply receives the result of the outstanding probe, which can outlast its search. It is nil without one.
 	reply chan probeReply
 }
+
+func (s *spare) isWarm() bool { return s.link != nil || s.reply != nil }
 
 type probeReply struct {
 	spare *spare
@@ -124,13 +131,19 @@ func (s *selector) searchWhileWaiting(ctx context.Context) (stop func()) {
 func (s *selector) runSearches(ctx context.Context) {
 	halfLifeTicker := time.NewTicker(searchDelayHalfLife)
 	defer halfLifeTicker.Stop()
+	warmUpTimer := time.NewTimer(rand.N(maxWarmUpDelay))
+	defer warmUpTimer.Stop()
 	defer s.closeSpares()
-	for {
+	for rotationTime := readClock() + rotationInterval; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-halfLifeTicker.C:
 			s.searchDelay.Store(int64(max(s.getSearchDelay()/2, minSearchDelay)))
+			continue
+		case <-warmUpTimer.C:
+			s.warmUpSpare(ctx)
+			warmUpTimer.Reset(rand.N(maxWarmUpDelay))
 			continue
 		case <-s.searchRequests:
 		}
@@ -138,11 +151,24 @@ func (s *selector) runSearches(ctx context.Context) {
 		if len(s.spares) == 1 && !current.isBroken.Load() {
 			continue
 		}
-		best, needsComparison := s.findAnsweringSpare(ctx, current)
-		if best != nil && (!needsComparison || isClearlyFaster(ctx, best.link, current)) {
-			s.moveToSpare(ctx, best)
+		if best, needsComparison := s.findAnsweringSpare(ctx, current); best != nil {
+			// The next search starts with the spare that has answered, and so needs no handshake.
+			firstIndex := slices.Index(s.spares, best)
+			if !needsComparison || isClearlyFaster(ctx, best.link, current) {
+				s.moveToSpare(ctx, best)
+			}
+			if best.link == nil || readClock() > rotationTime {
+				firstIndex, rotationTime = firstIndex+1, readClock()+rotationInterval
+			}
+			s.spares = slices.Concat(s.spares[firstIndex:], s.spares[:firstIndex])
 		}
 		sleepUnlessDone(ctx, minSearchDelay)
+	}
+}
+
+func (s *selector) warmUpSpare(ctx context.Context) {
+	if len(s.spares) > 1 && !s.spares[0].isWarm() && !s.current.Load().isBroken.Load() {
+		s.startProbe(ctx, s.spares[0])
 	}
 }
 
@@ -171,7 +197,11 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 	replies := make(chan probeReply, len(s.spares)+1)
 	probes.Go(func() { replies <- probeReply{err: current.sendProbe(ctx, probeTimeout)} })
 	hasCurrentAnswered, hasCurrentFailed, spareCounts := false, false, map[uint64]int{}
-	for startedCount, pendingCount, delay := 0, 1, s.getSearchDelay(); pendingCount > 0; delay = max(s.getSearchDelay(), spareInterval) {
+	delay := s.getSearchDelay()
+	if !s.spares[0].isWarm() {
+		delay = max(delay, spareInterval)
+	}
+	for startedCount, pendingCount := 0, 1; pendingCount > 0; delay = max(s.getSearchDelay(), spareInterval) {
 		reply := probeReply{err: errProbeLate}
 		select {
 		case reply = <-replies:
@@ -202,8 +232,9 @@ func (s *selector) findAnsweringSpare(clientCtx context.Context, current *link) 
 				best = reply.spare
 			}
 		}
-		if next := s.spares[0]; startedCount < len(s.spares) {
-			startedCount, pendingCount, s.spares = startedCount+1, pendingCount+1, append(s.spares[1:], next)
+		if startedCount < len(s.spares) {
+			next := s.spares[startedCount]
+			startedCount, pendingCount = startedCount+1, pendingCount+1
 			probes.Go(func() { replies <- s.probeSpare(clientCtx, ctx, next) })
 		}
 	}
@@ -219,12 +250,7 @@ func (s *selector) probeSpare(clientCtx, searchCtx context.Context, target *spar
 		target.link, target.reply = (<-target.reply).link, nil
 	}
 	if target.reply == nil {
-		l, reply := target.link, make(chan probeReply, 1)
-		target.link, target.reply = nil, reply
-		go func() {
-			l, err := s.probeOrOpenLink(clientCtx, l, target.address)
-			reply <- probeReply{spare: target, link: l, err: err}
-		}()
+		s.startProbe(clientCtx, target)
 	}
 	select {
 	case reply := <-target.reply:
@@ -233,6 +259,15 @@ func (s *selector) probeSpare(clientCtx, searchCtx context.Context, target *spar
 	case <-searchCtx.Done():
 		return probeReply{spare: target, err: *s.lastErr.Load()}
 	}
+}
+
+func (s *selector) startProbe(ctx context.Context, target *spare) {
+	l, reply := target.link, make(chan probeReply, 1)
+	target.link, target.reply = nil, reply
+	go func() {
+		l, err := s.probeOrOpenLink(ctx, l, target.address)
+		reply <- probeReply{spare: target, link: l, err: err}
+	}()
 }
 
 // probeOrOpenLink probes l, or a new link if l is nil or broken. It returns the link unless it has closed it.

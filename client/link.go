@@ -76,7 +76,7 @@ func newLink(address string, security credentials.TransportCredentials) (*link, 
 	}
 	channel, err := grpc.NewClient(target, grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: security}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithIdleTimeout(0), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}

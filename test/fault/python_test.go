@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"quorate/internal/launcher"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/certs"
+	"quorate/test/cluster"
 	"quorate/test/fault/audit"
 )
 
@@ -29,6 +31,8 @@ type pythonReport struct {
 	RefusedValue        string
 	Cache               *cacheSnapshot
 	SessionEnd, Failure string
+	// IsHolder is true between the acquisition of the shared lock and the fenced write.
+	IsHolder bool
 }
 
 type cacheSnapshot struct {
@@ -41,6 +45,8 @@ type pythonWorker struct {
 	process *os.Process
 	// stopWorker ends the process, and waits for its last report.
 	stopWorker func()
+	// shouldPause stops the process when it next holds the shared lock.
+	shouldPause atomic.Bool
 
 	mutex        sync.Mutex
 	acquisitions []audit.Acquisition
@@ -71,8 +77,11 @@ func (h *harness) startPythonWorker(name string, ttl time.Duration, endpoints ..
 				t.Errorf("%s reported the failure %q, decoding error %v", name, report.Failure, err)
 				return
 			}
-			w.recordReport(report)
-			fmt.Fprintln(input, int64(h.recorder.ReadClock()))
+			receiveTime := h.recorder.ReadClock()
+			if w.recordReport(report); report.IsHolder && w.shouldPause.Swap(false) {
+				_ = w.process.Signal(syscall.SIGSTOP)
+			}
+			fmt.Fprintln(input, int64(receiveTime))
 		}
 	})
 	w.stopWorker = sync.OnceFunc(func() {
@@ -134,11 +143,17 @@ func (w *pythonWorker) checkSnapshots(t testing.TB, history *audit.History, pref
 func TestPythonWorkers(t *testing.T) {
 	runScenarioWithOptions(t, scenarioOptions{useAuth: true}, func(h *harness) {
 		const liveTTL, pausedTTL = 10 * time.Second, 2 * time.Second
-		live := []*pythonWorker{h.startPythonWorker("direct", liveTTL, h.GetEndpoints()...), h.startPythonWorker("proxied", liveTTL, h.proxy.ClientAddress)}
+		backends := []*cluster.Backend{{Address: h.proxy.ClientAddress}, {Address: h.proxy.ClientAddress}}
+		live := []*pythonWorker{h.startPythonWorker("direct", liveTTL, h.GetEndpoints()...), h.startPythonWorker("proxied", liveTTL, cluster.StartBalancer(h.t, backends...))}
 		paused := h.startPythonWorker("paused", pausedTTL, h.GetEndpoints()...)
 		workers := slices.Concat(live, []*pythonWorker{paused})
+		// The proxied worker's next writes are applied, but it leaves the connection before their responses arrive.
+		backends[0].ResponseDelay.Store(int64(cluster.Timeout))
+		time.AfterFunc(3*electionTimeout, func() { backends[0].ResponseDelay.Store(0) })
+		live[1].waitForProgress(h)
 		for index, injectFault := range []faultFunc{(*harness).pauseAndResume, (*harness).disconnectHosts, (*harness).partitionBothWays, (*harness).killAndRestart} {
-			testutil.RequireNoError(h.t, paused.process.Signal(syscall.SIGSTOP))
+			paused.shouldPause.Store(true)
+			testutil.WaitUntil(h.t, "a holder is paused", func() bool { return !paused.shouldPause.Load() })
 			// A worker uses a random replica, so the first three faults together hit every one.
 			injectFault(h, 3*electionTimeout, h.Replicas[2*index%replicaCount], h.Replicas[(2*index+1)%replicaCount])
 			testutil.RequireNoError(h.t, paused.process.Signal(syscall.SIGCONT))

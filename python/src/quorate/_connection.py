@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 import os
-import random
 import threading
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -12,7 +11,7 @@ from typing import TypeVar
 from google.protobuf.message import Message
 
 from . import _etcd_pb2 as pb
-from ._context import Context
+from ._context import Context, jitter
 from ._failover import Selector
 from ._link import RANGE_METHOD, Cluster, Link, Metadata, Response
 from ._outcome import TOKEN_MESSAGES, build_refusal, is_definite, is_transient, may_be_executed
@@ -23,8 +22,6 @@ MAX_RETRY_DELAY = 0.5
 _PAGE_KEY_COUNT = 1000
 
 _Result = TypeVar("_Result")
-# The module's shared generator belongs to the application, which may have seeded it.
-_jitter = random.SystemRandom()
 
 
 class Connection:
@@ -98,7 +95,7 @@ class Connection:
                     raise
                 last_failure = error.message
             with Context(context, link.use_context) as backoff:
-                backoff.sleep_unless_ended(_jitter.uniform(delay / 2, delay))
+                backoff.sleep_unless_ended(jitter.uniform(delay / 2, delay))
             delay = min(2 * delay, MAX_RETRY_DELAY)
         if last_failure and isinstance(cause, DeadlineExceededError):
             raise DeadlineExceededError(f"{cause} (last attempt: {last_failure})")

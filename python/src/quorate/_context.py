@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import copy
 import math
+import random
 import sys
 import threading
 import time
 from collections.abc import Callable
 
 from .errors import ClosedError, DeadlineExceededError, QuorateError
+
+# The shared generator of the module random belongs to the application, which may have seeded it.
+jitter = random.SystemRandom()
 
 
 def read_clock() -> float:

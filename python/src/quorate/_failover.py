@@ -5,12 +5,11 @@ from __future__ import annotations
 import collections
 import functools
 import math
-import random
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent import futures
 
-from ._context import Context, read_clock, start_thread
+from ._context import Context, jitter, read_clock, start_thread
 from ._link import Cluster, Link
 from ._outcome import is_overload, may_be_executed
 from .errors import ClusterChangedError, RequestError
@@ -23,6 +22,8 @@ _LATENCY_MARGIN = 0.01
 _WINNING_ROUND_COUNT = 3
 _PROBE_TIMEOUT = 5.0
 _SILENCE_TIMEOUT = 0.5
+_MAX_WARM_UP_DELAY = 10.0
+_ROTATION_INTERVAL = 20.0
 _MIN_SPARE_COUNT = 4
 
 _Probe = futures.Future[RequestError | None]
@@ -41,9 +42,9 @@ class Selector:
         self._open_link = open_link
         # A Unix socket has one server, but any other endpoint may be a load balancer.
         copy_count = 1 if any(address.startswith("unix:") for address in addresses) else math.ceil(_MIN_SPARE_COUNT / len(addresses))
-        self._spare_addresses = random.SystemRandom().sample(addresses, len(addresses)) * copy_count
+        self._spare_addresses = jitter.sample(addresses, len(addresses)) * copy_count
         self._spares: dict[int, Link] = {}
-        self._next_index = 0
+        self._first_index, self._rotation_time = 0, read_clock() + _ROTATION_INTERVAL
         self._raised_delay, self._raise_time = 0.0, 0.0
         self._search_requested = threading.Event()
         self.last_failure = "no endpoint has answered"
@@ -76,48 +77,61 @@ class Selector:
             self.request_search()
 
     def _run_searches(self) -> None:
-        while self._search_requested.wait() and not self._context.get_cause():
-            self._search_requested.clear()
-            if (self.current.is_broken or len(self._spare_addresses) > 1) and (best := self._find_better_link()):
-                self._move_to_link(best)
-            if not self._context.sleep_unless_ended(_MIN_SEARCH_DELAY):
-                break
+        warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
+        has_alternative = len(self._spare_addresses) > 1
+        while not self._context.get_cause():
+            if read_clock() >= warm_up_time:
+                warm_up_time = read_clock() + jitter.uniform(0, _MAX_WARM_UP_DELAY)
+                if has_alternative and not self._has_warm_spare() and not self.current.is_broken:
+                    self._probe_spare(self._first_index)
+            if self._search_requested.wait(warm_up_time - read_clock()) and not self._context.get_cause():
+                self._search_requested.clear()
+                if (self.current.is_broken or has_alternative) and (best := self._find_better_link()):
+                    self._move_to_link(best)
+                self._context.sleep_unless_ended(_MIN_SEARCH_DELAY)
         for link in [self.current, *self._spares.values()]:
             link.close()
+
+    def _has_warm_spare(self) -> bool:
+        return self._first_index in self._spares and not self._spares[self._first_index].is_broken
 
     def _find_better_link(self) -> Link | None:
         """Return a link of another cluster only if the client's own has not answered, and the other has a majority of the spares."""
         cluster, current_probe = self.current.cluster, self.current.start_probe(_PROBE_TIMEOUT)
-        self._wait_for_probes([current_probe], 0)
+        self._wait_for_probes([current_probe], 0 if self._has_warm_spare() else _SPARE_INTERVAL)
         if _has_answer(current_probe):
             return None
-        pending: dict[_Probe, Link] = {}
+        pending: dict[_Probe, int] = {}
         spare_counts: collections.Counter[int] = collections.Counter()
         best, remaining_count = None, len(self._spare_addresses)
         while pending or remaining_count:
             if remaining_count:
-                remaining_count -= 1
-                pending.update([self._probe_next_spare()])
+                index = (self._first_index - remaining_count) % len(self._spare_addresses)
+                pending[self._probe_spare(index)], remaining_count = index, remaining_count - 1
             ended = self._wait_for_probes(pending, _SPARE_INTERVAL)
             has_current_failed = current_probe.done() and not _has_answer(current_probe)
             if not ended and (not remaining_count or _has_answer(current_probe)):
                 break
             for probe in ended:
-                link = pending.pop(probe)
+                link = self._spares[index := pending.pop(probe)]
                 if error := probe.result():
                     self.last_failure = error.message
                     if is_overload(error) and not has_current_failed:
                         return None
                 elif cluster.accept_id(cluster_id := link.cluster_id or 0):
-                    return link if has_current_failed or self._is_faster(link) else None
+                    # The next search starts with the spare that has answered, and so needs no handshake.
+                    self._first_index, should_move = index, has_current_failed or self._is_faster(link)
+                    if should_move or read_clock() > self._rotation_time:
+                        self._first_index = (index + 1) % len(self._spare_addresses)
+                        self._rotation_time = read_clock() + _ROTATION_INTERVAL
+                    return link if should_move else None
                 else:
                     self.last_failure = cluster.describe_mismatch(link.address, cluster_id)
                     spare_counts[cluster_id] += 1
                     best = link if spare_counts[cluster_id] > len(self._spare_addresses) // 2 else best
         return None if _has_answer(current_probe) else best
 
-    def _probe_next_spare(self) -> tuple[_Probe, Link]:
-        index, self._next_index = self._next_index, (self._next_index + 1) % len(self._spare_addresses)
+    def _probe_spare(self, index: int) -> _Probe:
         link = self._spares.get(index)
         if link and link.is_broken:
             start_thread(link.close)
@@ -125,7 +139,7 @@ class Selector:
             link = self._spares[index] = self._open_link(self._spare_addresses[index])
         probe = link.start_probe(_PROBE_TIMEOUT)
         probe.add_done_callback(functools.partial(self._discard_failed_spare, link))
-        return probe, link
+        return probe
 
     def _discard_failed_spare(self, link: Link, probe: _Probe) -> None:
         if not _has_answer(probe) and link is not self.current:

@@ -6,7 +6,6 @@ import contextlib
 import functools
 import math
 import os
-import random
 import socket
 import threading
 import weakref
@@ -15,7 +14,7 @@ from typing import TypeVar
 
 from . import _etcd_pb2 as pb
 from ._connection import Connection
-from ._context import Context
+from ._context import Context, jitter
 from ._failover import Selector
 from ._link import Link
 from ._settings import FilePath, TLSFiles, parse_endpoints
@@ -171,7 +170,7 @@ class Client:
         """Take a random one of the free locks among names, or raise LockHeldError. A held lock costs no write."""
         if not names:
             raise ValueError("names is empty, expected at least one lock name")
-        shuffled = random.SystemRandom().sample(names, len(names))
+        shuffled = jitter.sample(names, len(names))
         for start in range(0, len(shuffled), _NAMES_PER_READ):
             for name in self._list_free_locks(shuffled[start : start + _NAMES_PER_READ]):
                 with contextlib.suppress(LockHeldError):

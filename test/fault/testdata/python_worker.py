@@ -30,7 +30,13 @@ def send_report(**records: object) -> int:
 
 def hold_shared_lock(_: int) -> None:
     with client.acquire_lock(lock_name, timeout=8) as lock:
-        acquisition = {"Lock": lock_name + "/", "Key": lock.key, "Style": worker_name, "Token": lock.token, "HoldStart": send_report()}
+        acquisition = {
+            "Lock": lock_name + "/",
+            "Key": lock.key,
+            "Style": worker_name,
+            "Token": lock.token,
+            "HoldStart": send_report(IsHolder=True),
+        }
         time.sleep(random.uniform(0, 0.04))
         # The checkers find the write among the changes, if it took effect.
         with contextlib.suppress(quorate.SessionEndedError, quorate.OutcomeUnknownError, TimeoutError):
