@@ -59,6 +59,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-simulation](proxy-simulation.md) | Running whole proxies from a seed, and what that found |
 | | [lock-service](lock-service.md) | How a waiter learns that it holds the lock |
 | | [orphaned-locks](orphaned-locks.md) | How a failed call leaves no lock, in the services and in package `client` |
+| | [client-failover](client-failover.md) | How the Go and Python packages leave a slow server or another cluster; the guard of `quorate lock` |
 | | [request-costs](request-costs.md) | Limits on one write, admission by estimated cost, and large reads in time slices |
 | | [token-extension](token-extension.md) | How use extends a signed token on every replica |
 | | [client-compatibility](client-compatibility.md) | Kubernetes' suite, the JSON gateway, request metrics |
@@ -72,6 +73,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |
 | | [revocation](revocation.md) | Tokens that end with their certificate, and local users on the peer port |
 | | [proxy-replacement](proxy-replacement.md) | Passing listeners to a new proxy, and the streams that cannot move |
+| | [undo-and-export](undo-and-export.md) | Undoing a change, and returning to etcd |
 | | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |

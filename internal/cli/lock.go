@@ -24,6 +24,9 @@ const signalExitCodeBase = 128
 // scheduleInterval is how often the guard learns of renewals. It is well below the shortest TTL.
 const scheduleInterval = 100 * time.Millisecond
 
+// killTimeout bounds the wait for killed processes after the lock is lost. One of another user never ends.
+const killTimeout = 10 * time.Second
+
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lock NAME -- COMMAND [ARGUMENT...]",
@@ -78,7 +81,7 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 	}
 	defer pipe.Close()
 
-	exitCodes := reapChildren(guardID)
+	exitCodes, lossTime := reapChildren(guardID), time.Duration(0)
 	for interrupted, lost := ctx.Done(), holder.Context().Done(); ; {
 		// The last tenth of the TTL covers NTP's largest slew, 1/12.
 		if lost != nil {
@@ -91,10 +94,14 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 		_ = binary.Write(pipe, binary.NativeEndian, schedule)
 		select {
 		case <-time.After(scheduleInterval):
+			if lost == nil && readBootClock() > lossTime+schedule.GracePeriod+killTimeout {
+				return reportFailure(command, exitLockLost, "lock lost, but a process of the command cannot be killed: %v", context.Cause(holder.Context()))
+			}
 		case <-interrupted:
 			interrupted = nil
 		case <-lost:
-			lost, schedule.KillTime = nil, min(schedule.KillTime, readBootClock()+schedule.GracePeriod)
+			lost, lossTime = nil, readBootClock()
+			schedule.KillTime = min(schedule.KillTime, lossTime+schedule.GracePeriod)
 		case exitCode := <-exitCodes:
 			killOrphans(exitCodes)
 			// Err checks the deadline again, because this process may have been paused while the command ran.
@@ -137,7 +144,7 @@ func startGuard(holder *client.Lock, commandLine []string) (guardID int, pipe *o
 func killOrphans(exitCodes <-chan exitCodeError) {
 	for {
 		select {
-		case <-exitCodes:
+		case <-exitCodes: //nolint:errcheck // The only value was received, so this is the close.
 			return
 		case <-time.After(guardPollInterval):
 			signalDescendants(syscall.SIGKILL)

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
 )
@@ -70,6 +71,8 @@ func runGuard(command *cobra.Command, commandLine []string) error {
 	}()
 
 	var exitCode exitCodeError
+	// A process that survives the first attempts cannot be killed, and each attempt reads all of /proc.
+	killLimiter := rate.Sometimes{First: 100, Interval: time.Second}
 	isTerminated, graceEndTime := false, time.Duration(math.MaxInt64)
 	for exitCodes := reapChildren(child.Process.Pid); ; {
 		select {
@@ -84,7 +87,7 @@ func runGuard(command *cobra.Command, commandLine []string) error {
 		case <-time.After(min(max(schedule.TerminateTime-readBootClock(), guardPollInterval), scheduleInterval)):
 		}
 		if now := readBootClock(); now >= min(schedule.KillTime, graceEndTime) {
-			signalDescendants(syscall.SIGKILL)
+			killLimiter.Do(func() { signalDescendants(syscall.SIGKILL) })
 		} else if !isTerminated && (now >= schedule.TerminateTime || graceEndTime != math.MaxInt64) {
 			isTerminated = true
 			signalDescendants(syscall.SIGTERM)
