@@ -120,10 +120,16 @@ func startGuard(holder *client.Lock, commandLine []string) (guardID int, pipe *o
 		return 0, nil, err
 	}
 	defer guardEnd.Close()
+	// The copy is inherited. ExtraFiles would replace descriptor 3, which the caller may have opened for the command.
+	descriptor, err := syscall.Dup(int(guardEnd.Fd()))
+	if err != nil {
+		return 0, nil, errors.Join(err, pipe.Close())
+	}
+	defer syscall.Close(descriptor)
 	guard := &exec.Cmd{
 		// An upgrade may have replaced the file of os.Executable.
-		Path: "/proc/self/exe", Args: append([]string{os.Args[0], guardCommandName}, commandLine...),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: []*os.File{guardEnd},
+		Path: "/proc/self/exe", Args: append([]string{os.Args[0], guardCommandName, strconv.Itoa(descriptor)}, commandLine...),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
 		Env: append(os.Environ(),
 			environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
 			environmentPrefix+"LOCK_KEY="+holder.Key,

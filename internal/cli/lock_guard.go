@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -21,10 +22,8 @@ import (
 )
 
 const (
-	guardCommandName = "lock-guard"
-	// guardPipeDescriptor is the first of exec.Cmd.ExtraFiles.
-	guardPipeDescriptor = 3
-	guardPollInterval   = 20 * time.Millisecond
+	guardCommandName  = "lock-guard"
+	guardPollInterval = 20 * time.Millisecond
 )
 
 // guardSchedule is what `lock` sends its guard again and again. The times are those of readBootClock.
@@ -40,19 +39,23 @@ func readBootClock() time.Duration { return clock.System{}.ReadSample().Boot }
 // newLockGuardCommand returns the parent process of the command of `lock`. It ends all the command's
 // descendants on schedule even if `lock` is stopped, and at once if `lock` is killed.
 func newLockGuardCommand() *cobra.Command {
-	return &cobra.Command{Use: guardCommandName, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(1), RunE: runGuard}
+	return &cobra.Command{Use: guardCommandName + " PIPE_DESCRIPTOR COMMAND...", Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(2), RunE: runGuard}
 }
 
-func runGuard(command *cobra.Command, commandLine []string) error {
+func runGuard(command *cobra.Command, arguments []string) error {
 	// `lock` decides what a signal means. A handler, unlike an ignored signal, is not inherited.
 	signal.Notify(make(chan os.Signal, 1), listTerminationSignals()...)
-	syscall.CloseOnExec(guardPipeDescriptor)
-	pipe := os.NewFile(guardPipeDescriptor, "schedule")
+	descriptor, err := strconv.Atoi(arguments[0])
+	if err != nil {
+		return fmt.Errorf("PIPE_DESCRIPTOR: %w", err)
+	}
+	syscall.CloseOnExec(descriptor)
+	pipe := os.NewFile(uintptr(descriptor), "schedule")
 	var schedule guardSchedule
 	if err := errors.Join(binary.Read(pipe, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
-	child := exec.Command(commandLine[0], commandLine[1:]...)
+	child := exec.Command(arguments[1], arguments[2:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: schedule.IsForeground, Ctty: syscall.Stdin}
 	if err := child.Start(); err != nil {

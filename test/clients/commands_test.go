@@ -113,6 +113,10 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", `echo $QUORATE_FENCING_TOKEN; "$0" put result 1; exit 9`, quorate), 9, "2\n3")
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "sh", "-c", "kill -9 $$"), 137, "")
 	expectExit(t, startCommand(t, c, "lock", "job", "--", "/no/such/program"), 127, ".*no such file.*")
+	redirected := cluster.BuildCommand(t.Context(), []string{"sh", "-c", `exec "$0" "$@" 3>&1`}, "lock", "job", "--endpoints", c.GetEndpoints()[0], "--", "sh", "-c", "echo inherited >&3")
+	if output, err := redirected.CombinedOutput(); string(output) != "inherited\n" {
+		t.Errorf("a write to descriptor 3 gave %q and error %v", output, err)
+	}
 
 	holder := startCommand(t, c, "lock", "job", "--", "sh", "-c", `trap "echo stopping; exit 5" TERM; echo started; sleep 600 & wait`)
 	holder.WaitForLog("started")
