@@ -10,15 +10,17 @@ const (
 	minStandingDelay = unitDelay / 2
 	minStandingTime  = 500 * time.Millisecond
 	// Drains start at multiples of drainPeriod on the shared clock. A sender that has not had one
-	// lately, and whose requests wait, uses the next multiple of firstDrainPeriod.
-	drainPeriod      = 3 * time.Second
-	firstDrainPeriod = drainPeriod / 6
+	// lately, and whose backlog is not shrinking, uses the next multiple of firstDrainPeriod.
+	drainPeriod      = 6 * time.Second
+	firstDrainPeriod = drainPeriod / 12
+	// A drain leaves 1/drainDivisor of the window, and so of the queue. Less would waste more of a path that is only slow.
+	drainDivisor = 6
 	// maxClockError is the difference between two senders' views of the shared clock.
 	maxClockError = 50 * time.Millisecond
 )
 
 // drain measures the base latency, because latency alone cannot tell a queue from a path that has become slower.
-// All senders that see a standing delay empty their windows at the same time. One alone would measure the others' queue,
+// All senders that see a standing delay shrink their windows at the same time. One alone would measure the others' queue,
 // then add to it, and so drive the latency up without bound.
 type drain struct {
 	// clockOffset converts a time to the shared clock.
@@ -31,8 +33,9 @@ type drain struct {
 	// The window shrinks from startTime for rampTime, so that light clients are still served. endTime is 0 between drains.
 	startTime, rampTime, endTime time.Duration
 	minSize                      float64
-	// minLatency is that of the requests that started in the drain, or 0.
-	minLatency time.Duration
+	// The sum covers the requests that started once the queue had shrunk. The least would hide the stalls of a busy machine.
+	latencySum    time.Duration
+	responseCount int64
 }
 
 func (d *drain) isActive() bool { return d.endTime != 0 }
@@ -46,12 +49,12 @@ func (d *drain) recordRound(now, baseLatency, latency time.Duration) {
 }
 
 // startIfDue lets a sender without a backlog keep its idle window, because it is not the cause of the queue.
-func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
+func (d *drain) startIfDue(now, latency time.Duration, hasBacklog, isShrinking bool) {
 	if d.isActive() || (!d.isStanding && (!d.isBaseRaised || !hasBacklog)) {
 		return
 	}
 	period := drainPeriod
-	if d.isStanding && hasBacklog && now-d.startTime > 2*drainPeriod {
+	if d.isStanding && hasBacklog && !isShrinking && now-d.startTime > drainPeriod+firstDrainPeriod {
 		period = firstDrainPeriod
 	}
 	phase := (now + d.clockOffset) % period
@@ -59,7 +62,7 @@ func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
 		return
 	}
 	// After the ramp, the requests in flight need one more latency.
-	d.startTime, d.rampTime, d.minLatency, d.minSize = now-phase, min(latency/2, drainPeriod/5)+1, 0, idleWindowSize
+	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, firstDrainPeriod)+1, 0, 0, idleWindowSize
 	if d.endTime = d.startTime + 3*d.rampTime + 2*maxClockError; hasBacklog {
 		d.minSize = minWindowSize
 	}
@@ -69,16 +72,16 @@ func (d *drain) limitSize(now time.Duration, size float64) float64 {
 	if now >= d.endTime {
 		return size
 	}
-	return min(size, max(size*(1-float64(now-d.startTime)/float64(d.rampTime)), d.minSize))
+	return min(size, max(size*(1-float64(now-d.startTime)/float64(d.rampTime)), size/drainDivisor, d.minSize))
 }
 
 // recordResponse finishes the drain with the first request that started after the queue had filled again.
 func (d *drain) recordResponse(startTime, latency time.Duration) (baseLatency time.Duration, isFinished bool) {
-	if startTime >= d.startTime && startTime < d.endTime {
-		d.minLatency = min(cmp.Or(d.minLatency, latency), latency)
+	if startTime >= d.startTime+2*d.rampTime && startTime < d.endTime {
+		d.latencySum, d.responseCount = d.latencySum+latency, d.responseCount+1
 	}
 	if isFinished = startTime >= d.endTime+2*maxClockError; isFinished {
 		d.endTime = 0
 	}
-	return d.minLatency, isFinished
+	return d.latencySum / time.Duration(max(d.responseCount, 1)), isFinished
 }

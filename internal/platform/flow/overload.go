@@ -7,6 +7,8 @@ const (
 	// in the time that it takes to replace a slow upstream or leader.
 	burstTime       = 400 * time.Millisecond
 	detectionPeriod = time.Second
+	// overloadHoldTime bridges a stall or a lull, after which the queue would have to grow again.
+	overloadHoldTime = 10 * detectionPeriod
 	// What arrives during minOutage or more without a response is no excess.
 	minOutage = 500 * time.Millisecond
 )
@@ -17,25 +19,38 @@ type overloadDetector struct {
 	// queueStartTime is the last time without a queue. The costs are those since periodStartTime, which is 0 during burstTime.
 	responseTime, queueStartTime, periodStartTime time.Duration
 	arrivedCost, servedCost                       int
-	isOverloaded                                  bool
+	// confirmationTime is the end of the last period of overload, or 0.
+	confirmationTime time.Duration
 }
 
-func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost, inflightCost int) {
-	if now-d.responseTime > minOutage || (waitingCost == 0 && !d.isOverloaded) {
-		d.queueStartTime, d.periodStartTime, d.isOverloaded = now, 0, false
+func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost int) {
+	if now-d.responseTime > minOutage || (waitingCost == 0 && !d.isOverloaded()) {
+		*d = overloadDetector{queueStartTime: now, confirmationTime: d.confirmationTime}
 	}
 	d.responseTime, d.servedCost = now, d.servedCost+cost
 	if now-d.queueStartTime < burstTime || now-d.periodStartTime < detectionPeriod {
 		return
 	}
-	// An excess of a sixteenth starts an overload, and one of a fiftieth continues it. That of waiting clients varies by part of a window.
-	if excessCost := d.arrivedCost - d.servedCost; d.periodStartTime != 0 {
-		d.isOverloaded = excessCost > max(d.servedCost/16, inflightCost/2) || (d.isOverloaded && excessCost > d.servedCost/50)
+	// An overload starts when the queue holds half a period's work and grows by an eighth of that work. An excess of a fiftieth continues it.
+	excessCost := d.arrivedCost - d.servedCost
+	if d.periodStartTime != 0 && ((waitingCost > d.servedCost/2 && excessCost > d.servedCost/8) || (d.isOverloaded() && excessCost > d.servedCost/50)) {
+		d.confirmationTime = now
 	}
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }
 
+func (d *overloadDetector) isOverloaded() bool {
+	return d.confirmationTime != 0 && d.responseTime-d.confirmationTime < overloadHoldTime
+}
+
+// hasWaitedTooLong tolerates longer waits the longer no excess has been seen.
+func (d *overloadDetector) hasWaitedTooLong(wait time.Duration) bool {
+	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/16)
+}
+
 // isGrowing anticipates the verdict on a large excess.
 func (d *overloadDetector) isGrowing() bool {
-	return d.isOverloaded || (d.periodStartTime != 0 && d.responseTime-d.periodStartTime > detectionPeriod/8 && d.arrivedCost > 2*d.servedCost)
+	return d.isOverloaded() || (d.periodStartTime != 0 && d.responseTime-d.periodStartTime > detectionPeriod/8 && d.arrivedCost > 2*d.servedCost)
 }
+
+func (d *overloadDetector) isShrinking() bool { return d.arrivedCost < d.servedCost*7/8 }

@@ -122,7 +122,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c := q.acquireClient(r)
 	r.client, r.time = c, now
 	q.detector.arrivedCost += r.Cost
-	q.window.updateSize(now, q.HasBacklog())
+	q.window.updateSize(now, q.HasBacklog(), q.detector.isShrinking())
 	if len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
 		q.startRequest(now, r)
 		return Started
@@ -147,7 +147,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
 	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight)
-	q.detector.recordResponse(now, r.Cost, q.waitingCost, q.inflightCost)
+	q.detector.recordResponse(now, r.Cost, q.waitingCost)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)
 	}
@@ -186,7 +186,7 @@ func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
 
 // TakeStarted starts the next request that fits in the window, or returns nil.
 func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
-	for q.window.updateSize(now, q.HasBacklog()); len(q.ready) > 0; {
+	for q.window.updateSize(now, q.HasBacklog(), q.detector.isShrinking()); len(q.ready) > 0; {
 		c := q.ready[0]
 		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
 		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {
@@ -225,7 +225,7 @@ func (q *Queue[Owner]) TakeRefused(now time.Duration) []*Request[Owner] {
 func (q *Queue[Owner]) isTooLate(now time.Duration, r *Request[Owner]) bool {
 	// The next response, which frees a credit, may be half a round trip away.
 	return r.Class != ClassEssential &&
-		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || (q.detector.isOverloaded && now-r.time > overloadTimeout))
+		(now+q.window.expectedLatency*3/2 > cmp.Or(r.Deadline, r.time+defaultTimeout) || q.detector.hasWaitedTooLong(now-r.time))
 }
 
 // TakeAll returns all waiting requests.

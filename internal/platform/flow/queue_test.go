@@ -176,12 +176,12 @@ func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 		for _, factor := range []float64{1.2, 3, 10} {
 			for _, class := range []Class{ClassOrdered, ClassUnordered} {
 				m, rate := newModel(15, capacity), capacity/300
-				heavy := m.addWorkers(20, worker{getRate: buildStep(rate/2, factor*rate, time.Second, 12*time.Second), class: class}, 6*time.Second, 12*time.Second)
-				light := m.addWorkers(1, worker{getRate: buildConstant(1.0)}, 14*time.Second, 16*time.Second)
-				m.runModel(t, 16*time.Second)
+				heavy := m.addWorkers(20, worker{getRate: buildStep(rate/2, factor*rate, time.Second, 18*time.Second), class: class}, 12*time.Second, 18*time.Second)
+				light := m.addWorkers(1, worker{getRate: buildConstant(1.0)}, 20*time.Second, 22*time.Second)
+				m.runModel(t, 22*time.Second)
 				maxP99 := 250 * time.Millisecond
-				if (factor-1)*capacity < 1000 {
-					// A host needs seconds to tell an excess of a few requests from chance.
+				if factor < 2 {
+					// The queue of a host whose small excess comes and goes is tolerated like that of a stall.
 					maxP99 = deadline / 2
 				}
 				requireService(t, "during the overload", heavy, 0.95*capacity, maxP99, true)

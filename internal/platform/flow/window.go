@@ -16,7 +16,7 @@ func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 const (
 	// A sender with one request per client in flight tolerates a queueing delay of unitDelay. Its tolerance falls with the
 	// delayExponent-th root of that ratio, to 70% at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
-	unitDelay     = 130 * time.Millisecond
+	unitDelay     = 120 * time.Millisecond
 	delayExponent = 16
 	// The size is at least minWindowSize, and one for every two clients.
 	minWindowSize = 4
@@ -41,8 +41,8 @@ type window struct {
 	drain                                         drain
 }
 
-func (w *window) updateSize(now time.Duration, hasBacklog bool) {
-	w.drain.startIfDue(now, w.previousLatency, hasBacklog)
+func (w *window) updateSize(now time.Duration, hasBacklog, isShrinking bool) {
+	w.drain.startIfDue(now, w.previousLatency, hasBacklog, isShrinking)
 	w.size = w.drain.limitSize(now, w.fullSize)
 }
 

@@ -27,7 +27,7 @@ const (
 
 	// An upstream is stalled, or has failed, when another has answered that many consecutive probes during one of its own, and that
 	// time has passed. The counts exclude a pause of this process. Leaving a stalled upstream cancels nothing, so that verdict can be early.
-	stalledProbeCount, minStallTime  = 3, 30 * time.Millisecond
+	stalledProbeCount, minStallTime  = 3, 45 * time.Millisecond
 	failedProbeCount, minFailureTime = 10, 400 * time.Millisecond
 
 	// latencySmoothing is the number of probes over which the latency is averaged.

@@ -45,7 +45,7 @@ type Channel struct {
 	// waiting holds the requests that wait for Connect, or for awaited.
 	waiting    []Exchange
 	statistics Statistics
-	hedger
+	standbyRoute
 }
 
 // Statistics describes the requests since a Channel's creation.
@@ -75,7 +75,8 @@ func (c *Channel) sendLocked(flushQueue *rpc.FlushQueue, exchange Exchange) {
 		c.waiting = append(c.waiting, exchange)
 		return
 	}
-	c.current.appendRequestLocked(flushQueue, exchange.GetRequest(), pendingRequest{exchange: exchange})
+	request := exchange.GetRequest()
+	c.selectStreamLocked(flushQueue, request.Kind).appendRequestLocked(flushQueue, request, pendingRequest{exchange: exchange})
 	c.scheduleLatenessCheckLocked(flushQueue)
 }
 
@@ -169,7 +170,10 @@ func failExchanges(flushQueue *rpc.FlushQueue, exchanges []Exchange) {
 
 func (c *Channel) removeStream(flushQueue *rpc.FlushQueue, s *channelStream) {
 	c.mutex.Lock()
-	for _, reference := range []**channelStream{&c.current, &c.awaited, &c.hedgeStream} {
+	if s == c.standbyStream {
+		c.standby = nil
+	}
+	for _, reference := range []**channelStream{&c.current, &c.awaited, &c.standbyStream} {
 		if *reference == s {
 			*reference = nil
 		}

@@ -190,3 +190,21 @@ func TestOnlyLateReadsAreHedgedWithinBudget(t *testing.T) {
 	active.answerRequests(f.flushQueue)
 	f.requireCounts(active, 0, 3*requestsPerHedge, 0)
 }
+
+func TestReadsUseStandbyOnlyWhileItIsFaster(t *testing.T) {
+	const threshold = 20 * time.Millisecond
+	f, standby := newChannelFixture(t), &fakeUpstream{t: t}
+	active := f.connectUpstream()
+	f.SetStandby(f.flushQueue, standby, threshold)
+	f.sendRequests(KindRange, 1)
+	f.advanceClock(0)
+	f.advanceClock(threshold)
+	f.sendRequests(KindRange, 2)
+	f.requireCounts(standby, 2, 0, 0)
+	active.answerRequests(f.flushQueue)
+	for range 3 * latenessResolution {
+		f.advanceClock(threshold / latenessResolution)
+	}
+	standby.answerRequests(f.flushQueue)
+	f.requireCounts(active, 2, 1, 0)
+}

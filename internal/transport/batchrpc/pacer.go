@@ -1,6 +1,9 @@
 package batchrpc
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// messagesPerLatency messages leave in the time that a request takes. Waiting for the next one
@@ -17,9 +20,9 @@ type pacer struct {
 	interval time.Duration
 	// dueTime is the earliest time of the next message.
 	dueTime time.Duration
-	// One request at a time is timed. sampleTime is its send time, or 0.
-	sampleID   uint64
-	sampleTime time.Duration
+	// One request at a time is timed. sampleTime is its send time, or 0, and latency is that of the previous one.
+	sampleID            uint64
+	sampleTime, latency time.Duration
 }
 
 // recordMessage lets one message follow a pause at once, so that a sparse stream is rarely delayed.
@@ -30,12 +33,16 @@ func (p *pacer) recordMessage(now time.Duration, lastRequestID uint64) {
 	}
 }
 
+// estimateLatency returns the time that a request would take now.
+func (p *pacer) estimateLatency(now time.Duration) time.Duration {
+	return max(p.latency, now-cmp.Or(p.sampleTime, now))
+}
+
 func (p *pacer) isSampled(requestID uint64) bool {
 	return requestID == p.sampleID && p.sampleTime != 0
 }
 
 func (p *pacer) finishSample(now time.Duration) {
-	latency := now - p.sampleTime
-	p.sampleTime = 0
-	p.interval += (min(latency/messagesPerLatency, maxMessageInterval) - p.interval) / latencySmoothing
+	p.latency, p.sampleTime = now-p.sampleTime, 0
+	p.interval += (min(p.latency/messagesPerLatency, maxMessageInterval) - p.interval) / latencySmoothing
 }

@@ -10,21 +10,21 @@ const (
 	// One of requestsPerHedge reads may be hedged, so hedging cannot feed an overload. maxHedgeBurst covers one stall of a busy stream.
 	requestsPerHedge = 25
 	maxHedgeBurst    = 1024
-	// hedgeIdleTimeout closes an unused stream, which the standby counts as load.
-	hedgeIdleTimeout = 2 * time.Second
+	// standbyIdleTimeout closes an unused stream, which the standby counts as load.
+	standbyIdleTimeout = 2 * time.Second
 	// A request is found late at most 1/latenessResolution of the threshold after it became so.
 	latenessResolution = 4
 	// lateReportInterval is the time between calls of OnLateRequests without a stall.
 	lateReportInterval = 200 * time.Millisecond
 )
 
-// hedger finds the late requests of a Channel, and sends copies of the reads among them to a standby.
-type hedger struct {
-	standby     Upstream
-	hedgeStream *channelStream
+// standbyRoute finds the late requests of a Channel. It sends copies of late reads to a standby, and new reads while that is much faster.
+type standbyRoute struct {
+	standby       Upstream
+	standbyStream *channelStream
 	// lateThreshold is 0 if no request counts as late.
-	lateThreshold         time.Duration
-	hedgeTime, reportTime time.Duration
+	lateThreshold       time.Duration
+	useTime, reportTime time.Duration
 	// spentCount is the part of Statistics.StartedCount that has paid for hedges.
 	spentCount       uint64
 	isCheckScheduled bool
@@ -33,15 +33,50 @@ type hedger struct {
 	checkTime, resumeTime time.Duration
 }
 
-// SetStandby sets the latency from which requests are late, and the upstream for hedged reads, which may be nil.
+// SetStandby sets the latency from which requests are late, and the second upstream for reads, which may be nil.
 func (c *Channel) SetStandby(flushQueue *rpc.FlushQueue, standby Upstream, lateThreshold time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hedgeStream != nil && (standby != c.standby || flushQueue.GetPollTime()-c.hedgeTime > hedgeIdleTimeout) {
-		c.hedgeStream.closeSendLocked(flushQueue)
-		c.hedgeStream = nil
+	if c.standbyStream != nil && (standby != c.standby || flushQueue.GetPollTime()-c.useTime > standbyIdleTimeout) {
+		c.closeStandbyStreamLocked(flushQueue)
 	}
 	c.standby, c.lateThreshold = standby, lateThreshold
+}
+
+// closeStandbyStreamLocked returns its reads to the current stream. None uses the standby again before SetStandby.
+func (c *Channel) closeStandbyStreamLocked(flushQueue *rpc.FlushQueue) {
+	s := c.standbyStream
+	c.standby, c.standbyStream = nil, nil
+	s.closeSendLocked(flushQueue)
+	c.sendWaitingLocked(flushQueue, s.takeExchangesLocked(func(Request) bool { return true }))
+}
+
+func (c *Channel) useStandbyStreamLocked(flushQueue *rpc.FlushQueue) *channelStream {
+	if c.useTime = flushQueue.GetPollTime(); c.standbyStream == nil {
+		c.standbyStream = c.openStreamLocked(flushQueue, c.standby)
+	}
+	return c.standbyStream
+}
+
+// selectStreamLocked diverts a read while the standby is over twice as fast. An upstream that pauses or is
+// saturated then delays only the requests that it already has. One request at a time keeps measuring it.
+func (c *Channel) selectStreamLocked(flushQueue *rpc.FlushQueue, kind Kind) *channelStream {
+	const minGain = 3 * time.Millisecond
+	if c.standby == nil || !kind.IsRead() || c.current.pacer.sampleTime == 0 {
+		return c.current
+	}
+	now, limit := flushQueue.GetPollTime(), c.lateThreshold*2/3
+	if s := c.standbyStream; s != nil && s.pacer.sampleTime != 0 {
+		limit = 2*s.pacer.estimateLatency(now) + minGain
+	}
+	latency := c.current.pacer.estimateLatency(now)
+	if latency <= limit {
+		return c.current
+	}
+	if latency > c.lateThreshold {
+		c.statistics.LateCount++
+	}
+	return c.useStandbyStreamLocked(flushQueue)
 }
 
 func (c *Channel) scheduleLatenessCheckLocked(flushQueue *rpc.FlushQueue) {
@@ -53,7 +88,7 @@ func (c *Channel) scheduleLatenessCheckLocked(flushQueue *rpc.FlushQueue) {
 	if next := s.findRequestLocked(s.firstID); next != nil && s.uncheckedID <= s.firstID {
 		c.checkTime = max(c.checkTime, max(next.sendTime, c.resumeTime)+c.lateThreshold)
 	}
-	if c.isCheckScheduled = s.unansweredCount > 0; c.isCheckScheduled {
+	if c.isCheckScheduled = s.unansweredCount > 0 || (c.standbyStream != nil && c.standbyStream.unansweredCount > 0); c.isCheckScheduled {
 		flushQueue.GetExecutor().PostAt(c.checkTime, (*latenessCheck)(c))
 	}
 }
@@ -71,6 +106,10 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 	}
 	if now-c.checkTime > c.lateThreshold/2 {
 		c.resumeTime = now
+	}
+	if standby := c.standbyStream; standby != nil && standby.unansweredCount > 0 &&
+		now-max(standby.findRequestLocked(standby.firstID).sendTime, c.resumeTime) > 2*max(c.lateThreshold, s.pacer.estimateLatency(now)) {
+		c.closeStandbyStreamLocked(flushQueue)
 	}
 	for s.uncheckedID = max(s.uncheckedID, s.firstID); ; s.uncheckedID++ {
 		request := s.findRequestLocked(s.uncheckedID)
@@ -97,9 +136,7 @@ func (c *Channel) hedgeRequestLocked(flushQueue *rpc.FlushQueue, request Request
 	if c.standby == nil || !request.Kind.IsRead() || unspentCount < requestsPerHedge {
 		return
 	}
-	c.spentCount, c.hedgeTime = c.statistics.StartedCount-unspentCount+requestsPerHedge, flushQueue.GetPollTime()
-	if c.statistics.HedgedCount++; c.hedgeStream == nil {
-		c.hedgeStream = c.openStreamLocked(flushQueue, c.standby)
-	}
-	c.hedgeStream.appendRequestLocked(flushQueue, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
+	c.spentCount = c.statistics.StartedCount - unspentCount + requestsPerHedge
+	c.statistics.HedgedCount++
+	c.useStandbyStreamLocked(flushQueue).appendRequestLocked(flushQueue, request, pendingRequest{origin: c.current, originID: c.current.uncheckedID})
 }
