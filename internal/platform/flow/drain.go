@@ -14,7 +14,7 @@ const (
 	drainPeriod      = 6 * time.Second
 	firstDrainPeriod = drainPeriod / 12
 	// A drain leaves 1/drainDivisor of the window, and so of the queue. Less would waste more of a path that is only slow.
-	drainDivisor = 6
+	drainDivisor = 8
 	// maxClockError is the difference between two senders' views of the shared clock.
 	maxClockError = 50 * time.Millisecond
 )

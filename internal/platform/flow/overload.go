@@ -45,7 +45,7 @@ func (d *overloadDetector) isOverloaded() bool {
 
 // hasWaitedTooLong tolerates longer waits the longer no excess has been seen.
 func (d *overloadDetector) hasWaitedTooLong(wait time.Duration) bool {
-	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/16)
+	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/64)
 }
 
 // isGrowing anticipates the verdict on a large excess.

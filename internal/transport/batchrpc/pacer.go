@@ -9,7 +9,7 @@ const (
 	// messagesPerLatency messages leave in the time that a request takes. Waiting for the next one
 	// therefore adds an eighth to the mean latency.
 	messagesPerLatency = 4
-	maxMessageInterval = 5 * time.Millisecond
+	maxMessageInterval = 40 * time.Millisecond
 	// latencySmoothing is the number of samples over which the latency is averaged.
 	latencySmoothing = 8
 )

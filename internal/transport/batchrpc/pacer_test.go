@@ -6,7 +6,7 @@ import (
 )
 
 func TestMessageRateFollowsLatency(t *testing.T) {
-	for latency, expectedCount := range map[time.Duration]int{400 * time.Microsecond: 10_000, 8 * time.Millisecond: 500, time.Second: 200} {
+	for latency, expectedCount := range map[time.Duration]int{400 * time.Microsecond: 10_000, 8 * time.Millisecond: 500, time.Second: 25} {
 		var p pacer
 		now := time.Hour
 		for range 100 {
