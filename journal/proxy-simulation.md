@@ -24,7 +24,8 @@ Not simulated: package `api`, HTTP/2 flow control, a poller's limit of turns per
 | 3 of 1,000 | Calls stayed for 3 to 5 s on an upstream that froze after it had lost its role or one of its connections | It is still compared with the others. Once disconnected, its calls move after 500 ms |
 | 3 of 3,000 | With 50 ms of delay on the leader, fetches followed the current write route to a replica without their ticket | A fetch uses the link that delivered its ticket |
 
-Two checks were wrong at first. A `RangeStream` that has started may fail with its connection. And a limit of 3 s on a call does not hold while the host's
+Three checks were wrong at first. A response may be lost once 1 MiB of later outcomes has displaced it. A `RangeStream` that has started may fail with its connection. And a limit of 3 s on a call does not hold while the host's
 own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 and 3.1 s, with 200 ms per lost frame and several ended sessions.
 
 Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
+And when the leader's delay rose to 50 ms, a window stayed at its minimum for over 3 s, and passed one put of 20 KB per round trip (1 of 3,000 seeds).

@@ -1,6 +1,6 @@
 package main
 
-var proxySeeds = suite{packagePath: "./test/proxysim", testPattern: "RandomSeeds", flags: "-seeds 200"}
+var proxySeeds = suite{packagePath: "./test/proxysim", testPattern: "RandomSeeds", flags: "-seeds 300"}
 
 // sessionMutations break the rules that order a proxy's calls, and make its writes execute exactly once.
 var sessionMutations = []mutation{

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/proxy"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/session"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -23,6 +24,8 @@ const (
 	streamKind       = "range stream"
 	// minOutageTimeout is below the 5 s without an upstream after which a proxy fails its calls.
 	minOutageTimeout = 4 * time.Second
+	// maxStoredOutcomeBytes is the limit per proxy in docs/proxy.md.
+	maxStoredOutcomeBytes = 1 << 20
 	// maxLatency covers an election, a failover in each tier, and two pauses of the host proxy.
 	maxLatency = 3 * time.Second
 )
@@ -56,6 +59,8 @@ type call struct {
 	revision int64
 	// previousIndex is that of the value that the put replaced, or -1.
 	previousIndex int
+	// outcomeOffset is proxyMachine.outcomeBytes before the execution.
+	outcomeOffset int
 	// exclusion says how a worker has learned that the put will never take effect.
 	exclusion string
 	// The counts are those of run.canceledPuts and of conn.canceledPuts when a read was sent.
@@ -128,7 +133,9 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 		w.reportViolation("latency", "%v took %v, although a working path had capacity", c, latency)
 	}
 	isExcused := c.conn.isClosed() || c.sendTime < w.outageExcuseTime || (c.kind == "put" && c.sendTime < w.sessionEndTime)
-	isExcused = isExcused || (result == outcome.Applied && w.cluster.state.GetVersion() < fsm.Version3)
+	if result == outcome.Applied {
+		isExcused = isExcused || w.cluster.state.GetVersion() < fsm.Version3 || c.worker.host.outcomeBytes-c.outcomeOffset > maxStoredOutcomeBytes
+	}
 	if err != nil && !outcome.IsOverload(err) && !isExcused {
 		w.reportViolation("availability", "%v returned %v", c, err)
 	}
@@ -199,7 +206,12 @@ func (w *world) checkExecution() {
 	store := w.cluster.state.GetStore()
 	for _, host := range w.hosts {
 		if current, _, _ := store.GetLatest([]byte(host.address)); current.ModRevision == store.GetRevision() {
-			w.checkExecutedPut(host, w.calls[decodeCallIndex(current.Value)], current.ModRevision)
+			put := w.calls[decodeCallIndex(current.Value)]
+			w.checkExecutedPut(host, put, current.ModRevision)
+			const outcomeOverheadBytes = 64
+			if put.outcomeOffset, host.outcomeBytes = host.outcomeBytes, host.outcomeBytes+outcomeOverheadBytes; len(current.Value) < session.MaxOutcomeBytes {
+				host.outcomeBytes += len(current.Value)
+			}
 		}
 	}
 }

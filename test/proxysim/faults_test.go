@@ -56,13 +56,28 @@ var longFaults = []fault{
 		}
 		return nil
 	}},
-	{"restore", 0, restoreCluster},
+	{"restores", 8 * time.Second, func(w *world, duration time.Duration) func() {
+		for delay := time.Duration(0); delay <= duration; delay += 300*time.Millisecond + w.drawDuration(time.Second) {
+			w.runAfter(delay, w.restoreCluster)
+		}
+		return nil
+	}},
 }
 
 // shortFaults overlap the long ones.
 var shortFaults = []fault{
 	{"pause of a host proxy", maxHostPause, func(w *world, duration time.Duration) func() {
 		return pauseProcess(pickRandom(w, w.hosts...).machine, duration)
+	}},
+	{"pause of a host proxy with delayed requests", maxHostPause, func(w *world, duration time.Duration) func() {
+		host := pickRandom(w, w.hosts...)
+		for _, s := range host.process.sockets {
+			if s.peer.address != s.address && w.drawChance(50) {
+				s.arrivalTime = max(s.arrivalTime, w.now+duration*11/10)
+			}
+		}
+		w.runAfter(duration/20, func() { pauseProcess(host.machine, duration*19/20) })
+		return nil
 	}},
 	{"short pause", 100 * time.Millisecond, func(w *world, duration time.Duration) func() { return pauseProcess(w.pickUpstream(), duration) }},
 	{"restart of a host proxy", 20 * time.Millisecond, func(w *world, _ time.Duration) func() {
@@ -159,14 +174,16 @@ func (w *world) raiseLoad(duration time.Duration, stops ...func()) func() {
 	}
 }
 
-func restoreCluster(w *world, _ time.Duration) func() {
+func (w *world) restoreCluster() {
+	w.traceEvent("fault: restore")
 	w.forgetLeases()
-	w.cluster.restoreBackup(pickRandom(w, w.firstBackup, w.cluster.saveImage()))
+	// Writes accumulate until the first election.
+	w.cluster.outageEndTime = w.now + w.drawDuration(200*time.Millisecond)
+	w.cluster.restoreBackup(pickRandom(w, w.firstBackup, w.firstBackup, w.cluster.saveImage()))
 	for _, host := range w.hosts {
 		current, _, _ := w.cluster.state.GetStore().GetLatest([]byte(host.address))
 		host.valueIndex = decodeCallIndex(current.Value)
 	}
-	return nil
 }
 
 // expireSessions stands for a long time without writes.
