@@ -22,6 +22,7 @@ Not simulated: package `api`, HTTP/2 flow control, a poller's limit of turns per
 | 3 of 1,500 | That fix stopped all writes for good: a canceled write of the ended session counted as an unnumbered one | One more condition |
 | 2 of 600 | A write's separate response stayed on a cut-off replica, and was lost if that one died | A no-op copy requests a new ticket from any replica |
 | 3 of 1,000 | Calls stayed for 3 to 5 s on an upstream that froze after it had lost its role or one of its connections | It is still compared with the others. Once disconnected, its calls move after 500 ms |
+| 2 of 300 | After earlier stalls had raised the failure threshold, a `RangeStream` stayed on a frozen replica for over 3 s | Dedicated streams leave an upstream that has stalled for 500 ms |
 | 3 of 3,000 | With 50 ms of delay on the leader, fetches followed the current write route to a replica without their ticket | A fetch uses the link that delivered its ticket |
 
 Three checks were wrong at first. A response may be lost once 1 MiB of later outcomes has displaced it. A `RangeStream` that has started may fail with its connection. And a limit of 3 s on a call does not hold while the host's

@@ -36,6 +36,8 @@ type upstreamLinks struct {
 	control *link
 	// data has one link for each poller.
 	data []*link
+	// movedProbeTime is the start of the latest probe during which the routing moved the calls.
+	movedProbeTime time.Duration
 }
 
 // getDataLink returns nil for a nil receiver.

@@ -51,15 +51,15 @@ func newLink(conn upstreamConn, executor rpc.Executor) *link {
 
 // movableCall is a call that another upstream may be able to complete.
 type movableCall interface {
-	// leaveAbandonedLink runs as a task of the link's executor.
-	leaveAbandonedLink(flushQueue *rpc.FlushQueue)
+	// leaveLink runs as a task of the link's executor.
+	leaveLink(flushQueue *rpc.FlushQueue)
 }
 
 func (l *link) addMovableCall(call movableCall) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.movableCalls[call], l.addedCount = l.addedCount, l.addedCount+1; l.isAbandoned.Load() {
-		l.executor.Post(rpc.FlusherFunc(call.leaveAbandonedLink))
+		l.executor.Post(rpc.FlusherFunc(call.leaveLink))
 	}
 }
 
@@ -94,17 +94,22 @@ func (l *link) releaseReference() {
 // abandonLink follows a failover. The upstream may only be slow, so the calls that cannot be repeated stay.
 // If it is frozen, it must find the cancellation of the others together with their requests, or else a reset.
 func (l *link) abandonLink() {
+	l.isAbandoned.Store(true)
+	l.moveCalls()
+}
+
+// moveCalls sends the dedicated streams that can be repeated to another upstream, and the batch streams too if l is abandoned.
+func (l *link) moveCalls() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isAbandoned.Store(true)
 	for _, call := range slices.SortedFunc(maps.Keys(l.movableCalls), func(left, right movableCall) int { return l.movableCalls[left] - l.movableCalls[right] }) {
-		l.executor.Post(rpc.FlusherFunc(call.leaveAbandonedLink))
+		l.executor.Post(rpc.FlusherFunc(call.leaveLink))
 	}
 }
 
-// convertCallError distinguishes a call that abandonLink has ended from one that its client has canceled.
-func (l *link) convertCallError(err error) error {
-	if status.Code(err) == codes.Canceled && l.isAbandoned.Load() {
+// convertCallError describes a stream that this proxy has canceled. If its client is still waiting, moveCalls did so.
+func convertCallError(err error) error {
+	if status.Code(err) == codes.Canceled {
 		return errLinkAbandoned
 	}
 	return err
@@ -158,7 +163,11 @@ type batchCall struct {
 	stream rpc.ClientStream
 }
 
-func (c *batchCall) leaveAbandonedLink(flushQueue *rpc.FlushQueue) { c.stream.Cancel(flushQueue) }
+func (c *batchCall) leaveLink(flushQueue *rpc.FlushQueue) {
+	if c.link.isAbandoned.Load() {
+		c.stream.Cancel(flushQueue)
+	}
+}
 
 func (c *batchCall) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	if c.link.removeMovableCall(c); err != nil && !c.link.isAbandoned.Load() && !c.link.isDone() {

@@ -78,10 +78,10 @@ func (r *relay) sendAttempt(flushQueue *rpc.FlushQueue) {
 
 func (r *relay) releaseStream(*rpc.FlushQueue) { r.call.request = nil }
 
-func (r *relay) leaveAbandonedLink(flushQueue *rpc.FlushQueue) {
+func (r *relay) leaveLink(flushQueue *rpc.FlushQueue) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.method.isRepeatable && !r.hasResponse && r.upstream != nil && r.link.isAbandoned.Load() {
+	if r.method.isRepeatable && !r.hasResponse && r.upstream != nil {
 		r.upstream.Cancel(flushQueue)
 	}
 }
@@ -134,7 +134,7 @@ func (s relayResponses) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.link.removeMovableCall(r)
-	if r.upstream, err = nil, r.link.convertCallError(err); r.hasResponse {
+	if r.upstream, err = nil, convertCallError(err); r.hasResponse {
 		r.Finish(flushQueue, err)
 	} else {
 		r.call.failAttempt(flushQueue, err)

@@ -13,8 +13,8 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// unmonitoredTimeout is the time that the movable calls of a disconnected upstream have to end.
-const unmonitoredTimeout = 500 * time.Millisecond
+// moveDelay is the time that the movable calls of a stalled or disconnected upstream have to end.
+const moveDelay = 500 * time.Millisecond
 
 // routing runs a route.Router on the first poller, and connects the lanes to the upstreams that it selects.
 type routing struct {
@@ -126,8 +126,17 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 	p.writes.channel.SetStandby(flushQueue, nil, routes.LateThreshold)
 	p.writes.channel.Connect(flushQueue, convertLink(p.getWriteLink(writes)))
 	for _, u := range r.router.GetUpstreams() {
-		if u.IsStalled {
-			p.writes.channel.RetryWrites(flushQueue, p.getWriteLink(r.linksByUpstream[u]))
+		if !u.IsStalled {
+			continue
+		}
+		links, probeTime := r.linksByUpstream[u], u.GetPendingProbeTime()
+		p.writes.channel.RetryWrites(flushQueue, p.getWriteLink(links))
+		// After earlier stalls, the verdict that u has failed takes seconds.
+		if links != active && links.movedProbeTime != probeTime && flushQueue.ReadClock()-probeTime >= moveDelay {
+			links.movedProbeTime = probeTime
+			for _, l := range links.data {
+				l.moveCalls()
+			}
 		}
 	}
 }
@@ -197,7 +206,7 @@ func (r *routing) Disconnect(u *route.Upstream, hasFailed bool) {
 		// The lanes leave the links first.
 		r.flushQueue.Defer(rpc.FlusherFunc(func(*rpc.FlushQueue) { links.releaseLinks(hasFailed) }))
 		// No probe would notice any more if the upstream froze with calls.
-		r.flushQueue.RunAfter(unmonitoredTimeout, func(*rpc.FlushQueue) {
+		r.flushQueue.RunAfter(moveDelay, func(*rpc.FlushQueue) {
 			for _, l := range links.listLinks() {
 				l.abandonLink()
 			}

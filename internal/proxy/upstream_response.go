@@ -64,8 +64,8 @@ func (c *separateCall) openResponse(flushQueue *rpc.FlushQueue, l *link, method 
 	return r
 }
 
-// leaveAbandonedLink cancels the call if another upstream can complete it.
-func (r *upstreamResponse) leaveAbandonedLink(flushQueue *rpc.FlushQueue) {
+// leaveLink cancels the call if another upstream can complete it.
+func (r *upstreamResponse) leaveLink(flushQueue *rpc.FlushQueue) {
 	r.cancelUnlessAdvancing(flushQueue, -1)
 }
 
@@ -126,7 +126,7 @@ func (r *upstreamResponse) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 		err = errIncompleteResponse
 	}
 	r.link.removeMovableCall(r)
-	r.isClosed, r.err = true, r.link.convertCallError(err)
+	r.isClosed, r.err = true, convertCallError(err)
 	owner := r.owner
 	r.mutex.Unlock()
 	r.link.releaseReference()

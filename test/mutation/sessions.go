@@ -61,7 +61,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its cancellation is read", "internal/proxy/call.go",
-		"batch.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).RunFlush(batch)",
+		"flushQueue.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).RunFlush(flushQueue)",
 		proxySeeds,
 	},
 	{
