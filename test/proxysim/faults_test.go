@@ -50,13 +50,20 @@ var longFaults = []fault{
 		return w.raiseLoad(duration, replaceValue(&w.cluster.capacity, 1))
 	}},
 	{"loss of the quorum", 8 * time.Second, func(w *world, duration time.Duration) func() {
-		w.latencyExcuseTime = w.now + duration
-		if w.cluster.outageEndTime = w.now + duration; duration > minOutageTimeout {
-			w.outageExcuseTime = w.now + duration + recoveryTime
-		}
+		w.stopCluster(duration)
 		return nil
 	}},
+	{"kill of all replicas", 8 * time.Second, func(w *world, duration time.Duration) func() {
+		w.stopCluster(duration)
+		for _, r := range w.cluster.replicas {
+			r.killProcess()
+			w.runAfter(duration, r.startReplica)
+		}
+		return w.raiseLoad(duration)
+	}},
 	{"restores", 8 * time.Second, func(w *world, duration time.Duration) func() {
+		// A proxy may wait 2 s before it accepts another cluster, which by then has been replaced again.
+		w.latencyExcuseTime = w.now + duration
 		for delay := time.Duration(0); delay <= duration; delay += 300*time.Millisecond + w.drawDuration(time.Second) {
 			w.runAfter(delay, w.restoreCluster)
 		}
@@ -157,6 +164,13 @@ func killUpstream(w *world, _ time.Duration) func() {
 		return w.cluster.replicas[index].startReplica
 	}
 	return w.racks[index-replicaCount].startProxy
+}
+
+func (w *world) stopCluster(duration time.Duration) {
+	w.latencyExcuseTime = w.now + duration
+	if w.cluster.outageEndTime = w.now + duration; duration > minOutageTimeout {
+		w.outageExcuseTime = w.now + duration + recoveryTime
+	}
 }
 
 // raiseLoad offers several times what the limits of the faults above allow. Its result also calls stops.
