@@ -112,6 +112,17 @@ var shortFaults = []fault{
 		}
 		return nil
 	}},
+	{"burst of reads", 600 * time.Millisecond, func(w *world, duration time.Duration) func() {
+		k := pickRandom(w, w.listWorkers()...)
+		for delay := time.Duration(0); delay < duration; delay += 300 * time.Microsecond {
+			w.runAfter(delay, func() {
+				if k.tryConnect() {
+					k.startRead(0)
+				}
+			})
+		}
+		return nil
+	}},
 	{"expiry of all sessions", 0, expireSessions},
 }
 
