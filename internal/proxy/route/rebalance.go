@@ -35,7 +35,7 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 	if elapsed := r.now - r.rateTime; elapsed >= statusInterval/2 {
 		r.readRate = float64(r.traffic.ReadCount-r.rated.ReadCount) / elapsed.Seconds()
 		r.writeRate = float64(r.traffic.WriteCount-r.rated.WriteCount) / elapsed.Seconds()
-		if r.rateTime, r.rated = r.now, r.traffic; r.readRate >= busyReadRate && r.rebalanceTime > r.now+r.options.RebalanceInterval/4 {
+		if r.rateTime, r.rated = r.now, r.traffic; r.Active != nil && r.readRate >= busyReadRate && r.rebalanceTime > r.now+r.options.RebalanceInterval/4 {
 			r.scheduleRebalancing()
 		}
 	}
