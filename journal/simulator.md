@@ -62,3 +62,4 @@ The final run, seeds 0 to 1,499,999, took 4 minutes on 192 cores and had no viol
 A lease query crashed a replica after a large delete and a compaction, and the simulator could not have found it. It read the store directly, its data never filled a slab,
 and its hash after every step completed each pending delete. Queries and saves now run as coroutines between the steps, and one seed in 32 uses slabs of 1 KiB.
 One seed in 8 made the 2,000 seeds take about a third more CPU time. Writing the checker showed a second fault: the list of leased keys took a large lease's keys at a later revision than their values.
+One of 20,000 further seeds found a third. A disk error during an interrupted save counted as the interruption, and the replica then stopped with a misleading error.

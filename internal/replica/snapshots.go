@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -116,7 +117,7 @@ func (s *snapshotStage) stepSnapshot() error {
 	defer s.periodicSave.removeGrowthLimit()
 	startTime := clock.ReadMonotonic()
 	if err := s.snapshots.CompleteSave(ctx, unsaved, exchangeProgress); err != nil {
-		if ctx.Err() != nil {
+		if errors.Is(err, context.Canceled) {
 			return nil
 		}
 		return fmt.Errorf("save snapshot at index %d: %w", unsaved.GetIndex(), err)

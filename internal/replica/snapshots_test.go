@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -40,6 +42,29 @@ func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
 	testutil.RequireNoError(t, r.Step(StageSnapshot))
 	if laterFileCount != 0 || r.periodicSave.isSaving.Load() {
 		t.Fatalf("the periodic save created %d files after a snapshot was received, expected it to end", laterFileCount)
+	}
+}
+
+func TestInterruptedSaveReportsDiskError(t *testing.T) {
+	config := newTestConfig()
+	config.SnapshotLogBytes = 1 << 20
+	r := startReplica(t, config)
+	config.FS.(*vfs.Memory).SetFaultHook(func(operation vfs.Operation, path string) error {
+		if operation != vfs.OperationRename || !strings.Contains(path, SnapshotDirectoryName) {
+			return nil
+		}
+		r.periodicSave.interruptSave()
+		return syscall.EIO
+	})
+	var err error
+	for err == nil {
+		r.proposePuts(1, PriorityNormal, 100, 1000)
+		for stage := range StageCount {
+			err = r.Step(stage)
+		}
+	}
+	if !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the replica stopped with %v, expected %v", err, syscall.EIO)
 	}
 }
 
