@@ -14,6 +14,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
 | | [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
+| | [slow-leader](slow-leader.md) | Replacing a slow or silent leader early, without flapping; a distant or returning follower |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
 | | [exhaustive-search](exhaustive-search.md) | What the tests excluded, and a search over the Raft core |
 | | [faults](faults.md) | What real processes under faults showed |

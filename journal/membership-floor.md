@@ -56,3 +56,19 @@ goes on to other voters; later all machines of M reboot with the same disk conte
 M's replicas have the same flags, disks, empty tmpfs and received messages in both. They must elect in execution 1, so they do in execution 2.
 If all disks are empty, execution 1 is the first start. No wait separates the two, since execution 2 can delay the messages for longer. The hold of 1 s only gives
 a reachable member ten redials.
+
+## A floor commits without a term
+
+A floor names the term in which its entry was created, not the later one in which it may have committed. A follower of term 1 could thus commit an entry, and then
+panic on the delayed append of a leader of term 2 that lacked it. An append that began after the conflict was even accepted.
+
+| Option | Verdict |
+|---|---|
+| Add the committing term to the floor | Floors of released peers, of discovery and on disk lack it. Not built |
+| Let the floor count a promoted voter without committing | The follower would overwrite an entry that it knows to be committed. Not built |
+| Ignore every append that conflicts with a committed entry | That hides a real divergence. Not built |
+| **Ignore an append that conflicts at or below the floor** | Chosen. Above the floor it still panics |
+
+The search needs six steps for this, of five nodes. It now finds it after two, from three voters and a learner, through a check on each state with conflicting logs:
+the loser wins the next term, all floors are announced, and the delayed messages arrive. The check missed the bug twice. A fresh heartbeat instead of the delayed append is
+acknowledged falsely but does not panic. And messages to disconnected nodes had been dropped when they were sent.

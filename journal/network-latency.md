@@ -63,7 +63,7 @@ The committed form returns them to the reads' stream while writes are slow, so t
 - The machines refused a higher `RLIMIT_NICE`, so the loops ran without the priority that `deploy/quorate.service` gives them.
 - In the ten minutes at rate 10, all refusals fell in the first 50 s, while some reads took 2-4 s and the echo from one replica had a p99 of 96 ms.
   A proxy avoids a slow replica for new reads, but leaves those that it has sent there. Sending them again elsewhere was not tried. One generator also stopped for 16 s.
-- **Unexplained:** after the first leader kill, the new leader received nothing from two followers for a second and resigned. The kernel of each had counted one more retransmission timeout than the new leader's.
+- [Revisited later](slow-leader.md#the-second-election): after the first leader kill, the new leader received nothing from two followers for a second and resigned. The kernel of each had counted one more retransmission timeout than the new leader's.
   Wrong guess: the small receive window of a connection that had carried only short messages. A bare TCP burst after such traffic took 39-47 ms, and 32-35 with a larger buffer.
 - A leader that was cut off caused refusals, and a frozen one did not. The gap was 0.3 s longer, which at 70,000 requests/s probably exceeded a rack proxy's limit of calls.
 - An erased replica had not received its 3 GB after 70 s at rate 7, when the power loss ended the trial. The leader's machine never sent more than 110 MB/s in any run.

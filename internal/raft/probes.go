@@ -135,6 +135,9 @@ func (n *Node) handleProbe(m *Message) {
 	if m.From == n.backoff.formerLeaderID || m.From == n.follower.leaderID {
 		n.tolerateStall(n.getSilence(link))
 	}
+	if m.From == n.backoff.formerLeaderID {
+		n.backoff.formerLeaderID = 0
+	}
 	link.contactTime = n.probes.runTime
 	sample := n.now.Boot - m.Probe.EchoTime - m.Probe.HoldDuration
 	if f := &n.follower; m.From == f.leaderID && m.Term == n.term && f.appendSendTime != 0 && !f.hasLeaderResigned {

@@ -25,7 +25,7 @@ const (
 
 // backoffState holds the thresholds that a change which did not help has raised. It outlasts terms.
 type backoffState struct {
-	// formerLeaderID is the leader that a majority last abandoned.
+	// formerLeaderID is the leader that a majority last abandoned, until it answers again.
 	formerLeaderID MemberID
 	// toleratedSilence is derived from the stalls that ended by themselves.
 	toleratedSilence time.Duration
