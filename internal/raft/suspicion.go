@@ -32,6 +32,8 @@ type backoffState struct {
 	// Overload moves with the leadership. So the successor of a slow leader is on
 	// probation, in which it is not replaced for being slow, until it has been fast for probationLength.
 	probationLength, probationRemainder, probationDeadline time.Duration
+	// hasFailedProbation means that the latest change did not help, which has doubled probationLength.
+	hasFailedProbation bool
 }
 
 // getSilenceTimeout leaves a third of a gap of 0.3 election timeouts for the election and the clients.
@@ -56,14 +58,17 @@ func (n *Node) advanceBackoff() {
 		s.probationLength -= s.probationLength / backoffDecayDivisor
 	case link == nil || link.excessDuration == 0:
 		s.probationRemainder -= n.getProbeInterval()
-	case link.isSlow:
+	case link.excessDuration > n.getTimeScale()/2:
+		if !s.hasFailedProbation {
+			s.hasFailedProbation, s.probationLength = true, min(2*s.probationLength, maxProbationFactor*n.getTimeScale())
+		}
 		s.probationRemainder = s.probationLength
 	}
 }
 
 func (n *Node) startProbation() {
-	s, scale := &n.backoff, n.getTimeScale()
-	s.probationLength = min(max(2*s.probationLength, minProbationFactor*scale), maxProbationFactor*scale)
+	s := &n.backoff
+	s.hasFailedProbation, s.probationLength = false, max(s.probationLength, minProbationFactor*n.getTimeScale())
 	s.probationRemainder, s.probationDeadline = s.probationLength, n.now.Boot+probationLimitFactor*s.probationLength
 }
 

@@ -208,10 +208,22 @@ func TestOverloadMovesLeadershipOnlyOnce(t *testing.T) {
 				s.slowDownEachLeader(slowdowns["delay"], 6*time.Second)
 				s.slowDownEachLeader(slowdown{}, 2*time.Second)
 			}
-			s.runFor(3 * time.Second)
+			s.runFor(6 * time.Second)
 		})
 		s.findLeader().setSlowdown(slowdowns["delay"])
 		s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
+	})
+}
+
+func TestChangesThatHelpedDoNotDelayTheNext(t *testing.T) {
+	runWithProbes(t, threeReplicas, func(s *scenario, _ []*node) {
+		for range 5 {
+			leader := s.findLeader()
+			leader.setSlowdown(slowdowns["delay"])
+			s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
+			leader.setSlowdown(slowdown{})
+			s.runFor(3 * time.Second)
+		}
 	})
 }
 
