@@ -58,13 +58,13 @@ func (d *drain) startIfDue(now, latency time.Duration, hasBacklog, isShrinking b
 		period = firstDrainPeriod
 	}
 	phase := (now + d.clockOffset) % period
-	if phase > 2*maxClockError || now-d.startTime < firstDrainPeriod {
+	if phase > min(latency+2*maxClockError, period/2) || now-d.startTime < firstDrainPeriod {
 		return
 	}
 	// After the ramp, the requests in flight need one more latency.
 	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, firstDrainPeriod)+1, 0, 0, idleWindowSize
 	if d.endTime = d.startTime + 3*d.rampTime + 2*maxClockError; hasBacklog {
-		d.minSize = minWindowSize
+		d.minSize = minWindowSize / 2
 	}
 }
 
@@ -81,7 +81,10 @@ func (d *drain) recordResponse(startTime, latency time.Duration) (baseLatency ti
 		d.latencySum, d.responseCount = d.latencySum+latency, d.responseCount+1
 	}
 	if isFinished = startTime >= d.endTime+2*maxClockError; isFinished {
-		d.endTime = 0
+		// A drain without a sample is repeated soon.
+		if d.endTime = 0; d.responseCount == 0 {
+			d.startTime = 0
+		}
 	}
 	return d.latencySum / time.Duration(max(d.responseCount, 1)), isFinished
 }

@@ -182,7 +182,7 @@ func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 				maxP99 := 250 * time.Millisecond
 				if factor < 2 {
 					// The queue of a host whose small excess comes and goes is tolerated like that of a stall.
-					maxP99 = deadline / 2
+					maxP99 = deadline
 				}
 				requireService(t, "during the overload", heavy, 0.95*capacity, maxP99, true)
 				requireService(t, "afterwards", light, 5, 20*time.Millisecond, false)

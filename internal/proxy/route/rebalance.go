@@ -67,7 +67,7 @@ func (r *Router) startRebalancing() (nextTime time.Duration) {
 
 func (r *Router) scheduleRebalancing() {
 	interval := r.options.RebalanceInterval
-	if r.isInOtherZone(r.Active.endpointState) || r.readRate >= busyReadRate {
+	if r.readRate >= busyReadRate || (r.Active != nil && r.isInOtherZone(r.Active.endpointState)) {
 		interval /= urgentFactor
 	}
 	r.rebalanceTime = r.now + r.addJitter(interval)

@@ -256,3 +256,15 @@ func TestClusterChangesOnlyWithMostEndpointsAndWithoutTheFormer(t *testing.T) {
 	w.servers[2].isDead = false
 	requireCluster("once it has a majority", 2)
 }
+
+func TestBusyProxySurvivesLossOfAllUpstreams(t *testing.T) {
+	w := newWorld(t, 1, 1, "")
+	p := w.proxies[0]
+	w.servers[0].isDead = true
+	p.HandleClose(w.now, p.Active)
+	p.counts.ReadCount += 10 * busyReadRate
+	w.runFor(time.Second)
+	w.servers[0].isDead = false
+	w.runFor(2 * time.Second)
+	w.requireProxyCount("after its return", w.servers[0], 1, 1)
+}
