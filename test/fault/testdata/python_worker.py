@@ -38,11 +38,11 @@ def hold_shared_lock(_: int) -> None:
             "HoldStart": send_report(IsHolder=True),
         }
         time.sleep(random.uniform(0, 0.04))
+        now = send_report()
+        send_report(Acquisition=acquisition | {"HoldEnd": now if lock.is_valid() else 0})
         # The checkers find the write among the changes, if it took effect.
         with contextlib.suppress(quorate.SessionEndedError, quorate.OutcomeUnknownError, TimeoutError):
             lock.commit_operations(quorate.Put(lock_name + ".guarded", str(lock.token)))
-        now = send_report()
-        send_report(Acquisition=acquisition | {"HoldEnd": now if lock.is_valid() else 0})
 
 
 def run_lock_round(index: int) -> None:
