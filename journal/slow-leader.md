@@ -1,0 +1,94 @@
+# A slow leader
+
+## Problem
+
+In `5c152d4` a leader with 50 ms of delay, 3% of loss, a narrow link or a CPU quota kept leading, because heartbeats still arrived. A frozen one cost 1.1-1.5 s.
+A planned change costs 15 ms.
+
+*Namespaces* below means five replicas and a load machine in network namespaces of one busy machine, joined by a TUN relay with a round trip of 2 ms (the kernel had no netem),
+with `tbf`, mutual TLS and auth, not as root, aggregated. *Between machines* means five VMs of 8 vCPUs with 0.2-1.3 cores of steal. Figures are single runs unless stated.
+
+## Who decides
+
+| Design | Verdict |
+|---|---|
+| A slow leader transfers, and the followers replace only a silent one | Two mechanisms. A transfer first drains the leader's queue, which on a narrow link takes seconds. Not built |
+| A follower that suspects stops following | One follower's view would stop its own reads. Not built |
+| A follower that suspects campaigns while it follows | The logs keep growing, so each pre-vote is behind when it arrives. Not built |
+| **Suspicions travel in probes. On a majority, all stop following and elect** | Chosen. It needs nothing from the leader. The only automatic transfer is to the preferred zone |
+
+Safety needs one rule: a response advertises the promise that was made for the latest append, not the one that would be made now. The search finds a stale read if a suspecting voter
+advertises a promise, or forgets one. Everything else looks like lost messages to Raft.
+
+## What is measured
+
+| Signal | Why round trips alone miss it |
+|---|---|
+| Retransmissions, from `TCP_INFO`, less duplicates | The next probe reveals a lost one. Nearly all retransmissions without a fault were duplicates |
+| The share of time in which the consensus loop was due and did not run | Between machines, a leader with 4 ms of every 20 had locks of 140-300 ms and was not replaced. A probe waits 6 ms on average |
+| How far appends trail probes | A fair queue lets probes pass a saturated link |
+
+In the simulator, removing any one of them leaves its fault in place. Each is a mutation.
+
+| Fault of the leader; namespaces, `fleet --scale 0.03 --rate 3` | Replaced after | `5c152d4` |
+|---|---|---|
+| 50 ms of delay | 1.2 s | Never; lock p99 125 ms |
+| 3% of loss | 2.2 s; 1.4 at scale 0.1 | Never; up to 640 ms |
+| 2 Mbit/s, with a queue of 50 ms; of 3 s | 1.5; 1.3 s | Never; 5.6 s after 6 s |
+
+Between machines at rate 3, the first version replaced the leader in 1.0-1.7 s for all four faults.
+
+| Gap of a follower's client, 10 trials, TLS and auth, scale 0.01, as root | p50 | p90 | Longest | p90 in the manual of `5c152d4` |
+|---|---|---|---|---|
+| Frozen | 193 ms | 207 | 215 | 1,146 |
+| Cut off | 240 | 265 | 507 | 1,295 |
+
+## False alarms
+
+The first threshold was a mean delay of twice the majority's plus 16 ms. Every later step came from a change without a fault.
+
+| Observation | Remedy | Afterwards |
+|---|---|---|
+| Simulator, a quota on every machine: followers that are throttled in phase see no delay between them | Own stalls count as delay | None in 20 timings |
+| Five replicas, the generator and four spinning processes on two cores: a change in 3 of 3 runs of 40 s. The leader's delay was 37-58 ms and a follower's 16-25 | A follower's own stalls raise both thresholds | None in 3 runs of 40 s and 3 of 90 s |
+| Between machines at rates 7 and 10: about one change a minute of load, often 1-2 s after the load began, at delays of 30-77 ms | The round trip time falls at once to a lower sample; the largest signal counts, not the sum; 25 ms; no count during a surge of writes | See below |
+| Simulator: a pause of all processes beyond the election timeout caused an election | A process extends its timeouts by its own pause | None |
+
+Wrong guess: that every change should lengthen the successor's probation. Four real faults, 10 s apart, then kept the fifth slow leader in office. Only a successor that is slow too does so now.
+
+The costs: a leader that is stalled for under 45% of the time stays. So does, for 96 s, one whose own fault begins within 3 s of replacing a slow one; that looks exactly like overload.
+
+## Elections
+
+With random delays, two of four candidates often start within a round trip of each other. They now take turns in an order that all compute.
+A turn of 10 ms was shorter than a sync on a shared disk, and one failover took three terms and 555 ms. So a voter that grants a pre-vote postpones its own campaign, once per term.
+
+## The second election
+
+Once, between machines, a new leader [heard nothing from two followers](network-latency.md#at-the-full-size) for a second, and resigned. Twelve kills of `5c152d4` in namespaces with the same MTU did not repeat it.
+They showed what precedes it: after an election each follower sends its waiting proposals on a connection that has carried only short messages, whose receive buffer holds two such packets.
+Receivers closed their windows in all six clusters, and overran their buffers (`PruneCalled`) in three. That a dropped packet then took a whole second is inferred from the retransmission counters of that run.
+
+It became an election because acknowledgements waited behind the proposals. They now move to the second connection after 25 ms without progress. In the simulator, a stall of 2 s on two followers then
+changes no leader, and the other replicas' writes take under 60 ms.
+
+[A receive buffer of 1 MiB](experiments/peer-receive-buffer.patch) gained nothing: elections took 91-235 ms against 69-555, and the buffer was still overrun in one of four clusters.
+
+## A returning replica
+
+Between machines, reads took 600-800 ms for 5 s, about 12 s after a replica returned. Namespaces repeat it if the path to that replica has 1.4 times the log's rate.
+From 17 s after its return, proxies of `5c152d4` moved to it three times and left it 0.5-0.8 s later. It was idle, so the rebalancer chose it as soon as its lag was within the timeout of a first probe.
+The reads then waited until the failure detector gave up. With routing by latency, one proxy moved there, once, after it had caught up.
+
+## A distant follower
+
+A follower 520 ms away served no read for 30 s after missing 150 MiB. Wrong guess: that its snapshot was involved, since zeros should compress to nothing. Large commands are not compressed,
+and catch-up from the WAL sent 2 MiB per round trip.
+
+| Namespaces, three runs each | First read after |
+|---|---|
+| `5c152d4` | Over 15 s, at 3.5 MiB/s |
+| A window that grows with the distance, and compression for a peer that is found slow | 14.6, 12.7, 13.4 s |
+| **Compression from the first sample on** | 6.6, 6.4, 6.6 s |
+
+The first 3 MiB, uncompressed, had taken 8 s of TCP's slow start. The window alone was not measured: the send buffer of 4 MiB allows no less than 19 s.
