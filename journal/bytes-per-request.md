@@ -94,6 +94,19 @@ TCP payload from the replicas to the proxies per request, by [measure.py](experi
 The host withheld 2 to 7 of the 32 cores, so these runs say nothing about time: at rate 10 the read p99 was 45-262 ms before and 44-1,401 after, the replicas took 9.3-12.6 µs
 before and 10.6-13.7 after, and the proxies 14.8-19.0 and 17.7-20.2. Two runs after and none before had refusals. A three-core proxy grew by about 45 MiB, and by 130 with 4 KiB records.
 
+`775d477` with both encodings disabled and enabled, one rack proxy at `--scale 0.0333`. These are the second and third of three alternating pairs; each cell is disabled → enabled:
+
+| `fleet` | Bytes | Read p99, ms | Replicas' µs | The proxy's µs |
+|---|---|---|---|---|
+| `--rate 10` | 94, 95 → 32, 35 | 8.3, 5.7 → 5.1, 4.4 | 39, 35 → 40, 35 | 23.4, 23.5 → 24.3, 23.3 |
+| `--skew 0` | 94, 92 → 57, 63 | 8.0, 7.6 → 6.8, 5.5 | 34, 33 → 34, 34 | 24.2, 22.8 → 23.5, 21.4 |
+| `--record-size 4096` | 866, 848 → 460, 457 | 11.9, 5.4 → 6.6, 6.5 | 28, 41 → 41, 32 | 22.1, 23.0 → 23.8, 23.7 |
+| Three writes in four requests | 57, 58 → 49, 45 | 8.7, 3.8 → 2.3, 4.2 | 217, 226 → 251, 213 | 73, 72 → 71, 80 |
+| `--rate 0.2` | 121, 125 → 85, 84 | 5.1, 1.2 → 1.3, 1.4 | 741, 648 → 669, 683 | 175, 149 → 148, 146 |
+
+In the first pair the host withheld 4 to 5 cores. Its worst read p99 was 528 ms disabled and 2,392 ms enabled, with 11,121 refusals, both with 4 KiB records.
+These small fleets have fewer keys than the full one, so they repeat more of them.
+
 ## A rack proxy's time
 
 One proxy with three cores and 100 hosts at 114,000 requests/s, a 5 ms round trip to three replicas, on a busy machine. That reproduces the profile between machines.
@@ -106,3 +119,12 @@ One proxy with three cores and 100 hosts at 114,000 requests/s, a 5 ms round tri
 
 Not built: leaving the hosts' sockets unread while the next upstream message is not due. It should save the same 3 µs without delaying reads, but writes would wait 1 ms more,
 and hosts that send 115 requests/s would gain nothing. Serving all feeds of a replica from one poller should save 0.2 µs of scanning, and would make that poller the slowest.
+
+## Large fan-outs
+
+Neither was changed or run between machines. One run each on a busy machine:
+
+- `broadcast` through 50 host proxies: each takes 0.027 cores, 57% of it in system calls, and the generator 0.035 per host. 3,000 hosts thus need about 190 cores before any network cost.
+  The p50 was 59 ms and the p99 250, in a run whose writes had a p99 of 204.
+- One rack of the population workload, with 20,000 workers and a 5 ms round trip: the watch p99 was 26-41 ms in seconds without a global put, and 48-61 with one.
+  That does not reproduce the 137 ms of the full run.
