@@ -3,7 +3,9 @@ package proxy
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -54,6 +56,37 @@ func TestWriteThatTimedOutDuringPauseDoesNotFollowLaterWrite(t *testing.T) {
 			waitForPut()
 			if value := testutil.RequireResult(first.Range(ctx, &pb.RangeRequest{Key: key}))(t).Kvs[0].Value; string(value) != "later" {
 				t.Fatalf("with %s cores the value is %q, expected that of the later put", coreCount, value)
+			}
+		}
+	}
+}
+
+func TestJSONWriteThatTimedOutDuringPauseIsNotExecuted(t *testing.T) {
+	t.Parallel()
+	for _, useTLS := range []bool{false, true} {
+		c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: useTLS})
+		proxy, ctx := c.StartProxy(), newContext(t)
+		client, httpClient := proxy.NewClient(), &http.Client{Transport: &http.Transport{TLSClientConfig: c.BuildTLSConfig("root")}}
+		postPut := func(ctx context.Context) error {
+			request := testutil.RequireResult(http.NewRequestWithContext(ctx, http.MethodPost, proxy.GetURL("/v3/kv/put"), strings.NewReader(`{"key":"a2V5"}`)))(t)
+			response, err := httpClient.Do(request)
+			if err == nil {
+				defer response.Body.Close()
+				_, err = io.Copy(io.Discard, response.Body)
+			}
+			return err
+		}
+		for trial := range int64(3) {
+			testutil.RequireNoError(t, postPut(ctx))
+			proxy.Pause()
+			shortCtx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+			_ = postPut(shortCtx)
+			cancel()
+			waitForTransmission()
+			proxy.Resume()
+			waitForTransmission()
+			if version := testutil.RequireResult(client.Get(ctx, "key"))(t).Kvs[0].Version; version != trial+1 {
+				t.Fatalf("with useTLS %t the key has version %d, expected %d", useTLS, version, trial+1)
 			}
 		}
 	}

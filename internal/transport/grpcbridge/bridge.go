@@ -205,7 +205,7 @@ func (c *bridgedCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 	c.Finish(flushQueue, rpc.ConvertCallFailure(err))
 }
 
-func (c *bridgedCall) IsAbandoned() bool { return c.ctx.Err() != nil }
+func (c *bridgedCall) IsAbandoned() bool { return isContextAbandoned(c.ctx) }
 
 func (c *bridgedCall) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)

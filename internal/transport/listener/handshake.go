@@ -62,3 +62,5 @@ func (c *prefixedConn) Read(buffer []byte) (int, error) {
 	c.prefix = c.prefix[byteCount:]
 	return byteCount, nil
 }
+
+func (c *prefixedConn) NetConn() net.Conn { return c.Conn }

@@ -120,7 +120,7 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 	if err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn)); err != nil {
 		return context.WithValue(ctx, refusalKey{}, err)
 	}
-	return rpc.WithCallInfo(ctx, &rpc.CallDescription{Peer: peer})
+	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(ctx, conn), &rpc.CallDescription{Peer: peer})
 }
 
 // GetRPCServer returns the server of the gRPC connections, or nil with UseGRPCGo.

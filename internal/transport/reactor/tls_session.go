@@ -110,3 +110,6 @@ func (s *tlsSession) decryptRecords(plaintext, ciphertext []byte) (length int, e
 	}
 	return length, nil
 }
+
+// NetConn returns the socket, as the method of tls.Conn does.
+func (s *tlsSession) NetConn() net.Conn { return s.Conn }

@@ -1,0 +1,44 @@
+package grpcbridge
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+type hangUpCheckKey struct{}
+
+// WithHangUpCheck returns a context for the requests of conn, whose calls are abandoned once the kernel has the end of its input.
+// net/http notices that only later, in another goroutine. After a pause of the process, a write that had timed out would follow later ones.
+func WithHangUpCheck(ctx context.Context, conn net.Conn) context.Context {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return WithHangUpCheck(ctx, wrapper.NetConn())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	return context.WithValue(ctx, hangUpCheckKey{}, func() {
+		if hasHungUp(conn.(syscall.Conn)) {
+			cancel()
+		}
+	})
+}
+
+func hasHungUp(socket syscall.Conn) bool {
+	var readyCount int
+	raw, err := socket.SyscallConn()
+	return err != nil || raw.Control(func(descriptor uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			readyCount, err = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		}
+	}) != nil || readyCount > 0
+}
+
+// isContextAbandoned decides by the context, so that a call under context.WithoutCancel outlives its connection.
+func isContextAbandoned(ctx context.Context) bool {
+	if cancelAfterHangUp, hasCheck := ctx.Value(hangUpCheckKey{}).(func()); hasCheck {
+		cancelAfterHangUp()
+	}
+	return ctx.Err() != nil
+}
