@@ -95,6 +95,29 @@ func TestOtherClusterAtAddressOfDeadReplicaIsRefused(t *testing.T) {
 	}
 }
 
+func TestOtherClusterAtOnlyEndpointIsRefusedDuringLossOfQuorum(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	dead, paused := c.Replicas[0], c.Replicas[1]
+	proxy, ctx := c.StartProxyTo([]string{dead.ClientAddress}), newContext(t)
+	kv, read := pb.NewKVClient(dialWithoutRetries(t, proxy.ClientAddress)), &pb.RangeRequest{Key: []byte("a")}
+	dead.Kill()
+	clusterID := testutil.RequireResult(kv.Range(ctx, read))(t).Header.ClusterId
+	other := cluster.New(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--listen-client", dead.ClientAddress}})
+	other.Replicas[0].ClientAddress = dead.ClientAddress
+	other.StartAll()
+	paused.Pause()
+	if response, err := kv.Range(ctx, read); err == nil {
+		t.Errorf("cluster %x answered, expected an error while cluster %x has no quorum", response.Header.ClusterId, clusterID)
+	}
+	paused.Resume()
+	proxy.WaitUntilReady()
+	testutil.WaitUntil(t, "the proxy's own cluster answers", func() bool {
+		response, _ := kv.Range(ctx, read)
+		return response.GetHeader().GetClusterId() == clusterID
+	})
+}
+
 func TestOwnPauseIsNoOutage(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})

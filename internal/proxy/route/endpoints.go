@@ -32,6 +32,8 @@ type endpointState struct {
 	clusterID   uint64
 	zone        string
 	isZoneKnown bool
+	// isGone means that the address has been unreachable, or has led elsewhere, since it last answered for the proxy's cluster.
+	isGone bool
 
 	retryTime, retryDelay             time.Duration
 	avoidanceEndTime, avoidancePeriod time.Duration
@@ -79,7 +81,14 @@ func (r *Router) selectEndpoint(isEligible func(*endpointState) bool) *endpointS
 // is gone, from another cluster at a few of their addresses. Moving to that one would give locks two holders.
 func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	configuredCount, replacedCount := 0, 0
+	// A replica without a quorum, or a frozen one, cannot name its cluster, but it still accepts connections.
+	successorCount, survivorCount := 0, 0
 	for _, e := range r.endpoints {
+		if e.clusterID == status.Header.ClusterID {
+			successorCount++
+		} else if !e.isGone {
+			survivorCount++
+		}
 		if e.IsDiscovered {
 			continue
 		}
@@ -89,6 +98,5 @@ func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 	}
 	// A proxy upstream has applied this rule itself, so one of two suffices.
 	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.Tier != batchrpc.ReplicaTier)
-	isUnanimous := !slices.ContainsFunc(r.endpoints, func(e *endpointState) bool { return e.clusterID != status.Header.ClusterID })
-	return hasMajority && (isUnanimous || r.Outage >= replacementOutage)
+	return hasMajority && successorCount > survivorCount && (successorCount == len(r.endpoints) || r.Outage >= replacementOutage)
 }

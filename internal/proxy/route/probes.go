@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"time"
 
@@ -149,6 +150,9 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 	}
 	if err == nil {
 		err = r.checkStatus(u, status)
+		u.isGone = err != nil
+	} else if failure, isFailure := errors.AsType[*net.OpError](err); isFailure && failure.Op == "dial" {
+		u.isGone = true
 	}
 	if err != nil {
 		r.removeUpstream(u, true)
