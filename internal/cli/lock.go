@@ -153,7 +153,9 @@ func killOrphans(exitCodes <-chan exitCodeError) {
 		case <-exitCodes: //nolint:errcheck // The only value was received, so this is the close.
 			return
 		case <-time.After(guardPollInterval):
-			signalDescendants(syscall.SIGKILL)
+			if signalDescendants(syscall.SIGKILL) == 0 {
+				return
+			}
 		}
 	}
 }

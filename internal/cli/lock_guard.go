@@ -128,17 +128,20 @@ func reapChildren(childID int) <-chan exitCodeError {
 
 // signalDescendants also reaches the processes that have left the command's group, as `timeout` does.
 // It ignores errors, because processes exit while it runs. It can miss one that starts meanwhile.
-func signalDescendants(signalNumber syscall.Signal) {
+// It spares this process's own group, which has the children that a shell started before its exec, as for `> >(gzip)`.
+func signalDescendants(signalNumber syscall.Signal) (processCount int) {
 	processes, _ := procfs.AllProcs()
 	childIDs := map[int][]int{}
 	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil {
+		if stat, err := process.Stat(); err == nil && stat.PGRP != syscall.Getpgrp() {
 			childIDs[stat.PPID] = append(childIDs[stat.PPID], stat.PID)
 		}
 	}
 	for pendingIDs := childIDs[os.Getpid()]; len(pendingIDs) > 0; pendingIDs = append(pendingIDs[1:], childIDs[pendingIDs[0]]...) {
 		_ = syscall.Kill(pendingIDs[0], signalNumber)
+		processCount++
 	}
+	return processCount
 }
 
 // killGroupAtExit makes the kernel send SIGKILL to a process group when this process ends, for the case that `lock`

@@ -135,6 +135,16 @@ func TestLockCommand(t *testing.T) {
 	expectExit(t, waiter, 76, "acquired\nquorate: lock lost.* was deleted")
 }
 
+// Bash makes the process of a substitution a child of the command.
+func TestLockCommandSparesTheReaderOfItsOutput(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	lock := cluster.BuildCommand(t.Context(), []string{"bash", "-c", `exec "$0" "$@" > >(sort)`}, "lock", "job", "--endpoints", c.GetEndpoints()[0], "--", "echo", "result")
+	if output, err := lock.Output(); string(output) != "result\n" || err != nil {
+		t.Errorf("output is %q with error %v, expected the command's", output, err)
+	}
+}
+
 func TestLockCommandStopsDescendantsHoweverItEnds(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
