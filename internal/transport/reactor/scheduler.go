@@ -29,6 +29,10 @@ const (
 	// The part of a backlog that exceeds the receive buffer waits in the client, for an unknown time.
 	// So input counts as delayed by at least 1/backlogAgeDivisor of the time since its socket was last drained.
 	backlogAgeDivisor = 4
+	// A backlog holds renewals too. So small inputs overtake it for at most maxOvertakenTime,
+	// and input that is mostly refused delays its socket's next read by only 1/refusedCostDivisor of its size.
+	maxOvertakenTime   = time.Second
+	refusedCostDivisor = 8
 )
 
 type scheduler struct {
@@ -102,7 +106,11 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			if p.eventCount++; !socket.HasReadPriority {
 				p.recordTurnBytes(byteCount)
 			}
-			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getQuantumCost(byteCount, len(p.readySlots))
+			chargedBytes := byteCount
+			if p.inputLimit.IsLimiting() {
+				chargedBytes /= refusedCostDivisor
+			}
+			slot.readyEvents, slot.virtualFinishTime = remainingEvents, next.key+socket.getQuantumCost(chargedBytes, len(p.readySlots))
 			if remainingEvents&unix.EPOLLIN == 0 {
 				slot.readyTime = p.now
 			}
@@ -119,7 +127,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			}
 		}
 	}
-	p.inputDelay, p.allowsOvertaking = 0, p.hasBurst()
+	p.inputDelay, p.allowsOvertaking = 0, p.hasBurst() && p.now-p.slots[p.readySlots[0].value].readyTime < maxOvertakenTime
 }
 
 func (s *Socket) getPollCost(byteCount int) int {
