@@ -1,6 +1,7 @@
 package batchrpc
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,10 @@ func (s *ServerStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte)
 	}
 	s.mutex.Unlock()
 	s.meter.recordRequests(requests)
+	// A proxy's renewals outweigh the calls of one direct client, but must not wait for the share of one.
+	if !slices.ContainsFunc(requests, func(request Request) bool { return request.Kind != KindRenew }) {
+		flushQueue.ExemptInput(len(message))
+	}
 	for index := range requests {
 		if request := &requests[index]; request.Deadline != 0 {
 			request.Deadline += flushQueue.GetPollTime()

@@ -93,6 +93,13 @@ func (b *FlushQueue) ShouldRefuseCall() bool {
 // IsOverloaded is false while ShouldRefuseCall has no effect.
 func (b *FlushQueue) IsOverloaded() bool { return b.poller != nil && b.poller.inputLimit.IsLimiting() }
 
+// ExemptInput keeps byteCount bytes of the current input from delaying the next read of its socket.
+func (b *FlushQueue) ExemptInput(byteCount int) {
+	if b.poller != nil {
+		b.poller.exemptBytes += byteCount
+	}
+}
+
 // GetInputDelay returns how long the input that is being handled has waited for b's poller.
 func (b *FlushQueue) GetInputDelay() time.Duration {
 	if b.poller == nil {

@@ -33,6 +33,8 @@ const (
 	// and input that is mostly refused delays its socket's next read by only 1/refusedCostDivisor of its size.
 	maxOvertakenTime   = time.Second
 	refusedCostDivisor = 8
+	// maxExemptBytes per read are about a thousand renewals.
+	maxExemptBytes = 16 << 10
 )
 
 type scheduler struct {
@@ -41,6 +43,8 @@ type scheduler struct {
 	// virtualTime, in bytes, is at least the start time of the latest turn.
 	virtualTime   int64
 	meanTurnBytes int
+	// exemptBytes is the sum of FlushQueue.ExemptInput during the current read.
+	exemptBytes int
 	// allowsOvertaking is the result of hasBurst after the latest turn.
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between turns.
@@ -106,7 +110,8 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			if p.eventCount++; !socket.HasReadPriority {
 				p.recordTurnBytes(byteCount)
 			}
-			chargedBytes := byteCount
+			chargedBytes := max(byteCount-min(p.exemptBytes, maxExemptBytes), 0)
+			p.exemptBytes = 0
 			if p.inputLimit.IsLimiting() {
 				chargedBytes /= refusedCostDivisor
 			}
