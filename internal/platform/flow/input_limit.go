@@ -29,7 +29,13 @@ func (l *InputLimit) StartInput(now, delay time.Duration, byteCount int) {
 	if now-l.lastDelayTime > minOutage {
 		l.firstDelayTime = now - delay
 	}
-	l.lastDelayTime, l.allowance, l.isLimiting = now, 1+byteCount/bytesPerAllowance, now-l.firstDelayTime >= detectionPeriod
+	l.lastDelayTime = now
+	l.allowance, l.isLimiting = 1+byteCount/bytesPerAllowance, l.HasLastingDelay(now)
+}
+
+// HasLastingDelay reports whether some input has been delayed for long enough to limit it.
+func (l *InputLimit) HasLastingDelay(now time.Duration) bool {
+	return now-l.lastDelayTime <= minOutage && now-l.firstDelayTime >= detectionPeriod
 }
 
 // IsLimiting is false while ShouldRefuseCall has no effect.

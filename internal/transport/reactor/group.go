@@ -114,7 +114,8 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	var flushQueue FlushQueue
 	for timeout := NoDeadline; !g.isClosing.Load(); {
 		hasMoreWork := p.handleEvents(&flushQueue, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
-		if p.hasBurst() {
+		// A lasting backlog on a shared core that is not full means a CPU quota. On separate cores the pollers would take all of it from consensus.
+		if p.hasBurst() && !p.inputLimit.HasLastingDelay(p.now) {
 			threads.SpreadLoops(p.now)
 		}
 		if p.eventCount != 0 {
