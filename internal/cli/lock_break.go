@@ -7,7 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // breakLock deletes the key of the holder with token, and prints that holder.

@@ -18,7 +18,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

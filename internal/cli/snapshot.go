@@ -12,8 +12,8 @@ import (
 	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
+	"quorate/internal/service/backup"
 	"quorate/internal/state/fsm"
-	"quorate/internal/storage/backup"
 	"quorate/internal/transport/peer"
 )
 

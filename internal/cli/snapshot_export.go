@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/storage/backup"
+	"quorate/internal/service/backup"
 )
 
 func newSnapshotExportCommand() *cobra.Command {

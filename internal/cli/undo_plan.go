@@ -19,7 +19,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/platform/clock"
-	"quorate/internal/storage/backup"
+	"quorate/internal/service/backup"
 )
 
 // A transaction of this size stays well below the limits on a write, and delays no other client noticeably.

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // maxBatchedReadBytes is the size above which a read's request travels in a call of its own.

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

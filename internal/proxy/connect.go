@@ -11,7 +11,7 @@ import (
 	"quorate/internal/proxy/route"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // minTokenInterval limits the token requests of a host whose certificate names no user.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // convertMemberList replaces the members' client URLs by that of this proxy, as etcd's proxy does, so that

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // maxMergedRequestBytes admits every request and caller that a proxy sends. A message

@@ -7,7 +7,7 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // method describes how the calls of one RPC are forwarded. Its zero values are safe for an RPC that this release does not know.

@@ -24,7 +24,7 @@ import (
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Defaults of Options.

@@ -17,7 +17,7 @@ import (
 	"quorate/internal/platform/flow"
 	"quorate/internal/service/keepalive"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // renewalTokenDelay precedes each request for a renewal token. It exempts the streams of a single renewal.

@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // A client must read a large response at a minimum rate.

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // watchUpstream implements feed.Upstream.

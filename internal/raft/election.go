@@ -35,7 +35,7 @@ type electionState struct {
 }
 
 // startElectionTimer starts the restart hold. Even a unanimous election can lack the holder of a lease: a leader
-// that is removing itself. The hold also gives the current members time to connect and send their floor.
+// that is removing itself. The hold also gives the current members time to connect and send their commit bound.
 func (n *Node) startElectionTimer() {
 	// A leader resigns when its removal commits, and a cluster of one member cannot grow.
 	if committed := n.log.getMembershipAt(n.commitIndex); len(committed) == 1 && committed.IsVoter(n.config.ID) {
@@ -77,7 +77,7 @@ func (n *Node) isBoundByPromise(candidateLastIndex uint64) bool {
 // mayCampaign includes a voter whose removal is uncommitted: its log may be the only one that can win.
 func (n *Node) mayCampaign() bool {
 	id := n.config.ID
-	return !n.isDiskStalled() && !n.IsBelowFloor() &&
+	return !n.isDiskStalled() && !n.IsBelowCommitBound() &&
 		(n.log.getMembership().IsVoter(id) || n.log.getMembershipAt(n.commitIndex).IsVoter(id))
 }
 
@@ -114,7 +114,7 @@ func (n *Node) handleTimeoutNow() {
 func (n *Node) startPreVote() {
 	// A repetition keeps the nonce and the ballots, so that a round trip may take longer than the retry interval.
 	isRepetition := n.role == rolePreCandidate && n.now.Boot-n.election.preVoteTime < n.config.ElectionTimeout
-	if n.role == rolePreCandidate || n.IsBelowFloor() {
+	if n.role == rolePreCandidate || n.IsBelowCommitBound() {
 		n.election.waitReason = n.explainFailedPreVote()
 	}
 	n.becomeFollower()
@@ -181,7 +181,7 @@ func (n *Node) startCampaign(isTransfer bool) {
 	n.election.failedCampaignCount++
 	for _, member := range n.log.getMembership() {
 		if preVote, hasResponded := preVotes[member.ID]; hasResponded && !preVote.isVerified && !isTransfer {
-			n.recordAdmission(Admission{ID: member.ID, CampaignTerm: n.term})
+			n.recordVerification(Verification{ID: member.ID, CampaignTerm: n.term})
 		}
 	}
 	for _, member := range n.log.getMembership() {
@@ -200,7 +200,7 @@ func (n *Node) handleVoteRequest(m *Message) {
 		(n.role == roleLeader || (n.now.Boot < n.election.leaderAliveUntil && n.follower.suspicion == "") || n.isBoundByPromise(m.Index))
 	last := n.log.getLastEntry()
 	isLogCurrent := m.LogTerm > last.Term || (m.LogTerm == last.Term && m.Index >= last.Index)
-	isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)
+	isLogCurrent = isLogCurrent && !n.commitBound.IsAbove(m.Index, m.LogTerm)
 	response := Message{To: m.From, Nonce: m.Nonce, SendTime: m.SendTime, IsEmpty: last.Index == 0}
 
 	if m.Type == MessagePreVote {
@@ -240,8 +240,8 @@ func (n *Node) handleVoteResponse(m *Message) {
 	if n.role != roleCandidate || m.Nonce != n.election.nonce {
 		return
 	}
-	// The other voters must have saved the admission of an unverified one with their votes.
-	if admission, _ := findAdmission(n.admissions, m.From); !m.IsVerified && admission.CampaignTerm < n.term {
+	// The other voters must have saved the verification of an unverified one with their votes.
+	if verification, _ := findVerification(n.verifications, m.From); !m.IsVerified && verification.CampaignTerm < n.term {
 		return
 	}
 	n.recordBallot(m)
@@ -276,9 +276,9 @@ func (n *Node) hasMajorityLostData() bool {
 
 func (n *Node) explainFailedPreVote() string {
 	membership, ballots := n.log.getMembership(), n.election.ballots
-	if n.IsBelowFloor() {
+	if n.IsBelowCommitBound() {
 		return fmt.Sprintf("this member's log lacks committed entries up to index %d; waiting for a member that has them. "+
-			"If none has, %s", max(n.floor.Index, n.floor.CommitIndex), LostEntriesAdvice)
+			"If none has, %s", max(n.commitBound.Index, n.commitBound.CommitIndex), LostEntriesAdvice)
 	}
 	if n.hasMajorityLostData() {
 		return "a majority of the members have empty disks while this one has data, so acknowledged writes may be lost; " + LostEntriesAdvice

@@ -9,7 +9,7 @@ type EntryType uint8
 const (
 	// EntryCommands holds one proposal with an opaque payload.
 	EntryCommands EntryType = iota
-	// EntryTick is empty. It advances log time, or admits an unverified member.
+	// EntryTick is empty. It advances log time, or verifies an unverified member.
 	EntryTick
 	// EntryTermStart is a leader's first entry. It holds the membership.
 	EntryTermStart

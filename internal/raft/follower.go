@@ -25,8 +25,8 @@ type followerState struct {
 	matchIndex uint64
 	round      uint64
 	sendTime   time.Duration
-	// admissionIndex is zero until the leader has named this incarnation.
-	admissionIndex    uint64
+	// verificationIndex is zero until the leader has named this incarnation.
+	verificationIndex uint64
 	isUnanimous       bool
 	hasLeaderResigned bool
 	postponedUntil    time.Duration
@@ -81,20 +81,20 @@ func (n *Node) getPromise() time.Duration {
 }
 
 func (n *Node) handleAppend(m *Message) {
-	if n.contradictsFloor(m) || !n.followLeader(m) {
+	if n.contradictsCommitBound(m) || !n.followLeader(m) {
 		return
 	}
 	f := &n.follower
 	if !n.isVerified && f.round == 0 {
-		n.raiseFloor(Floor{CommitIndex: m.Commit})
+		n.raiseCommitBound(CommitBound{CommitIndex: m.Commit})
 	}
 	f.round, f.sendTime = max(f.round, m.Round), max(f.sendTime, m.SendTime)
 	f.isThrottled = m.NeedsThrottling
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
-		if m.AdmissionIndex != 0 && f.admissionIndex == 0 {
-			f.admissionIndex, f.isUnanimous = m.AdmissionIndex, m.IsUnanimous
+		if m.VerificationIndex != 0 && f.verificationIndex == 0 {
+			f.verificationIndex, f.isUnanimous = m.VerificationIndex, m.IsUnanimous
 		}
 	}
 	if m.Index > n.commitIndex && !n.log.hasEntry(m.Index, m.LogTerm) {
@@ -150,7 +150,7 @@ func (n *Node) HandleSnapshot(header *Message, position Position, membership Mem
 func (n *Node) flushFollower() {
 	f := &n.follower
 	savedMatchIndex := min(f.matchIndex, n.storage.savedIndex)
-	if f.admissionIndex != 0 && savedMatchIndex >= f.admissionIndex && (f.isUnanimous || n.commitIndex >= f.admissionIndex) {
+	if f.verificationIndex != 0 && savedMatchIndex >= f.verificationIndex && (f.isUnanimous || n.commitIndex >= f.verificationIndex) {
 		n.markVerified()
 	}
 	summary := responseSummary{

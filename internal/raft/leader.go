@@ -10,9 +10,9 @@ type leaderState struct {
 	// peers holds every other member, in a deterministic order.
 	peers          []*progress
 	termStartIndex uint64
-	// lastAdmissionIndex is this term's latest admission entry. Appends carry the admissions until the peer has saved it.
-	lastAdmissionIndex uint64
-	electionTime       time.Duration
+	// lastVerificationIndex is this term's latest verification entry. Appends carry the verifications until the peer has saved it.
+	lastVerificationIndex uint64
+	electionTime          time.Duration
 
 	// round numbers the broadcasts that confirm leadership. A heartbeat is a round.
 	round         uint64
@@ -56,7 +56,7 @@ func (n *Node) becomeLeader(isUnanimous bool) {
 	n.addMissingPeers()
 	for _, peer := range n.leader.peers {
 		if vote, hasVoted := n.election.ballots[peer.id]; hasVoted && isUnanimous && !vote.isVerified {
-			peer.incarnation, peer.admissionIndex, peer.isUnanimous = vote.incarnation, n.leader.termStartIndex, true
+			peer.incarnation, peer.verificationIndex, peer.isUnanimous = vote.incarnation, n.leader.termStartIndex, true
 		}
 	}
 	n.appendOwnEntry(EntryTermStart, appendJSON(nil, ChangeOutcome{Membership: n.log.getMembership()}))
@@ -84,7 +84,7 @@ func (n *Node) flushLeader() {
 		return
 	}
 	n.advanceCommitIndex()
-	n.raiseFloorFromLog()
+	n.raiseCommitBoundFromLog()
 	n.transferIfApplyStalls()
 	n.transferToPreferredMember()
 	n.advanceTransfer()

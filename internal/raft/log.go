@@ -27,7 +27,7 @@ type membershipRecord struct {
 	index      uint64
 	membership Membership
 	// change is the entry since which membership has been the same, or the snapshot that holds that entry.
-	change Floor
+	change CommitBound
 }
 
 // memoryLog holds the entries after base, and the memberships that they define.
@@ -48,7 +48,7 @@ func (l *memoryLog) resetLog(base Position, membership Membership) {
 	*l = memoryLog{
 		baseIndex: base.Index, lastIndex: base.Index,
 		blocks:      []*[logBlockLength]logSlot{{}},
-		memberships: []membershipRecord{{base.Index, membership, Floor{Index: base.Index, Term: base.Term}}},
+		memberships: []membershipRecord{{base.Index, membership, CommitBound{Index: base.Index, Term: base.Term}}},
 	}
 	l.getSlot(base.Index).entry = Entry{Index: base.Index, Term: base.Term, LogTime: base.LogTime}
 }
@@ -94,7 +94,7 @@ func (l *memoryLog) appendEntry(entry Entry) {
 		if membership := DecodeChangeOutcome(&entry).Membership; membership != nil {
 			change := l.memberships[len(l.memberships)-1].change
 			if entry.Type == EntryMembership && !slices.Equal(membership, l.getMembership()) {
-				change = Floor{Index: entry.Index, Term: entry.Term}
+				change = CommitBound{Index: entry.Index, Term: entry.Term}
 			}
 			l.memberships = append(l.memberships, membershipRecord{entry.Index, membership, change})
 		}
@@ -193,7 +193,7 @@ func (l *memoryLog) getMembershipAt(index uint64) Membership {
 
 // findCommittedChange returns the newest change that is known to be committed. Changes
 // commit one at a time, so that is the last one or its predecessor, whatever commitIndex is.
-func (l *memoryLog) findCommittedChange(commitIndex uint64) Floor {
+func (l *memoryLog) findCommittedChange(commitIndex uint64) CommitBound {
 	position := len(l.memberships) - 1
 	last := l.memberships[position].change
 	for last.Index > commitIndex && l.memberships[position].change == last {

@@ -27,10 +27,10 @@ const (
 	MessageTimeoutNow
 	// MessageResign announces that the leader of Term has stepped down.
 	MessageResign
-	// MessageFloor tells a newly connected peer the Floor. Its Term is zero, so the first release ignores it.
-	MessageFloor
+	// MessageCommitBound tells a newly connected peer the CommitBound. Its Term is zero, so the first release ignores it.
+	MessageCommitBound
 	// MessageTermQuery asks a voter whether it is still in Term. It and its answer exist from cluster version 2.
-	// LogTerm, Index and Epoch hold the Term, Index and CampaignTerm of the voter's Admission.
+	// LogTerm, Index and Epoch hold the Term, Index and CampaignTerm of the voter's Verification.
 	MessageTermQuery
 	MessageTermAnswer
 	// MessageProbe holds a Probe, and does not affect the recipient's term. It exists from cluster version 3.
@@ -48,13 +48,13 @@ type Message struct {
 	Term        uint64
 	Incarnation Incarnation
 	IsVerified  bool
-	// Target is the recipient's incarnation as the sender knows it. AdmissionIndex,
+	// Target is the recipient's incarnation as the sender knows it. VerificationIndex,
 	// AcceptedSequence and a confirmed read are valid for that incarnation alone.
 	Target Incarnation
-	// Floor is the sender's, in every type but MessageAppendResponse.
-	Floor Floor
-	// Admissions is the sender's whole list, which is immutable. Frequent messages omit it.
-	Admissions []Admission
+	// CommitBound is the sender's, in every type but MessageAppendResponse.
+	CommitBound CommitBound
+	// Verifications is the sender's whole list, which is immutable. Frequent messages omit it.
+	Verifications []Verification
 
 	// Index and LogTerm are the position before Entries in an append, the last position
 	// in a vote request, and the highest position that may match in a rejection.
@@ -87,9 +87,9 @@ type Message struct {
 	Proposals        []Entry
 	AcceptedSequence uint64
 
-	// AdmissionIndex is an entry that was created after the Target incarnation started.
-	AdmissionIndex uint64
-	// IsUnanimous means that Target voted in a unanimous election, so AdmissionIndex need not commit.
+	// VerificationIndex is an entry that was created after the Target incarnation started.
+	VerificationIndex uint64
+	// IsUnanimous means that Target voted in a unanimous election, so VerificationIndex need not commit.
 	IsUnanimous bool
 
 	// Nonce ties a vote to one campaign.

@@ -12,7 +12,7 @@ import (
 //	version (1) | type (1) | flags (1) | incarnation (16) | target (16) | numbers | entries | proposals | probe | offer
 //
 // Numbers are unsigned varints in the order of listNumbers, then SendTime and Promise. Only a
-// MessageAppendResponse has MatchIndex, Promise and proposals. The other types carry Floor.Index, Floor.Term and Admissions
+// MessageAppendResponse has MatchIndex, Promise and proposals. The other types carry CommitBound.Index, CommitBound.Term and Verifications
 // in their positions, where the first release ignores them.
 // An entry list is a count, then index, term, log time, type, length and data for each.
 // Only a MessageProbe has a probe: the fields of Probe as varints, with the flags in the last.
@@ -46,13 +46,13 @@ func unpackFlags(packed byte, flags ...*bool) {
 }
 
 func (m *Message) listNumbers() [12]*uint64 {
-	matchOrFloorIndex := &m.Floor.Index
+	matchOrCommitBoundIndex := &m.CommitBound.Index
 	if m.Type == MessageAppendResponse {
-		matchOrFloorIndex = &m.MatchIndex
+		matchOrCommitBoundIndex = &m.MatchIndex
 	}
 	return [...]*uint64{
-		&m.Term, &m.Index, &m.LogTerm, &m.Commit, matchOrFloorIndex, &m.Epoch, &m.Round,
-		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.AdmissionIndex, &m.Nonce,
+		&m.Term, &m.Index, &m.LogTerm, &m.Commit, matchOrCommitBoundIndex, &m.Epoch, &m.Round,
+		&m.ReadSequence, &m.ReadIndex, &m.AcceptedSequence, &m.VerificationIndex, &m.Nonce,
 	}
 }
 
@@ -86,7 +86,7 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 	if m.Type == MessageAppendResponse {
 		buffer = binary.AppendUvarint(buffer, uint64(m.Promise))
 	} else {
-		buffer, proposals = binary.AppendUvarint(buffer, m.Floor.Term), encodeAdmissions(m.Admissions)
+		buffer, proposals = binary.AppendUvarint(buffer, m.CommitBound.Term), encodeVerifications(m.Verifications)
 	}
 	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), proposals, appendData)
 	if p := &m.Probe; m.Type == MessageProbe {
@@ -137,13 +137,13 @@ func (m *Message) Decode(encoded []byte) error {
 	if m.Type == MessageAppendResponse {
 		m.Promise = time.Duration(decoder.readNumber())
 	} else {
-		m.Floor.Term = decoder.readNumber()
+		m.CommitBound.Term = decoder.readNumber()
 	}
 	m.Entries = decoder.readEntries(m.Entries)
 	if m.Type == MessageAppendResponse {
 		m.Proposals = decoder.readEntries(m.Proposals)
 	} else {
-		m.Admissions = decoder.readAdmissions()
+		m.Verifications = decoder.readVerifications()
 	}
 	if p := &m.Probe; m.Type == MessageProbe {
 		for _, duration := range [...]*time.Duration{&p.EchoTime, &p.HoldDuration, &p.Delay} {

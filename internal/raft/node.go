@@ -42,11 +42,11 @@ type Config struct {
 type RecoveredState struct {
 	HardState HardState
 	// Base and Membership come from the snapshot. Without one, Membership is the initial membership.
-	Base       Position
-	Membership Membership
-	Entries    []Entry
-	Floor      Floor
-	Admissions []Admission
+	Base          Position
+	Membership    Membership
+	Entries       []Entry
+	CommitBound   CommitBound
+	Verifications []Verification
 	// IsVerified means that the witness matches the disk.
 	IsVerified bool
 }
@@ -74,11 +74,11 @@ type Node struct {
 	// reliesOnWitness means that nothing but the witness has verified this incarnation.
 	reliesOnWitness bool
 
-	log   memoryLog
-	floor Floor
-	// admissions is replaced and never modified, because messages and writes share it.
-	admissions         []Admission
-	admissionsSendTime time.Duration
+	log         memoryLog
+	commitBound CommitBound
+	// verifications is replaced and never modified, because messages and writes share it.
+	verifications         []Verification
+	verificationsSendTime time.Duration
 	// Invariant: log.baseIndex <= deliveredIndex <= commitIndex <= log.lastIndex.
 	commitIndex, deliveredIndex uint64
 	appliedIndex                uint64
@@ -108,18 +108,18 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	for _, entry := range state.Entries {
 		n.log.appendEntry(entry)
 	}
-	n.floor, n.admissions, n.reliesOnWitness, n.lastEntryTime = state.Floor, state.Admissions, state.IsVerified, now.Raw
-	// A snapshot or a floor can be saved before the WAL has recorded its term.
-	if lastTerm := max(n.log.getLastEntry().Term, n.floor.Term); lastTerm > n.term {
+	n.commitBound, n.verifications, n.reliesOnWitness, n.lastEntryTime = state.CommitBound, state.Verifications, state.IsVerified, now.Raw
+	// A snapshot or a commit bound can be saved before the WAL has recorded its term.
+	if lastTerm := max(n.log.getLastEntry().Term, n.commitBound.Term); lastTerm > n.term {
 		n.term, n.vote = lastTerm, 0
 		n.storage.markDirty()
 	}
 	n.deliveredIndex, n.appliedIndex = state.Base.Index, state.Base.Index
 	n.commitIndex = max(state.Base.Index, min(state.HardState.Commit, n.log.lastIndex))
 	n.storage.issuedIndex, n.storage.savedIndex = n.log.lastIndex, n.log.lastIndex
-	n.commitThroughFloor()
-	n.raiseFloorFromLog()
-	n.admissionsSendTime, n.storage.savedAdmissions = now.Boot, state.Admissions
+	n.commitThroughCommitBound()
+	n.raiseCommitBoundFromLog()
+	n.verificationsSendTime, n.storage.savedVerifications = now.Boot, state.Verifications
 	n.startElectionTimer()
 	return n
 }
@@ -145,7 +145,7 @@ func (n *Node) SetTime(now Time) {
 func (n *Node) HandleMessage(m *Message) {
 	n.learnFromPeer(m)
 	switch m.Type {
-	case MessageFloor:
+	case MessageCommitBound:
 		return
 	case MessageProbe:
 		n.handleProbe(m)
@@ -215,7 +215,7 @@ func (n *Node) becomeFollower() {
 func (n *Node) markVerified() {
 	if !n.isVerified {
 		n.isVerified = true
-		n.admissions, n.storage.isFloorDirty = CountVerification(n.admissions, n.config.ID), true
+		n.verifications, n.storage.isCommitBoundDirty = CountVerification(n.verifications, n.config.ID), true
 		// The forced write creates the witness.
 		n.storage.markDirty()
 	}
@@ -223,8 +223,8 @@ func (n *Node) markVerified() {
 
 // Flush acts on expired timers and turns the accumulated inputs into messages.
 func (n *Node) Flush() {
-	n.shareAdmissions()
-	n.raiseFloorFromLog()
+	n.shareVerifications()
+	n.raiseCommitBoundFromLog()
 	if n.isVersion3 {
 		n.flushProbes()
 	}
@@ -242,17 +242,17 @@ func (n *Node) addSender(m Message) Message {
 	m.From, m.Incarnation, m.IsVerified = n.config.ID, n.config.Incarnation, n.isVerified
 	m.MayOvertake = m.MayOvertake || (n.isVersion3 && m.Type != MessageAppend && m.Type != MessageAppendResponse)
 	if m.Type != MessageAppendResponse {
-		m.Floor = Floor{Index: n.floor.Index, Term: n.floor.Term}
+		m.CommitBound = CommitBound{Index: n.commitBound.Index, Term: n.commitBound.Term}
 	}
 	switch m.Type {
-	case MessagePreVote, MessagePreVoteResponse, MessageFloor:
-		// An unsaved admission backs no vote or acknowledgement, and after a power loss would exist only in this message.
-		m.Admissions = n.storage.savedAdmissions
+	case MessagePreVote, MessagePreVoteResponse, MessageCommitBound:
+		// An unsaved verification backs no vote or acknowledgement, and after a power loss would exist only in this message.
+		m.Verifications = n.storage.savedVerifications
 	case MessageVote, MessageVoteResponse, MessageSnapshot:
-		m.Admissions = n.admissions
+		m.Verifications = n.verifications
 	default:
 	}
-	if m.Term == 0 && m.Type != MessageFloor {
+	if m.Term == 0 && m.Type != MessageCommitBound {
 		m.Term = n.term
 	}
 	return m

@@ -23,11 +23,11 @@ type overlappedReads struct {
 
 func (n *Node) mayOverlapReads() bool { return n.isVersion2 && !n.config.UseLeaderLease }
 
-// findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's admissions and voters:
+// findReadOffer returns the latest unconfirmed read of peer, if the peer knows this leader's verifications and voters:
 // the membership is committed at the read's index, and the peer has saved it.
 func (n *Node) findReadOffer(peer *progress) pendingRead {
 	pending := peer.reads.pending
-	if !n.mayOverlapReads() || len(pending) == 0 || peer.matchIndex < n.leader.lastAdmissionIndex ||
+	if !n.mayOverlapReads() || len(pending) == 0 || peer.matchIndex < n.leader.lastVerificationIndex ||
 		min(pending[len(pending)-1].index, peer.matchIndex, n.commitIndex) < n.log.getMembershipIndex() {
 		return pendingRead{}
 	}
@@ -52,16 +52,16 @@ func (n *Node) queryVoters() {
 	}
 	knownCount := membership.countVotersWhere(func(id MemberID) bool { return id == n.config.ID || id == n.leaderID })
 	for offset := range min(membership.GetQuorumSize()-knownCount, len(otherIDs)) {
-		admission, _ := findAdmission(n.admissions, otherIDs[(start+o.rotation+offset)%len(otherIDs)])
+		verification, _ := findVerification(n.verifications, otherIDs[(start+o.rotation+offset)%len(otherIDs)])
 		n.queueMessage(Message{
-			Type: MessageTermQuery, To: admission.ID, ReadSequence: o.queriedSequence,
-			LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm, Nonce: admission.VerificationCount,
+			Type: MessageTermQuery, To: verification.ID, ReadSequence: o.queriedSequence,
+			LogTerm: verification.Term, Index: verification.Index, Epoch: verification.CampaignTerm, Nonce: verification.VerificationCount,
 		})
 	}
 }
 
 func (n *Node) handleTermQuery(m *Message) {
-	n.recordAdmission(Admission{ID: n.config.ID, Term: m.LogTerm, Index: m.Index, CampaignTerm: m.Epoch, VerificationCount: m.Nonce})
+	n.recordVerification(Verification{ID: n.config.ID, Term: m.LogTerm, Index: m.Index, CampaignTerm: m.Epoch, VerificationCount: m.Nonce})
 	n.queueMessage(Message{Type: MessageTermAnswer, To: m.From, Target: m.Incarnation, ReadSequence: m.ReadSequence})
 }
 

@@ -10,10 +10,10 @@ type progress struct {
 	id          MemberID
 	incarnation Incarnation
 	isVerified  bool
-	// admissionIndex is an entry that was appended after the leader learned of the incarnation.
-	admissionIndex uint64
-	isUnanimous    bool
-	// minVerifiedRound is the first round whose appends all carried the admissions to this incarnation.
+	// verificationIndex is an entry that was appended after the leader learned of the incarnation.
+	verificationIndex uint64
+	isUnanimous       bool
+	// minVerifiedRound is the first round whose appends all carried the verifications to this incarnation.
 	minVerifiedRound uint64
 
 	// Entries up to sentIndex are assumed to arrive; a rejection rewinds it.
@@ -58,12 +58,12 @@ func (p *progress) rewindSentIndex(index uint64) {
 
 func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.minWindowStart) }
 
-// needsAdmission applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
-func (p *progress) needsAdmission(round uint64) bool {
+// needsVerification applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
+func (p *progress) needsVerification(round uint64) bool {
 	if p.isVerified {
 		return round > p.round
 	}
-	return p.admissionIndex == 0
+	return p.verificationIndex == 0
 }
 
 func (n *Node) handleAppendResponse(m *Message) {
@@ -89,11 +89,11 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.round = max(peer.round, m.Round)
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
-	} else if !m.IsVerified && peer.needsAdmission(m.Round) {
+	} else if !m.IsVerified && peer.needsVerification(m.Round) {
 		n.appendOwnEntry(EntryTick, nil)
 		peer.isVerified, peer.isUnanimous = false, false
-		peer.admissionIndex, n.leader.lastAdmissionIndex = n.log.lastIndex, n.log.lastIndex
-		n.recordAdmission(Admission{ID: peer.id, Term: n.term, Index: n.log.lastIndex})
+		peer.verificationIndex, n.leader.lastVerificationIndex = n.log.lastIndex, n.log.lastIndex
+		n.recordVerification(Verification{ID: peer.id, Term: n.term, Index: n.log.lastIndex})
 	}
 	if m.SendTime > peer.contactTime {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
@@ -176,11 +176,11 @@ func (n *Node) buildHeartbeat(peer *progress) Message {
 	}
 	offer := n.findReadOffer(peer)
 	m.OfferedSequence, m.OfferedIndex = offer.sequence, offer.index
-	if !peer.isVerified || peer.matchIndex < max(n.leader.termStartIndex, n.leader.lastAdmissionIndex) {
-		m.Admissions = n.admissions
+	if !peer.isVerified || peer.matchIndex < max(n.leader.termStartIndex, n.leader.lastVerificationIndex) {
+		m.Verifications = n.verifications
 	}
 	if !peer.isVerified {
-		m.AdmissionIndex, m.IsUnanimous = peer.admissionIndex, peer.isUnanimous
+		m.VerificationIndex, m.IsUnanimous = peer.verificationIndex, peer.isUnanimous
 	}
 	return m
 }
@@ -227,7 +227,7 @@ func (n *Node) ReportSnapshotSent(header *Message) {
 // ReportPeerConnected reports a new connection to id; earlier messages may be lost.
 func (n *Node) ReportPeerConnected(id MemberID) {
 	// The peer may have restarted in a membership that lacks this node, and would not ask it for a vote.
-	n.queueMessage(Message{Type: MessageFloor, To: id})
+	n.queueMessage(Message{Type: MessageCommitBound, To: id})
 	if peer := n.leader.findPeer(id); peer != nil {
 		peer.sentRound = 0
 	} else if id == n.leaderID {

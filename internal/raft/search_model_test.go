@@ -176,8 +176,8 @@ func (m *searchMachine) saveWrite() bool {
 	if !hasWrite {
 		return false
 	}
-	m.disk.HardState, m.disk.Floor, m.disk.IsVerified = write.HardState, m.disk.Floor.MergeWith(write.Floor), write.IsVerified
-	m.disk.Admissions = write.Admissions
+	m.disk.HardState, m.disk.CommitBound, m.disk.IsVerified = write.HardState, m.disk.CommitBound.MergeWith(write.CommitBound), write.IsVerified
+	m.disk.Verifications = write.Verifications
 	if len(write.Entries) > 0 {
 		m.disk.Entries = slices.Concat(m.disk.Entries[:write.Entries[0].Index-1], write.Entries)
 	}
@@ -232,9 +232,9 @@ func (e *stateEncoder) addFlags(flags ...bool) {
 
 func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	disk, f, l := &m.disk, &m.follower, &m.leader
-	e.addNumbers(m.term, uint64(m.vote), uint64(m.leaderID), m.commitIndex, m.floor.Index, m.floor.CommitIndex, m.log.lastIndex, m.storage.savedIndex,
-		disk.HardState.Term, uint64(disk.HardState.Vote), disk.HardState.Commit, disk.Floor.Index, uint64(len(disk.Entries)),
-		f.matchIndex, f.admissionIndex, uint64(l.transferTarget), uint64(len(m.proposals.unaccepted)), uint64(len(l.peers)), uint64(len(m.log.memberships)))
+	e.addNumbers(m.term, uint64(m.vote), uint64(m.leaderID), m.commitIndex, m.commitBound.Index, m.commitBound.CommitIndex, m.log.lastIndex, m.storage.savedIndex,
+		disk.HardState.Term, uint64(disk.HardState.Vote), disk.HardState.Commit, disk.CommitBound.Index, uint64(len(disk.Entries)),
+		f.matchIndex, f.verificationIndex, uint64(l.transferTarget), uint64(len(m.proposals.unaccepted)), uint64(len(l.peers)), uint64(len(m.log.memberships)))
 	e.addFlags(m.isVerified, m.reliesOnWitness, disk.IsVerified, m.hasLostData, f.isUnanimous, f.hasLeaderResigned, f.round == 0, l.isLeaseDisabled, l.hasSentTimeout,
 		s.now < m.election.promisedUntil, s.now < m.election.restartHoldUntil)
 	for index := range m.log.lastIndex {
@@ -244,8 +244,8 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	for _, record := range m.log.memberships {
 		e.addNumbers(record.index, uint64(collectVoters(record.membership)), uint64(len(record.membership)))
 	}
-	for _, admission := range m.admissions {
-		e.addNumbers(uint64(admission.ID), admission.Term, admission.Index, admission.CampaignTerm, admission.VerificationCount)
+	for _, verification := range m.verifications {
+		e.addNumbers(uint64(verification.ID), verification.Term, verification.Index, verification.CampaignTerm, verification.VerificationCount)
 	}
 	for _, link := range m.probes.links {
 		if isSuspected, isReady := link.isSlow && link.id == f.leaderID, link.probe.AbandonedTerm >= m.term; isSuspected || isReady {
@@ -254,7 +254,7 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 		}
 	}
 	for _, peer := range l.peers {
-		e.addNumbers(uint64(peer.id), peer.matchIndex, peer.admissionIndex)
+		e.addNumbers(uint64(peer.id), peer.matchIndex, peer.verificationIndex)
 		e.addFlags(peer.isVerified, peer.isUnanimous, s.now < peer.leaseEndTime, peer.incarnation == s.getMachine(peer.id).config.Incarnation)
 	}
 }

@@ -205,7 +205,7 @@ func (s *searchState) loseDisk(m *searchMachine, disk RecoveredState) {
 	}) {
 		return
 	}
-	s.announceFloors(intactVoters, newNodeSet(m.config.ID))
+	s.announceCommitBounds(intactVoters, newNodeSet(m.config.ID))
 	m.saveWrite()
 }
 
@@ -237,7 +237,7 @@ func (s *searchState) checkReads(scratch *searchState) {
 }
 
 // checkDeposedLeaders lets each node whose log conflicts with a leader's campaign in every set of nodes without that leader.
-// All nodes then announce their floors, and s.messages reach the nodes outside the set. It overwrites scratch.
+// All nodes then announce their commit bounds, and s.messages reach the nodes outside the set. It overwrites scratch.
 func (s *searchState) checkDeposedLeaders(scratch *searchState) {
 	all := s.getAllNodes()
 	for _, leaderID := range all.listIDs() {
@@ -256,7 +256,7 @@ func (s *searchState) checkDeposedLeaders(scratch *searchState) {
 					scratch.beginStep(searchStep{id: rivalID, kind: stepLateCampaign})
 					scratch.runUntilIdle(connected)
 				}
-				scratch.announceFloors(all, all)
+				scratch.announceCommitBounds(all, all)
 				scratch.messages = append(scratch.messages, s.messages...)
 				scratch.runUntilIdle(all &^ connected)
 			}
@@ -264,8 +264,8 @@ func (s *searchState) checkDeposedLeaders(scratch *searchState) {
 	}
 }
 
-// announceFloors delivers what senders tell recipients on a new connection.
-func (s *searchState) announceFloors(senders, recipients nodeSet) {
+// announceCommitBounds delivers what senders tell recipients on a new connection.
+func (s *searchState) announceCommitBounds(senders, recipients nodeSet) {
 	for _, senderID := range senders.listIDs() {
 		sender := s.getMachine(senderID)
 		for _, id := range (recipients &^ newNodeSet(senderID)).listIDs() {

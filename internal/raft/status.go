@@ -73,8 +73,8 @@ type LogSummary struct {
 	LastTerm  uint64 `json:"lastTerm"`
 	LastIndex uint64 `json:"lastIndex"`
 	// Membership is the latest one, whose voters a candidate needs.
-	Membership Membership `json:"membership"`
-	Floor      Floor      `json:"floor,omitzero"`
+	Membership  Membership  `json:"membership"`
+	CommitBound CommitBound `json:"floor,omitzero"`
 }
 
 // IsBehind reports whether a candidate with the log s is refused by a voter with the log other.
@@ -84,7 +84,7 @@ func (s LogSummary) IsBehind(other LogSummary) bool {
 
 // SummarizeLog includes entries that are not yet saved.
 func (n *Node) SummarizeLog() LogSummary {
-	return LogSummary{LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), Floor: n.floor}
+	return LogSummary{LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), CommitBound: n.commitBound}
 }
 
 // GetMemberships returns the committed membership and the latest one, which is already in effect.

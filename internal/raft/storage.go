@@ -6,11 +6,11 @@ import "time"
 type Write struct {
 	// IsWitnessStale requires that the witness is removed before anything is saved.
 	IsWitnessStale bool
-	// If HasFloor is set, Floor and Admissions must be durable before the later fields.
-	HasFloor   bool
-	Floor      Floor
-	Admissions []Admission
-	HardState  HardState
+	// If HasCommitBound is set, CommitBound and Verifications must be durable before the later fields.
+	HasCommitBound bool
+	CommitBound    CommitBound
+	Verifications  []Verification
+	HardState      HardState
 	// Snapshot, if its Index is not zero, is an accepted snapshot that replaces the log before Entries.
 	Snapshot Position
 	// Entries replace any saved entries at and after their first index.
@@ -25,15 +25,15 @@ type storageState struct {
 	// Invariant: savedIndex <= issuedIndex <= log.lastIndex.
 	savedIndex, issuedIndex uint64
 	// writeIndex is the value of savedIndex once the outstanding write completes.
-	writeIndex      uint64
-	isDirty         bool
-	isWitnessStale  bool
-	isFloorDirty    bool
-	pendingSnapshot Position
-	isWriting       bool
-	writeStartTime  time.Duration
-	// writeAdmissions replaces savedAdmissions once the outstanding write completes.
-	savedAdmissions, writeAdmissions []Admission
+	writeIndex         uint64
+	isDirty            bool
+	isWitnessStale     bool
+	isCommitBoundDirty bool
+	pendingSnapshot    Position
+	isWriting          bool
+	writeStartTime     time.Duration
+	// writeVerifications replaces savedVerifications once the outstanding write completes.
+	savedVerifications, writeVerifications []Verification
 	// Votes wait in nextMessages until their write is issued, then in writeMessages until it completes.
 	nextMessages, writeMessages []Message
 }
@@ -72,9 +72,9 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 		Snapshot:   s.pendingSnapshot,
 		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, lastIndex),
 		IsVerified: n.isVerified, IsWitnessStale: s.isWitnessStale,
-		HasFloor: s.isFloorDirty, Floor: n.floor, Admissions: n.admissions,
+		HasCommitBound: s.isCommitBoundDirty, CommitBound: n.commitBound, Verifications: n.verifications,
 	}
-	s.isFloorDirty, s.isWitnessStale, s.writeAdmissions = false, false, n.admissions
+	s.isCommitBoundDirty, s.isWitnessStale, s.writeVerifications = false, false, n.verifications
 	s.issuedIndex, s.writeIndex = lastIndex, lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
 	s.isWriting, s.writeStartTime = true, n.now.Boot
@@ -85,7 +85,7 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 // ReportSaved reports that the outstanding write is durable.
 func (n *Node) ReportSaved() {
 	s := &n.storage
-	s.isWriting, s.savedIndex, s.savedAdmissions = false, s.writeIndex, s.writeAdmissions
+	s.isWriting, s.savedIndex, s.savedVerifications = false, s.writeIndex, s.writeVerifications
 	messages := s.writeMessages
 	s.writeMessages = nil
 	for index := range messages {

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func TestProposalsAreCompressedFromVersion2(t *testing.T) {

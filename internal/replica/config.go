@@ -41,12 +41,12 @@ type Config struct {
 	MemberID  raft.MemberID
 	// InitialMembership applies until the log or a snapshot defines one.
 	InitialMembership raft.Membership
-	// InitialFloor is the floor that the peers had when this replica joined or was found empty.
-	InitialFloor  raft.Floor
-	FS            vfs.FS
-	DataDirectory string
-	Witness       wal.Witness
-	Transport     Transport
+	// InitialCommitBound is the commit bound that the peers had when this replica joined or was found empty.
+	InitialCommitBound raft.CommitBound
+	FS                 vfs.FS
+	DataDirectory      string
+	Witness            wal.Witness
+	Transport          Transport
 
 	Clock  clock.Clock
 	Random *rand.Rand
@@ -75,7 +75,7 @@ type Config struct {
 	ObserveSync func(time.Duration)
 	// ObserveInstall, if set, is called when a received snapshot has replaced the state. It must not block.
 	ObserveInstall func()
-	// ObserveMembership, if set, is called after the membership or the floor has changed, before any message that follows from it.
+	// ObserveMembership, if set, is called after the membership or the commit bound has changed, before any message that follows from it.
 	ObserveMembership func(raft.LogSummary)
 }
 

@@ -42,7 +42,7 @@ type consensusStage struct {
 	isSlow            bool
 	// committedMembership and latestMembership are those that the transport knows.
 	committedMembership, latestMembership raft.Membership
-	floor                                 raft.Floor
+	commitBound                           raft.CommitBound
 	nextHousekeepingTime                  time.Duration
 
 	message      raft.Message
@@ -216,10 +216,10 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 
 func (c *consensusStage) publishMembership() {
 	committed, latest := c.node.GetMemberships()
-	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) && c.node.GetFloor() == c.floor {
+	if slices.Equal(committed, c.committedMembership) && slices.Equal(latest, c.latestMembership) && c.node.GetCommitBound() == c.commitBound {
 		return
 	}
-	c.committedMembership, c.latestMembership, c.floor = committed, latest, c.node.GetFloor()
+	c.committedMembership, c.latestMembership, c.commitBound = committed, latest, c.node.GetCommitBound()
 	if c.config.ObserveMembership != nil {
 		c.config.ObserveMembership(c.node.SummarizeLog())
 	}

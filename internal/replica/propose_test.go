@@ -11,7 +11,7 @@ import (
 
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/session"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const lightClient ClientKey = 1 << 30

@@ -73,11 +73,11 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
-	record, err := loadFloor(config)
+	record, err := loadCommitBound(config)
 	if err != nil {
 		return err
 	}
-	state.Floor, state.Admissions = record.Floor.MergeWith(config.InitialFloor), record.Admissions
+	state.CommitBound, state.Verifications = record.CommitBound.MergeWith(config.InitialCommitBound), record.Verifications
 	if disk.saved != nil {
 		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
 		if err := r.apply.restoreMachine(disk.saved); err != nil {
@@ -96,9 +96,9 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	}, state, raft.Time(config.Clock.ReadSample()))
 
 	if disk.damage != nil {
-		// Below the floor the membership may be obsolete, unless it has one member and so could not grow.
+		// Below the commit bound the membership may be obsolete, unless it has one member and so could not grow.
 		_, membership := r.consensus.node.GetMemberships()
-		if membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) && (len(membership) == 1 || !r.consensus.node.IsBelowFloor()) {
+		if membership.CountVoters() == 1 && membership.IsVoter(config.MemberID) && (len(membership) == 1 || !r.consensus.node.IsBelowCommitBound()) {
 			return fmt.Errorf("data directory %s has no peer to repair it from; restore a backup: %w", config.DataDirectory, disk.damage)
 		}
 		config.Logger.Warn("renaming damaged files to *.damaged; the other replicas will repair this one", "damage", disk.damage)
@@ -168,12 +168,12 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 	if err := disk.checkTrustable(dataDirectory); err != nil {
 		return err
 	}
-	record, err := loadFloor(config)
+	record, err := loadCommitBound(config)
 	if err != nil {
 		return err
 	}
-	if err := saveFloor(config, record.Floor, raft.CountVerification(record.Admissions, identity.MemberID)); err != nil {
-		return fmt.Errorf("save floor: %w", err)
+	if err := saveCommitBound(config, record.CommitBound, raft.CountVerification(record.Verifications, identity.MemberID)); err != nil {
+		return fmt.Errorf("save commit bound: %w", err)
 	}
 	return witness.Store(disk.log.GetDiskID(), disk.log.GetSequence())
 }

@@ -52,9 +52,9 @@ func (s *storageStage) saveWrite(task *storageTask) error {
 			return fmt.Errorf("remove witness: %w", err)
 		}
 	}
-	if write.HasFloor {
-		if err := saveFloor(&s.config, write.Floor, write.Admissions); err != nil {
-			return fmt.Errorf("save floor: %w", err)
+	if write.HasCommitBound {
+		if err := saveCommitBound(&s.config, write.CommitBound, write.Verifications); err != nil {
+			return fmt.Errorf("save commit bound: %w", err)
 		}
 	}
 	if task.snapshot != nil {

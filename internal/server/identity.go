@@ -45,7 +45,7 @@ func (s *server) detectErasedCluster(ctx context.Context, stopServer context.Can
 		if s.peerOptions.HasData || log.LastIndex > 0 {
 			return
 		}
-		if log.Floor.IsAbove(0, 0) && !s.replica.HasLeader() && s.transport.AreAllMembersEmpty() {
+		if log.CommitBound.IsAbove(0, 0) && !s.replica.HasLeader() && s.transport.AreAllMembersEmpty() {
 			stopServer(errClusterErased)
 		}
 	}

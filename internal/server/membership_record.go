@@ -22,9 +22,9 @@ type membershipRecord struct {
 
 	ClusterID uint64 `json:"clusterID"`
 	// Seeds is the value of --cluster.
-	Seeds  string          `json:"seeds"`
-	Floor  raft.Floor      `json:"floor"`
-	Voters raft.Membership `json:"voters"`
+	Seeds       string           `json:"seeds"`
+	CommitBound raft.CommitBound `json:"floor"`
+	Voters      raft.Membership  `json:"voters"`
 }
 
 // loadMembershipRecord sets the FormerVoters of peerOptions. Another --cluster describes another cluster.
@@ -53,14 +53,14 @@ func (s *server) loadMembershipRecord() error {
 // selectCluster discards what the record holds of another cluster.
 func (r *membershipRecord) selectCluster(identity raft.Identity) {
 	if r.ClusterID != identity.ClusterID {
-		r.ClusterID, r.Floor, r.Voters = identity.ClusterID, raft.Floor{}, listVoters(identity.Membership)
+		r.ClusterID, r.CommitBound, r.Voters = identity.ClusterID, raft.CommitBound{}, listVoters(identity.Membership)
 	}
 }
 
-// saveLogSummary ignores the membership of a log that is below the floor.
+// saveLogSummary ignores the membership of a log that is below the commit bound.
 func (r *membershipRecord) saveLogSummary(log raft.LogSummary) error {
-	r.Floor = raft.Floor{Index: log.Floor.Index, Term: log.Floor.Term}
-	if !r.Floor.IsAbove(log.LastIndex, log.LastTerm) {
+	r.CommitBound = raft.CommitBound{Index: log.CommitBound.Index, Term: log.CommitBound.Term}
+	if !r.CommitBound.IsAbove(log.LastIndex, log.LastTerm) {
 		r.Voters = listVoters(log.Membership)
 	}
 	content, err := json.Marshal(r)

@@ -15,8 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/internal/service/backup"
 	"quorate/internal/state/auth"
-	"quorate/internal/storage/backup"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )

@@ -16,16 +16,15 @@ import (
 
 const sourceDirectory, importPrefix = "../../internal", "quorate/internal/"
 
-// layers lists directories below internal, lowest first. A package imports only from its own layer and
-// lower ones. It belongs to the layer that has the longest prefix of its path.
+// layers lists directories below internal, lowest first. A package imports only from its own layer and lower ones.
 var layers = [][]string{
 	{"kv"},
 	{"platform", "testutil"},
-	{"raft", "transport/wire"},
+	{"raft", "wire"},
 	{"state"},
 	{"storage", "transport"},
 	{"replica"},
-	{"service", "storage/backup"},
+	{"service"},
 	{"server", "proxy"},
 	{"cli", "bench", "launcher"},
 }
@@ -76,17 +75,11 @@ func parsePackages(t *testing.T) map[string]sourcePackage {
 
 func isBelow(name, directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
 
-func findLayer(t *testing.T, name string) (layerIndex int) {
+func findLayer(t *testing.T, name string) int {
 	t.Helper()
-	prefixLength := 0
-	for index, directories := range layers {
-		for _, directory := range directories {
-			if isBelow(name, directory) && len(directory) > prefixLength {
-				layerIndex, prefixLength = index, len(directory)
-			}
-		}
-	}
-	if prefixLength == 0 {
+	directory, _, _ := strings.Cut(name, "/")
+	layerIndex := slices.IndexFunc(layers, func(directories []string) bool { return slices.Contains(directories, directory) })
+	if layerIndex < 0 {
 		t.Fatalf("package %s is in no layer", name)
 	}
 	return layerIndex

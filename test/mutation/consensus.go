@@ -2,31 +2,31 @@ package main
 
 var exhaustiveSearch = suite{packagePath: "./internal/raft", testPattern: "^TestExhaustiveSearch$"}
 
-// consensusMutations break the floor, the restart hold, log time and overlapped reads.
+// consensusMutations break the commit bound, the restart hold, log time and overlapped reads.
 var consensusMutations = []mutation{
 	{
-		"earlier membership decides an election", "internal/raft/floor.go",
+		"earlier membership decides an election", "internal/raft/commit_bound.go",
 		"return lastIndex < max(f.Index, f.CommitIndex) || lastTerm < f.Term", "return false",
 		exhaustiveSearch,
 	},
 	{
-		"floor is not saved", "internal/raft/storage.go",
-		"HasFloor: s.isFloorDirty,", "",
+		"commit bound is not saved", "internal/raft/storage.go",
+		"HasCommitBound: s.isCommitBoundDirty,", "",
 		selectSchedule("WipedVotersDoNotReviveEarlierMembership"),
 	},
 	{
-		"floor is not sent to a new connection", "internal/raft/replication.go",
-		"n.queueMessage(Message{Type: MessageFloor, To: id})", "",
-		selectSchedule("OldDisksLearnFloorFromAnyCurrentMember"),
+		"commit bound is not sent to a new connection", "internal/raft/replication.go",
+		"n.queueMessage(Message{Type: MessageCommitBound, To: id})", "",
+		selectSchedule("OldDisksLearnCommitBoundFromAnyCurrentMember"),
 	},
 	{
-		"candidate below the floor receives a vote", "internal/raft/election.go",
-		"isLogCurrent = isLogCurrent && !n.floor.IsAbove(m.Index, m.LogTerm)", "",
+		"candidate below the commit bound receives a vote", "internal/raft/election.go",
+		"isLogCurrent = isLogCurrent && !n.commitBound.IsAbove(m.Index, m.LogTerm)", "",
 		selectSchedule("WipedVotersRefuseCandidateOfEarlierMembership"),
 	},
 	{
-		"trusted disk is not announced", "internal/raft/admissions.go",
-		"admission.VerificationCount++", "",
+		"trusted disk is not announced", "internal/raft/verification.go",
+		"verification.VerificationCount++", "",
 		selectSchedule("WitnessThatMissedTrustedRunIsRevoked"),
 	},
 	{
@@ -35,12 +35,12 @@ var consensusMutations = []mutation{
 		selectSchedule("WriteThatTimedOutOnIsolatedFollowerNeverCommits"),
 	},
 	{
-		"witness outlives a run elsewhere", "internal/raft/admissions.go",
+		"witness outlives a run elsewhere", "internal/raft/verification.go",
 		"&& n.reliesOnWitness", "&& false",
 		selectSchedule("WitnessThatMissedCatchUpElsewhereIsRevoked"),
 	},
 	{
-		"voters do not save an election's admissions", "internal/raft/node.go",
+		"voters do not save an election's verifications", "internal/raft/node.go",
 		"MessageVote, MessageVoteResponse, MessageSnapshot", "MessageVoteResponse, MessageSnapshot",
 		selectSchedule("WitnessThatMissedUnanimousElectionIsRevoked"),
 	},
@@ -51,7 +51,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"stale witness answers a term query", "internal/raft/overlapped_reads.go",
-		"LogTerm: admission.Term, Index: admission.Index, Epoch: admission.CampaignTerm, Nonce: admission.VerificationCount,", "",
+		"LogTerm: verification.Term, Index: verification.Index, Epoch: verification.CampaignTerm, Nonce: verification.VerificationCount,", "",
 		selectSchedule("StaleWitnessConfirmsNoRead"),
 	},
 	{
@@ -65,18 +65,18 @@ var consensusMutations = []mutation{
 		suite{packagePath: "./internal/transport/peer", testPattern: "^TestRemovalIsBelievedOnlyOnNewerEvidence$"},
 	},
 	{
-		"restart forgets that a promotion committed", "internal/raft/floor.go",
+		"restart forgets that a promotion committed", "internal/raft/commit_bound.go",
 		"n.storage.markDirty()", "",
 		exhaustiveSearch,
 	},
 	{
-		"voter's floor does not commit a promotion", "internal/raft/floor.go",
-		"n.commitIndex = n.floor.Index", "",
+		"voter's commit bound does not commit a promotion", "internal/raft/commit_bound.go",
+		"n.commitIndex = n.commitBound.Index", "",
 		selectSchedule("PromotedVoterCountsAfterIdleClusterRestarts"),
 	},
 	{
-		"deposed leader's append contradicts the floor", "internal/raft/follower.go",
-		"n.contradictsFloor(m) || ", "",
+		"deposed leader's append contradicts the commit bound", "internal/raft/follower.go",
+		"n.contradictsCommitBound(m) || ", "",
 		exhaustiveSearch,
 	},
 	{

@@ -118,7 +118,7 @@ var replicaMutations = []mutation{
 	},
 	{
 		"voter is verified before it has the log", "internal/raft/follower.go",
-		" && savedMatchIndex >= f.admissionIndex", "",
+		" && savedMatchIndex >= f.verificationIndex", "",
 		selectSchedule("EmptyVoterIsNotVerifiedBeforeItHasLog"),
 	},
 	{
@@ -127,9 +127,9 @@ var replicaMutations = []mutation{
 		selectSchedule("UnverifiedCandidateNeedsEveryVote"),
 	},
 	{
-		"admission entry need not commit", "internal/raft/follower.go",
-		" && (f.isUnanimous || n.commitIndex >= f.admissionIndex)", "",
-		selectSchedule("DeposedLeaderCannotAdmitWipedReplica"),
+		"verification entry need not commit", "internal/raft/follower.go",
+		" && (f.isUnanimous || n.commitIndex >= f.verificationIndex)", "",
+		selectSchedule("DeposedLeaderCannotVerifyWipedReplica"),
 	},
 	{
 		"rebooted followers keep a leader in office", "internal/raft/leader.go",

@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 

@@ -15,7 +15,7 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

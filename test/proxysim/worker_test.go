@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

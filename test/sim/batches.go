@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/replica"
 	"quorate/internal/state/fsm"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const batchPrefix, batchEnd = "batch/", "batch0"

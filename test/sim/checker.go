@@ -66,8 +66,8 @@ type checker struct {
 	membership     raft.Membership
 	// voterSets holds the voters of every applied membership.
 	voterSets [][]raft.MemberID
-	// floorMessage carries the highest floor that any node has sent.
-	floorMessage raft.Message
+	// commitBoundMessage carries the highest commit bound that any node has sent.
+	commitBoundMessage raft.Message
 	// version is the highest cluster version that any replica has applied.
 	version fsm.Version
 	logTime logTimeChecker
@@ -82,7 +82,7 @@ func newChecker(c *cluster) checker {
 		cluster: c, history: history{revisions: make([][]change, 2), keys: map[string][]change{}},
 		writes: map[string]*write{}, leases: map[int64]*leaseRecord{}, releasedTokens: map[int64]bool{},
 		leaders: map[uint64]leaderIdentity{}, appliedStates: map[uint64]appliedState{}, minVoterCount: c.config.replicaCount,
-		floorMessage: raft.Message{Type: raft.MessageFloor},
+		commitBoundMessage: raft.Message{Type: raft.MessageCommitBound},
 	}
 }
 
@@ -98,8 +98,8 @@ func (k *checker) registerWrite(w *write) {
 }
 
 func (k *checker) observeMessage(m *raft.Message) {
-	if m.Floor.Index > k.floorMessage.Floor.Index {
-		k.floorMessage.From, k.floorMessage.Floor = m.From, m.Floor
+	if m.CommitBound.Index > k.commitBoundMessage.CommitBound.Index {
+		k.commitBoundMessage.From, k.commitBoundMessage.CommitBound = m.From, m.CommitBound
 	}
 	if m.Type >= raft.MessageTermQuery || m.OfferedSequence != 0 {
 		if k.version < fsm.Version2 {

@@ -54,13 +54,13 @@ func runWithEarlierMemberships(t *testing.T, script func(s *scenario, formerVote
 }
 
 func TestWipedVotersDoNotReviveEarlierMembership(t *testing.T) {
-	t.Run("peers send a floor", func(t *testing.T) { checkWipedVoters(t, false) })
+	t.Run("peers send a commit bound", func(t *testing.T) { checkWipedVoters(t, false) })
 	t.Run("peers run the first release", func(t *testing.T) { checkWipedVoters(t, true) })
 }
 
-func checkWipedVoters(t *testing.T, omitsFloor bool) {
+func checkWipedVoters(t *testing.T, omitsCommitBound bool) {
 	runWithEarlierMemberships(t, func(s *scenario, formerVoters []*node) {
-		s.network.omitsFloor = func(*raft.Message) bool { return omitsFloor }
+		s.network.omitsCommitBound = func(*raft.Message) bool { return omitsCommitBound }
 		var prefixIndex uint64
 		leader := s.shrinkAndRegrow(len(formerVoters), func() { prefixIndex = s.checker.appliedIndex })
 		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Entries) > 0 && m.Index >= prefixIndex })
@@ -101,9 +101,9 @@ func TestDamagedLogsDoNotReviveEarlierMembership(t *testing.T) {
 	})
 }
 
-func TestOldDisksLearnFloorFromAnyCurrentMember(t *testing.T) {
+func TestOldDisksLearnCommitBoundFromAnyCurrentMember(t *testing.T) {
 	t.Run("connections stay open", func(t *testing.T) { checkOldDisks(t, false) })
-	t.Run("connections end before the periodic floor message", func(t *testing.T) { checkOldDisks(t, true) })
+	t.Run("connections end before the periodic commit bound message", func(t *testing.T) { checkOldDisks(t, true) })
 }
 
 func checkOldDisks(t *testing.T, isolatesVoters bool) {
@@ -207,8 +207,8 @@ func TestWipedVotersRefuseCandidateOfEarlierMembership(t *testing.T) {
 		s.runFor(2 * time.Second)
 		leader.killProcess()
 		s.network.isolateNodes(actionDrop, nodes...)
-		// A candidate of the first release ignores the floor that the voters send.
-		s.network.omitsFloor = func(m *raft.Message) bool { return m.To == removed.id }
+		// A candidate of the first release ignores the commit bound that the voters send.
+		s.network.omitsCommitBound = func(m *raft.Message) bool { return m.To == removed.id }
 		removed.startProcess()
 		s.requireNoElection(removed)
 	})

@@ -212,7 +212,7 @@ func TestUnverifiedCandidateNeedsEveryVote(t *testing.T) {
 	})
 }
 
-func TestDeposedLeaderCannotAdmitWipedReplica(t *testing.T) {
+func TestDeposedLeaderCannotVerifyWipedReplica(t *testing.T) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		deposed, leader, wiped := nodes[0], nodes[1], nodes[2]
 		s.transferUnnoticed(deposed, leader)
@@ -221,7 +221,7 @@ func TestDeposedLeaderCannotAdmitWipedReplica(t *testing.T) {
 		s.runFor(10 * time.Millisecond) // No message in flight tells the wiped replica of the new term.
 		wiped.restartWithDisk(s.newEmptyDisk())
 		read, lastIndex := deposed.submitRead("key"), deposed.replica.GetStatus().LastIndex
-		s.waitUntil("the saved admission entry", func() bool { return wiped.replica.GetStatus().SavedIndex > lastIndex })
+		s.waitUntil("the saved verification entry", func() bool { return wiped.replica.GetStatus().SavedIndex > lastIndex })
 		s.requireNever("a stale quorum", func() bool {
 			return wiped.replica.IsVerified() || read.hasSucceeded() || deposed.replica.GetStatus().CommitIndex > lastIndex
 		})

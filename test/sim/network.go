@@ -55,8 +55,8 @@ type network struct {
 	links [maxNodeCount][maxNodeCount]linkAction
 	// intercept, if set, sees each message, whose From and To are set, and can overrule a delivery.
 	intercept func(*raft.Message) linkAction
-	// omitsFloor, if set, selects the messages whose sender or recipient acts as the first release, which has no floor.
-	omitsFloor func(*raft.Message) bool
+	// omitsCommitBound, if set, selects the messages whose sender or recipient acts as the first release, which has no commit bound.
+	omitsCommitBound func(*raft.Message) bool
 
 	held          []*envelope
 	deliveryTimes [laneCount][maxNodeCount][maxNodeCount]time.Duration
@@ -99,8 +99,8 @@ func (w *network) sendEnvelope(e *envelope) bool {
 	}
 	m.From, m.To, m.MayOvertake = e.from.id, e.to.id, e.lane == laneControl
 	c.checker.observeMessage(m)
-	if w.omitsFloor != nil && w.omitsFloor(m) {
-		m.Floor = raft.Floor{}
+	if w.omitsCommitBound != nil && w.omitsCommitBound(m) {
+		m.CommitBound = raft.CommitBound{}
 		e.frame = m.AppendEncoded(nil)
 	}
 	e.from.contactTimes[m.From-1] = c.now
@@ -222,14 +222,14 @@ var messageTypeNames = map[raft.MessageType]string{
 	raft.MessageAppend: "append", raft.MessageAppendResponse: "append-response", raft.MessagePreVote: "pre-vote",
 	raft.MessagePreVoteResponse: "pre-vote-response", raft.MessageVote: "vote", raft.MessageVoteResponse: "vote-response",
 	raft.MessageSnapshot: "snapshot", raft.MessageTimeoutNow: "timeout-now", raft.MessageResign: "resign",
-	raft.MessageFloor: "floor", raft.MessageTermQuery: "term-query", raft.MessageTermAnswer: "term-answer",
+	raft.MessageCommitBound: "commit-bound", raft.MessageTermQuery: "term-query", raft.MessageTermAnswer: "term-answer",
 	raft.MessageProbe: "probe", raft.MessageHeartbeat: "heartbeat",
 }
 
 func formatMessage(m *raft.Message) string {
 	return fmt.Sprintf("n%d>n%d %s term=%d incarnation=%x target=%x verified=%t rejected=%t position=%d/%d entries=%d commit=%d "+
-		"match=%d epoch=%d round=%d read=%d@%d admission=%d proposals=%d accepted=%d offer=%d@%d floor=%d",
+		"match=%d epoch=%d round=%d read=%d@%d verification=%d proposals=%d accepted=%d offer=%d@%d bound=%d",
 		m.From, m.To, messageTypeNames[m.Type], m.Term, m.Incarnation[:2], m.Target[:2], m.IsVerified, m.IsRejected, m.Index, m.LogTerm,
-		len(m.Entries), m.Commit, m.MatchIndex, m.Epoch, m.Round, m.ReadSequence, m.ReadIndex, m.AdmissionIndex, len(m.Proposals), m.AcceptedSequence,
-		m.OfferedSequence, m.OfferedIndex, m.Floor.Index)
+		len(m.Entries), m.Commit, m.MatchIndex, m.Epoch, m.Round, m.ReadSequence, m.ReadIndex, m.VerificationIndex, len(m.Proposals), m.AcceptedSequence,
+		m.OfferedSequence, m.OfferedIndex, m.CommitBound.Index)
 }

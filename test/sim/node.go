@@ -184,7 +184,7 @@ func (n *node) startProcess() {
 	c.checker.observeAppliedState(n)
 	c.network.reportConnections(n)
 	if n.reachesCurrentMember = n.reachesCurrentMember && n.hasLostData; n.reachesCurrentMember {
-		opened.ReceiveFrame(c.checker.floorMessage.From, c.checker.floorMessage.AppendEncoded(nil))
+		opened.ReceiveFrame(c.checker.commitBoundMessage.From, c.checker.commitBoundMessage.AppendEncoded(nil))
 	}
 	n.scheduleTimer()
 	n.scheduleSignaledStages()

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // operation is one client request to one replica process.

@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/state/fsm"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // timeSliceKeyCount is the cost after which a read lets the stages run.

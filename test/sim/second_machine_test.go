@@ -65,7 +65,7 @@ func TestStaleWitnessConfirmsNoRead(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 		reader := drawElement(s.random, deposed, follower)
 		s.setFilter(actionDrop, func(m *raft.Message) bool {
-			return m.To == moved.id && (m.From != reader.id || m.Type == raft.MessageFloor)
+			return m.To == moved.id && (m.From != reader.id || m.Type == raft.MessageCommitBound)
 		})
 		moved.moveToOtherMachine(moved.swapDisk)
 		moved.startProcess()

@@ -19,7 +19,7 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 

@@ -15,7 +15,7 @@ func TestDeliveryFollowsConnectionToAnotherPoller(t *testing.T) {
 			for _, p := range w.pipes {
 				p.moveConnection()
 			}
-			// A stream that was busy at first moves in a later turn.
+			// A stream that was busy at first moves in a later quantum.
 			for range 4 {
 				w.settleWork()
 				w.putKeys(1, "a")

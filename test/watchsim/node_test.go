@@ -11,7 +11,7 @@ import (
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const tokenKey = "token"
@@ -102,7 +102,7 @@ func (*replica) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.Flush
 }
 func (r *replica) OpenReader() watch.Reader { return r.hub.OpenStoreReader(r.store) }
 
-// GetPermissionVersion also lets apply run in the middle of a shard's turn, as it does on another thread.
+// GetPermissionVersion also lets apply run in the middle of a shard's quantum, as it does on another thread.
 func (r *replica) GetPermissionVersion() uint64 {
 	if r.world.random.IntN(8) == 0 {
 		defer r.applyEntries(3)

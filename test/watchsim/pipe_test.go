@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 var errBroken = status.Error(codes.Unavailable, "the connection broke")

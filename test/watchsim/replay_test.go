@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // feedRecorder is the client of a feed. It keeps the concatenated messages.

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// maxSettleSteps turns a livelock into a failure.
+// maxSettleSteps converts a livelock into a failure.
 const maxSettleSteps = 3_000_000
 
 var traceSeed = maphash.MakeSeed()

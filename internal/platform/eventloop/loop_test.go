@@ -23,13 +23,13 @@ func TestLoopKeepsItsCoreAcrossThreads(t *testing.T) {
 			loop := threads.BindPoller(index % threads.pollerCount)
 			var expected, actual unix.CPUSet
 			expected.Set(threads.cores[index%threads.pollerCount])
-			for turn := range quantumCount {
-				if turn%50 == 0 {
+			for quantum := range quantumCount {
+				if quantum%50 == 0 {
 					go runtime.GC()
 				}
-				loop.YieldIfDue(time.Duration(turn) * yieldInterval)
+				loop.YieldIfDue(time.Duration(quantum) * yieldInterval)
 				if err := unix.SchedGetaffinity(0, &actual); err != nil || actual != expected {
-					t.Errorf("loop %d, turn %d: affinity is %x (error %v), expected %x", index, turn, actual[0], err, expected[0])
+					t.Errorf("loop %d, quantum %d: affinity is %x (error %v), expected %x", index, quantum, actual[0], err, expected[0])
 					return
 				}
 			}

@@ -47,7 +47,7 @@ func (p *packingPolicy) recordUsage(now, cpuTime time.Duration) {
 	p.isPacked = p.averageUsage < minSpreadUsage && usage <= minSpreadUsage
 }
 
-// recordUsage counts the CPU time of one loop's turn, and moves the loops if the policy or spareCore has changed.
+// recordUsage counts the CPU time of one loop's quantum, and moves the loops if the policy or spareCore has changed.
 func (t *Threads) recordUsage(now, cpuTime time.Duration) {
 	t.unrecordedCPUTime.Add(int64(cpuTime))
 	// A loop that waited for the mutex would be handed back through another thread.

@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"quorate/internal/service/watch"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // blockOverheadBytes is charged per block, and per gap, in addition to its content.

@@ -17,7 +17,7 @@ import (
 
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // DefaultHistoryBytes is the default of Options.HistoryBytes.

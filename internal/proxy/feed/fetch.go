@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // maxBulkFetchCount bounds the full pages that precede the fetch of another watcher.

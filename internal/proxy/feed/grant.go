@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // largeRequestBytes is the size above which subscribe requests are sent one at a time, so that they delay no other.

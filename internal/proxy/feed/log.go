@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -2,7 +2,7 @@ package feed
 
 import (
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RunFlush continues resubscribeGrants.
@@ -16,7 +16,7 @@ func (n *connection) RunFlush(flushQueue *rpc.FlushQueue) {
 }
 
 // resubscribeGrants has a new connection authorize every grant again, with its caller's current token, and then
-// asks for the revisions that the log lacks. It works in turns, because every poller needs the mutex.
+// asks for the revisions that the log lacks. It works in quanta, because every poller needs the mutex.
 func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 	n := c.connection
 	grantCount := min(len(n.unsentGrants), c.options.Watch.Limits.QuantumCost)

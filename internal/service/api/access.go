@@ -10,7 +10,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // errAuthStateBehind means that this replica's auth state does not accept the caller, but may be out of date.

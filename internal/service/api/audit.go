@@ -20,7 +20,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/quota"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

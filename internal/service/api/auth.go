@@ -14,7 +14,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // reservedAuthBytes of users and roles may exceed the quota, so that an operator can restrict the client that has filled it.

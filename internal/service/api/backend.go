@@ -24,7 +24,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Defaults of Options.

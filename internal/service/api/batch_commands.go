@@ -13,7 +13,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 var commandKinds = [...]fsm.Kind{

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // parkTimeout is the time that a proxy has to fetch the large response of a write.

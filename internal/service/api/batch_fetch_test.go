@@ -6,7 +6,7 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func TestUnfetchedResponsesDisplaceNoOtherClient(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // The responses to one message may have maxListResponseBytes in all, and none while earlier ones are unsent. Beyond that,

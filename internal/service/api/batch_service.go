@@ -12,7 +12,7 @@ import (
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // proxyService serves the methods that proxies call.

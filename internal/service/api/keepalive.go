@@ -8,7 +8,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // keepAliveStream proposes each renewal of a LeaseKeepAlive call.

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RegisterKV adds etcd's KV service, and the methods that proxies call, to router.

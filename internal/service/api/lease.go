@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RegisterLease adds etcd's Lease service to router.

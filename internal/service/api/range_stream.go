@@ -12,7 +12,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // inlineBudget is the work that a read may do on a poller, about 100 µs.

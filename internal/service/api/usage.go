@@ -16,7 +16,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // watchAvailabilityInterval is the period at which an unavailable replica ends its watch streams.

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // commandWaiter is work that waits for the outcome of a command.

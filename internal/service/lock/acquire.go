@@ -14,7 +14,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RegisterBreak adds wire.BreakLockMethod to router. getUserName names the caller in the log.

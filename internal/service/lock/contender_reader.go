@@ -13,7 +13,7 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // reservationStepBytes exempts an ordinary call, which is smaller than its goroutine, from the budget's mutex.

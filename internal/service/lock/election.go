@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"quorate/internal/service/lock/layout"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Campaign blocks until the lease leads the election. The leader key's Rev is the fencing token.

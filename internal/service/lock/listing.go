@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/lock/layout"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // State describes one held lock.

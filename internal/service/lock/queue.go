@@ -16,7 +16,7 @@ import (
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/grpcbridge"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // nameCopyCount counts the name in a call and its queue, and in both ends of the watched range.

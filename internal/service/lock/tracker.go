@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"quorate/internal/service/lock/layout"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // tracker follows one name's queue for all of this replica's waiters on that name,

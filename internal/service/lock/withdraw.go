@@ -16,7 +16,7 @@ import (
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

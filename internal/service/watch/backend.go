@@ -16,7 +16,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Backend connects a Hub to a replica or to a proxy's feed. Its methods are safe for concurrent use.

@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // discardingStream accepts everything and keeps nothing.

@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/kv"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // catchUpState is the part of a shard that serves lagging watchers and the fetches of feeds.
 type catchUpState struct {
-	// readyBacklogs take turns, one page each. They may include empty ones, whose stream may have left the shard.
+	// readyBacklogs are served round-robin, one page each. They may include empty ones, whose stream may have left the shard.
 	readyBacklogs queue[*backlog]
 	// retriedReads are repeated at retryTime.
 	retriedReads []*pageRead

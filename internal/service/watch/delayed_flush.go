@@ -9,7 +9,7 @@ import (
 const (
 	// maxDelayedBytes excludes responses whose cost is mostly bytes, not the system call.
 	maxDelayedBytes = 1 << 10
-	// sendsPerDelayedQueue and delayedSendCost bound the socket writes of one turn.
+	// sendsPerDelayedQueue and delayedSendCost bound the socket writes of one quantum.
 	sendsPerDelayedQueue = 32
 	delayedSendCost      = 4
 	flushDelayPerWatcher = 2 * time.Microsecond
@@ -30,8 +30,8 @@ type delayedQueue struct {
 	sendCount int
 }
 
-// selectLiveBatch returns the batch for one response of d. A fan-out of several turns is flushed after
-// about the last of them, because each turn would otherwise write most of the group's connections.
+// selectLiveBatch returns the batch for one response of d. A fan-out of several quanta is flushed after
+// about the last of them, because each quantum would otherwise write most of the group's connections.
 func (s *shard) selectLiveBatch(d *delivery) *rpc.FlushQueue {
 	delay := s.flushDelay
 	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.QuantumCost {

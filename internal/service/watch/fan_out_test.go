@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // fakeConnection counts the socket writes for the messages of its streams.
@@ -83,7 +83,7 @@ func TestClosedStreamLosesItsWatchesInSeveralQuanta(t *testing.T) {
 	firstQuantum := h.tasks[0]
 	h.tasks = nil
 	if firstQuantum.RunFlush(&rpc.FlushQueue{}); h.hub.GetStatistics().WatcherCount < watchCount/2 {
-		t.Errorf("one turn left %d of %d watchers, expected most", h.hub.GetStatistics().WatcherCount, watchCount)
+		t.Errorf("one quantum left %d of %d watchers, expected most", h.hub.GetStatistics().WatcherCount, watchCount)
 	}
 	if h.runUntilIdle(); h.hub.GetStatistics().WatcherCount != 0 {
 		t.Errorf("%d watchers remain, expected none", h.hub.GetStatistics().WatcherCount)

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 var errTooManyFetches = status.Errorf(codes.ResourceExhausted, "quorate: the limit of %d unanswered fetches per feed is exceeded", wire.MaxFeedFetchCount)

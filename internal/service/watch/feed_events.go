@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const eventSpanBytes = 8

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (
@@ -111,7 +111,7 @@ func (s *shard) flushFeeds() {
 	}
 }
 
-// continueReplay keeps the length of a round independent of the number of replays, whose scans can each take a turn.
+// continueReplay keeps the length of a round independent of the number of replays, whose scans can each take a quantum.
 func (f *feed) continueReplay() {
 	if owner := f.stream.shard; owner.hasReplayedInRound && owner.roundFeedCount > 0 {
 		f.scheduleFlush()

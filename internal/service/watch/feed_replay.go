@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // replayedRevisionsPerRange are scanned in about the time that the fetch of one range takes, so a replay never costs more than a gap.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func TestReplaysDelayNoLiveWatcher(t *testing.T) {
@@ -39,7 +39,7 @@ func TestReplaysDelayNoLiveWatcher(t *testing.T) {
 			flushQueue.Flush()
 		}
 		if quantumCount > maxQuantumCount {
-			t.Fatalf("the event took %d turns, expected at most %d", quantumCount, maxQuantumCount)
+			t.Fatalf("the event took %d quanta, expected at most %d", quantumCount, maxQuantumCount)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func TestGapNamesNoKeyOutsideSubscription(t *testing.T) {

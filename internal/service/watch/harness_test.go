@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 type createMessage = pb.WatchCreateRequest
@@ -85,7 +85,7 @@ func (h *harness) CheckAccess(selector *Selector) error {
 	return nil
 }
 
-// advanceTime fires the timers that are due after elapsed, and runs turns until none is posted.
+// advanceTime fires the timers that are due after elapsed, and runs quanta until none is posted.
 func (h *harness) advanceTime(elapsed time.Duration) {
 	h.now += elapsed
 	h.timers = slices.DeleteFunc(h.timers, func(timer fakeTimer) bool {

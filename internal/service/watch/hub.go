@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // LowLatencyMetadataKey with the value "true" exempts a stream from the pacing of rounds.

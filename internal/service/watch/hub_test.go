@@ -265,7 +265,7 @@ func TestResyncRevisionIsNotBelowReportedProgress(t *testing.T) {
 	}
 }
 
-func TestClosedStreamsShareTheCostOfOneTurn(t *testing.T) {
+func TestClosedStreamsShareTheCostOfOneQuantum(t *testing.T) {
 	const streamCount, watchesPerStream, maxRemovedCount = 100, 600, 4000
 	h := newHarness(t, Options{})
 	var streams []*fakeStream
@@ -283,7 +283,7 @@ func TestClosedStreamsShareTheCostOfOneTurn(t *testing.T) {
 	for previousCount := streamCount * watchesPerStream; previousCount > 0; h.tasks, previousCount = h.tasks[1:], h.hub.limiter.totalCount {
 		h.tasks[0].RunFlush(&rpc.FlushQueue{})
 		if removedCount := previousCount - h.hub.limiter.totalCount; removedCount > maxRemovedCount {
-			t.Fatalf("one turn removed %d watches, expected at most %d", removedCount, maxRemovedCount)
+			t.Fatalf("one quantum removed %d watches, expected at most %d", removedCount, maxRemovedCount)
 		}
 	}
 }

@@ -19,7 +19,7 @@ type Limits struct {
 	OverrunBytes int
 	// QuantumCost bounds each kind of work between two polls of an unloaded poller. Its unit is one small send, about 0.5 µs.
 	QuantumCost int
-	// MatchCount bounds the groups of Watch streams that one event matches. More are moved to catch-up, where streams take turns.
+	// MatchCount bounds the groups of Watch streams that one event matches. More are moved to catch-up, where streams are served round-robin.
 	MatchCount int
 	// FeedOverlapCount bounds the intervals of one feed that an event matches in the shard's index; see feedIndex.
 	FeedOverlapCount int

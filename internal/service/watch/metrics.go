@@ -35,7 +35,7 @@ type LaggingWatcher struct {
 	IsStalled     bool
 }
 
-// shardStatistics is written by the shard's turns and read by any goroutine.
+// shardStatistics is written by the shard's quanta and read by any goroutine.
 type shardStatistics struct {
 	streamCount, watcherCount, heldBytes                               atomic.Int64
 	matchCount, eventCount, responseCount, compactedCount, resyncCount atomic.Uint64

@@ -10,7 +10,7 @@ import (
 
 const (
 	moveRetryInterval = 10 * time.Millisecond
-	// A stream with more watchers than maxMoveQuantumCount turns can index stays, because its move would stall both pollers.
+	// A stream with more watchers than maxMoveQuantumCount quanta can index stays, because its move would stall both pollers.
 	maxMoveQuantumCount = 8
 )
 
@@ -35,7 +35,7 @@ func (s *stream) HandleMove(flushQueue *rpc.FlushQueue) {
 	})
 }
 
-// moveStreams needs no timer, because a shard without turns has no work to pass on.
+// moveStreams needs no timer, because a shard without quanta has no work to pass on.
 func (s *shard) moveStreams() {
 	if len(s.movingStreams) == 0 || s.now < s.nextMoveTime || !s.isRoundComplete() {
 		return

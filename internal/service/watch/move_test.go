@@ -16,7 +16,7 @@ import (
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // revisionChecker is a client's Watch stream that expects every revision.

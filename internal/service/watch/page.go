@@ -2,7 +2,7 @@ package watch
 
 import (
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // smallPageDivisor divides Limits.PageBytes for a query without IsBulk.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // progressState is the part of a shard that resumes requests and reports progress.
@@ -12,7 +12,7 @@ type progressState struct {
 	// waitingStreams have a request that waits for the shard to leave waitPosition.
 	waitingStreams []*stream
 	waitPosition   int64
-	// deferredStreams have a request for which an earlier turn had no cost left.
+	// deferredStreams have a request for which an earlier quantum had no cost left.
 	deferredStreams queue[*stream]
 
 	noticeWatcherCount int

@@ -8,11 +8,11 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // liveState is the part of a shard that serves live watchers. A round is one scan of
-// new events followed by all sends that result from it, and may take several turns.
+// new events followed by all sends that result from it, and may take several quanta.
 type liveState struct {
 	// position is the next revision to scan.
 	position int64

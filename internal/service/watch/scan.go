@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // scanState is valid during Reader.ScanEvents.
@@ -98,7 +98,7 @@ func (s *shard) VisitEvent(event *kv.Event, encoding []byte) bool {
 	return true
 }
 
-// hasExceededQuanta reports whether one revision, which a scan cannot divide, has cost quantumCount turns.
+// hasExceededQuanta reports whether one revision, which a scan cannot divide, has cost quantumCount quanta.
 func (s *shard) hasExceededQuanta(quantumCount int) bool {
 	return s.remainingEventCount < -quantumCount*s.limits.QuantumCost*eventsPerCostUnit
 }

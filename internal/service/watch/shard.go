@@ -13,14 +13,14 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (
 	// reservationStepBytes is the granularity with which a shard charges the budget.
 	reservationStepBytes = 256 << 10
 	timePerCostUnit      = time.Microsecond
-	// The tasks of a turn may use 1/taskCostDivisor of Limits.QuantumCost. Further requests join progressState.deferredStreams.
+	// The tasks of a quantum may use 1/taskCostDivisor of Limits.QuantumCost. Further requests join progressState.deferredStreams.
 	taskCostDivisor = 4
 )
 
@@ -29,24 +29,24 @@ var ErrPermissionsChanged = status.Error(codes.Unavailable, "quorate: permission
 
 const replacedReason = "quorate: resync required: the cluster was replaced"
 
-// shard serves the streams of one Executor. It works in turns of bounded cost, one at a time.
+// shard serves the streams of one Executor. It works in quanta of bounded cost, one at a time.
 type shard struct {
 	hub      *Hub
 	limits   *Limits
 	executor Executor
 	isPaced  bool
 
-	// isListening asks Hub.NotifyChange for a turn.
+	// isListening asks Hub.NotifyChange for a quantum.
 	isListening atomic.Bool
 	inboxMutex  sync.Mutex
 	// inbox is bounded by the flow control of the streams.
 	inbox []func()
-	// isScheduled is set from the posting of a turn until a turn ends without remaining work.
+	// isScheduled is set from the posting of a quantum until a quantum ends without remaining work.
 	isScheduled bool
 	_           cacheline.Padding
 	statistics  shardStatistics
 
-	// The remaining fields belong to the running turn.
+	// The remaining fields belong to the running quantum.
 
 	flushQueue *rpc.FlushQueue
 	now        time.Duration
@@ -54,7 +54,7 @@ type shard struct {
 	spareInbox []func()
 	// remainingCost is the part of quantumCost that the current kind of work has not used.
 	quantumCost, remainingCost int
-	// yieldTime is when the previous turn ended, if it left work. Otherwise it is 0.
+	// yieldTime is when the previous quantum ended, if it left work. Otherwise it is 0.
 	yieldTime        time.Duration
 	previousWaitCost int
 	// timerTimes lists the running timers, the earliest last.
@@ -82,7 +82,7 @@ type shard struct {
 	reservedBytes int
 }
 
-// postTask schedules a turn that runs task, if it is not nil, after the tasks posted earlier. batch may be nil.
+// postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. batch may be nil.
 func (s *shard) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	s.inboxMutex.Lock()
 	wasScheduled := s.isScheduled
@@ -93,7 +93,7 @@ func (s *shard) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	}
 }
 
-// RunFlush runs one turn.
+// RunFlush runs one quantum.
 func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.inboxMutex.Lock()
 	tasks := s.inbox
@@ -126,12 +126,12 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.isScheduled = hasMoreWork
 	s.inboxMutex.Unlock()
 	if hasMoreWork {
-		// Without a batch, the poller reads its sockets before the next turn.
+		// Without a batch, the poller reads its sockets before the next quantum.
 		s.executor.PostTask(nil, s)
 	}
 }
 
-// planQuantum lets a shard that is behind work for about as long as the poller's other work takes between its turns.
+// planQuantum lets a shard that is behind work for about as long as the poller's other work takes between its quanta.
 // With a fixed cost, the share of the watches would shrink as the poller's load grows. A single long wait may be a stall.
 func (s *shard) planQuantum() {
 	const maxCostFactor = 32
@@ -143,7 +143,7 @@ func (s *shard) planQuantum() {
 	s.previousWaitCost, s.yieldTime = waitCost, 0
 }
 
-// serveQueue calls serve for the elements of pending, for the turn's cost or half of its time. The time
+// serveQueue calls serve for the elements of pending, for the quantum's cost or half of its time. The time
 // of requests and pages varies severalfold with cache misses, and the poller's other requests wait meanwhile.
 func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Element)) {
 	if len(*pending) == 0 {
@@ -197,7 +197,7 @@ type shardTimer shard
 
 func (t *shardTimer) RunFlush(flushQueue *rpc.FlushQueue) { (*shard)(t).postTask(flushQueue, nil) }
 
-// startTimer ensures a turn by wakeTime, unless that is 0.
+// startTimer ensures a quantum by wakeTime, unless that is 0.
 func (s *shard) startTimer(wakeTime time.Duration) {
 	s.timerTimes = slices.DeleteFunc(s.timerTimes, func(fireTime time.Duration) bool { return fireTime <= s.now })
 	if wakeTime != 0 && (len(s.timerTimes) == 0 || wakeTime < s.timerTimes[len(s.timerTimes)-1]) {

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

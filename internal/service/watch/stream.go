@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (
@@ -31,12 +31,12 @@ const (
 // errRequestQueueFull has the only code after which clients resume their watches.
 var errRequestQueueFull = status.Errorf(codes.Unavailable, "quorate: the limit of %d bytes of unanswered watch requests is reached", maxShardRequestBytes)
 
-// stream is a Watch call or a feed. Except for its rpc.Receiver methods, it belongs to its shard's turns.
+// stream is a Watch call or a feed. Except for its rpc.Receiver methods, it belongs to its shard's quanta.
 type stream struct {
 	transport rpc.ServerStream
 	// backlog is nil unless the stream reads pages.
 	backlog *backlog
-	// shard changes under postMutex, while postedCount, the number of tasks that wait for a turn, is 0.
+	// shard changes under postMutex, while postedCount, the number of tasks that wait for a quantum, is 0.
 	shard       *shard
 	postMutex   sync.Mutex
 	postedCount atomic.Int32
@@ -109,7 +109,7 @@ func (s *stream) leaveShard() {
 	}
 }
 
-// postTask runs task in a turn, unless the stream has ended by then.
+// postTask runs task in a quantum, unless the stream has ended by then.
 func (s *stream) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	s.postMutex.Lock()
 	defer s.postMutex.Unlock()
@@ -225,10 +225,10 @@ type closedStream struct {
 	subscriptionIDs []int64
 }
 
-// removeWatches removes a few watches of closed. It queues the rest, so that all closed streams share the cost of one turn.
+// removeWatches removes a few watches of closed. It queues the rest, so that all closed streams share the cost of one quantum.
 func (s *shard) removeWatches(closed closedStream) {
-	const stepsPerTurn = 32
-	for remainingCount := 1 + s.limits.QuantumCost/stepsPerTurn; len(closed.subscriptionIDs)+len(closed.watchers) > 0; remainingCount-- {
+	const stepsPerQuantum = 32
+	for remainingCount := 1 + s.limits.QuantumCost/stepsPerQuantum; len(closed.subscriptionIDs)+len(closed.watchers) > 0; remainingCount-- {
 		switch s.remainingCost--; {
 		case remainingCount == 0:
 			s.closedStreams.pushBack(closed)
@@ -306,7 +306,7 @@ func (s *stream) omitsFirstPrevious(r *request) bool {
 	return r.selector.HasPrevious && r.startRevision != 0 && r.startRevision == r.approval.CompactRevision && !s.isVersion1Proxy
 }
 
-// prepareRequests is subject to the turn's cost, so that a poller reads a burst of requests quickly and then serves its other sockets.
+// prepareRequests is subject to the quantum's cost, so that a poller reads a burst of requests quickly and then serves its other sockets.
 func (s *stream) prepareRequests() {
 	for ; s.startedCount < len(s.requests); s.startedCount++ {
 		if s.shard.remainingCost <= 0 {

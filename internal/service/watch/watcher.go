@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // watchersPerAllocation reduces the objects that the garbage collector marks: a worker's watchers are one.

@@ -2,7 +2,7 @@ package fsm
 
 import (
 	"quorate/internal/state/lease"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func (e *executor) isPutPermitted(request *wire.PutRequest) bool {

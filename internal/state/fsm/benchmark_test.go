@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Kind is the first byte of a command. It also versions the command: a changed

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // evaluateCompare reports whether compare holds for every key of its range. An

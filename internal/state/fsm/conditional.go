@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // condition turns a put or delete of one key into a transaction that first compares a number of that key. Most

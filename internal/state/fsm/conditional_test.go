@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // generateConditionalTxn returns a conditional write of one key, or a transaction that differs from one in a few fields.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // appendDescription appends what any replica needs to build the same response from its history:

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/auth"
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func applyInNextEntry(m *Machine, prefix []byte, kind Kind, request []byte) (result Result) {

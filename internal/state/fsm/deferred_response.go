@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // A write reads at most this much for its response on the apply goroutine, about 5 µs.

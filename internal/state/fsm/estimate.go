@@ -5,7 +5,7 @@ import (
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Scratch space above these sizes is released after the request.

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/platform/memory"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/session"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // testMachine applies commands on behalf of caller and fails the test on unexpected errors.

@@ -11,7 +11,7 @@ import (
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const largeKeyCount = 6144

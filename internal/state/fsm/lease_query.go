@@ -12,7 +12,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // leaseReading is the result of a lease query before it is encoded. The second pass of a streamed response reuses it.

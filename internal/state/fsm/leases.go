@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/lease"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // leaseBytes is the memory of a lease: its slot, index entry and queue entry, and its part of a snapshot.

@@ -20,7 +20,7 @@ import (
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
 	"quorate/internal/state/session"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // The time to replay a command, each unit of its Cost, and its bytes (journal/restart.md).

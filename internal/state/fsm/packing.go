@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // From cluster version 3, an entry may hold each command as its difference from the previous one.

@@ -2,7 +2,7 @@ package fsm
 
 import (
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // PrefetchState starts to load the session, caller, first key and lease of each decoded command, so that their cache misses overlap.

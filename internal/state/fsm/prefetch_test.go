@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func TestPrefetchChangesNoResult(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Query evaluates reads concurrently with apply. One goroutine at a time may use a Query,

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/state/auth"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // A count of a quota's use reads countStepKeyCount keys per countStepInterval of log time, which is about a tenth

@@ -11,7 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // rangeScan is the state of the range that an executor evaluates.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/state/mvcc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RangeCursor produces the chunks of a RangeStream. All chunks read one revision. It holds no view between

@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Evaluation builds one response with a Read method of query. It may be called again, with the same request.

@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // countingScheduler fails after maxSliceCount time slices, unless that is 0.

@@ -8,7 +8,7 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/session"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // These errors describe one copy of a numbered write. Another copy may have been executed.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const tokenExtensionBytes = 16

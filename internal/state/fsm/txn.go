@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func (m *Machine) applyTxn(c *command) error {

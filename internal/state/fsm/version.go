@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Version is a cluster version. It selects how entries apply, the state hash, the disk formats

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func (m *Machine) applyPut(c *command) error {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Cost is work in units of one visited key, about 150 ns. The cost of a write depends on logical state alone.

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func newVersion2Machine(t testing.TB) *testMachine {

@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // group holds the sessions of one Name. Before cluster version 3 it has one session and no fence.

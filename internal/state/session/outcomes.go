@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/state/slotindex"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // These constants are part of the log format.

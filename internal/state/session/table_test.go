@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func buildName(index int) (name Name) {

@@ -6,7 +6,7 @@ import (
 
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // channelStream is one ExchangeMethod call of a Channel.

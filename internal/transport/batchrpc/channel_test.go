@@ -8,7 +8,7 @@ import (
 	"quorate/internal/testutil"
 	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // fakeUpstream records the requests of one stream. The Channel's mutex guards them.

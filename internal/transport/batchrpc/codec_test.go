@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/testutil"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 func encodeRequests(encoder *requestEncoder, requests ...Request) []byte {

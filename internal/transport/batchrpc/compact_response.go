@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // From Version2 on, a FormMessage or FormKeyValue is

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // A stream's dictionary holds recent response bodies at the receiver, so that the sender can name one instead of

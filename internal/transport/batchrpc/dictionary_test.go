@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // responsePipe passes responses from an encoder to a decoder, and requires that they arrive unchanged.

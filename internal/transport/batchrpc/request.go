@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // The methods are the same in every Version.

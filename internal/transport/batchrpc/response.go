@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // Form is the type of a response.

@@ -3,7 +3,7 @@ package batchrpc
 import (
 	"sync/atomic"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // RetainedOutcome keeps a Session from acknowledging a settled write, so that the replicas can answer a further copy of it.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // ReplicaTier is the Status.Tier of a replica.

@@ -37,8 +37,8 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 		isCurrent = false
 	}
 	member, isMember := findMemberAt(membership, t.options.PeerAddress)
-	floor := o.findFloor()
-	reachesFloor := func(remote hello) bool { return !floor.IsAbove(remote.Log.LastIndex, remote.Log.LastTerm) }
+	commitBound := o.findCommitBound()
+	reachesCommitBound := func(remote hello) bool { return !commitBound.IsAbove(remote.Log.LastIndex, remote.Log.LastTerm) }
 	switch {
 	// A matching name is not enough: the member may still run at its old address, behind
 	// a partition, and two processes must never act as one member.
@@ -47,28 +47,28 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 			source.ClusterID, t.options.PeerAddress)
 	case slices.ContainsFunc(members, func(remote hello) bool { return remote.MemberID == member.ID }):
 		return raft.Identity{}, fmt.Errorf("another replica already runs as member %x", member.ID)
-	case !isCurrent && len(loaded) == len(members) && !slices.ContainsFunc(members, reachesFloor):
+	case !isCurrent && len(loaded) == len(members) && !slices.ContainsFunc(members, reachesCommitBound):
 		return raft.Identity{}, fmt.Errorf("no member that answers has the committed entries of cluster %x; waiting for one that has them. If none has, %s",
 			source.ClusterID, raft.LostEntriesAdvice)
 	case !isCurrent:
 		return raft.Identity{}, fmt.Errorf("no peer has a quorum that confirms the membership; waiting for %s",
 			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
 	}
-	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, Floor: floor}, nil
+	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
 }
 
-// findFloor returns a lower bound of what the peers know to be committed.
-func (o *observations) findFloor() (floor raft.Floor) {
+// findCommitBound returns a lower bound of what the peers know to be committed.
+func (o *observations) findCommitBound() (commitBound raft.CommitBound) {
 	for _, remote := range o.listMembers() {
-		floor = floor.MergeWith(remote.Floor).MergeWith(remote.Log.Floor).MergeWith(raft.Floor{CommitIndex: remote.AppliedIndex})
+		commitBound = commitBound.MergeWith(remote.CommitBound).MergeWith(remote.Log.CommitBound).MergeWith(raft.CommitBound{CommitIndex: remote.AppliedIndex})
 	}
-	return floor
+	return commitBound
 }
 
 // findUnanimousCandidate returns a peer that every voter would vote for, if one of them is the empty replica at ownAddress.
 // A voter was added by an earlier change than the one that promoted it, so its addition has committed.
 func (o *observations) findUnanimousCandidate(ownAddress string) (hello, bool) {
-	members, floor := o.listMembers(), o.findFloor()
+	members, commitBound := o.listMembers(), o.findCommitBound()
 	for _, candidate := range members {
 		membership := candidate.Log.Membership
 		own, isMember := findMemberAt(membership, ownAddress)
@@ -76,7 +76,7 @@ func (o *observations) findUnanimousCandidate(ownAddress string) (hello, bool) {
 			return membership.IsVoter(remote.MemberID) && candidate.Log.IsBehind(remote.Log)
 		}
 		if isMember && !own.IsLearner && !candidate.IsLoading && !slices.ContainsFunc(members, isRefusing) &&
-			!floor.IsAbove(candidate.Log.LastIndex, candidate.Log.LastTerm) && len(o.listSilentVoters(membership, ownAddress)) == 0 {
+			!commitBound.IsAbove(candidate.Log.LastIndex, candidate.Log.LastTerm) && len(o.listSilentVoters(membership, ownAddress)) == 0 {
 			return candidate, true
 		}
 	}

@@ -174,10 +174,10 @@ func (t *Transport) checkResponse(local, remote hello) error {
 }
 
 // checkRemovalNotice reports the removal only if remote has applied more than this replica, and everything up to
-// its floor. A peer that has revived an earlier membership would otherwise stop the current members.
+// its commit bound. A peer that has revived an earlier membership would otherwise stop the current members.
 func (t *Transport) checkRemovalNotice(remote hello) error {
 	local := t.buildHello()
-	if remote.AppliedIndex <= local.AppliedIndex || local.Log.Floor.IsAbove(remote.AppliedIndex, remote.Log.LastTerm) {
+	if remote.AppliedIndex <= local.AppliedIndex || local.Log.CommitBound.IsAbove(remote.AppliedIndex, remote.Log.LastTerm) {
 		return fmt.Errorf("%q does not know this member, but its membership at index %d is not newer than this replica's", remote.Name, remote.AppliedIndex)
 	}
 	t.handler.ReportRemoved()

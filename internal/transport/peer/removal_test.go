@@ -9,9 +9,9 @@ import (
 
 func TestRemovalIsBelievedOnlyOnNewerEvidence(t *testing.T) {
 	for name, makeEvidenceStale := range map[string]func(state *nodeState){
-		"the member has applied more":       func(state *nodeState) { state.appliedIndex = 50 },
-		"the floor has a higher index":      func(state *nodeState) { state.log.Floor = raft.Floor{Index: 50, Term: 1} },
-		"the floor belongs to a later term": func(state *nodeState) { state.log.Floor = raft.Floor{Index: 5, Term: 3} },
+		"the member has applied more":              func(state *nodeState) { state.appliedIndex = 50 },
+		"the commit bound has a higher index":      func(state *nodeState) { state.log.CommitBound = raft.CommitBound{Index: 50, Term: 1} },
+		"the commit bound belongs to a later term": func(state *nodeState) { state.log.CommitBound = raft.CommitBound{Index: 5, Term: 3} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -37,19 +37,19 @@ func TestRemovalIsBelievedOnlyOnNewerEvidence(t *testing.T) {
 	}
 }
 
-func TestEmptyReplicaIgnoresCandidateBelowFloor(t *testing.T) {
+func TestEmptyReplicaIgnoresCandidateBelowCommitBound(t *testing.T) {
 	nodes, membership := newNodes(t, 4)
 	removed, empty, current := nodes[0], nodes[1], nodes[2]
-	floor := raft.Floor{Index: 9, Term: 2}
+	commitBound := raft.CommitBound{Index: 9, Term: 2}
 	removed.state.log = raft.LogSummary{LastTerm: 1, LastIndex: 5}
 	removed.startMember(t, testClusterID, membership[:2])
-	current.state.appliedIndex, current.state.log = 9, raft.LogSummary{LastTerm: 2, LastIndex: 9, Floor: floor}
+	current.state.appliedIndex, current.state.log = 9, raft.LogSummary{LastTerm: 2, LastIndex: 9, CommitBound: commitBound}
 	current.startMember(t, testClusterID, membership[1:])
 	nodes[3].listener.Close()
 	empty.openEmpty(t, membership)
 	empty.requireWaitReason(t, "waiting for n4")
 	current.updateState(func(state *nodeState) { state.hasQuorum = true })
-	if identity, err := empty.discoverIdentity(t); err != nil || identity.Floor.Index != floor.Index {
-		t.Fatalf("identity is %+v, %v; expected the floor %+v", identity, err, floor)
+	if identity, err := empty.discoverIdentity(t); err != nil || identity.CommitBound.Index != commitBound.Index {
+		t.Fatalf("identity is %+v, %v; expected the commit bound %+v", identity, err, commitBound)
 	}
 }

@@ -9,23 +9,23 @@ import (
 // In a burst, many sockets become ready at once with large input, as when their clients resume all their watches.
 // Fair queuing would serve a small request after all of them, because none has used its share yet (journal/watch-catch-up.md).
 const (
-	minBurstSocketCount = 16
-	minBurstTurnBytes   = 2 << 10
-	maxSmallInputBytes  = 1 << 10
-	// maxBurstPollDuration bounds the turns between two polls during a burst.
+	minBurstSocketCount  = 16
+	minBurstQuantumBytes = 2 << 10
+	maxSmallInputBytes   = 1 << 10
+	// maxBurstPollDuration bounds the quanta between two polls during a burst.
 	maxBurstPollDuration = 300 * time.Microsecond
-	// One turn has 1/turnWeightDivisor of the weight in meanTurnBytes, and counts at most maxSampledTurnBytes.
-	turnWeightDivisor   = 8
-	maxSampledTurnBytes = 4 * minBurstTurnBytes
+	// One quantum has 1/quantumWeightDivisor of the weight in meanQuantumBytes, and counts at most maxSampledQuantumBytes.
+	quantumWeightDivisor   = 8
+	maxSampledQuantumBytes = 4 * minBurstQuantumBytes
 )
 
-func (s *scheduler) recordTurnBytes(byteCount int) {
-	s.meanTurnBytes += (min(byteCount, maxSampledTurnBytes) - s.meanTurnBytes) / turnWeightDivisor
+func (s *scheduler) recordQuantumBytes(byteCount int) {
+	s.meanQuantumBytes += (min(byteCount, maxSampledQuantumBytes) - s.meanQuantumBytes) / quantumWeightDivisor
 }
 
-// hasBurst becomes false once most turns are small, so the sockets that overtake a burst cannot starve it.
+// hasBurst becomes false once most quanta are small, so the sockets that overtake a burst cannot starve it.
 func (s *scheduler) hasBurst() bool {
-	return len(s.readySlots) >= minBurstSocketCount && s.meanTurnBytes >= minBurstTurnBytes
+	return len(s.readySlots) >= minBurstSocketCount && s.meanQuantumBytes >= minBurstQuantumBytes
 }
 
 // getUnreadBytes returns 0 after an error.

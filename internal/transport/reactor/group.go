@@ -67,7 +67,7 @@ func (g *Group) Close() {
 }
 
 // runInScheduler waits for the epoll descriptor in the Go runtime's network poller, after every
-// iteration. A waiting poller therefore holds no processor, and a saturated one takes turns
+// iteration. A waiting poller therefore holds no processor, and a saturated one alternates
 // with all other goroutines, including those that wait for their own sockets.
 func (g *Group) runInScheduler(p *Poller) {
 	descriptor, err := unix.FcntlInt(uintptr(p.epoll.Descriptor), unix.F_DUPFD_CLOEXEC, 0)

@@ -61,7 +61,7 @@ type Poller struct {
 	load       loadMeter
 
 	// The polling goroutine owns the remaining fields.
-	// now is iterationStartTime, or the end of a later long turn.
+	// now is iterationStartTime, or the end of a later long quantum.
 	now, iterationStartTime time.Duration
 	// isPaced means that the caller of handleEvents flushes lowPriorityQueue.
 	isPaced bool

@@ -13,9 +13,9 @@ import (
 // Epoll is edge-triggered, and the poller orders the ready sockets by start-time fair queuing (Goyal et al., 1996):
 // a socket that has used less than its share is served next, however many others have a backlog.
 const (
-	// maxReadBytes is the most that a socket reads in one turn.
+	// maxReadBytes is the most that a socket reads in one quantum.
 	maxReadBytes = 128 << 10
-	// quantumCostBytes is the amount of input that costs as much CPU as the system calls of a turn.
+	// quantumCostBytes is the amount of input that costs as much CPU as the system calls of a quantum.
 	quantumCostBytes = 512
 	// maxQuantaPerPoll and maxBytesPerPoll bound the work between two flushes.
 	maxQuantaPerPoll = 64
@@ -23,7 +23,7 @@ const (
 	// A socket with read priority may read priorityReadFactor times as much, so that its responses share the socket writes.
 	priorityReadFactor = 8
 	// Input that has waited for minPauseDuration, as in a paused process, can hold a request and its cancellation.
-	// One turn reads up to maxPausedReadBytes of it, so that the flush does not start such a request.
+	// One quantum reads up to maxPausedReadBytes of it, so that the flush does not start such a request.
 	minPauseDuration   = 100 * time.Millisecond
 	maxPausedReadBytes = 1 << 20
 	// The part of a backlog that exceeds the receive buffer waits in the client, for an unknown time.
@@ -38,24 +38,24 @@ const (
 )
 
 type scheduler struct {
-	// readySlots holds slot indexes by the virtual start time of their next turn.
+	// readySlots holds slot indexes by the virtual start time of their next quantum.
 	readySlots priorityQueue[int32]
-	// virtualTime, in bytes, is at least the start time of the latest turn.
-	virtualTime   int64
-	meanTurnBytes int
+	// virtualTime, in bytes, is at least the start time of the latest quantum.
+	virtualTime      int64
+	meanQuantumBytes int
 	// exemptBytes is the sum of FlushQueue.ExemptInput during the current read.
 	exemptBytes int
-	// allowsOvertaking is the result of hasBurst after the latest turn.
+	// allowsOvertaking is the result of hasBurst after the latest quantum.
 	allowsOvertaking bool
-	// inputDelay is how long the input that is being handled has waited, and 0 between turns.
+	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
 	inputDelay       time.Duration
 	openLoopDetector openLoopDetector
 }
 
 type readyState struct {
-	// drainTime is that of the last turn, or 0 if it left input unread.
+	// drainTime is that of the last quantum, or 0 if it left input unread.
 	drainTime time.Duration
-	// readyEvents is non-zero exactly while the slot is in readySlots or has its turn.
+	// readyEvents is non-zero exactly while the slot is in readySlots or has its quantum.
 	readyEvents uint32
 	// readyTime is when the socket last had no unread input, as far as the poller knows.
 	readyTime time.Duration
@@ -66,7 +66,7 @@ type readyState struct {
 	// Refusals shorten that time, but must continue until the backlog ends.
 	peakDelay         time.Duration
 	virtualFinishTime int64
-	// costBytes is the cost of the turns since the group last compared its pollers.
+	// costBytes is the cost of the quanta since the group last compared its pollers.
 	costBytes int64
 }
 
@@ -108,7 +108,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			if p.eventCount++; !socket.HasReadPriority {
-				p.recordTurnBytes(byteCount)
+				p.recordQuantumBytes(byteCount)
 			}
 			chargedBytes := max(byteCount-min(p.exemptBytes, maxExemptBytes), 0)
 			p.exemptBytes = 0
@@ -142,7 +142,7 @@ func (s *Socket) getPollCost(byteCount int) int {
 	return byteCount
 }
 
-// getQuantumCost gives a socket with read priority at least as many turns as the other ready sockets together, up to quantumCostBytes of them.
+// getQuantumCost gives a socket with read priority at least as many quanta as the other ready sockets together, up to quantumCostBytes of them.
 func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 	if s.HasReadPriority {
 		return int64(max(quantumCostBytes/(otherReadyCount+1), 1))

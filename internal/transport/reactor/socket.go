@@ -165,7 +165,7 @@ func (s *Socket) controlEpollLocked(operation int) error {
 	return s.poller.Load().epoll.Control(operation, s.descriptor, s.interest.Load()|unix.EPOLLET, s.slotIndex)
 }
 
-// handleEvents runs one turn, and returns the events that epoll will not report again.
+// handleEvents runs one quantum, and returns the events that epoll will not report again.
 func (s *Socket) handleEvents(p *Poller, flushQueue *FlushQueue, events uint32) (byteCount int, remainingEvents uint32) {
 	if events&unix.EPOLLOUT != 0 && s.handler.HandleWritable() {
 		byteCount, remainingEvents = maxReadBytes, unix.EPOLLOUT

@@ -24,7 +24,7 @@ const (
 	// takes from a flushing goroutine. The poller writes the remainder.
 	maxWriteBytes     = 256 << 10
 	maxWritesPerFlush = 2
-	// blockedStreamQuantumBytes is one stream's share of a round-robin turn.
+	// blockedStreamQuantumBytes is one stream's share of a round-robin quantum.
 	blockedStreamQuantumBytes = 64 << 10
 )
 

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
-	"quorate/internal/transport/wire"
+	"quorate/internal/wire"
 )
 
 // pageGrowthFactor is the growth of the limit after a page without a contender, from a server that ignores wire.KeySelectionField.

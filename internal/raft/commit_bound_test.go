@@ -3,7 +3,7 @@ package raft
 import "testing"
 
 // The follower holds three entries of the first term. A leader of the next term lacks them, and a later one has committed them.
-func TestAppendThatContradictsFloorIsIgnored(t *testing.T) {
+func TestAppendThatContradictsCommitBoundIsIgnored(t *testing.T) {
 	for skippedCount := range uint64(4) {
 		for entryCount := range uint64(5) {
 			c := newTestCluster(t, 5, false)
@@ -20,7 +20,7 @@ func TestAppendThatContradictsFloorIsIgnored(t *testing.T) {
 				return m
 			}
 			follower.HandleMessage(buildAppend(leader, term, 0, 3))
-			follower.HandleMessage(&Message{Type: MessageFloor, From: leader.config.ID, Floor: Floor{Index: commonIndex + 3, Term: term}})
+			follower.HandleMessage(&Message{Type: MessageCommitBound, From: leader.config.ID, CommitBound: CommitBound{Index: commonIndex + 3, Term: term}})
 			follower.HandleMessage(buildAppend(followers[1], term+1, skippedCount, entryCount))
 			if last := follower.log.getLastEntry(); last.Index != commonIndex+3 || last.Term != term || follower.follower.matchIndex > commonIndex {
 				t.Errorf("skippedCount %d, entryCount %d: log ends at index %d of term %d with matchIndex %d, expected index %d of term %d and at most %d",

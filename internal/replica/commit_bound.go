@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+
+	"quorate/internal/raft"
+	"quorate/internal/storage/vfs"
+)
+
+// commitBoundFileName holds a little-endian CRC-32 and a commitBoundRecord in JSON. It is apart from
+// the WAL, so that damage to the log does not lower it. The first release ignores the file.
+const commitBoundFileName = "floor"
+
+type commitBoundRecord struct {
+	ClusterID     uint64              `json:"clusterID"`
+	CommitBound   raft.CommitBound    `json:"floor"`
+	Verifications []raft.Verification `json:"admissions"`
+}
+
+// loadCommitBound returns zero if the file is missing, damaged or of another cluster. The next message from a peer replaces it.
+func loadCommitBound(config *Config) (commitBoundRecord, error) {
+	content, err := vfs.ReadFile(config.FS, filepath.Join(config.DataDirectory, commitBoundFileName), nil)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return commitBoundRecord{}, fmt.Errorf("read commit bound: %w", err)
+	}
+	var record commitBoundRecord
+	content = bytes.TrimRight(content, "\x00")
+	if len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) ||
+		json.Unmarshal(content[crc32.Size:], &record) != nil || record.ClusterID != config.ClusterID {
+		record = commitBoundRecord{}
+	}
+	return record, nil
+}
+
+func saveCommitBound(config *Config, commitBound raft.CommitBound, verifications []raft.Verification) error {
+	encoded, err := json.Marshal(commitBoundRecord{config.ClusterID, commitBound, verifications})
+	if err != nil {
+		return err
+	}
+	content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(encoded)), encoded...)
+	return vfs.ReplaceFile(config.FS, filepath.Join(config.DataDirectory, commitBoundFileName), content)
+}
