@@ -12,7 +12,7 @@ import (
 // A relayed stream holds up to streamWindowBytes that its client has not read.
 const maxRelays, maxRelaysPerWorker = 2048, 256
 
-var errRelayCount = status.Errorf(codes.ResourceExhausted, "quorate proxy: the limit of %d relayed streams per connection, or its share of %d, is reached", maxRelaysPerWorker, maxRelays)
+var errRelayCount = status.Errorf(codes.ResourceExhausted, "etcdserver: too many requests: the proxy's limit of %d relayed streams per connection, or its share of %d, is reached", maxRelaysPerWorker, maxRelays)
 
 // relay is both the callClient and the dedicatedStream of a call with one request and any number of responses, which it
 // copies with flow control and cancellation. It is the Receiver of the client's side; relayResponses is that of the replica's.
