@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -124,4 +125,27 @@ func TestKeepAliveStreamOutlivesTokenButNotPassword(t *testing.T) {
 			t.Errorf("%s returned %v, expected an invalid token", call, err)
 		}
 	}
+}
+
+func TestWaiterWhoseTokenIsRevokedLeavesNoKey(t *testing.T) {
+	t.Parallel()
+	c, root := startClusterWithAuth(t)
+	conn, ctx := dialWithoutRetries(t, "unix:"+startSocketProxy(t, c)), newContext(t)
+	token := testutil.RequireResult(pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: "host", Password: "first"}, grpc.WaitForReady(true)))(t).Token
+	results := make(chan error, 2)
+	for index := range int64(2) {
+		request := &v3lockpb.LockRequest{Name: []byte("job"), Lease: int64(testutil.RequireResult(root.Grant(ctx, 600))(t).ID)}
+		go func() {
+			_, err := v3lockpb.NewLockClient(conn).Lock(metadata.AppendToOutgoingContext(ctx, "token", token), request)
+			results <- err
+		}()
+		if cluster.WaitForKeyCount(t, root, "job/", index+1); index == 0 {
+			testutil.RequireNoError(t, <-results)
+		}
+	}
+	testutil.RequireResult(c.RunQuorate("revoke", "tokens"))(t)
+	if err := <-results; err == nil || ctx.Err() != nil {
+		t.Fatalf("the waiting call returned %v, expected a refusal before the deadline", err)
+	}
+	cluster.WaitForKeyCount(t, root, "job/", 1)
 }

@@ -74,7 +74,7 @@ func (b *Backend) IssueRootToken() string {
 // VerifyReceipt returns etcd's error unless receipt proves a put of key at revision. See wire.ReceiptField.
 func (b *Backend) VerifyReceipt(ctx context.Context, receipt, key []byte, revision int64) error {
 	err := b.waitForBarrier(ctx)
-	if err == nil && !b.machine.GetAuthState().VerifyReceipt(receipt, key, revision) {
+	if err == nil && !b.machine.VerifyReceipt(receipt, key, revision) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return err

@@ -60,6 +60,8 @@ type Machine struct {
 	store     *mvcc.Store
 	authState atomic.Pointer[auth.State]
 	version   atomic.Uint32
+	// formerSigner is not part of the state. It may be nil.
+	formerSigner atomic.Pointer[formerSigner]
 	// leaseCosts maps the ID of each lease with many keys to the Cost of deleting them.
 	leaseCosts sync.Map
 
@@ -314,6 +316,7 @@ func (m *Machine) applyAuthChange(request []byte) error {
 		return err
 	}
 	m.replayTime += time.Duration(next.GetChangedBytes()-m.GetAuthState().GetChangedBytes()) * timePerAuthByte
+	m.retainSigner(next)
 	m.authState.Store(next)
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil
