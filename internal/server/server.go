@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/budget"
-	"quorate/internal/platform/cores"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/version"
@@ -66,8 +66,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.fitMemoryLimit(); err != nil {
 		return err
 	}
+	// runMember raises GOMAXPROCS.
+	coreCount := runtime.GOMAXPROCS(0)
 	for {
-		if err := runMember(ctx, config); !errors.Is(err, errClusterErased) {
+		if err := runMember(ctx, config, coreCount); !errors.Is(err, errClusterErased) {
 			return err
 		}
 		config.Logger.Warn("leaving the cluster to form a new one", "reason", errClusterErased)
@@ -75,8 +77,8 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runMember serves under one identity.
-func runMember(ctx context.Context, config Config) (err error) {
-	s := &server{config: config, coreCount: cores.GetCount(), outputBudget: budget.New(int(config.getOutputBytes()))}
+func runMember(ctx context.Context, config Config, coreCount int) (err error) {
+	s := &server{config: config, coreCount: coreCount, outputBudget: budget.New(int(config.getOutputBytes()))}
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}

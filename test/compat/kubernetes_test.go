@@ -16,9 +16,9 @@ import (
 const apiserverModule = "k8s.io/apiserver@v0.37.4"
 
 // TestKubernetesStorageSuite runs every test of Kubernetes' etcd3 storage package, which calls the suite in
-// pkg/storage/testing. Only the file that starts the server and one timeout are replaced, in a temporary copy of the module.
+// pkg/storage/testing. Only the file that starts the server is replaced, in a temporary copy of the module.
 //
-// The suite expects an embedded server that never syncs its disk, and has timeouts of 3 s. So
+// The suite expects an embedded server that never syncs its disk, and gives some writes only 100 ms. So
 // it runs before the parallel tests, and its replicas keep their data on tmpfs.
 func TestKubernetesStorageSuite(t *testing.T) {
 	requireSuccess(t, "go", "mod", "download", apiserverModule)
@@ -29,8 +29,6 @@ func TestKubernetesStorageSuite(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireSuccess(t, "cp", "testdata/kubernetes/test_server.go", directory+"/pkg/storage/etcd3/testserver/")
-	// TestCompact polls for only 100 ms until a transaction and a compaction have completed.
-	requireSuccess(t, "sed", "-i", `s/waitTimeout = 100 /waitTimeout = 3000 /`, directory+"/pkg/storage/etcd3/compact_test.go")
 	requireSuccess(t, "go", "-C", directory, "work", "init", ".", root)
 
 	command := exec.Command("go", "test", "-vet=off", "-count=1", "-v", "-timeout=15m", "-exec=env GOTMPDIR=/dev/shm", "./pkg/storage/etcd3")

@@ -109,8 +109,6 @@ func TestLargeResponsesStreamThroughBothTiers(t *testing.T) {
 	t.Parallel()
 	const keyCount, listCount = 96, 6
 	c := cluster.Start(t, cluster.Options{})
-	// A rack proxy would otherwise add 256 MiB of garbage to what it holds, and the race detector triples that.
-	c.ProxyCommandPrefix = []string{"env", "GOGC=100"}
 	host, racks := startTiers(c)
 	client, ctx := host.NewClient(), newContext(t)
 	revisions := putLargeValues(t, host.ClientAddress, keyCount)

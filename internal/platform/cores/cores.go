@@ -3,8 +3,6 @@ package cores
 
 import "runtime"
 
-// initialCount is read before main runs, and so before eventloop.NewThreads adds processors for the loops.
-var initialCount = runtime.GOMAXPROCS(0)
-
-// GetCount returns the number of cores that the process may use. GOMAXPROCS can be higher.
-func GetCount() int { return min(initialCount, runtime.GOMAXPROCS(0)) }
+// GetCount returns the number of goroutines that can run at once. GOMAXPROCS alone overstates it,
+// because eventloop.NewThreads adds a processor for each loop.
+func GetCount() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }

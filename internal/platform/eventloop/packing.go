@@ -76,7 +76,7 @@ func (t *Threads) placeLoopsLocked() {
 	if sharedCore != t.sharedCore {
 		t.sharedCore = sharedCore
 		for threadID, loop := range t.owners {
-			setAffinity(threadID, t.getCoresLocked(loop))
+			t.setAffinity(threadID, t.getCoresLocked(loop))
 		}
 	}
 }

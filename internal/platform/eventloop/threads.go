@@ -45,6 +45,10 @@ type Threads struct {
 	pollerCount int
 	// cores is nil unless the loops are pinned. The first pollerCount go to the pollers.
 	cores []int
+	// monitorThreadID is a thread that is never bound to fewer than all cores, so its affinity
+	// differs from initialAffinity only after a change by taskset or a cpuset.
+	monitorThreadID int
+	initialAffinity unix.CPUSet
 	// nice is the value of the threads without a loop.
 	nice int32
 	// spareCore has enough idle time to become sharedCore, or is noCore.
@@ -84,9 +88,18 @@ func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 		start = findDiskInterruptIndex(cores) + 1
 	}
 	t.cores, t.nice = slices.Concat(cores[start:], cores[:start]), attributes.Nice
-	t.sharedCore = noCore
+	t.sharedCore, t.initialAffinity = noCore, set
 	t.spareCore.Store(noCore)
-	go t.monitorThreads(ctx)
+	started := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		t.monitorThreadID = unix.Gettid()
+		_ = unix.SchedSetaffinity(0, &set)
+		close(started)
+		t.monitorThreads(ctx)
+	}()
+	<-started
 	return t
 }
 
@@ -158,7 +171,7 @@ func (l *Loop) SetPlacement(placement Placement) {
 		l.cores = t.cores[:last]
 	}
 	l.placement = placement
-	setAffinity(l.threadID, t.getCoresLocked(l))
+	t.setAffinity(l.threadID, t.getCoresLocked(l))
 }
 
 func (t *Threads) bindLoop(cores []int) *Loop {
@@ -176,10 +189,10 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 	}
 	if loop.ownsThread.Swap(true) {
 		delete(t.owners, loop.threadID)
-		configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
+		t.configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
 	}
 	t.owners[threadID], loop.threadID = loop, threadID
-	configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
+	t.configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
 }
 
 // monitorThreads configures the threads without a loop, and selects spareCore, until ctx ends.
@@ -187,14 +200,19 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 func (t *Threads) monitorThreads(ctx context.Context) {
 	const interval = time.Second
 	var coreTimes procfs.Stat
-	isConfigured := map[int]bool{}
+	var isConfigured map[int]bool
+	var appliedAffinity unix.CPUSet
 	for {
+		// A loop may have been bound while taskset was between two threads.
+		if affinity := t.readProcessAffinity(); isConfigured == nil || affinity != appliedAffinity {
+			isConfigured, appliedAffinity = map[int]bool{t.monitorThreadID: true}, affinity
+		}
 		coreTimes = t.selectSpareCore(coreTimes, interval)
 		tasks, _ := os.ReadDir("/proc/self/task")
 		for _, task := range tasks {
 			if threadID, err := strconv.Atoi(task.Name()); err == nil && !isConfigured[threadID] {
 				isConfigured[threadID] = true
-				t.configureOtherThread(threadID)
+				t.reconfigureThread(threadID)
 			}
 		}
 		select {
@@ -205,17 +223,19 @@ func (t *Threads) monitorThreads(ctx context.Context) {
 	}
 }
 
-func (t *Threads) configureOtherThread(threadID int) {
+func (t *Threads) reconfigureThread(threadID int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.owners[threadID] == nil {
-		configureThread(threadID, t.cores, otherTimeSlice, t.nice)
+	if loop := t.owners[threadID]; loop != nil {
+		t.setAffinity(threadID, t.getCoresLocked(loop))
+	} else {
+		t.configureThread(threadID, t.cores, otherTimeSlice, t.nice)
 	}
 }
 
 // configureThread ignores failures: the thread then runs wherever the kernel puts it. A slice of 0 is the default.
-func configureThread(threadID int, cores []int, slice time.Duration, nice int32) {
-	setAffinity(threadID, cores)
+func (t *Threads) configureThread(threadID int, cores []int, slice time.Duration, nice int32) {
+	t.setAffinity(threadID, cores)
 	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
 		attributes.Runtime = uint64(slice)
 		// Threads that this one creates start with the defaults.
@@ -225,10 +245,20 @@ func configureThread(threadID int, cores []int, slice time.Duration, nice int32)
 	_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, int(nice))
 }
 
-func setAffinity(threadID int, cores []int) {
-	var set unix.CPUSet
-	for _, core := range cores {
-		set.Set(core)
+// setAffinity binds the thread to cores only while the process has its initial affinity. Otherwise it applies the process's.
+func (t *Threads) setAffinity(threadID int, cores []int) {
+	set := t.readProcessAffinity()
+	if set == t.initialAffinity {
+		set.Zero()
+		for _, core := range cores {
+			set.Set(core)
+		}
 	}
 	_ = unix.SchedSetaffinity(threadID, &set)
+}
+
+// readProcessAffinity returns an empty set after an error, which the kernel refuses to apply.
+func (t *Threads) readProcessAffinity() (set unix.CPUSet) {
+	_ = unix.SchedGetaffinity(t.monitorThreadID, &set)
+	return set
 }

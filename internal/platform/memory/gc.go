@@ -16,6 +16,10 @@ const (
 	growthPercent  = 20
 	minGrowthBytes = 256 << 20
 	maxGrowthBytes = 608 << 20
+	// Until the heap has held enough objects with pointers, a cycle is nearly free, and minGrowthBytes
+	// shrinks to growthPerScannedByte times their size. So relayed large values do not accumulate as garbage.
+	growthPerScannedByte = 8
+	initialGrowthBytes   = 32 << 20
 	// minGrowthPercent overrides maxGrowthBytes, because a cycle's cost does grow with the heap.
 	minGrowthPercent = 8
 	// minHeapBytes is the heap size that the runtime multiplies by the percentage while the live heap is smaller.
@@ -34,13 +38,15 @@ func TuneCollector(ctx context.Context, limitBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	var peakScannedBytes uint64
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()
 	for appliedPercent := 0; ; {
 		metrics.Read(samples)
+		peakScannedBytes = max(peakScannedBytes, samples[1].Value.Uint64())
 		// SetGCPercent stops the world, so small differences are ignored.
-		if percent := computeGrowthPercent(samples[0].Value.Uint64()); 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
+		if percent := computeGrowthPercent(samples[0].Value.Uint64(), peakScannedBytes); 10*max(percent-appliedPercent, appliedPercent-percent) > appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
@@ -52,9 +58,10 @@ func TuneCollector(ctx context.Context, limitBytes int64) {
 	}
 }
 
-func computeGrowthPercent(liveBytes uint64) int {
+func computeGrowthPercent(liveBytes, scannedBytes uint64) int {
 	liveBytes = max(liveBytes, minHeapBytes)
-	return int(max(100*minGrowthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
+	growthBytes := min(max(growthPerScannedByte*scannedBytes, initialGrowthBytes), minGrowthBytes)
+	return int(max(100*growthBytes/liveBytes, min(growthPercent, 100*maxGrowthBytes/liveBytes), minGrowthPercent))
 }
 
 // ScheduleRelease returns a large structure that has just been replaced to the kernel, once its readers have had time to finish.

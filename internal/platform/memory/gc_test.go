@@ -11,7 +11,7 @@ import (
 
 func TestComputeGrowthPercent(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: 6400, 256 << 20: 100, 1 << 30: 25, 2 << 30: 20, 4 << 30: 14, 20 << 30: 8} {
-		if actual := computeGrowthPercent(liveBytes); actual != expected {
+		if actual := computeGrowthPercent(liveBytes, minGrowthBytes); actual != expected {
 			t.Errorf("percent for %d live bytes is %d, expected %d", liveBytes, actual, expected)
 		}
 	}

@@ -217,6 +217,12 @@ func TestUnreadResponsesPauseRequests(t *testing.T) {
 }
 
 func TestRoundsArePacedOnlyUnderLoad(t *testing.T) {
+	for _, interval := range []time.Duration{20 * time.Microsecond, 100 * time.Microsecond} {
+		t.Run(interval.String(), func(t *testing.T) { checkRoundPacing(t, interval) })
+	}
+}
+
+func checkRoundPacing(t *testing.T, highRateInterval time.Duration) {
 	h := newHarness(t, Options{})
 	s := h.openWatch(&createMessage{Key: []byte("a")})
 	countWrites := func(interval time.Duration) int {
@@ -230,7 +236,7 @@ func TestRoundsArePacedOnlyUnderLoad(t *testing.T) {
 	if writeCount := countWrites(time.Millisecond); writeCount != 5000 {
 		t.Errorf("5000 events at a low rate took %d writes, expected one each", writeCount)
 	}
-	if writeCount := countWrites(100 * time.Microsecond); writeCount > 4000 {
+	if writeCount := countWrites(highRateInterval); writeCount > 4000 {
 		t.Errorf("5000 events at a high rate took %d writes, expected fewer", writeCount)
 	}
 	h.runUntilIdle()

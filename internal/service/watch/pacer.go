@@ -4,7 +4,8 @@ import "time"
 
 // A pause between rounds lets one packet carry several events, and saves wake-ups. journal/watch-dispatch.md has the measurements.
 const (
-	pacingWindow = 50 * time.Millisecond
+	// Pacing starts within three windows of a rise in the rate.
+	pacingWindow = 25 * time.Millisecond
 	// Up to maxUnpacedRate deliveries per second, a round starts as soon as there is a change.
 	maxUnpacedRate = 2000
 	// Above it, each delivery per second adds intervalPerRate, up to busyInterval.

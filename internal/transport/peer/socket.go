@@ -59,6 +59,11 @@ func (s *socket) attachConn(ctx context.Context, conn *reactor.Conn) (err error)
 	s.readBuffer, s.ciphertextBuffer = make([]byte, readBufferBytes), make([]byte, readBufferBytes)
 	err = unix.SetsockoptInt(s.stream.GetDescriptor(), unix.SOL_SOCKET, unix.SO_PRIORITY, framePriority)
 	context.AfterFunc(ctx, func() {
+		s.writeMutex.Lock()
+		if !s.isDraining {
+			s.stream.SendCloseNotify()
+		}
+		s.writeMutex.Unlock()
 		s.shutDown()
 		s.closeMutex.Lock()
 		defer s.closeMutex.Unlock()

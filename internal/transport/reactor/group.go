@@ -18,7 +18,9 @@ import (
 type Group struct {
 	pollers       []*Poller
 	assignedCount atomic.Uint64
-	isOffloading  atomic.Bool
+	writerLoop    writerLoop
+	// getWriterLoop starts writerLoop at its first call.
+	getWriterLoop func() *writerLoop
 	isClosing     atomic.Bool
 	waitGroup     sync.WaitGroup
 }
@@ -27,6 +29,7 @@ type Group struct {
 // it starts one poller that waits in the Go scheduler, which is the cheapest form for a mostly idle process.
 func StartGroup(threads *eventloop.Threads) (*Group, error) {
 	g := &Group{}
+	g.getWriterLoop = sync.OnceValue(func() *writerLoop { return g.startWriterLoop(threads) })
 	for index := range threads.GetPollerCount() {
 		poller, err := NewPoller()
 		if err != nil {
@@ -57,6 +60,7 @@ func (g *Group) SelectPoller() *Poller {
 // Close stops the pollers and ends their sockets.
 func (g *Group) Close() {
 	g.isClosing.Store(true)
+	g.writerLoop.signal.Notify()
 	for _, poller := range g.pollers {
 		poller.epoll.Interrupt()
 	}
@@ -126,8 +130,9 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 			p.lowPriorityQueue.Flush()
 		}
 		p.lowPriorityQueue.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityQueue.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
-		g.offloadWrites(p)
-		g.balanceLoad(p, clock.ReadMonotonic())
+		endTime := clock.ReadMonotonic()
+		g.updateOffloading(p, endTime)
+		g.balanceLoad(p, endTime)
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {
 			timeout = NoDeadline

@@ -7,6 +7,7 @@ package reactor
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,8 @@ type Poller struct {
 	epoll eventloop.Epoll
 	// index is the position in the Group.
 	index int
+	// offloadTarget is set while the poller is behind with many sockets.
+	offloadTarget atomic.Pointer[writerLoop]
 
 	mutex sync.Mutex
 	// notified lists the sockets that have work for the polling goroutine.

@@ -128,6 +128,23 @@ func (s *Stream) SetAcknowledgmentTimeout(timeout time.Duration) {
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
+// SendCloseNotify sends TLS's close_notify alert once, and returns the part that the socket did not accept, for WriteQueue.
+// It counts as a write, and all earlier ciphertext must have been sent. Errors mean that the connection has ended, which reads report.
+func (s *Stream) SendCloseNotify() (unsent ByteQueue) {
+	if s.session == nil || s.session.tlsConn.CloseWrite() != nil {
+		return unsent
+	}
+	s.session.outputMutex.Lock()
+	unsent = s.session.output.TakeBytes()
+	s.session.outputMutex.Unlock()
+	if unsent.GetLength() > 0 {
+		if _, err := s.WriteQueue(&unsent, math.MaxInt); err != nil {
+			unsent.ClearBytes()
+		}
+	}
+	return unsent
+}
+
 // CloseWrite shuts the sending half down. It fails only if the connection has ended, which reads report.
 func (s *Stream) CloseWrite() { _ = unix.Shutdown(s.descriptor, unix.SHUT_WR) }
 

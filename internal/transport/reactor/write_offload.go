@@ -1,39 +1,73 @@
 package reactor
 
-import "slices"
+import (
+	"time"
 
-// With thousands of connections most of a poller's time goes to socket writes. One that is behind
-// leaves some to another goroutine, for which the cores of the other loops usually have time.
-const (
-	// With fewer sockets each write carries many responses, and offloading gains nothing (journal/poller-scheduling.md).
-	minOffloadingSocketCount = 1024
-	minOffloadedWrites       = 48
-	maxOffloadedWrites       = 128
+	"quorate/internal/platform/clock"
+	"quorate/internal/platform/eventloop"
 )
 
-// SocketWriter is a Flusher that only writes a socket, which any goroutine may do.
+// With thousands of connections most of a poller's time goes to socket writes. One that is behind passes
+// them to a writer loop on the service cores, which usually have idle time (journal/poller-scheduling.md).
+const (
+	// With fewer sockets each write carries many responses, and offloading gains nothing.
+	minOffloadingSocketCount = 1024
+	// A poller offloads after an iteration of at least minOffloadingDuration.
+	minOffloadingDuration = 400 * time.Microsecond
+	// While maxOffloadedWrites wait, a poller writes for itself. That divides the work, and bounds the wait to a few milliseconds.
+	maxOffloadedWrites = 128
+)
+
+// SocketWriter writes a socket, which any goroutine may do.
 type SocketWriter interface {
 	WriteSocket()
 }
 
-// offloadWrites runs on p. At most one goroutine of the group writes at a time.
-func (g *Group) offloadWrites(p *Poller) {
-	flushQueue := &p.lowPriorityQueue
-	if len(flushQueue.flushers) < minOffloadedWrites || len(p.slots)-len(p.freeSlotIndexes) < minOffloadingSocketCount || len(g.pollers) == 1 || g.isOffloading.Swap(true) {
-		return
+type writerLoop struct {
+	writers chan SocketWriter
+	signal  eventloop.Signal
+}
+
+// OffloadWrite reports whether another goroutine will call writer. Otherwise the caller must. It never blocks.
+func (s *Socket) OffloadWrite(writer SocketWriter) bool {
+	loop := s.poller.Load().offloadTarget.Load()
+	if loop == nil {
+		return false
 	}
-	writers := make([]SocketWriter, 0, maxOffloadedWrites)
-	flushQueue.flushers = slices.DeleteFunc(flushQueue.flushers, func(flusher Flusher) bool {
-		writer, isWriter := flusher.(SocketWriter)
-		if isWriter = isWriter && len(writers) < maxOffloadedWrites; isWriter {
-			writers = append(writers, writer)
-		}
-		return isWriter
-	})
+	select {
+	case loop.writers <- writer:
+		loop.signal.Notify()
+		return true
+	default:
+		return false
+	}
+}
+
+// updateOffloading runs on p at the end of each iteration.
+func (g *Group) updateOffloading(p *Poller, now time.Duration) {
+	var target *writerLoop
+	if len(p.slots)-len(p.freeSlotIndexes) >= minOffloadingSocketCount && now-p.iterationStartTime >= minOffloadingDuration {
+		target = g.getWriterLoop()
+	}
+	if p.offloadTarget.Load() != target {
+		p.offloadTarget.Store(target)
+	}
+}
+
+// startWriterLoop returns a loop that runs until g is closed. Only a poller of g may call it.
+func (g *Group) startWriterLoop(threads *eventloop.Threads) *writerLoop {
+	g.writerLoop.writers = make(chan SocketWriter, maxOffloadedWrites)
 	g.waitGroup.Go(func() {
-		defer g.isOffloading.Store(false)
-		for _, writer := range writers {
-			writer.WriteSocket()
+		loop := threads.BindService()
+		for !g.isClosing.Load() {
+			select {
+			case writer := <-g.writerLoop.writers:
+				writer.WriteSocket()
+			default:
+				g.writerLoop.signal.Wait()
+			}
+			loop.YieldIfDue(clock.ReadMonotonic())
 		}
 	})
+	return &g.writerLoop
 }

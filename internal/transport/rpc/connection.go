@@ -167,6 +167,9 @@ func (c *connection) HandleError(flushQueue *FlushQueue, err error) {
 // releaseSocketLocked runs once, after HandleError and any write in progress, so that
 // no write can reach another connection that reuses the descriptor.
 func (c *connection) releaseSocketLocked() {
+	if c.unsent.GetLength() == 0 {
+		c.unsent = c.socket.SendCloseNotify()
+	}
 	c.unsent.ClearBytes()
 	c.socket.Close()
 }

@@ -149,8 +149,10 @@ func (d *delayedFlush) RunFlush(flushQueue *FlushQueue) {
 	c.mutex.Lock()
 	if c.delayedQueue == flushQueue {
 		c.delayedQueue = nil
-		c.socket.PrefetchWriteState()
-		c.writeOutputLocked()
+		if !c.offloadWrite() {
+			c.socket.PrefetchWriteState()
+			c.writeOutputLocked()
+		}
 	}
 	c.mutex.Unlock()
 }
@@ -162,7 +164,14 @@ func (c *connection) PrefetchFlush() { c.socket.PrefetchWriteState() }
 func (d *delayedFlush) PrefetchFlush() { cacheline.PrefetchValue(d) }
 
 // RunFlush implements Flusher.
-func (c *connection) RunFlush(*FlushQueue) { c.WriteSocket() }
+func (c *connection) RunFlush(*FlushQueue) {
+	if !c.offloadWrite() {
+		c.WriteSocket()
+	}
+}
+
+// offloadWrite excludes a client's connection, whose writes carry the requests of many callers.
+func (c *connection) offloadWrite() bool { return c.server != nil && c.socket.OffloadWrite(c) }
 
 // WriteSocket implements reactor.SocketWriter. It writes the queued frames, whichever batch they were queued with.
 func (c *connection) WriteSocket() {
@@ -238,6 +247,11 @@ func (c *connection) finishWriteLocked() {
 	if c.isClosed {
 		c.releaseSocketLocked()
 		return
+	}
+	if c.isDraining && c.streams.Count == 0 && c.output.GetLength()+c.unsentBytes == 0 {
+		c.unsent = c.socket.SendCloseNotify()
+		c.unsentBytes = c.unsent.GetLength()
+		c.isWriteBlocked = c.unsentBytes > 0
 	}
 	c.chargeOutputLocked()
 	backlogBytes := c.output.GetLength() + c.unsentBytes

@@ -2,7 +2,6 @@ package reactor
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"quorate/internal/testutil"
@@ -50,28 +49,4 @@ func TestPacedPollerDefersOnlyLowPriorityWrites(t *testing.T) {
 	executor.PostAtLowPriority(newTask("read 3"))
 	poller.Poll(new(FlushQueue), 0)
 	requireCalls("read 3", "send read 2", "send read 3")
-}
-
-type countingWriter struct{ writeCount atomic.Int64 }
-
-func (w *countingWriter) RunFlush(*FlushQueue) { w.WriteSocket() }
-func (w *countingWriter) WriteSocket()         { w.writeCount.Add(1) }
-
-func TestOnlySocketWritesLeaveThePoller(t *testing.T) {
-	poller := newTestPoller(t)
-	group := &Group{pollers: []*Poller{poller, newTestPoller(t)}}
-	var calls []string
-	var writer countingWriter
-	poller.slots = make([]pollerSlot, minOffloadingSocketCount)
-	poller.lowPriorityQueue.Defer(&recordingFlusher{name: "task", calls: &calls})
-	for range 2 * maxOffloadedWrites {
-		poller.lowPriorityQueue.Defer(&writer)
-	}
-	group.offloadWrites(poller)
-	if group.waitGroup.Wait(); writer.writeCount.Load() != maxOffloadedWrites || len(calls) != 0 {
-		t.Fatalf("%d writes and the tasks %q were offloaded, expected %d writes only", writer.writeCount.Load(), calls, maxOffloadedWrites)
-	}
-	if poller.lowPriorityQueue.Flush(); writer.writeCount.Load() != 2*maxOffloadedWrites || len(calls) != 1 {
-		t.Fatalf("%d writes and the tasks %q ran, expected %d and one", writer.writeCount.Load(), calls, 2*maxOffloadedWrites)
-	}
 }
