@@ -23,11 +23,15 @@ Not simulated: package `api`, HTTP/2 flow control, a poller's limit of turns per
 | 2 of 600 | A write's separate response stayed on a cut-off replica, and was lost if that one died | A no-op copy requests a new ticket from any replica |
 | 3 of 1,000 | Calls stayed for 3 to 5 s on an upstream that froze after it had lost its role or one of its connections | It is still compared with the others. Once disconnected, its calls move after 500 ms |
 | 2 of 300 | After earlier stalls had raised the failure threshold, a `RangeStream` stayed on a frozen replica for over 3 s | Dedicated streams leave an upstream that has stalled for 500 ms |
-| 4 of 3,000 | After the round trip rose to 160 ms, a window stayed at its minimum for 5 s. Its responses missed the 100 ms in which a drain could start | A drain can start within one latency, and one without a sample is repeated |
+| 4 of 3,000 | After the round trip rose to 160 ms, a window stayed at its minimum for 5 s. Its responses missed the 100 ms in which a drain could start | A drain can start within one latency |
+| 7 of about 2,500 | Three idle seconds after an overload, a small burst was still refused | An idle second ends the overload |
 | 3 of 3,000 | With 50 ms of delay on the leader, fetches followed the current write route to a replica without their ticket | A fetch uses the link that delivered its ticket |
+
+It missed a panic that a run between machines found: rebalancing without an active upstream, above 2,000 reads a second. Bursts of reads now reach it.
 
 Three checks were wrong at first. A response may be lost once 1 MiB of later outcomes has displaced it. A `RangeStream` that has started may fail with its connection. And a limit of 3 s on a call does not hold while the host's
 own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 and 3.1 s, with 200 ms per lost frame and several ended sessions.
 Nor does it hold while restores follow each other faster than a proxy accepts a new cluster (3 seeds, up to 3.4 s).
 
 Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
+About one seed in 1,000 still fails the latency check, by up to 0.5 s. Those that were examined combine a delayed leader with ended sessions or pauses.

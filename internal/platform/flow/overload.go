@@ -23,6 +23,13 @@ type overloadDetector struct {
 	confirmationTime time.Duration
 }
 
+// recordArrival ends an overload after a period without any request, in which the window could not grow again.
+func (d *overloadDetector) recordArrival(now time.Duration, cost int, isIdle bool) {
+	if d.arrivedCost += cost; isIdle && now-d.responseTime > detectionPeriod {
+		d.confirmationTime = 0
+	}
+}
+
 func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost int) {
 	if now-d.responseTime > minOutage || (waitingCost == 0 && !d.isOverloaded()) {
 		*d = overloadDetector{queueStartTime: now, confirmationTime: d.confirmationTime}

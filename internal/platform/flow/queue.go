@@ -121,7 +121,7 @@ const (
 func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict {
 	c := q.acquireClient(r)
 	r.client, r.time = c, now
-	q.detector.arrivedCost += r.Cost
+	q.detector.recordArrival(now, r.Cost, q.inflightCost+q.waitingCost == 0)
 	q.window.updateSize(now, q.HasBacklog(), q.detector.isShrinking())
 	if len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
 		q.startRequest(now, r)
