@@ -34,4 +34,4 @@ own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 an
 Nor does it hold while restores follow each other faster than a proxy accepts a new cluster (3 seeds, up to 3.4 s).
 
 Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
-About one seed in 1,000 still fails the latency check, by up to 0.5 s. Those that were examined combine a delayed leader with ended sessions or pauses.
+About one seed in 1,000 still fails the latency check, with 3.0 to 3.2 s. Each has 50 ms of delay on the leader, which the model never replaces.

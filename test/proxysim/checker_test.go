@@ -113,10 +113,6 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 	if c.hasEnded {
 		return
 	}
-	if c.kind == streamKind && response != nil {
-		// A stream that has started ends with its connection. This one has only one message.
-		err = nil
-	}
 	c.hasEnded, c.firstLaterIndex, c.err = true, len(w.calls), err
 	w.traceEvent("%v returns %v", c, err)
 	result := outcome.Classify(err)

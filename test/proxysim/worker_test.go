@@ -106,6 +106,11 @@ func (k *worker) startCall(c *call, method *rpc.Method, request proto.Message, t
 			k.startRead(0)
 		}
 	})
+	if receiver := sent.receiver.(receiverFuncs); c.kind == streamKind {
+		// A stream that has started stays on its connection. This one has only one message.
+		receiver.onMessage = func(_ *rpc.FlushQueue, message []byte) { w.recordResult(c, message, nil) }
+		sent.receiver = receiver
+	}
 	if timeout != 0 {
 		w.runAfter(timeout, func() {
 			if !sent.hasEnded {
