@@ -56,7 +56,8 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 	ctx, sourceClient, load := newTestContext(t), source.NewClient(), startLoad(t, source)
 	lease, err := sourceClient.Grant(ctx, 600)
 	testutil.RequireNoError(t, err)
-	savedRevision := putValue(t, sourceClient, "saved", "value", clientv3.WithLease(lease.ID))
+	// A backup must omit all state of the proxy's session.
+	savedRevision := putValue(t, source.StartProxy().NewClient(), "saved", "value", clientv3.WithLease(lease.ID))
 	load.otherRevisions = []int64{savedRevision}
 	path := filepath.Join(t.TempDir(), "backup")
 	requireOutput(t, "saved", source.RunQuorate, "snapshot", "save", path)

@@ -20,6 +20,6 @@ func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
 // BuildBackupImage is BuildImage without compacted data, and without what would let the reader of a
 // backup act in the running cluster: the key that signs tokens, and the secrets of sessions.
 func (c *Capture) BuildBackupImage(unusedSigningKey []byte) kv.Image {
-	c.authState, c.sessions = c.authState.ReplaceSigningKey(unusedSigningKey), nil
+	c.authState, c.sessions, c.sessionRuns = c.authState.ReplaceSigningKey(unusedSigningKey), nil, nil
 	return c.extendImage(c.store.BuildBackupImage())
 }
