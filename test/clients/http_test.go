@@ -98,7 +98,7 @@ func TestJSONGatewayRefusesRoundedRevisionsAndIDs(t *testing.T) {
 	t.Parallel()
 	h := newHTTPClient(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}))
 	const watchBody = `{"create_request":{"key":"YQ==","start_revision" : %s}}`
-	for _, number := range []string{"1.7994001910711e+15", `"1.7994001910711E15"`, "3.21234e+13"} {
+	for _, number := range []string{"1.7994001910711e+15", `"1.7994001910711E15"`, "3.21234e+13", "-1.2345678901234e+18"} {
 		for path, body := range map[string]string{
 			"/v3/watch":           watchBody,
 			"/v3/kv/range":        `{"key":"YQ==","minModRevision":%s}`,

@@ -51,7 +51,7 @@ func checkExactNumbers(document []byte) error {
 		if !isFound {
 			return nil
 		}
-		document = bytes.TrimLeft(after, delimiters)
+		document = bytes.TrimLeft(after, delimiters+"-")
 		number := document[:len(document)-len(bytes.TrimLeft(document, "0123456789.eE+"))]
 		if !bytes.ContainsAny(number, "eE") || !isNumberRounded(number) {
 			continue
