@@ -33,14 +33,15 @@ Delay-based windows need the latency without a queue. Each of these was tried:
 | The latency of probes on the control connection | Not built. On a shared link they wait in the same queue |
 | The least latency in a drain of 300 ms, common to all senders | Model: full throughput at 60 to 400 ms. Real processes on a link of 30 KB/s: the queue outlasted the drain, and the base rose from 186 to 1,444 ms in 20 s |
 | The same, times 7/8 | Model: a path of 400 ms kept 6% |
-| **A common drain of 1.5 latencies plus 100 ms** | Model: full throughput. That link: the base stayed below 210 ms from the third drain on. It costs under 1% of the model's goodput |
+| The least latency in a common drain of 1.5 latencies plus 100 ms | Model: full throughput. That link: the base stayed below 210 ms from the third drain on. Separate machines at `--rate 10`: the least latency hid their ordinary stalls, and 250,000 to 590,000 requests were refused |
+| **The mean latency in that drain, every 6 s, with an eighth of the window** | No refusal at `--rate 10` or 14. It costs under 1% of the model's goodput |
 
 Under a CPU quota one request in many is answered within a millisecond, and a base that followed it at once kept the windows at 4. It now falls over four rounds.
 
 ## How much delay
 
 The first target was 100 ms, halved for a window of 256 per client, with 15% of room above the use. That passed the model, but on separate machines at
-`--rate 10` ordinary stalls became backlogs and 74,000 refusals. The target is now 130 ms, 70% of that for such a window, and an unfilled window may be six times its use.
+`--rate 10` ordinary stalls became backlogs and 74,000 refusals. The target is now 120 ms, 70% of that for such a window, and an unfilled window may be six times its use.
 That room alone let a tenfold burst queue for 1.9 s in the model, so the rate of the responses also bounds the growth.
 
 ## When to refuse
@@ -49,7 +50,8 @@ That room alone let a tenfold burst queue for 1.9 s in the model, so the rate of
 |---|---|
 | Growth in consecutive periods of 200 ms | Noise reset it: p99 1.1 to 1.7 s at 100 requests/s per host |
 | A decaying sum of the excess | It left the overload and waited out the grace period again: 1.0 s |
-| **Arrivals against responses over a second, after 400 ms** | 220 ms. An excess of a fifth at that low rate still takes seconds to detect: 600 ms |
+| Arrivals against responses over a second, after 400 ms | 220 ms, and 600 ms for an excess of a fifth. On separate machines it took stalls for overloads |
+| **The same, once the queue holds 0.5 s of work** | An excess of a fifth is detected only after seconds, and waits up to its deadline meanwhile |
 
 The backlog of an outage of 1.3 s at 70% load shrinks, so nothing of it is refused. Neither are 960 writers that each wait for their response.
 
@@ -68,3 +70,11 @@ receives every call anyway, just before its deadline, followed by its cancellati
 
 It had only helped the generator's own client, which fails such a call at once. A delayed connection now gets one call admitted per socket read. The reads are already fair,
 and their system calls cost more than the answer.
+
+## A replica under a CPU quota
+
+Several pollers use up a quota early in each period, and the kernel then stops the consensus thread with them. At 5% of a core and six threads, direct clients
+lost 300 of 300 leases, and 288 with [pollers that pause under congestion](experiments/congested-poller-pacing.patch). With two threads they lost none
+(`5c152d4`: 173). A throttled replica therefore keeps its loops on one core.
+
+Renewals first counted against their connection's share of the waiting reads, and a throttled rack proxy with 18,000 workers lost 60 leases. They are now exempt.

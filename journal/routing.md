@@ -11,7 +11,7 @@ One state machine, `proxy/route`, compares the active upstream with a standby. P
 
 | Verdict | Evidence | Action |
 |---|---|---|
-| Stalled | Another upstream answered three probes during one of its own, over 30 ms | Reads and the feed move, and numbered writes are sent again |
+| Stalled | Another upstream answered three probes during one of its own, over 45 ms | Reads and the feed move, and numbered writes are sent again |
 | Failed | Ten such probes, over 800 ms | Dedicated streams move too |
 | Outlier | Its reads keep taking over twice the standby's expected latency | Reads and the feed move; writes follow once they are answered |
 
@@ -25,6 +25,7 @@ In the package's simulation, 12 proxies leave a frozen upstream within 100 ms, o
 | A trial of 50 probes before a rebalancing | A lossy upstream has no load, and passes 22% of such trials | 150 probes, or 15 when the active one is late or leads |
 | Unused connections close after 2 s, and a slow probe opens others | With replicas at 10% of a core, no write succeeded for 15 s. The suspected cause is their TLS handshakes | Nothing closes for an interval after an overdue probe, and each verdict doubles the thresholds |
 | A request is late by the clock | A throttled rack proxy blamed its replicas for its own pauses | Lateness counts from the end of the proxy's own delay |
+| All reads of a proxy go to one upstream | On separate machines at `--rate 10`, a replica's stall filled the window, which was worse than `5c152d4` | A read that the window has no room for goes to the standby, if that is faster |
 | A busy proxy samples one endpoint every 2 s, starting after 10 s | Reads stayed on the leader for a whole run: 83 MB/s against 27 to 66 | Every second, and only among the endpoints that can be better |
 
 ## Not built
