@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -71,7 +72,7 @@ type forwardedCall struct {
 	requiredRevision int64
 	// dedicatedCost is what dedicatedClient has reserved in Proxy.dedicatedCalls.
 	dedicatedCost                      int
-	dedicatedClient                    flow.Client
+	dedicatedClient                    budget.ClientPath
 	streamCount, tokenReplacementCount int
 	isWrite, isSerializable            bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt did skip one.
@@ -181,8 +182,8 @@ func (c *forwardedCall) returnCredit(flushQueue *rpc.FlushQueue) {
 
 // reserveDedicatedCall returns false if it has refused the call.
 func (c *forwardedCall) reserveDedicatedCall(flushQueue *rpc.FlushQueue) bool {
-	path, cost := rpc.GetClientPath(c.client), flow.ComputeCost(len(c.request))
-	if c.dedicatedClient = (flow.Client{SenderID: path[0], WorkerID: path[1]}); !c.proxy.dedicatedCalls.reserveCost(c.dedicatedClient, cost) {
+	cost := flow.ComputeCost(len(c.request))
+	if c.dedicatedClient = rpc.GetClientPath(c.client); !c.proxy.dedicatedCalls.reserveCost(c.dedicatedClient, cost) {
 		c.refuseCall(flushQueue)
 		return false
 	}

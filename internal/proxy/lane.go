@@ -9,12 +9,8 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-const (
-	// maxWaitingCost absorbs the calls that reach one core during an election: 1.5 s of 130,000 a second.
-	maxWaitingCost = 256 << 10
-	// maxUnqueuedCost is the limit of a callLimit for each core. One client can use a quarter of it.
-	maxUnqueuedCost = 64 << 10
-)
+// maxWaitingCost absorbs the calls that reach one core during an election: 1.5 s of 130,000 a second.
+const maxWaitingCost = 256 << 10
 
 // queuedCall is a request that needs credit of a lane. Exactly one of its methods is called, with no lock held.
 type queuedCall interface {
@@ -127,28 +123,4 @@ func refuseCalls(flushQueue *rpc.FlushQueue, requests []*flow.Request[queuedCall
 	for _, request := range requests {
 		request.Owner.refuseCall(flushQueue)
 	}
-}
-
-// callLimit bounds unanswered calls that use no window: renewals, which never wait, and dedicated streams, which last as long as their clients like.
-type callLimit struct {
-	mutex           sync.Mutex
-	shares          flow.Shares
-	limit, usedCost int
-}
-
-// reserveCost reports whether a call is admitted. If so, releaseCost must follow with the same arguments.
-func (c *callLimit) reserveCost(client flow.Client, cost int) (isReserved bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isReserved = c.shares.TryAcquire(client, cost, c.limit-c.usedCost, c.limit); isReserved {
-		c.usedCost += cost
-	}
-	return isReserved
-}
-
-func (c *callLimit) releaseCost(client flow.Client, cost int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.shares.Release(client, cost)
-	c.usedCost -= cost
 }

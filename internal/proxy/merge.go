@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -78,7 +79,7 @@ func (m *mergedRequest) admitRequest(flushQueue *rpc.FlushQueue) {
 			m.request.Deadline = flushQueue.GetPollTime() + batchrpc.MaxUnnumberedDelay
 		}
 		m.lane.submitCall(flushQueue, &m.queued)
-	case p.renewalCalls.reserveCost(flow.Client{SenderID: clientID}, m.queued.Cost):
+	case p.renewalCalls.reserveCost(budget.ClientPath{clientID}, m.queued.Cost):
 		m.startAttempt(flushQueue)
 	default:
 		m.refuseCall(flushQueue)
@@ -124,7 +125,7 @@ func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 func (m *mergedRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch {
 	case m.lane == nil:
-		m.downstream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: m.queued.ClientID}, m.queued.Cost)
+		m.downstream.proxy.renewalCalls.releaseCost(budget.ClientPath{m.queued.ClientID}, m.queued.Cost)
 	case response.Form == batchrpc.FormRetry || response.Form == batchrpc.FormUnknownSession:
 		m.lane.finishCall(flushQueue, &m.queued, -1)
 	default:

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quorate/internal/platform/flow"
+	"quorate/internal/platform/budget"
 	"quorate/internal/service/keepalive"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -98,7 +98,7 @@ func (s *keepAliveStream) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 }
 
 func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID int64, ordinal uint64) bool {
-	if !s.proxy.renewalCalls.reserveCost(flow.Client{SenderID: s.Transport.GetConnectionID()}, 1) {
+	if !s.proxy.renewalCalls.reserveCost(budget.ClientPath{s.Transport.GetConnectionID()}, 1) {
 		// A stream with renewals in flight is only slowed down.
 		if isWaiting, _ := s.GetProgressLocked(); !isWaiting {
 			s.FinishLocked(flushQueue, s.proxy.recordRefusal())
@@ -128,6 +128,6 @@ func (r *renewal) Fail(flushQueue *rpc.FlushQueue, err error) {
 }
 
 func (r *renewal) completeRenewal(flushQueue *rpc.FlushQueue, parts [][]byte, err error) {
-	r.stream.proxy.renewalCalls.releaseCost(flow.Client{SenderID: r.GetConnectionID()}, 1)
+	r.stream.proxy.renewalCalls.releaseCost(budget.ClientPath{r.GetConnectionID()}, 1)
 	r.stream.CompleteRenewal(flushQueue, r.ordinal, parts, err)
 }

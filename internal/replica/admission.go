@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/platform/flow"
 )
 
 // Priority selects the capacity that a command uses while it is pending.
@@ -27,8 +27,9 @@ const (
 // Under overload, the clients with the most pending work are refused first.
 type ClientKey uint64
 
-func (k ClientKey) getClient() flow.Client {
-	return flow.Client{SenderID: cmp.Or(uint64(k)>>32, uint64(k)), WorkerID: uint64(k)}
+// GetPath returns the connection, followed by the ID that a proxy has named.
+func (k ClientKey) GetPath() budget.ClientPath {
+	return budget.ClientPath{cmp.Or(uint64(k)>>32, uint64(k)), uint64(uint32(k))}
 }
 
 // internalClient is the origin of the replica's own commands and of administration.
@@ -60,7 +61,7 @@ type admissionQueue struct {
 
 	mutex    sync.Mutex
 	arrivals []*ProposalGroup
-	shares   [priorityCount]flow.Shares
+	shares   [priorityCount]budget.Shares
 	isClosed bool
 	_        cacheline.Padding
 
@@ -128,7 +129,7 @@ func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
 			continue
 		}
 		pendingCost, capacity := &q.pendingCosts[c.priority], capacities[c.priority]
-		if c.isCharged = q.shares[c.priority].TryAcquire(c.client.getClient(), int(c.getCost()), int(capacity-pendingCost.Load()), int(capacity)); !c.isCharged {
+		if c.isCharged = q.shares[c.priority].TryAcquire(c.client.GetPath(), int(c.getCost()), int(capacity-pendingCost.Load()), int(capacity)); !c.isCharged {
 			c.result.Err, areAllAdmitted = ErrOverloaded, false
 			continue
 		}
@@ -146,7 +147,7 @@ func (q *admissionQueue) addCosts(costs priorityCosts, sign int64) {
 }
 
 func (q *admissionQueue) refundClientLocked(c *groupCommand) {
-	q.shares[c.priority].Release(c.client.getClient(), int(c.getCost()))
+	q.shares[c.priority].Release(c.client.GetPath(), int(c.getCost()))
 }
 
 // dropCanceledCommands removes them from a queued group that is in no proposal.

@@ -37,7 +37,7 @@ var writePathMutations = []mutation{
 	},
 	{
 		"admission treats all clients alike", "internal/replica/admission.go",
-		"SenderID: cmp.Or(uint64(k)>>32, uint64(k)), WorkerID: uint64(k)", "SenderID: cmp.Or(0 * uint64(k))",
+		"cmp.Or(uint64(k)>>32, uint64(k)), uint64(uint32(k))", "cmp.Or(0 * uint64(k))",
 		selectReplicaTest("HeavyClientsDoNotDisplaceLightClient"),
 	},
 }

@@ -102,12 +102,6 @@ func (r *Reservation) tryGrowLocked(totalBytes, growthFactor int) bool {
 	return true
 }
 
-// IsWithinShare reports whether a client may hold clientBytes if that leaves freeBytes of limitBytes. One client can take half
-// of the limit, a second a tenth, and each further one about 1/17 of what remains above an eighth. See journal/request-costs.md.
-func IsWithinShare(clientBytes, freeBytes, limitBytes int) bool {
-	return freeBytes >= limitBytes/8+min(16*clientBytes, (limitBytes+clientBytes)/4)
-}
-
 func (r *Reservation) recordSizeLocked(totalBytes int) {
 	b, addedBytes := r.budget, totalBytes-r.reservedBytes
 	r.reservedBytes = totalBytes

@@ -230,21 +230,3 @@ func TestGreedyWorkerDelaysNoOther(t *testing.T) {
 		requireService(t, "light", light, 80, 200*time.Millisecond, false)
 	}
 }
-
-func TestWorkersOnlyDivideTheShareOfTheirSender(t *testing.T) {
-	const limit = 1 << 16
-	var shares Shares
-	usedCost := 0
-	acquireAll := func(getClient func() Client) (count int) {
-		for ; shares.TryAcquire(getClient(), 1, limit-usedCost, limit); count++ {
-			usedCost++
-		}
-		return count
-	}
-	greedyCount := acquireAll(func() Client { return Client{1, 0} })
-	neighborCount := acquireAll(func() Client { return Client{1, uint64(usedCost)} })
-	otherCount := acquireAll(func() Client { return Client{2, 0} })
-	if greedyCount+neighborCount > limit/2 || min(neighborCount, otherCount) < limit/32 {
-		t.Errorf("a worker got %d, the others of its sender %d, and another sender %d of %d", greedyCount, neighborCount, otherCount, limit)
-	}
-}

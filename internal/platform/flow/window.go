@@ -1,4 +1,4 @@
-// Package flow keeps excess work from being sent, and shares a limit among clients. Time is an input. See journal/flow-control.md.
+// Package flow keeps excess work from being sent, and queues it fairly. Time is an input. See journal/flow-control.md.
 package flow
 
 import (

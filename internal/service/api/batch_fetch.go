@@ -3,12 +3,12 @@ package api
 import (
 	"bytes"
 	"crypto/rand"
-	"math"
 	"sync"
 	"time"
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
+	"quorate/internal/replica"
 	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -30,9 +30,7 @@ type parkedResponse struct {
 }
 
 func (s *proxyService) parkResponse(client uint64, header wire.Header, result *fsm.Result) batchrpc.Response {
-	// The upper half of a batchrpc.Caller's ID is its connection.
-	path := budget.ClientPath{client >> 32, client & math.MaxUint32}
-	response, parked := parkedResponse{*result, s.backend.options.OutputBudget.NewReservation(path)}, &s.parkedResponses
+	response, parked := parkedResponse{*result, s.backend.options.OutputBudget.NewReservation(replica.ClientKey(client).GetPath())}, &s.parkedResponses
 	byteCount := readOverheadBytes + len(result.Response)
 	if response.Deferred != nil {
 		response.Deferred.AppendHeader(header)
