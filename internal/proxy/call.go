@@ -85,7 +85,7 @@ func (p *Proxy) newUnaryHandler(m *method) rpc.UnaryHandler {
 	}
 }
 
-// acceptCall copies request, and returns a call that starts no earlier than the flush of batch.
+// acceptCall copies request, and returns a call that starts no earlier than the flush of flushQueue.
 //
 // A call that can change anything also waits until its connection's input has been read. After a pause of this
 // process, that input can hold its cancellation, and another connection a write that its client sent later.

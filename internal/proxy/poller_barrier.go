@@ -76,7 +76,7 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 	}
 }
 
-// RunFlush admits the held calls of batch's poller that the latest round covers. That round may have started before a pause.
+// RunFlush admits the held calls of flushQueue's poller that the latest round covers. That round may have started before a pause.
 func (b *pollerBarrier) RunFlush(flushQueue *rpc.FlushQueue) {
 	b.mutex.Lock()
 	held, count := b.held[flushQueue.GetShardIndex()], 0

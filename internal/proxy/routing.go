@@ -25,7 +25,7 @@ type routing struct {
 
 	// Only tasks of executor use the remaining fields.
 	router *route.Router
-	// batch is that of the running task.
+	// flushQueue is that of the running task.
 	flushQueue      *rpc.FlushQueue
 	linksByUpstream map[*route.Upstream]*upstreamLinks
 	// startConnection calls done on executor.

@@ -32,7 +32,7 @@ func newStreamSlots(totalCount, maxClientCount int) *streamSlots {
 	return &streamSlots{totalCount: max(totalCount, 1), maxClientCount: maxClientCount, accounts: map[budget.ClientGroup]*slotAccount{}}
 }
 
-// requestSlot defers call to batch, or to that of a later releaseSlot. Once it has run, releaseSlot must follow.
+// requestSlot defers call to flushQueue, or to that of a later releaseSlot. Once it has run, releaseSlot must follow.
 func (s *streamSlots) requestSlot(flushQueue *rpc.FlushQueue, path budget.ClientPath, call rpc.Flusher) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -23,7 +23,7 @@ func (n *Node) stampLogTime() time.Duration {
 	return n.log.getLastEntry().LogTime + step*999/1000
 }
 
-// areRenewalsStalled reports whether this leader or a majority cannot answer renewals, for want of a
+// areRenewalsStalled reports whether this leader or a majority cannot answer renewals, because it lacks a
 // quorum, a disk or the apply stage. Log time then stops, and each entry that is applied lets it advance again.
 func (n *Node) areRenewalsStalled() bool {
 	membership, workingCount := n.log.getMembership(), n.log.getMembership().CountVoters()

@@ -127,7 +127,7 @@ func (n *Node) recordReplacement() {
 	}
 }
 
-// getCampaignDelay gives the candidates turns, because two that campaign at once split the votes.
+// getCampaignDelay staggers the candidates, because two that campaign at once split the votes.
 // Members that are silent or slow come last, and preferred leaders first.
 func (n *Node) getCampaignDelay() time.Duration {
 	if !n.isVersion3 {
@@ -151,6 +151,6 @@ func (n *Node) getCampaignDelay() time.Duration {
 			earlierCount++
 		}
 	}
-	// A turn covers a PreVote, the candidate's sync and the delivery of its vote request.
+	// One time slot covers a PreVote, the candidate's sync and the delivery of its vote request.
 	return time.Duration(earlierCount) * min(2*n.probes.quorumDelay+n.getHeartbeatInterval()/10, n.getHeartbeatInterval()/2)
 }

@@ -128,7 +128,7 @@ func (m *machine) startProcess(pollerCount int) *process {
 			PostTask: func(dueTime time.Duration, task rpc.Flusher) {
 				m.world.runAfter(min(dueTime-m.world.now, time.Hour), func() { added.postTask(task.RunFlush) })
 			},
-		}).NewBatch()
+		}).NewFlushQueue()
 		p.pollers = append(p.pollers, added)
 	}
 	m.process = p

@@ -32,7 +32,7 @@ type readGroup struct {
 
 var readGroupPool = sync.Pool{New: func() any { return new(readGroup) }}
 
-// deferRead runs read after a barrier that starts when batch is flushed. The caller bounds its pending reads.
+// deferRead runs read after a barrier that starts when flushQueue is flushed. The caller bounds its pending reads.
 func (b *Backend) deferRead(flushQueue *rpc.FlushQueue, read barrierWaiter) {
 	openGroup := reactor.GetQueueState[*readGroup](flushQueue)
 	group := *openGroup

@@ -27,7 +27,7 @@ type attemptSource struct {
 	userDigest   [sha256.Size]byte
 }
 
-// hashQueue runs bcrypt on a bounded number of cores. The next turn goes to the caller whose connection,
+// hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connection,
 // host and user name have the fewest failed or waiting attempts, so that wrong passwords do not delay correct ones.
 type hashQueue struct {
 	mutex         sync.Mutex

@@ -15,7 +15,7 @@ import (
 type commandWaiter interface {
 	// isCanceled reports whether the command should no longer be proposed. Any goroutine may call it until completeCommand runs.
 	isCanceled() bool
-	// completeCommand runs exactly once, on the executor of the batch that deferred the command. It must
+	// completeCommand runs exactly once, on the executor of the flush queue that deferred the command. It must
 	// not block or keep result, and must close result.Deferred. convertError translates result.Err.
 	completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result)
 }
@@ -51,7 +51,7 @@ func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.Client
 	b.deferCommand(flushQueue, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)
 }
 
-// deferCommand copies the concatenation of parts, and proposes it when batch is flushed. The input that the
+// deferCommand copies the concatenation of parts, and proposes it when flushQueue is flushed. The input that the
 // poller has read is parsed by then, so a command is not proposed if that input also holds its cancellation.
 // Commands are proposed in the order of the calls. waiter is not called before the flush.
 func (b *Backend) deferCommand(flushQueue *rpc.FlushQueue, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, cost fsm.Cost, parts ...[]byte) {

@@ -103,7 +103,7 @@ func (s *Stream) AdvanceLocked(flushQueue *rpc.FlushQueue) {
 	}
 }
 
-// CompleteRenewal sends a copy of response in its turn, or ends the stream if err is not nil.
+// CompleteRenewal sends a copy of response in the order of the requests, or ends the stream if err is not nil.
 func (s *Stream) CompleteRenewal(flushQueue *rpc.FlushQueue, ordinal uint64, response [][]byte, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()

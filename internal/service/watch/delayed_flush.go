@@ -30,9 +30,9 @@ type delayedQueue struct {
 	sendCount int
 }
 
-// selectLiveBatch returns the batch for one response of d. A fan-out of several quanta is flushed after
+// selectLiveQueue returns the flush queue for one response of d. A fan-out of several quanta is flushed after
 // about the last of them, because each quantum would otherwise write most of the group's connections.
-func (s *shard) selectLiveBatch(d *delivery) *rpc.FlushQueue {
+func (s *shard) selectLiveQueue(d *delivery) *rpc.FlushQueue {
 	delay := s.flushDelay
 	if watcherCount := len(d.group.liveWatchers); watcherCount > s.limits.QuantumCost {
 		delay = max(delay, min(time.Duration(watcherCount)*flushDelayPerWatcher, maxFlushDelay))

@@ -125,7 +125,7 @@ func (h *harness) compactStore(revision int64) {
 	}
 }
 
-// fakeStream records what the Hub sends. Messages become visible when their batch is flushed.
+// fakeStream records what the Hub sends. Messages become visible when their flush queue is flushed.
 type fakeStream struct {
 	rpc.ServerStream
 	harness    *harness

@@ -81,7 +81,7 @@ func (h *Hub) Register(router *rpc.Router) {
 	router.HandleStream(wire.FeedMethod, h.AcceptFeed)
 }
 
-// NotifyChange reports a new revision, compaction or permission version. batch is the caller's, or nil.
+// NotifyChange reports a new revision, compaction or permission version. flushQueue is the caller's, or nil.
 // Its cost does not depend on the watchers, and it wakes no shard that is pacing its rounds.
 func (h *Hub) NotifyChange(flushQueue *rpc.FlushQueue) {
 	h.changeCount.Add(1)

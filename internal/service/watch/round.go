@@ -142,7 +142,7 @@ func (w *watcher) sendDelivery(d *delivery) {
 	if w.nextRevision > d.firstRevision {
 		skipped = (&Page{Events: d.events, Next: kv.Position{Revision: owner.position}}).findPrefix(w.nextRevision-1, math.MaxInt)
 	}
-	s.sendResponse(owner.selectLiveBatch(d), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
+	s.sendResponse(owner.selectLiveQueue(d), d.lastRevision, &wire.WatchResponse{WatchID: w.id}, d.events[skipped.byteCount:], 0)
 	owner.statistics.eventCount.Add(uint64(d.eventCount - skipped.eventCount))
 	w.nextRevision, w.hasRecentEvents = owner.position, true
 }

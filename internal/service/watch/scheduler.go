@@ -11,13 +11,13 @@ import (
 type Scheduler interface {
 	// GetTime returns a positive monotonic time.
 	GetTime() time.Duration
-	// GetExecutor returns a comparable value for the thread that owns batch.
+	// GetExecutor returns a comparable value for the thread that owns flushQueue.
 	GetExecutor(flushQueue *rpc.FlushQueue) Executor
 }
 
-// Executor runs tasks, and flushes the batch that each receives. Any goroutine may call its methods.
+// Executor runs tasks, and flushes the flush queue that each receives. Any goroutine may call its methods.
 type Executor interface {
-	// PostTask runs task soon, but not during the call. batch is the caller's, or nil.
+	// PostTask runs task soon, but not during the call. flushQueue is the caller's, or nil.
 	PostTask(flushQueue *rpc.FlushQueue, task rpc.Flusher)
 	PostTaskAfter(delay time.Duration, task rpc.Flusher)
 }

@@ -82,7 +82,7 @@ type shard struct {
 	reservedBytes int
 }
 
-// postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. batch may be nil.
+// postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. flushQueue may be nil.
 func (s *shard) postTask(flushQueue *rpc.FlushQueue, task func()) {
 	s.inboxMutex.Lock()
 	wasScheduled := s.isScheduled
@@ -126,7 +126,7 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	s.isScheduled = hasMoreWork
 	s.inboxMutex.Unlock()
 	if hasMoreWork {
-		// Without a batch, the poller reads its sockets before the next quantum.
+		// Without a flush queue, the poller reads its sockets before the next quantum.
 		s.executor.PostTask(nil, s)
 	}
 }

@@ -43,9 +43,9 @@ func (t *Table) RecordLargeDelete(key, end []byte) {
 	t.collectCounting()
 }
 
-// AdvanceCounts reads up to maxKeyCount keys. turn selects the count that goes first, so that none starves. It requires IsCounting.
-func (t *Table) AdvanceCounts(source *mvcc.Transaction, maxKeyCount int, turn uint64) {
-	firstIndex := int(turn % uint64(len(t.counting)))
+// AdvanceCounts reads up to maxKeyCount keys. rotation selects the count that goes first, so that none starves. It requires IsCounting.
+func (t *Table) AdvanceCounts(source *mvcc.Transaction, maxKeyCount int, rotation uint64) {
+	firstIndex := int(rotation % uint64(len(t.counting)))
 	for offset := 0; offset < len(t.counting) && maxKeyCount > 0; offset++ {
 		maxKeyCount -= seekKeyCount + t.counting[(firstIndex+offset)%len(t.counting)].advanceCount(source, maxKeyCount)
 	}

@@ -17,7 +17,7 @@ import (
 // group holds the sessions of one Name. Before cluster version 3 it has one session and no fence.
 //
 // A proxy's name depends only on its machine and its listen address, so that it survives any kind of restart. Proxies
-// in two containers can therefore share it, and so can an impostor. A new run must stop the delayed writes of the
+// in two containers can therefore share it, and so can a process that forges it. A new run must stop the delayed writes of the
 // previous one, but no run may keep stopping a living one, and no user may stop the writes of another.
 type group struct {
 	sessions map[registration]*Session

@@ -87,7 +87,7 @@ func newChannelFixture(t *testing.T) *channelFixture {
 				return f.now >= dueTime
 			})
 		},
-	}).NewBatch()
+	}).NewFlushQueue()
 	return f
 }
 

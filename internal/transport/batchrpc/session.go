@@ -354,7 +354,7 @@ func (s *Session) scheduleResendLocked(flushQueue *rpc.FlushQueue) {
 	})
 }
 
-// selectRegistrantLocked lets the clients of writes take turns, so that one with many
+// selectRegistrantLocked rotates among the clients of writes, so that one with many
 // refused writes delays the others by one round trip. writes[0] must be unsent.
 func (s *Session) selectRegistrantLocked(writes []*Write) *Write {
 	for _, write := range writes {

@@ -53,7 +53,7 @@ func TestLaterWriteWaitsForAbandonedUnnumberedWrite(t *testing.T) {
 	session.StartWrite(nil, Request{Kind: KindPut, Caller: &Caller{}}, &first)
 	first.canceler.Cancel()
 	session.StartWrite(nil, Request{Kind: KindDelete, Caller: &Caller{}}, &ignoringHandler{})
-	if sent[0].HandleResponse(simulation.NewBatch(), &Response{Form: FormRetry}); len(sent) != 1 {
+	if sent[0].HandleResponse(simulation.NewFlushQueue(), &Response{Form: FormRetry}); len(sent) != 1 {
 		t.Fatalf("%d requests were sent while the canceled put could take effect, expected 1", len(sent))
 	}
 	if expireCopy(nil); len(sent) != 2 || sent[1].GetRequest().Kind != KindDelete {

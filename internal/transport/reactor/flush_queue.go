@@ -27,37 +27,37 @@ type Simulation struct {
 	PostTask func(dueTime time.Duration, task Flusher)
 }
 
-// NewBatch returns a batch that uses s.
-func (s *Simulation) NewBatch() *FlushQueue { return &FlushQueue{simulation: s} }
+// NewFlushQueue returns a queue that uses s.
+func (s *Simulation) NewFlushQueue() *FlushQueue { return &FlushQueue{simulation: s} }
 
 // FlushQueue collects work so that each connection is written once for many messages.
 // The zero value is ready for use. One goroutine owns a FlushQueue.
 type FlushQueue struct {
-	// IsDelayed marks a batch that is flushed late, in the expectation that other writes carry its messages.
+	// IsDelayed marks a queue that is flushed late, in the expectation that other writes carry its messages.
 	// Its flush skips the connections that were written meanwhile, whatever they have queued since.
 	IsDelayed bool
 
 	flushers []Flusher
 	// states holds one pointer for each type argument of GetQueueState.
 	states []any
-	// poller is set if a Poller owns the batch.
+	// poller is set if a Poller owns the queue.
 	poller *Poller
 	// waiter is set by NewWaitingQueue.
 	waiter chan Flusher
-	// simulation is set by Simulation.NewBatch.
+	// simulation is set by Simulation.NewFlushQueue.
 	simulation *Simulation
 	// held is set during the input of a socket whose tasks of DeferUntilDrained must wait.
 	held *heldTasks
 }
 
-// NewWaitingQueue returns a batch for a goroutine that waits for one call. Its Executor passes
+// NewWaitingQueue returns a queue for a goroutine that waits for one call. Its Executor passes
 // a task through the channel if that goroutine is receiving, which saves starting another.
 func NewWaitingQueue() (*FlushQueue, <-chan Flusher) {
 	waiter := make(chan Flusher)
 	return &FlushQueue{waiter: waiter}, waiter
 }
 
-// GetQueueState returns the batch's one value of type State, which starts as zero and survives flushes.
+// GetQueueState returns the queue's one value of type State, which starts as zero and survives flushes.
 // A package uses a type of its own, for deferred work that it extends or for scratch memory.
 func GetQueueState[State any](flushQueue *FlushQueue) *State {
 	for _, state := range flushQueue.states {
@@ -175,7 +175,7 @@ type Executor struct {
 	simulation *Simulation
 }
 
-// Post schedules task, which must not block, and flushes the batch that it receives.
+// Post schedules task, which must not block, and flushes the queue that it receives.
 // Any goroutine may call it. Tasks may run concurrently and in any order.
 func (e Executor) Post(task Flusher) { e.postTask(postedTask{Flusher: task}) }
 

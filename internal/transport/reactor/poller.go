@@ -106,7 +106,7 @@ func NewPoller() (*Poller, error) {
 // GetExecutor returns the Executor that runs tasks on p.
 func (p *Poller) GetExecutor() Executor { return Executor{poller: p} }
 
-// Poll waits up to timeout for events, runs their callbacks and flushes batch.
+// Poll waits up to timeout for events, runs their callbacks and flushes flushQueue.
 // It may return early. Calls of Poll and Close must not overlap.
 func (p *Poller) Poll(flushQueue *FlushQueue, timeout time.Duration) {
 	if !p.prepareWait(p.handleEvents(flushQueue, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))) {

@@ -43,9 +43,9 @@ type writerState struct {
 	// isSocketFull tells a full socket from a flush that has reached maxWritesPerFlush.
 	isSocketFull bool
 	isReadPaused bool
-	// scheduledQueue is the batch in which a flush was last scheduled.
+	// scheduledQueue is the queue in which a flush was last scheduled.
 	scheduledQueue *FlushQueue
-	// delayedQueue is the first delayed batch that has added to output.
+	// delayedQueue is the first delayed queue that has added to output.
 	delayedQueue *FlushQueue
 
 	sendWindowBytes       int
@@ -125,7 +125,7 @@ func (c *connection) drainBlockedStreamsLocked() {
 	}
 }
 
-// scheduleFlushLocked registers the connection in batch. A nil batch means that a write is in progress.
+// scheduleFlushLocked registers the connection in flushQueue. A nil flushQueue means that a write is in progress.
 func (c *connection) scheduleFlushLocked(flushQueue *FlushQueue) {
 	switch {
 	case flushQueue == nil:
@@ -143,7 +143,7 @@ func (c *connection) scheduleFlushLocked(flushQueue *FlushQueue) {
 // delayedFlush is a connection in a delayed FlushQueue.
 type delayedFlush connection
 
-// RunFlush writes the queued frames, unless those of batch have been written.
+// RunFlush writes the queued frames, unless those of flushQueue have been written.
 func (d *delayedFlush) RunFlush(flushQueue *FlushQueue) {
 	c := (*connection)(d)
 	c.mutex.Lock()
@@ -173,7 +173,7 @@ func (c *connection) RunFlush(*FlushQueue) {
 // offloadWrite excludes a client's connection, whose writes carry the requests of many callers.
 func (c *connection) offloadWrite() bool { return c.server != nil && c.socket.OffloadWrite(c) }
 
-// WriteSocket implements reactor.SocketWriter. It writes the queued frames, whichever batch they were queued with.
+// WriteSocket implements reactor.SocketWriter. It writes the queued frames, whichever queue they were queued with.
 func (c *connection) WriteSocket() {
 	c.mutex.Lock()
 	c.scheduledQueue = nil

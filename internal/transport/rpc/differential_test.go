@@ -161,7 +161,7 @@ func TestStreamsAgreeWithGRPCGo(t *testing.T) {
 		testutil.RequireNoError(t, receiveValue(t, receiveValue(t, server.streams).closeErrors))
 
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{StreamWindowBytes: 1}), NewMethod("/test/Stream"))
-		runBatch(func(flushQueue *FlushQueue) {
+		runAndFlush(func(flushQueue *FlushQueue) {
 			for _, size := range boundarySizes {
 				stream.Send(flushQueue, makePayload(size))
 			}
@@ -198,7 +198,7 @@ func TestWritableNotificationsDeliverEveryMessageInOrder(t *testing.T) {
 		request := encodeSize(messageCount)
 		for range streamCount {
 			nativeStream, responses := openTestStream(nativeConn, NewMethod("/test/Flood"))
-			runBatch(func(flushQueue *FlushQueue) { nativeStream.Send(flushQueue, request) })
+			runAndFlush(func(flushQueue *FlushQueue) { nativeStream.Send(flushQueue, request) })
 			group.Go(func() error { return checkMessages(func() ([]byte, error) { return responses.PopMessage(ctx) }) })
 
 			stream, err := grpcGoConn.NewStream(ctx, bidirectionalStream, "/test/Flood")

@@ -77,7 +77,7 @@ func newTestService() *testService {
 	router.HandleUnary("/test/Echo", func(flushQueue *FlushQueue, call Call, request []byte) { call.Reply(flushQueue, request) })
 	router.HandleUnary("/test/AsyncEcho", func(_ *FlushQueue, call Call, request []byte) {
 		response := bytes.Clone(request)
-		go runBatch(func(flushQueue *FlushQueue) { call.Reply(flushQueue, response) })
+		go runAndFlush(func(flushQueue *FlushQueue) { call.Reply(flushQueue, response) })
 	})
 	router.HandleUnary("/test/Generate", func(flushQueue *FlushQueue, call Call, request []byte) {
 		service.replyCount.Add(1)
@@ -107,7 +107,7 @@ func newTestService() *testService {
 	return service
 }
 
-func runBatch(operation func(flushQueue *FlushQueue)) {
+func runAndFlush(operation func(flushQueue *FlushQueue)) {
 	var flushQueue FlushQueue
 	operation(&flushQueue)
 	flushQueue.Flush()
@@ -243,7 +243,7 @@ type callResult struct {
 
 func startCall(conn *ClientConn, method *Method, request []byte) <-chan callResult {
 	results := make(chan callResult, 1)
-	runBatch(func(flushQueue *FlushQueue) {
+	runAndFlush(func(flushQueue *FlushQueue) {
 		conn.Call(flushQueue, method, request, responseHandlerFunc(func(_ *FlushQueue, response []byte, err error) {
 			results <- callResult{bytes.Clone(response), err}
 		}))
@@ -269,7 +269,7 @@ func openTestStream(conn *ClientConn, method *Method) (stream ClientStream, resp
 		<-opened
 		stream.SetReceivePaused(flushQueue, isFull)
 	})
-	runBatch(func(flushQueue *FlushQueue) { stream = conn.OpenStream(flushQueue, method, queueReceiver{responses}) })
+	runAndFlush(func(flushQueue *FlushQueue) { stream = conn.OpenStream(flushQueue, method, queueReceiver{responses}) })
 	return stream, responses
 }
 

@@ -28,7 +28,7 @@ func TestDelayedQueueSkipsOnlyWrittenConnections(t *testing.T) {
 	second.Flush()
 
 	sender.Send(first, []byte("c"))
-	runBatch(func(flushQueue *FlushQueue) { sender.Send(flushQueue, []byte("d")) })
+	runAndFlush(func(flushQueue *FlushQueue) { sender.Send(flushQueue, []byte("d")) })
 	requireMessage("c")
 	requireMessage("d")
 	sender.Send(second, []byte("e"))

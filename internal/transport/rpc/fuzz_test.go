@@ -88,7 +88,7 @@ func FuzzClientInput(f *testing.F) {
 		completionCount := 0
 		// A second HandleClose panics, because it closes done again.
 		receiver, done := NewWaitingReceiver()
-		runBatch(func(flushQueue *FlushQueue) {
+		runAndFlush(func(flushQueue *FlushQueue) {
 			conn.Call(flushQueue, NewMethod("/test/Echo"), make([]byte, http2.DefaultWindowBytes), responseHandlerFunc(func(*FlushQueue, []byte, error) { completionCount++ }))
 			conn.OpenStream(flushQueue, NewMethod("/test/Stream"), receiver)
 		})

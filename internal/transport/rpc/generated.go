@@ -24,7 +24,7 @@ type generatedStream struct {
 	memory         *budget.Reservation
 	// Without acceptsManyRequests the handler never reads a second request, which would stay in memory.
 	acceptsManyRequests, hasRequest bool
-	// batch belongs to the handler's sending goroutine.
+	// flushQueue belongs to the handler's sending goroutine.
 	flushQueue FlushQueue
 }
 

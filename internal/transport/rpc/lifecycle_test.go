@@ -25,7 +25,7 @@ func TestCancellationReachesReceiver(t *testing.T) {
 	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		stream, responses := openTestStream(server.dialNative(t, ClientOptions{}), NewMethod("/test/Stream"))
 		receiver := receiveValue(t, server.streams)
-		runBatch(stream.Cancel)
+		runAndFlush(stream.Cancel)
 		requireCode(t, receiveValue(t, receiver.closeErrors), codes.Canceled)
 		_, err := responses.PopMessage(newTestContext(t))
 		requireCode(t, err, codes.Canceled)
@@ -46,7 +46,7 @@ func TestDeadlineEndsCallAndLateReplyIsIgnored(t *testing.T) {
 		results := startCall(conn, NewMethod("/test/Hold").WithTimeout(300*time.Millisecond), nil)
 		requireCode(t, receiveValue(t, results).err, codes.DeadlineExceeded)
 		for len(server.heldCalls) > 0 {
-			runBatch(func(flushQueue *FlushQueue) { (<-server.heldCalls).Reply(flushQueue, []byte("late")) })
+			runAndFlush(func(flushQueue *FlushQueue) { (<-server.heldCalls).Reply(flushQueue, []byte("late")) })
 		}
 		response, err := conn.CallAndWait(newTestContext(t), NewMethod("/test/Echo"), []byte("next"))
 		testutil.RequireNoError(t, err)
@@ -71,7 +71,7 @@ func TestShutdownCompletesUnaryCallsAndEndsStreams(t *testing.T) {
 		if err := receiveValue(t, startCall(conn, NewMethod("/test/Echo"), nil)).err; !errors.Is(err, ErrNotProcessed) {
 			t.Fatalf("call after GOAWAY returned %v, expected ErrNotProcessed", err)
 		}
-		runBatch(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, makePayload(2<<20)) })
+		runAndFlush(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, makePayload(2<<20)) })
 		result := receiveValue(t, results)
 		testutil.RequireNoError(t, result.err)
 		requireBytes(t, result.response, makePayload(2<<20))
@@ -92,7 +92,7 @@ func TestShutdownTimeoutClosesConnections(t *testing.T) {
 		if requireCode(t, err, codes.Unavailable); errors.Is(err, ErrNotProcessed) {
 			t.Fatal("a started call was reported as not processed")
 		}
-		runBatch(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, nil) })
+		runAndFlush(func(flushQueue *FlushQueue) { heldCall.Reply(flushQueue, nil) })
 	})
 }
 
@@ -165,7 +165,7 @@ func TestDispatchedCallNeverFailsWithContextCode(t *testing.T) {
 	forEachServer(t, listener.Options{}, func(t *testing.T, server *testServer) {
 		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrCanceled, ErrDeadlineExceeded} {
 			results := startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Hold"), nil)
-			runBatch(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).Fail(flushQueue, cause) })
+			runAndFlush(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).Fail(flushQueue, cause) })
 			requireCode(t, receiveValue(t, results).err, codes.Unavailable)
 		}
 	})
@@ -247,7 +247,7 @@ func TestStalledStreamBoundsSenderAndSparesOtherCalls(t *testing.T) {
 	server := startTestServer(t, listener.Options{})
 	conn := server.dialNative(t, ClientOptions{StreamWindowBytes: 64 << 10})
 	stream, _ := openTestStream(conn, NewMethod("/test/Flood"))
-	runBatch(func(flushQueue *FlushQueue) { stream.Send(flushQueue, encodeSize(1<<20)) })
+	runAndFlush(func(flushQueue *FlushQueue) { stream.Send(flushQueue, encodeSize(1<<20)) })
 	testutil.WaitUntil(t, "the client's queue is full", func() bool { return server.floodedBytes.Load() >= MessageQueueLimitBytes })
 	for range 100 {
 		testutil.RequireNoError(t, receiveValue(t, startCall(conn, NewMethod("/test/Echo"), makePayload(1000))).err)

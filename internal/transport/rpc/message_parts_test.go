@@ -20,7 +20,7 @@ func TestExhaustedOutputBudgetClosesFullSocketOfStreamInParts(t *testing.T) {
 	peer.writeFrames(encodeFrame(h2.FrameWindowUpdate, 0, 0, encodeSize(1<<30)), encodeHeadersFrame(1, "/test/Stream"))
 	stream := receiveValue(t, server.streams).stream
 	testutil.WaitUntil(t, "the connection is closed", func() bool {
-		runBatch(func(flushQueue *FlushQueue) {
+		runAndFlush(func(flushQueue *FlushQueue) {
 			for stream.GetWritableBytes() > 0 {
 				stream.SendPart(flushQueue, 0, make([]byte, 32<<10))
 			}

@@ -6,7 +6,7 @@ type MoveReceiver interface {
 	HandleMove(flushQueue *FlushQueue)
 }
 
-// deliverMove does nothing unless batch belongs to another poller than at the last call.
+// deliverMove does nothing unless flushQueue belongs to another poller than at the last call.
 func (c *connection) deliverMove(flushQueue *FlushQueue) {
 	if c.pollerIndex == int32(flushQueue.GetShardIndex()) {
 		return

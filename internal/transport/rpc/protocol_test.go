@@ -178,7 +178,7 @@ func TestPausedStreamRejectsDataBeyondItsWindow(t *testing.T) {
 	peer := server.dialRaw(t)
 	peer.writeFrames(encodeHeadersFrame(1, "/test/Stream"))
 	receiver := receiveValue(t, server.streams)
-	runBatch(func(flushQueue *FlushQueue) { receiver.stream.SetReceivePaused(flushQueue, true) })
+	runAndFlush(func(flushQueue *FlushQueue) { receiver.stream.SetReceivePaused(flushQueue, true) })
 	peer.writeFrames(bytes.Repeat(encodeFrame(h2.FrameData, 0, 1, encodeMessage(make([]byte, 16000))), ServerStreamWindowBytes/16000+1))
 	peer.requireReset(h2.ErrCodeFlowControl)
 	requireCode(t, receiveValue(t, receiver.closeErrors), codes.Internal)
@@ -189,7 +189,7 @@ func TestCanceledCallCountsUntilItsHandlerCompletes(t *testing.T) {
 	peer := server.dialRaw(t)
 	peer.writeFrames(encodeCall(1, "/test/Hold", nil), encodeResetFrame(1), encodeCall(3, "/test/Echo", nil))
 	peer.requireReset(h2.ErrCodeRefusedStream)
-	runBatch(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).Reply(flushQueue, nil) })
+	runAndFlush(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).Reply(flushQueue, nil) })
 	peer.writeFrames(encodeCall(5, "/test/Echo", nil))
 	peer.requireStatus(codes.OK)
 }
@@ -239,7 +239,7 @@ func TestExhaustedOutputBudgetClosesStalledConnections(t *testing.T) {
 	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{OutputBudget: outputBudget}})
 	stalledPeer, idlePeer := server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0}), server.dialRaw(t)
 	stalledPeer.writeFrames(encodeHeadersFrame(1, "/test/Stream"))
-	runBatch(func(flushQueue *FlushQueue) {
+	runAndFlush(func(flushQueue *FlushQueue) {
 		receiveValue(t, server.streams).stream.Send(flushQueue, makePayload(responseBytes))
 	})
 	_, err := io.ReadAll(stalledPeer.socket)
@@ -256,9 +256,9 @@ func TestReservedOutputIsChargedFromFinishOn(t *testing.T) {
 	server.dialRaw(t, h2.Setting{ID: h2.SettingInitialWindowSize, Val: 0}).writeFrames(encodeHeadersFrame(1, "/test/Stream"))
 	stream := receiveValue(t, server.streams).stream
 	MarkOutputReserved(stream)
-	runBatch(func(flushQueue *FlushQueue) { stream.Send(flushQueue, makePayload(messageBytes)) })
+	runAndFlush(func(flushQueue *FlushQueue) { stream.Send(flushQueue, makePayload(messageBytes)) })
 	bytesBeforeFinish := outputBudget.GetReservedBytes()
-	runBatch(func(flushQueue *FlushQueue) { stream.Finish(flushQueue, nil) })
+	runAndFlush(func(flushQueue *FlushQueue) { stream.Finish(flushQueue, nil) })
 	if bytesAfterFinish := outputBudget.GetReservedBytes(); bytesBeforeFinish != 0 || bytesAfterFinish != MessageHeaderBytes+messageBytes {
 		t.Fatalf("%d bytes are charged before Finish and %d after, expected 0 and %d", bytesBeforeFinish, bytesAfterFinish, MessageHeaderBytes+messageBytes)
 	}

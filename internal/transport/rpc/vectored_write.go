@@ -71,7 +71,7 @@ func (s *stream) writeVectoredResponseLocked(flushQueue *FlushQueue, parts [][]b
 	if err != nil {
 		c.requestCloseLocked(err)
 	}
-	// Another goroutine may have left its output to this writer. The flush of batch sends it.
+	// Another goroutine may have left its output to this writer. The flush of flushQueue sends it.
 	c.scheduleFlushLocked(flushQueue)
 	c.finishWriteLocked()
 }

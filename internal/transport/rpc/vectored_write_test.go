@@ -21,7 +21,7 @@ func TestReplyVectoredDeliversConcatenation(t *testing.T) {
 		for _, byteCount := range []int{20, MinVectoredBytes, wholeFramesBytes, wholeFramesBytes + 1, MaxDirectOutputBytes, MaxDirectOutputBytes + 1} {
 			payload, results := makePayload(byteCount), startCall(conn, NewMethod("/test/Hold"), nil)
 			parts := [][]byte{nil, payload[:7], nil, nil, payload[7 : byteCount-3], payload[byteCount-3:], nil}
-			runBatch(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).ReplyVectored(flushQueue, parts) })
+			runAndFlush(func(flushQueue *FlushQueue) { receiveValue(t, server.heldCalls).ReplyVectored(flushQueue, parts) })
 			result := receiveValue(t, results)
 			testutil.RequireNoError(t, result.err)
 			requireBytes(t, result.response, payload)
@@ -50,7 +50,7 @@ func checkRepliesToStalledPeer(t *testing.T, server *testServer) {
 	}
 	for index, call := range calls {
 		payload := slices.Clone(makePayload(payloadBytes + index))
-		runBatch(func(flushQueue *FlushQueue) { call.Reply(flushQueue, payload) })
+		runAndFlush(func(flushQueue *FlushQueue) { call.Reply(flushQueue, payload) })
 		clear(payload)
 	}
 	var received [callCount][]byte
@@ -80,7 +80,7 @@ func TestEncryptedResponsesShareSocketWrite(t *testing.T) {
 				calls = append(calls, receiveValue(t, server.heldCalls))
 			}
 			getUnsentBytes := BindUnsentBytes(calls[0])
-			runBatch(func(flushQueue *FlushQueue) {
+			runAndFlush(func(flushQueue *FlushQueue) {
 				for index, call := range calls {
 					if call.Reply(flushQueue, makePayload(byteCounts[index])); index == 1 {
 						isCoalesced = getUnsentBytes() > byteCounts[0]+byteCounts[1]
