@@ -7,4 +7,4 @@ import (
 )
 
 // readClock includes the time for which the host was suspended, which Go's monotonic clock omits.
-func readClock() time.Duration { return clock.System{}.ReadSample().Boot }
+func readClock() time.Duration { return clock.ReadBootTime() }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/credentials"
 
 	"quorate/internal/kv/outcome"
@@ -86,12 +85,6 @@ func startSelector(ctx context.Context, addresses []string, buildCredentials fun
 	s.searchDelay.Store(int64(minSearchDelay))
 	go s.runSearches(ctx)
 	return s
-}
-
-func newCluster(ctx context.Context) *cluster {
-	c := &cluster{}
-	c.ctx, c.cancel = context.WithCancelCause(c.bindContext(ctx))
-	return c
 }
 
 func (s *selector) publishLink(l *link, c *cluster) {
@@ -316,35 +309,4 @@ func isClearlyFaster(ctx context.Context, candidate, current *link) bool {
 		}
 	}
 	return true
-}
-
-// sendProbe returns nil if the server answers a call that needs a read barrier. An auth error follows the barrier, so the
-// probe needs no token. AuthStatus also gives the cluster ID without one, but costs a proxy and etcd more than a read.
-func (l *link) sendProbe(ctx context.Context, timeout time.Duration) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	switch {
-	case l.isBroken.Load():
-		err = newRefusalError("the connection has ended")
-	case l.isIdentified:
-		_, err = etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true})
-	default:
-		var response *etcdserverpb.AuthStatusResponse
-		response, err = etcdserverpb.NewAuthClient(l).AuthStatus(ctx, &etcdserverpb.AuthStatusRequest{})
-		l.clusterID, l.isIdentified = response.GetHeader().GetClusterId(), isDefinite(err)
-	}
-	if isDefinite(err) {
-		return nil
-	}
-	return err
-}
-
-// drainAndClose lets the requests on a link that the client has left finish, because a write that is canceled has an
-// unknown outcome. It gives up on a silent server. One that shuts down accepts no probe, and gRPC's pings bound that wait.
-func (l *link) drainAndClose(ctx context.Context, timeout time.Duration) {
-	defer l.channel.Close()
-	for isWorking := true; isWorking && l.callCount.Load() > 0; {
-		err := l.sendProbe(ctx, timeout)
-		isWorking = outcome.Classify(err) != outcome.Unknown && sleepUnlessDone(ctx, silenceTimeout/2)
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/kv/outcome"
+
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -24,33 +26,6 @@ const (
 	pingInterval = 10 * time.Second
 	pingTimeout  = 5 * time.Second
 )
-
-// cluster holds what is valid in one cluster only.
-type cluster struct {
-	// id is 0 until a response has carried it.
-	id atomic.Uint64
-	// ctx ends with ErrClusterChanged or ErrClosed.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// token is nil before a login, and empty while auth is disabled.
-	token atomic.Pointer[string]
-}
-
-// acceptID reports whether id is that of the cluster, or absent.
-func (c *cluster) acceptID(id uint64) bool {
-	return id == 0 || c.id.CompareAndSwap(0, id) || c.id.Load() == id
-}
-
-func (c *cluster) newMismatchError(address string, id uint64) error {
-	return status.Errorf(codes.Unavailable, "%s belongs to cluster %x, expected cluster %x", address, id, c.id.Load())
-}
-
-type clusterContextKey struct{}
-
-// bindContext returns a context whose requests fail with ErrClusterChanged instead of going to another cluster.
-func (c *cluster) bindContext(ctx context.Context) context.Context {
-	return context.WithValue(ctx, clusterContextKey{}, c)
-}
 
 // link is one network connection, and so one server. It never reconnects, because the next
 // server at the same address may belong to another cluster. It implements grpc.ClientConnInterface.
@@ -151,4 +126,35 @@ func (s linkStream) RecvMsg(response any) error {
 		return err
 	}
 	return s.link.checkClusterID(response)
+}
+
+// sendProbe returns nil if the server answers a call that needs a read barrier. An auth error follows the barrier, so the
+// probe needs no token. AuthStatus also gives the cluster ID without one, but costs a proxy and etcd more than a read.
+func (l *link) sendProbe(ctx context.Context, timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	switch {
+	case l.isBroken.Load():
+		err = newRefusalError("the connection has ended")
+	case l.isIdentified:
+		_, err = etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	default:
+		var response *etcdserverpb.AuthStatusResponse
+		response, err = etcdserverpb.NewAuthClient(l).AuthStatus(ctx, &etcdserverpb.AuthStatusRequest{})
+		l.clusterID, l.isIdentified = response.GetHeader().GetClusterId(), isDefinite(err)
+	}
+	if isDefinite(err) {
+		return nil
+	}
+	return err
+}
+
+// drainAndClose lets the requests on a link that the client has left finish, because a write that is canceled has an
+// unknown outcome. It gives up on a silent server. One that shuts down accepts no probe, and gRPC's pings bound that wait.
+func (l *link) drainAndClose(ctx context.Context, timeout time.Duration) {
+	defer l.channel.Close()
+	for isWorking := true; isWorking && l.callCount.Load() > 0; {
+		err := l.sendProbe(ctx, timeout)
+		isWorking = outcome.Classify(err) != outcome.Unknown && sleepUnlessDone(ctx, silenceTimeout/2)
+	}
 }

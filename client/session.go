@@ -151,7 +151,7 @@ func (s *Session) maintainLease() {
 	close(s.finished)
 }
 
-// sendRenewal keeps its stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all other calls.
+// sendRenewal keeps its stream open. At a server's limit of streams per connection, a new one would wait behind all other calls.
 func (s *Session) sendRenewal(ctx context.Context, l *link) (err error) {
 	if s.renewalStream == nil {
 		callMetadata, _ := metadata.FromOutgoingContext(ctx)

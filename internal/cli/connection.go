@@ -25,6 +25,7 @@ import (
 	"quorate/internal/service/api"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/rpc"
 )
 
 const (
@@ -226,4 +227,15 @@ func isUnavailable(err error) bool {
 		return etcdErr.Code() == codes.Unavailable
 	}
 	return status.Code(err) == codes.Unavailable
+}
+
+// callMethod connects and makes one call.
+func callMethod[Request, Response any](command *cobra.Command, options *connectionOptions, method rpc.JSONMethod[Request, Response], request Request) (response Response, err error) {
+	err = options.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
+		ctx, cancel := options.newRequestContext(command.Context())
+		defer cancel()
+		response, err = method.SendRequest(ctx, client.ActiveConnection(), request)
+		return err
+	})
+	return response, err
 }

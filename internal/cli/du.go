@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,7 +119,7 @@ func (o *usageOptions) convertStorageReport(report usage.StorageReport, quotas [
 }
 
 func (s storageJSON) printTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	fmt.Fprintln(table, "PREFIX\tKEYS\tSIZE\tGROWTH/S")
 	s.Total.Prefix = "(total)"
 	for _, row := range append(s.Prefixes, s.Total) {

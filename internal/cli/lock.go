@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/client"
+	"quorate/internal/platform/clock"
 )
 
 // signalExitCodeBase plus a signal's number is the exit code of a process that the signal ended, as in a shell.
@@ -85,7 +86,7 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 	for interrupted, lost := ctx.Done(), holder.Context().Done(); ; {
 		// The last tenth of the TTL covers NTP's largest slew, 1/12.
 		if lost != nil {
-			schedule.KillTime = readBootClock() + holder.GetRemainingTTL() - ttl/10
+			schedule.KillTime = clock.ReadBootTime() + holder.GetRemainingTTL() - ttl/10
 		}
 		if schedule.TerminateTime = schedule.KillTime - schedule.GracePeriod; interrupted == nil {
 			schedule.TerminateTime = 0
@@ -94,13 +95,13 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 		_ = binary.Write(pipe, binary.NativeEndian, schedule)
 		select {
 		case <-time.After(scheduleInterval):
-			if lost == nil && readBootClock() > lossTime+schedule.GracePeriod+killTimeout {
+			if lost == nil && clock.ReadBootTime() > lossTime+schedule.GracePeriod+killTimeout {
 				return reportFailure(command, exitLockLost, "lock lost, but a process of the command cannot be killed: %v", context.Cause(holder.Context()))
 			}
 		case <-interrupted:
 			interrupted = nil
 		case <-lost:
-			lost, lossTime = nil, readBootClock()
+			lost, lossTime = nil, clock.ReadBootTime()
 			schedule.KillTime = min(schedule.KillTime, lossTime+schedule.GracePeriod)
 		case exitCode := <-exitCodes:
 			killOrphans(exitCodes)

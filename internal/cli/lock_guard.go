@@ -26,15 +26,13 @@ const (
 	guardPollInterval = 20 * time.Millisecond
 )
 
-// guardSchedule is what `lock` sends its guard again and again. The times are those of readBootClock.
+// guardSchedule is what `lock` sends its guard again and again. The times are those of clock.ReadBootTime.
 type guardSchedule struct {
 	TerminateTime, KillTime time.Duration
 	// GracePeriod is the time from SIGTERM to SIGKILL for the processes that outlive the command.
 	GracePeriod  time.Duration
 	IsForeground bool
 }
-
-func readBootClock() time.Duration { return clock.System{}.ReadSample().Boot }
 
 // newLockGuardCommand returns the parent process of the command of `lock`. It ends all the command's
 // descendants on schedule even if `lock` is stopped, and at once if `lock` is killed.
@@ -84,12 +82,12 @@ func runGuard(command *cobra.Command, arguments []string) error {
 			if !isOpen {
 				return exitCode
 			}
-			exitCode, graceEndTime = code, readBootClock()+schedule.GracePeriod
+			exitCode, graceEndTime = code, clock.ReadBootTime()+schedule.GracePeriod
 			// Usually no process remains, and the search for descendants is not needed.
 			continue
-		case <-time.After(min(max(schedule.TerminateTime-readBootClock(), guardPollInterval), scheduleInterval)):
+		case <-time.After(min(max(schedule.TerminateTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)):
 		}
-		if now := readBootClock(); now >= min(schedule.KillTime, graceEndTime) {
+		if now := clock.ReadBootTime(); now >= min(schedule.KillTime, graceEndTime) {
 			killLimiter.Do(func() { signalDescendants(syscall.SIGKILL) })
 		} else if !isTerminated && (now >= schedule.TerminateTime || graceEndTime != math.MaxInt64) {
 			isTerminated = true

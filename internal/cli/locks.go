@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -78,7 +77,7 @@ func (l lockListing) convertToJSON() []lockJSON {
 
 func (l lockListing) printTable(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
-	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	table := newTableWriter(buffered)
 	fmt.Fprintln(table, "NAME\tKIND\tTOKEN\tLEASE\tWAITERS\tTTL\tOWNER")
 	printRow := func(name []byte, kind, waiterCount string, key *mvccpb.KeyValue) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%ds\t%.60s\n", quoteUnprintable(name), kind, key.CreateRevision,

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -151,7 +150,7 @@ func printMembers(output io.Writer, members []*pb.Member, isJSON bool) error {
 	if isJSON {
 		return printJSON(output, rows)
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	fmt.Fprintln(table, "NAME\tID\tROLE\tPEER ADDRESS\tCLIENT ADDRESS")
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(row.Name, "-"), row.ID, row.Role, row.PeerAddress, cmp.Or(row.ClientAddress, "-"))

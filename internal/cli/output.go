@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"text/tabwriter"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -93,4 +94,16 @@ func selectEncoding(data []byte) (text *string, binary []byte) {
 		return new(string(data)), nil
 	}
 	return nil, data
+}
+
+// newTableWriter aligns cells that are separated by tabs.
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+func formatSize(byteCount int64, isEstimated bool) string {
+	if isEstimated {
+		return "~" + formatBytes(byteCount)
+	}
+	return formatBytes(byteCount)
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,17 +85,10 @@ func printQuotas(output io.Writer, rows []quotaJSON, isJSON bool) error {
 	if isJSON {
 		return printJSON(output, rows)
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	fmt.Fprintln(table, "PREFIX\tSIZE\tQUOTA\tUSE")
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d%%\n", row.Prefix, formatSize(row.Bytes, row.IsEstimated), formatBytes(row.QuotaBytes), 100*row.Bytes/row.QuotaBytes)
 	}
 	return table.Flush()
-}
-
-func formatSize(byteCount int64, isEstimated bool) string {
-	if isEstimated {
-		return "~" + formatBytes(byteCount)
-	}
-	return formatBytes(byteCount)
 }

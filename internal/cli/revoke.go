@@ -6,29 +6,16 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/service/api"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/certs"
-	"quorate/internal/transport/rpc"
 )
 
 func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke", Short: "Revoke a client certificate, or all tokens"}
 	command.AddCommand(newRevokeCertificateCommand(), newRevokeListCommand(), newRevokeTokensCommand())
 	return command
-}
-
-// callMethod connects and makes one call.
-func callMethod[Request, Response any](command *cobra.Command, options *connectionOptions, method rpc.JSONMethod[Request, Response], request Request) (response Response, err error) {
-	err = options.runWithClient(command.Context(), func(client *clientv3.Client) (err error) {
-		ctx, cancel := options.newRequestContext(command.Context())
-		defer cancel()
-		response, err = method.SendRequest(ctx, client.ActiveConnection(), request)
-		return err
-	})
-	return response, err
 }
 
 func newRevokeCertificateCommand() *cobra.Command {

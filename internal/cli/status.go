@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -118,7 +117,7 @@ func printStatuses(output io.Writer, statuses []memberStatus) error {
 	for _, row := range statuses {
 		highestIndex = max(highestIndex, row.AppliedIndex)
 	}
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	hasZones := slices.ContainsFunc(statuses, func(row memberStatus) bool { return row.Zone != "" })
 	formatZoneCell := func(text string) string {
 		if !hasZones {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -107,7 +106,7 @@ func (o *usageOptions) mergeTrafficReports(reports []usage.TrafficReport) traffi
 }
 
 func (t trafficJSON) printTables(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTableWriter(output)
 	for index, dimension := range trafficDimensions {
 		emptyName := "(none)"
 		if dimension == usage.DimensionTotal {

@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/term"
 
@@ -151,9 +149,4 @@ func askForConfirmation(command *cobra.Command) bool {
 	case <-command.Context().Done():
 		return false
 	}
-}
-
-// fetchRevision returns the current revision, with the permission to read prefix.
-func (o *connectionOptions) fetchRevision(ctx context.Context, store *client.Client, prefix string) (int64, error) {
-	return o.scanRange(ctx, store, rangeQuery{key: prefix, isPrefix: true, limit: 1}, func(*mvccpb.KeyValue) {})
 }

@@ -131,7 +131,7 @@ func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 		if l := p.acquireActiveLink(int(uint16(info.GetConnectionID()))); l != nil {
 			return l, nil
 		}
-		if err := p.checkAvailability(requiresLeader(info)); err != nil {
+		if err := p.checkAvailability(rpc.RequiresLeader(info)); err != nil {
 			return nil, err
 		}
 	}

@@ -106,7 +106,7 @@ type acceptedCall forwardedCall
 
 func (a *acceptedCall) RunFlush(flushQueue *rpc.FlushQueue) {
 	c := (*forwardedCall)(a)
-	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: requiresLeader(c.client)}
+	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: rpc.RequiresLeader(c.client)}
 	if err := c.classifyRequest(); err != nil {
 		c.failCall(flushQueue, err)
 	} else if c.method.isIndependent || !c.proxy.barrier.holdCall(flushQueue, c) {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quorate/internal/testutil"
 	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
 )
@@ -24,7 +23,7 @@ func TestRecycledCallKeepsNoLargeBuffer(t *testing.T) {
 
 func TestRefusedLoginEndsNoWatch(t *testing.T) {
 	router := rpc.NewRouter()
-	p := testutil.RequireResult(New(t.Context(), router, Options{Pollers: reactortest.StartGroup(t)}))(t)
+	p := New(t.Context(), router, Options{Pollers: reactortest.StartGroup(t)})
 	defer p.watches.Hub.Stop()
 	p.dedicatedCalls.limit = 0
 	_, err := pb.NewAuthClient(p.localConn).Authenticate(t.Context(), &pb.AuthenticateRequest{})

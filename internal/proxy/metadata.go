@@ -27,10 +27,6 @@ var (
 	barrierProbeMethod = rpc.NewMethod(wire.ProbeMethod, separateMetadataKey, "true")
 )
 
-func requiresLeader(info rpc.CallInfo) bool {
-	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
-}
-
 func getOwnToken(info rpc.CallInfo) string {
 	return auth.SelectToken(info.GetMetadata(rpctypes.TokenFieldNameGRPC), info.GetMetadata(rpctypes.TokenFieldNameSwagger))
 }

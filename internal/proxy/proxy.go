@@ -97,12 +97,12 @@ type Proxy struct {
 }
 
 // New returns a Proxy that handles every method of router until ctx ends. Calls make progress while Run is running.
-func New(ctx context.Context, router *rpc.Router, options Options) (*Proxy, error) {
+func New(ctx context.Context, router *rpc.Router, options Options) *Proxy {
 	var executors []rpc.Executor
 	for _, poller := range options.Pollers.GetPollers() {
 		executors = append(executors, poller.GetExecutor())
 	}
-	return newProxy(ctx, router, options, executors, clock.ReadMonotonic(), generateSecret), nil
+	return newProxy(ctx, router, options, executors, clock.ReadMonotonic(), generateSecret)
 }
 
 // newProxy takes the executors of the pollers, the time, and a source of numbers that no client can guess.

@@ -46,7 +46,7 @@ type renewal struct {
 }
 
 func (p *Proxy) acceptKeepAlive(flushQueue *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
-	if err := p.checkAvailability(requiresLeader(transport)); err != nil {
+	if err := p.checkAvailability(rpc.RequiresLeader(transport)); err != nil {
 		return rpc.NewRefusingHandler(err)(flushQueue, transport)
 	}
 	s := &keepAliveStream{proxy: p}
@@ -84,7 +84,7 @@ func (k *keepAliveStreams) listStreams() []*keepAliveStream {
 // failAll ends every stream because no upstream is available.
 func (k *keepAliveStreams) failAll(flushQueue *rpc.FlushQueue, getError func(requiresLeader bool) error) {
 	for _, s := range k.listStreams() {
-		s.HandleClose(flushQueue, getError(requiresLeader(s.Transport)))
+		s.HandleClose(flushQueue, getError(rpc.RequiresLeader(s.Transport)))
 	}
 }
 

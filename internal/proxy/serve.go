@@ -80,10 +80,7 @@ func Serve(ctx context.Context, config Config) error {
 	defer waitGroup.Wait()
 	defer stopProxy()
 	router := rpc.NewRouter()
-	p, err := New(proxyCtx, router, config.Options)
-	if err != nil {
-		return err
-	}
+	p := New(proxyCtx, router, config.Options)
 	router.SetOutputBudget(p.options.OutputBudget)
 	gateway.RegisterHealth(router, p.CheckReady)
 	// Most proxies never see an HTTP request, so they do not pay for the routes.

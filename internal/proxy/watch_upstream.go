@@ -40,7 +40,7 @@ func (u watchUpstream) RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo,
 func (u watchUpstream) GetHeader() wire.Header { return u.proxy.status.Load().Header }
 
 func (u watchUpstream) CheckAvailability(info rpc.CallInfo) error {
-	return cmp.Or(u.proxy.identity.checkStream(info), u.proxy.checkAvailability(requiresLeader(info)))
+	return cmp.Or(u.proxy.identity.checkStream(info), u.proxy.checkAvailability(rpc.RequiresLeader(info)))
 }
 
 func (p *Proxy) registerWatches(router *rpc.Router) {

@@ -66,10 +66,10 @@ func (c *consensusStage) advanceConsensusLocked() {
 	now := c.config.Clock.ReadSample()
 	c.node.SetTime(raft.Time(now))
 	c.proposer.version = fsm.Version(c.appliedVersion.Load())
-	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version2 {
+	if c.proposer.version >= fsm.Version2 {
 		c.node.EnableVersion2()
 	}
-	if fsm.Version(c.appliedVersion.Load()) >= fsm.Version3 {
+	if c.proposer.version >= fsm.Version3 {
 		c.node.EnableVersion3()
 	}
 

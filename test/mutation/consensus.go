@@ -156,7 +156,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"reads overlap at cluster version 1", "internal/replica/consensus.go",
-		"c.appliedVersion.Load()) >= fsm.Version2", "c.appliedVersion.Load()) >= fsm.Version1",
+		"c.proposer.version >= fsm.Version2", "c.proposer.version >= fsm.Version1",
 		randomSeeds,
 	},
 }

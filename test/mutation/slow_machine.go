@@ -29,7 +29,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"probes are sent at cluster version 2", "internal/replica/consensus.go",
-		"c.appliedVersion.Load()) >= fsm.Version3", "c.appliedVersion.Load()) >= fsm.Version2",
+		"c.proposer.version >= fsm.Version3", "c.proposer.version >= fsm.Version2",
 		selectSchedule("LeaderServesNoStaleReadAfterPause"),
 	},
 	// Detection

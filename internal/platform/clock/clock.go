@@ -30,6 +30,9 @@ func (System) ReadSample() Sample {
 	return Sample{Boot: readClock(unix.CLOCK_BOOTTIME), Raw: readClock(unix.CLOCK_MONOTONIC_RAW)}
 }
 
+// ReadBootTime returns the system's Sample.Boot.
+func ReadBootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+
 func readClock(clockID int32) time.Duration {
 	var timespec unix.Timespec
 	if err := unix.ClockGettime(clockID, &timespec); err != nil {

@@ -124,17 +124,13 @@ var ErrUnverified = status.Error(codes.Unavailable, outcome.NotProposedText)
 
 // admitCall refuses every call on an unverified replica, and a require-leader call on one that is cut off. During an election such a call waits.
 func (b *Backend) admitCall(info rpc.CallInfo) error {
-	if b.isCutOff() && requiresLeader(info) {
+	if b.isCutOff() && rpc.RequiresLeader(info) {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	if !b.replica.IsVerified() {
 		return ErrUnverified
 	}
 	return nil
-}
-
-func requiresLeader(info rpc.CallInfo) bool {
-	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
 // IsOverQuota reports whether puts and lease grants are being refused. Any goroutine may call it.

@@ -84,7 +84,7 @@ func (s *keepAliveStream) finishIfStalled(flushQueue *rpc.FlushQueue, hasNewRequ
 	isWaiting, progressTime := s.GetProgressLocked()
 	switch isAvailable := b.replica.IsAvailable(); {
 	case s.IsFinishedLocked():
-	case b.hasLostLeader() && requiresLeader(s.Transport):
+	case b.hasLostLeader() && rpc.RequiresLeader(s.Transport):
 		s.FinishLocked(flushQueue, rpctypes.ErrGRPCNoLeader)
 	case (hasNewRequest || isWaiting) && b.isCutOff(),
 		!isAvailable && isWaiting && clock.ReadMonotonic()-progressTime > b.options.ElectionTimeout:

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/state/auth"
-	"quorate/internal/state/fsm"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 )
@@ -32,14 +31,6 @@ func (s *authService) registerRevocation(router *rpc.Router) {
 	ListRevocationsMethod.RegisterHandler(router, s.listRevocations)
 	RotateSigningKeyMethod.RegisterHandler(router, s.rotateSigningKey)
 	batchrpc.FetchRevocationsMethod.RegisterHandler(router, s.fetchRevocations)
-}
-
-// requireVersion must follow a barrier.
-func (b *Backend) requireVersion(required fsm.Version) error {
-	if actual := b.machine.GetVersion(); actual < required {
-		return status.Errorf(codes.FailedPrecondition, "quorate: the cluster version is %d, expected %d: run `quorate upgrade finalize`", actual, required)
-	}
-	return nil
 }
 
 func generateSigningKey() []byte {

@@ -95,3 +95,11 @@ func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCo
 	_, err = b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))
 	return convertError(err)
 }
+
+// requireVersion must follow a barrier.
+func (b *Backend) requireVersion(required fsm.Version) error {
+	if actual := b.machine.GetVersion(); actual < required {
+		return status.Errorf(codes.FailedPrecondition, "quorate: the cluster version is %d, expected %d: run `quorate upgrade finalize`", actual, required)
+	}
+	return nil
+}

@@ -69,7 +69,7 @@ func (s *watchService) monitorAvailability(ctx context.Context) {
 // CheckAvailability uses "no leader" only on request, because etcd's Go client does not resume watches after it.
 func (s *watchService) CheckAvailability(info rpc.CallInfo) error {
 	switch b := s.backend; {
-	case b.hasLostLeader() && requiresLeader(info):
+	case b.hasLostLeader() && rpc.RequiresLeader(info):
 		return rpctypes.ErrGRPCNoLeader
 	case !b.replica.IsVerified():
 		return ErrUnverified

@@ -180,10 +180,10 @@ func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, er
 func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
 	var confirmationDeadline time.Duration
 	err := s.waitUntilDecided(ctx, c, func() error {
-		confirmationDeadline = readBootTime() + maxConfirmationAge
+		confirmationDeadline = clock.ReadBootTime() + maxConfirmationAge
 		return s.confirmKey(ctx, c)
 	})
-	if err != nil || readBootTime() < confirmationDeadline {
+	if err != nil || clock.ReadBootTime() < confirmationDeadline {
 		return err
 	}
 	return s.confirmKey(ctx, c)
@@ -197,7 +197,5 @@ func (s *Service) confirmKey(ctx context.Context, c *contender) error {
 	}
 	return err
 }
-
-func readBootTime() time.Duration { return clock.System{}.ReadSample().Boot }
 
 func isUnavailable(err error) bool { return status.Code(err) == codes.Unavailable }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"quorate/internal/wire"
 )
 
@@ -58,7 +60,7 @@ func (p *Packer) AppendPacked(buffer, data []byte) []byte {
 	c, offset := &p.decoded, len(buffer)
 	c.decodeHeader(data)
 	if c.isMalformed || c.estimate != MaxWriteCost || (c.condition.kind != 0 && (c.condition.target > 7 || c.condition.result > 3)) {
-		return appendWithLength(append(buffer, isVerbatimFlag), data)
+		return protowire.AppendBytes(append(buffer, isVerbatimFlag), data)
 	}
 	buffer, headerFlags := p.appendHeader(append(buffer, 0), c)
 	buffer, requestFlags := p.appendRequest(buffer, c)
@@ -114,13 +116,13 @@ func (p *Packer) appendRequest(buffer []byte, c *command) (_ []byte, flags byte)
 	case c.kind == KindDelete && c.requestErr == nil && len(deletion.End) == 0 && !deletion.ReturnsPrevious:
 		key = deletion.Key
 	default:
-		return appendWithLength(buffer, c.request), hasRequestFlag
+		return protowire.AppendBytes(buffer, c.request), hasRequestFlag
 	}
 	if key != nil {
 		buffer, p.previous.key = appendDifference(buffer, p.previous.key, key), key
 	}
 	if len(value) > 0 {
-		buffer, flags = appendWithLength(buffer, value), hasValueFlag
+		buffer, flags = protowire.AppendBytes(buffer, value), hasValueFlag
 	}
 	if leaseID != 0 {
 		buffer, flags = binary.LittleEndian.AppendUint64(buffer, uint64(leaseID)), flags|hasLeaseFlag
@@ -146,11 +148,7 @@ func appendDifference(buffer, previous, next []byte) []byte {
 	if buffer = binary.AppendUvarint(buffer, uint64(2*prefixBytes+min(suffixBytes, 1))); suffixBytes > 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(suffixBytes))
 	}
-	return appendWithLength(buffer, next[prefixBytes:len(next)-suffixBytes])
-}
-
-func appendWithLength(buffer, value []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+	return protowire.AppendBytes(buffer, next[prefixBytes:len(next)-suffixBytes])
 }
 
 // Unpacker reads the commands that one Packer wrote, from Remaining.

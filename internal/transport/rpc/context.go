@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -29,6 +30,11 @@ func GetRemainingTime(info CallInfo) (remaining time.Duration, hasDeadline bool)
 		return call.GetRemainingTime()
 	}
 	return 0, false
+}
+
+// RequiresLeader reports whether the client has asked for an error instead of a wait while its server has no leader.
+func RequiresLeader(info CallInfo) bool {
+	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }
 
 // HasExpired reports whether the call has a deadline that has passed. Its cancellation may not have arrived yet.
