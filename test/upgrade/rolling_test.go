@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
+
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -187,4 +190,29 @@ func checkWitnessSurvives(t *testing.T, previous release) {
 		}
 		c.WaitUntilReady()
 	}
+}
+
+func TestKeepAliveStreamOfNewProxyContinuesOnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
+	replica, previousPrefix := c.Replicas[0], releases[len(releases)-1].getCommandPrefix(t)
+	replica.CommandPrefix = previousPrefix
+	c.StartAll()
+	restartReplica := func(commandPrefix []string) {
+		replica.Kill()
+		replica.CommandPrefix = commandPrefix
+		c.StartAll()
+	}
+	restartReplica(nil)
+	client, ctx := c.StartProxy().NewClient(), testutil.NewContext(t)
+	testutil.RequireResult(client.UserAdd(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.UserGrantRole(ctx, "root", "root"))(t)
+	testutil.RequireResult(client.AuthEnable(ctx))(t)
+	ctx = metadata.AppendToOutgoingContext(ctx, "token", testutil.RequireResult(client.Authenticate(ctx, "root", "root"))(t).Token)
+	stream := testutil.RequireResult(pb.NewLeaseClient(client.ActiveConnection()).LeaseKeepAlive(ctx))(t)
+	// Meanwhile the proxy asks for a renewal token.
+	time.Sleep(time.Second)
+	restartReplica(previousPrefix)
+	testutil.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	testutil.RequireResult(stream.Recv())(t)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/state/fsm"
 )
 
 // A renewal token gives a keepalive stream in a proxy the rights of one on a replica: it renews leases until
@@ -18,10 +19,10 @@ const (
 	renewalTokenExpiry = time.Nanosecond
 )
 
-// issueRenewalToken implements wire.IssueRenewalTokenMethod.
+// issueRenewalToken implements wire.IssueRenewalTokenMethod. It returns no token until every member can verify one.
 func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wrapperspb.StringValue, error) {
 	caller, err := b.confirmCall(ctx)
-	if err != nil || caller.identity.Name == "" {
+	if err != nil || caller.identity.Name == "" || b.machine.GetVersion() < fsm.Version3 {
 		return &wrapperspb.StringValue{}, err
 	}
 	return wrapperspb.String(renewalTokenPrefix + b.signToken(caller.state, caller.identity, renewalTokenExpiry)), nil
