@@ -32,14 +32,14 @@ func (c *forwardedCall) fitsBatch() bool {
 
 // sendInBatch sends a read or a renewal. The session sends the writes.
 func (c *forwardedCall) sendInBatch(flushQueue *rpc.FlushQueue) {
-	channel := &c.proxy.renewals
-	if c.method != renewMethod {
-		channel = &c.lane.channel
+	if c.method == renewMethod {
+		c.proxy.writes.channel.SendRenewal(flushQueue, c)
+		return
 	}
 	if c.isSerializable {
 		c.requiredRevision = c.proxy.session.GetWriteRevision()
 	}
-	channel.Send(flushQueue, c)
+	c.lane.channel.Send(flushQueue, c)
 }
 
 // GetRequest implements batchrpc.Exchange.

@@ -107,7 +107,7 @@ func (m *mergedRequest) RunFlush(flushQueue *rpc.FlushQueue) {
 	case m.lane != nil:
 		m.lane.channel.Send(flushQueue, m)
 	default:
-		m.downstream.proxy.renewals.Send(flushQueue, m)
+		m.downstream.proxy.writes.channel.SendRenewal(flushQueue, m)
 	}
 }
 

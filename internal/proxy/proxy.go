@@ -121,6 +121,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 		p.reads = append(p.reads, newLane(maxWaitingCost, p.routing))
 	}
 	p.writes, p.renewals.OnLateRequests = newLane(maxWaitingCost*options.CoreCount, p.routing), p.routing
+	p.writes.channel.Renewals = &p.renewals
 	p.dedicatedCalls.limit, p.renewalCalls.limit = maxUnqueuedCost*options.CoreCount, maxUnqueuedCost*options.CoreCount
 	p.writes.channel.OnTicket = p.tickets.recordTicket
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{

@@ -33,6 +33,8 @@ type Channel struct {
 	OnLateRequests rpc.Flusher
 	// OnTicket, if not nil, precedes the FormSeparate of a write, with the lock held. Only source can redeem ticket.
 	OnTicket func(flushQueue *rpc.FlushQueue, ticket []byte, source Upstream)
+	// Renewals, if not nil, sends the renewals that cannot share this channel's messages. It is called with the lock held.
+	Renewals *Channel
 
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex    sync.Mutex
@@ -71,11 +73,15 @@ func (c *Channel) Send(flushQueue *rpc.FlushQueue, exchange Exchange) {
 }
 
 func (c *Channel) sendLocked(flushQueue *rpc.FlushQueue, exchange Exchange) {
+	request := exchange.GetRequest()
+	if request.Kind == KindRenew && c.Renewals != nil {
+		c.sendRenewalLocked(flushQueue, request, exchange)
+		return
+	}
 	if c.current == nil || c.awaited != nil {
 		c.waiting = append(c.waiting, exchange)
 		return
 	}
-	request := exchange.GetRequest()
 	c.selectStreamLocked(flushQueue, request.Kind).appendRequestLocked(flushQueue, request, pendingRequest{exchange: exchange})
 	c.scheduleLatenessCheckLocked(flushQueue)
 }

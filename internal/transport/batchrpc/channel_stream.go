@@ -24,6 +24,8 @@ type channelStream struct {
 	responseTime     time.Duration
 	pacer            pacer
 	isFlushScheduled bool
+	// renewalEndID follows the ID of the latest renewal while checkRenewals is scheduled, and is otherwise 0.
+	renewalEndID uint64
 
 	// These fields belong to the goroutine that receives messages.
 	decoder  responseState
