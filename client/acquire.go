@@ -83,11 +83,12 @@ func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) er
 	return context.Cause(ctx)
 }
 
-// enqueueKey creates the key, and also the guard if the lock has no other key.
+// enqueueKey creates the key, and the guard if the lock has no other key. Otherwise it creates the wait marker.
 func (l *Lock) enqueueKey(ctx context.Context, value string) error {
 	isFree := []clientv3.Cmp{compareCreateRevision(l.Name, 0), compareCreateRevision(l.Name+"/", 0).WithPrefix()}
 	put := clientv3.OpPut(l.Key, value, clientv3.WithLease(l.session.GetLease()))
-	_, _, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put}, nil))
+	putMarker := clientv3.OpTxn(isFree, nil, []clientv3.Op{clientv3.OpPut(l.Key+layout.WaitMarkerSuffix, l.Key, clientv3.WithLease(l.session.GetLease()))})
+	_, _, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put, putMarker}, nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		return fmt.Errorf("%w: a lock needs read and write permission for the key %q and the prefix %q", err, l.Name, l.Name+"/")
 	}
@@ -133,7 +134,8 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 		blocker, header, err := layout.Name(l.Name).FindPredecessor(ctx, c.rawKV, l.Token)
 		revision := header.GetRevision()
 		if err == nil && blocker == nil {
-			blocker, revision, err = l.writeKeys(ctx, []clientv3.Cmp{compareCreateRevision(l.Key, l.Token), compareCreateRevision(l.Name, 0)})
+			blocker, revision, err = l.writeKeys(ctx, []clientv3.Cmp{compareCreateRevision(l.Key, l.Token), compareCreateRevision(l.Name, 0)},
+				l.newDeletion(l.Key+layout.WaitMarkerSuffix, clientv3.Compare(clientv3.LeaseValue(l.Name), "=", clientv3.NoLease)))
 		}
 		switch {
 		case err != nil:

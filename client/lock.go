@@ -37,7 +37,7 @@ type Lock struct {
 	cancel  context.CancelCauseFunc
 	// guardRevision is the create revision of the key Name, or 0 if this lock has not created it.
 	guardRevision int64
-	// needsRevocation is true if the lease may have, or may still get, keys besides Key and the guard.
+	// needsRevocation is true if the lease may have, or may still get, keys besides Key, its wait marker and the guard.
 	needsRevocation atomic.Bool
 	releaseOnce     sync.Once
 	releaseErr      error
@@ -150,9 +150,14 @@ func (l *Lock) deleteKeys() error {
 	// The holder may have replaced the guard by data of its own.
 	isGuard := []clientv3.Cmp{compareCreateRevision(l.Name, l.guardRevision), clientv3.Compare(clientv3.LeaseValue(l.Name), "=", l.session.leaseID)}
 	_, _, err := l.session.client.repeatTransaction(ctx,
-		clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, l.Token)}, []clientv3.Op{clientv3.OpDelete(l.Key)}, nil),
+		l.newDeletion(l.Key), l.newDeletion(l.Key+layout.WaitMarkerSuffix),
 		clientv3.OpTxn(isGuard, []clientv3.Op{clientv3.OpDelete(l.Name)}, nil))
 	return err
+}
+
+// newDeletion returns an operation that deletes key if its create revision is Token and conditions hold.
+func (l *Lock) newDeletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
+	return clientv3.OpTxn(append(conditions, compareCreateRevision(key, l.Token)), []clientv3.Op{clientv3.OpDelete(key)}, nil)
 }
 
 func (l *Lock) markLost() error {

@@ -19,7 +19,7 @@ type lockJSON struct {
 	IsQueued            bool           `json:"queued"`
 	FencingToken        int64          `json:"fencing_token"`
 	RemainingTTLSeconds int64          `json:"remaining_ttl_seconds"`
-	Holder              keyValueJSON   `json:"holder"`
+	Holder              *keyValueJSON  `json:"holder"`
 	Waiters             []keyValueJSON `json:"waiters"`
 }
 
@@ -63,10 +63,12 @@ func (l lockListing) convertToJSON() []lockJSON {
 		converted[index] = lockJSON{
 			Name:                quoteUnprintable(state.Name),
 			IsQueued:            state.IsQueued,
-			FencingToken:        state.Holder.CreateRevision,
-			RemainingTTLSeconds: l.RemainingSeconds[state.Holder.Lease],
-			Holder:              convertKeyValue(state.Holder, true),
+			FencingToken:        state.Holder.GetCreateRevision(),
+			RemainingTTLSeconds: l.RemainingSeconds[state.Holder.GetLease()],
 			Waiters:             []keyValueJSON{},
+		}
+		if state.Holder != nil {
+			converted[index].Holder = new(convertKeyValue(state.Holder, true))
 		}
 		for _, waiter := range state.Waiters {
 			converted[index].Waiters = append(converted[index].Waiters, convertKeyValue(waiter, true))
@@ -88,7 +90,9 @@ func (l lockListing) printTable(output io.Writer) error {
 		if state.IsQueued {
 			kind = "queue"
 		}
-		printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder)
+		if state.Holder != nil {
+			printRow(state.Name, kind, strconv.Itoa(len(state.Waiters)), state.Holder)
+		}
 		for _, waiter := range state.Waiters {
 			printRow(state.Name, "waiter", "-", waiter)
 		}

@@ -11,9 +11,9 @@ import quorate
 from quorate import Delete, Get, HasRevision, HasValue, Put
 
 
-def start_acquisition(client: quorate.Client, expected_key_count: int) -> futures.Future[quorate.Lock]:
+def start_acquisition(client: quorate.Client, expected_contender_count: int) -> futures.Future[quorate.Lock]:
     acquisition = futures.ThreadPoolExecutor(1).submit(client.acquire_lock, "jobs/a", TIMEOUT)
-    wait_until(lambda: len(client.list_keys("jobs/a/")) == expected_key_count)
+    wait_until(lambda: sum(not stored.key.endswith("/waiting") for stored in client.list_keys("jobs/a/")) == expected_contender_count)
     return acquisition
 
 
@@ -54,6 +54,8 @@ def test_lock_excludes_try_lock(client: quorate.Client) -> None:
     # Without its guard, the holder is that of etcd's Lock service, which admits a try-lock.
     client.delete_key("jobs/a")
     waiter = start_acquisition(client, 2)
+    _, contender, marker = sorted(client.list_keys("jobs/a/"), key=lambda stored: stored.create_revision)
+    assert (marker.key, marker.value, marker.lease_id) == (contender.key + "/waiting", contender.key.encode(), contender.lease_id)
     try_lock_token = take_try_lock(client).revision
     holder.close()
     with pytest.raises(quorate.LockHeldError):
@@ -61,6 +63,7 @@ def test_lock_excludes_try_lock(client: quorate.Client) -> None:
     assert not futures.wait([waiter], 0.2).done
     client.delete_key("jobs/a")
     assert waiter.result().token > try_lock_token
+    assert [stored.key for stored in client.list_keys("jobs/a/")] == [waiter.result().key]
 
 
 def test_lock_ignores_data_and_nested_locks(client: quorate.Client) -> None:

@@ -122,7 +122,7 @@ func TestLockCommand(t *testing.T) {
 	holder.WaitForLog("started")
 	expectExit(t, startCommand(t, c, "lock", "job", "--wait-timeout", "100ms", "--", "echo", "ran"), 75, `quorate: "job" was not acquired.*`)
 	waiter := startCommand(t, c, "lock", "job", "--", "sh", "-c", "echo acquired; sleep 600")
-	cluster.WaitForKeyCount(t, client, "job/", 2)
+	waitForContenderCount(t, client, "job", 2)
 	expectExit(t, startCommand(t, c, "locks"), 0, `NAME .*\njob +queue +\d+ +\w+ +1 +(\d|10)s +\S+ pid `+strconv.Itoa(holder.GetPID())+
 		`\njob +waiter +\d+ +\w+ +- +(\d|10)s +\S+ pid `+strconv.Itoa(waiter.GetPID()))
 
@@ -160,7 +160,7 @@ func TestLockCommandStopsDescendantsHoweverItEnds(t *testing.T) {
 		holder.WaitForLog("started")
 		workerID, _, _ := strings.Cut(holder.ReadLog(), " ")
 		successors = append(successors, startCommand(t, c, "lock", name, "--", "sh", "-c", `! grep -s "^State:.[^Z]" "/proc/$0/status"`, workerID, action))
-		cluster.WaitForKeyCount(t, c.NewClient(), name+"/", 2)
+		waitForContenderCount(t, c.NewClient(), name, 2)
 		testutil.RequireNoError(t, os.WriteFile(pidPath, []byte(strconv.Itoa(holder.GetPID())), 0o600))
 	}
 	for _, successor := range successors {
@@ -270,7 +270,7 @@ func TestElectCommand(t *testing.T) {
 	observer.WaitForLog("first")
 	first.WaitForLog("first")
 	second := startCommand(t, c, "elect", "scheduler", "second")
-	cluster.WaitForKeyCount(t, c.NewClient(), "scheduler/", 2)
+	waitForContenderCount(t, c.NewClient(), "scheduler", 2)
 	first.SendSignal(syscall.SIGINT)
 	expectExit(t, first, 0, "2\tfirst")
 	second.WaitForLog("3\tsecond")

@@ -3,8 +3,11 @@
 package clients
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"quorate/internal/service/lock/layout"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 
@@ -14,6 +17,21 @@ import (
 func grantLease(t testing.TB, client *clientv3.Client) int64 {
 	t.Helper()
 	return int64(testutil.RequireResult(client.Grant(t.Context(), 600))(t).ID)
+}
+
+// waitForContenderCount waits until the lock name has expectedCount keys besides wait markers.
+func waitForContenderCount(t *testing.T, client *clientv3.Client, name string, expectedCount int64) {
+	t.Helper()
+	cluster.WaitUntil(t, fmt.Sprintf("%q has %d contenders", name, expectedCount), func() error {
+		response, err := client.Get(t.Context(), name+"/", clientv3.WithPrefix())
+		if err != nil {
+			return err
+		}
+		if contenders := slices.DeleteFunc(response.Kvs, layout.IsWaitMarker); int64(len(contenders)) != expectedCount {
+			return fmt.Errorf("the contenders are %v", contenders)
+		}
+		return nil
+	})
 }
 
 // enableAuth creates root, and the user worker with all permissions under jobs/. Each password is the user's name.

@@ -65,7 +65,7 @@ func (f libraryFixture) startLock(keyCount int64) (waitForLock func() *client.Lo
 		lock, err = f.store.Lock(f.ctx, f.name)
 		return err
 	})
-	cluster.WaitForKeyCount(f.t, f.stock, f.name+"/", keyCount)
+	waitForContenderCount(f.t, f.stock, f.name, keyCount)
 	return func() *client.Lock {
 		testutil.RequireNoError(f.t, call.Wait())
 		return lock
@@ -270,7 +270,7 @@ func testLibraryElectsLeaders(t *testing.T, f libraryFixture) {
 		_, err := f.store.Campaign(f.ctx, f.name, "deleted")
 		return err
 	})
-	cluster.WaitForKeyCount(t, f.stock, f.name+"/", 2)
+	waitForContenderCount(t, f.stock, f.name, 2)
 	testutil.RequireResult(f.stock.Delete(f.ctx, f.name, clientv3.WithPrefix()))(t)
 	requireErrorIs(t, campaign.Wait(), client.ErrLockLost)
 }

@@ -94,9 +94,10 @@ func TestPageInChromium(t *testing.T) {
 	const markup = "<img src=x onerror=alert(1)>"
 	for index, name := range []string{"jobs/" + markup, "scheduler", "scheduler", "scheduler"} {
 		startCommand("elect", name, fmt.Sprintf("<b>host-%d</b>", index))
-		cluster.WaitForKeyCount(t, client, name+"/", int64(max(index, 1)))
+		// Each waiter also has a wait marker.
+		cluster.WaitForKeyCount(t, client, name+"/", int64(2*max(index, 1)-1))
 	}
-	waiterKey := testutil.RequireResult(client.Get(t.Context(), "scheduler/", clientv3.WithLastCreate()...))(t).Kvs[0].Key
+	waiterKey := strings.TrimSuffix(string(testutil.RequireResult(client.Get(t.Context(), "scheduler/", clientv3.WithLastCreate()...))(t).Kvs[0].Key), "/waiting")
 
 	// A paused watcher stalls once the values have filled its buffers.
 	watcher := startCommand("watch", "--prefix", "config/"+markup, "--after-revision", "1")
@@ -111,6 +112,6 @@ func TestPageInChromium(t *testing.T) {
 	for range 40 {
 		putValue("config/"+markup, 1<<20)
 	}
-	requireSuccess(t, "node", "testdata/node/ui_test.js", leader.GetURL(""), leader.Name, markup, followers[1].GetURL(""), string(waiterKey),
+	requireSuccess(t, "node", "testdata/node/ui_test.js", leader.GetURL(""), leader.Name, markup, followers[1].GetURL(""), waiterKey,
 		joining.GetURL(""), fmt.Sprint(leader.GetPID()), fmt.Sprint(followers[1].GetPID()), fmt.Sprint(followers[2].GetPID()))
 }

@@ -41,12 +41,20 @@ func BenchmarkProxyRestart(b *testing.B) {
 			}
 		}
 	}
-	// Each creation needs a read barrier, so as many consecutive reads show the cost of waiting for each.
-	startTime := time.Now()
-	for range watchCount {
-		testutil.RequireResult(client.Get(b.Context(), "idle/"))(b)
+	// Each creation needs a read barrier. As many consecutive calls show the cost of each part of that path.
+	stream := testutil.RequireResult(pb.NewWatchClient(client.ActiveConnection()).Watch(b.Context()))(b)
+	emptyRange := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")}}}
+	for unit, call := range map[string]func(){
+		"to-proxy-s":   func() { testutil.RequireNoError(b, stream.Send(emptyRange)); testutil.RequireResult(stream.Recv())(b) },
+		"to-replica-s": func() { testutil.RequireResult(client.Get(b.Context(), "idle/", clientv3.WithSerializable()))(b) },
+		"to-quorum-s":  func() { testutil.RequireResult(client.Get(b.Context(), "idle/"))(b) },
+	} {
+		startTime := time.Now()
+		for range watchCount {
+			call()
+		}
+		b.ReportMetric(time.Since(startTime).Seconds(), unit)
 	}
-	b.ReportMetric(time.Since(startTime).Seconds(), "reads-s")
 }
 
 // measureLongestCall repeats call for duration.

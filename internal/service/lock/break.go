@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 
@@ -57,14 +58,20 @@ func (s *Service) findHolderWithToken(ctx context.Context, name []byte, token in
 	return nil, err
 }
 
-// newBreakRequest deletes the holder's key and its guard. The lease stays, because it may hold other keys.
+// newBreakRequest deletes the holder's key, and its guard or wait marker. The lease stays, because it may hold other keys.
 func newBreakRequest(name []byte, holder *mvccpb.KeyValue) *etcdserverpb.TxnRequest {
-	deleteGuard := &etcdserverpb.TxnRequest{
-		Compare: []*etcdserverpb.Compare{{Key: name, Target: etcdserverpb.Compare_VALUE, TargetUnion: &etcdserverpb.Compare_Value{Value: holder.Key}}},
-		Success: []*etcdserverpb.RequestOp{newDeleteOperation(name)},
-	}
-	return &etcdserverpb.TxnRequest{
+	request := &etcdserverpb.TxnRequest{
 		Compare: compareCreateRevision(holder.Key, holder.CreateRevision),
-		Success: []*etcdserverpb.RequestOp{newDeleteOperation(holder.Key), {Request: &etcdserverpb.RequestOp_RequestTxn{RequestTxn: deleteGuard}}},
+		Success: []*etcdserverpb.RequestOp{newDeleteOperation(holder.Key)},
 	}
+	if bytes.Equal(holder.Key, name) {
+		return request
+	}
+	for _, key := range [][]byte{name, []byte(string(holder.Key) + layout.WaitMarkerSuffix)} {
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestTxn{RequestTxn: &etcdserverpb.TxnRequest{
+			Compare: []*etcdserverpb.Compare{{Key: key, Target: etcdserverpb.Compare_VALUE, TargetUnion: &etcdserverpb.Compare_Value{Value: holder.Key}}},
+			Success: []*etcdserverpb.RequestOp{newDeleteOperation(key)},
+		}}})
+	}
+	return request
 }

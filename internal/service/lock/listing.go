@@ -19,12 +19,13 @@ import (
 	"quorate/internal/wire"
 )
 
-// State describes one held lock.
+// State describes one lock.
 type State struct {
 	Name []byte
 	// IsQueued is true for the Lock and Election layout, and false for a single key with a lease.
 	IsQueued bool
-	Holder   *mvccpb.KeyValue
+	// Holder is nil if the first waiter has not taken the lock yet, or waits for a key that the caller may not read.
+	Holder *mvccpb.KeyValue
 	// Waiters are in the order in which they will acquire the lock.
 	Waiters []*mvccpb.KeyValue
 }
@@ -40,25 +41,27 @@ type Listing struct {
 // ListLocks returns the locks that have a key with prefix.
 //
 // A part of a lock's keys does not show its holder. So if prefix may end inside a contender's
-// key, ListLocks reads all keys of that lock, unless the caller lacks the permission.
+// key, ListLocks reads all keys of that lock. Without that permission it fails if it finds such a contender.
 func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string) (Listing, error) {
 	var response etcdserverpb.RangeResponse
 	readKeys := func(firstKey, lastPrefix string) error {
 		request := &etcdserverpb.RangeRequest{Key: []byte(max(firstKey, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(lastPrefix))}
 		return conn.Invoke(ctx, wire.ListLeasedKeysMethod, request, &response, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
 	}
-	var err error
+	var err, queueErr error
 	name, isInsideLock := strings.CutSuffix(strings.TrimRight(prefix, "-0123456789abcdef"), "/")
 	if isInsideLock {
-		err = readKeys(name, name+"/")
+		if err = readKeys(name, name+"/"); status.Code(err) == codes.PermissionDenied {
+			err = readKeys(name+"/", name+"/")
+		}
 	}
 	if !isInsideLock || status.Code(err) == codes.PermissionDenied {
-		err = readKeys(prefix, prefix)
+		queueErr, err = err, readKeys(prefix, prefix)
 	}
-	if err != nil {
-		return Listing{}, err
+	if err != nil || (queueErr != nil && slices.ContainsFunc(response.Kvs, layout.Name(name).IsContender)) {
+		return Listing{}, cmp.Or(err, queueErr)
 	}
-	hasPrefix := func(keyValue *mvccpb.KeyValue) bool { return bytes.HasPrefix(keyValue.Key, []byte(prefix)) }
+	hasPrefix := func(keyValue *mvccpb.KeyValue) bool { return bytes.HasPrefix(keyValue.GetKey(), []byte(prefix)) }
 	listing := Listing{States: slices.DeleteFunc(groupKeys(response.Kvs), func(state State) bool {
 		return !hasPrefix(state.Holder) && !slices.ContainsFunc(state.Waiters, hasPrefix)
 	})}
@@ -68,39 +71,32 @@ func ListLocks(ctx context.Context, conn grpc.ClientConnInterface, prefix string
 
 // groupKeys returns the locks that keyValues form, sorted by name. Keys without a lease are ignored.
 func groupKeys(keyValues []*mvccpb.KeyValue) []State {
-	queues, singleKeys := map[string][]*mvccpb.KeyValue{}, map[string]*mvccpb.KeyValue{}
+	queues, singleKeys, isWaiting := map[layout.Name][]*mvccpb.KeyValue{}, map[layout.Name]*mvccpb.KeyValue{}, map[string]bool{}
 	for _, keyValue := range keyValues {
-		if name := keyValue.Key[:max(bytes.LastIndexByte(keyValue.Key, '/'), 0)]; layout.Name(name).IsContender(keyValue) {
-			queues[string(name)] = append(queues[string(name)], keyValue)
-		} else if keyValue.Lease != 0 {
-			singleKeys[string(keyValue.Key)] = keyValue
+		switch name := layout.ParseName(keyValue.Key); {
+		case name.IsContender(keyValue):
+			queues[name] = append(queues[name], keyValue)
+		case layout.IsWaitMarker(keyValue):
+			isWaiting[string(keyValue.Value)] = true
+		case keyValue.Lease != 0 && !layout.IsGuard(keyValue):
+			singleKeys[layout.Name(keyValue.Key)] = keyValue
 		}
 	}
 	var states []State
 	for name, contenders := range queues {
 		slices.SortFunc(contenders, layout.CompareContenders)
-		first := contenders[0]
-		state := State{Name: []byte(name), IsQueued: true, Holder: first, Waiters: contenders[1:]}
-		switch key := singleKeys[name]; {
-		case key == nil:
-		case key.Lease == first.Lease:
-			if layout.IsGuard(key) {
-				delete(singleKeys, name)
-			}
-		// Package client writes a value, and waits for the key NAME. etcd's Mutex and the Lock service do neither.
-		case len(first.Value) > 0:
-			state = State{Name: key.Key, Holder: key, Waiters: contenders}
+		state := State{Name: []byte(name), IsQueued: true, Holder: contenders[0], Waiters: contenders[1:]}
+		if isWaiting[string(contenders[0].Key)] {
+			state.IsQueued, state.Holder, state.Waiters = singleKeys[name] == nil, singleKeys[name], contenders
 			delete(singleKeys, name)
 		}
 		states = append(states, state)
 	}
 	for _, key := range singleKeys {
-		if !layout.IsGuard(key) {
-			states = append(states, State{Name: key.Key, Holder: key})
-		}
+		states = append(states, State{Name: key.Key, Holder: key})
 	}
-	slices.SortFunc(states, func(left, right State) int {
-		return cmp.Or(bytes.Compare(left.Name, right.Name), layout.CompareContenders(left.Holder, right.Holder))
+	slices.SortStableFunc(states, func(left, right State) int {
+		return cmp.Or(bytes.Compare(left.Name, right.Name), cmp.Compare(left.Holder.GetCreateRevision(), right.Holder.GetCreateRevision()))
 	})
 	return states
 }

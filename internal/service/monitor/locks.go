@@ -28,7 +28,7 @@ type lockRow struct {
 	Name         string         `json:"name"`
 	IsQueued     bool           `json:"isQueued"`
 	FencingToken int64          `json:"fencingToken,string"`
-	Holder       contenderRow   `json:"holder"`
+	Holder       *contenderRow  `json:"holder"`
 	WaiterCount  int            `json:"waiterCount"`
 	Waiters      []contenderRow `json:"waiters"`
 }
@@ -61,8 +61,11 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 	result := uiLocks{LockCount: len(states), Locks: []lockRow{}}
 	for _, state := range states[:min(len(states), maxTableRowCount)] {
 		row := lockRow{
-			Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.CreateRevision,
-			Holder: convertContender(state.Holder), WaiterCount: len(state.Waiters), Waiters: []contenderRow{},
+			Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.GetCreateRevision(),
+			WaiterCount: len(state.Waiters), Waiters: []contenderRow{},
+		}
+		if state.Holder != nil {
+			row.Holder = new(convertContender(state.Holder))
 		}
 		for _, waiter := range state.Waiters[:min(len(state.Waiters), maxNamedWaiterCount)] {
 			row.Waiters = append(row.Waiters, convertContender(waiter))

@@ -7,12 +7,14 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Compare(_message.Message):
-    __slots__ = ["create_revision", "key", "mod_revision", "range_end", "target", "value"]
+    __slots__ = ["create_revision", "key", "lease_id", "mod_revision", "range_end", "target", "value"]
     class Target(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     CREATE_REVISION: Compare.Target
     CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    LEASE: Compare.Target
+    LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     MOD_REVISION: Compare.Target
     MOD_REVISION_FIELD_NUMBER: _ClassVar[int]
     RANGE_END_FIELD_NUMBER: _ClassVar[int]
@@ -22,11 +24,12 @@ class Compare(_message.Message):
     VERSION: Compare.Target
     create_revision: int
     key: bytes
+    lease_id: int
     mod_revision: int
     range_end: bytes
     target: Compare.Target
     value: bytes
-    def __init__(self, target: _Optional[_Union[Compare.Target, str]] = ..., key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ..., range_end: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, target: _Optional[_Union[Compare.Target, str]] = ..., key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ..., range_end: _Optional[bytes] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ["key", "range_end"]
@@ -186,12 +189,14 @@ class RangeResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., key_values: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., has_more: bool = ...) -> None: ...
 
 class TxnRequest(_message.Message):
-    __slots__ = ["conditions", "operations"]
+    __slots__ = ["conditions", "else_operations", "operations"]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    ELSE_OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[Compare]
+    else_operations: _containers.RepeatedCompositeFieldContainer[Operation]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
-    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
+    def __init__(self, conditions: _Optional[_Iterable[_Union[Compare, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., else_operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
 
 class TxnResponse(_message.Message):
     __slots__ = ["header", "results", "succeeded"]

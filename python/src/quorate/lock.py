@@ -10,7 +10,18 @@ from ._context import Context, start_thread
 from ._watch import Watcher, wait_for_release
 from .errors import CompactedError, LockHeldError, LockLostError, QuorateError, RequestError
 from .session import Session
-from .transactions import Get, Operation, Put, TransactionResult, decode_key, decode_result, encode_key, encode_operation, encode_prefix
+from .transactions import (
+    Delete,
+    Get,
+    Operation,
+    Put,
+    TransactionResult,
+    decode_key,
+    decode_result,
+    encode_key,
+    encode_operation,
+    encode_prefix,
+)
 
 # The latest time at which a lock is reported as acquired, as a fraction of the TTL since the last acknowledged renewal was sent.
 _GRANT_FRACTION = 0.4
@@ -18,6 +29,8 @@ _GRANT_FRACTION = 0.4
 _KEY_WATCH_DELAY = 0.1
 # The growth of the limit after a page without a contender, from a server that ignores the selection.
 _PAGE_GROWTH_FACTOR = 8
+# It follows a contender's key in its wait marker, which exists until the contender holds the lock.
+_WAIT_MARKER_SUFFIX = "/waiting"
 
 
 class TokenOvertakenError(QuorateError):
@@ -46,8 +59,8 @@ def _compare_create_revision(key: str, create_revision: int, range_end: bytes = 
     return pb.Compare(target=pb.Compare.CREATE_REVISION, key=encode_key(key), create_revision=create_revision, range_end=range_end)
 
 
-def _build_conditional_put(conditions: list[pb.Compare], put: Put) -> pb.Operation:
-    return pb.Operation(transaction=pb.TxnRequest(conditions=conditions, operations=[encode_operation(put)]))
+def _build_conditional_write(conditions: list[pb.Compare], write: Put | Delete) -> pb.Operation:
+    return pb.Operation(transaction=pb.TxnRequest(conditions=conditions, operations=[encode_operation(write)]))
 
 
 class Lock(Session):
@@ -101,10 +114,12 @@ class Lock(Session):
             context.raise_if_ended()
 
     def _enqueue_key(self, context: Context, value: bytes) -> bool:
-        """Create the key. If the lock has no other key, also create the guard and return True."""
+        """Create the key. If the lock has no other key, also create the guard and return True. Otherwise create the wait marker."""
         prefix = self.name + "/"
         is_free = [_compare_create_revision(self.name, 0), _compare_create_revision(prefix, 0, encode_prefix(prefix)[1])]
-        put = _build_conditional_put([_compare_create_revision(self.key, 0)], Put(self.key, value, self.lease_id))
+        put = _build_conditional_write([_compare_create_revision(self.key, 0)], Put(self.key, value, self.lease_id))
+        put_marker = encode_operation(Put(self.key + _WAIT_MARKER_SUFFIX, self.key, self.lease_id))
+        put.transaction.operations.add(transaction=pb.TxnRequest(conditions=is_free, else_operations=[put_marker]))
         try:
             return self._write_keys(context, is_free, put)[0].lease_id == self.lease_id
         except RequestError as error:
@@ -115,7 +130,7 @@ class Lock(Session):
 
     def _write_keys(self, context: Context, guard_conditions: list[pb.Compare], *operations: pb.Operation) -> tuple[pb.KeyValue, int]:
         """Apply operations, and create the guard if guard_conditions hold. Return the key NAME, whoever owns it, and the revision."""
-        put_guard = _build_conditional_put(guard_conditions, Put(self.name, self.key, self.lease_id))
+        put_guard = _build_conditional_write(guard_conditions, Put(self.name, self.key, self.lease_id))
         reads = [encode_operation(Get(self.key)), encode_operation(Get(self.name))]
         response = self._connection.send_transaction(context, [], [*operations, put_guard, *reads], is_idempotent=True)
         key, guard = (next(iter(result.range.key_values), pb.KeyValue()) for result in response.results[-2:])
@@ -128,10 +143,13 @@ class Lock(Session):
         """Return when the key is first in the queue and no try-lock is held."""
         try_lock_watcher = start_thread(lambda: self._watch_try_locks(context))
         guard_conditions = [_compare_create_revision(self.key, self.token), _compare_create_revision(self.name, 0)]
+        marker = self.key + _WAIT_MARKER_SUFFIX
+        has_no_lease = pb.Compare(target=pb.Compare.LEASE, key=encode_key(self.name), lease_id=0)
+        delete_marker = _build_conditional_write([_compare_create_revision(marker, self.token), has_no_lease], Delete(marker))
         while True:
             blocker, revision = find_contender(self._connection, context, self.name, self.token)
             if blocker is None:
-                blocker, revision = self._write_keys(context, guard_conditions)
+                blocker, revision = self._write_keys(context, guard_conditions, delete_marker)
             if blocker.lease_id == self.lease_id:
                 try_lock_watcher.join()
                 return

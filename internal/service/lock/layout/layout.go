@@ -1,7 +1,7 @@
 // Package layout defines the keys of a lock, for the Lock service and for package client.
 //
 // A contender for NAME is the key NAME/<lease ID>, bound to that lease. The contender with the
-// lowest create revision holds the lock. Other keys under NAME/, such as data and nested locks, do not count.
+// lowest create revision holds the lock, unless it has a wait marker. Other keys under NAME/, such as data and nested locks, do not count.
 package layout
 
 import (
@@ -49,6 +49,20 @@ func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
 func IsGuard(keyValue *mvccpb.KeyValue) bool {
 	return bytes.Equal(keyValue.Value, Name(keyValue.Key).FormatKey(keyValue.Lease))
 }
+
+// WaitMarkerSuffix follows a contender's key in its wait marker, which has the contender's lease and its key as the value.
+// A contender that also waits for the key NAME has a marker from its creation until it holds the lock.
+// Nothing else distinguishes it from a contender of etcd's API, which holds the lock as soon as it is the oldest.
+const WaitMarkerSuffix = "/waiting"
+
+// IsWaitMarker reports whether keyValue is the wait marker of the contender keyValue.Value.
+func IsWaitMarker(keyValue *mvccpb.KeyValue) bool {
+	key, hasSuffix := bytes.CutSuffix(keyValue.Key, []byte(WaitMarkerSuffix))
+	return hasSuffix && bytes.Equal(key, keyValue.Value) && bytes.Equal(key, ParseName(key).FormatKey(keyValue.Lease))
+}
+
+// ParseName returns the name of the only lock for which key can be a contender.
+func ParseName(key []byte) Name { return Name(key[:max(bytes.LastIndexByte(key, '/'), 0)]) }
 
 // CompareContenders orders keys by creation. Keys of one transaction tie, so the key decides.
 func CompareContenders(left, right *mvccpb.KeyValue) int {

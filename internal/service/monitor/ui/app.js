@@ -146,9 +146,9 @@ async function refreshLocks() {
     showChangingTable('locks', result.locks.map((lock) => [
       createCell('code key', lock.name),
       createCell('', lock.isQueued ? 'queue' : 'key'),
-      createCell('code key', lock.holder.value),
-      createCell('code', lock.holder.lease),
-      createCell('number', lock.fencingToken),
+      createCell('code key', lock.holder?.value ?? ''),
+      createCell('code', lock.holder?.lease ?? ''),
+      createCell('number', lock.holder ? lock.fencingToken : ''),
       createWaitersCell(lock),
     ]), result.lockCount);
   } catch (error) {
