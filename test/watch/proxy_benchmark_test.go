@@ -2,8 +2,9 @@ package watch
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/internal/testutil"
+	"quorate/internal/transport/reactor/reactortest"
+	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
@@ -121,42 +125,65 @@ func BenchmarkOverlappingWatches(b *testing.B) {
 	}
 }
 
+// watchCreator is a stream that sends another create request for each response. It costs
+// little CPU time and no goroutine, so it does not delay the measured client in the same process.
+type watchCreator struct {
+	resumeCounter
+	b           *testing.B
+	stream      rpc.ClientStream
+	key         []byte
+	unsentCount int
+}
+
+func (c *watchCreator) sendRequest(flushQueue *rpc.FlushQueue) {
+	var create, request [32]byte
+	c.unsentCount--
+	c.stream.Send(flushQueue, wire.AppendBytes(request[:0], 1, wire.AppendBytes(create[:0], 1, strconv.AppendInt(c.key, int64(c.unsentCount), 10))))
+}
+
+func (c *watchCreator) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
+	const canceledField = 4
+	for reader := wire.NewReader(message); reader.Next(); {
+		if reader.Tag>>3 == canceledField {
+			c.b.Errorf("response is %q, expected a created watch", message)
+		}
+	}
+	if c.unsentCount > 0 {
+		c.sendRequest(flushQueue)
+	}
+	c.remainingCount.Add(-1)
+}
+
 // BenchmarkWatchChurn measures how long the creation and the removal of two million watches delay the reads of another client.
 func BenchmarkWatchChurn(b *testing.B) {
 	const connectionCount, watchesPerConnection, unansweredCount = 100, 20_000, 1000
 	endpoint := &cluster.Start(b, cluster.Options{ReplicaCount: 1, GetCommandPrefix: getCorePrefix}).Replicas[0].Endpoint
-	reader := endpoint.NewClient()
+	reader, poller := endpoint.NewClient(), reactortest.StartGroup(b).SelectPoller()
 	readKey := func() { testutil.RequireResult(reader.Get(b.Context(), "other"))(b) }
+	readKey()
 	var longestCreationRead, longestRemovalRead time.Duration
 	for b.Loop() {
-		var clients []*clientv3.Client
-		var createdCount atomic.Int64
-		for connectionIndex := range connectionCount {
-			clients = append(clients, endpoint.NewClient())
-			stream := testutil.RequireResult(pb.NewWatchClient(clients[connectionIndex].ActiveConnection()).Watch(b.Context()))(b)
-			go func() {
-				for index := range watchesPerConnection + unansweredCount {
-					if create := (&pb.WatchCreateRequest{Key: fmt.Append(nil, connectionIndex, "/", index)}); index < watchesPerConnection {
-						// Recv reports a failure of the stream.
-						_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
-					}
-					if index < unansweredCount {
-						continue
-					}
-					if response, err := stream.Recv(); err != nil || response.Canceled {
-						b.Errorf("response is %v with error %v, expected a created watch", response, err)
-						break
-					}
+		var creators []*watchCreator
+		for index := range connectionCount {
+			conn := testutil.RequireResult(rpc.Dial(b.Context(), endpoint.ClientAddress, rpc.ClientOptions{Poller: poller}))(b)
+			creator := &watchCreator{b: b, key: fmt.Append(make([]byte, 0, 16), index, "/"), unsentCount: watchesPerConnection}
+			creator.remainingCount.Store(watchesPerConnection)
+			creators = append(creators, creator)
+			poller.GetExecutor().Post(rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) {
+				creator.stream = conn.OpenStream(flushQueue, rpc.NewMethod(pb.Watch_Watch_FullMethodName), creator)
+				for range unansweredCount {
+					creator.sendRequest(flushQueue)
 				}
-				createdCount.Add(1)
-			}()
+			}))
 		}
-		for createdCount.Load() < connectionCount {
+		for slices.ContainsFunc(creators, func(c *watchCreator) bool { return c.remainingCount.Load() > 0 }) {
 			longestCreationRead = max(longestCreationRead, measureLongestCall(time.Second/10, readKey))
 		}
-		for _, client := range clients {
-			go client.Close()
-		}
+		poller.GetExecutor().Post(rpc.FlusherFunc(func(flushQueue *rpc.FlushQueue) {
+			for _, creator := range creators {
+				creator.stream.Cancel(flushQueue)
+			}
+		}))
 		longestRemovalRead = max(longestRemovalRead, measureLongestCall(4*time.Second, readKey))
 	}
 	b.ReportMetric(longestCreationRead.Seconds()*1000, "creation-read-max-ms")
