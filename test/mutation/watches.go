@@ -5,6 +5,41 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 // watchMutations break the rules of the watch engine and of a proxy's feed.
 var watchMutations = []mutation{
 	{
+		"observer lists the queue after an interruption", "internal/service/lock/election.go",
+		"if o.queue != nil && !o.isContinuedBy(current) {", "if false {",
+		suite{packagePath: "./internal/service/lock", testPattern: "InterruptedObserve"},
+	},
+	{
+		"observer does not resume its watch", "internal/service/lock/queue.go",
+		"err != nil || header.ClusterId != current.header.ClusterId", "err != nil || header != nil",
+		suite{packagePath: "./test/watch", testPattern: "ObserverOnIsolatedReplica"},
+	},
+	{
+		"listing infers a waiter from its value", "internal/service/lock/listing.go",
+		"if isWaiting[string(contenders[0].Key)] {", "if singleKeys[name] != nil && len(contenders[0].Value) > 0 {",
+		suite{packagePath: "./test/clients", testPattern: "LocksCommand"},
+	},
+	{
+		"listing names each first contender as a holder", "internal/service/lock/listing.go",
+		"if isWaiting[string(contenders[0].Key)] {", "if false {",
+		suite{packagePath: "./test/clients", testPattern: "LocksCommand"},
+	},
+	{
+		"gap names the bounds of a delete", "internal/service/watch/scan.go",
+		"== unboundedEnd, len(end) == 0:", "== unboundedEnd, true:",
+		suite{packagePath: "./internal/service/watch", testPattern: "GapNamesNoKey"},
+	},
+	{
+		"churn removes watches in one quantum", "internal/service/watch/stream.go",
+		"const stepsPerQuantum = 32", "const stepsPerQuantum = 1",
+		suite{packagePath: "./internal/service/watch", testPattern: "ClosedStreams"},
+	},
+	{
+		"churn creates watches at any rate", "internal/service/watch/stream.go",
+		"r.kind == createRequest && !s.admitCreation()", "false",
+		suite{packagePath: "./internal/service/watch", testPattern: "CreationRate"},
+	},
+	{
 		"stopped scan skips a revision", "internal/service/watch/scan.go",
 		"return s.scanRevision\n", "return s.scanRevision + 1\n",
 		watchSeeds,

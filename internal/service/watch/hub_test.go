@@ -282,7 +282,11 @@ func TestClosedStreamsShareTheCostOfOneQuantum(t *testing.T) {
 		}
 		streams = append(streams, opened)
 	}
-	h.runUntilIdle()
+	for _, opened := range streams {
+		for len(opened.flushed) < watchesPerStream {
+			h.runUntilIdle()
+		}
+	}
 	for _, opened := range streams {
 		opened.receiver.HandleClose(nil, nil)
 	}

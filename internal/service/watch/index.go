@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-
-	"quorate/internal/kv"
 )
 
 // unboundedEnd is the range end that means "no upper bound". An empty end means one key.
@@ -62,11 +60,7 @@ func (x *rangeIndex) appendOverlaps(matches []*group, key, end []byte) []*group 
 		return x.appendMatches(matches, key)
 	}
 	offset := len(matches)
-	for _, g := range x.singleKeys.groups {
-		if g != nil && kv.IsKeyInRange([]byte(g.Key), key, end) {
-			matches = append(matches, g)
-		}
-	}
+	matches = x.singleKeys.appendOverlaps(matches, key, end)
 	// The order of the table is random, and a simulation must be repeatable.
 	slices.SortFunc(matches[offset:], func(left, right *group) int { return cmp.Compare(left.number, right.number) })
 	return x.root.appendOverlaps(matches, key, end, math.MaxInt)

@@ -39,23 +39,25 @@ func (t *keyTable) selectKeys(keys [][]byte) (mask uint32) {
 	if t.groupCount == 0 {
 		return 0
 	}
-	var hashes, slotBuffer [cacheline.GroupLength]uint32
+	var hashes [cacheline.GroupLength]uint32
 	for index, key := range keys {
 		hashes[index] = hashKey(key)
-		cacheline.PrefetchValue(&t.hashes[t.wrapSlot(hashes[index])])
+		segment := t.getSegment(hashes[index])
+		cacheline.PrefetchValue(&segment.hashes[segment.wrapSlot(hashes[index])])
 	}
-	slots := slotBuffer[:0]
+	slots := make([]**group, 0, cacheline.GroupLength)
 	for index, hash := range hashes[:len(keys)] {
-		if slot, isFound := t.findSlot(hash, hash); isFound {
-			mask, slots = mask|1<<index, append(slots, slot)
-			cacheline.PrefetchValue(&t.groups[slot])
+		segment := t.getSegment(hash)
+		if slot, isFound := segment.findSlot(hash, hash); isFound {
+			mask, slots = mask|1<<index, append(slots, &segment.groups[slot])
+			cacheline.PrefetchValue(&segment.groups[slot])
 		}
 	}
 	for _, slot := range slots {
-		cacheline.PrefetchValue(t.groups[slot])
+		cacheline.PrefetchValue(*slot)
 	}
 	for _, slot := range slots {
-		g := t.groups[slot]
+		g := *slot
 		cacheline.PrefetchValue(unsafe.StringData(g.Key))
 		cacheline.PrefetchValue(g.liveWatchers[0])
 	}

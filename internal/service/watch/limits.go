@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"sync"
+	"time"
 )
 
 // Limits holds the sizes that tests reduce to reach every code path with little data.
@@ -55,6 +56,8 @@ type watchLimiter struct {
 	mutex             sync.Mutex
 	countByConnection map[uint64]int
 	totalCount        int
+	// creationTime is the end of the latest reservation of reserveCreations.
+	creationTime time.Duration
 }
 
 // acquireWatches returns a RefusalError if count more watches exceed a limit.

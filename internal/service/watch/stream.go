@@ -58,6 +58,10 @@ type stream struct {
 	// shardIndex is the index in shard.streams.
 	shardIndex int32
 
+	// creationCount counts the create requests since the last reservation, for which the stream waits while isRateLimited is set.
+	creationCount uint8
+	isRateLimited bool
+
 	isPaused, isClosed bool
 	// isWaiting and isDeferred report whether the stream is in progressState.waitingStreams and deferredStreams.
 	isWaiting, isDeferred bool
@@ -317,6 +321,9 @@ func (s *stream) prepareRequests() {
 		r := s.requests[s.startedCount]
 		if err := r.decodeMessage(); err != nil {
 			s.finishStream(err)
+			return
+		}
+		if r.kind == createRequest && !s.admitCreation() {
 			return
 		}
 		s.prepareRequest(r)
