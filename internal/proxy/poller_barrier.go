@@ -32,10 +32,10 @@ type pollerBarrier struct {
 
 // holdCall reports whether the barrier will admit c later.
 func (b *pollerBarrier) holdCall(flushQueue *rpc.FlushQueue, c *forwardedCall) bool {
-	if len(b.executors) == 1 {
+	if len(b.executors) == 1 && !flushQueue.HasStaleInput() && b.heldCount.Load() == 0 {
 		return false
 	}
-	now := flushQueue.GetPollTime()
+	now := flushQueue.ReadClock()
 	if now-time.Duration(b.confirmedTime.Load()) > barrierInterval {
 		b.startRound(now)
 	}
@@ -60,7 +60,13 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 		return
 	}
 	var finishedCount atomic.Int64
-	finishPoll := rpc.FlusherFunc(func(*rpc.FlushQueue) {
+	var finishPoll rpc.FlusherFunc
+	finishPoll = func(flushQueue *rpc.FlushQueue) {
+		// One poll reads a bounded number of sockets.
+		if flushQueue.HasStaleInput() {
+			flushQueue.GetExecutor().Post(finishPoll)
+			return
+		}
 		if finishedCount.Add(1) < int64(len(b.executors)) {
 			return
 		}
@@ -69,7 +75,7 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 		for _, executor := range b.executors {
 			executor.Post(b)
 		}
-	})
+	}
 	for _, executor := range b.executors {
 		// A poller reads its sockets between a task and one that it posts.
 		executor.Post(rpc.FlusherFunc(func(*rpc.FlushQueue) { executor.Post(finishPoll) }))

@@ -76,7 +76,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"call passes a cancellation on another poller", "internal/proxy/poller_barrier.go",
-		"if len(b.executors) == 1 {", "if true {",
+		"if len(b.executors) == 1 && !flushQueue.HasStaleInput() && b.heldCount.Load() == 0 {", "if true {",
 		proxySeeds,
 	},
 	{

@@ -194,6 +194,46 @@ func TestEveryKindOfReadWaitsForCanceledWrite(t *testing.T) {
 	}
 }
 
+// After the pause, more sockets are ready than one poll reads, and the one with the cancellation is the last.
+func TestReadAfterPauseWaitsForCancellationBehindManyConnections(t *testing.T) {
+	t.Parallel()
+	const readerCount, otherCount = 4, 200
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	relay, ctx, read := startDelayingRelay(t, c.StartProxy().ClientAddress), newContext(t), &pb.RangeRequest{Key: []byte("key")}
+	proxy := c.StartProxyTo([]string{relay.address}, "--cores", "2")
+	conns := make([]*grpc.ClientConn, readerCount+otherCount+1)
+	for index := range conns {
+		conns[index] = dialWithoutRetries(t, proxy.ClientAddress)
+		testutil.RequireResult(pb.NewKVClient(conns[index]).Range(ctx, read))(t)
+	}
+	writer := pb.NewKVClient(conns[readerCount+otherCount])
+	putCtx, cancelPut := context.WithCancel(ctx)
+	go func() { _, _ = writer.Put(putCtx, &pb.PutRequest{Key: read.Key, Value: []byte(delayMarker)}) }()
+	continuePut := <-relay.delays
+	proxy.Pause()
+	for _, conn := range conns[:readerCount+otherCount] {
+		startCall(t, conn, pb.KV_Range_FullMethodName, read, new(pb.RangeResponse))
+	}
+	waitForTransmission()
+	cancelPut()
+	waitForTransmission()
+	var responses [readerCount]pb.RangeResponse
+	var waitForResponses []func()
+	for index := range responses {
+		waitForResponses = append(waitForResponses, startCall(t, conns[index], pb.KV_Range_FullMethodName, read, &responses[index]))
+	}
+	waitForTransmission()
+	proxy.Resume()
+	waitForTransmission()
+	continuePut()
+	expectedCount := testutil.RequireResult(writer.Range(ctx, read))(t).Count
+	for index, waitForResponse := range waitForResponses {
+		if waitForResponse(); responses[index].Count != expectedCount {
+			t.Errorf("read %d found %d keys, but a later read found %d", index, responses[index].Count, expectedCount)
+		}
+	}
+}
+
 func TestDelayedWriteDoesNotFollowWriteOfRestartedProxy(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})

@@ -144,12 +144,13 @@ func (p *Poller) limitTimeout(timeout time.Duration) time.Duration {
 func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) (hasMoreWork bool) {
 	flushQueue.poller, p.lowPriorityQueue.poller = p, p
 	p.now = clock.ReadMonotonic()
-	p.iterationStartTime = p.now
 	for _, event := range events {
 		if event.Fd != eventloop.InterruptToken {
 			p.markReady(event.Fd, event.Events)
 		}
 	}
+	p.markStaleSockets(p.now - p.iterationStartTime)
+	p.iterationStartTime = p.now
 	p.mutex.Lock()
 	tasks := p.tasks
 	p.tasks, p.needsWake = p.spareTasks, false
@@ -170,7 +171,7 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
 	p.handleNotifications(flushQueue)
 	flushQueue.Flush()
-	return hasMoreWork || len(p.readySlots) > 0
+	return hasMoreWork || len(p.readySlots) > 0 || p.mayLackEvents
 }
 
 func (p *Poller) runTasks(flushQueue *FlushQueue, tasks []postedTask, isLowPriority bool) {

@@ -45,6 +45,9 @@ type scheduler struct {
 	meanQuantumBytes int
 	// exemptBytes is the sum of FlushQueue.ExemptInput during the current read.
 	exemptBytes int
+	// staleCount is the number of slots with isStale. mayLackEvents is set during the first iteration after a pause.
+	staleCount    int
+	mayLackEvents bool
 	// allowsOvertaking is the result of hasBurst after the latest quantum.
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
@@ -57,6 +60,8 @@ type readyState struct {
 	drainTime time.Duration
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its quantum.
 	readyEvents uint32
+	// isStale means that the socket became ready during what may have been a pause, and has had no quantum since.
+	isStale bool
 	// readyTime is when the socket last had no unread input, as far as the poller knows.
 	readyTime time.Duration
 	// markedBytes is the unread part of the input that the kernel held at markTime.
@@ -85,6 +90,25 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 	slot.readyEvents |= events
 }
 
+// markStaleSockets follows each wait, which ended interval after the previous one. Two waits follow a
+// pause, because it may have interrupted the first. Repeated pauses cannot keep staleCount above 0.
+func (p *Poller) markStaleSockets(interval time.Duration) {
+	followsPause := interval >= minPauseDuration && p.staleCount == 0 && !p.mayLackEvents
+	if followsPause || p.mayLackEvents {
+		for _, ready := range p.readySlots {
+			p.slots[ready.value].isStale = true
+		}
+		p.staleCount = len(p.readySlots)
+	}
+	p.mayLackEvents = followsPause
+}
+
+// HasStaleInput reports whether b's poller may have yet to read sockets that became ready during a pause of the process.
+func (b *FlushQueue) HasStaleInput() bool {
+	p := b.poller
+	return p != nil && (p.staleCount > 0 || p.mayLackEvents || clock.ReadMonotonic()-p.iterationStartTime >= minPauseDuration)
+}
+
 func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 	var burstEndTime time.Duration
 	for quantumCount, totalBytes := 0, 0; len(p.readySlots) > 0 && quantumCount < maxQuantaPerPoll && totalBytes < maxBytesPerPoll; quantumCount++ {
@@ -103,6 +127,9 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		}
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
+		if slot.isStale {
+			slot.isStale, p.staleCount = false, p.staleCount-1
+		}
 		if socket := slot.socket; socket != nil {
 			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
