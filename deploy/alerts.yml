@@ -1,15 +1,16 @@
 # Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "quorate".
+# The names of the proxies' jobs also contain "proxy" or "proxies".
 groups:
   - name: quorate
     rules:
       - alert: QuorateReplicaDown
-        expr: up{job=~"quorate.*"} == 0
+        expr: up{job=~"quorate.*", job!~".*prox(y|ies).*"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart it with its usual command."
       - alert: QuorateClusterUnavailable
-        expr: count by (job) (up{job=~"quorate.*"}) unless on (job) quorate_is_available == 1
+        expr: count by (job) (up{job=~"quorate.*", job!~".*prox(y|ies).*"} unless on (job, instance) quorate_proxy_refused_calls_total) unless on (job) quorate_is_available == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -97,3 +98,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over 10% of the leases of {{ $labels.job }} expired within a minute."
+      - alert: QuorateProxiesDown
+        expr: count by (job) (up{job=~"quorate.*prox(y|ies).*"} == 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} proxies of {{ $labels.job }} do not answer."
+      - alert: QuorateProxiesWithoutUpstream
+        expr: count by (job) (quorate_proxy_is_available == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} proxies of {{ $labels.job }} reach no upstream. Their /readyz and logs give the reason."
+      - alert: QuorateProxiesRefusingCalls
+        expr: sum by (job) (rate(quorate_proxy_refused_calls_total[2m])) > 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The proxies of {{ $labels.job }} refuse calls because of overload. `quorate top` names the busiest clients."

@@ -9,10 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
@@ -149,16 +145,7 @@ func startPollers(ctx context.Context, coreCount int) (*reactor.Group, error) {
 func (p *Proxy) buildMux(router *rpc.Router, enablePprof bool) *http.ServeMux {
 	mux := http.NewServeMux()
 	gateway.Register(mux, grpcbridge.NewLocalConn(router), p.options.OutputBudget, p.options.CoreCount, p.CheckReady)
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(p.watches.Hub.BuildCollectors()...)
-	registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "quorate_proxy_upstream_connections_total", Help: "Connections to replicas that the proxy has used."},
-		func() float64 { return float64(p.connectionCount.Load()) }))
-	registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "quorate_proxy_refused_calls_total", Help: "Calls that the proxy refused because it was overloaded."},
-		func() float64 { return float64(p.refusalCount.Load()) }))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", p.buildMetricsHandler())
 	if enablePprof {
 		mux.Handle(listener.PprofPath, listener.NewPprofHandler())
 	}

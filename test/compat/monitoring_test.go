@@ -19,15 +19,19 @@ import (
 func TestPrometheusAcceptsMetricsAndAlertRules(t *testing.T) {
 	c := startCluster(t)
 	requireSuccess(t, "promtool", "test", "rules", "testdata/alerts_test.yml")
-	metrics := requireSuccess(t, "curl", "--silent", "--fail", "--noproxy", "*", c.WaitForLeader().GetURL("/metrics"))
-	requireSuccess(t, "sh", "-c", `promtool check metrics < "$0"`, writeFile(t, filepath.Join(t.TempDir(), "metrics"), metrics+"\n"))
+	var metrics string
+	for _, url := range []string{c.WaitForLeader().GetURL("/metrics"), c.StartProxy().GetURL("/metrics")} {
+		text := requireSuccess(t, "curl", "--silent", "--fail", "--noproxy", "*", url) + "\n"
+		requireSuccess(t, "sh", "-c", `promtool check metrics < "$0"`, writeFile(t, filepath.Join(t.TempDir(), "metrics"), text))
+		metrics += text
+	}
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range regexp.MustCompile(`quorate_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
-			t.Errorf("an alert rule uses %s, which the leader does not export", name)
+			t.Errorf("an alert rule uses %s, which neither the leader nor a proxy exports", name)
 		}
 	}
 }
@@ -41,8 +45,11 @@ func TestPrometheusAnswersEveryDashboardQuery(t *testing.T) {
 		replica.Arguments, targets = append(replica.Arguments, "--listen-health", address), append(targets, address)
 	}
 	c.StartAll()
+	proxyTarget := c.Replicas[0].Host + ":12382"
+	c.StartProxy("--listen-health", proxyTarget)
 	directory, address := t.TempDir(), c.Replicas[0].Host+":19090"
-	config := fmt.Sprintf("scrape_configs: [{job_name: quorate, scrape_interval: 1s, static_configs: [{targets: ['%s']}]}]", strings.Join(targets, "', '"))
+	config := fmt.Sprintf("scrape_configs: [{job_name: quorate, scrape_interval: 1s, static_configs: [{targets: ['%s']}]}, "+
+		"{job_name: quorate-proxies, scrape_interval: 1s, static_configs: [{targets: ['%s']}]}]", strings.Join(targets, "', '"), proxyTarget)
 	cluster.StartProgram(t, "prometheus", "prometheus", "--web.listen-address="+address, "--storage.tsdb.path="+directory,
 		"--config.file="+writeFile(t, filepath.Join(directory, "config.yml"), config))
 	var dashboard struct {
@@ -52,7 +59,7 @@ func TestPrometheusAnswersEveryDashboardQuery(t *testing.T) {
 	var queryCount int
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			query := strings.NewReplacer("$job", "quorate", "$__rate_interval", "1m").Replace(target.Expr)
+			query := strings.NewReplacer("$job", "quorate", "$proxy_job", "quorate-proxies", "$__rate_interval", "1m").Replace(target.Expr)
 			cluster.WaitUntil(t, query+" has a result", func() error {
 				output, err := runProgram("promtool", "query", "instant", "http://"+address, query)
 				if err == nil && !strings.Contains(output, "=>") {

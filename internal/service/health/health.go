@@ -95,7 +95,7 @@ func NewWaitingVerdict(reason string) Verdict {
 // EvaluateMembers returns the verdict on a cluster with these members.
 func EvaluateMembers(members []Member) Verdict {
 	var verdict Verdict
-	var voterCount, servingCount, writableCount, affectedCount int
+	var voterCount, reachableCount, servingCount, writableCount, affectedCount int
 	var findings []finding
 	for _, member := range members {
 		if found := inspectMember(member); len(found) > 0 {
@@ -104,6 +104,9 @@ func EvaluateMembers(members []Member) Verdict {
 		verdict.QuotaRatio = max(verdict.QuotaRatio, member.getQuotaRatio())
 		if member.IsLearner {
 			continue
+		}
+		if member.IsReachable {
+			reachableCount++
 		}
 		if voterCount++; member.isServing() {
 			if servingCount++; member.getQuotaRatio() <= 1 {
@@ -116,6 +119,9 @@ func EvaluateMembers(members []Member) Verdict {
 	zoneWarnings := listCriticalZones(members, servingCount, quorumSize)
 	verdict.Warnings, verdict.CriticalZoneCount = append(listSlowMembers(members), zoneWarnings...), len(zoneWarnings)
 	switch {
+	case reachableCount < quorumSize:
+		verdict.State, verdict.Summary = Unavailable, fmt.Sprintf("only %d of %d voters are reachable; a majority needs %d more", reachableCount, voterCount, quorumSize-reachableCount)
+		return verdict
 	case servingCount < quorumSize:
 		verdict.State, verdict.Summary = Unavailable, fmt.Sprintf("only %d of %d voters are healthy", servingCount, voterCount)
 		return verdict

@@ -2,11 +2,14 @@ package monitor
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"quorate/internal/service/gateway"
@@ -15,7 +18,8 @@ import (
 )
 
 const (
-	lockQueryTimeout    = 3 * time.Second
+	lockQueryTimeout = 3 * time.Second
+	// maxNamedWaiterCount applies to all locks but the one that was searched for or expanded.
 	maxNamedWaiterCount = 5
 )
 
@@ -25,6 +29,8 @@ type uiLocks struct {
 }
 
 type lockRow struct {
+	// ID is a digest of the whole name.
+	ID           string         `json:"id"`
 	Name         string         `json:"name"`
 	IsQueued     bool           `json:"isQueued"`
 	FencingToken int64          `json:"fencingToken,string"`
@@ -48,26 +54,39 @@ func (m *monitor) serveLocks(writer http.ResponseWriter, request *http.Request) 
 	ctx, cancel := context.WithTimeout(rpc.WithCallInfo(request.Context(), info), lockQueryTimeout)
 	defer cancel()
 	var listing lock.Listing
+	prefix, expandedID := request.URL.Query().Get("prefix"), request.URL.Query().Get("expand")
 	err := m.Backend.CheckRootAccess(info)
 	if err == nil {
-		listing, err = lock.ListLocks(ctx, m.LocalConn, request.URL.Query().Get("prefix"))
+		listing, err = lock.ListLocks(ctx, m.LocalConn, prefix)
 	}
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
 	states := listing.States
-	slices.SortStableFunc(states, func(left, right lock.State) int { return len(right.Waiters) - len(left.Waiters) })
+	isExactMatch := func(state lock.State) bool {
+		return string(state.Name) == prefix || string(state.Name) == strings.TrimSuffix(prefix, "/")
+	}
+	getRank := func(state lock.State) int {
+		if isExactMatch(state) {
+			return math.MaxInt
+		}
+		return len(state.Waiters)
+	}
+	slices.SortStableFunc(states, func(left, right lock.State) int { return getRank(right) - getRank(left) })
 	result := uiLocks{LockCount: len(states), Locks: []lockRow{}}
 	for _, state := range states[:min(len(states), maxTableRowCount)] {
 		row := lockRow{
-			Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.GetCreateRevision(),
+			ID: strconv.FormatUint(xxh3.Hash(state.Name), 16), Name: formatText(state.Name), IsQueued: state.IsQueued, FencingToken: state.Holder.GetCreateRevision(),
 			WaiterCount: len(state.Waiters), Waiters: []contenderRow{},
 		}
 		if state.Holder != nil {
 			row.Holder = new(convertContender(state.Holder))
 		}
-		for _, waiter := range state.Waiters[:min(len(state.Waiters), maxNamedWaiterCount)] {
+		if row.ID != expandedID && !isExactMatch(state) {
+			state.Waiters = state.Waiters[:min(len(state.Waiters), maxNamedWaiterCount)]
+		}
+		for _, waiter := range state.Waiters {
 			row.Waiters = append(row.Waiters, convertContender(waiter))
 		}
 		result.Locks = append(result.Locks, row)

@@ -53,6 +53,7 @@ func (m *monitor) registerUI(mux *http.ServeMux) {
 	registerPublicUI(mux, m.getClusterView)
 	handleUIPath(mux, "GET /ui/state", m.serveState)
 	handleUIPath(mux, "GET /ui/locks", m.serveLocks)
+	handleUIPath(mux, "POST /ui/usage", m.serveUsage)
 }
 
 func writeError(writer http.ResponseWriter, err error) {

@@ -41,3 +41,19 @@ tests:
         eval_time: 24m
         exp_samples:
           - {labels: '{alertname="QuorateNoFailureTolerance"}', value: 1}
+  - name: proxies have alerts of their own, and are no unavailable cluster
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-proxies",instance="p1"}', values: 1x20}
+      - {series: 'up{job="quorate-proxies",instance="p2"}', values: 1x5 0x15}
+      - {series: 'up{job="quorate-racks",instance="r1"}', values: 1x20}
+      - {series: 'quorate_proxy_is_available{job="quorate-proxies",instance="p1"}', values: 1x5 0x15}
+      - {series: 'quorate_proxy_refused_calls_total{job="quorate-racks",instance="r1"}', values: 0x5 600+600x15}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QuorateProxiesDown"}', value: 1}
+          - {labels: '{alertname="QuorateProxiesWithoutUpstream"}', value: 1}
+          - {labels: '{alertname="QuorateProxiesRefusingCalls"}', value: 1}

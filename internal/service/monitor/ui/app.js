@@ -6,6 +6,7 @@ const STATE_INTERVAL_MS = 1000;
 const LOCKS_INTERVAL_MS = 2000;
 const AGE_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
+const USAGE_TIMEOUT_MS = 65000;
 const STALE_AGE_MS = 3000;
 // etcd's API answers a request without a user with 400.
 const LOGIN_STATUS_CODES = [400, 401, 403];
@@ -15,6 +16,7 @@ const CLASS_BY_STATE = { healthy: 'good', degraded: 'warning', unavailable: 'bad
 let token = '';
 let verdict = null;
 let refreshTime = 0;
+let expandedLockID = '';
 
 const addRateSample = createChart(getElement('rate-chart'), measureRates);
 const addLatencySample = createChart(getElement('latency-chart'), measureLatencies);
@@ -114,7 +116,9 @@ async function refreshDashboard() {
   } catch (error) {
     if (!LOGIN_STATUS_CODES.includes(error.statusCode)) throw error;
     getElement('login').hidden = false;
-    showContent('login-refusal', hasToken ? error.message : '');
+    showContent('login-refusal', error.statusCode === 403
+      ? 'This user lacks the root role. Sign in as one that has it, or use `quorate locks` and `quorate du` for your own prefixes.'
+      : hasToken ? error.message : '');
   }
   getElement('dashboard').hidden = !getElement('login').hidden;
 }
@@ -133,16 +137,45 @@ async function refreshPage() {
   }
 }
 
-function createWaitersCell({ waiters, waiterCount }) {
-  const lines = waiters.map((waiter) => waiter.value || `lease ${waiter.lease}`);
-  if (waiterCount > waiters.length) lines.push(`and ${formatInteger(waiterCount - waiters.length)} more`);
-  return createCell('code key', ...lines.map((line) => createElement('div', {}, line)));
+function createWaitersCell({ id, waiters, waiterCount }) {
+  const lines = waiters.map((waiter) => createElement('div', {}, waiter.value || `lease ${waiter.lease}`));
+  if (waiterCount > waiters.length) lines.push(createElement('button', { 'data-lock': id }, `Show all ${formatInteger(waiterCount)}`));
+  return createCell('code key', ...lines);
+}
+
+function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(Math.abs(byteCount), 1)) / 10), 3);
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${['B', 'KiB', 'MiB', 'GiB'][exponent]}`;
+}
+
+// A measurement scans the store, so it runs only on request.
+async function measureUsage(event) {
+  event.preventDefault();
+  getElement('measure').disabled = true;
+  showContent('usage-note', 'Measuring…');
+  let tables = {};
+  try {
+    tables = await fetchJSON(`usage?prefix=${encodeURIComponent(getElement('usage-prefix').value)}`, { method: 'POST', signal: AbortSignal.timeout(USAGE_TIMEOUT_MS) });
+    showContent('usage-note', `Measured at ${new Date().toLocaleTimeString()}. Requests are those of this replica; quorate top adds up all replicas.`);
+  } catch (error) {
+    showContent('usage-note', `The measurement failed: ${error.message}`);
+  }
+  for (const name of ['user', 'host', 'prefix', 'storage']) {
+    showTable(`usage-by-${name}`, (tables[name] ?? []).map((row) => [
+      createCell('code key', row.name || '(none)'),
+      createCell('number', formatInteger(Math.round(row.count))),
+      createCell('number', `${row.isEstimated ? '~' : ''}${formatBytes(row.bytes)}`),
+      ...(name === 'storage' ? [createCell('number', formatBytes(row.growthBytesPerSecond))] : []),
+    ]));
+    getElement(`usage-by-${name}`).closest('section').hidden = false;
+  }
+  getElement('measure').disabled = false;
 }
 
 async function refreshLocks() {
   if (getElement('dashboard').hidden) return;
   try {
-    const result = await fetchJSON(`locks?prefix=${encodeURIComponent(getElement('lock-prefix').value)}`);
+    const result = await fetchJSON(`locks?prefix=${encodeURIComponent(getElement('lock-prefix').value)}&expand=${expandedLockID}`);
     showChangingTable('locks', result.locks.map((lock) => [
       createCell('code key', lock.name),
       createCell('', lock.isQueued ? 'queue' : 'key'),
@@ -178,6 +211,12 @@ async function repeatRefresh(refresh, intervalMs) {
 }
 
 getElement('login').addEventListener('submit', submitLogin);
+getElement('usage').addEventListener('submit', measureUsage);
+getElement('locks').addEventListener('click', ({ target }) => {
+  if (!target.dataset.lock) return;
+  expandedLockID = target.dataset.lock;
+  refreshLocks();
+});
 setInterval(showVerdict, AGE_INTERVAL_MS);
 repeatRefresh(refreshPage, STATE_INTERVAL_MS);
 repeatRefresh(refreshLocks, LOCKS_INTERVAL_MS);

@@ -23,7 +23,7 @@ async function runLoad(signal) {
 async function submitLogin(page, user, password) {
   await page.getByLabel('User').fill(user);
   await page.getByLabel('Password').fill(password);
-  await page.getByRole('button').click();
+  await page.getByRole('button', { name: 'Sign in' }).click();
 }
 
 test('the page shows the cluster and requires the root role', async (context) => {
@@ -48,6 +48,10 @@ test('the page shows the cluster and requires the root role', async (context) =>
     await waitForText('#rate-chart text', /2[1-9] s ago/);
     await page.screenshot({ path: process.env.UI_SCREENSHOT, fullPage: true });
   }
+  await page.getByRole('button', { name: 'Measure' }).click();
+  await waitForText('#usage-by-prefix tr', /^load[1-9]/);
+  await waitForText('#usage-by-host tr', /^127\./);
+  await waitForText('#usage-by-storage tr', `config/${markup}11 MiB`);
   stopLoad.abort();
   await load;
 
@@ -76,6 +80,17 @@ test('the page shows the cluster and requires the root role', async (context) =>
   await page.getByLabel('Key prefix').fill(waiterKey);
   await waitForText('#locks tr', /^schedulerqueue<b>host-1/);
 
+  // More locks than the page shows have a longer queue than the lock whose name is their prefix.
+  for (let lease = 1; lease <= 9; lease++) {
+    await callAPI('lease/grant', { ID: lease, TTL: 600 });
+    const names = Array.from({ length: 60 }, (_, index) => (index ? `queue-${index}` : 'queue')).slice(lease === 9 ? 1 : 0);
+    await callAPI('kv/txn', { success: names.map((name) => ({ request_put: { key: btoa(`${name}/${lease}`), lease } })) });
+  }
+  await page.getByLabel('Key prefix').fill('queue');
+  await waitForText('#locks tr:first-child', /^queuequeue.*lease 8$/);
+  await page.getByRole('button', { name: 'Show all 8' }).first().click();
+  await waitForText('#locks tr', /lease 9$/);
+
   for (const name of ['root', 'worker']) {
     await callAPI('auth/role/add', { name });
     await callAPI('auth/user/add', { name, password: name });
@@ -83,10 +98,11 @@ test('the page shows the cluster and requires the root role', async (context) =>
   }
   await callAPI('auth/enable', {});
   await page.locator('#dashboard').waitFor({ state: 'hidden' });
+  assert.equal((await fetch(`${baseURL}/ui/usage`, { method: 'POST' })).status, 400);
   await submitLogin(page, 'root', 'wrong');
   await waitForText('#login-error', 'wrong');
   await submitLogin(page, 'worker', 'worker');
-  await waitForText('#login-refusal', 'permission denied');
+  await waitForText('#login-refusal', 'lacks the root role');
   await submitLogin(page, 'root', 'root');
   await page.locator('#dashboard').waitFor();
 });
@@ -110,7 +126,7 @@ test('the page names the action without a quorum or a login', async (context) =>
   await waitForText('#health.warning', 'tolerates no further failure');
   await page.locator('#login-unavailable').waitFor({ state: 'hidden' });
   process.kill(followerPIDs[1], 'SIGKILL');
-  await waitForText('#health.bad', /unavailable.*only [0-2] of 5 voters/s);
+  await waitForText('#health.bad', /unavailable.*only 2 of 5 voters are reachable; a majority needs 1 more/s);
   await waitForText('#problems li', /unreachableAction: start the replica/);
   await page.locator('#login-unavailable').waitFor();
   await page.goto(`${joiningURL}/ui`);
