@@ -6,7 +6,7 @@ const { openPage } = require('./page.js');
 
 const [baseURL, leaderName, markup, followerURL, waiterKey, joiningURL, ...processIDs] = process.argv.slice(2);
 const [leaderPID, ...followerPIDs] = processIDs.map(Number);
-const key = Buffer.from('load').toString('base64');
+const key = Buffer.from(`${markup}/load`).toString('base64');
 
 // Reads go to another replica than the page's, whose rates cover the cluster.
 async function callAPI(path, request, url = followerURL) {
@@ -49,9 +49,10 @@ test('the page shows the cluster and requires the root role', async (context) =>
     await page.screenshot({ path: process.env.UI_SCREENSHOT, fullPage: true });
   }
   await page.getByRole('button', { name: 'Measure' }).click();
-  await waitForText('#usage-by-prefix tr', /^load[1-9]/);
+  await waitForText('#usage-by-prefix tr', `${markup}/`);
   await waitForText('#usage-by-host tr', /^127\./);
-  await waitForText('#usage-by-storage tr', `config/${markup}11 MiB`);
+  await waitForText('#usage-by-storage tr', /^config\/11 MiB/);
+  assert.equal(await page.locator('img').count(), 0);
   stopLoad.abort();
   await load;
 
