@@ -110,21 +110,6 @@ var watchMutations = []mutation{
 		watchSeeds,
 	},
 	{
-		"moved watcher is live on a shard that is ahead", "internal/service/watch/move.go",
-		"w.nextRevision >= owner.position", "true",
-		watchSeeds,
-	},
-	{
-		"moved feed is live on a shard that is ahead", "internal/service/watch/move.go",
-		"startReplay(formerPosition)", "startReplay(owner.position)",
-		watchSeeds,
-	},
-	{
-		"moved stream misses a revocation", "internal/service/watch/move.go",
-		"\ts.endRevokedWatches()\n", "",
-		watchSeeds,
-	},
-	{
 		"proxy copies a block with a previous value that was not requested", "internal/proxy/feed/block.go",
 		" || (s.hasPrevious && !selector.HasPrevious)", "",
 		watchSeeds,

@@ -31,8 +31,6 @@ type pipe struct {
 	followingBytes int
 	// partialMessage is what the client has read of an incomplete message.
 	partialMessage []byte
-	// lastQueue is that of the last part.
-	lastQueue *rpc.FlushQueue
 	// finishError is the status that follows parts.
 	finishError                                         error
 	isStalled, isReceivePaused, needsWritable, isClosed bool
@@ -73,7 +71,6 @@ func (p *pipe) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ..
 	}
 	p.parts, p.unreadBytes = append(p.parts, messagePart{data, followingBytes == 0}), p.unreadBytes+len(data)
 	p.maxUnreadBytes, p.responseBytes = max(p.maxUnreadBytes, p.unreadBytes), p.responseBytes+len(data)
-	p.lastQueue = flushQueue
 	flushQueue.Defer(p)
 }
 

@@ -71,7 +71,6 @@ type shard struct {
 	catchUpState
 	progressState
 	feedState
-	moveState
 	delayedFlusher
 
 	// queuedRequestBytes is the sum of the streams' queuedBytes.
@@ -113,7 +112,7 @@ func (s *shard) RunFlush(flushQueue *rpc.FlushQueue) {
 	if len(s.streams) == 0 && s.reader != nil {
 		s.reader.Close()
 		s.flushDelayedQueues(math.MaxInt64, math.MaxInt)
-		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState, s.moveState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}, moveState{}
+		s.reader, s.liveState, s.catchUpState, s.progressState, s.feedState = nil, liveState{}, catchUpState{}, progressState{}, feedState{}
 		s.statistics.lagReport.Store(nil)
 	}
 	if s.updateReservation(); hasMoreWork {
@@ -170,7 +169,6 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.advanceLaggingStreams()
 	s.checkDelays()
 	s.sendProgressNotices()
-	s.moveStreams()
 	flushTime := s.flushDelayedQueues(s.now, s.limits.QuantumCost)
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -36,10 +34,7 @@ type stream struct {
 	transport rpc.ServerStream
 	// backlog is nil unless the stream reads pages.
 	backlog *backlog
-	// shard changes under postMutex, while postedCount, the number of tasks that wait for a quantum, is 0.
-	shard       *shard
-	postMutex   sync.Mutex
-	postedCount atomic.Int32
+	shard   *shard
 	// Exactly one of session and feed is set.
 	session Session
 	feed    *feed
@@ -53,8 +48,6 @@ type stream struct {
 	queuedBytes int
 	// startedCount requests have passed prepareRequest.
 	startedCount int
-	// nextShard is that of the connection's poller, while the stream waits to move there.
-	nextShard *shard
 	// shardIndex is the index in shard.streams.
 	shardIndex int32
 
@@ -115,11 +108,8 @@ func (s *stream) leaveShard() {
 
 // postTask runs task in a quantum, unless the stream has ended by then.
 func (s *stream) postTask(flushQueue *rpc.FlushQueue, task func()) {
-	s.postMutex.Lock()
-	defer s.postMutex.Unlock()
-	s.postedCount.Add(1)
 	s.shard.postTask(flushQueue, func() {
-		if s.postedCount.Add(-1); !s.isClosed {
+		if !s.isClosed {
 			task()
 		}
 	})

@@ -51,6 +51,6 @@ func (s *Socket) releaseTasks(flushQueue *FlushQueue, readBytes int, isLast bool
 func (s *Socket) postHeldTasks() {
 	if held := s.held; held != nil {
 		s.held = nil
-		s.poller.Load().GetExecutor().Post(FlusherFunc(func(flushQueue *FlushQueue) { flushQueue.flushers = append(flushQueue.flushers, held.tasks...) }))
+		s.poller.GetExecutor().Post(FlusherFunc(func(flushQueue *FlushQueue) { flushQueue.flushers = append(flushQueue.flushers, held.tasks...) }))
 	}
 }

@@ -52,9 +52,11 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 // GetPollers returns the pollers in the order of FlushQueue.GetShardIndex. The caller must not modify the slice.
 func (g *Group) GetPollers() []*Poller { return g.pollers }
 
-// SelectPoller returns the poller for a new socket.
+// SelectPoller returns the poller for a new socket, which stays there. Each round over the pollers starts at
+// the next one, so that clients that alternate between busy and idle connections do not leave some pollers idle.
 func (g *Group) SelectPoller() *Poller {
-	return g.pollers[(g.assignedCount.Add(1)-1)%uint64(len(g.pollers))]
+	count, pollerCount := g.assignedCount.Add(1)-1, uint64(len(g.pollers))
+	return g.pollers[(count+count/pollerCount)%pollerCount]
 }
 
 // Close stops the pollers and ends their sockets.
@@ -130,9 +132,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 			p.lowPriorityQueue.Flush()
 		}
 		p.lowPriorityQueue.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityQueue.flushers)/lowPriorityDivisor), maxLowPriorityWrites))
-		endTime := clock.ReadMonotonic()
-		g.updateOffloading(p, endTime)
-		g.balanceLoad(p, endTime)
+		g.updateOffloading(p, clock.ReadMonotonic())
 		loop.YieldIfDue(p.now)
 		if !p.isPaced && p.prepareWait(hasMoreWork) {
 			timeout = NoDeadline

@@ -61,7 +61,6 @@ type Poller struct {
 	// interrupts counts the interruptions in progress, which Close waits for.
 	interrupts sync.WaitGroup
 	_          cacheline.Padding
-	load       loadMeter
 
 	// The polling goroutine owns the remaining fields.
 	// now is iterationStartTime, or the end of a later long quantum.
@@ -249,9 +248,7 @@ func (p *Poller) handleNotifications(flushQueue *FlushQueue) {
 	p.notified = p.spareNotified
 	p.mutex.Unlock()
 	for _, socket := range notified {
-		if socket.poller.Load() != p {
-			socket.Notify()
-		} else if err := socket.register(p); err != nil {
+		if err := socket.register(p); err != nil {
 			socket.handler.HandleError(flushQueue, err)
 			socket.handler.HandleNotification(flushQueue)
 		} else {

@@ -71,8 +71,6 @@ type readyState struct {
 	// Refusals shorten that time, but must continue until the backlog ends.
 	peakDelay         time.Duration
 	virtualFinishTime int64
-	// costBytes is the cost of the quanta since the group last compared its pollers.
-	costBytes int64
 }
 
 func (p *Poller) markReady(slotIndex int32, events uint32) {
@@ -147,7 +145,6 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 				slot.readyTime = p.now
 			}
 			slot.markedBytes -= int32(byteCount)
-			slot.costBytes += int64(quantumCostBytes + byteCount)
 		}
 		if slot.socket == nil {
 			slot.readyEvents = 0

@@ -30,7 +30,7 @@ type Handler interface {
 	HandleInput(flushQueue *FlushQueue, input []byte) (rest []byte, err error)
 	// HandleWritable follows SetInterest. It reports whether it has more to write to a socket that is not full.
 	HandleWritable() (hasMoreWork bool)
-	// HandleNotification follows Notify and a move to another poller. It must schedule the timer again.
+	// HandleNotification follows Notify. It must schedule the timer again.
 	HandleNotification(flushQueue *FlushQueue)
 	HandleTimer(flushQueue *FlushQueue, now time.Duration)
 	// HandleError reports the end of the input or an error of HandleInput. It must call Unregister.
@@ -43,13 +43,11 @@ type Socket struct {
 	// HasReadPriority suits a socket that carries the calls of the poller's other sockets. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
 	HasReadPriority bool
-	// IsMovable lets a Group move the socket to a poller with less load.
-	IsMovable bool
 
 	handler       Handler
 	handlerRegion memoryRegion
-	// Only the current poller changes poller, and uses unconsumed, held and lastDrainTime.
-	poller        atomic.Pointer[Poller]
+	poller        *Poller
+	// Only the poller uses unconsumed, held and lastDrainTime.
 	unconsumed    ByteQueue
 	held          *heldTasks
 	lastDrainTime time.Duration
@@ -67,7 +65,7 @@ type Socket struct {
 // Attach takes over conn. The poller starts to read at the first Notify.
 func (s *Socket) Attach(conn *Conn, poller *Poller, handler Handler) (err error) {
 	s.handler, s.handlerRegion = handler, getRegion(reflect.Indirect(reflect.ValueOf(handler)))
-	s.poller.Store(poller)
+	s.poller = poller
 	s.interest.Store(readEvents)
 	s.Stream, err = conn.Detach()
 	return err
@@ -75,7 +73,7 @@ func (s *Socket) Attach(conn *Conn, poller *Poller, handler Handler) (err error)
 
 // Notify schedules Handler.HandleNotification. Any goroutine may call it.
 func (s *Socket) Notify() {
-	p := s.poller.Load()
+	p := s.poller
 	p.mutex.Lock()
 	p.notified = append(p.notified, s)
 	p.unlockAndWake()
@@ -85,14 +83,14 @@ func (s *Socket) Notify() {
 func (s *Socket) RecordWrite() { s.lastWriteTime.Store(int64(clock.ReadMonotonic())) }
 
 // GetPollTime returns the start time of the poller's iteration. Only the handler's callbacks may call it.
-func (s *Socket) GetPollTime() time.Duration { return s.poller.Load().now }
+func (s *Socket) GetPollTime() time.Duration { return s.poller.now }
 
 // GetInputDelay returns how long the current input has waited. Only HandleInput may call it.
-func (s *Socket) GetInputDelay() time.Duration { return s.poller.Load().inputDelay }
+func (s *Socket) GetInputDelay() time.Duration { return s.poller.inputDelay }
 
 // ScheduleTimer ensures that HandleTimer runs soon after wakeTime. Only the handler's callbacks may call it.
 func (s *Socket) ScheduleTimer(wakeTime time.Duration) {
-	if p := s.poller.Load(); s.isRegistered {
+	if p := s.poller; s.isRegistered {
 		slot := &p.slots[s.slotIndex]
 		slot.wakeTime, p.earliestWakeTime = min(slot.wakeTime, wakeTime), min(p.earliestWakeTime, wakeTime)
 	}
@@ -124,19 +122,6 @@ func (s *Socket) Unregister() {
 	defer s.mutex.Unlock()
 	s.hasEnded = true
 	s.postHeldTasks()
-	s.leavePollerLocked()
-}
-
-// moveToPoller runs on the current poller, between callbacks.
-func (s *Socket) moveToPoller(target *Poller) {
-	s.mutex.Lock()
-	s.leavePollerLocked()
-	s.poller.Store(target)
-	s.mutex.Unlock()
-	s.Notify()
-}
-
-func (s *Socket) leavePollerLocked() {
 	if !s.isRegistered {
 		return
 	}
@@ -144,7 +129,7 @@ func (s *Socket) leavePollerLocked() {
 		panic(fmt.Sprintf("remove descriptor %d from epoll: %v", s.descriptor, err))
 	}
 	s.isRegistered = false
-	s.poller.Load().releaseSlot(s.slotIndex)
+	s.poller.releaseSlot(s.slotIndex)
 }
 
 func (s *Socket) register(p *Poller) error {
@@ -162,7 +147,7 @@ func (s *Socket) register(p *Poller) error {
 }
 
 func (s *Socket) controlEpollLocked(operation int) error {
-	return s.poller.Load().epoll.Control(operation, s.descriptor, s.interest.Load()|unix.EPOLLET, s.slotIndex)
+	return s.poller.epoll.Control(operation, s.descriptor, s.interest.Load()|unix.EPOLLET, s.slotIndex)
 }
 
 // handleEvents runs one quantum, and returns the events that epoll will not report again.

@@ -19,9 +19,7 @@ type recordingHandler struct {
 	socket    Socket
 	remote    net.Conn
 	byteCount int
-	// shardIndex is that of the latest input.
-	shardIndex int
-	err        error
+	err       error
 }
 
 func buildInput(offset, byteCount int) []byte {
@@ -38,7 +36,7 @@ func (h *recordingHandler) HandleInput(flushQueue *FlushQueue, input []byte) ([]
 		h.t.Errorf("input at offset %d differs from what was sent", h.byteCount)
 	}
 	consumedBytes := len(input) / 10 * 10
-	h.byteCount, h.shardIndex = h.byteCount+consumedBytes, flushQueue.GetShardIndex()
+	h.byteCount += consumedBytes
 	return input[consumedBytes:], nil
 }
 
@@ -64,7 +62,7 @@ func newTestPoller(t *testing.T) *Poller {
 
 func connectHandler(t *testing.T, poller *Poller) *recordingHandler {
 	sockets := testutil.NewSocketPair(t)
-	handler := &recordingHandler{t: t, remote: sockets[1], socket: Socket{IsMovable: true}}
+	handler := &recordingHandler{t: t, remote: sockets[1]}
 	testutil.RequireNoError(t, handler.socket.Attach(&Conn{Conn: sockets[0]}, poller, handler))
 	handler.socket.Notify()
 	poller.Poll(new(FlushQueue), 0)
@@ -127,35 +125,6 @@ func TestEndOfInputFollowsInputOfTheSameEvent(t *testing.T) {
 	testutil.RequireNoError(t, handler.remote.Close())
 	if poller.Poll(new(FlushQueue), 0); handler.byteCount != 10 || !errors.Is(handler.err, io.EOF) {
 		t.Fatalf("handler received %d bytes and the error %v, expected 10 and io.EOF", handler.byteCount, handler.err)
-	}
-}
-
-func TestBusyPollerGivesSocketsToIdleOne(t *testing.T) {
-	busy, idle := newTestPoller(t), newTestPoller(t)
-	idle.index = 1
-	group := &Group{pollers: []*Poller{busy, idle}}
-	handlers := []*recordingHandler{connectHandler(t, busy), connectHandler(t, busy), connectHandler(t, busy), connectHandler(t, busy)}
-	// Each interval ends inside a record, so unconsumed input moves too.
-	for intervalIndex := range 3 {
-		for _, handler := range handlers {
-			handler.sendInput(1004*intervalIndex, 1004)
-		}
-		for _, poller := range []*Poller{busy, idle, idle} {
-			poller.Poll(new(FlushQueue), 0)
-		}
-		if intervalIndex < 2 {
-			busy.iterationStartTime = time.Duration(intervalIndex) * balanceInterval
-			group.balanceLoad(busy, busy.iterationStartTime+balanceInterval)
-		}
-	}
-	movedCount := 0
-	for index, handler := range handlers {
-		if movedCount += handler.shardIndex; handler.byteCount != 3010 {
-			t.Errorf("socket %d received %d bytes, expected 3010", index, handler.byteCount)
-		}
-	}
-	if movedCount != 2 {
-		t.Errorf("%d of 4 equal sockets moved, expected 2", movedCount)
 	}
 }
 

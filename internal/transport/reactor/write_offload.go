@@ -30,7 +30,7 @@ type writerLoop struct {
 
 // OffloadWrite reports whether another goroutine will call writer. Otherwise the caller must. It never blocks.
 func (s *Socket) OffloadWrite(writer SocketWriter) bool {
-	loop := s.poller.Load().offloadTarget.Load()
+	loop := s.poller.offloadTarget.Load()
 	if loop == nil {
 		return false
 	}

@@ -22,7 +22,7 @@ func TestOffloadedWritesAreBoundedAndAllRun(t *testing.T) {
 	defer group.Close()
 	poller, writer := &Poller{slots: make([]pollerSlot, minOffloadingSocketCount)}, &blockedWriter{unblocked: make(chan struct{})}
 	var socket Socket
-	socket.poller.Store(poller)
+	socket.poller = poller
 	group.updateOffloading(poller, minOffloadingDuration)
 	var acceptedCount int64
 	for socket.OffloadWrite(writer) {

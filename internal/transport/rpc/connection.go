@@ -78,8 +78,6 @@ type connection struct {
 	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer
 	bufferedInputBytes atomic.Int64
-	// pollerIndex is that of the last HandleNotification.
-	pollerIndex int32
 }
 
 // initializeConnection takes over conn. The caller queues the preface and then calls notifyPollerLocked.
@@ -133,7 +131,6 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 		c.HandleError(flushQueue, closeError)
 		return
 	}
-	c.deliverMove(flushQueue)
 	c.deliverWritable(flushQueue)
 }
 

@@ -137,7 +137,6 @@ func (server *Server) newConnection(conn *reactor.Conn, prefaceBytes int, poller
 		return nil, err
 	}
 	c.server, c.reader = server, http2.NewReader(h2.ClientPreface[prefaceBytes:])
-	c.socket.IsMovable = true
 	c.appendPrefaceLocked(h2.Setting{ID: h2.SettingMaxConcurrentStreams, Val: uint32(server.maxStreamCount)})
 	return c, nil
 }
