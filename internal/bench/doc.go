@@ -6,5 +6,5 @@
 //	codec      requests, responses and self-verifying values
 //	report     histograms, results, merging and text output
 //	local      clusters on chosen cores of this machine
-//	echo, procfs, sample    the TCP floor, process usage and key distributions
+//	echo, procfs, sample    the TCP baseline, process usage and key distributions
 package bench

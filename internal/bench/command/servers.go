@@ -65,7 +65,7 @@ func newEchoServerCommand() *cobra.Command {
 func newRelayCommand() *cobra.Command {
 	var address, endpointList string
 	command := &cobra.Command{
-		Use: "relay", Short: "Copy bytes to and from other endpoints: the floor of a proxy's CPU time", Args: cobra.NoArgs,
+		Use: "relay", Short: "Copy bytes to and from other endpoints: the lower bound for a proxy's CPU time", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			endpoints, _, err := netaddr.ParseEndpoints(endpointList)
 			if err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // ServeRelay copies bytes between each accepted connection and a connection of its own to a random one of endpoints, until
-// listener is closed. One epoll loop makes one read and one write per message, which is the floor of a proxy that does not batch.
+// listener is closed. One epoll loop makes one read and one write per message, which is the lower bound for a proxy that does not batch.
 func ServeRelay(listener net.Listener, endpoints []string) error {
 	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package echo is a bare TCP echo server and its client. The server's CPU time per request is the floor of any request-response protocol.
+// Package echo is a bare TCP echo server and its client. The server's CPU time per request is the lower bound for any request-response protocol.
 package echo
 
 import (

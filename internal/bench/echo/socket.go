@@ -27,7 +27,7 @@ func addConnection(poller int, connection net.Conn, register func(socket int)) e
 	return unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(socket)})
 }
 
-// transferBytes calls recvfrom or sendto on a non-blocking socket. It bypasses the Go scheduler, whose cost is not part of the floor.
+// transferBytes calls recvfrom or sendto on a non-blocking socket. It bypasses the Go scheduler, whose cost is not part of the baseline.
 func transferBytes(trap uintptr, socket int, buffer []byte) (int, unix.Errno) {
 	byteCount, _, errno := unix.RawSyscall6(trap, uintptr(socket), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), unix.MSG_NOSIGNAL, 0, 0)
 	return max(int(byteCount), 0), errno

@@ -52,7 +52,7 @@ var Operations = []Operation{
 	{"keepalive", "Renew leases, each on its own stream", 1000, false, true, func() operation { return &keepaliveOperation{} }},
 	{"watch-catch-up", "Watch a history from its start to its end", 64, false, false, func() operation { return &catchUpOperation{} }},
 	{"lock", "Queue on one lock of the Lock service, and unlock at once", 1000, false, false, func() operation { return &lockOperation{} }},
-	{"echo", "Exchange bytes with echo-server: the floor of any request", 1000, false, true, func() operation { return &echoOperation{} }},
+	{"echo", "Exchange bytes with echo-server: the lower bound for any request", 1000, false, true, func() operation { return &echoOperation{} }},
 }
 
 // operation is the part in which the workloads differ.
