@@ -32,11 +32,13 @@ In the simulator, removing any one of them leaves its fault in place. Each is a 
 
 | Fault of the leader; namespaces, `fleet --scale 0.03 --rate 3` | Replaced after | `5c152d4` |
 |---|---|---|
-| 50 ms of delay | 1.2 s | Never; lock p99 125 ms |
-| 3% of loss | 2.2 s; 1.4 at scale 0.1 | Never; up to 640 ms |
-| 2 Mbit/s, with a queue of 50 ms; of 3 s | 1.5; 1.3 s | Never; 5.6 s after 6 s |
+| 50 ms of delay | 1.1-1.2 s | Not in 6 s; lock p99 125 ms |
+| 3% of loss | 1.4-2.2 s | Not in 6 s; up to 640 ms |
+| 2 Mbit/s, with a queue of 50 ms or 3 s | 0.3-1.5 s | Not in 6 s; up to 5.6 s |
+| 5% of a core | 0.3-1.5 s; once not at all, see below | Not in 6 s; up to 1.2 s |
 
-Between machines at rate 3, the first version replaced the leader in 1.0-1.7 s for all four faults.
+Those are four runs of successive versions. In the last, the lock p99 was back to normal within 3 s each time, and nothing was refused. The earlier ones had 50,000-180,000 refusals, and `5c152d4` 187,000.
+Between machines at rate 3, delay, loss, a CPU quota and 100 Mbit/s took 1.2, 2.3, 1.9 and 1.2 s. The narrow link cost 480,000 refusals there; the proxies stayed with the former leader for 1.5 s.
 
 | Gap of a follower's client, 10 trials, TLS and auth, scale 0.01, as root | p50 | p90 | Longest | p90 in the manual of `5c152d4` |
 |---|---|---|---|---|
@@ -51,12 +53,28 @@ The first threshold was a mean delay of twice the majority's plus 16 ms. Every l
 |---|---|---|
 | Simulator, a quota on every machine: followers that are throttled in phase see no delay between them | Own stalls count as delay | None in 20 timings |
 | Five replicas, the generator and four spinning processes on two cores: a change in 3 of 3 runs of 40 s. The leader's delay was 37-58 ms and a follower's 16-25 | A follower's own stalls raise both thresholds | None in 3 runs of 40 s and 3 of 90 s |
-| Between machines at rates 7 and 10: about one change a minute of load, often 1-2 s after the load began, at delays of 30-77 ms | The round trip time falls at once to a lower sample; the largest signal counts, not the sum; 25 ms; no count during a surge of writes | See below |
+| Between machines at rates 7 and 10: about one change a minute of load, often 1-2 s after the load began, at delays of 30-77 ms | The round trip time falls at once to a lower sample; the largest signal counts, not the sum; 25 ms; no count during a surge of writes | None in one short run each at rates 3, 10 and 14, with up to 1.7 cores of steal on the leader. 30 minutes were not run |
 | Simulator: a pause of all processes beyond the election timeout caused an election | A process extends its timeouts by its own pause | None |
 
 Wrong guess: that every change should lengthen the successor's probation. Four real faults, 10 s apart, then kept the fifth slow leader in office. Only a successor that is slow too does so now.
 
+A second one: that short stalls predict the next leader's. After several slow leaders, a freeze took 580-790 ms. The tolerance now ends once the stalled member is slow as a follower too,
+or its successor has passed its probation. The same sequence then gave 175 and 202 ms.
+
 The costs: a leader that is stalled for under 45% of the time stays. So does, for 96 s, one whose own fault begins within 3 s of replacing a slow one; that looks exactly like overload.
+
+## Cost without a fault
+
+The same commit without and with probes and overtaking, three alternating runs each. Five replicas on loopback, direct, with TLS and auth, on a machine with much steal.
+
+| | Without | With |
+|---|---|---|
+| Read p99 at 516,000 requests/s, ms | 29, 5.3, 21 | 9.7, 7.0, 7.0 |
+| Small puts, thousands a second | 184, 250, 228 | 171, 218, 266 |
+| Puts of 64 KiB a second | 3,210, 4,790, 4,870 | 5,490, 4,200, 4,350 |
+| An idle replica 8-16 s after its start, in namespaces, % of a core | 6.6, 7.5, 8.3 | 8.3, 8.4, 9.2 |
+
+Only the last difference is outside the noise. A replica sends and receives 100 probes a second.
 
 ## Elections
 
@@ -67,7 +85,7 @@ A turn of 10 ms was shorter than a sync on a shared disk, and one failover took 
 
 Once, between machines, a new leader [heard nothing from two followers](network-latency.md#at-the-full-size) for a second, and resigned. Twelve kills of `5c152d4` in namespaces with the same MTU did not repeat it.
 They showed what precedes it: after an election each follower sends its waiting proposals on a connection that has carried only short messages, whose receive buffer holds two such packets.
-Receivers closed their windows in all six clusters, and overran their buffers (`PruneCalled`) in three. That a dropped packet then took a whole second is inferred from the retransmission counters of that run.
+Receivers ran out of window in all six clusters, and overran their buffers (`PruneCalled`) in three. That a dropped packet then took a whole second is inferred from the retransmission counters of that run.
 
 It became an election because acknowledgements waited behind the proposals. They now move to the second connection after 25 ms without progress. In the simulator, a stall of 2 s on two followers then
 changes no leader, and the other replicas' writes take under 60 ms.

@@ -59,6 +59,7 @@ func TestMemoryLogMatchesSlice(t *testing.T) {
 func FuzzDecodeMessage(f *testing.F) {
 	entries := []Entry{{Index: 7, Term: 2, LogTime: 3, Type: EntryTick, Data: []byte("data")}}
 	f.Add((&Message{Type: MessageAppend, Term: 2, IsVerified: true, Entries: entries, Proposals: entries}).AppendEncoded(nil))
+	f.Add((&Message{Type: MessageProbe, Probe: Probe{EchoTime: 1, HoldDuration: 2, Delay: 3, AbandonedTerm: 4, IsRecipientSlow: true}}).AppendEncoded(nil))
 	f.Add([]byte{messageFormatVersion})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second Message

@@ -135,7 +135,7 @@ func (n *Node) SetTime(now Time) {
 	elapsed := now.Boot - n.now.Boot
 	n.now = now
 	n.probes.runTime += min(elapsed, n.getProbeInterval())
-	n.tolerateStall(elapsed)
+	n.tolerateStall(n.config.ID, elapsed)
 	if pause := elapsed - n.getTimeScale()/5; pause > 0 {
 		n.extendTimeouts(pause)
 	}

@@ -44,8 +44,8 @@ type peerLink struct {
 	// probe is the latest one, which left at sendTime on the peer's clock and arrived at receiveTime.
 	probe                 Probe
 	sendTime, receiveTime time.Duration
-	// contactTime is the probeState.runTime of the latest evidence that probes pass in both directions.
-	contactTime time.Duration
+	// These are the probeState.runTime of the latest probe, and of the latest evidence that probes pass in both directions.
+	receiveRunTime, contactTime time.Duration
 	// roundTripTime rises like a moving average and falls at once, so it follows a standing queue and not a burst.
 	roundTripTime, lossDelay time.Duration
 	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
@@ -128,12 +128,13 @@ func (n *Node) handleProbe(m *Message) {
 	}
 	if m.SendTime >= link.sendTime {
 		link.probe, link.isVerified, link.sendTime, link.receiveTime = m.Probe, m.IsVerified, m.SendTime, n.now.Boot
+		link.receiveRunTime = n.probes.runTime
 	}
-	if m.Target != n.config.Incarnation || n.isOverdue(m.Probe.HoldDuration) {
+	if m.Target != n.config.Incarnation {
 		return
 	}
 	if m.From == n.backoff.formerLeaderID || m.From == n.follower.leaderID {
-		n.tolerateStall(n.getSilence(link))
+		n.tolerateStall(m.From, n.getSilence(link))
 	}
 	if m.From == n.backoff.formerLeaderID {
 		n.backoff.formerLeaderID = 0
@@ -167,7 +168,12 @@ func (n *Node) flushProbes() {
 	}
 	for index := range p.links {
 		link := &p.links[index]
-		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: link.incarnation, SendTime: n.now.Boot, Probe: Probe{
+		// A probe without a Target is no answer, so a node that receives nothing counts as silent.
+		var target Incarnation
+		if !n.isOverdue(p.runTime - link.receiveRunTime) {
+			target = link.incarnation
+		}
+		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: target, SendTime: n.now.Boot, Probe: Probe{
 			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: n.getOwnEstimate(link),
 			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.config.IsPreferredLeader,
 		}})

@@ -27,8 +27,9 @@ const (
 type backoffState struct {
 	// formerLeaderID is the leader that a majority last abandoned, until it answers again.
 	formerLeaderID MemberID
-	// toleratedSilence is derived from the stalls that ended by themselves.
+	// toleratedSilence is derived from a stall of stalledID that ended by itself.
 	toleratedSilence time.Duration
+	stalledID        MemberID
 	// Overload moves with the leadership. So the successor of a slow leader is on
 	// probation, in which it is not replaced for being slow, until it has been fast for probationLength.
 	probationLength, probationRemainder, probationDeadline time.Duration
@@ -42,9 +43,9 @@ func (n *Node) getSilenceTimeout() time.Duration {
 }
 
 // tolerateStall raises the silence timeout after a stall that was too short for an election to gain much.
-func (n *Node) tolerateStall(stall time.Duration) {
-	if s := &n.backoff; stall < 2*n.getSilenceTimeout() && stall < n.getTimeScale() {
-		s.toleratedSilence = max(s.toleratedSilence, 2*stall)
+func (n *Node) tolerateStall(id MemberID, stall time.Duration) {
+	if s := &n.backoff; stall < 2*n.getSilenceTimeout() && stall < n.getTimeScale() && 2*stall > s.toleratedSilence {
+		s.toleratedSilence, s.stalledID = 2*stall, id
 	}
 }
 
@@ -52,12 +53,19 @@ func (n *Node) tolerateStall(stall time.Duration) {
 func (n *Node) advanceBackoff() {
 	s := &n.backoff
 	s.toleratedSilence -= s.toleratedSilence / backoffDecayDivisor
+	if stalled := n.probes.findLink(s.stalledID); stalled != nil && stalled.isSlow && stalled.id != n.follower.leaderID {
+		// The stalls of a member that is slow as a follower too say nothing about another leader.
+		s.toleratedSilence = 0
+	}
 	switch link := n.probes.findLink(n.follower.leaderID); {
 	case s.probationRemainder <= 0 || n.now.Boot >= s.probationDeadline:
 		s.probationRemainder = 0
 		s.probationLength -= s.probationLength / backoffDecayDivisor
 	case link == nil || link.excessDuration == 0:
-		s.probationRemainder -= n.getProbeInterval()
+		if s.probationRemainder -= n.getProbeInterval(); s.probationRemainder <= 0 && !s.hasFailedProbation {
+			// The change helped, so the earlier stalls were the former leader's own.
+			s.toleratedSilence = 0
+		}
 	case link.excessDuration > n.getTimeScale()/2:
 		if !s.hasFailedProbation {
 			s.hasFailedProbation, s.probationLength = true, min(2*s.probationLength, maxProbationFactor*n.getTimeScale())

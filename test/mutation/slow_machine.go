@@ -50,7 +50,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"leader that receives nothing counts as answering", "internal/raft/probes.go",
-		" || n.isOverdue(m.Probe.HoldDuration)", "",
+		"!n.isOverdue(p.runTime - link.receiveRunTime)", "true",
 		selectSchedule("SilentLeaderIsReplacedEarly"),
 	},
 	{
@@ -111,8 +111,18 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"short stalls raise no threshold", "internal/raft/suspicion.go",
-		"max(s.toleratedSilence, 2*stall)", "0",
+		"= 2*stall, id", "= 0, id",
 		selectSchedule("ShortStallsMoveLeadershipOnlyOnce"),
+	},
+	{
+		"former leader's stalls keep the threshold high", "internal/raft/suspicion.go",
+		"stalled.isSlow", "false",
+		selectSchedule("StallsOfFaultyLeaderDoNotDelayNextFailover"),
+	},
+	{
+		"change that helped keeps the threshold high", "internal/raft/suspicion.go",
+		"<= 0 && !s.hasFailedProbation", "<= 0 && false",
+		selectSchedule("StallsOfFaultyLeaderDoNotDelayNextFailover"),
 	},
 	{
 		"slow preferred leader returns at once", "internal/raft/suspicion.go",

@@ -216,15 +216,41 @@ func TestOverloadMovesLeadershipOnlyOnce(t *testing.T) {
 }
 
 func TestChangesThatHelpedDoNotDelayTheNext(t *testing.T) {
-	runWithProbes(t, threeReplicas, func(s *scenario, _ []*node) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
 		for range 5 {
 			leader := s.findLeader()
-			leader.setSlowdown(slowdowns["delay"])
+			leader.setSlowdown(slowdown{throttledDuration: 140 * time.Millisecond, quotaPeriod: 150 * time.Millisecond})
 			s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
 			leader.setSlowdown(slowdown{})
 			s.runFor(3 * time.Second)
 		}
 	})
+}
+
+func TestStallsOfFaultyLeaderDoNotDelayNextFailover(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ delayDuration, durationAsFollower time.Duration }{
+		"delayed, and then silent": {delayDuration: 500 * time.Millisecond},
+		"silent, and then slow":    {durationAsFollower: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+				nodes[0].setSlowdown(slowdowns["delay"])
+				s.runFor(test.delayDuration)
+				nodes[0].setSlowdown(slowdown{throttledDuration: 300 * time.Millisecond, quotaPeriod: 310 * time.Millisecond})
+				s.waitUntil("an election", func() bool { return s.findLeader() != nodes[0] })
+				s.runFor(test.durationAsFollower)
+				nodes[0].setSlowdown(slowdown{})
+				s.runFor(4 * time.Second)
+				maxGap := 240 * time.Millisecond
+				if s.config.useLeaderLease {
+					maxGap += s.config.electionTimeout
+				}
+				s.findLeader().pausedUntil = s.now + maxGap
+				s.requireLeaderChanges(1, 1, func() { s.runFor(maxGap) })
+			})
+		})
+	}
 }
 
 func TestShortStallsMoveLeadershipOnlyOnce(t *testing.T) {
