@@ -5,7 +5,7 @@ faults, and checked the records. No run showed a wrong answer, a lost acknowledg
 One wrong answer was reproduced across two builds; see [findings](#findings).
 A later hour of random faults executed one write twice; see [the repeat after its fix](#repeat-on-a272114).
 Later audits cover [buffer reuse](#buffer-reuse-73a65fb-to-8101072) and [incremental reclamation](#incremental-reclamation-7974e63).
-The latest runs are [on `4fc7c5d`](#recorded-runs-after-44dcf37).
+The latest audit covers [the changes after `5c152d4`](#changes-after-5c152d4).
 
 ## Promises and their checks
 
@@ -497,3 +497,47 @@ So the probable cause is the product's [collapse under overload](overload-benchm
 and these runs also lost older leases, which the audit's eight do not include.
 
 Not audited: wall-clock jumps, memory over time, performance targets, and a finalization under faults.
+
+## Changes after `5c152d4`
+
+A model that wrote none of them read the proxy, flow control, the batch protocol, both new encodings, leader replacement, revocation, quotas and both client packages, as of `71c358e`.
+It confirmed each finding on running processes. Each fix has a test. Random faults found only the last but one.
+
+| Finding | Cause | Why the tests missed it |
+|---|---|---|
+| No backup could be restored once a proxy had written | It omitted the sessions but kept their runs | The backup tests had no proxy |
+| A proxy with one endpoint moved for good to another cluster at that address | 2 s without a quorum counted as the end of its own cluster | They configured all replicas |
+| After a proxy's pause, a JSON put that had timed out replaced a later value in 23 of 24 trials | net/http notices a closed connection after the handler has started | They used gRPC |
+| After a pause, a read missed a canceled put that then took effect, in 2 of 5 trials | One poll reads 64 sockets | They had four connections |
+| `revoke tokens` left a failed `Lock` call queued | The new signing key invalidated its receipt too | Stock clients repeat the call |
+| `quorate lock x -- job > >(sort)` lost the output and exited with 0 | The search for orphans killed a child that the shell had started | No such child |
+| In a mixed cluster, a new proxy's keepalive streams ended with `invalid auth token` | Renewal tokens did not wait for version 3 | The upgrade test has no auth |
+| A rounded negative lease ID was accepted | The check skipped no sign | |
+
+Directed schedules found nothing in: irregular keys, values and lease IDs through both tiers during pauses, under the race detector, with the events compared to a replica's;
+120 contenders, `Observe` and large responses during kills; twelve replaced clusters under running proxies; packed entries, quotas and revocations through an upgrade, wipes,
+restarts, a restore and an export, with proxies of both releases. Eight kinds of expensive requests, 300 at a time, failed no request of another worker.
+With requests of 1 MiB they took a proxy to 650-900 MiB, as they do on `5c152d4`.
+
+| Recorded run: TLS, auth, both tiers, both read modes | Build | Result |
+|---|---|---|
+| `TestExtendedAudit`, 150 s, seed 4711 | `8e56e11` | No violation |
+| 17 scenarios: slow machines, overload, freezes, partitions | about `3fe1256` | No violation |
+| `TestRandomFaults`, 120 s, seed 99, race detector | about `dfaa7ec` | No violation |
+| The same without it, seed 815, mixed with replicas of `5c152d4` | about `dfaa7ec`; `153d395` | The renewal tokens; no violation |
+| `TestExtendedAudit`, 150 s, seed 20270108, and `TestPythonWorkers` | `301052b` | No violation |
+
+3,000 new seeds of `test/sim` passed. Two of 1,000 new seeds of `test/proxysim` failed: 700104 refused a put after the load had ended, which a later commit cured, and in 700294 a put took 3.7 s.
+
+### Changed tests after `5c152d4`
+
+Those that are not listed follow renames, add cases, or left with the mechanism that they tested.
+
+| Test | Verdict |
+|---|---|
+| The authorization checker, `GOGC` in the proxy's memory test, Kubernetes' 100 ms, `countWrites`, `ErrTooManyCalls` | Restored. `test/watch/isolation_test.go` still sets `GOGC=100` for its replica |
+| `test/watch`: the replica advertises the throttled relay | As strict about reconnecting. It no longer requires the proxy to ignore a faster address, which it now should use |
+| `rpc/refusal_test.go`, `batchrpc/pacer_test.go` | New expected values for new rules, with the same tolerance |
+| `batchrpc/channel_test.go` | Stricter about moves. The window's tests are now those of `flow`, and the order of a backlog is checked only by `test/proxysim` |
+| `replica/propose_test.go`: another key for the light client | As strict. The former key now names a heavy client's connection |
+| `test/proxysim` for `test/sessionsim` | It runs the real call path. Its allowances of 50 ms between cores and of 1 MiB of outcomes are documented limits, and none excuses a second execution. It does not model the limit of a poll |
