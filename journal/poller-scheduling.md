@@ -84,6 +84,37 @@ An idle connection with mutual TLS holds 12.0 to 12.3 KB of heap after a collect
 | Our HPACK decoder against x/net's; `BenchmarkDecodeBlock`, ns | 389, 317, 319 | 1,368, 1,046, 1,119 | Kept: a pipelined read costs 2,500 ns in all |
 | `runtime.goyield` by linkname against `Gosched`; cores at scale 0.02 | 3.02, 2.92, 3.06 | 3.13, 3.05, 3.02 | Deleted. At scale 1 the difference was below the noise |
 
+## The writer loop
+
+With 60,000 connections the pollers were saturated while two of the 15 cores idled. The goroutine for their writes took 128 per *iteration*, and only those of reads.
+An iteration of a saturated poller lasts many milliseconds, so that goroutine mostly did not exist. Now a poller whose last iteration took 400 µs puts any write into a
+queue of 128, which a loop on the service cores drains, and writes for itself while the queue is full.
+
+Five replicas on 15 cores, direct, mutual TLS and auth, two alternating runs of 5 s. A third round had over 5 cores of steal and did not finish.
+
+| Variant | Read p50, ms | Read p99, ms | Watch p99, ms | Cores | Refused |
+|---|---|---|---|---|---|
+| `237f258` | 37, 35 | 352, 285 | 725, 610 | 13.4, 13.1 | 24,639, 6,069 |
+| A goroutine per iteration (1.1 cores of steal in the second run) | 69, 53 | 279, 420 | 369, 713 | 12.9, 12.6 | 289,169, 424,444 |
+| **The writer loop** | 14, 15 | 85, 121 | 173, 172 | 14.4, 14.4 | 2,376, 0 |
+| The same without the reflection into `crypto/tls` | 34, 25 | 124, 123 | 229, 189 | 14.6, 14.6 | 0, 5,133 |
+
+On one replica with a fifth of that load, the p99 was 332 ms before, 85 with the loop, 122 with the loop and fixed watch quanta, and 438 with a third, unpinned poller instead (one run each).
+The target of 25 ms is still missed. The cores are now 96% busy, so scheduling has little left to give, and two cores of steal bring back 189 ms and refusals.
+
+## Mechanisms measured alone
+
+Three alternating runs each, with mutual TLS and auth.
+
+| Mechanism; measurement | With | Without | Decision |
+|---|---|---|---|
+| Moving connections; thousands of lists a second, 6 rack proxies on 3 pollers | 61, 77, 66 | 66, 70, 79 | **Deleted**, with the moving of watch streams, which only followed it |
+| The same; millions of `get`s a second, `--client batch --connections 16` on 6 pollers | 5.3, 5.8, 6.1 | 5.4, 5.8, 5.9 | |
+| Their p99, ms | 8.9, 8.2, 9.5 | 11.1, 9.2, 10.2 | The one hint of a gain; the ranges overlap |
+| `burst`; others' read p99 in ms while 30,000 streams resume | 6.7, 6.2, 4.9 | 27, 23, 24 | Kept |
+| Prefetching `crypto/tls`'s state by reflection | above | | Kept: 0.2 core, which halves the median at saturation |
+| Release stores in assembly against `sync/atomic`; thousands of `txn`s a second, with 1 to 6 cores of steal | 656, 706, 908 | 683, 756, 840 | **Deleted**. [apply-time](apply-time.md) had found 0 to 5% of apply |
+
 ## A wrong guess
 
 Nine runs with `goyield` had a p99 of up to 2.5 s, and three with `Gosched` had none. That was chance: one of the generator's twelve shards was saturated,

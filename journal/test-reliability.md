@@ -26,3 +26,11 @@ that start processes now run after the others, with at most 50 tests at a time o
 
 `ConstantLeaderTransfers` took 21 and 32 s of its 60 s at a load average near 200. That limit is its only check of the transfers' speed, so it stays.
 Tests that keep a leader or a lease across their steps still assume that no process stalls for an election timeout or a TTL.
+
+## Three weakened tests, restored
+
+| Test | With its original parameter | Change |
+|---|---|---|
+| `LargeResponsesStreamThroughBothTiers`, without `GOGC=100` | The rack proxy peaked at 244 MiB of the 288 allowed, and the test failed under the race detector | A heap with few pointers is collected after 32 MiB of growth, not 256. The peak under the race detector is 192 MiB |
+| `RoundsArePacedOnlyUnderLoad`, at 20 µs | Its load lasts 100 ms, and pacing needed two full windows of 50 ms | The windows are 25 ms. The test runs both intervals |
+| Kubernetes' `TestCompact`, with 100 ms | Its embedded etcd and five replicas each passed 50 of 50 alternating runs, at a load average of 78 to 100 on 22 cores | None |

@@ -53,7 +53,7 @@ func (s *shard) selectLiveQueue(d *delivery) *rpc.FlushQueue {
 	return &last.FlushQueue
 }
 
-// flushDelayedQueues flushes batches that are due by dueTime, for at most maxCost, and returns when the next one is due, or 0.
+// flushDelayedQueues flushes queues that are due by dueTime, for at most maxCost, and returns when the next one is due, or 0.
 func (f *delayedFlusher) flushDelayedQueues(dueTime time.Duration, maxCost int) (nextTime time.Duration) {
 	for len(f.delayedQueues) > 0 {
 		if nextTime = f.delayedQueues[0].flushTime; nextTime > dueTime || maxCost <= 0 {

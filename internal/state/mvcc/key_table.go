@@ -3,6 +3,7 @@ package mvcc
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/platform/cacheline"
 )
@@ -21,10 +22,10 @@ const (
 // readers load them in the opposite order.
 type keyEntry struct {
 	// head is the recordRef of the newest version, which may be uncommitted or a tombstone.
-	head cacheline.Published[uint64]
+	head atomic.Uint64
 	// lastEvent is the sequence of the key's newest event (0 if none), followed by
 	// the low chainDepthBits bits of the number of its events.
-	lastEvent cacheline.Published[uint64]
+	lastEvent atomic.Uint64
 }
 
 func (e *keyEntry) getHead() recordRef      { return recordRef(e.head.Load()) }

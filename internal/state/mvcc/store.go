@@ -82,11 +82,11 @@ type state struct {
 	_ cacheline.Padding
 	// Commit stores committedEndSequence before revision, so a reader that loads them in
 	// the opposite order finds all events of its revision.
-	committedEndSequence cacheline.Published[uint64]
-	revision             cacheline.Published[int64]
+	committedEndSequence atomic.Uint64
+	revision             atomic.Int64
 
 	_                                 cacheline.Padding
-	liveBytes, historyBytes, keyCount cacheline.Published[int64]
+	liveBytes, historyBytes, keyCount atomic.Int64
 	allocatedBytes                    atomic.Int64
 	_                                 cacheline.Padding
 

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync/atomic"
-
-	"quorate/internal/platform/cacheline"
 )
 
 // The ordered index is a B+ tree of key IDs, including those of deleted keys with retained events.
@@ -30,8 +28,8 @@ type node struct {
 	// keyCount is the number of existing keys below the node after the event at
 	// changeSequence, which is the last one to have created or deleted such a key.
 	// The writer stores changeSequence first, and readers load it last.
-	keyCount       cacheline.Published[int64]
-	changeSequence cacheline.Published[uint64]
+	keyCount       atomic.Int64
+	changeSequence atomic.Uint64
 
 	branch atomic.Pointer[branch]
 

@@ -70,98 +70,98 @@ func GetQueueState[State any](flushQueue *FlushQueue) *State {
 	return state
 }
 
-// GetExecutor returns the Executor of the goroutine that owns b.
-func (b *FlushQueue) GetExecutor() Executor { return Executor{b.poller, b.waiter, b.simulation} }
+// GetExecutor returns the Executor of the goroutine that owns q.
+func (q *FlushQueue) GetExecutor() Executor { return Executor{q.poller, q.waiter, q.simulation} }
 
-// GetShardIndex returns the index of b's poller in its Group, or 0, to spread state over cache lines.
-func (b *FlushQueue) GetShardIndex() int {
-	if b.simulation != nil {
-		return b.simulation.ShardIndex
+// GetShardIndex returns the index of q's poller in its Group, or 0, to spread state over cache lines.
+func (q *FlushQueue) GetShardIndex() int {
+	if q.simulation != nil {
+		return q.simulation.ShardIndex
 	}
-	if b.poller == nil {
+	if q.poller == nil {
 		return 0
 	}
-	return b.poller.index
+	return q.poller.index
 }
 
 // ShouldRefuseCall reports whether the current call should be refused to relieve a saturated
 // poller. A handler asks once, while it handles the call's input, and only for calls that may be refused.
-func (b *FlushQueue) ShouldRefuseCall() bool {
-	return b.poller != nil && b.poller.inputLimit.ShouldRefuseCall()
+func (q *FlushQueue) ShouldRefuseCall() bool {
+	return q.poller != nil && q.poller.inputLimit.ShouldRefuseCall()
 }
 
 // IsOverloaded is false while ShouldRefuseCall has no effect.
-func (b *FlushQueue) IsOverloaded() bool { return b.poller != nil && b.poller.inputLimit.IsLimiting() }
+func (q *FlushQueue) IsOverloaded() bool { return q.poller != nil && q.poller.inputLimit.IsLimiting() }
 
 // ExemptInput keeps byteCount bytes of the current input from delaying the next read of its socket.
-func (b *FlushQueue) ExemptInput(byteCount int) {
-	if b.poller != nil {
-		b.poller.exemptBytes += byteCount
+func (q *FlushQueue) ExemptInput(byteCount int) {
+	if q.poller != nil {
+		q.poller.exemptBytes += byteCount
 	}
 }
 
-// GetInputDelay returns how long the input that is being handled has waited for b's poller.
-func (b *FlushQueue) GetInputDelay() time.Duration {
-	if b.poller == nil {
+// GetInputDelay returns how long the input that is being handled has waited for q's poller.
+func (q *FlushQueue) GetInputDelay() time.Duration {
+	if q.poller == nil {
 		return 0
 	}
-	return b.poller.inputDelay
+	return q.poller.inputDelay
 }
 
 // ReadClock is clock.ReadMonotonic, or the clock of a Simulation.
-func (b *FlushQueue) ReadClock() time.Duration {
-	if b.simulation != nil {
-		return b.simulation.ReadClock()
+func (q *FlushQueue) ReadClock() time.Duration {
+	if q.simulation != nil {
+		return q.simulation.ReadClock()
 	}
 	return clock.ReadMonotonic()
 }
 
-// RunAfter posts task to b's Executor with a delay.
-func (b *FlushQueue) RunAfter(delay time.Duration, task FlusherFunc) {
-	b.GetExecutor().PostAt(b.ReadClock()+delay, task)
+// RunAfter posts task to q's Executor with a delay.
+func (q *FlushQueue) RunAfter(delay time.Duration, task FlusherFunc) {
+	q.GetExecutor().PostAt(q.ReadClock()+delay, task)
 }
 
 // GetPollTime is ReadClock, but on a poller returns the start of its iteration, which is cheaper.
-func (b *FlushQueue) GetPollTime() time.Duration {
-	if b.poller == nil {
-		return b.ReadClock()
+func (q *FlushQueue) GetPollTime() time.Duration {
+	if q.poller == nil {
+		return q.ReadClock()
 	}
-	return b.poller.now
+	return q.poller.now
 }
 
 // RecordBulkWrite offsets the poller's event rate by a large response. Pacing saves a wake-up
 // per event, which is little beside the cost of such a response, and would idle its clients.
-func (b *FlushQueue) RecordBulkWrite(byteCount int) {
+func (q *FlushQueue) RecordBulkWrite(byteCount int) {
 	const bytesPerEvent = 16 << 10
-	if b.poller != nil {
-		b.poller.eventCount -= byteCount / bytesPerEvent
+	if q.poller != nil {
+		q.poller.eventCount -= byteCount / bytesPerEvent
 	}
 }
 
 // Defer schedules flusher for the next Flush. It does not remove duplicates.
-func (b *FlushQueue) Defer(flusher Flusher) {
-	b.flushers = append(b.flushers, flusher)
+func (q *FlushQueue) Defer(flusher Flusher) {
+	q.flushers = append(q.flushers, flusher)
 }
 
 // Flush runs the deferred work, including work that is deferred meanwhile. It never blocks on a socket.
-func (b *FlushQueue) Flush() { b.flushOldest(math.MaxInt) }
+func (q *FlushQueue) Flush() { q.flushOldest(math.MaxInt) }
 
 // flushOldest is Flush for at most maxCount flushers.
-func (b *FlushQueue) flushOldest(maxCount int) {
+func (q *FlushQueue) flushOldest(maxCount int) {
 	index := 0
-	for ; index < min(len(b.flushers), maxCount); index++ {
+	for ; index < min(len(q.flushers), maxCount); index++ {
 		if index == 0 {
-			b.prefetchFlusher(0)
+			q.prefetchFlusher(0)
 		}
-		b.prefetchFlusher(index + 1)
-		b.flushers[index].RunFlush(b)
+		q.prefetchFlusher(index + 1)
+		q.flushers[index].RunFlush(q)
 	}
-	b.flushers = slices.Delete(b.flushers, 0, index)
+	q.flushers = slices.Delete(q.flushers, 0, index)
 }
 
-func (b *FlushQueue) prefetchFlusher(index int) {
-	if index < len(b.flushers) {
-		if prefetcher, canPrefetch := b.flushers[index].(FlushPrefetcher); canPrefetch {
+func (q *FlushQueue) prefetchFlusher(index int) {
+	if index < len(q.flushers) {
+		if prefetcher, canPrefetch := q.flushers[index].(FlushPrefetcher); canPrefetch {
 			prefetcher.PrefetchFlush()
 		}
 	}

@@ -60,6 +60,9 @@ GROUPS = {
     }) for core_count in (2, 16)},
     "light": (DIRECT, "--client stock --data-scale 0.002 --duration 5s", {"0.02": "fleet --scale 0.02"}),
     "tenth": (DIRECT, "--client stock --data-scale 0.01 --duration 5s", {"0.1": "fleet --scale 0.1"}),
+    "tenthProxies": ("--topology deployed --server-cores 0-14 --client-cores 15-31", "--client stock --data-scale 0.01 --duration 4s --warmup 1s", {"0.1": "fleet --scale 0.1"}),
+    "fleetSmall": (DIRECT, "", {"fleet": "fleet --data-scale 0.005 --duration 5s --warmup 1s"}),
+    "fleetBatch": (DIRECT, "", {"fleet": "fleet --client batch --rate 3 --data-scale 0.05 --duration 12s --warmup 2s"}),
     "overload": (f"--topology direct {SHARED_CORE}", OVERLOAD, {
         f"reads{factor}x": f"fleet --read-factor {factor} --duration {seconds}s" for factor, seconds in ((2, 2), (3, 2), (4, 2), (12, 12))
     }),

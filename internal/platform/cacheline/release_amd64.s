@@ -1,9 +1,0 @@
-//go:build !race
-
-#include "textflag.h"
-
-TEXT ·storeRelease(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), AX
-	MOVQ value+8(FP), BX
-	MOVQ BX, (AX)
-	RET
