@@ -5,6 +5,16 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 // watchMutations break the rules of the watch engine and of a proxy's feed.
 var watchMutations = []mutation{
 	{
+		"previous feed continues after a revocation", "internal/proxy/feed/resume.go",
+		"len(response.RevokedIDs) > 0 || ", "",
+		watchSeeds,
+	},
+	{
+		"previous feed continues beside new ranges", "internal/proxy/feed/resume.go",
+		"\tc.closePrevious(flushQueue)\n\tresume :=", "\tresume :=",
+		watchSeeds,
+	},
+	{
 		"observer lists the queue after an interruption", "internal/service/lock/election.go",
 		"if o.queue != nil && !o.isContinuedBy(current) {", "if false {",
 		suite{packagePath: "./internal/service/lock", testPattern: "InterruptedObserve"},

@@ -143,6 +143,7 @@ func (*session) ReleaseGrant(*rpc.FlushQueue) {}
 // proxy is a feed.Upstream.
 type proxy struct {
 	*node
+	feedClient  *feed.Client
 	upstreams   []*node
 	windowBytes int
 	// feedPipe is the latest feed.
@@ -154,7 +155,8 @@ type proxy struct {
 func (w *world) addProxy(historyBytes int, upstreams ...*node) *proxy {
 	n, options := w.newNode()
 	p := &proxy{node: n, upstreams: upstreams, windowBytes: defaultWindowBytes}
-	n.hub = feed.New(p, feed.Options{HistoryBytes: historyBytes, Watch: options}).Hub
+	p.feedClient = feed.New(p, feed.Options{HistoryBytes: historyBytes, Watch: options})
+	n.hub, w.proxies = p.feedClient.Hub, append(w.proxies, p)
 	return p
 }
 
@@ -166,6 +168,8 @@ func (p *proxy) OpenStream(_ *rpc.FlushQueue, _ *rpc.Method, receiver rpc.Receiv
 	p.feedPipe = p.world.openPipe(target, target.hub.AcceptFeed, "", receiver, pickRandom(p.world, p.executors...), p.windowBytes)
 	return clientEnd{p.feedPipe}
 }
+
+func (p *proxy) moveFeed() { pickRandom(p.world, p.executors...).postFunc(p.feedClient.Reconnect) }
 
 func (p *proxy) GetToken(info rpc.CallInfo) string {
 	if token := info.GetMetadata(tokenKey); token != "" {

@@ -52,6 +52,9 @@ func runSchedule(t *testing.T, seed uint64) *world {
 	}
 	for range 600 {
 		pickRandom(s.world, s.changeState, s.changeState, s.sendRequest, s.advanceReplica, s.advanceReplica, s.injectFault)()
+		if s.random.IntN(20) == 0 {
+			pickRandom(s.world, s.proxies...).moveFeed()
+		}
 		s.runTasks(pickRandom(s.world, 0, 3, 30, 300))
 		s.advanceTime(pickRandom(s.world, 0, time.Millisecond, 10*time.Millisecond))
 		s.resumeClients()

@@ -31,6 +31,7 @@ type world struct {
 
 	model    *model
 	replicas []*replica
+	proxies  []*proxy
 	nodes    []*node
 	pipes    []*pipe
 	// trace hashes every message, to show that a seed repeats.

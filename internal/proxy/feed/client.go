@@ -67,6 +67,8 @@ type Client struct {
 	mutex sync.Mutex
 	// connection is nil while the feed is closed.
 	connection *connection
+	// previous, if not nil, is the feed before a Reconnect. It extends the log until connection has all subscriptions.
+	previous   *connection
 	retryDelay time.Duration
 	// isRetryScheduled is set while the timer of the next attempt runs.
 	isRetryScheduled bool
@@ -139,11 +141,16 @@ func completeRefreshes(flushQueue *rpc.FlushQueue, refreshes *[]func(*rpc.FlushQ
 	*refreshes = nil
 }
 
-// Reconnect resumes all watches on a new stream of the Upstream.
+// Reconnect resumes all watches on a new stream of the Upstream. Authorizing 60,000 subscriptions takes about half a second,
+// so the former stream of a large feed delivers events meanwhile. A small feed saves the round trip that this adds.
 func (c *Client) Reconnect(flushQueue *rpc.FlushQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.closeFeed(flushQueue)
+	if c.connection != nil && c.connection.hasResumed && len(c.subscriptionsByID) > c.options.Watch.Limits.QuantumCost {
+		c.previous = c.detachConnection()
+	} else {
+		c.closeFeed(flushQueue)
+	}
 	c.openFeed(flushQueue)
 }
 
@@ -154,8 +161,8 @@ type connection struct {
 	// unsentGrants were active when the connection was opened, and are not subscribed yet.
 	unsentGrants []*grant
 	// Until hasResumed is set, the log does not advance and nothing is fetched: no event precedes its authorization.
-	hasResumed    bool
-	hasSubscribed bool
+	hasResumed                   bool
+	hasSubscribed, hasSentResume bool
 }
 
 // openFeed does nothing if the feed is open or not needed.
@@ -165,6 +172,7 @@ func (c *Client) openFeed(flushQueue *rpc.FlushQueue) {
 	}
 	opened := &connection{client: c}
 	if opened.transport = c.upstream.OpenStream(flushQueue, c.method, opened); opened.transport == nil {
+		c.closePrevious(flushQueue)
 		c.scheduleRetry()
 		return
 	}
@@ -173,14 +181,18 @@ func (c *Client) openFeed(flushQueue *rpc.FlushQueue) {
 }
 
 func (c *Client) closeFeed(flushQueue *rpc.FlushQueue) {
-	if c.connection == nil {
-		return
+	if c.closePrevious(flushQueue); c.connection != nil {
+		c.detachConnection().transport.Cancel(flushQueue)
 	}
-	c.connection.transport.Cancel(flushQueue)
-	c.connection = nil
+}
+
+// detachConnection queues the unanswered requests for the next connection.
+func (c *Client) detachConnection() (detached *connection) {
+	detached, c.connection = c.connection, nil
 	c.sentRefreshes, c.nextRefreshes = nil, append(c.sentRefreshes, c.nextRefreshes...)
 	c.forgetSubscriptions()
 	c.requeueFetches()
+	return detached
 }
 
 // closeIdleFeed closes the feed if no watch needs it.
@@ -225,6 +237,9 @@ func (n *connection) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	c := n.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.previous == n {
+		c.closePrevious(flushQueue)
+	}
 	if c.connection != n {
 		return
 	}
@@ -250,6 +265,8 @@ func (n *connection) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
+	case c.previous == n:
+		c.receivePreviousResponse(flushQueue, &response)
 	case c.connection != n:
 	case response.Page.FetchID != 0:
 		c.receivePage(flushQueue, &response)
@@ -278,16 +295,20 @@ func (c *Client) receiveUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResp
 	for _, reply := range update.Replies[:min(len(update.Replies), len(c.sentSubscribes))] {
 		c.receiveReply(flushQueue, reply, max(revision, c.log.revision)+1)
 	}
-	if c.connection.hasResumed {
-		c.log.appendBlock(revision, update)
-		c.log.evictBlocks(c.options.HistoryBytes)
-		c.Hub.NotifyChange(flushQueue)
+	if c.sendResume(flushQueue); c.connection.hasResumed {
+		c.appendUpdate(flushQueue, update)
 	}
 	if update.IsRefreshed {
 		completeRefreshes(flushQueue, &c.sentRefreshes)
 		c.sendRefresh(flushQueue)
 	}
 	c.closeIdleFeed(flushQueue)
+}
+
+func (c *Client) appendUpdate(flushQueue *rpc.FlushQueue, update *wire.FeedResponse) {
+	c.log.appendBlock(update.Header.Revision, update)
+	c.log.evictBlocks(c.options.HistoryBytes)
+	c.Hub.NotifyChange(flushQueue)
 }
 
 // isFromAnotherCluster also compares revisions, because a cluster that is started again with the same flags has the same ID.
@@ -297,7 +318,11 @@ func (c *Client) isFromAnotherCluster(update *wire.FeedResponse) bool {
 			return true
 		}
 	}
-	return c.clusterID != 0 && update.Header.ClusterID != 0 && update.Header.ClusterID != c.clusterID
+	return c.isForeignClusterID(update.Header.ClusterID)
+}
+
+func (c *Client) isForeignClusterID(clusterID uint64) bool {
+	return c.clusterID != 0 && clusterID != 0 && clusterID != c.clusterID
 }
 
 // replaceCluster forgets everything about the former cluster, which cuts off all watchers.

@@ -15,8 +15,8 @@ func (n *connection) RunFlush(flushQueue *rpc.FlushQueue) {
 	}
 }
 
-// resubscribeGrants has a new connection authorize every grant again, with its caller's current token, and then
-// asks for the revisions that the log lacks. It works in quanta, because every poller needs the mutex.
+// resubscribeGrants has a new connection authorize every grant again, with its caller's current token.
+// It works in quanta, because every poller needs the mutex.
 func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 	n := c.connection
 	grantCount := min(len(n.unsentGrants), c.options.Watch.Limits.QuantumCost)
@@ -34,11 +34,23 @@ func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 		c.options.Watch.Scheduler.GetExecutor(&rpc.FlushQueue{}).PostTask(nil, n)
 		return
 	}
+	n.unsentGrants = nil
+	c.sendResume(flushQueue)
+}
+
+// sendResume asks once for the revisions that the log lacks, as soon as all grants are sent, or answered if there is a previous feed.
+// That feed ends before any request for a new range, because it lacks the events of that range.
+func (c *Client) sendResume(flushQueue *rpc.FlushQueue) {
+	n := c.connection
+	if n.hasSentResume || len(n.unsentGrants) > 0 || (c.previous != nil && len(c.sentSubscribes) > 0) {
+		return
+	}
+	c.closePrevious(flushQueue)
 	resume := wire.FeedRequest{Kind: wire.FeedResume}
 	if len(c.ranges) > 0 {
 		resume.From.Revision = c.log.revision + 1
 	}
-	n.unsentGrants = nil
+	n.hasSentResume = true
 	c.sendUnsentRequests(flushQueue)
 	c.sentSubscribes = append(c.sentSubscribes, sentSubscribe{})
 	c.sendRequest(flushQueue, &resume)
@@ -47,9 +59,24 @@ func (c *Client) resubscribeGrants(flushQueue *rpc.FlushQueue) {
 	c.sendRefresh(flushQueue)
 }
 
-// canSendRequests reports whether the feed is open, and resubscribeGrants has ended.
-func (c *Client) canSendRequests() bool {
-	return c.connection != nil && len(c.connection.unsentGrants) == 0
+func (c *Client) canSendRequests() bool { return c.connection != nil && c.connection.hasSentResume }
+
+// receivePreviousResponse uses only events and gaps. It ends the previous feed at a revocation, which the new one also reports.
+func (c *Client) receivePreviousResponse(flushQueue *rpc.FlushQueue, response *wire.FeedResponse) {
+	switch {
+	case len(response.RevokedIDs) > 0 || c.isForeignClusterID(response.Header.ClusterID):
+		c.closePrevious(flushQueue)
+	case response.Page.FetchID == 0:
+		c.knownRevision = max(c.knownRevision, response.Header.Revision)
+		c.appendUpdate(flushQueue, response)
+	}
+}
+
+func (c *Client) closePrevious(flushQueue *rpc.FlushQueue) {
+	if c.previous != nil {
+		c.previous.transport.Cancel(flushQueue)
+		c.previous = nil
+	}
 }
 
 // forgetSubscriptions follows the end of a connection.
