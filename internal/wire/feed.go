@@ -21,7 +21,7 @@ import (
 //   - A page answers a fetch, with which the proxy reads gaps and old revisions.
 const (
 	FeedMethod = "/quorate.v2.Proxy/Feed"
-	// FeedCompressionKey with the value FeedCompressionZstd allows the compression of an update's events.
+	// FeedCompressionKey with the value FeedCompressionZstd allows the compression of the events of an update or a page.
 	FeedCompressionKey  = "quorate-feed-compression"
 	FeedCompressionZstd = "zstd"
 	// MaxFeedFetchCount bounds the unanswered fetches of a feed.

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"quorate/internal/kv"
 	"quorate/internal/service/watch"
 	"quorate/internal/wire"
 )
@@ -21,6 +22,9 @@ type block struct {
 	// events may start below firstRevision, if they come from an upstream that was behind the log.
 	events []byte
 	gaps   []wire.FeedGap
+	// groupIndex is the block's position in group.
+	group      *blockGroup
+	groupIndex int
 
 	// The first lagging watcher that needs summary or index builds it, so that no other decodes the whole block.
 	summary blockSummary
@@ -33,8 +37,9 @@ type block struct {
 type blockSummary struct {
 	minKey, maxKey                 []byte
 	firstRevision                  int64
-	eventCount                     int
 	hasPut, hasDelete, hasPrevious bool
+	// page has them without a copy.
+	page watch.Page
 }
 
 // indexEntry locates one event and its key in block.events.
@@ -74,8 +79,9 @@ func (b *block) checkDecoding(reader *wire.EventReader) {
 
 func (b *block) buildSummary() {
 	reader, s := wire.NewEventReader(b.events), &b.summary
-	for event := &reader.Event; reader.Next(); s.eventCount++ {
-		if s.eventCount == 0 || bytes.Compare(event.Key, s.minKey) < 0 {
+	s.page = watch.Page{Events: b.events, ByteCount: len(b.events), Next: kv.Position{Revision: b.lastRevision + 1}}
+	for event := &reader.Event; reader.Next(); s.page.EventCount++ {
+		if s.page.EventCount == 0 || bytes.Compare(event.Key, s.minKey) < 0 {
 			s.minKey = event.Key
 		}
 		if bytes.Compare(event.Key, s.maxKey) > 0 {

@@ -30,6 +30,11 @@ type eventLog struct {
 func (l *eventLog) appendBlock(revision int64, update *wire.FeedResponse) {
 	if l.compactRevision = max(l.compactRevision, update.CompactRevision); revision > l.revision {
 		added := &block{firstRevision: l.revision + 1, lastRevision: revision, events: update.Events, gaps: update.Gaps}
+		if lastIndex := len(l.blocks) - 1; lastIndex >= 0 && l.blocks[lastIndex].groupIndex+1 < blocksPerGroup {
+			added.group, added.groupIndex = l.blocks[lastIndex].group, l.blocks[lastIndex].groupIndex+1
+		} else {
+			added.group = &blockGroup{}
+		}
 		l.blocks, l.revision, l.usedBytes = append(l.blocks, added), revision, l.usedBytes+added.getSize()
 	}
 }
@@ -111,13 +116,15 @@ func (r *logReader) ScanEvents(fromRevision, toRevision int64, visitor watch.Vis
 func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, toRevision int64, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
 	c := r.client
 	c.mutex.Lock()
-	watched := c.findRange(query.Selector)
+	watched, log := c.findRange(query.Selector), c.log.blocks
 	blocks, isComplete := c.log.listBlocks(query.From.Revision)
 	isInLog := r.generation == c.generation && watched != nil && isComplete && query.From.Revision >= watched.firstRevision
 	c.mutex.Unlock()
 	// Only a replica knows the positions inside a revision.
-	if isInLog && query.From.EventIndex == 0 && !query.IsMeasurement && r.buildPage(&query, blocks, toRevision) {
-		return &r.page, false
+	if isInLog && query.From.EventIndex == 0 && !query.IsMeasurement {
+		if page = r.buildPage(&query, log, len(log)-len(blocks), toRevision); page != nil {
+			return page, false
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -127,26 +134,45 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	return c.fetchPage(flushQueue, query, waiter)
 }
 
-// buildPage replaces r.page with events of blocks, and reports whether that is better than a fetch.
-func (r *logReader) buildPage(query *watch.PageQuery, blocks []*block, toRevision int64) bool {
-	page, maxBytes := &r.page, r.client.options.Watch.Limits.PageBytes/2
+// buildPage returns events of the blocks from log[startIndex] on, or nil if a fetch is better.
+func (r *logReader) buildPage(query *watch.PageQuery, log []*block, startIndex int, toRevision int64) *watch.Page {
+	// A page grows to minBytes, and then to an aligned revision. A block of minSharedBytes is a page by itself.
+	pageBytes := r.client.options.Watch.Limits.PageBytes
+	page, minBytes, minSharedBytes, endRevision := &r.page, pageBytes/3, pageBytes/8, toRevision+1
 	*page = watch.Page{Events: page.Events[:0], Next: query.From, IsTransient: true}
-	for index := 0; page.Next.Revision <= toRevision && len(page.Events) < maxBytes; index++ {
-		b := blocks[index]
-		if index == maxSearchedBlockCount {
-			return page.EventCount >= maxSearchedBlockCount
+	var searchedGroup *blockGroup
+	var selected blockMask
+	for index := startIndex; page.Next.Revision < endRevision && len(page.Events) < 2*minBytes; index++ {
+		b := log[index]
+		hasGap := b.hasGap(&query.Selector)
+		if isLimitReached := index-startIndex == maxSearchedBlockCount; isLimitReached || hasGap {
+			if index == startIndex || (isLimitReached && page.EventCount < maxSearchedBlockCount) {
+				return nil
+			}
+			break
 		}
-		if b.hasGap(&query.Selector) {
-			return index > 0
+		if b.group != searchedGroup || selected&(1<<b.groupIndex) != 0 {
+			receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision)
+			receivesAll = receivesAll && b.lastRevision <= toRevision
+			switch page.Cost += blockSearchCost; {
+			case receivesAll && page.EventCount == 0 && len(b.events) >= minSharedBytes:
+				return &b.summary.page
+			case receivesAll:
+				page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+b.summary.page.EventCount
+			case !receivesNone:
+				// A watcher that finds events in every block needs no group's keys.
+				if r.appendMatchingEvents(b, &query.Selector, toRevision); len(r.offsets) == 0 && b.group != searchedGroup {
+					searchedGroup, selected = b.group, selectGroupBlocks(log, index, &query.Selector)
+				}
+			}
 		}
-		if receivesAll, receivesNone := b.compareEvents(&query.Selector, page.Next.Revision); receivesAll && b.lastRevision <= toRevision {
-			page.Events, page.EventCount = append(page.Events, b.events...), page.EventCount+b.summary.eventCount
-		} else if !receivesNone {
-			r.appendMatchingEvents(b, &query.Selector, toRevision)
+		page.Next.Revision = min(b.lastRevision, toRevision) + 1
+		if page.ByteCount < minBytes && len(page.Events) >= minBytes {
+			endRevision = min(endRevision, watch.AlignRevision(query.From.Revision, page.Next.Revision))
 		}
-		page.ByteCount, page.Next.Revision, page.Cost = len(page.Events), min(b.lastRevision, toRevision)+1, page.Cost+blockSearchCost
+		page.ByteCount = len(page.Events)
 	}
-	return true
+	return page
 }
 
 func (r *logReader) appendMatchingEvents(b *block, selector *watch.Selector, toRevision int64) {

@@ -185,6 +185,10 @@ func (f *feed) answerFetch(r *pageRead) {
 			owner.statistics.eventCount.Add(uint64(prefix.eventCount))
 		}
 	}
+	// The gaps of a congested feed would otherwise cost it several times the bytes of the updates that they replace.
+	if owner.heldBytes < owner.limits.HeldBytes && byteCount <= owner.limits.PageBytes && f.compressEvents(page.Events[:byteCount], false) {
+		page, byteCount = &Page{Events: owner.compressed, IsTransient: true}, len(owner.compressed)
+	}
 	owner.message = response.AppendPrefix(owner.message[:0])
 	s.transport.SendPart(owner.flushQueue, byteCount, owner.message)
 	f.sendPage(page, byteCount)

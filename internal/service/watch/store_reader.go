@@ -151,7 +151,7 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 		if event.ModRevision != complete.next.Revision {
 			complete = eventPrefix{page.ByteCount, page.EventCount, kv.Position{Revision: event.ModRevision}}
 			if endRevision == 0 && query.IsBulk && page.ByteCount >= maxBytes/2 {
-				endRevision = alignRevision(query.From.Revision, event.ModRevision)
+				endRevision = AlignRevision(query.From.Revision, event.ModRevision)
 			}
 			if endRevision != 0 && event.ModRevision >= endRevision {
 				return false
@@ -175,10 +175,10 @@ func (r *storeReader) buildPage(query *PageQuery, toRevision int64) error {
 	return err
 }
 
-// alignRevision rounds revision up to a multiple of the highest power of 2 in its distance from fromRevision.
+// AlignRevision rounds revision up to a multiple of the lowest power of 2 that is at least its distance from fromRevision.
 // Pages that end there make watchers with different cursors meet, after which they share cached pages.
-func alignRevision(fromRevision, revision int64) int64 {
-	unit := int64(1) << (bits.Len64(uint64(revision-fromRevision)) - 1)
+func AlignRevision(fromRevision, revision int64) int64 {
+	unit := int64(1) << bits.Len64(uint64(revision-fromRevision-1))
 	return (revision + unit - 1) / unit * unit
 }
 
