@@ -64,6 +64,8 @@ type FeedRequest struct {
 	FetchID                                            int64
 	From                                               kv.Position
 	ExcludesPut, ExcludesDelete, IsMeasurement, IsBulk bool
+	// AllowsGaps means that the proxy would evict the range's new events unused. It holds until the range's next fetch.
+	AllowsGaps bool
 }
 
 // Append appends the encoding of r.
@@ -73,13 +75,16 @@ func (r *FeedRequest) Append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(buffer, 7, r.NeedsBarrier), 8, r.IsKnownCaller)
 	buffer = AppendInt(AppendInt(AppendInt(buffer, 9, r.FetchID), 10, r.From.Revision), 11, r.From.EventIndex)
 	buffer = AppendBool(AppendBool(buffer, 12, r.ExcludesPut), 13, r.ExcludesDelete)
+	if r.AllowsGaps {
+		buffer = append(protowire.AppendTag(buffer, 16, protowire.VarintType), 1)
+	}
 	return AppendBool(AppendBool(buffer, 14, r.IsMeasurement), 15, r.IsBulk)
 }
 
-// flatMessage holds the last value of each field with a number below 16.
+// flatMessage holds the last value of each field with a number up to 16.
 type flatMessage struct {
-	integers [16]int64
-	strings  [16][]byte
+	integers [17]int64
+	strings  [17][]byte
 }
 
 func (m *flatMessage) decodeFields(message []byte) error {
@@ -106,6 +111,7 @@ func (r *FeedRequest) Decode(message []byte) error {
 		NeedsBarrier: m.integers[7] != 0, IsKnownCaller: m.integers[8] != 0,
 		FetchID: m.integers[9], From: kv.Position{Revision: m.integers[10], EventIndex: m.integers[11]},
 		ExcludesPut: m.integers[12] != 0, ExcludesDelete: m.integers[13] != 0, IsMeasurement: m.integers[14] != 0, IsBulk: m.integers[15] != 0,
+		AllowsGaps: m.integers[16] != 0,
 	}
 	if r.Kind == FeedFetch && (r.FetchID == 0 || r.From.Revision <= 0 || r.From.EventIndex < 0) {
 		return ErrMalformed

@@ -5,6 +5,21 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 // watchMutations break the rules of the watch engine and of a proxy's feed.
 var watchMutations = []mutation{
 	{
+		"congested feed omits events without a gap", "internal/service/watch/feed_events.go",
+		"f.addGap([]byte(g.Key), []byte(g.End))", "f.markDirty()",
+		suite{packagePath: "./test/watchsim", testPattern: "RandomSchedules"},
+	},
+	{
+		"congested feed sends each event twice", "internal/service/watch/feed_output.go",
+		"subscription.watcher.group, fetch.AllowsGaps", "subscription.watcher.group, false",
+		suite{packagePath: "./test/watchsim", testPattern: "CatchesUpOverLink"},
+	},
+	{
+		"congested feed compresses no page", "internal/service/watch/feed_output.go",
+		"f.compressEvents(page.Events[:byteCount], false)", "false",
+		suite{packagePath: "./test/watchsim", testPattern: "CatchesUpOverLink"},
+	},
+	{
 		"previous feed continues after a revocation", "internal/proxy/feed/resume.go",
 		"len(response.RevokedIDs) > 0 || ", "",
 		watchSeeds,

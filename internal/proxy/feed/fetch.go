@@ -26,9 +26,10 @@ type fetchQueue struct {
 }
 
 type fetch struct {
-	query   watch.PageQuery
-	id      int64
-	waiters []watch.PageWaiter
+	query      watch.PageQuery
+	id         int64
+	waiters    []watch.PageWaiter
+	allowsGaps bool
 }
 
 // findRange returns a watched range that has the events of selector, or nil.
@@ -39,7 +40,7 @@ func (c *Client) findRange(selector watch.Selector) *watchedRange {
 	return c.ranges[watch.Selector{Key: selector.Key, End: selector.End, HasPrevious: true}]
 }
 
-func (c *Client) fetchPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
+func (c *Client) fetchPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, allowsGaps bool, waiter watch.PageWaiter) (page *watch.Page, isLoading bool) {
 	if page = c.pages.GetPage(query); page != nil {
 		return page, false
 	}
@@ -48,7 +49,7 @@ func (c *Client) fetchPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, wa
 		return nil, true
 	}
 	c.lastID++
-	created := &fetch{query: query, id: c.lastID, waiters: []watch.PageWaiter{waiter}}
+	created := &fetch{query: query, id: c.lastID, waiters: []watch.PageWaiter{waiter}, allowsGaps: allowsGaps}
 	q := c.selectQueue(created)
 	c.fetchesByQuery[query], q.unsent = created, append(q.unsent, created)
 	c.sendFetches(flushQueue)
@@ -83,6 +84,7 @@ func (c *Client) sendQueue(flushQueue *rpc.FlushQueue, q *fetchQueue, maxSentCou
 		c.sendRequest(flushQueue, &wire.FeedRequest{
 			Kind: wire.FeedFetch, FetchID: next.id, SubscriptionID: watched.grants[0].subscription.id, From: query.From, IsBulk: query.IsBulk,
 			ExcludesPut: query.ExcludesPut, ExcludesDelete: query.ExcludesDelete, HasPrevious: query.HasPrevious, IsMeasurement: query.IsMeasurement,
+			AllowsGaps: next.allowsGaps,
 		})
 	}
 }
@@ -98,6 +100,9 @@ func (c *Client) receivePage(flushQueue *rpc.FlushQueue, response *wire.FeedResp
 	c.sentFetches[index], c.sentFetches[0] = c.sentFetches[0], nil
 	c.sentFetches = c.sentFetches[1:]
 	c.selectQueue(answered).sentCount--
+	if watched := c.findRange(answered.query.Selector); watched != nil && received.Next.Revision > c.log.revision {
+		watched.isBehindLog = false
+	}
 	var page *watch.Page
 	if received.CompactRevision != 0 {
 		page = &watch.Page{CompactRevision: received.CompactRevision}

@@ -75,6 +75,8 @@ type watchedRange struct {
 	// From firstRevision on, the log has each event of the range or a gap in its place.
 	firstRevision int64
 	grants        []*grant
+	// isBehindLog is set from a bulk fetch of evicted revisions until a page reaches the end of the log.
+	isBehindLog bool
 }
 
 // grant implements watch.Grant. It is active from its approval until it is revoked or released.

@@ -17,6 +17,8 @@ const (
 	maxSearchedBlockCount = 512
 	// maxBlockCount keeps the log of a nearly idle proxy, whose blocks have one event each, far below its byte limit.
 	maxBlockCount = 2048
+	// maxRangeCountForGaps bounds the fetches that wire.FeedRequest.AllowsGaps causes for overlapping ranges.
+	maxRangeCountForGaps = 64
 )
 
 // eventLog holds the recent updates. Its blocks cover consecutive revisions that end at revision.
@@ -131,7 +133,9 @@ func (r *logReader) ReadPage(flushQueue *rpc.FlushQueue, query watch.PageQuery, 
 	if r.generation != c.generation || watched == nil {
 		return nil, false
 	}
-	return c.fetchPage(flushQueue, query, waiter)
+	watched.isBehindLog = watched.isBehindLog || (query.IsBulk && !isComplete)
+	allowsGaps := query.IsBulk && watched.isBehindLog && len(c.ranges) <= maxRangeCountForGaps && !waiter.HasLiveWatchers()
+	return c.fetchPage(flushQueue, query, allowsGaps, waiter)
 }
 
 // buildPage returns events of the blocks from log[startIndex] on, or nil if a fetch is better.

@@ -98,4 +98,6 @@ type Visitor interface {
 // PageWaiter receives a page that was loading, or nil, from any goroutine.
 type PageWaiter interface {
 	ReceivePage(flushQueue *rpc.FlushQueue, page *Page)
+	// HasLiveWatchers reports whether the shard may have live watchers of the same range. Only Reader.ReadPage calls it.
+	HasLiveWatchers() bool
 }

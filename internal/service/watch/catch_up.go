@@ -106,6 +106,11 @@ func (r *pageRead) ReceivePage(flushQueue *rpc.FlushQueue, page *Page) {
 	r.stream.postTask(flushQueue, func() { r.resumeRead(page) })
 }
 
+// HasLiveWatchers implements PageWaiter.
+func (r *pageRead) HasLiveWatchers() bool {
+	return r.stream.shard.feedCount > 0 || len(r.watcher.group.liveWatchers) > 0
+}
+
 // resumeRead ends the wait of r. A nil page repeats the query.
 func (r *pageRead) resumeRead(page *Page) {
 	if r.hasEnded || r.stream.isClosed {

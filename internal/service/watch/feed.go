@@ -161,6 +161,7 @@ func (f *feed) removeSubscription(id int64) {
 	subscribed.subscriptionCount--
 	if f.ranges[selector] = subscribed; subscribed.subscriptionCount == 0 {
 		delete(f.ranges, selector)
+		f.updateSuspension(removed.watcher.group, false)
 		removed.watcher.leaveGroup()
 	}
 	caller.subscriptionCount--

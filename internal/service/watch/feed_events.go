@@ -30,7 +30,11 @@ func (s *shard) addFeedEvent(g *group, event *kv.Event) {
 	s.remainingEventCount -= len(g.liveWatchers) / feedsPerEvent
 	encoded := s.encodeEvent(event, g.HasPrevious)
 	for _, w := range g.liveWatchers {
-		w.stream.feed.addEvent(event, encoded)
+		if f := w.stream.feed; !slices.Contains(f.suspendedGroups, g) {
+			f.addEvent(event, encoded)
+		} else if s.pacer.deliveryCount++; f.isLive() {
+			f.addGap([]byte(g.Key), []byte(g.End))
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type feedOutput struct {
 	blockTime time.Duration
 	// congestionEndTime is congestionDuration after the last blockTime.
 	congestionEndTime time.Duration
+	// suspendedGroups get gaps instead of events; see updateSuspension.
+	suspendedGroups []*group
 	// hasUpdate reports whether update must be sent, and isDirty whether the feed is in feedState.dirtyFeeds.
 	hasUpdate, isDirty bool
 	// update collects the content of the next message.
@@ -168,6 +170,7 @@ func (f *feed) answerFetch(r *pageRead) {
 	s, owner, fetch := f.stream, f.stream.shard, r.fetch
 	response, page, byteCount := wire.FeedResponse{Page: wire.FeedPage{FetchID: fetch.FetchID}}, &Page{}, 0
 	if subscription, isFound := f.subscriptions[fetch.SubscriptionID]; isFound && fetch.From.Revision < owner.position {
+		f.updateSuspension(subscription.watcher.group, fetch.AllowsGaps)
 		query := PageQuery{Selector: subscription.watcher.group.Selector, From: fetch.From, IsMeasurement: fetch.IsMeasurement, IsBulk: fetch.IsBulk}
 		query.ExcludesPut, query.ExcludesDelete, query.HasPrevious = fetch.ExcludesPut, fetch.ExcludesDelete, query.HasPrevious && fetch.HasPrevious
 		if page = r.readPage(query, owner.position-1); page == nil {
@@ -195,6 +198,15 @@ func (f *feed) answerFetch(r *pageRead) {
 	r.endRead()
 	if s.addQueuedBytes(-requestOverheadBytes); s.isPaused {
 		s.answerRequests()
+	}
+}
+
+// updateSuspension leaves a congested link to the fetches of g while the proxy has no use for its live events.
+// Each event would otherwise be sent twice, and a link with less than twice their rate would never recover.
+func (f *feed) updateSuspension(g *group, allowsGaps bool) {
+	f.suspendedGroups = deleteGroup(f.suspendedGroups, g)
+	if allowsGaps && f.stream.shard.now < f.congestionEndTime && len(f.suspendedGroups) < maxGapCount/2 && len(g.Key)+len(g.End) <= maxGapBytes {
+		f.suspendedGroups = append(f.suspendedGroups, g)
 	}
 }
 
