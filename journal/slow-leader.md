@@ -40,10 +40,12 @@ In the simulator, removing any one of them leaves its fault in place. Each is a 
 Those are four runs of successive versions. In the last, the lock p99 was back to normal within 3 s each time, and nothing was refused. The earlier ones had 50,000-180,000 refusals, and `5c152d4` 187,000.
 Between machines at rate 3, delay, loss, a CPU quota and 100 Mbit/s took 1.2, 2.3, 1.9 and 1.2 s. The narrow link cost 480,000 refusals there; the proxies stayed with the former leader for 1.5 s.
 
-| Gap of a follower's client, 10 trials, TLS and auth, scale 0.01, as root | p50 | p90 | Longest | p90 in the manual of `5c152d4` |
+| Gap of a follower's client, 20 trials, TLS and auth, scale 0.01, as root | p50 | p90 | Longest | p90 in the manual of `5c152d4` |
 |---|---|---|---|---|
-| Frozen | 193 ms | 207 | 215 | 1,146 |
-| Cut off | 240 | 265 | 507 | 1,295 |
+| Frozen | 209 ms | 250 | 272 | 1,146 |
+| Cut off | 236 | 284 | 307 | 1,295 |
+
+Both clusters ran at once. Ten trials of an earlier version, one cluster at a time, had a p90 of 207 and 265 ms, and one gap of 507.
 
 ## False alarms
 
