@@ -89,7 +89,7 @@ func (s *shard) startRound() {
 // sendDeliveries continues the round. It serves a group's watchers in descending
 // order, because a watcher that leaves the group is replaced by the last one.
 func (s *shard) sendDeliveries() {
-	for s.remainingCost = s.quantumCost; s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
+	for s.remainingCost = s.getDeliveryCost(); s.nextDeliveryIndex < len(s.deliveries); s.nextDeliveryIndex++ {
 		d := &s.deliveries[s.nextDeliveryIndex]
 		for d.remainingCount = min(d.remainingCount, len(d.group.liveWatchers)); d.remainingCount > 0; {
 			if s.remainingCost <= 0 {

@@ -142,6 +142,16 @@ func (s *shard) planQuantum() {
 	s.previousWaitCost, s.yieldTime = waitCost, 0
 }
 
+// getDeliveryCost returns the quantum's budget for live deliveries, and for their socket writes. A send to one of thousands of Watch
+// streams misses the cache and often costs a packet, so a whole quantum of them would delay reads by milliseconds (journal/loop-scheduling.md).
+func (s *shard) getDeliveryCost() int {
+	const streamCostDivisor = 4
+	if s.feedCount > 0 {
+		return s.quantumCost
+	}
+	return max(s.quantumCost/streamCostDivisor, 1)
+}
+
 // serveQueue calls serve for the elements of pending, for the quantum's cost or half of its time. The time
 // of requests and pages varies severalfold with cache misses, and the poller's other requests wait meanwhile.
 func serveQueue[Element any](s *shard, pending *queue[Element], serve func(Element)) {
@@ -169,7 +179,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.advanceLaggingStreams()
 	s.checkDelays()
 	s.sendProgressNotices()
-	flushTime := s.flushDelayedQueues(s.now, s.limits.QuantumCost)
+	flushTime := s.flushDelayedQueues(s.now, s.getDeliveryCost())
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)

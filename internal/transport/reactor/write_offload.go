@@ -11,7 +11,7 @@ import (
 // them to a writer loop on the service cores, which usually have idle time (journal/poller-scheduling.md).
 const (
 	// With fewer sockets each write carries many responses, and offloading gains nothing.
-	minOffloadingSocketCount = 1024
+	minOffloadingSocketCount = 256
 	// A poller offloads after an iteration of at least minOffloadingDuration.
 	minOffloadingDuration = 400 * time.Microsecond
 	// While maxOffloadedWrites wait, a poller writes for itself. That divides the work, and bounds the wait to a few milliseconds.
