@@ -12,6 +12,10 @@ const (
 	backoffPeriod   = 10 * time.Second
 	// A slow upstream has little load. Rebalancing avoids it for a number of intervals that doubles up to maxAvoidanceIntervals.
 	maxAvoidanceIntervals = 4
+	// A step that is minOwnDelay late shows that this process lacks CPU time. For ownDelayHoldTime it then
+	// makes no optional move: its late reads prove nothing, and new connections would cost it more.
+	minOwnDelay      = 30 * time.Millisecond
+	ownDelayHoldTime = 1500 * time.Millisecond
 )
 
 // outlierDetector recognizes an active upstream that answers, but much later than the standby would.
@@ -23,6 +27,8 @@ type outlierDetector struct {
 	probeCount, lateProbeCount uint64
 	lateScore, backoffLevel    int
 	backoffTime                time.Duration
+	// dueTime is that of the next step.
+	dueTime, ownDelayEndTime time.Duration
 }
 
 func (r *Router) recordProbeLatency(u *Upstream, latency time.Duration) {
@@ -45,7 +51,7 @@ func (r *Router) isActiveOutlier() bool {
 		return false
 	}
 	// While the standby is slowing down too, as in an election or an overload, it is no reference.
-	isComparable := r.Standby != nil && max(r.Standby.getProbeAge(r.now), r.Standby.lastLatency*3/2) < r.LateThreshold
+	isComparable := r.Standby != nil && r.now >= r.ownDelayEndTime && max(r.Standby.getProbeAge(r.now), r.Standby.lastLatency*3/2) < r.LateThreshold
 	switch {
 	case isComparable && (4*lateCount > readCount || r.traffic.AreReadsStalled):
 		r.lateScore += 4

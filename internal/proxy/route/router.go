@@ -99,7 +99,10 @@ func (r *Router) addJitter(mean time.Duration) time.Duration {
 
 // Step updates Routes, and returns the time of the next step. It is also due when requests are late.
 func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duration) {
-	r.now = now
+	if r.now = now; r.dueTime != 0 && now-r.dueTime >= minOwnDelay {
+		r.ownDelayEndTime = now + ownDelayHoldTime
+		r.settlingEndTime = max(r.settlingEndTime, r.ownDelayEndTime)
+	}
 	if traffic.AreReadsStalled && !r.traffic.AreReadsStalled {
 		r.Active.requestProbe()
 	}
@@ -111,11 +114,12 @@ func (r *Router) Step(now time.Duration, traffic Traffic) (nextTime time.Duratio
 		r.Outage += min(now-r.stepTime, maxStepInterval)
 	}
 	if r.stepTime = now; max(r.Active.getProbeAge(now), r.Writes.getProbeAge(now), r.Standby.getProbeAge(now)) >= overdueTime {
-		r.settlingEndTime = now + r.options.RebalanceInterval
+		r.settlingEndTime = max(r.settlingEndTime, now+r.options.RebalanceInterval)
 	}
 	r.selectRoutes()
 	r.disconnectUnused()
-	return min(r.startRebalancing(), r.connectUpstreams(), r.startProbes())
+	r.dueTime = max(now, min(r.startRebalancing(), r.connectUpstreams(), r.startProbes()))
+	return r.dueTime
 }
 
 func (r *Router) selectRoutes() {
