@@ -278,7 +278,7 @@ func (r *Router) connectUpstreams() (nextTime time.Duration) {
 		return min(dueTime, r.now+maxStepInterval)
 	}
 	target := r.selectEndpoint(func(e *endpointState) bool { return r.findUpstream(e) == nil })
-	if target == nil && responsiveCount == 0 && !isConnecting && r.Outage >= overdueTime {
+	if target == nil && responsiveCount == 0 && !isConnecting && r.Outage >= r.getDuplicateOutage() {
 		// The connection itself may be at fault, or lead to one failed server behind a load balancer.
 		target = r.selectEndpoint(func(*endpointState) bool { return true })
 	}
@@ -289,6 +289,16 @@ func (r *Router) connectUpstreams() (nextTime time.Duration) {
 		return r.now + minRetryDelay
 	}
 	return r.now + maxStepInterval
+}
+
+// getDuplicateOutage returns the outage after which an endpoint gets a further connection. An upstream that was
+// already slow is probably overloaded, and the handshakes of all its proxies would take the rest of its CPU time.
+func (r *Router) getDuplicateOutage() time.Duration {
+	const latencyFactor, maxOutage = 32, 3 * time.Second
+	if r.Active == nil {
+		return overdueTime
+	}
+	return min(overdueTime+latencyFactor*r.Active.latency, maxOutage)
 }
 
 func (r *Router) findUpstream(e *endpointState) *Upstream {

@@ -268,3 +268,31 @@ func TestBusyProxySurvivesLossOfAllUpstreams(t *testing.T) {
 	w.runFor(2 * time.Second)
 	w.requireProxyCount("after its return", w.servers[0], 1, 1)
 }
+
+func TestOnlyAFormerlyFastUpstreamGetsAFurtherConnectionEarly(t *testing.T) {
+	for latency, expectsDuplicate := range map[time.Duration]bool{roundTrip: true, 200 * time.Millisecond: false} {
+		w := newWorld(t, 1, 1, "")
+		w.servers[0].getResponseTime = func(now time.Duration) time.Duration { return now + latency }
+		w.runFor(10 * time.Second)
+		w.servers[0].getResponseTime = func(now time.Duration) time.Duration { return now + time.Minute }
+		if w.runFor(2500 * time.Millisecond); (len(w.proxies[0].GetUpstreams()) > 1) != expectsDuplicate {
+			t.Errorf("%d connections 2.5 s after a latency of %v", len(w.proxies[0].GetUpstreams()), latency)
+		}
+		if w.runFor(2500 * time.Millisecond); len(w.proxies[0].GetUpstreams()) != 2 {
+			t.Errorf("%d connections after 5 s of silence, expected 2", len(w.proxies[0].GetUpstreams()))
+		}
+	}
+}
+
+func TestThrottledProxyKeepsItsUpstream(t *testing.T) {
+	w := newWorld(t, 3, 1, "")
+	w.takeMoves()
+	for range 100 {
+		w.now += 80 * time.Millisecond
+		w.proxies[0].counts.LateReadCount++
+		w.runFor(20 * time.Millisecond)
+	}
+	if moves := w.takeMoves(); len(moves) > 0 {
+		t.Errorf("moves are %v, expected none", moves)
+	}
+}
