@@ -40,7 +40,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [lock-latency](lock-latency.md) | Where a lock's milliseconds go, and what took its p99 down |
 | | [read-scheduling](read-scheduling.md) | Keeping large reads from delaying small ones |
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
-| | [poller-scheduling](poller-scheduling.md) | Fair queuing, moving connections, core scaling, io_uring, and what each low-level trick gains |
+| | [poller-scheduling](poller-scheduling.md) | Fair queuing, the writer loop, core scaling, io_uring, and what each low-level trick gains |
 | | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
 | | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
 | | [release-comparison](release-comparison.md) | What is faster and slower than in `237f258` |

@@ -93,3 +93,33 @@ With all of the above, three runs met the objective; [first-release-figures](fir
 
 Snapshots no longer show. The collector is what separates the lock p99 of 5 to 6 ms from about 3.3 ms. The guess that
 its remaining stalls were too short to move a p99 was wrong. [lock-latency](lock-latency.md) continues from here.
+
+## The tail without a collection
+
+After watch delivery moved to the pollers, the read p99 of `fleet` was 8 to 15 ms in nearly every second. The guess that the collector caused it was wrong for the replicas:
+at a fifth of the load a replica allocated 4 MB/s, mostly in `crypto/tls`, the retained log and history scans, and had that tail in 10 s without a cycle.
+
+[A trace](experiments/stall-trace.patch) classified each iteration of over 2 ms by its thread's CPU time, page faults and context switches. Ten pollers, 7 s, direct with 3,000 connections and 2 GB, no steal:
+
+| Cause | Iterations | Total, ms |
+|---|---|---|
+| Running | 694 | 1,770 |
+| Running, with a page fault | 25 | 63 |
+| Preempted, or waiting | 2 | 7 |
+
+The read p99 was 15 ms, the lock p99 10 and the generator's send lag 0.2. So the pollers were busy, and reads suffer most because an iteration sends only a quarter of their waiting responses.
+The trace does not name the work. The suspect was the global put, whose 6,000 deliveries per poller ran in quanta of 512 sends and 128 socket writes.
+
+One replica on three cores with a fifth of the fleet, mutual TLS and auth, and its data on tmpfs; five alternating runs of 4 s on a busy machine, with 0 to 1.8 cores of steal:
+
+| Variant | Read p99, ms | Watch p99, ms | Cores |
+|---|---|---|---|
+| Before | 10.8, 9.3, 5.2, 9.5, 15.8 | 24-37 | 1.9-2.2 |
+| A quarter of the sends and writes per quantum | 8.6, 7.3, 10.1, 8.9, 8.6 | 42-63 | 2.0-2.1 |
+| **Plus the [writer loop](poller-scheduling.md#the-writer-loop) from 256 sockets** | 6.0, 3.9, 3.4, 12.1, 6.4 | 35-44 | 2.1-2.3 |
+
+In two earlier rounds, against 8.1 and 5.9 ms, the writer loop alone gave 5.4 and 15, fixed quanta 14 and 14, and sending all read responses after a long iteration 20 and 13.
+Three rounds on five replicas had 6 to 11 cores of steal, and showed nothing.
+
+With `--client batch --rate 3`, a third of the seconds had a read p99 of 10 to 27 ms, and the others 5 to 8. In three of those four the generator's own send lag was 6 to 14 ms.
+It allocates about 90 bytes per request with that client, so its collector is the likely cause. It was not changed.
