@@ -77,4 +77,11 @@ Several pollers use up a quota early in each period, and the kernel then stops t
 lost 300 of 300 leases, and 288 with [pollers that pause under congestion](experiments/congested-poller-pacing.patch). With two threads they lost none
 (`5c152d4`: 173). A throttled replica therefore keeps its loops on one core.
 
+That did not close the case. An idle replica of five uses 9 to 10% of a core (`5c152d4`: 8 to 9%), mostly for its peers' probes and the runtime's wake-ups, so such a quota
+is below its needs before any request arrives. Between machines at 10% per 20 ms, 300 direct workers lost 22 to 195 leases in four runs (`5c152d4`: 307). With two threads, the leader
+had read a third as many renewals as each follower. With eight, the consensus threads went silent for over a second.
+
+A [stream limit of 0](experiments/call-pause.patch) for 2 to 4 s, from 1.5 s of delay, keeps calls in the client until they expire. With each replica on one core at 4%, it
+lost 2, 32, 107 and 143 leases, against 9, 45, 78 and 285 without it, and had less goodput. It was not kept.
+
 Renewals first counted against their connection's share of the waiting reads, and a throttled rack proxy with 18,000 workers lost 60 leases. They are now exempt.

@@ -25,6 +25,8 @@ In the package's simulation, 12 proxies leave a frozen upstream within 100 ms, o
 | A trial of 50 probes before a rebalancing | A lossy upstream has no load, and passes 22% of such trials | 150 probes, or 15 when the active one is late or leads |
 | Unused connections close after 2 s, and a slow probe opens others | With replicas at 10% of a core, no write succeeded for 15 s. The suspected cause is their TLS handshakes | Nothing closes for an interval after an overdue probe, and each verdict doubles the thresholds |
 | A request is late by the clock | A throttled rack proxy blamed its replicas for its own pauses | Lateness counts from the end of the proxy's own delay |
+| After 600 ms of silence, the only endpoint gets another connection, in case it is a load balancer | A rack proxy at 2% of a core went from 34 to 134 connections, and their handshakes left it no time for requests. Its longest write gap was 2.2 to 12 s in 11 of 12 runs | The wait grows with the upstream's former latency, to 3 s. The gap was at most 0.9 s in 8 runs |
+| Late reads and trials count while the proxy itself is throttled | That rack proxy made one to three moves in 30 s between healthy replicas. It served 500 to 3,200 requests/s in six runs | No optional move after a late timer: 1,350 to 5,100 |
 | All reads of a proxy go to one upstream | On separate machines at `--rate 10`, a replica's stall filled the window, which was worse than `5c152d4` | A read that the window has no room for goes to the standby, if that is faster |
 | A busy proxy samples one endpoint every 2 s, starting after 10 s | Reads stayed on the leader for a whole run: 83 MB/s against 27 to 66 | Every second, and only among the endpoints that can be better |
 
