@@ -120,6 +120,7 @@ One replica on three cores with a fifth of the fleet, mutual TLS and auth, and i
 
 In two earlier rounds, against 8.1 and 5.9 ms, the writer loop alone gave 5.4 and 15, fixed quanta 14 and 14, and sending all read responses after a long iteration 20 and 13.
 Three rounds on five replicas had 6 to 11 cores of steal, and showed nothing.
+Against `5c152d4` on that one replica, in three runs on a busier machine, the read p99 was 10-16 ms against 25-43 and the watch p99 36-63 against 34-54, for 12% more CPU. `broadcast` was unchanged.
 
 With `--client batch --rate 3`, a third of the seconds had a read p99 of 10 to 27 ms, and the others 5 to 8. In three of those four the generator's own send lag was 6 to 14 ms.
 It allocates about 90 bytes per request with that client, so its collector is the likely cause. It was not changed.
