@@ -13,6 +13,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [read-barrier](read-barrier.md) | How reads share quorum rounds, and what the leader lease saves |
 | | [follower-round-trips](follower-round-trips.md) | Overlapping a read's round trips, and pacing packets between replicas |
 | | [network-latency](network-latency.md) | Where a request waits between machines: pacing, congestion control and the route of renewals |
+| | [request-hops](request-hops.md) | The median and the tail of a request, hop by hop; what a second stream to the leader cost |
 | | [peer-transport](peer-transport.md) | Who writes a peer socket, and how a dead one is noticed |
 | | [slow-leader](slow-leader.md) | Replacing a slow or silent leader early, without flapping; a distant or returning follower |
 | | [simulator](simulator.md) | The bugs that it found, and what random seeds miss |
