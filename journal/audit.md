@@ -526,6 +526,7 @@ With requests of 1 MiB they took a proxy to 650-900 MiB, as they do on `5c152d4`
 | `TestRandomFaults`, 120 s, seed 99, race detector | about `dfaa7ec` | No violation |
 | The same without it, seed 815, mixed with replicas of `5c152d4` | about `dfaa7ec`; `153d395` | The renewal tokens; no violation |
 | `TestExtendedAudit`, 150 s, seed 20270108, and `TestPythonWorkers` | `301052b` | No violation |
+| The same, seed 1 | `28b8353` | No violation |
 
 3,000 new seeds of `test/sim` passed. Two of 1,000 new seeds of `test/proxysim` failed: 700104 refused a put after the load had ended, which a later commit cured, and in 700294 a put took 3.7 s.
 
