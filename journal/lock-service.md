@@ -85,3 +85,16 @@ By itself the overlap gained 48%. By the medians of the three runs, a hand-over 
   Instead a call that waits for 250 ms opens a watch that excludes all events, and only a revocation ends it.
 - **The listing** cannot tell from the keys whether a contender respects a try-lock of the same name. It assumes so if the key has a value, as that of package `client` does.
   That is wrong for an election of etcd's API whose name is also a leased key, and for a `client.Campaign` with an empty value.
+
+## Telling a waiter from a holder
+
+The oldest contender of etcd's API holds its lock, whatever the key `NAME` is. That of package `client` also waits for `NAME`. Their keys were identical, so no listing could be right for both.
+
+| Option | Result |
+|---|---|
+| A contender with a value waits | Wrong for an election of etcd's API, and for an empty value |
+| Another key format | Earlier clients would not see the contender, and a lock could have two holders |
+| A tag in the value, or in the lease ID | Changes what observers read, or is only probable |
+| **A second key, from the enqueue until the grant** | Exact, with no further request. A contended acquisition has two more events, and an uncontended one none |
+
+The marker also shows a lock without a holder, whose first waiter is paused. Waiters of `5c152d4` write none. `Leader` and `Observe` still name the oldest contender, as etcd does.

@@ -131,3 +131,37 @@ The generator's figure includes all 20,000 puts a second. Comparing deliveries i
 - Feeds refer to one buffer per round. With a copy each, 75 feeds filled a rack proxy's round at 14 KB.
 - A lagging watcher copies whole blocks. Each used to decode and encode every event, so a host proxy that fell behind did that work 20 times.
 - The live scan forwards an event's encoding. It still decodes the event to match it; both together were 6% of a host proxy.
+
+## A collapse of the links
+
+With 30 load machines, `broadcast` made 990 million deliveries/s with a p99 of 15 s. The earlier explanation was CPU time. But the replicas sent 455 MB/s where 30 feeds need 13,
+and the profiled host proxy spent 60% of its time in catch-up.
+
+| Bound, per host | Least | Measured without lag | 3,000 hosts |
+|---|---|---|---|
+| The link from its rack proxy | | 0.42 MB/s | 1.26 GB/s |
+| The host proxy | 0.005 core for the socket writes | 0.028 | 83 cores; at least 15 |
+| The workers, or the generator | 0.007 core for the socket reads | 0.042, with all puts | At least 20 cores |
+
+Once a host's watchers were behind its log, that link carried each event several times:
+
+1. Pages from a rack proxy's log ended 128 KiB after any start, so watchers at different revisions never met, and each fetched its own. Pages now end at aligned revisions.
+   The store's alignment kept two phases apart for ever, because its stride was twice its unit. In a test, 20 watchers read 400 distinct pages without alignment, and 92 with that one.
+2. Pages were not compressed, which is 2.5 times the bytes. They now are on a congested feed.
+3. The feed kept sending new events, which the log evicted unused. A fetch can now ask a congested feed for gaps instead.
+   The first version stopped asking once the watcher was inside the log. It oscillated there, and the simulated link took 600 steps to recover instead of 180.
+
+[`measure.sh link`](experiments/fan-out/measure.sh) gives 30 hosts 1.5 times the rate that they need, after six seconds at a tenth of that. They must make 12 million deliveries/s.
+
+| | Million deliveries/s after the outage | Recovery |
+|---|---|---|
+| Before | 2.3 | None in four runs. The p99 reached 27 to 31 s |
+| 1 and 2, one run | 5.3 | None |
+| With the first version of 3, one run | | 16 s |
+| Now, three runs | | 14 s in each; the link needs about 10 |
+
+Replaying a blocked feed from a cursor would need no fetches. It was not built, because one busy range would then delay all others of its proxy.
+
+**CPU time of catch-up.** Each watcher copied blocks into a page, and the shard cloned that page to hold it: half of the profile. A block of 32 KiB is now a page by itself.
+`measure.sh cpu` offers 40 million deliveries/s to 100 host proxies on two cores. Alternating runs made 21.9, 33.6 and 32.2 million before, and 38.3, 35.6 and 36.3 after.
+On a busy machine they made 31, 22 and 26 before, and 36, 18 (with 5 cores of steal) and 27 after. The cost without lag is unchanged.

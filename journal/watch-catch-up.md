@@ -118,3 +118,36 @@ Streams with fewer than 64 watches gain little, and keep the exact refusal.
 **Removed later.** A relaxed authorization check was too high a price, and the mechanism touched four packages. Every `created` response follows its authorization again,
 so one Go client resumes its watches at one read barrier each: 2.8, 2.3 and 2.4 s for 3,000 on a busy machine, where as many consecutive reads took 2.7, 2.6 and 2.3 s.
 That misses the target of 1 s, which no design that authorizes each request after its arrival can meet there. Commit `b11da1f` has the design.
+
+**Why no strict design meets it.** The client sends request n+1 only after response n, so their intervals are disjoint. A revocation may commit, without the proxy or its upstream
+hearing of it, just before any request. So each response needs a message from a majority that was caused by its own request. `BenchmarkProxyRestart` times 3,000 of each part, in six runs beside two other benchmarks on separate cores:
+
+| 3,000 consecutive round trips | Seconds |
+|---|---|
+| To the proxy | 0.48-0.78 |
+| To a replica, without a barrier | 0.92-1.44 |
+| To a majority | 1.65-2.45 |
+| The resume | 1.78-2.88 |
+
+Even a free barrier would use the whole second. The remaining design is a lease on the permissions, held by the proxy, with each revocation announced in the log and then delayed until such leases have ended.
+It was not built: authorization would depend on clocks in the default read mode, and it needs a new replicated command, and a reservation of the upstream's watch limit.
+
+## Moving a large feed
+
+Between machines, the population workload had a watch p99 of 71-151 ms in ten seconds, and 557-1,327 ms in five. Its rack proxies changed their upstream 94 times during the whole run,
+including its setup, and the slow seconds coincide with such changes. Watches took only 14% of a rack proxy's time, and 16% of a replica's.
+A proxy received no event until the new upstream had authorized all its subscriptions. It now reads the former feed until then, and only afterwards asks for the replay.
+
+[`measure.sh move`](experiments/fan-out/measure.sh), 20,000 workers behind one proxy on loopback, mutual TLS and auth, three alternating runs. Two runs before had further changes of upstream.
+
+| Watch p99, ms | Before | After |
+|---|---|---|
+| Worst second after the first | 173, 168, 153 | 31, 32, 38 |
+| All eight seconds | 114, 114, 65 | 31, 31, 37 |
+
+New watches and fetches still wait for the move, and so do all events if the former upstream is dead.
+
+## Searching the log
+
+A proxy with 9,000 lagging streams spent 17% of its time in one binary search per block and watcher. Each 16 blocks now share a sorted list of their keys, with a bit for each block.
+`BenchmarkLaggingPage` reads one key from 300 blocks: 20 → 5.6 µs with 10 events per block, and 39 → 15 µs with 100, in one run each on a busy machine.

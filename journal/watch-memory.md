@@ -46,3 +46,18 @@ One with a full socket is now closed from 16 KiB on.
 Each closed stream removed 512 watches per turn, so 100 of them made turns of 51,200 removals. They now share one queue and one turn's cost.
 The longest read of another client fell from 278 and 248 ms to 6.9 and 10 ms (`BenchmarkWatchChurn`, one replica on three cores, alternating runs).
 During the creation it was 118-403 ms in both builds while the benchmark's clients shared those cores, and 50 ms in one run where they did not. The slow reads coincided with collections.
+
+## Creating them
+
+Part of that delay was the benchmark's: its reader shared a Go runtime with 100 saturated gRPC clients. They are now lean clients. An execution trace of the replica then showed two causes:
+the table of single keys took 40 ms to double, and the pollers assisted the collector for up to 34 ms at a time, because over 200,000 creations a second allocate faster than it marks.
+
+The table now has 64 segments, and the creation rate falls as the number of watches grows. The two were not measured apart. Longest read in ms, with clients and replica on the same three cores, alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Otherwise idle cores | 64, 93, 80 | 52, 53, 40 |
+| Busy machine | 110, 95, 302 | 63, 74, 72 |
+| Time to create them, s | 6-10 | 20 |
+
+Stalls of tens of milliseconds remain, mostly during collections. Watchers without pointers would avoid that marking, and were not built.
