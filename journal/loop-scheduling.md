@@ -124,3 +124,13 @@ Against `5c152d4` on that one replica, in three runs on a busier machine, the re
 
 With `--client batch --rate 3`, a third of the seconds had a read p99 of 10 to 27 ms, and the others 5 to 8. In three of those four the generator's own send lag was 6 to 14 ms.
 It allocates about 90 bytes per request with that client, so its collector is the likely cause. It was not changed.
+
+The finished build then ran on five replicas, but the host was oversubscribed. These runs neither confirm nor refute the gain, so the manual keeps its earlier figures for them.
+
+| `measure.py` group | Result | Cores of steal |
+|---|---|---|
+| `fleet` | Read p99 76 and 168 ms, with a send lag of 18 and 51; a third run did not finish in 58 s | 6.3, 9.7 |
+| `tenth` | 4.0, 3.7, 4.0 replica cores, as before | 0.4-4.5 |
+| `tenthProxies` | 2.3, 2.2, 2.7 replica cores, but with a send lag of 0.2 to 1.8 s, which enlarges batches | 2.2-8.0 |
+| `cores2`, `cores16` | 454, 469, 619 and 1,959, 1,742, 1,893 thousand `get`s a second | 0-0.7 and 4.9-6.1 |
+| Their `broadcast` | 16, 20, 23 and 201, 182, 216 million deliveries a second. `5c152d4` had 34-37 on two cores of another machine; the shorter quanta may be the cause | 0-0.4 and 4.2-7.0 |
