@@ -133,4 +133,4 @@ The finished build then ran on five replicas, but the host was oversubscribed. T
 | `tenth` | 4.0, 3.7, 4.0 replica cores, as before | 0.4-4.5 |
 | `tenthProxies` | 2.3, 2.2, 2.7 replica cores, but with a send lag of 0.2 to 1.8 s, which enlarges batches | 2.2-8.0 |
 | `cores2`, `cores16` | 454, 469, 619 and 1,959, 1,742, 1,893 thousand `get`s a second | 0-0.7 and 4.9-6.1 |
-| Their `broadcast` | 16, 20, 23 and 201, 182, 216 million deliveries a second. `5c152d4` had 34-37 on two cores of another machine; the shorter quanta may be the cause | 0-0.4 and 4.2-7.0 |
+| Their `broadcast` | 16, 20, 23 and 201, 182, 216 million deliveries a second. Alternating on two cores of another machine: 31, 29, 29; before the shorter quanta 38, 25, 26; `5c152d4` 32, 34, 31 | 0-0.4 and 4.2-7.0 |
