@@ -144,7 +144,7 @@ func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, 
 		return identity, write, err
 	}
 	if c.Kind == batchrpc.KindRenew {
-		if identity, isValid := b.verifyRenewalToken(c.Caller.Token); isValid {
+		if identity, isValid := b.verifyRenewalToken(c.Caller); isValid {
 			return identity, write, nil
 		}
 	}

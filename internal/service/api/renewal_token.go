@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
+	"quorate/internal/transport/batchrpc"
 )
 
 // A renewal token gives a keepalive stream in a proxy the rights of one on a replica: it renews leases until
@@ -28,13 +29,22 @@ func (b *Backend) issueRenewalToken(ctx context.Context, _ *emptypb.Empty) (*wra
 	return wrapperspb.String(renewalTokenPrefix + b.signToken(caller.state, caller.identity, renewalTokenExpiry)), nil
 }
 
-func (b *Backend) verifyRenewalToken(token string) (identity auth.Identity, isValid bool) {
+// verifyRenewalToken caches its result like resolveCaller, which rejects those claims as expired.
+func (b *Backend) verifyRenewalToken(caller *batchrpc.Caller) (identity auth.Identity, isValid bool) {
 	state := b.machine.GetAuthState()
-	token, hasPrefix := strings.CutPrefix(token, renewalTokenPrefix)
+	token, hasPrefix := strings.CutPrefix(caller.Token, renewalTokenPrefix)
 	if !hasPrefix || !state.IsEnabled {
 		return identity, false
 	}
-	claims, isValid := b.tokens.VerifyToken(state, token)
-	_, err := state.ResolveUser(claims.Identity)
-	return claims.Identity, isValid && claims.Expiry == renewalTokenExpiry && err == nil && !hasExpired(claims.Identity.Certificate)
+	resolution := caller.GetResolution()
+	if resolution == nil || resolution.StateVersion != state.Version {
+		claims, isValid := b.tokens.VerifyToken(state, token)
+		user, err := state.ResolveUser(claims.Identity)
+		if !isValid || claims.Expiry != renewalTokenExpiry || err != nil {
+			return identity, false
+		}
+		resolution = &auth.Resolution{Claims: claims, StateVersion: state.Version, User: user}
+		caller.SetResolution(resolution)
+	}
+	return resolution.Identity, !hasExpired(resolution.Identity.Certificate)
 }
