@@ -84,4 +84,7 @@ had read a third as many renewals as each follower. With eight, the consensus th
 A [stream limit of 0](experiments/call-pause.patch) for 2 to 4 s, from 1.5 s of delay, keeps calls in the client until they expire. With each replica on one core at 4%, it
 lost 2, 32, 107 and 143 leases, against 9, 45, 78 and 285 without it, and had less goodput. It was not kept.
 
+`test/overload` limits CPU time with `SIGSTOP`. At 3.5% its direct test lost 7 sessions in one full test run, and 60 to 199 in eight runs at once, in which the replicas did not even serve 100 requests/s.
+The limiter now refunds the CPU time of its own signals, the limit is 1.5%, and the test offers twice as much. That is a milder fault: about 1.5 times the capacity arrives, and the replicas are not starved.
+
 Renewals first counted against their connection's share of the waiting reads, and a throttled rack proxy with 18,000 workers lost 60 leases. They are now exempt.

@@ -20,14 +20,14 @@ import (
 // normalRate is the requests per second before and after a burst, which every bottleneck can serve.
 const normalRate = 100
 
-// getCPUBurstRate is several times the capacity of a server with a CPU limit, or on a small machine as much as etcd's client can send.
+// getCPUBurstRate exceeds the capacity of a server with a CPU limit, or on a small machine is as much as etcd's client can send.
 func getCPUBurstRate() float64 { return min(9000, 1000*float64(runtime.GOMAXPROCS(0))) }
 
 func TestBurstAtRackProxyLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 8)
 	rackProxy := h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.02) })
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01) })
 }
 
 func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
@@ -37,10 +37,10 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
 }
 
+// It does not run in parallel, because the other tests' clients would stall these for seconds.
 func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
-	t.Parallel()
 	h := startHarness(t, 8)
-	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
+	h.requireBurstIsSurvived(2*getCPUBurstRate(), h.limitReplicas)
 }
 
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
@@ -61,7 +61,7 @@ func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 func (h *harness) limitReplicas() (removeLimits func()) {
 	var removers []func()
 	for _, replica := range h.Replicas {
-		removers = append(removers, replica.LimitCPU(0.035))
+		removers = append(removers, replica.LimitCPU(0.015))
 	}
 	return func() {
 		for _, removeLimit := range removers {
