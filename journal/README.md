@@ -70,6 +70,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [topologies](topologies.md) | Proxies, TLS and a user per host in the benchmark; what limits each topology across a network |
 | | [overload-benchmark](overload-benchmark.md) | Workloads and tests with sessions, deadlines and retries |
 | | [single-operations](single-operations.md) | Each operation timed alone, beside etcd |
+| | [network-comparison](network-comparison.md) | Rates, overload and slow machines beside `5c152d4`, across a network |
 | | [separate-machines](separate-machines.md) | Full load, full broadcast, faults and a soak across a network |
 | Operations | [operator-tools](operator-tools.md) | One verdict, sampling for `top`, the scan of `du`, and Kubernetes |
 | | [prefix-quotas](prefix-quotas.md) | Sizes per prefix that are equal on all replicas, although large deletes are lazy |

@@ -494,7 +494,7 @@ that were never renewed, and their grants had taken at least 7 s. The audit blam
 A generator with a minute of send lag still reads each response within about 3 s. An overloaded proxy does delay grants that long. In the audit's run, one rack proxy with one core on a
 saturated machine served at least a seventh of the fleet, and hosts that leave a failed replica may join it and never move back.
 So the probable cause is the product's [collapse under overload](overload-benchmark.md), for a few seconds. That is an inference: the run kept no endpoint of a lost lease,
-and these runs also lost older leases, which the audit's eight do not include.
+and these runs also lost older leases, which the audit's eight do not include. With 45% of a core, `9368448` lost 60 leases and `2b3d5d4` none.
 
 Not audited: wall-clock jumps, memory over time, performance targets, and a finalization under faults.
 

@@ -51,7 +51,7 @@ The committed form returns them to the reads' stream while writes are slow, so t
 
 ## At the full size
 
-32 to 36 load machines, 2 GB; [the manual](../docs/performance.md#on-separate-machines) has the last set of machines. Its rate runs are of `5ca889a`, and the others of `0666286`.
+32 to 36 load machines, 2 GB; docs/performance.md of `5c152d4` has the last set of machines. Its rate runs are of `5ca889a`, and the others of `0666286`.
 
 | Build, rate 10 | Read | Write | Watch p99 | µs per request |
 |---|---|---|---|---|
