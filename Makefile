@@ -3,9 +3,9 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
 # The tests of internal/bench offer fixed request rates, so no other package runs beside them.
-QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release)(/|$$)|/internal/bench$$')
+QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|overload)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
-PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/overload test/differential test/proxy test/clients test/unique internal/bench/command)
+PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
 .PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
 
@@ -36,7 +36,7 @@ test-compat:
 test: bin/etcd bin/etcdctl bin/etcdutl
 	go test -timeout 30m $(filter-out $(PROCESS_PACKAGES),$(QUICK_PACKAGES))
 	go test -timeout 30m -p $$(($$(nproc) / 8 + 1)) -parallel $$(($$(nproc) / 4 + 2)) $(PROCESS_PACKAGES)
-	go test ./internal/bench
+	go test -p 1 ./internal/bench ./test/overload
 
 # The simulator. For a long run: make test-sim SEEDS=100000
 SEEDS ?= 2000

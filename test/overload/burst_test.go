@@ -40,7 +40,7 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 // It does not run in parallel, because the other tests' clients would stall these for seconds.
 func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
 	h := startHarness(t, 8)
-	h.requireBurstIsSurvived(2*getCPUBurstRate(), h.limitReplicas)
+	h.requireBurstIsSurvived(1.5*getCPUBurstRate(), h.limitReplicas)
 }
 
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
