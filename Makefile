@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod ./test/*/go.mod))
 # The simulator, the fault suite and the release test have targets of their own.
-# The tests of internal/bench offer fixed request rates, so no other package runs beside them.
+# The tests of internal/bench and test/overload offer fixed request rates, so no other package runs beside them.
 QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|overload)(/|$$)|/internal/bench$$')
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)

@@ -85,9 +85,6 @@ func (s *Socket) RecordWrite() { s.lastWriteTime.Store(int64(clock.ReadMonotonic
 // GetPollTime returns the start time of the poller's iteration. Only the handler's callbacks may call it.
 func (s *Socket) GetPollTime() time.Duration { return s.poller.now }
 
-// GetInputDelay returns how long the current input has waited. Only HandleInput may call it.
-func (s *Socket) GetInputDelay() time.Duration { return s.poller.inputDelay }
-
 // ScheduleTimer ensures that HandleTimer runs soon after wakeTime. Only the handler's callbacks may call it.
 func (s *Socket) ScheduleTimer(wakeTime time.Duration) {
 	if p := s.poller; s.isRegistered {
