@@ -48,3 +48,8 @@ func PrefetchBytes(data []byte, maxBytes int) {
 func PrefetchString(text string, maxBytes int) {
 	PrefetchRange(unsafe.Pointer(unsafe.StringData(text)), 0, uintptr(min(len(text), maxBytes)))
 }
+
+// PrefetchSlice calls Prefetch for all of elements.
+func PrefetchSlice[T any](elements []T) {
+	PrefetchRange(unsafe.Pointer(unsafe.SliceData(elements)), 0, uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+}
