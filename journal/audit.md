@@ -542,3 +542,22 @@ Those that are not listed follow renames, add cases, or left with the mechanism 
 | `batchrpc/channel_test.go` | Stricter about moves. The window's tests are now those of `flow`, and the order of a backlog is checked only by `test/proxysim` |
 | `replica/propose_test.go`: another key for the light client | As strict. The former key now names a heavy client's connection |
 | `test/proxysim` for `test/sessionsim` | It runs the real call path. Its allowances of 50 ms between cores and of 1 MiB of outcomes are documented limits, and none excuses a second execution. It does not model the limit of a poll |
+| `SlowRackProxy` stopped requiring writes of the clients that cannot leave the slow proxy | Too broad, and restored. Only the link of 256 kbit/s fails them: their own watches keep 40 KB in their socket, ahead of the responses. A client without watches had its puts answered there in 0.5 to 1.3 s, after one timeout. It is now required in all four cases, and the recording clients in the other three |
+| The CPU limiter refunded the time of its signals | Reverted, as the next table shows |
+
+The fault suite's overload scenarios under each limiter, in read-index mode, one run each. All passed, and about 96,600 requests were offered.
+
+| Limiter | Replicas at 3%: CPU used; served; timeouts | Rack proxies at 1.5%: CPU used; served |
+|---|---|---|
+| A cgroup | 3.0%; 80,254; 21,800 | 1.4-1.5%; 77,673 |
+| Signals | 3.0-3.1%; 83,323; 9,108 | 1.3-1.5%; 38,501 |
+| Signals, refunded | 4.6-5.4%; 91,586; 98 | 2.2-2.4%; 91,548 |
+
+### A proxy's memory under large writes
+
+The 900 MiB above were a fault. 300 connections that put 1 MiB for 5 s took a proxy of one core to 1,580 MiB, and the kernel killed it in a cgroup of 512 or 256 MiB.
+Its queues held up to 256 MiB whatever the limit, and only a proxy with several cores gave the collector a limit. Now both follow the cgroup:
+
+| Limit of the cgroup | 128 MiB | 256 MiB | 512 MiB | 1 GiB | 16 GiB |
+|---|---|---|---|---|---|
+| Peak resident MiB, with the shared pages of the program; one run, none killed | 141 | 241 | 425 | 780 | 1,870 |

@@ -21,7 +21,7 @@ into one chunk while 64 MiB allow it.
 ## Results
 
 Peak resident MiB before and after the event, from `go test ./test/watch -run 'Unread|LargeDeletion' -v`, one run each, in plaintext. The new replica runs with
-`GOGC=100`. With its default collector setting, garbage took it to 675 MiB in the second row.
+`GOGC=100`. With the default collector setting of that time, garbage took it to 675 MiB in the second row. The growth per cycle now follows the scanned heap, and the tests run with the default: 233 to 249 MiB in that row.
 
 | | Replica, old | Replica, new | Proxy, old | Proxy, new |
 |---|---|---|---|---|

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -44,8 +43,7 @@ func enforceCPULimit(setting string) {
 	}
 	// This is the result of clock_getcpuclockid(3).
 	clockID, quota := ^pid<<3|2, time.Duration(cores*float64(period))
-	// stopTime is the CPU time at this period's SIGSTOP, or 0.
-	var allowedTime, stopTime time.Duration
+	var allowedTime time.Duration
 	for periodEnd := time.Now(); ; {
 		var reading unix.Timespec
 		if unix.ClockGettime(clockID, &reading) != nil {
@@ -53,11 +51,8 @@ func enforceCPULimit(setting string) {
 		}
 		usedTime := time.Duration(reading.Nano())
 		if time.Now().After(periodEnd) {
-			// Both signals wake every thread. On a virtual machine that alone can cost 4% of a core, which a cgroup would not.
-			signalCost := usedTime - cmp.Or(stopTime, usedTime)
-			allowedTime, stopTime = allowedTime+signalCost, 0
 			// Unused time is discarded. An overrun is charged for at most maxOverrunCount periods, so that a late check causes no long pause.
-			allowedTime, periodEnd = min(max(allowedTime, usedTime-maxOverrunCount*quota), usedTime)+signalCost+quota, time.Now().Add(period)
+			allowedTime, periodEnd = min(max(allowedTime, usedTime-maxOverrunCount*quota), usedTime)+quota, time.Now().Add(period)
 			if usedTime < allowedTime {
 				_ = syscall.Kill(int(pid), syscall.SIGCONT)
 			}
@@ -67,7 +62,6 @@ func enforceCPULimit(setting string) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(checkInterval))), nil)
 		} else {
 			_ = syscall.Kill(int(pid), syscall.SIGSTOP)
-			stopTime = usedTime
 			time.Sleep(time.Until(periodEnd))
 		}
 	}

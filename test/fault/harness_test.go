@@ -28,6 +28,8 @@ const (
 	watchStallTimeout = 5 * time.Second
 	readIndexMode     = "read-index"
 	leaseMode         = "lease"
+	// requiredWriteCount writes show that an endpoint serves.
+	requiredWriteCount = 3
 )
 
 var readModes = []string{readIndexMode, leaseMode}
@@ -176,12 +178,11 @@ func (h *harness) waitForWrites(replicas ...*cluster.Replica) {
 
 func (h *harness) waitForWritesAt(addresses ...string) {
 	h.t.Helper()
-	const writeCount = 3
 	initialCounts := h.recorder.GetCounts()
 	for _, address := range addresses {
 		counter := audit.FormatWriteCounter(address)
 		cluster.WaitUntil(h.t, address+" acknowledges writes", func() error {
-			if count := h.recorder.GetCounts()[counter] - initialCounts[counter]; count < writeCount {
+			if count := h.recorder.GetCounts()[counter] - initialCounts[counter]; count < requiredWriteCount {
 				return fmt.Errorf("write count is %d", count)
 			}
 			return nil

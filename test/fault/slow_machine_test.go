@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"net"
 	"slices"
 	"testing"
@@ -8,10 +9,13 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
+	"quorate/test/fault/audit"
 )
 
 // slowdown makes one machine slow without stopping it.
 type slowdown func(h *harness, target *cluster.Endpoint) (undo func())
+
+const narrowLinkIndex = 2
 
 var slowdowns = []slowdown{
 	func(h *harness, target *cluster.Endpoint) func() {
@@ -33,7 +37,7 @@ var slowdowns = []slowdown{
 		h.network.dropPackets(3, links...)
 		return h.network.restoreLinks
 	},
-	func(h *harness, target *cluster.Endpoint) func() {
+	narrowLinkIndex: func(h *harness, target *cluster.Endpoint) func() {
 		h.logStep("limit the link of %s to 256 kbit/s", target.Name)
 		return h.network.limitOutput(target.Host, 256)
 	},
@@ -57,15 +61,15 @@ func (h *harness) slowReplicas(duration time.Duration, targets ...*cluster.Repli
 }
 
 // runSlowdowns calls injectFault with each slowdown and the running replicas, the leader first.
-func runSlowdowns(t *testing.T, injectFault func(h *harness, slowDown slowdown, replicas []*cluster.Replica)) {
+func runSlowdowns(t *testing.T, injectFault func(h *harness, slowdownIndex int, replicas []*cluster.Replica)) {
 	t.Parallel()
 	for name, deadCount := range map[string]int{"alone": 0, "beside a dead replica": 1} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(h *harness) {
 				killReplicas(h.shuffleReplicas(1)[:deadCount]...)
-				for _, slowDown := range slowdowns {
+				for slowdownIndex := range slowdowns {
 					replicas := slices.DeleteFunc(h.shuffleReplicas(0), func(replica *cluster.Replica) bool { return !replica.IsRunning() })
-					injectFault(h, slowDown, replicas)
+					injectFault(h, slowdownIndex, replicas)
 					h.waitForWrites(replicas...)
 				}
 			})
@@ -74,29 +78,43 @@ func runSlowdowns(t *testing.T, injectFault func(h *harness, slowDown slowdown, 
 }
 
 func TestSlowLeader(t *testing.T) {
-	runSlowdowns(t, func(h *harness, slowDown slowdown, replicas []*cluster.Replica) {
-		defer slowDown(h, &replicas[0].Endpoint)()
+	runSlowdowns(t, func(h *harness, slowdownIndex int, replicas []*cluster.Replica) {
+		defer slowdowns[slowdownIndex](h, &replicas[0].Endpoint)()
 		time.Sleep(faultDuration)
 		h.waitForWrites(replicas[1:]...)
 	})
 }
 
 func TestSlowFollower(t *testing.T) {
-	runSlowdowns(t, func(h *harness, slowDown slowdown, replicas []*cluster.Replica) {
+	runSlowdowns(t, func(h *harness, slowdownIndex int, replicas []*cluster.Replica) {
 		lastIndex := len(replicas) - 1
-		defer slowDown(h, &replicas[lastIndex].Endpoint)()
+		defer slowdowns[slowdownIndex](h, &replicas[lastIndex].Endpoint)()
 		time.Sleep(faultDuration)
 		h.waitForWrites(replicas[:lastIndex]...)
 	})
 }
 
-// The host proxy may be using either rack proxy, so each is slow in turn.
+// The host proxy may be using either rack proxy, so each is slow in turn. Clients that cannot leave it must be served too.
 func TestSlowRackProxy(t *testing.T) {
-	runSlowdowns(t, func(h *harness, slowDown slowdown, _ []*cluster.Replica) {
+	runSlowdowns(t, func(h *harness, slowdownIndex int, _ []*cluster.Replica) {
 		for _, rackProxy := range h.rackProxies {
-			undo := slowDown(h, rackProxy)
+			pinnedClient := rackProxy.NewClient()
+			undo := slowdowns[slowdownIndex](h, rackProxy)
 			time.Sleep(faultDuration / rackProxyCount)
-			h.waitForWritesAt(h.proxy.ClientAddress)
+			addresses := h.listProxyAddresses()
+			if slowdownIndex == narrowLinkIndex {
+				// The events that its recording client watches exceed the link, and its responses wait behind them in the same socket.
+				addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == rackProxy.ClientAddress })
+			}
+			h.waitForWritesAt(addresses...)
+			for range requiredWriteCount {
+				cluster.WaitUntil(h.t, rackProxy.Name+" serves a light client", func() error {
+					ctx, cancel := context.WithTimeout(h.t.Context(), audit.RequestTimeout)
+					defer cancel()
+					_, err := pinnedClient.Put(ctx, "pinned", "")
+					return err
+				})
+			}
 			undo()
 		}
 	})

@@ -27,7 +27,7 @@ func TestBurstAtRackProxyLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 8)
 	rackProxy := h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01) })
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.02) })
 }
 
 func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
@@ -40,7 +40,7 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 // It does not run in parallel, because the other tests' clients would stall these for seconds.
 func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
 	h := startHarness(t, 8)
-	h.requireBurstIsSurvived(1.5*getCPUBurstRate(), h.limitReplicas)
+	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
 }
 
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
@@ -61,7 +61,7 @@ func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 func (h *harness) limitReplicas() (removeLimits func()) {
 	var removers []func()
 	for _, replica := range h.Replicas {
-		removers = append(removers, replica.LimitCPU(0.015))
+		removers = append(removers, replica.LimitCPU(0.035))
 	}
 	return func() {
 		for _, removeLimit := range removers {

@@ -35,8 +35,7 @@ var sizeFactor = flag.Int("size-factor", 1, "multiplies the streams and keys of 
 func runAtEachTier(t *testing.T, test func(*testing.T, *cluster.Cluster, *cluster.Endpoint)) {
 	for _, name := range []string{"direct", "proxied"} {
 		t.Run(name, func(t *testing.T) {
-			// A replica's own collector setting lets garbage reach several hundred MiB.
-			c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Environment: []string{"GOGC=100"}})
+			c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 			endpoint := &c.Replicas[0].Endpoint
 			if name == "proxied" {
 				endpoint = c.StartProxy()

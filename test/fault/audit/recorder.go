@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	requestTimeout = 2 * time.Second
+	// RequestTimeout is that of each recorded request.
+	RequestTimeout = 2 * time.Second
 	retryInterval  = 50 * time.Millisecond
 	// settleTimeout bounds each step of Start and Finish, which need a healthy cluster.
 	settleTimeout = 60 * time.Second
@@ -160,7 +161,7 @@ func (r *Recorder) connectLibraries() error {
 }
 
 func dialEndpoint(name string, config clientv3.Config) (endpoint, error) {
-	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: requestTimeout}
+	reconnection := grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: RequestTimeout}
 	reconnection.Backoff.BaseDelay, reconnection.Backoff.MaxDelay = retryInterval, 4*retryInterval
 	config.Logger, config.DialOptions = zap.NewNop(), append(slices.Clip(config.DialOptions), grpc.WithConnectParams(reconnection))
 	client, err := clientv3.New(config)
@@ -170,7 +171,7 @@ func dialEndpoint(name string, config clientv3.Config) (endpoint, error) {
 // retryRequest calls send until it succeeds or settleTimeout has passed.
 func retryRequest(description string, send func(context.Context) error) error {
 	for deadline := time.Now().Add(settleTimeout); ; time.Sleep(retryInterval) {
-		ctx, cancel := context.WithTimeout(context.Background(), 5*requestTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), 5*RequestTimeout)
 		err := send(ctx)
 		cancel()
 		if err == nil {

@@ -226,7 +226,7 @@ func (g *grantWorker) grantAccess(ctx context.Context) error {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
 	defer cancel()
 	lease, err := root.Grant(ctx, int64(grantLeaseTTL/time.Second))
 	if err != nil {

@@ -55,7 +55,7 @@ func (r *Recorder) runKeyClient(ctx context.Context, target endpoint) {
 }
 
 func (r *Recorder) executeOperation(target endpoint, operation Operation) Operation {
-	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(r.config.OperationTimeout, requestTimeout))
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(r.config.OperationTimeout, RequestTimeout))
 	defer cancel()
 	operation.Start, operation.IsStockCall = r.ReadClock(), true
 	response, err := target.Do(ctx, buildRequest(&operation))

@@ -44,7 +44,7 @@ func (r *Recorder) startLeaseWorkers(ctx context.Context) {
 
 // grantLease returns a lease that holds a key, or nil after an error.
 func (r *Recorder) grantLease(target endpoint, ttl time.Duration) *leaseOwner {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), RequestTimeout)
 	defer cancel()
 	startTime := r.ReadClock()
 	response, err := target.Grant(ctx, int64(ttl/time.Second))

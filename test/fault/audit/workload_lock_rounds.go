@@ -60,7 +60,7 @@ func (r *Recorder) runRounds(ctx context.Context, worker, counter string, runRou
 
 // sendLockCall gives half of all calls a timeout that can fall before, during or after their write.
 func (r *Recorder) sendLockCall(ctx context.Context, send func(context.Context) error) (isAcknowledged bool) {
-	timeout := requestTimeout
+	timeout := RequestTimeout
 	if rand.IntN(2) == 0 {
 		timeout = 50 * time.Microsecond << rand.IntN(12)
 	}

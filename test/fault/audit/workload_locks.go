@@ -140,7 +140,7 @@ func (w *lockWorker) contendWithNewLease(ctx context.Context) {
 }
 
 func (w *lockWorker) releaseLock(ctx context.Context, release func(context.Context) error) error {
-	requestCtx, cancel := context.WithTimeout(context.Background(), cmp.Or(w.recorder.config.OperationTimeout, requestTimeout))
+	requestCtx, cancel := context.WithTimeout(context.Background(), cmp.Or(w.recorder.config.OperationTimeout, RequestTimeout))
 	defer cancel()
 	err := release(requestCtx)
 	w.recordFailure(ctx, err)
@@ -178,7 +178,7 @@ func (w *lockWorker) holdLibraryLock(ctx context.Context) {
 }
 
 func sendWithTimeout(send func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), RequestTimeout)
 	defer cancel()
 	return send(ctx)
 }
