@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/flow"
 	"quorate/internal/proxy/feed"
 	"quorate/internal/service/lock"
 	"quorate/internal/transport/batchrpc"
@@ -117,12 +118,15 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(drawRandom()>>1), map[string][]string{}, rpc.NewWakeSignal()
 	p.barrier.executors, p.barrier.held = executors, make([][]*forwardedCall, len(executors))
 	p.routing = p.newRouting(ctx, executors[0], now, drawRandom())
+	// Waiting reads, waiting writes and the requests of dedicated streams may each take as much memory as the output budget.
+	budgetCost := flow.ComputeCost(options.OutputBudget.GetLimitBytes())
+	waitingCost := min(maxWaitingCost*options.CoreCount, budgetCost)
 	for range options.CoreCount {
-		p.reads = append(p.reads, newLane(maxWaitingCost, p.routing))
+		p.reads = append(p.reads, newLane(waitingCost/options.CoreCount, p.routing))
 	}
-	p.writes, p.renewals.OnLateRequests = newLane(maxWaitingCost*options.CoreCount, p.routing), p.routing
+	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, p.routing), p.routing
 	p.writes.channel.Renewals = &p.renewals
-	p.dedicatedCalls.limit, p.renewalCalls.limit = maxUnqueuedCost*options.CoreCount, maxUnqueuedCost*options.CoreCount
+	p.dedicatedCalls.limit, p.renewalCalls.limit = min(maxUnqueuedCost*options.CoreCount, budgetCost), maxUnqueuedCost*options.CoreCount
 	p.writes.channel.OnTicket = p.tickets.recordTicket
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{
 		SocketName: options.SocketName, AddressName: options.AddressName, Send: p.writes.channel.Send, GenerateSecret: drawRandom,

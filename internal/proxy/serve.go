@@ -65,10 +65,10 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	}
 	defer config.Pollers.Close()
-	config.OutputBudget = newOutputBudget(memory.ReadLimitBytes())
+	config.OutputBudget = newOutputBudget(memory.LimitHeap(memory.ReadLimitBytes() * heapLimitPercent / 100))
 	if config.CoreCount > 1 {
 		// A cycle marks every watch, and competes with the pollers meanwhile. A host proxy has few, and keeps a small heap.
-		go memory.TuneCollector(ctx, memory.ReadLimitBytes()*heapLimitPercent/100)
+		go memory.TuneCollector(ctx)
 	}
 	// The upstream connection outlives ctx, because draining calls need it.
 	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
@@ -130,8 +130,8 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 }
 
 // newOutputBudget leaves most of the memory for requests, watches and garbage. Any separate call must fit.
-func newOutputBudget(memoryLimitBytes int64) *budget.Budget {
-	return budget.New(int(min(max(memoryLimitBytes/8, 4*separateCallBytes), budget.DefaultLimitBytes)))
+func newOutputBudget(heapLimitBytes int64) *budget.Budget {
+	return budget.New(int(min(max(heapLimitBytes/10, 4*separateCallBytes), budget.DefaultLimitBytes)))
 }
 
 // startPollers gives each of several cores a poller thread. One core needs no thread of its own.

@@ -28,7 +28,7 @@ func TestNameFollowsSocketDirectory(t *testing.T) {
 }
 
 func TestOutputBudgetFitsMemoryLimit(t *testing.T) {
-	for limitBytes, expectedBytes := range map[int64]int{256 << 20: 32 << 20, 64 << 30: budget.DefaultLimitBytes} {
+	for limitBytes, expectedBytes := range map[int64]int{320 << 20: 32 << 20, 64 << 30: budget.DefaultLimitBytes} {
 		if actualBytes := newOutputBudget(limitBytes).GetLimitBytes(); actualBytes != expectedBytes {
 			t.Errorf("the budget under a limit of %d bytes is %d, expected %d", limitBytes, actualBytes, expectedBytes)
 		}

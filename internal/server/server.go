@@ -119,7 +119,8 @@ func runMember(ctx context.Context, config Config, coreCount int) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.reservation = memory.RequestHugePages(config.QuotaBytes + config.HistoryBytes)
-	go memory.TuneCollector(ctx, config.getHeapLimitBytes())
+	memory.LimitHeap(config.getHeapLimitBytes())
+	go memory.TuneCollector(ctx)
 	if err := s.startPollers(ctx); err != nil {
 		return err
 	}

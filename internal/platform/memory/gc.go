@@ -27,14 +27,18 @@ const (
 	tuneInterval = 100 * time.Millisecond
 )
 
-// TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
-// of 100% would double a large store's memory, and collect a small one many times a second.
-// Slabs cost almost nothing to mark, so frequent cycles over them are cheap. Near limitBytes it collects as often as
-// necessary. GOGC and GOMEMLIMIT override these rules.
-func TuneCollector(ctx context.Context, limitBytes int64) {
+// LimitHeap makes the collector run as often as necessary near limitBytes, or near GOMEMLIMIT if that is set. It returns the limit in effect.
+func LimitHeap(limitBytes int64) int64 {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes)
 	}
+	return debug.SetMemoryLimit(-1)
+}
+
+// TuneCollector lets the heap grow by 20% per cycle, within the limits above, until ctx ends. The default
+// of 100% would double a large store's memory, and collect a small one many times a second.
+// Slabs cost almost nothing to mark, so frequent cycles over them are cheap. GOGC overrides these rules.
+func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
