@@ -100,7 +100,7 @@ func collectStatuses(ctx context.Context, admin *memberAdmin) ([]memberStatus, e
 				row.IsReachable, row.IsLeader, row.Problems = true, response.Leader == member.ID, response.Errors
 				row.Term, row.AppliedIndex, row.Revision = response.RaftTerm, response.RaftAppliedIndex, response.Header.Revision
 				row.DataBytes, row.QuotaBytes = response.DbSizeInUse, response.DbSizeQuota
-				row.VersionInfo, err = requestVersion(ctx, admin.options, client, api.DescribeVersion)
+				row.VersionInfo, err = requestVersion(ctx, admin.options, client, api.DescribeVersionMethod)
 				return err
 			})
 			if err != nil {

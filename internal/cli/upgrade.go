@@ -24,7 +24,7 @@ func newUpgradeCommand() *cobra.Command {
 	options := addConnectionFlags(finalize)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			info, err := requestVersion(command.Context(), options, client, api.FinalizeUpgrade)
+			info, err := requestVersion(command.Context(), options, client, api.FinalizeUpgradeMethod)
 			switch {
 			case err != nil:
 				return err
@@ -46,7 +46,7 @@ func newUpgradeCommand() *cobra.Command {
 func requestVersion(ctx context.Context, options *connectionOptions, client *clientv3.Client, method api.VersionMethod) (api.VersionInfo, error) {
 	ctx, cancel := options.newRequestContext(ctx)
 	defer cancel()
-	info, err := api.CallVersionService(ctx, client.ActiveConnection(), method)
+	info, err := method.SendRequest(ctx, client.ActiveConnection(), struct{}{})
 	if status.Code(err) == codes.Unimplemented {
 		return api.VersionInfo{Release: "0.1.x", ClusterVersion: fsm.Version1, SupportedVersion: fsm.Version1}, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
@@ -180,22 +181,22 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 
 // ReadDataDirectory returns the state that a stopped replica would reach if its whole log were
 // committed. It serves to restore a cluster that has lost a majority of its disks.
-func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ snapshot.Image, err error) {
+func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ kv.Image, err error) {
 	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
 	if err != nil {
-		return snapshot.Image{}, err
+		return kv.Image{}, err
 	}
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
 	if disk.damage != nil {
-		return snapshot.Image{}, fmt.Errorf("read data directory %s: %w", dataDirectory, disk.damage)
+		return kv.Image{}, fmt.Errorf("read data directory %s: %w", dataDirectory, disk.damage)
 	}
 	machine := fsm.New()
 	if disk.saved != nil {
 		if err := machine.Restore(disk.saved.Image); err != nil {
-			return snapshot.Image{}, fmt.Errorf("restore snapshot: %w", err)
+			return kv.Image{}, fmt.Errorf("restore snapshot: %w", err)
 		}
 	} else if len(disk.recovered.Entries) == 0 {
-		return snapshot.Image{}, fmt.Errorf("data directory %s holds no data", dataDirectory)
+		return kv.Image{}, fmt.Errorf("data directory %s holds no data", dataDirectory)
 	}
 	reader := entryReader{unreadEntries: disk.recovered.Entries}
 	for _, entry := range disk.recovered.Entries {

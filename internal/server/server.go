@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/platform/memory"
 	"quorate/internal/platform/version"
@@ -266,14 +267,7 @@ func (s *server) startPollers(ctx context.Context) (err error) {
 
 // publishMember keeps this replica's name and client address in the membership current.
 func (s *server) publishMember(ctx context.Context) {
-	ticker := time.NewTicker(100 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for clock.SleepUnlessDone(ctx, 100*time.Millisecond) {
 		if !s.replica.IsAvailable() {
 			continue
 		}

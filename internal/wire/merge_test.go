@@ -125,12 +125,11 @@ func FuzzTxnRequest(f *testing.F) {
 // FuzzEvent compares the decoders of an event and of a response header with the generated code.
 func FuzzEvent(f *testing.F) {
 	f.Add(encodeOccurrences(f, 2, &mvccpb.KeyValue{Key: []byte("k")}, &mvccpb.KeyValue{Version: 2}))
-	f.Add(encodeOccurrences(f, 1, &pb.ResponseHeader{Revision: 3}, &pb.ResponseHeader{RaftTerm: 4}))
+	f.Add(AppendInt(AppendInt(nil, 3, 3), 4, 4))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var response pb.CompactionResponse
-		header, err := DecodeResponseHeader(data)
-		expectedErr := proto.Unmarshal(data, &response)
-		h := response.Header
+		var header Header
+		h := new(pb.ResponseHeader)
+		err, expectedErr := header.Decode(data), proto.Unmarshal(data, h)
 		if (err == nil) != (expectedErr == nil) || (err == nil && header != Header{h.GetClusterId(), h.GetMemberId(), h.GetRevision(), h.GetRaftTerm()}) {
 			t.Fatalf("header is %v with error %v, expected %v with error %v", header, err, h, expectedErr)
 		}

@@ -118,7 +118,10 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 	result := outcome.Classify(err)
 	switch {
 	case c.kind != "put" && err == nil:
-		w.checkRead(c, testutil.RequireResult(wire.DecodeResponseHeader(response))(w.t).Revision)
+		// This message has only the header, which is the first field of every response.
+		var decoded pb.CompactionResponse
+		testutil.RequireNoError(w.t, proto.Unmarshal(response, &decoded))
+		w.checkRead(c, decoded.Header.GetRevision())
 	case c.kind != "put":
 	case result == outcome.Applied:
 		w.checkAppliedPut(c, response)

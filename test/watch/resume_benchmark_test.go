@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -57,12 +58,12 @@ type resumePut struct {
 
 func (p resumePut) HandleResponse(_ *rpc.FlushQueue, response []byte, err error) {
 	h := p.history
-	header, _ := wire.DecodeResponseHeader(response)
-	if err != nil {
+	var put pb.PutResponse
+	if err := cmp.Or(err, proto.Unmarshal(response, &put)); err != nil {
 		h.b.Errorf("put under %s: %v", p.prefix, err)
 	}
 	h.mutex.Lock()
-	h.revisions[p.prefix] = append(h.revisions[p.prefix], header.Revision)
+	h.revisions[p.prefix] = append(h.revisions[p.prefix], put.Header.GetRevision())
 	h.mutex.Unlock()
 	<-h.slots
 }

@@ -57,12 +57,8 @@ func (b *Backend) authorizeDiagnosticCall(ctx context.Context) error {
 // CheckRootAccess returns nil if auth is disabled or the caller has the root role. It uses
 // the local auth state, so that diagnostics work without a quorum.
 func (b *Backend) CheckRootAccess(info rpc.CallInfo) error {
-	identity, err := b.confirmCaller(info)
-	if err != nil {
-		return err
-	}
-	user, err := b.machine.GetAuthState().ResolveUser(identity)
-	if err == nil && !user.IsRoot() {
+	caller, err := b.resolveCaller(info)
+	if err == nil && caller.User != nil && !caller.User.IsRoot() {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return err

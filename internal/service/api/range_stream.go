@@ -27,13 +27,13 @@ type rangeStream struct {
 	stream     rpc.ServerStream
 	ctx        context.Context
 	cancel     context.CancelFunc
-	writable   chan struct{}
+	writable   rpc.WakeSignal
 	hasRequest bool
 }
 
 func (b *Backend) handleRangeStream(_ *rpc.FlushQueue, stream rpc.ServerStream) rpc.Receiver {
 	ctx, cancel := context.WithCancel(rpc.WithCallInfo(context.Background(), stream))
-	return &rangeStream{backend: b, stream: stream, ctx: ctx, cancel: cancel, writable: make(chan struct{}, 1)}
+	return &rangeStream{backend: b, stream: stream, ctx: ctx, cancel: cancel, writable: rpc.NewWakeSignal()}
 }
 
 // HandleMessage implements rpc.Receiver.
@@ -73,10 +73,7 @@ func (s *rangeStream) HandleHalfClose(flushQueue *rpc.FlushQueue) {
 
 // HandleWritable implements rpc.Receiver.
 func (s *rangeStream) HandleWritable(*rpc.FlushQueue) {
-	select {
-	case s.writable <- struct{}{}:
-	default:
-	}
+	s.writable.NotifyWaiter()
 }
 
 // HandleClose implements rpc.Receiver.
@@ -127,11 +124,7 @@ func (s *rangeStream) serveRange(flushQueue *rpc.FlushQueue, message []byte, req
 
 // waitUntilWritable returns false if the call has ended.
 func (s *rangeStream) waitUntilWritable() bool {
-	for s.ctx.Err() == nil && !s.stream.IsWritable() {
-		select {
-		case <-s.writable:
-		case <-s.ctx.Done():
-		}
+	for !s.stream.IsWritable() && s.writable.WaitForSignal(s.ctx) == nil {
 	}
 	return s.ctx.Err() == nil
 }

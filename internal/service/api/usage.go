@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/kv"
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/usage"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/batchrpc"
@@ -117,9 +118,7 @@ func runAuthorized[Report any](ctx context.Context, b *Backend, isPermitted func
 
 func (b *Backend) scanStorage(ctx context.Context, request UsageRequest, key, end []byte) (report usage.StorageReport, err error) {
 	firstRevision := b.store.GetRevision() + 1
-	select {
-	case <-time.After(request.Duration):
-	case <-ctx.Done():
+	if !clock.SleepUnlessDone(ctx, request.Duration) {
 		return report, ctx.Err()
 	}
 	scan := storageScan{largeRead: b.newLargeRead(rpc.GetCallInfo(ctx), func() bool { return ctx.Err() != nil }), table: usage.NewStorageTable(request.Grouping)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 )
@@ -43,7 +44,7 @@ func TestChooseRevisionHas14DigitsUnlessEarlierTokensCanBeLarger(t *testing.T) {
 
 func TestVerifyTrailerRefusesTruncatedDownload(t *testing.T) {
 	var stream bytes.Buffer
-	if err := snapshot.Write(&stream, &snapshot.Snapshot{Image: snapshot.Image{Metadata: []byte("metadata")}}); err != nil {
+	if err := snapshot.Write(&stream, &snapshot.Snapshot{Image: kv.Image{Metadata: []byte("metadata")}}); err != nil {
 		t.Fatal(err)
 	}
 	for size := range stream.Len() + 1 {

@@ -36,20 +36,12 @@ func (a *jsonAPI) serveDirectly(ctx context.Context, writer *messageWriter, requ
 			return false
 		}
 	}
-	message, response := route.request.ProtoReflect().New().Interface(), route.response.ProtoReflect().New().Interface()
+	message := route.request.ProtoReflect().New().Interface()
 	if checkExactNumbers(body) != nil || marshaler.UnmarshalOptions.Unmarshal(body, message) != nil {
 		return false
 	}
-	err := a.conn.Invoke(ctx, route.method, message, response)
-	if err == nil {
-		body, err = appendResponse(body[:0], response)
-	}
-	if err != nil {
+	if err := a.conn.ClientConnInterface.Invoke(ctx, route.method, message, a.conn.newReceiver(ctx, route.response)); err != nil {
 		runtime.HTTPError(runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{}), a.mux, marshaler, writer, request, err)
-		return true
 	}
-	writer.Header().Set("Content-Type", marshaler.ContentType(response))
-	// A write error means that the client has gone.
-	_, _ = writer.Write(body)
 	return true
 }

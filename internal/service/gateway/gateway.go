@@ -45,7 +45,7 @@ var streamRequestTypes = map[string]proto.Message{
 func Register(mux *http.ServeMux, conn grpc.ClientConnInterface, outputBudget *budget.Budget, coreCount int, checkReady ReadinessCheck) {
 	slots := make(coreSlots, max(coreCount/2, 1))
 	dataConn := transcodingConn{conn, outputBudget, slots}
-	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn), outputBudget: outputBudget, slots: slots}
+	api := &jsonAPI{conn: dataConn, mux: newAPIMux(conn, dataConn)}
 	for _, prefix := range apiPrefixes {
 		mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRequest(writer, request, apiPrefixes[0]+strings.TrimPrefix(request.URL.Path, prefix))
@@ -94,10 +94,8 @@ func newAPIMux(conn, dataConn grpc.ClientConnInterface) *runtime.ServeMux {
 
 // jsonAPI translates HTTP requests into calls of conn.
 type jsonAPI struct {
-	conn         grpc.ClientConnInterface
-	mux          *runtime.ServeMux
-	outputBudget *budget.Budget
-	slots        coreSlots
+	conn transcodingConn
+	mux  *runtime.ServeMux
 }
 
 // serveRequest serves request as if its URL had path.
@@ -115,7 +113,7 @@ func (a *jsonAPI) serveRequest(writer http.ResponseWriter, request *http.Request
 	} else {
 		// net/http discards an unread body at the first response, and detects a
 		// client that has gone only after the body has been read.
-		memory := newReservation(ctx, a.outputBudget)
+		memory := newReservation(ctx, a.conn.outputBudget)
 		defer memory.ReleaseBytes()
 		body, err := a.readBody(writer, request, bodyReader, memory)
 		if limitErr, isRefused := errors.AsType[*budget.LimitError](err); isRefused {
@@ -166,7 +164,7 @@ func (a *jsonAPI) readBody(writer http.ResponseWriter, request *http.Request, re
 	bodyBytes := int(min(uint64(request.ContentLength), maxBodyBytes))
 	ctx, cancel := context.WithTimeout(request.Context(), baseTransferTimeout)
 	defer cancel()
-	if err := memory.WaitForBytes(ctx, min(bodyBytes*memoryPerBodyByte, a.outputBudget.GetLimitBytes()/4)); err != nil {
+	if err := memory.WaitForBytes(ctx, min(bodyBytes*memoryPerBodyByte, a.conn.outputBudget.GetLimitBytes()/4)); err != nil {
 		return nil, err
 	}
 	controller := http.NewResponseController(writer)

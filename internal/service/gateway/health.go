@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/version"
 )
 
@@ -119,10 +120,8 @@ func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream 
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepUnlessDone(ctx, healthWatchInterval) {
 			return status.FromContextError(ctx.Err()).Err()
-		case <-time.After(healthWatchInterval):
 		}
 	}
 }

@@ -36,26 +36,43 @@ type transcodingConn struct {
 }
 
 func (c transcodingConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return c.ClientConnInterface.Invoke(ctx, method, request, &unaryReceiver{c.slots, newReservation(ctx, c.outputBudget), ctx.Value(writerKey{}).(*messageWriter), response.(proto.Message)})
+	receiver := c.newReceiver(ctx, response.(proto.Message))
+	receiver.decodesSmallResponse = true
+	return c.ClientConnInterface.Invoke(ctx, method, request, receiver)
+}
+
+func (c transcodingConn) newReceiver(ctx context.Context, response proto.Message) *unaryReceiver {
+	return &unaryReceiver{slots: c.slots, memory: newReservation(ctx, c.outputBudget), writer: ctx.Value(writerKey{}).(*messageWriter), response: response}
 }
 
 // unaryReceiver implements grpcbridge.RawResponse.
 type unaryReceiver struct {
-	slots    coreSlots
-	memory   *budget.Reservation
-	writer   *messageWriter
-	response proto.Message
+	slots  coreSlots
+	memory *budget.Reservation
+	writer *messageWriter
+	// response gives only the type, unless decodesSmallResponse.
+	response             proto.Message
+	decodesSmallResponse bool
 }
 
 func (r *unaryReceiver) ReceiveMessage(message []byte) error {
-	if len(message) <= maxDecodedResponseBytes {
+	isSmall := len(message) <= maxDecodedResponseBytes
+	if isSmall && r.decodesSmallResponse {
 		return proto.Unmarshal(message, r.response)
+	}
+	t := &transcoder{part: message, output: r.writer, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}
+	if isSmall {
+		const fieldNameBytes = 256
+		r.writer.Header().Set("Content-Type", marshaler.ContentType(r.response))
+		r.writer.message = make([]byte, 0, fieldNameBytes+2*len(message))
+		t.convertMessage(r.response.ProtoReflect().Descriptor(), len(message))
+		return t.err
 	}
 	if r.memory.SetBytes(len(message)) != nil {
 		return outcome.ErrResponseDropped
 	}
 	defer r.memory.ReleaseBytes()
-	return r.writeResponse(&transcoder{part: message, receivePart: func(*[]byte) error { return io.ErrUnexpectedEOF }}, len(message))
+	return r.writeResponse(t, len(message))
 }
 
 func (r *unaryReceiver) ReceiveParts(response rpc.PartialResponse) error {

@@ -14,7 +14,7 @@ import (
 )
 
 // transcoder converts gRPC messages that arrive in parts to the JSON of marshaler, without holding a whole message.
-// It requires what this process's encoders guarantee: no unknown field but the padding before an error, each list in one piece, and no zero values.
+// It requires what this program's encoders guarantee: each list is in one piece, and a second occurrence of any other field, such as a header behind a proxy, adds nothing.
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
@@ -88,14 +88,17 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 	t.writeText("{")
 	var previous protoreflect.FieldDescriptor
 	listEnd, separator := "", ""
-	for endOffset := t.offset + byteCount; t.offset < endOffset; separator = "," {
-		number, _ := protowire.DecodeTag(t.readVarint())
+	var writtenFieldMask uint64
+	for endOffset := t.offset + byteCount; t.offset < endOffset; {
+		number, wireType := protowire.DecodeTag(t.readVarint())
 		field, value := descriptor.Fields().ByNumber(number), t.readVarint()
 		switch {
 		case t.err != nil:
 			return
-		case field == nil:
-			t.copyBytes(io.Discard, int(value))
+		case field == nil || !field.IsList() && (writtenFieldMask&(1<<number) != 0 || value == 0 && !field.HasPresence()):
+			if wireType == protowire.BytesType {
+				t.copyBytes(io.Discard, int(value))
+			}
 			continue
 		case field == previous:
 			t.writeText(separator)
@@ -107,7 +110,8 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 			listEnd = ""
 		}
 		t.convertValue(field, value)
-		previous = field
+		previous, separator = field, ","
+		writtenFieldMask |= 1 << number
 	}
 	t.writeText(listEnd, "}")
 }

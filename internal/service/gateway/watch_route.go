@@ -35,7 +35,7 @@ func (a *jsonAPI) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		stream, err = a.conn.NewStream(ctx, &etcdserverpb.Watch_ServiceDesc.Streams[0], etcdserverpb.Watch_Watch_FullMethodName)
 	}
-	output := &chunkWriter{writer: writer, slots: a.slots, memory: newReservation(request.Context(), a.outputBudget)}
+	output := &chunkWriter{writer: writer, slots: a.conn.slots, memory: newReservation(request.Context(), a.conn.outputBudget)}
 	defer output.releaseChunk()
 	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
 	if err == nil {

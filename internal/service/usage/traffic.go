@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 )
 
@@ -153,10 +154,7 @@ func (s *Sampler) MeasureTraffic(ctx context.Context, grouping Grouping, duratio
 			continue
 		}
 		s.activeCount.Add(1)
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		clock.SleepUnlessDone(ctx, duration)
 		s.activeCount.Add(-1)
 		s.profiles[index].Store(nil)
 		return p.buildReport(duration), ctx.Err()

@@ -1,3 +1,4 @@
+// Package snapshot stores and streams images of the state machine.
 package snapshot
 
 import (
@@ -9,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"quorate/internal/kv"
 	"quorate/internal/raft"
 )
 
@@ -23,7 +25,7 @@ var (
 type Snapshot struct {
 	Position   raft.Position
 	Membership raft.Membership
-	Image      Image
+	Image      kv.Image
 }
 
 // The manifest file and the stream both start with a header. Integers are little-endian.
@@ -76,7 +78,7 @@ func (d *description) countBlobBytes() (byteCount int) {
 }
 
 func (d *description) buildSnapshot(blobs [][]byte) *Snapshot {
-	return &Snapshot{Position: d.Position, Membership: d.Membership, Image: Image{Metadata: blobs[0], Chunks: blobs[1:]}}
+	return &Snapshot{Position: d.Position, Membership: d.Membership, Image: kv.Image{Metadata: blobs[0], Chunks: blobs[1:]}}
 }
 
 func (d *description) getFormatVersion() uint32 {

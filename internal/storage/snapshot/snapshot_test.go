@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
@@ -33,7 +34,7 @@ func makeSnapshot(random *rand.Rand, index uint64, chunkLengths ...int) *Snapsho
 	s := &Snapshot{
 		Position:   raft.Position{Index: index, Term: math.MaxUint64, LogTime: 5},
 		Membership: raft.Membership{{ID: math.MaxUint64, Name: "n1", PeerAddress: "a:1", ClientAddress: "a:2", IsLearner: true}},
-		Image:      Image{Metadata: makeChunk(random, 40)},
+		Image:      kv.Image{Metadata: makeChunk(random, 40)},
 	}
 	for _, length := range chunkLengths {
 		s.Image.Chunks = append(s.Image.Chunks, makeChunk(random, length))
@@ -152,7 +153,7 @@ func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 	newSnapshot := func() *Snapshot { return makeSnapshot(rand.New(rand.NewPCG(1, 0)), 2, 5000, 5000, 5000) }
 	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
 	store, source := openStore(t, memory, testDirectory), newSnapshot()
-	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: Image{Chunks: source.Image.Chunks[2:]}}
+	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: kv.Image{Chunks: source.Image.Chunks[2:]}}
 	testutil.RequireNoError(t, store.Save(t.Context(), previous))
 	pending := NewPendingSave(source)
 

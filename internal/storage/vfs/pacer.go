@@ -37,10 +37,7 @@ func (p *Pacer) WaitForBudget(ctx context.Context, byteCount int) error {
 	startTime := max(p.nextTime, now-maxCredit)
 	p.nextTime = startTime + time.Duration(byteCount)*time.Second/time.Duration(p.bytesPerSecond)
 	if startTime > now {
-		select {
-		case <-time.After(startTime - now):
-		case <-ctx.Done():
-		}
+		clock.SleepUnlessDone(ctx, startTime-now)
 	}
 	return ctx.Err()
 }

@@ -11,33 +11,13 @@ func NewClientLoader(files Files) (loadConfig func() (*tls.Config, error), err e
 	if (files.Certificate == "") != (files.Key == "") {
 		return nil, errors.New("a client certificate and its key must be given together")
 	}
-	type result struct {
-		config *tls.Config
-		err    error
-	}
-	initial, err := files.readClientConfig()
-	reload := NewReloader(result{config: initial}, func(previous result) result {
-		config, err := files.readClientConfig()
-		if err != nil {
-			config = previous.config
-		}
-		return result{config, err}
+	initial, _ := files.reloadCredentials(credentials{})
+	reload := NewReloader(initial, func(previous credentials) credentials {
+		current, _ := files.reloadCredentials(previous)
+		return current
 	})
 	return func() (*tls.Config, error) {
 		latest := reload()
-		return latest.config.Clone(), latest.err
-	}, err
-}
-
-func (f Files) readClientConfig() (*tls.Config, error) {
-	contents, err := f.readContents()
-	if err != nil {
-		return nil, err
-	}
-	certificate, trustedCAs, err := f.parseContents(contents)
-	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: trustedCAs}
-	if f.Certificate != "" {
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	return config, err
+		return latest.buildClientConfig(""), latest.err
+	}, initial.err
 }

@@ -31,26 +31,27 @@ func (f Files) readContents() (contents [][]byte, err error) {
 }
 
 // parseContents parses a result of readContents.
-func (f Files) parseContents(contents [][]byte) (certificate tls.Certificate, trustedCAs *x509.CertPool, err error) {
+func (f Files) parseContents(contents [][]byte) (parsed credentials, err error) {
 	if f.Certificate != "" {
+		parsed.certificates = make([]tls.Certificate, 1)
 		if _, err = parseCertificates(contents[0]); err == nil {
-			certificate, err = tls.X509KeyPair(normalizePEM(contents[0]), normalizePEM(contents[1]))
+			parsed.certificates[0], err = tls.X509KeyPair(normalizePEM(contents[0]), normalizePEM(contents[1]))
 		}
 		if err != nil {
-			return certificate, nil, fmt.Errorf("load %s and %s: %w", f.Certificate, f.Key, err)
+			return parsed, fmt.Errorf("load %s and %s: %w", f.Certificate, f.Key, err)
 		}
 	}
 	if f.TrustedCA != "" {
 		authorities, err := parseCertificates(contents[2])
 		if err != nil {
-			return certificate, nil, fmt.Errorf("load %s: %w", f.TrustedCA, err)
+			return parsed, fmt.Errorf("load %s: %w", f.TrustedCA, err)
 		}
-		trustedCAs = x509.NewCertPool()
+		parsed.trustedCAs = x509.NewCertPool()
 		for _, authority := range authorities {
-			trustedCAs.AddCert(authority)
+			parsed.trustedCAs.AddCert(authority)
 		}
 	}
-	return certificate, trustedCAs, nil
+	return parsed, nil
 }
 
 // normalizePEM puts each boundary on a line of its own. Package pem silently skips a block that

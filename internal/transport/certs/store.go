@@ -25,16 +25,16 @@ func (f Files) IsEnabled() bool { return f != Files{} }
 // Store holds the content of Files. It reads them for every handshake and parses
 // them when they have changed, so a rotation needs neither a restart nor a signal.
 type Store struct {
-	files           Files
 	loadCredentials func() credentials
-	// contents is what the files held at the last read, whether or not it was valid. It and current belong to reloadFiles.
-	contents [][]byte
-	current  credentials
 }
 
 type credentials struct {
-	certificate tls.Certificate
-	trustedCAs  *x509.CertPool
+	// certificates and trustedCAs are the last valid ones.
+	certificates []tls.Certificate
+	trustedCAs   *x509.CertPool
+	// contents is what the files held at the last read, and err why that is invalid.
+	contents [][]byte
+	err      error
 }
 
 // Open loads files, which must name a certificate and its key.
@@ -42,51 +42,45 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 	if files.Certificate == "" || files.Key == "" {
 		return nil, errors.New("TLS needs both a certificate file and a key file")
 	}
-	store := &Store{files: files}
-	if _, err := store.reloadFiles(); err != nil {
-		return nil, err
+	initial, _ := files.reloadCredentials(credentials{})
+	if initial.err != nil {
+		return nil, initial.err
 	}
-	store.loadCredentials = NewReloader(store.current, func(credentials) credentials {
-		if hasChanged, err := store.reloadFiles(); err != nil {
-			logger.Error("cannot reload TLS files; the previous ones stay in use", "error", err)
+	return &Store{NewReloader(initial, func(previous credentials) credentials {
+		current, hasChanged := files.reloadCredentials(previous)
+		if hasChanged && current.err != nil {
+			logger.Error("cannot reload TLS files; the previous ones stay in use", "error", current.err)
 		} else if hasChanged {
-			logger.Info("reloaded TLS files", "certificate", files.Certificate, "notAfter", store.current.certificate.Leaf.NotAfter)
+			logger.Info("reloaded TLS files", "certificate", files.Certificate, "notAfter", current.certificates[0].Leaf.NotAfter)
 		}
-		return store.current
-	})
-	return store, nil
+		return current
+	})}, nil
 }
 
-// reloadFiles keeps the previous credentials if the new ones are invalid, as
+// reloadCredentials keeps the previous credentials if the new ones are invalid, as
 // they are between the replacement of a certificate and that of its key.
-func (s *Store) reloadFiles() (hasChanged bool, err error) {
-	contents, err := s.files.readContents()
-	if slices.EqualFunc(contents, s.contents, bytes.Equal) {
-		return false, nil
+func (f Files) reloadCredentials(previous credentials) (current credentials, hasChanged bool) {
+	contents, err := f.readContents()
+	if slices.EqualFunc(contents, previous.contents, bytes.Equal) {
+		return previous, false
 	}
-	s.contents = contents
+	if err == nil {
+		current, err = f.parseContents(contents)
+	}
 	if err != nil {
-		return false, err
+		current = previous
 	}
-	certificate, trustedCAs, err := s.files.parseContents(contents)
-	if err != nil {
-		return false, err
-	}
-	s.current = credentials{certificate, trustedCAs}
-	return true, nil
+	current.contents, current.err = contents, err
+	return current, true
 }
 
-// buildConfig returns the part of a configuration that both sides share, and the trusted CAs.
-func (s *Store) buildConfig() (*tls.Config, *x509.CertPool) {
-	loaded := s.loadCredentials()
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{loaded.certificate}}, loaded.trustedCAs
+func (c credentials) buildClientConfig(serverName string) *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: c.certificates, RootCAs: c.trustedCAs, ServerName: serverName}
 }
 
 // BuildClientConfig returns the configuration for one connection to serverName.
 func (s *Store) BuildClientConfig(serverName string) *tls.Config {
-	config, trustedCAs := s.buildConfig()
-	config.ServerName, config.RootCAs = serverName, trustedCAs
-	return config
+	return s.loadCredentials().buildClientConfig(serverName)
 }
 
 // BuildServerConfig returns the configuration of a client port.
@@ -111,12 +105,13 @@ func (s *Store) buildReloadingConfig(verifyConnection func(tls.ConnectionState) 
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			config, trustedCAs := s.buildConfig()
+			loaded := s.loadCredentials()
+			config := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: loaded.certificates}
 			// A resumed TLS session would outlive the CA that verified it.
 			config.SessionTicketsDisabled = true
 			config.VerifyConnection = verifyConnection
-			if trustedCAs != nil {
-				config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, trustedCAs
+			if loaded.trustedCAs != nil {
+				config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, loaded.trustedCAs
 			}
 			return config, nil
 		},

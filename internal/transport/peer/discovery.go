@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 	"quorate/internal/transport/netaddr"
 )
@@ -33,10 +34,8 @@ func (t *Transport) Discover(ctx context.Context, reportWait func(reason error))
 			return identity, t.saveIdentity(identity)
 		}
 		reportWait(err)
-		select {
-		case <-ctx.Done():
+		if !clock.SleepUnlessDone(ctx, discoveryInterval) {
 			return raft.Identity{}, ctx.Err()
-		case <-time.After(discoveryInterval):
 		}
 	}
 }

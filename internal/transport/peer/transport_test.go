@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/testutil"
@@ -201,7 +202,7 @@ func TestSnapshotTransfer(t *testing.T) {
 		expected := &snapshot.Snapshot{
 			Position:   raft.Position{Index: 9, Term: 2},
 			Membership: raft.Membership{first.member},
-			Image:      snapshot.Image{Metadata: []byte("metadata"), Chunks: [][]byte{bytes.Repeat([]byte("chunk"), 1<<18)}},
+			Image:      kv.Image{Metadata: []byte("metadata"), Chunks: [][]byte{bytes.Repeat([]byte("chunk"), 1<<18)}},
 		}
 		results := make(chan error)
 		first.SendSnapshot(2, []byte("header"), expected, func(err error) { results <- err })

@@ -26,8 +26,6 @@ const maxUnsentRequestBytes = 256 << 20
 type ClientOptions struct {
 	// TLSConfig enables TLS. ServerName defaults to the host of the address.
 	TLSConfig *tls.Config
-	// LocalAddress is the source address of the connection.
-	LocalAddress net.Addr
 	// Poller runs the connection's callbacks. It is required.
 	Poller *reactor.Poller
 	// MaxMessageBytes limits a response message. The default is 2 GiB.
@@ -58,7 +56,7 @@ func Dial(ctx context.Context, address string, options ClientOptions) (*ClientCo
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
 		network, target, authority = "unix", strings.TrimPrefix(path, "//"), "localhost"
 	}
-	dialer := net.Dialer{LocalAddr: options.LocalAddress, Control: reactor.SetCongestionControl}
+	dialer := net.Dialer{Control: reactor.SetCongestionControl}
 	socket, err := dialer.DialContext(ctx, network, target)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,8 @@ type JSONMethod[Request, Response any] string
 func (m JSONMethod[Request, Response]) RegisterHandler(router *Router, handler func(context.Context, Request) (Response, error)) {
 	RegisterMethod(router, string(m), func(ctx context.Context, message *wrapperspb.BytesValue) (*wrapperspb.BytesValue, error) {
 		var request Request
-		if err := json.Unmarshal(message.Value, &request); err != nil {
+		// An empty message, which earlier releases send to the version service, is the zero request.
+		if err := json.Unmarshal(message.Value, &request); err != nil && len(message.Value) > 0 {
 			return nil, status.Errorf(codes.InvalidArgument, "decode the request of %s: %v", m, err)
 		}
 		response, err := handler(ctx, request)
