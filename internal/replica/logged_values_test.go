@@ -15,12 +15,13 @@ import (
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 // valueWriter puts incompressible values, and keeps the acknowledged ones.
 type valueWriter struct {
 	steppedReplica
-	disk     *vfs.Memory
+	disk     *memfs.FS
 	random   *rand.ChaCha8
 	expected map[string][]byte
 }
@@ -30,7 +31,7 @@ func startValueWriter(t *testing.T, version fsm.Version) *valueWriter {
 	config.InitialMembership[0].InitialVersion = uint32(version)
 	config.Random = rand.New(rand.NewPCG(1, 2))
 	config.SnapshotLogBytes, config.HistoryBytes, config.WAL.SegmentBytes = 2<<20, 4<<20, 512<<10
-	return &valueWriter{startReplica(t, config), config.FS.(*vfs.Memory), rand.NewChaCha8([32]byte{}), map[string][]byte{}}
+	return &valueWriter{startReplica(t, config), config.FS.(*memfs.FS), rand.NewChaCha8([32]byte{}), map[string][]byte{}}
 }
 
 func (w *valueWriter) putValue(key string, valueBytes int) {
@@ -67,11 +68,11 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 		isCopyExpected bool
 	}{{fsm.Version2, nil, false}, {fsm.Version2, syscall.EXDEV, true}, {fsm.Version1, nil, true}} {
 		w, snapshotBytes := startValueWriter(t, test.version), 0
-		w.disk.SetFaultHook(func(operation vfs.Operation, path string) error {
-			if operation == vfs.OperationSync && strings.Contains(path, SnapshotDirectoryName) {
+		w.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.OperationSync && strings.Contains(path, SnapshotDirectoryName) {
 				snapshotBytes += w.countFileBytes(path)
 			}
-			if operation == vfs.OperationLink {
+			if operation == memfs.OperationLink {
 				return test.linkErr
 			}
 			return nil
@@ -87,11 +88,11 @@ func TestSnapshotsWriteLargeValuesOnlyIfTheyCannotReferToWAL(t *testing.T) {
 
 func TestReferencedValuesSurvivePowerLossAtEveryDirectoryChange(t *testing.T) {
 	w, linkCount := startValueWriter(t, fsm.Version2), 0
-	w.disk.SetFaultHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationLink {
+	w.disk.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationLink {
 			linkCount++
 		}
-		if operation == vfs.OperationLink || operation == vfs.OperationRename || operation == vfs.OperationRemove {
+		if operation == memfs.OperationLink || operation == memfs.OperationRename || operation == memfs.OperationRemove {
 			w.checkValuesAfterPowerLoss()
 		}
 		return nil
@@ -112,8 +113,8 @@ func TestSegmentsReturnToWALAfterCompaction(t *testing.T) {
 	w, creationCount := startValueWriter(t, fsm.Version2), 0
 	for index := range 160 {
 		if w.putValue(fmt.Sprint(index%5), 250_000); index == 60 {
-			w.disk.SetFaultHook(func(operation vfs.Operation, path string) error {
-				if operation == vfs.OperationCreate && strings.Contains(path, WALDirectoryName) {
+			w.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.OperationCreate && strings.Contains(path, WALDirectoryName) {
 					creationCount++
 				}
 				return nil
@@ -159,12 +160,12 @@ func TestDamagedSourceIsReportedAsDamagedSnapshot(t *testing.T) {
 			sourcePath = path
 		}
 	}
-	for name, damage := range map[string]func(*vfs.Memory) error{
-		"removal": func(disk *vfs.Memory) error { return disk.Remove(sourcePath) },
-		"truncation": func(disk *vfs.Memory) error {
+	for name, damage := range map[string]func(*memfs.FS) error{
+		"removal": func(disk *memfs.FS) error { return disk.Remove(sourcePath) },
+		"truncation": func(disk *memfs.FS) error {
 			return disk.DamageFile(sourcePath, func(content []byte) []byte { return content[:5000] })
 		},
-		"alteration": func(disk *vfs.Memory) error {
+		"alteration": func(disk *memfs.FS) error {
 			return disk.DamageFile(sourcePath, func(content []byte) []byte { content[200_000]++; return content })
 		},
 	} {

@@ -9,8 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/raft"
-	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 // A save that resumed would keep the snapshot store, and so all WAL writes, for its whole paced duration.
@@ -20,9 +20,9 @@ func TestReceivedSnapshotEndsPeriodicSave(t *testing.T) {
 	r := startReplica(t, config)
 	var received *capturedState
 	laterFileCount := 0
-	config.FS.(*vfs.Memory).SetFaultHook(func(operation vfs.Operation, path string) error {
+	config.FS.(*memfs.FS).SetFaultHook(func(operation memfs.Operation, path string) error {
 		switch {
-		case operation != vfs.OperationCreate || !strings.Contains(path, SnapshotDirectoryName):
+		case operation != memfs.OperationCreate || !strings.Contains(path, SnapshotDirectoryName):
 		case received != nil:
 			laterFileCount++
 		default:
@@ -49,8 +49,8 @@ func TestInterruptedSaveReportsDiskError(t *testing.T) {
 	config := newTestConfig()
 	config.SnapshotLogBytes = 1 << 20
 	r := startReplica(t, config)
-	config.FS.(*vfs.Memory).SetFaultHook(func(operation vfs.Operation, path string) error {
-		if operation != vfs.OperationRename || !strings.Contains(path, SnapshotDirectoryName) {
+	config.FS.(*memfs.FS).SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation != memfs.OperationRename || !strings.Contains(path, SnapshotDirectoryName) {
 			return nil
 		}
 		r.periodicSave.interruptSave()

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
+	"quorate/test/memfs"
 )
 
 const maxDiskImages = 4
@@ -29,7 +30,7 @@ func (f *faultInjector) isWithinFaultModel(target *node, removalCount int) bool 
 
 // loseDisk keeps one case out of the run, which no protocol survives: every voter of an earlier membership
 // has lost what it knew of later ones, and none can reach a current member. They cannot tell that from a past partition.
-func (f *faultInjector) loseDisk(target *node, disk *vfs.Memory) {
+func (f *faultInjector) loseDisk(target *node, disk *memfs.FS) {
 	target.swapDisk(disk)
 	isCurrent := func(id raft.MemberID) bool { return !f.getNode(id).hasLostData && f.checker.membership.IsVoter(id) }
 	for _, voterIDs := range f.checker.voterSets {
@@ -52,13 +53,13 @@ func (f *faultInjector) saveDiskImage(target *node) {
 
 func (f *faultInjector) wipeDisk(target *node) {
 	if f.isWithinFaultModel(target, 0) {
-		f.loseDisk(target, vfs.NewMemory(f.deriveRandom()))
+		f.loseDisk(target, memfs.New(f.deriveRandom()))
 	}
 }
 
 // restoreDisk also saves the current disk, so a later restore can return to an abandoned line of history.
 func (f *faultInjector) restoreDisk(target *node) {
-	var image *vfs.Memory
+	var image *memfs.FS
 	if images := f.diskImages[target.id-1]; len(images) > 0 && f.isWithinFaultModel(target, 0) {
 		image = drawElement(f.random, images...).Clone()
 	}
@@ -74,7 +75,7 @@ func (f *faultInjector) restoreDisk(target *node) {
 
 func (f *faultInjector) moveMember(target *node) {
 	if f.isWithinFaultModel(target, 0) {
-		target.moveToOtherMachine(func(disk *vfs.Memory) { f.loseDisk(target, disk) })
+		target.moveToOtherMachine(func(disk *memfs.FS) { f.loseDisk(target, disk) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/storage/vfs"
+	"quorate/test/memfs"
 )
 
 func (s *scenario) removeVoter(proposer, removed *node) {
@@ -84,7 +85,7 @@ func checkWipedVoters(t *testing.T, omitsCommitBound bool) {
 
 func TestDamagedLogsDoNotReviveEarlierMembership(t *testing.T) {
 	runWithEarlierMemberships(t, func(s *scenario, formerVoters []*node) {
-		var oldDisks []*vfs.Memory
+		var oldDisks []*memfs.FS
 		s.shrinkAndRegrow(len(formerVoters), func() { oldDisks = cloneDisks(formerVoters) })
 		s.network.isolateNodes(actionDrop, formerVoters...)
 		s.runFor(10 * time.Millisecond)
@@ -108,7 +109,7 @@ func TestOldDisksLearnCommitBoundFromAnyCurrentMember(t *testing.T) {
 
 func checkOldDisks(t *testing.T, isolatesVoters bool) {
 	runWithEarlierMemberships(t, func(s *scenario, formerVoters []*node) {
-		var oldDisks []*vfs.Memory
+		var oldDisks []*memfs.FS
 		leader := s.shrinkAndRegrow(len(formerVoters), func() { oldDisks = cloneDisks(formerVoters) })
 		leader.killProcess()
 		s.runFor(10 * time.Millisecond)
@@ -123,14 +124,14 @@ func checkOldDisks(t *testing.T, isolatesVoters bool) {
 	})
 }
 
-func cloneDisks(nodes []*node) (disks []*vfs.Memory) {
+func cloneDisks(nodes []*node) (disks []*memfs.FS) {
 	for _, n := range nodes {
 		disks = append(disks, n.disk.Clone())
 	}
 	return disks
 }
 
-func copyFile(source, destination *vfs.Memory, path string) {
+func copyFile(source, destination *memfs.FS, path string) {
 	content, err := vfs.ReadFile(source, path, nil)
 	if err == nil {
 		err = vfs.ReplaceFile(destination, path, content)

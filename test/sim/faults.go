@@ -8,7 +8,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/state/fsm"
-	"quorate/internal/storage/vfs"
+	"quorate/test/memfs"
 )
 
 // faultKind is one way to disturb a cluster. target is the node that it affects most.
@@ -49,7 +49,7 @@ type faultInjector struct {
 	// maxInterval bounds the time between faults, and maxDuration the time that one lasts.
 	maxInterval, maxDuration time.Duration
 	// diskImages holds earlier copies of each node's disk.
-	diskImages [maxNodeCount][]*vfs.Memory
+	diskImages [maxNodeCount][]*memfs.FS
 	// pendingRemovalCount counts the removals of voters that may still take effect.
 	pendingRemovalCount int
 }
@@ -163,8 +163,8 @@ func (f *faultInjector) failLaterOperation(target *node, fail func() error) {
 	remainingCount := f.random.IntN(12)
 	// Half of the faults skip the appends, to reach the rarer operations of snapshots and recovery.
 	waitsForRareOperation := f.drawChance(0.5)
-	target.interceptIO = func(operation vfs.Operation) error {
-		isAppend := operation == vfs.OperationWrite || operation == vfs.OperationSync || operation == operationWitness
+	target.interceptIO = func(operation memfs.Operation) error {
+		isAppend := operation == memfs.OperationWrite || operation == memfs.OperationSync || operation == operationWitness
 		if waitsForRareOperation = waitsForRareOperation && isAppend; waitsForRareOperation {
 			return nil
 		}

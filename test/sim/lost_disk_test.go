@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/replica"
-	"quorate/internal/storage/vfs"
+	"quorate/test/memfs"
 )
 
 var (
@@ -24,7 +24,7 @@ func (s *scenario) requireLaggingNodeNotElected(leader *node) {
 }
 
 // catchUpPartially restarts n with disk, and lets it save only some of the writes that it acknowledged before.
-func (s *scenario) catchUpPartially(leader, laggingNode, n *node, disk *vfs.Memory) {
+func (s *scenario) catchUpPartially(leader, laggingNode, n *node, disk *memfs.FS) {
 	s.network.isolateNodes(actionDrop, laggingNode)
 	prefixIndex := leader.replica.GetStatus().LastIndex + 5
 	s.commitWrites(leader, 15)
@@ -96,7 +96,7 @@ func TestWitnessCoversBatchOfDeadProcess(t *testing.T) {
 		leader, laggingNode, restored := nodes[0], nodes[1], nodes[2]
 		oldDisk := restored.disk.Clone()
 		s.network.isolateNodes(actionDrop, laggingNode)
-		restored.interceptIO = func(operation vfs.Operation) error {
+		restored.interceptIO = func(operation memfs.Operation) error {
 			if operation == operationWitness {
 				return errProcessDied
 			}

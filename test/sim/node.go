@@ -15,6 +15,7 @@ import (
 	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/storage/wal"
+	"quorate/test/memfs"
 )
 
 const (
@@ -30,7 +31,7 @@ type node struct {
 	cluster           *cluster
 	id                raft.MemberID
 	initialMembership raft.Membership
-	disk              *vfs.Memory
+	disk              *memfs.FS
 	witness           wal.MemoryWitness
 	clock             nodeClock
 	// hasLostData is set from the loss of synced data until the replica is verified again.
@@ -39,7 +40,7 @@ type node struct {
 	// mayHaveDamage stays set once a fault has damaged any of the node's disks.
 	mayHaveDamage bool
 	// otherDisk and otherWitness stay on the machine on which the member last ran before this one.
-	otherDisk    *vfs.Memory
+	otherDisk    *memfs.FS
 	otherWitness wal.MemoryWitness
 	// hasStaleWitness is set from a move until the replica has lost its witness.
 	hasStaleWitness bool
@@ -56,7 +57,7 @@ type node struct {
 	linkIdleTime time.Duration
 
 	// interceptIO, if set, runs before each disk or witness operation and can fail it.
-	interceptIO func(vfs.Operation) error
+	interceptIO func(memfs.Operation) error
 	// onStop, if set, runs after the process has ended.
 	onStop func()
 
@@ -86,7 +87,7 @@ type process struct {
 
 func (c *cluster) addNode() *node {
 	n := &node{cluster: c, id: raft.MemberID(len(c.nodes) + 1)}
-	n.replaceDisk(vfs.NewMemory(c.deriveRandom()))
+	n.replaceDisk(memfs.New(c.deriveRandom()))
 	n.clock = newNodeClock(c)
 	c.nodes = append(c.nodes, n)
 	return n
@@ -96,19 +97,19 @@ func (c *cluster) deriveRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(c.random.Uint64(), c.random.Uint64()))
 }
 
-func (n *node) replaceDisk(disk *vfs.Memory) {
+func (n *node) replaceDisk(disk *memfs.FS) {
 	n.disk = disk
-	disk.SetFaultHook(func(operation vfs.Operation, path string) error {
+	disk.SetFaultHook(func(operation memfs.Operation, path string) error {
 		n.delaySave(path)
 		return n.checkIO(operation)
 	})
 }
 
-func (n *node) checkIO(operation vfs.Operation) error {
+func (n *node) checkIO(operation memfs.Operation) error {
 	if n.isDying {
 		return errProcessDied
 	}
-	if operation == vfs.OperationLink {
+	if operation == memfs.OperationLink {
 		n.cluster.counters["hard link"]++
 	}
 	if n.interceptIO == nil {
@@ -128,7 +129,7 @@ type interceptedWitness struct {
 	node *node
 }
 
-const operationWitness vfs.Operation = "update witness"
+const operationWitness memfs.Operation = "update witness"
 
 func (w interceptedWitness) Store(diskID [16]byte, sequence uint64) error {
 	if err := w.node.checkIO(operationWitness); err != nil {
@@ -230,7 +231,7 @@ func (n *node) closeProcess() {
 }
 
 // swapDisk stops the process and gives the node an older or empty disk. The witness stays.
-func (n *node) swapDisk(disk *vfs.Memory) {
+func (n *node) swapDisk(disk *memfs.FS) {
 	n.killProcess()
 	n.cluster.tracef("n%d gets another disk", n.id)
 	n.replaceDisk(disk)
@@ -238,7 +239,7 @@ func (n *node) swapDisk(disk *vfs.Memory) {
 }
 
 // moveToOtherMachine stops the process and passes swapDisk the disk that the member left there, or at first a copy. Neither machine reboots.
-func (n *node) moveToOtherMachine(swapDisk func(*vfs.Memory)) {
+func (n *node) moveToOtherMachine(swapDisk func(*memfs.FS)) {
 	disk := n.disk
 	swapDisk(cmp.Or(n.otherDisk, disk).Clone())
 	n.otherDisk, n.witness, n.otherWitness, n.hasStaleWitness = disk, n.otherWitness, n.witness, true

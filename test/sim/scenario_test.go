@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
-	"quorate/internal/storage/vfs"
+	"quorate/test/memfs"
 )
 
 // Each schedule runs with several seeds, which vary its timing, in both read modes and at each cluster version.
@@ -134,9 +134,9 @@ func (n *node) restartProcess() {
 	n.startProcess()
 }
 
-func (n *node) restartWithDisk(disk *vfs.Memory) {
+func (n *node) restartWithDisk(disk *memfs.FS) {
 	n.swapDisk(disk)
 	n.startProcess()
 }
 
-func (s *scenario) newEmptyDisk() *vfs.Memory { return vfs.NewMemory(s.deriveRandom()) }
+func (s *scenario) newEmptyDisk() *memfs.FS { return memfs.New(s.deriveRandom()) }

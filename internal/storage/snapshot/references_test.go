@@ -8,13 +8,14 @@ import (
 
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 // saveWithReferences returns a snapshot whose one chunk takes three values from a file, and needs a file for its recipe.
-func saveWithReferences(t *testing.T) (*vfs.Memory, *Snapshot, *description) {
+func saveWithReferences(t *testing.T) (*memfs.FS, *Snapshot, *description) {
 	const sourcePath, valueBytes = "/data/segment", 3000
 	random := rand.New(rand.NewPCG(1, 0))
-	memory, saved := vfs.NewMemory(random), makeSnapshot(random, 1, 3*(valueBytes+10))
+	memory, saved := memfs.New(random), makeSnapshot(random, 1, 3*(valueBytes+10))
 	store, chunk := openStore(t, memory, testDirectory), saved.Image.Chunks[0]
 	source := slices.Concat(make([]byte, 5000), chunk)
 	testutil.RequireNoError(t, vfs.ReplaceFile(memory, sourcePath, source))

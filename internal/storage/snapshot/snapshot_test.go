@@ -18,6 +18,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 const testDirectory = "/data/snapshot"
@@ -66,7 +67,7 @@ func loadSnapshot(t testing.TB, store *Store) *Snapshot {
 func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		memory := vfs.NewMemory(random)
+		memory := memfs.New(random)
 		store := openStore(t, memory, testDirectory)
 		// candidates are the last saved snapshot and those whose Save failed or is running.
 		candidates := []*Snapshot{nil}
@@ -78,7 +79,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 				t.Fatalf("seed %d: crash left neither the old nor the new snapshot", seed)
 			}
 		}
-		memory.SetFaultHook(func(vfs.Operation, string) error {
+		memory.SetFaultHook(func(memfs.Operation, string) error {
 			if checkCrashRecovery(); random.IntN(40) == 0 {
 				return syscall.ENOSPC
 			}
@@ -101,7 +102,7 @@ func TestSaveIsAtomicAtEveryOperation(t *testing.T) {
 
 func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	memory := vfs.NewMemory(random)
+	memory := memfs.New(random)
 	testutil.RequireNoError(t, openStore(t, memory, testDirectory).Save(t.Context(), makeSnapshot(random, 1, 5000, 5000, 5000, 5000)))
 	store := openStore(t, memory, testDirectory)
 	next := loadSnapshot(t, store)
@@ -109,8 +110,8 @@ func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 	next.Image.Chunks = [][]byte{next.Image.Chunks[3], next.Image.Chunks[0], next.Image.Chunks[1][:100], makeChunk(random, 5000)}
 	runtime.GC()
 	creationCount := 0
-	memory.SetFaultHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationCreate && strings.HasSuffix(path, blobSuffix) {
+	memory.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationCreate && strings.HasSuffix(path, blobSuffix) {
 			creationCount++
 		}
 		return nil
@@ -128,13 +129,13 @@ func TestSaveWritesOnlyNewChunksAndRemovesObsoleteFiles(t *testing.T) {
 
 func TestInterruptedSavesMakeProgress(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	memory := vfs.NewMemory(random)
+	memory := memfs.New(random)
 	store, expected := openStore(t, memory, testDirectory), makeSnapshot(random, 1, 100, 100, 100)
 	// Each attempt is canceled during its first sync, so it completes one of the four blobs.
 	for _, expectedErr := range []error{context.Canceled, context.Canceled, context.Canceled, nil} {
 		ctx, cancel := context.WithCancel(t.Context())
-		memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationSync {
+		memory.SetFaultHook(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync {
 				cancel()
 			}
 			return nil
@@ -151,7 +152,7 @@ func TestInterruptedSavesMakeProgress(t *testing.T) {
 
 func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 	newSnapshot := func() *Snapshot { return makeSnapshot(rand.New(rand.NewPCG(1, 0)), 2, 5000, 5000, 5000) }
-	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 0)))
+	memory := memfs.New(rand.New(rand.NewPCG(1, 0)))
 	store, source := openStore(t, memory, testDirectory), newSnapshot()
 	previous := &Snapshot{Position: raft.Position{Index: 1}, Image: kv.Image{Chunks: source.Image.Chunks[2:]}}
 	testutil.RequireNoError(t, store.Save(t.Context(), previous))
@@ -161,8 +162,8 @@ func TestPendingSaveReleasesSavedChunksAndResumes(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	syncCount := 0
-	memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationSync {
+	memory.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
 			if syncCount++; syncCount == 2 {
 				cancel()
 			}
@@ -201,7 +202,7 @@ func TestChunkAtReusedAddressIsWrittenAgain(t *testing.T) {
 
 func TestLoadDetectsDamageAndDiscardEmptiesStore(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	original := vfs.NewMemory(random)
+	original := memfs.New(random)
 	testutil.RequireNoError(t, openStore(t, original, testDirectory).Save(t.Context(), makeSnapshot(random, 9, 5000, 100)))
 	for _, path := range original.ListAllFiles() {
 		for name, damage := range map[string]func([]byte) []byte{
@@ -343,7 +344,7 @@ func TestSaveFarBehindScheduleWritesAndRemovesAllFiles(t *testing.T) {
 func TestLoadReportsSnapshotSize(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var observedBytes int64
-	store, err := Open(vfs.NewMemory(random), testDirectory, Options{ObserveLoad: func(totalBytes int64) { observedBytes = totalBytes }})
+	store, err := Open(memfs.New(random), testDirectory, Options{ObserveLoad: func(totalBytes int64) { observedBytes = totalBytes }})
 	testutil.RequireNoError(t, err)
 	saved := makeSnapshot(random, 1, 5000, 0, 300)
 	testutil.RequireNoError(t, store.Save(t.Context(), saved))

@@ -1,5 +1,5 @@
 // Package vfs is the file system interface of the durable state. OS implements it with system
-// calls, and Memory implements it with simulated crashes and errors.
+// calls, and test/memfs with simulated crashes and errors.
 package vfs
 
 import (

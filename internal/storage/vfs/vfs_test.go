@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 func makeBlocks(value byte, byteCount int) []byte {
@@ -23,7 +24,7 @@ func makeBlocks(value byte, byteCount int) []byte {
 }
 
 func TestImplementationsFollowContract(t *testing.T) {
-	for name, fileSystem := range map[string]vfs.FS{"os": vfs.OS, "memory": vfs.NewMemory(rand.New(rand.NewPCG(1, 1)))} {
+	for name, fileSystem := range map[string]vfs.FS{"os": vfs.OS, "memory": memfs.New(rand.New(rand.NewPCG(1, 1)))} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
 			if _, err := fileSystem.ListDirectory(directory); !errors.Is(err, fs.ErrNotExist) {
@@ -81,7 +82,7 @@ func TestOSCreatesPrivateFilesAndReadsPartialBlocks(t *testing.T) {
 
 func TestCrashRetainsSyncedDataAndTearsUnsyncedData(t *testing.T) {
 	oldContent, newContent := makeBlocks(1, 2*vfs.BlockBytes), makeBlocks(2, vfs.BlockBytes)
-	memory := vfs.NewMemory(rand.New(rand.NewPCG(1, 1)))
+	memory := memfs.New(rand.New(rand.NewPCG(1, 1)))
 	testutil.RequireNoError(t, memory.MakeDirectory("/d"))
 	testutil.RequireNoError(t, vfs.ReplaceFile(memory, "/d/synced", oldContent))
 	file, err := memory.OpenFile("/d/synced")

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 // logModel is the state that recovery must return.
@@ -29,12 +30,12 @@ func (m logModel) getLastIndex() uint64 { return m.snapshot.Index + uint64(len(m
 type crashWorkload struct {
 	t                     *testing.T
 	random                *rand.Rand
-	memory                *vfs.Memory
+	memory                *memfs.FS
 	log                   *Log
 	acknowledged, pending logModel
 }
 
-func (w *crashWorkload) recoverLog(memory *vfs.Memory) (*Log, logModel) {
+func (w *crashWorkload) recoverLog(memory *memfs.FS) (*Log, logModel) {
 	log, recovered, err := Open(memory, testDirectory, testOptions, w.acknowledged.snapshot)
 	testutil.RequireNoError(w.t, err)
 	if recovered.IsDamaged || log.GetSequence() < w.acknowledged.sequence {
@@ -116,9 +117,9 @@ func TestRecoveryAfterCrashAtEveryOperation(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
-			w := &crashWorkload{t: t, random: random, memory: vfs.NewMemory(random)}
-			w.memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-				if operation == vfs.OperationRead {
+			w := &crashWorkload{t: t, random: random, memory: memfs.New(random)}
+			w.memory.SetFaultHook(func(operation memfs.Operation, _ string) error {
+				if operation == memfs.OperationRead {
 					return nil
 				}
 				clone := w.memory.Clone()
@@ -157,8 +158,8 @@ func TestPrepareSyncsBatchOfKilledProcess(t *testing.T) {
 		memory := newMemory(seed)
 		log, _ := openLog(t, memory, raft.Position{})
 		testutil.RequireNoError(t, log.Append(raft.HardState{}, nil)) // Rotates to the first spare segment.
-		memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationSync {
+		memory.SetFaultHook(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync {
 				memory.KillProcess()
 			}
 			return nil

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 func TestObsoleteSegmentsStayReadableWithinRetainedBytes(t *testing.T) {
@@ -82,7 +83,7 @@ func TestReadEntriesOmitsBatchThatNoPeerConnectionCouldQueue(t *testing.T) {
 }
 
 // writePinnedLog returns a log that retains 3 segments of 8 entries, with index 20 pinned and a snapshot at entryCount.
-func writePinnedLog(t *testing.T, entryCount int) (*vfs.Memory, *Log) {
+func writePinnedLog(t *testing.T, entryCount int) (*memfs.FS, *Log) {
 	memory := newMemory(1)
 	log, _ := openLog(t, memory, raft.Position{})
 	log.retainedBytes = 3 * int(testOptions.SegmentBytes)

@@ -17,13 +17,14 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/storage/vfs"
 	"quorate/internal/testutil"
+	"quorate/test/memfs"
 )
 
 const testDirectory = "/data/wal"
 
 var testOptions = Options{SegmentBytes: 8 * vfs.BlockBytes}
 
-func newMemory(seed uint64) *vfs.Memory { return vfs.NewMemory(rand.New(rand.NewPCG(seed, 0))) }
+func newMemory(seed uint64) *memfs.FS { return memfs.New(rand.New(rand.NewPCG(seed, 0))) }
 
 func makeEntries(firstIndex uint64, entryCount int, term uint64, dataBytes int) []raft.Entry {
 	entries := make([]raft.Entry, entryCount)
@@ -50,7 +51,7 @@ func openLog(t *testing.T, fileSystem vfs.FS, snapshot raft.Position) (*Log, Rec
 }
 
 // writeLog returns a closed log with 30 batches of one entry in term 1, each voting for its index.
-func writeLog(t *testing.T) (*vfs.Memory, *Log, []raft.Entry) {
+func writeLog(t *testing.T) (*memfs.FS, *Log, []raft.Entry) {
 	memory := newMemory(1)
 	log, _ := openLog(t, memory, raft.Position{})
 	entries := makeEntries(1, 30, 1, 100)
@@ -66,7 +67,7 @@ func getBatchLocation(index int) (path string, offset int) {
 	return filepath.Join(testDirectory, formatName(uint64(2+(index-1)/8), segmentSuffix)), (index - 1) % 8 * vfs.BlockBytes
 }
 
-func damageBatch(t *testing.T, memory *vfs.Memory, index, byteOffset int) {
+func damageBatch(t *testing.T, memory *memfs.FS, index, byteOffset int) {
 	path, offset := getBatchLocation(index)
 	testutil.RequireNoError(t, memory.DamageFile(path, func(content []byte) []byte {
 		content[offset+byteOffset] ^= 1
@@ -80,8 +81,8 @@ func TestDamageBeforeLastBatchIsReportedAndRepaired(t *testing.T) {
 		for _, byteOffset := range []int{0, 33, 90, batchHeaderBytes + 50} {
 			memory := original.Clone()
 			damageBatch(t, memory, index, byteOffset)
-			memory.SetFaultHook(func(operation vfs.Operation, path string) error {
-				if operation != vfs.OperationRead {
+			memory.SetFaultHook(func(operation memfs.Operation, path string) error {
+				if operation != memfs.OperationRead {
 					t.Fatalf("Open performed a %s on %s", operation, path)
 				}
 				return nil
@@ -92,7 +93,7 @@ func TestDamageBeforeLastBatchIsReportedAndRepaired(t *testing.T) {
 			if !recovered.IsDamaged || recovered.HardState != expectedState || !areEntriesEqual(recovered.Entries, entries[:index-1]) {
 				t.Fatalf("damage to batch %d: recovered %+v", index, recovered)
 			}
-			memory.SetFaultHook(func(vfs.Operation, string) error {
+			memory.SetFaultHook(func(memfs.Operation, string) error {
 				clone := memory.Clone()
 				clone.Crash()
 				if _, repaired := openLog(t, clone, raft.Position{}); !areEntriesEqual(repaired.Entries, entries[:index-1]) {
@@ -137,15 +138,15 @@ func TestRenewedDiskIDIsDurable(t *testing.T) {
 func TestMissingDataIsDamage(t *testing.T) {
 	middlePath, _ := getBatchLocation(9)
 	for name, testCase := range map[string]struct {
-		damage             func(*vfs.Memory) error
+		damage             func(*memfs.FS) error
 		expectedEntryCount int
 	}{
-		"first segment removed":  {func(m *vfs.Memory) error { return m.Remove(m.ListAllFiles()[0]) }, 0},
-		"middle segment removed": {func(m *vfs.Memory) error { return m.Remove(middlePath) }, 8},
-		"middle segment zeroed": {func(m *vfs.Memory) error {
+		"first segment removed":  {func(m *memfs.FS) error { return m.Remove(m.ListAllFiles()[0]) }, 0},
+		"middle segment removed": {func(m *memfs.FS) error { return m.Remove(middlePath) }, 8},
+		"middle segment zeroed": {func(m *memfs.FS) error {
 			return m.DamageFile(middlePath, func(content []byte) []byte { return make([]byte, len(content)) })
 		}, 8},
-		"middle segment truncated": {func(m *vfs.Memory) error {
+		"middle segment truncated": {func(m *memfs.FS) error {
 			return m.DamageFile(middlePath, func(content []byte) []byte { return content[:vfs.BlockBytes+100] })
 		}, 9},
 	} {
@@ -184,8 +185,8 @@ func TestReleasedSegmentsAreRecycled(t *testing.T) {
 	log, _ := openLog(t, memory, raft.Position{})
 	log.retainedBytes = 3 * int(testOptions.SegmentBytes)
 	creationCount := 0
-	memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationCreate {
+	memory.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationCreate {
 			creationCount++
 		}
 		return nil

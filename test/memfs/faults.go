@@ -1,4 +1,4 @@
-package vfs
+package memfs
 
 import (
 	"maps"
@@ -9,7 +9,7 @@ import (
 
 // KillProcess simulates the death of the process: open files and locks end, and unsynced changes
 // stay visible without becoming durable.
-func (m *Memory) KillProcess() {
+func (m *FS) KillProcess() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.processNumber++
@@ -19,7 +19,7 @@ func (m *Memory) KillProcess() {
 }
 
 // Crash simulates a power loss: the process ends, and a random subset of the unsynced changes is lost.
-func (m *Memory) Crash() {
+func (m *FS) Crash() {
 	m.KillProcess()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -38,10 +38,10 @@ func (m *Memory) Crash() {
 }
 
 // Clone returns an independent copy, unsynced changes included, without locks or a fault hook.
-func (m *Memory) Clone() *Memory {
+func (m *FS) Clone() *FS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	clone := NewMemory(rand.New(rand.NewPCG(m.random.Uint64(), m.random.Uint64())))
+	clone := New(rand.New(rand.NewPCG(m.random.Uint64(), m.random.Uint64())))
 	clonedInodes := map[*inode]*inode{}
 	getClonedInode := func(node *inode) *inode {
 		if clonedInodes[node] == nil {
@@ -69,7 +69,7 @@ func (m *Memory) Clone() *Memory {
 }
 
 // ListAllFiles returns the sorted paths of all files.
-func (m *Memory) ListAllFiles() []string {
+func (m *FS) ListAllFiles() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var paths []string
@@ -83,7 +83,7 @@ func (m *Memory) ListAllFiles() []string {
 }
 
 // DamageFile durably replaces a file's content by the result of damage, which may modify its argument.
-func (m *Memory) DamageFile(path string, damage func(content []byte) []byte) error {
+func (m *FS) DamageFile(path string, damage func(content []byte) []byte) error {
 	return m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
 		content := make([]byte, node.sizeBytes)
 		node.readAt(content, 0)

@@ -1,4 +1,5 @@
-package vfs
+// Package memfs simulates a disk with crashes and errors.
+package memfs
 
 import (
 	"encoding/binary"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"quorate/internal/storage/vfs"
 )
 
 // Operation is a kind of call that a FaultHook can intercept.
@@ -31,9 +34,9 @@ const (
 // a failed write stores a random prefix, and a failed sync loses data as a power loss does.
 type FaultHook func(operation Operation, path string) error
 
-// Memory is a deterministic in-memory FS that tracks which changes are durable.
+// FS is a deterministic in-memory vfs.FS that tracks which changes are durable.
 // It is safe for concurrent use.
-type Memory struct {
+type FS struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	faultHook   FaultHook
@@ -70,19 +73,19 @@ func (d *memoryDirectory) recordChange(change directoryChange) {
 	d.unsyncedChanges = append(d.unsyncedChanges, change)
 }
 
-// NewMemory returns an empty file system that draws all its choices from random.
-func NewMemory(random *rand.Rand) *Memory {
-	return &Memory{random: random, directories: map[string]*memoryDirectory{}}
+// New returns an empty file system that draws all its choices from random.
+func New(random *rand.Rand) *FS {
+	return &FS{random: random, directories: map[string]*memoryDirectory{}}
 }
 
 // SetFaultHook installs hook, or removes the current one if hook is nil.
-func (m *Memory) SetFaultHook(hook FaultHook) {
+func (m *FS) SetFaultHook(hook FaultHook) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.faultHook = hook
 }
 
-func (m *Memory) runFaultHook(operation Operation, path string) error {
+func (m *FS) runFaultHook(operation Operation, path string) error {
 	m.mutex.Lock()
 	hook := m.faultHook
 	m.mutex.Unlock()
@@ -95,7 +98,7 @@ func (m *Memory) runFaultHook(operation Operation, path string) error {
 }
 
 // accessDirectory calls access with the mutex held. An empty operation skips the fault hook.
-func (m *Memory) accessDirectory(operation Operation, path, directoryPath string, access func(*memoryDirectory) error) error {
+func (m *FS) accessDirectory(operation Operation, path, directoryPath string, access func(*memoryDirectory) error) error {
 	if operation != "" {
 		if err := m.runFaultHook(operation, path); err != nil {
 			return err
@@ -113,7 +116,7 @@ func (m *Memory) accessDirectory(operation Operation, path, directoryPath string
 	return nil
 }
 
-func (m *Memory) accessFile(operation Operation, path string, access func(*memoryDirectory, *inode)) error {
+func (m *FS) accessFile(operation Operation, path string, access func(*memoryDirectory, *inode)) error {
 	return m.accessDirectory(operation, path, filepath.Dir(path), func(directory *memoryDirectory) error {
 		node := directory.files[filepath.Base(path)]
 		if node == nil {
@@ -124,8 +127,8 @@ func (m *Memory) accessFile(operation Operation, path string, access func(*memor
 	})
 }
 
-// MakeDirectory implements FS.
-func (m *Memory) MakeDirectory(path string) error {
+// MakeDirectory implements vfs.FS.
+func (m *FS) MakeDirectory(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for path = filepath.Clean(path); m.directories[path] == nil; path = filepath.Dir(path) {
@@ -134,8 +137,8 @@ func (m *Memory) MakeDirectory(path string) error {
 	return nil
 }
 
-// ListDirectory implements FS.
-func (m *Memory) ListDirectory(path string) (names []string, err error) {
+// ListDirectory implements vfs.FS.
+func (m *FS) ListDirectory(path string) (names []string, err error) {
 	err = m.accessDirectory("", path, path, func(directory *memoryDirectory) error {
 		names = slices.Sorted(maps.Keys(directory.files))
 		return nil
@@ -143,8 +146,8 @@ func (m *Memory) ListDirectory(path string) (names []string, err error) {
 	return names, err
 }
 
-// SyncDirectory implements FS.
-func (m *Memory) SyncDirectory(path string) error {
+// SyncDirectory implements vfs.FS.
+func (m *FS) SyncDirectory(path string) error {
 	return m.accessDirectory(OperationSyncDirectory, path, path, func(directory *memoryDirectory) error {
 		for _, change := range directory.unsyncedChanges {
 			change.applyTo(directory.durableFiles)
@@ -154,11 +157,11 @@ func (m *Memory) SyncDirectory(path string) error {
 	})
 }
 
-// LockDirectory implements FS.
-func (m *Memory) LockDirectory(path string) (lock io.Closer, err error) {
+// LockDirectory implements vfs.FS.
+func (m *FS) LockDirectory(path string) (lock io.Closer, err error) {
 	err = m.accessDirectory("", path, path, func(directory *memoryDirectory) error {
 		if directory.isLocked {
-			return ErrLocked
+			return vfs.ErrLocked
 		}
 		directory.isLocked = true
 		lock = memoryLock{memory: m, directory: directory, processNumber: m.processNumber}
@@ -168,7 +171,7 @@ func (m *Memory) LockDirectory(path string) (lock io.Closer, err error) {
 }
 
 type memoryLock struct {
-	memory        *Memory
+	memory        *FS
 	directory     *memoryDirectory
 	processNumber int
 }
@@ -182,8 +185,8 @@ func (l memoryLock) Close() error {
 	return nil
 }
 
-// CreateFile implements FS.
-func (m *Memory) CreateFile(path string) (file File, err error) {
+// CreateFile implements vfs.FS.
+func (m *FS) CreateFile(path string) (file vfs.File, err error) {
 	err = m.accessDirectory(OperationCreate, path, filepath.Dir(path), func(directory *memoryDirectory) error {
 		node := &inode{}
 		directory.recordChange(directoryChange{newName: filepath.Base(path), inode: node})
@@ -193,16 +196,16 @@ func (m *Memory) CreateFile(path string) (file File, err error) {
 	return file, err
 }
 
-// OpenFile implements FS.
-func (m *Memory) OpenFile(path string) (file File, err error) {
+// OpenFile implements vfs.FS.
+func (m *FS) OpenFile(path string) (file vfs.File, err error) {
 	err = m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
 		file = &memoryFile{memory: m, path: path, inode: node, processNumber: m.processNumber}
 	})
 	return file, err
 }
 
-// Rename implements FS.
-func (m *Memory) Rename(oldPath, newPath string) error {
+// Rename implements vfs.FS.
+func (m *FS) Rename(oldPath, newPath string) error {
 	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
 		panic(fmt.Sprintf("rename %s to %s: directories differ", oldPath, newPath))
 	}
@@ -211,15 +214,15 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 	})
 }
 
-// Remove implements FS.
-func (m *Memory) Remove(path string) error {
+// Remove implements vfs.FS.
+func (m *FS) Remove(path string) error {
 	return m.accessFile(OperationRemove, path, func(directory *memoryDirectory, node *inode) {
 		directory.recordChange(directoryChange{oldName: filepath.Base(path), inode: node})
 	})
 }
 
-// Link implements FS.
-func (m *Memory) Link(oldPath, newPath string) error {
+// Link implements vfs.FS.
+func (m *FS) Link(oldPath, newPath string) error {
 	var linked *inode
 	if err := m.accessFile(OperationLink, oldPath, func(_ *memoryDirectory, node *inode) { linked = node }); err != nil {
 		return err
@@ -230,8 +233,8 @@ func (m *Memory) Link(oldPath, newPath string) error {
 	})
 }
 
-// CountLinks implements FS.
-func (m *Memory) CountLinks(path string) (linkCount int, err error) {
+// CountLinks implements vfs.FS.
+func (m *FS) CountLinks(path string) (linkCount int, err error) {
 	err = m.accessFile("", path, func(_ *memoryDirectory, node *inode) {
 		for _, directory := range m.directories {
 			for _, other := range directory.files {
@@ -244,8 +247,8 @@ func (m *Memory) CountLinks(path string) (linkCount int, err error) {
 	return linkCount, err
 }
 
-// GenerateID implements FS.
-func (m *Memory) GenerateID() (id [16]byte) {
+// GenerateID implements vfs.FS.
+func (m *FS) GenerateID() (id [16]byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	binary.LittleEndian.PutUint64(id[:], m.random.Uint64())
@@ -253,5 +256,5 @@ func (m *Memory) GenerateID() (id [16]byte) {
 	return id
 }
 
-// IsSimulated implements FS.
-func (*Memory) IsSimulated() bool { return true }
+// IsSimulated implements vfs.FS.
+func (*FS) IsSimulated() bool { return true }

@@ -1,4 +1,4 @@
-package vfs
+package memfs
 
 import (
 	"bytes"
@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"unsafe"
+
+	"quorate/internal/storage/vfs"
 )
 
 // sectorBytes is the unit in which an unsynced write survives, disappears or is garbled.
@@ -87,7 +90,7 @@ func (n *inode) cloneInode() *inode {
 }
 
 type memoryFile struct {
-	memory        *Memory
+	memory        *FS
 	path          string
 	inode         *inode
 	processNumber int
@@ -106,7 +109,7 @@ func (f *memoryFile) accessInode(access func(*inode) error) error {
 
 // assertAligned enforces the contract of O_DIRECT, so that simulated runs find violations.
 func (f *memoryFile) assertAligned(buffer []byte, offset int64) {
-	if offset%BlockBytes != 0 || len(buffer)%BlockBytes != 0 || len(buffer) > 0 && getMisalignment(buffer) != 0 {
+	if offset%vfs.BlockBytes != 0 || len(buffer)%vfs.BlockBytes != 0 || len(buffer) > 0 && uintptr(unsafe.Pointer(&buffer[0]))%vfs.BlockBytes != 0 {
 		panic(fmt.Sprintf("unaligned I/O on %s: offset %d, length %d, address %p", f.path, offset, len(buffer), buffer))
 	}
 }
