@@ -153,6 +153,9 @@ completion on the goroutine that waits for it, and allocates less. Together: 93,
 134 → 110 µs. They were not timed separately; `protojson`'s encoding had been 6% of the profile. The ratio to etcd was 3.5 in those runs, and 2.7 to 2.9
 in an earlier pair without the smaller allocations, so the margin is thin. Half of the rest is `net/http`, its system calls and the scheduler.
 
+That encoder was later deleted, because the transcoder of large responses gives the same text without decoding. For a `get` of 256 bytes they took 3.2 to 3.3 µs and 3.3 to 4.9 µs on a busy machine, before the transcoder stopped allocating for numbers.
+One replica on three cores, with TLS and auth, used 72 (60-78) and 75 (71-80) µs per request in three alternating runs.
+
 ### Lock
 
 A hand-over takes 1.9 ms. An idle put and an idle read barrier, which it must contain, take 1.3 ms, so the roofline is about 750 a second against

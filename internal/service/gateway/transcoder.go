@@ -43,8 +43,7 @@ func (t *transcoder) copyAsBase64(byteCount int) {
 		t.copyBytes(encoder, byteCount)
 		return
 	}
-	t.scratch = base64.StdEncoding.AppendEncode(t.scratch[:0], t.part[:byteCount])
-	_, _ = t.output.Write(t.scratch)
+	t.writeScratch(base64.StdEncoding.AppendEncode(t.scratch[:0], t.part[:byteCount]))
 	t.copyBytes(io.Discard, byteCount)
 }
 
@@ -73,6 +72,12 @@ func (t *transcoder) writeText(texts ...string) {
 		t.scratch = append(t.scratch, text...)
 	}
 	_, _ = t.output.Write(t.scratch)
+}
+
+// writeScratch writes text, and keeps its memory as the next scratch buffer.
+func (t *transcoder) writeScratch(text []byte) {
+	t.scratch = text
+	_, _ = t.output.Write(text)
 }
 
 // convertResponse converts one message that starts with gRPC's prefix.
@@ -124,9 +129,9 @@ func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint
 	case protoreflect.EnumKind:
 		t.writeText(`"`, string(field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)).Name()), `"`)
 	case protoreflect.Int64Kind:
-		t.writeText(`"`, strconv.FormatInt(int64(value), 10), `"`)
+		t.writeScratch(append(strconv.AppendInt(append(t.scratch[:0], '"'), int64(value), 10), '"'))
 	case protoreflect.Uint64Kind:
-		t.writeText(`"`, strconv.FormatUint(value, 10), `"`)
+		t.writeScratch(append(strconv.AppendUint(append(t.scratch[:0], '"'), value, 10), '"'))
 	case protoreflect.MessageKind:
 		t.convertMessage(field.Message(), int(value))
 	case protoreflect.BytesKind:
