@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/transport/reactor"
 	"quorate/internal/transport/rpc"
 )
 
@@ -19,7 +20,7 @@ const (
 // the first poller to continue would otherwise let a call pass a write that its client had canceled long before.
 type pollerBarrier struct {
 	executors []rpc.Executor
-	// confirmedTime is the start of the latest round that all pollers have completed.
+	// confirmedTime precedes all unread input. It follows from the start of the latest round that all pollers have completed.
 	confirmedTime  atomic.Int64
 	isRoundRunning atomic.Bool
 	// heldCount is the number of calls in held.
@@ -70,7 +71,7 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 		if finishedCount.Add(1) < int64(len(b.executors)) {
 			return
 		}
-		b.confirmedTime.Store(int64(startTime))
+		b.confirmedTime.Store(int64(startTime - reactor.MaxInputDeferral))
 		b.isRoundRunning.Store(false)
 		for _, executor := range b.executors {
 			executor.Post(b)

@@ -126,6 +126,9 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	}
 	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, p.routing), p.routing
 	p.writes.channel.Renewals = &p.renewals
+	for _, l := range p.reads {
+		l.channel.Writes = &p.writes.channel
+	}
 	p.dedicatedCalls.limit, p.renewalCalls.limit = min(maxUnqueuedCost*options.CoreCount, budgetCost), maxUnqueuedCost*options.CoreCount
 	p.writes.channel.OnTicket = p.tickets.recordTicket
 	p.session = batchrpc.NewSession(batchrpc.SessionEnvironment{

@@ -3,6 +3,7 @@ package batchrpc
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/transport/rpc"
@@ -35,6 +36,10 @@ type Channel struct {
 	OnTicket func(flushQueue *rpc.FlushQueue, ticket []byte, source Upstream)
 	// Renewals, if not nil, sends the renewals that cannot share this channel's messages. It is called with the lock held.
 	Renewals *Channel
+	// Writes, if not nil, carries the writes of the clients whose reads this channel carries.
+	Writes *Channel
+	// pacedInterval is that of the current stream while it holds new requests, and otherwise 0.
+	pacedInterval atomic.Int64
 
 	// mutex also guards the fields of all streams, except where they say otherwise.
 	mutex    sync.Mutex

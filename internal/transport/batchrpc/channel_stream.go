@@ -63,7 +63,7 @@ func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request 
 	s.pending.pushItem(pending)
 	if s.unansweredCount++; len(s.encoder.message) >= targetMessageBytes || s.encoder.requestCount == maxMessageRequests {
 		s.sendMessageLocked(flushQueue)
-	} else if !s.isFlushScheduled {
+	} else if !s.isFlushScheduled || flushQueue.HasLateInput() {
 		s.isFlushScheduled = true
 		flushQueue.Defer(s)
 	}
@@ -82,9 +82,10 @@ func (s *channelStream) RunFlush(flushQueue *rpc.FlushQueue) {
 
 // isHeld reports whether the unsent requests must wait. They never do while so few others
 // are unanswered that the stream is within messagesPerLatency anyway, as that of a host usually is.
+// Nor do those that missed their message because deferInputLocked left them unread.
 func (s *channelStream) isHeld(flushQueue *rpc.FlushQueue) bool {
 	unsentCount := s.encoder.requestCount
-	return unsentCount > 0 && s.unansweredCount-unsentCount >= messagesPerLatency && flushQueue.ReadClock() < s.pacer.dueTime
+	return unsentCount > 0 && s.unansweredCount-unsentCount >= messagesPerLatency && flushQueue.ReadClock() < s.pacer.dueTime && !flushQueue.HasLateInput()
 }
 
 func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
@@ -93,6 +94,28 @@ func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 	}
 	s.pacer.recordMessage(flushQueue.ReadClock(), s.firstID+uint64(len(s.pending.getItems()))-1)
 	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
+	s.deferInputLocked(flushQueue)
+}
+
+// deferInputLocked leaves the clients' sockets unread for as long as both a read and a write would be held.
+func (s *channelStream) deferInputLocked(flushQueue *rpc.FlushQueue) {
+	c := s.channel
+	if s != c.current {
+		return
+	}
+	// Twice the count of isHeld leaves room for the responses of one interval.
+	var interval time.Duration
+	if s.unansweredCount-s.encoder.requestCount >= 2*messagesPerLatency {
+		interval = s.pacer.interval
+	}
+	if c.pacedInterval.Store(int64(interval)); c.Writes != nil {
+		flushQueue.DeferInput(c.getHoldEndTimeLocked(flushQueue.ReadClock()))
+	}
+}
+
+// getHoldEndTimeLocked returns the time of the next message of c or c.Writes.
+func (c *Channel) getHoldEndTimeLocked(now time.Duration) time.Duration {
+	return min(c.current.pacer.dueTime, getNextTick(now, time.Duration(min(c.pacedInterval.Load(), c.Writes.pacedInterval.Load()))))
 }
 
 func (s *channelStream) closeSendLocked(flushQueue *rpc.FlushQueue) {
@@ -126,6 +149,8 @@ func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte
 		s.transport.Cancel(flushQueue)
 	} else if s.isFlushScheduled && !s.isHeld(flushQueue) {
 		s.sendMessageLocked(flushQueue)
+	} else {
+		s.deferInputLocked(flushQueue)
 	}
 	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
 	c.mutex.Unlock()

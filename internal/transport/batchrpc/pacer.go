@@ -2,11 +2,12 @@ package batchrpc
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 )
 
 const (
-	// messagesPerLatency messages leave in the time that a request takes. Waiting for the next one
+	// About messagesPerLatency messages leave in the time that a request takes. Waiting for the next one
 	// therefore adds an eighth to the mean latency.
 	messagesPerLatency = 4
 	maxMessageInterval = 40 * time.Millisecond
@@ -27,10 +28,21 @@ type pacer struct {
 
 // recordMessage lets one message follow a pause at once, so that a sparse stream is rarely delayed.
 func (p *pacer) recordMessage(now time.Duration, lastRequestID uint64) {
-	p.dueTime = min(max(p.dueTime+p.interval, now), now+p.interval)
+	if now >= p.dueTime+p.interval {
+		p.dueTime = now
+	} else {
+		p.dueTime = getNextTick(now, p.interval)
+	}
 	if p.sampleTime == 0 {
 		p.sampleID, p.sampleTime = lastRequestID, now
 	}
+}
+
+// getNextTick returns the next multiple of the power of 2 that is nearest to interval. The streams of a proxy
+// therefore send at the same times: in one packet if they share a connection, and after one pass over the clients' sockets.
+func getNextTick(now, interval time.Duration) time.Duration {
+	period := time.Duration(1) << bits.Len64(uint64(interval*3/4))
+	return now - now%period + period
 }
 
 // estimateLatency returns the time that a request would take now.

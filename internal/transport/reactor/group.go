@@ -37,7 +37,15 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 			return nil, err
 		}
 		poller.index = index
-		g.pollers = append(g.pollers, poller)
+		if g.pollers = append(g.pollers, poller); threads == nil {
+			continue
+		}
+		priorityEpoll, err := eventloop.NewEpoll()
+		if err != nil {
+			g.Close()
+			return nil, err
+		}
+		poller.priorityEpoll = &priorityEpoll
 	}
 	for _, poller := range g.pollers {
 		if threads == nil {
@@ -119,7 +127,13 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond), Threads: threads}
 	var flushQueue FlushQueue
 	for timeout := NoDeadline; !g.isClosing.Load(); {
-		hasMoreWork := p.handleEvents(&flushQueue, p.epoll.Wait(p.events[:], p.limitTimeout(timeout)))
+		var events []unix.EpollEvent
+		if timeout = p.limitTimeout(timeout); p.deferral.resumeTime != 0 {
+			events = p.waitDuringDeferral(timeout)
+		} else {
+			events = p.epoll.Wait(p.events[:], timeout)
+		}
+		hasMoreWork := p.handleEvents(&flushQueue, events)
 		// A lasting backlog on a shared core that is not full means a CPU quota. On separate cores the pollers would take all of it from consensus.
 		if p.hasBurst() && !p.inputLimit.HasLastingDelay(p.now) {
 			threads.SpreadLoops(p.now)
@@ -128,7 +142,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 			threads.RecordLoadKind(p.now, p.openLoopDetector.isOpenLoop())
 		}
 		p.isPaced, p.eventCount, timeout = pacer.RecordEvents(p.now, p.eventCount), 0, 0
-		if !p.isPaced {
+		if p.isPaced = !p.updateDeferral() && p.isPaced; !p.isPaced {
 			p.lowPriorityQueue.Flush()
 		}
 		p.lowPriorityQueue.flushOldest(min(max(minLowPriorityWrites, len(p.lowPriorityQueue.flushers)/lowPriorityDivisor), maxLowPriorityWrites))

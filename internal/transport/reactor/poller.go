@@ -46,6 +46,8 @@ type postedTask struct {
 // A program that needs the callbacks on a goroutine of its own calls NewPoller, and then Poll continuously.
 type Poller struct {
 	epoll eventloop.Epoll
+	// priorityEpoll has the sockets of epoll that have HasReadPriority. It is nil unless the poller has a thread.
+	priorityEpoll *eventloop.Epoll
 	// index is the position in the Group.
 	index int
 	// offloadTarget is set while the poller is behind with many sockets.
@@ -56,8 +58,8 @@ type Poller struct {
 	notified []*Socket
 	// tasks holds the work of Executor.Post. Its producers bound it.
 	tasks []postedTask
-	// needsWake is true while a notification or task must also interrupt epoll.
-	needsWake bool
+	// needsWake is true while a notification or task must also interrupt epoll, or priorityEpoll if waitsForPriority.
+	needsWake, waitsForPriority bool
 	// interrupts counts the interruptions in progress, which Close waits for.
 	interrupts sync.WaitGroup
 	_          cacheline.Padding
@@ -69,6 +71,9 @@ type Poller struct {
 	isPaced bool
 	// eventCount is the number of socket events that the pacer has not seen.
 	eventCount int
+	// omitsClients means that the events of this iteration are those of priorityEpoll.
+	omitsClients bool
+	deferral     inputDeferral
 	scheduler
 	inputLimit flow.InputLimit
 	// earliestWakeTime is a lower bound of the slots' wakeTime, except during a scan.
@@ -129,7 +134,9 @@ func (p *Poller) Close() {
 	p.needsWake = false
 	p.mutex.Unlock()
 	p.interrupts.Wait()
-	p.epoll.Close()
+	if p.epoll.Close(); p.priorityEpoll != nil {
+		p.priorityEpoll.Close()
+	}
 }
 
 func (p *Poller) limitTimeout(timeout time.Duration) time.Duration {
@@ -194,6 +201,7 @@ func (p *Poller) prepareWait(hasMoreWork bool) (isIdle bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.needsWake = !hasMoreWork && len(p.notified) == 0 && len(p.tasks) == 0
+	p.waitsForPriority = p.deferral.resumeTime != 0
 	return p.needsWake
 }
 
@@ -204,9 +212,13 @@ func (p *Poller) unlockAndWake() {
 		return
 	}
 	p.needsWake = false
+	epoll := &p.epoll
+	if p.waitsForPriority {
+		epoll = p.priorityEpoll
+	}
 	p.interrupts.Add(1)
 	p.mutex.Unlock()
-	p.epoll.Interrupt()
+	epoll.Interrupt()
 	p.interrupts.Done()
 }
 

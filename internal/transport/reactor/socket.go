@@ -144,7 +144,12 @@ func (s *Socket) register(p *Poller) error {
 }
 
 func (s *Socket) controlEpollLocked(operation int) error {
-	return s.poller.epoll.Control(operation, s.descriptor, s.interest.Load()|unix.EPOLLET, s.slotIndex)
+	p, events := s.poller, s.interest.Load()|unix.EPOLLET
+	err := p.epoll.Control(operation, s.descriptor, events, s.slotIndex)
+	if err == nil && s.HasReadPriority && p.priorityEpoll != nil {
+		err = p.priorityEpoll.Control(operation, s.descriptor, events, s.slotIndex)
+	}
+	return err
 }
 
 // handleEvents runs one quantum, and returns the events that epoll will not report again.
