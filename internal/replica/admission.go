@@ -123,18 +123,22 @@ func (q *admissionQueue) isLightlyLoaded(added priorityCosts) bool {
 // chargeClients charges each command that is within its client's limit, and gives the others ErrOverloaded.
 func (q *admissionQueue) chargeClients(g *ProposalGroup) (areAllAdmitted bool) {
 	g.isChargedToClients, areAllAdmitted = true, true
+	var addedCosts priorityCosts
 	for index := range g.commands {
 		c := &g.commands[index]
 		if c.isDropped() || c.isCharged {
 			continue
 		}
-		pendingCost, capacity := &q.pendingCosts[c.priority], capacities[c.priority]
-		if c.isCharged = q.shares[c.priority].TryAcquire(c.client.GetPath(), int(c.getCost()), int(capacity-pendingCost.Load()), int(capacity)); !c.isCharged {
+		shares, path, cost, capacity := &q.shares[c.priority], c.client.GetPath(), int(c.getCost()), int(capacities[c.priority])
+		freeCost := capacity - int(q.pendingCosts[c.priority].Load()+addedCosts[c.priority])
+		c.isChargedToSender = shares.TryAcquireForSender(path, cost, freeCost, capacity)
+		if c.isCharged = c.isChargedToSender || shares.TryAcquire(path, cost, freeCost, capacity); c.isCharged {
+			addedCosts[c.priority] += int64(cost)
+		} else {
 			c.result.Err, areAllAdmitted = ErrOverloaded, false
-			continue
 		}
-		pendingCost.Add(c.getCost())
 	}
+	q.addCosts(addedCosts, 1)
 	return areAllAdmitted
 }
 
@@ -147,7 +151,11 @@ func (q *admissionQueue) addCosts(costs priorityCosts, sign int64) {
 }
 
 func (q *admissionQueue) refundClientLocked(c *groupCommand) {
-	q.shares[c.priority].Release(c.client.GetPath(), int(c.getCost()))
+	if shares := &q.shares[c.priority]; c.isChargedToSender {
+		shares.ReleaseForSender(c.client.GetPath(), int(c.getCost()))
+	} else {
+		shares.Release(c.client.GetPath(), int(c.getCost()))
+	}
 }
 
 // dropCanceledCommands removes them from a queued group that is in no proposal.

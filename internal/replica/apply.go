@@ -206,6 +206,7 @@ func (a *applyStage) applyCommands() error {
 
 // applyGroup applies the next commands, which are those of group, and stores their results.
 func (a *applyStage) applyGroup(group *ProposalGroup) (commandCount int) {
+	group.PrefetchResults()
 	// A hash report is alone in its group.
 	if first, _ := cutCommand(group.payload); first.isHashReport {
 		return 0

@@ -118,8 +118,8 @@ func (r steppedReplica) requireNoPendingCost(completedGroups ...*testGroup) {
 		g.Reset()
 	}
 	for priority := range priorityCount {
-		if cost, clientCount := r.admission.pendingCosts[priority].Load(), r.admission.shares[priority].CountClients(); cost != 0 || clientCount != 0 {
-			r.t.Fatalf("priority %d has pending cost %d and %d charged clients, expected 0", priority, cost, clientCount)
+		if cost, isEmpty := r.admission.pendingCosts[priority].Load(), r.admission.shares[priority].IsEmpty(); cost != 0 || !isEmpty {
+			r.t.Fatalf("priority %d has pending cost %d and empty shares %t, expected 0 and true", priority, cost, isEmpty)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 )
@@ -60,8 +61,8 @@ type groupCommand struct {
 	// sessionID is 0 unless the command is a numbered write.
 	sessionID uint64
 	priority  Priority
-	// isCharged means that the cost counts against client.
-	isCharged bool
+	// isCharged means that the cost counts against client, or only against its sender.
+	isCharged, isChargedToSender bool
 	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
 	encodedBytes int32
 	// applyCost is an fsm.Cost.
@@ -131,6 +132,13 @@ func (g *ProposalGroup) extendPayload(client ClientKey, priority Priority, paylo
 
 // GetResult returns the outcome of the command at index, after CompleteGroup. It is valid until Reset.
 func (g *ProposalGroup) GetResult(index int) *fsm.Result { return &g.commands[index].result }
+
+// PrefetchResults starts to load the results, which another core has written or will read.
+func (g *ProposalGroup) PrefetchResults() {
+	const typicalResponseBytes = 32
+	cacheline.PrefetchSlice(g.commands)
+	cacheline.PrefetchBytes(g.responses[:cap(g.responses)], max(len(g.responses), typicalResponseBytes*len(g.commands)))
+}
 
 // Reset empties a group that is not pending, and keeps its buffers unless they are large. It must follow the completion of several commands.
 func (g *ProposalGroup) Reset() {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"sync"
 	"time"
+	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/clock"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
@@ -32,7 +34,7 @@ var commandKinds = [...]fsm.Kind{
 // Numbered writes that arrive meanwhile wait too, so that they are proposed in order.
 type heldCommands struct {
 	mutex    sync.Mutex
-	commands []*batchedCommand
+	commands []heldCommand
 	// coveredCount of them arrived before the one pending barrier.
 	coveredCount int
 }
@@ -42,27 +44,50 @@ type batchedCommand struct {
 	batchedRequest
 	owner     *batchStream
 	startTime time.Duration
-	// reservation is set while the command is held.
+}
+
+type heldCommand struct {
+	batchedCommand
 	reservation readReservation
 }
 
-var batchedCommandPool = sync.Pool{New: func() any { return new(batchedCommand) }}
+// prefetchWriters loads what tryPropose reads of each caller, one level of pointers at a time.
+func prefetchWriters(requests []batchrpc.Request) {
+	var burst cacheline.Burst
+	for index := range requests {
+		cacheline.AddValue(&burst, requests[index].Caller)
+	}
+	burst.Prefetch()
+	for index := range requests {
+		cacheline.AddValue(&burst, requests[index].Caller.GetResolution())
+		if requests[index].Kind == batchrpc.KindRenew {
+			cacheline.AddValue(&burst, unsafe.StringData(requests[index].Caller.Token))
+		}
+	}
+	burst.Prefetch()
+	for index := range requests {
+		if resolution := requests[index].Caller.GetResolution(); resolution != nil {
+			cacheline.AddValue(&burst, resolution.Identity.Certificate)
+			cacheline.AddValue(&burst, unsafe.StringData(resolution.Identity.Name))
+		}
+	}
+	burst.Prefetch()
+}
 
 func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, request *batchedRequest, startTime time.Duration) {
-	c := batchedCommandPool.Get().(*batchedCommand)
-	*c = batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
+	c := batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
 	s.held.mutex.Lock()
 	defer s.held.mutex.Unlock()
 	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(flushQueue, false) {
 		return
 	}
-	var isReserved bool
-	if c.reservation, isReserved = s.backend.pendingReads.reserveRead(flushQueue, c.Caller, c.Body); !isReserved {
+	reservation, isReserved := s.backend.pendingReads.reserveRead(flushQueue, c.Caller, c.Body)
+	if !isReserved {
 		c.failCopy(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
 		return
 	}
 	c.Body = bytes.Clone(c.Body)
-	if s.held.commands = append(s.held.commands, c); len(s.held.commands) == 1 {
+	if s.held.commands = append(s.held.commands, heldCommand{c, reservation}); len(s.held.commands) == 1 {
 		s.requestBarrierLocked(flushQueue)
 	}
 }
@@ -77,7 +102,6 @@ func (s *batchStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
 	for index, c := range held.commands {
-		reservation := c.reservation
 		if err != nil {
 			c.failCopy(flushQueue, err)
 		} else if !c.tryPropose(flushQueue, index < held.coveredCount) {
@@ -85,7 +109,7 @@ func (s *batchStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 			s.requestBarrierLocked(flushQueue)
 			return
 		}
-		s.backend.pendingReads.releaseReservation(reservation)
+		s.backend.pendingReads.releaseReservation(c.reservation)
 	}
 	held.commands = nil
 }
@@ -104,7 +128,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool)
 	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
 	// Without a session or a valid caller, nothing reaches the log.
 	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
-	switch client := replica.ClientKey(c.Caller.ClientID); {
+	switch client, waiter := replica.ClientKey(c.Caller.ClientID), (&groupedWaiter{batched: *c}); {
 	case err == errAuthStateBehind || (isUnknown && !hasBarrier): //nolint:errorlint // It is never wrapped.
 		return false
 	case isUnknown && c.isNumbered():
@@ -112,17 +136,17 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool)
 	case isUnknown:
 		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormMessage})
 	case c.isNumbered() && err != nil:
-		b.deferCommand(flushQueue, client, replica.PriorityNormal, c, 0, c.buildRefusal(err))
+		b.deferCommand(flushQueue, client, replica.PriorityNormal, waiter, 0, c.buildRefusal(err))
 	case c.isNumbered():
 		prefix := write.AppendPrefix(fsm.AppendWriteNumber(make([]byte, 0, 128), c.Number), identity)
-		b.deferCommand(flushQueue, client, replica.PriorityNormal, c, write.Cost, prefix, write.Request)
+		b.deferCommand(flushQueue, client, replica.PriorityNormal, waiter, write.Cost, prefix, write.Request)
 	case err != nil:
 		c.failCopy(flushQueue, err)
 	default:
 		if c.Kind == batchrpc.KindRenew {
 			b.renewalCount.Add(1)
 		}
-		b.deferRequest(flushQueue, client, c, identity, write)
+		b.deferRequest(flushQueue, client, waiter, identity, write)
 	}
 	return true
 }
@@ -160,13 +184,6 @@ func (c *batchedCommand) buildRefusal(err error) []byte {
 	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, auth.Identity{}, nil), err)
 }
 
-func (c *batchedCommand) buildSubstitute() []byte {
-	if !c.isNumbered() {
-		return nil
-	}
-	return c.buildRefusal(rpctypes.ErrGRPCRequestTooManyRequests)
-}
-
 func (c *batchedCommand) isCanceled() bool {
 	return c.IsHarmfulWhenLate() &&
 		(c.owner.stream.HasSenderMoved() || (c.Kind.IsWrite() && clock.ReadMonotonic()-c.startTime > batchrpc.MaxUnnumberedDelay))
@@ -185,7 +202,7 @@ func (c *batchedCommand) completeCommand(flushQueue *rpc.FlushQueue, result *fsm
 	b := c.owner.backend
 	switch err := result.Err; err {
 	case nil:
-		b.observeBatched(flushQueue, c.Kind, clock.ReadMonotonic()-c.startTime, nil)
+		b.observeBatched(flushQueue, c.Kind, max(flushQueue.GetPollTime()-c.startTime, 0), nil)
 		if result.LargeDelete != nil {
 			b.logLargeDelete(c.Caller, c.owner.stream.Transport.GetRemoteHost(), result)
 		}
@@ -219,6 +236,4 @@ func (c *batchedCommand) buildResponse(result *fsm.Result) batchrpc.Response {
 
 func (c *batchedCommand) finishCommand(flushQueue *rpc.FlushQueue, response batchrpc.Response) {
 	c.owner.stream.Respond(flushQueue, c.id, response)
-	*c = batchedCommand{}
-	batchedCommandPool.Put(c)
 }

@@ -119,6 +119,10 @@ func (s *batchStream) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64,
 		if request.Kind.IsRead() {
 			reads.addRead(flushQueue, &request)
 		} else {
+			const prefetchedCount = 64
+			if index%prefetchedCount == 0 && len(requests) > 1 {
+				prefetchWriters(requests[index:min(index+prefetchedCount, len(requests))])
+			}
 			s.startCommand(flushQueue, &request, startTime)
 		}
 	}

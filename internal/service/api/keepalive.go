@@ -99,7 +99,7 @@ func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal
 	request := wire.AppendInt(make([]byte, 0, 16), wire.LeaseIDField, leaseID)
-	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), proposed, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
+	s.backend.deferRequest(flushQueue, getClientKey(s.Transport), &groupedWaiter{other: proposed}, s.identity, fsm.Write{Kind: fsm.KindLeaseRenew, Request: request})
 	s.backend.renewalCount.Add(1)
 	return true
 }

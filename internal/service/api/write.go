@@ -42,7 +42,7 @@ func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fs
 func (b *Backend) proposeWrite(flushQueue *rpc.FlushQueue, call rpc.Call, identity auth.Identity, write fsm.Write) {
 	pending := pendingWritePool.Get().(*pendingWrite)
 	pending.backend, pending.call = b, call
-	b.deferRequest(flushQueue, getClientKey(call), pending, identity, write)
+	b.deferRequest(flushQueue, getClientKey(call), &groupedWaiter{other: pending}, identity, write)
 }
 
 func (w *pendingWrite) isCanceled() bool { return w.call.IsAbandoned() }

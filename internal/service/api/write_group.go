@@ -3,6 +3,9 @@ package api
 import (
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/replica"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
@@ -20,11 +23,18 @@ type commandWaiter interface {
 	completeCommand(flushQueue *rpc.FlushQueue, result *fsm.Result)
 }
 
-// substitutingWaiter is a commandWaiter whose command must leave no gap in a sequence.
-type substitutingWaiter interface {
-	// buildSubstitute returns the small command to propose instead of one that is refused for overload.
-	// completeCommand then receives the substitute's result.
-	buildSubstitute() []byte
+// groupedWaiter is the waiter of one command of a writeGroup. It holds a batchedCommand by value, so that the group's are contiguous.
+type groupedWaiter struct {
+	other   commandWaiter
+	batched batchedCommand
+}
+
+// getWaiter returns nil for the zero value.
+func (w *groupedWaiter) getWaiter() commandWaiter {
+	if w.batched.owner != nil {
+		return &w.batched
+	}
+	return w.other
 }
 
 // writeGroup holds commands that arrived in one rpc.FlushQueue. They are proposed
@@ -32,8 +42,8 @@ type substitutingWaiter interface {
 type writeGroup struct {
 	backend  *Backend
 	commands replica.ProposalGroup
-	// waiters has nil in place of a refused command.
-	waiters  []commandWaiter
+	// waiters has the zero value in place of a refused command.
+	waiters  []groupedWaiter
 	executor rpc.Executor
 	// proposingQueue is nil until the first of the group's two flushes.
 	proposingQueue *rpc.FlushQueue
@@ -43,7 +53,7 @@ type writeGroup struct {
 var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 
 // deferRequest is deferCommand for one request. Renewals have priority, so that overload costs no live client its lease.
-func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.ClientKey, waiter commandWaiter, identity auth.Identity, write fsm.Write) {
+func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.ClientKey, waiter *groupedWaiter, identity auth.Identity, write fsm.Write) {
 	priority := replica.PriorityNormal
 	if write.Kind == fsm.KindLeaseRenew {
 		priority = replica.PriorityHigh
@@ -51,10 +61,10 @@ func (b *Backend) deferRequest(flushQueue *rpc.FlushQueue, client replica.Client
 	b.deferCommand(flushQueue, client, priority, waiter, write.Cost, write.AppendPrefix(make([]byte, 0, 96), identity), write.Request)
 }
 
-// deferCommand copies the concatenation of parts, and proposes it when flushQueue is flushed. The input that the
+// deferCommand copies waiter and the concatenation of parts, and proposes it when flushQueue is flushed. The input that the
 // poller has read is parsed by then, so a command is not proposed if that input also holds its cancellation.
 // Commands are proposed in the order of the calls. waiter is not called before the flush.
-func (b *Backend) deferCommand(flushQueue *rpc.FlushQueue, client replica.ClientKey, priority replica.Priority, waiter commandWaiter, cost fsm.Cost, parts ...[]byte) {
+func (b *Backend) deferCommand(flushQueue *rpc.FlushQueue, client replica.ClientKey, priority replica.Priority, waiter *groupedWaiter, cost fsm.Cost, parts ...[]byte) {
 	byteCount := 0
 	for _, part := range parts {
 		byteCount += len(part)
@@ -69,7 +79,7 @@ func (b *Backend) deferCommand(flushQueue *rpc.FlushQueue, client replica.Client
 	}
 	group.commands.AddCommand(client, priority, parts...)
 	group.commands.SetApplyCost(cost)
-	group.waiters = append(group.waiters, waiter)
+	group.waiters = append(group.waiters, *waiter)
 }
 
 // getClientKey identifies a direct client by its connection.
@@ -84,15 +94,17 @@ func (g *writeGroup) RunFlush(flushQueue *rpc.FlushQueue) {
 		if openGroup := reactor.GetQueueState[*writeGroup](flushQueue); *openGroup == g {
 			*openGroup = nil
 		}
-		if write, isUnary := g.waiters[0].(*pendingWrite); isUnary && len(g.waiters) == 1 && write.call.GetMetadata(wire.AwaitOutcomeMetadataKey) != "" {
+		if write, isUnary := g.waiters[0].other.(*pendingWrite); isUnary && len(g.waiters) == 1 && write.call.GetMetadata(wire.AwaitOutcomeMetadataKey) != "" {
 			g.commands.AwaitOutcome()
 		}
 		if g.backend.replica.ProposeGroup(&g.commands, g) {
 			return
 		}
 	}
-	for index, waiter := range g.waiters {
-		if waiter != nil {
+	cacheline.PrefetchSlice(g.waiters)
+	g.commands.PrefetchResults()
+	for index := range g.waiters {
+		if waiter := g.waiters[index].getWaiter(); waiter != nil {
 			waiter.completeCommand(flushQueue, g.commands.GetResult(index))
 		}
 	}
@@ -103,12 +115,12 @@ func (g *writeGroup) RunFlush(flushQueue *rpc.FlushQueue) {
 }
 
 // IsCanceled implements replica.GroupWaiter.
-func (g *writeGroup) IsCanceled(index int) bool { return g.waiters[index].isCanceled() }
+func (g *writeGroup) IsCanceled(index int) bool { return g.waiters[index].getWaiter().isCanceled() }
 
-// BuildSubstitute implements replica.GroupWaiter.
+// BuildSubstitute implements replica.GroupWaiter. A numbered write must leave no gap in its sequence, and receives the substitute's result.
 func (g *writeGroup) BuildSubstitute(index int) []byte {
-	if waiter, hasSubstitute := g.waiters[index].(substitutingWaiter); hasSubstitute {
-		return waiter.buildSubstitute()
+	if c := &g.waiters[index].batched; c.isNumbered() {
+		return c.buildRefusal(rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 	return nil
 }
@@ -116,8 +128,8 @@ func (g *writeGroup) BuildSubstitute(index int) []byte {
 // RefuseCommand implements replica.GroupWaiter.
 func (g *writeGroup) RefuseCommand(index int, err error) {
 	g.refusal.Err = err
-	g.waiters[index].completeCommand(g.proposingQueue, &g.refusal)
-	g.waiters[index] = nil
+	g.waiters[index].getWaiter().completeCommand(g.proposingQueue, &g.refusal)
+	g.waiters[index] = groupedWaiter{}
 }
 
 // CompleteGroup implements replica.GroupWaiter.

@@ -30,15 +30,15 @@ type writeMix struct {
 	name                                              string
 	renewalWeight, lockWeight, putWeight, swapWeight  int
 	leaseCount, lockCount, dataKeyCount, sessionCount int
-	keyDigitCount, valueBytes                         int
+	keyDigitCount, valueBytes, messageLength          int
 	hasRolePerUser, isUniform                         bool
 }
 
 var writeMixes = []writeMix{
 	{name: "fleet", renewalWeight: 200, lockWeight: 210, putWeight: 25, keyDigitCount: 10, valueBytes: 128,
-		leaseCount: fleetLeaseCount, lockCount: fleetLockCount, dataKeyCount: 4_000_000, sessionCount: 40},
+		leaseCount: fleetLeaseCount, lockCount: fleetLockCount, dataKeyCount: 4_000_000, sessionCount: 40, messageLength: 16},
 	{name: "large", renewalWeight: 100, lockWeight: 200, putWeight: 100, keyDigitCount: 80, valueBytes: 1024, hasRolePerUser: true, isUniform: true,
-		leaseCount: 10 * fleetLeaseCount, lockCount: 10 * fleetLockCount, dataKeyCount: 500_000, sessionCount: mixUserCount},
+		leaseCount: 10 * fleetLeaseCount, lockCount: 10 * fleetLockCount, dataKeyCount: 500_000, sessionCount: mixUserCount, messageLength: 1},
 	{name: "swaps", swapWeight: 1, keyDigitCount: 10, valueBytes: 16, leaseCount: 100, dataKeyCount: 100_000, isUniform: true},
 }
 
@@ -51,6 +51,8 @@ type mixGenerator struct {
 	numbers    []wire.WriteNumber
 	isHeld     []bool
 	heldLocks  []int
+	// writeCount selects the session. A proxy sends several writes in a message.
+	writeCount int
 }
 
 func (g *mixGenerator) formatKey(class string, index int) []byte {
@@ -64,6 +66,7 @@ func newMixGenerator(b *testing.B, mix writeMix) *mixGenerator {
 	g.zipf = rand.NewZipf(g.random, 1.01, 1, uint64(mix.dataKeyCount-1))
 	g.RaiseVersion(NewestVersion)
 	g.SetIdentity(1<<63, 1<<62)
+	g.store.AdvanceRevision(1 << 28)
 	value := make([]byte, mix.valueBytes)
 	for index := range mix.dataKeyCount {
 		transaction := g.store.Begin()
@@ -144,7 +147,8 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 		request = swap
 	}
 	if g.sessionCount > 0 {
-		number := &g.numbers[worker%g.sessionCount]
+		g.writeCount++
+		number := &g.numbers[g.writeCount/g.messageLength%g.sessionCount]
 		buffer = AppendWriteNumber(buffer, *number)
 		number.Sequence++
 		number.FirstUnanswered = number.Sequence &^ 15
@@ -152,19 +156,18 @@ func (g *mixGenerator) appendCommand(buffer []byte) []byte {
 	return append(buffer, g.prepareCommand(request)...)
 }
 
-// applyStep builds one response in five, like one of five replicas.
+// applyStep builds every response, like a leader behind proxies.
 func (g *mixGenerator) applyStep(b *testing.B, unpacker *Unpacker) {
 	for range mixStepLength / MaxDecodedCommands {
 		for range MaxDecodedCommands {
 			g.DecodePacked(unpacker)
 		}
 		g.PrefetchState()
-		g.ApplyDecoded((MaxDecodedCommands+4)/5, func(result *Result) {
+		g.ApplyDecoded(MaxDecodedCommands, func(result *Result) {
 			if result.Err != nil {
 				b.Fatalf("apply command: %v", result.Err)
 			}
 		})
-		g.ApplyDecoded(g.GetDecodedCount(), nil)
 	}
 }
 
