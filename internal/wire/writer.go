@@ -15,7 +15,7 @@ func AppendInt(buffer []byte, number byte, value int64) []byte {
 	if value == 0 {
 		return buffer
 	}
-	return binary.AppendUvarint(append(buffer, number<<3|VarintType), uint64(value))
+	return protowire.AppendVarint(append(buffer, number<<3|VarintType), uint64(value))
 }
 
 // AppendBool appends a boolean field, unless value is false.
@@ -47,11 +47,13 @@ func BeginMessage(buffer []byte, number byte) (extended []byte, offset int) {
 // the buffer. It moves the content if the length needs more than one byte.
 func EndMessage(buffer []byte, offset int) []byte {
 	length := len(buffer) - offset
-	if length >= 0x80 {
-		extraBytes := protowire.SizeVarint(uint64(length)) - 1
-		buffer = append(buffer, make([]byte, extraBytes)...)
-		copy(buffer[offset+extraBytes:], buffer[offset:offset+length])
+	if length < 0x80 {
+		buffer[offset-1] = byte(length)
+		return buffer
 	}
+	extraBytes := protowire.SizeVarint(uint64(length)) - 1
+	buffer = append(buffer, make([]byte, extraBytes)...)
+	copy(buffer[offset+extraBytes:], buffer[offset:offset+length])
 	binary.PutUvarint(buffer[offset-1:], uint64(length))
 	return buffer
 }

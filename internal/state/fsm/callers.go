@@ -82,24 +82,26 @@ func (t *callerTable) addCaller(user *auth.User) (slot uint32) {
 	return slot
 }
 
-// prefetchCallers sets each command's callerSlotHint and loads what its checks will read, one level of pointers at a time.
-func (t *callerTable) prefetchCallers(commands []command) {
-	if len(t.callers) <= 1 {
-		return
-	}
-	var nameHashes [MaxDecodedCommands]uint64
-	for index := range commands {
+// prefetchIndex stores the hash of each command's name in nameHashes, and adds what prefetchCallers will read to burst.
+func (t *callerTable) prefetchIndex(burst *cacheline.Burst, commands []command, nameHashes []uint64) {
+	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
 		nameHashes[index] = hashUserName(commands[index].name)
-		t.slots.Prefetch(nameHashes[index])
+		t.slots.Prefetch(burst, nameHashes[index])
 	}
-	for index := range commands {
+}
+
+// prefetchCallers sets each command's callerSlotHint, and adds that caller to burst.
+func (t *callerTable) prefetchCallers(burst *cacheline.Burst, commands []command, nameHashes []uint64) {
+	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
 		slot, _ := t.slots.Find(nameHashes[index])
 		commands[index].callerSlotHint = slot
-		cacheline.PrefetchValue(&t.callers[slot])
+		cacheline.AddValue(burst, &t.callers[slot])
 	}
-	for index := range commands {
-		if c := &commands[index]; c.kind != KindLeaseRenew {
-			t.callers[c.callerSlotHint].access.PrefetchRanges()
-		}
+}
+
+// prefetchRanges follows prefetchCallers, and starts to load the permissions.
+func (t *callerTable) prefetchRanges(commands []*command) {
+	for index := 0; index < len(commands) && len(t.callers) > 1; index++ {
+		t.callers[commands[index].callerSlotHint].access.PrefetchRanges()
 	}
 }

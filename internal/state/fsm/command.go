@@ -60,11 +60,12 @@ type command struct {
 	isMalformed bool
 	// isTxnDecoded is false for a transaction that is large or invalid, or that depends on the cluster version.
 	isTxnDecoded bool
-	// callerSlotHint may have any value.
-	callerSlotHint    uint32
-	encodedBytes      int
-	name              []byte
-	credentialVersion uint64
+	// The hints may have any value.
+	keyHint                       uint8
+	callerSlotHint, leaseSlotHint uint32
+	encodedBytes                  int
+	name                          []byte
+	credentialVersion             uint64
 	// number has a SessionID of 0 unless this is a KindNumberedWrite.
 	number  wire.WriteNumber
 	request []byte
@@ -76,7 +77,7 @@ type command struct {
 	put        wire.PutRequest
 	deletion   wire.DeleteRequest
 	// nameBuffer and keyBuffer back the fields of a packed command.
-	nameBuffer, keyBuffer []byte
+	nameBuffer, keyBuffer [maxPackedKeyBytes]byte
 	txn                   wire.TxnRequest
 }
 

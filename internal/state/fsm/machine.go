@@ -95,6 +95,7 @@ type Machine struct {
 	// decoded is the part of commands that has not been applied.
 	decoded  []command
 	commands [MaxDecodedCommands]command
+	burst    cacheline.Burst
 
 	// Scratch space of the command being applied.
 	executor executor
@@ -257,7 +258,10 @@ func (m *Machine) executeCommand(c *command) (err error) {
 	if m.executor.access, m.callerID, err = m.callers.resolveCaller(m.GetAuthState(), c); err != nil {
 		return err
 	}
-	switch c.kind {
+	if m.leases.SlotHint = c.leaseSlotHint; c.kind == KindLeaseRenew {
+		return m.applyLeaseRenew(c)
+	}
+	switch m.store.SelectPrefetchedKey(int(c.keyHint)); c.kind {
 	case KindPut, KindTxn:
 		return m.applyLimitedWrite(c)
 	case KindDelete:
@@ -271,8 +275,6 @@ func (m *Machine) executeCommand(c *command) (err error) {
 		return m.applyLeaseGrant(c.request)
 	case KindLeaseRevoke:
 		return m.applyLeaseRevoke(c)
-	case KindLeaseRenew:
-		return m.applyLeaseRenew(c)
 	case KindExtendToken:
 		return m.applyTokenExtension(c.getIdentity(), c.request)
 	case KindRegisterSession:

@@ -3,8 +3,8 @@ package fsm
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -18,9 +18,9 @@ import (
 //
 // A name or key is the lengths of the prefix and the suffix that it shares with the previous one, and its other bytes:
 //
-//	2 × prefix length, plus 1 with a suffix (varint) | [suffix length (varint)] | other bytes
+//	2 × prefix length, plus 1 with a suffix (1 byte) | [suffix length (1 byte)] | number of other bytes (1 byte) | other bytes
 //
-// Those, the value and the request each follow their length (varint). A lease ID has 8 bytes.
+// The value and the request each follow their length (varint). A lease ID has 8 bytes.
 const (
 	hasNumberFlag = 1 << iota
 	// hasNextNumberFlag stands for the previous wire.WriteNumber with the next Sequence.
@@ -42,6 +42,9 @@ const (
 	readsOnFailureFlag = 0x20
 )
 
+// A longer name makes a command verbatim, and a longer key keeps its request.
+const maxPackedKeyBytes = math.MaxUint8
+
 // previousFields holds the latest value of each field that a packed command may refer to.
 type previousFields struct {
 	number            wire.WriteNumber
@@ -59,7 +62,7 @@ type Packer struct {
 func (p *Packer) AppendPacked(buffer, data []byte) []byte {
 	c, offset := &p.decoded, len(buffer)
 	c.decodeHeader(data)
-	if c.isMalformed || c.estimate != MaxWriteCost || (c.condition.kind != 0 && (c.condition.target > 7 || c.condition.result > 3)) {
+	if c.isMalformed || len(c.name) > maxPackedKeyBytes || c.estimate != MaxWriteCost || (c.condition.kind != 0 && (c.condition.target > 7 || c.condition.result > 3)) {
 		return protowire.AppendBytes(append(buffer, isVerbatimFlag), data)
 	}
 	buffer, headerFlags := p.appendHeader(append(buffer, 0), c)
@@ -111,9 +114,9 @@ func (p *Packer) appendRequest(buffer []byte, c *command) (_ []byte, flags byte)
 	switch put, deletion := &c.put, &c.deletion; {
 	case c.kind == KindLeaseRenew && c.requestErr == nil:
 		leaseID = c.leaseID
-	case c.kind == KindPut && c.requestErr == nil && !put.HasOptions():
+	case c.kind == KindPut && c.requestErr == nil && !put.HasOptions() && len(put.Key) <= maxPackedKeyBytes:
 		key, value, leaseID = put.Key, put.Value, put.Lease
-	case c.kind == KindDelete && c.requestErr == nil && len(deletion.End) == 0 && !deletion.ReturnsPrevious:
+	case c.kind == KindDelete && c.requestErr == nil && len(deletion.End) == 0 && !deletion.ReturnsPrevious && len(deletion.Key) <= maxPackedKeyBytes:
 		key = deletion.Key
 	default:
 		return protowire.AppendBytes(buffer, c.request), hasRequestFlag
@@ -141,14 +144,16 @@ func appendDifference(buffer, previous, next []byte) []byte {
 	for prefixBytes < maxBytes && previous[prefixBytes] == next[prefixBytes] {
 		prefixBytes++
 	}
+	prefixBytes = min(prefixBytes, math.MaxInt8)
 	suffixBytes := 0
 	for suffixBytes < maxBytes-prefixBytes && previous[len(previous)-1-suffixBytes] == next[len(next)-1-suffixBytes] {
 		suffixBytes++
 	}
-	if buffer = binary.AppendUvarint(buffer, uint64(2*prefixBytes+min(suffixBytes, 1))); suffixBytes > 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(suffixBytes))
+	if buffer = append(buffer, byte(2*prefixBytes+min(suffixBytes, 1))); suffixBytes > 0 {
+		buffer = append(buffer, byte(suffixBytes))
 	}
-	return protowire.AppendBytes(buffer, next[prefixBytes:len(next)-suffixBytes])
+	middle := next[prefixBytes : len(next)-suffixBytes]
+	return append(append(buffer, byte(len(middle))), middle...)
 }
 
 // Unpacker reads the commands that one Packer wrote, from Remaining.
@@ -172,14 +177,14 @@ func (u *Unpacker) unpackCommand(c *command) {
 		c.number = previous.number
 	}
 	if u.unpackKind(c); flags&hasNameFlag != 0 {
-		c.nameBuffer = u.expandDifference(c.nameBuffer, previous.name)
+		c.name = u.expandDifference(&c.nameBuffer, previous.name)
 	} else {
-		c.nameBuffer = append(c.nameBuffer[:0], previous.name...)
+		c.name = c.nameBuffer[:copy(c.nameBuffer[:], previous.name)]
 	}
 	if flags&hasCredentialVersionFlag != 0 {
 		previous.credentialVersion = u.ReadVarint()
 	}
-	c.name, previous.name, c.credentialVersion, c.isMalformed, c.estimate = c.nameBuffer, c.nameBuffer, previous.credentialVersion, false, MaxWriteCost
+	previous.name, c.credentialVersion, c.isMalformed, c.estimate = c.name, previous.credentialVersion, false, MaxWriteCost
 	if flags&hasRequestFlag != 0 {
 		c.request = u.ReadBytes()
 		c.decodeRequest()
@@ -204,8 +209,7 @@ func (u *Unpacker) unpackKind(c *command) {
 func (u *Unpacker) unpackFields(c *command, flags byte) {
 	var value []byte
 	if c.kind != KindLeaseRenew {
-		c.keyBuffer = u.expandDifference(c.keyBuffer, u.previous.key)
-		u.previous.key = c.keyBuffer
+		u.previous.key = u.expandDifference(&c.keyBuffer, u.previous.key)
 	}
 	if flags&hasValueFlag != 0 {
 		value = u.ReadBytes()
@@ -215,9 +219,9 @@ func (u *Unpacker) unpackFields(c *command, flags byte) {
 	}
 	switch c.kind {
 	case KindPut:
-		c.put = wire.PutRequest{Key: c.keyBuffer, Value: value, Lease: c.leaseID}
+		c.put = wire.PutRequest{Key: u.previous.key, Value: value, Lease: c.leaseID}
 	case KindDelete:
-		c.deletion = wire.DeleteRequest{Key: c.keyBuffer}
+		c.deletion = wire.DeleteRequest{Key: u.previous.key}
 	case KindLeaseRenew:
 	default:
 		u.IsMalformed = true
@@ -234,22 +238,25 @@ func (u *Unpacker) readByte() (value byte) {
 }
 
 // expandDifference is the inverse of appendDifference. It overwrites buffer, which previous may be.
-func (u *Unpacker) expandDifference(buffer, previous []byte) []byte {
-	header, suffixBytes := u.ReadVarint(), uint64(0)
-	if header%2 == 1 {
-		suffixBytes = u.ReadVarint()
-	}
-	middle, previousBytes := u.ReadBytes(), uint64(len(previous))
-	if max(header/2, suffixBytes) > previousBytes {
+func (u *Unpacker) expandDifference(buffer *[maxPackedKeyBytes]byte, previous []byte) []byte {
+	data := u.Remaining
+	if len(data) < 2 || len(data) < 2+int(data[0]%2) {
 		u.IsMalformed = true
-		return buffer
+		return nil
 	}
+	prefixBytes, suffixBytes, middleOffset := int(data[0]/2), int(data[0]%2*data[1]), 2+int(data[0]%2)
+	middleBytes := int(data[middleOffset-1])
+	totalBytes := prefixBytes + middleBytes + suffixBytes
+	if max(prefixBytes, suffixBytes) > len(previous) || middleOffset+middleBytes > len(data) || totalBytes > len(buffer) {
+		u.IsMalformed = true
+		return nil
+	}
+	u.Remaining = data[middleOffset+middleBytes:]
 	// The suffix moves first, because the other parts may overwrite it.
-	suffixOffset := int(header/2) + len(middle)
-	buffer = slices.Grow(buffer[:0], suffixOffset)[:suffixOffset]
 	if suffixBytes > 0 {
-		buffer = append(buffer, previous[previousBytes-suffixBytes:]...)
+		copy(buffer[totalBytes-suffixBytes:], previous[len(previous)-suffixBytes:])
 	}
-	copy(buffer[copy(buffer, previous[:header/2]):], middle)
-	return buffer
+	copy(buffer[:], previous[:prefixBytes])
+	copy(buffer[prefixBytes:], data[middleOffset:][:middleBytes])
+	return buffer[:totalBytes]
 }

@@ -3,6 +3,7 @@ package fsm
 import (
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -72,6 +73,13 @@ func FuzzPackedCommands(f *testing.F) {
 	seeds := buildLockCommands(f)
 	f.Add(seeds[0], seeds[1], seeds[2], []byte{})
 	f.Add(seeds[3], []byte{}, seeds[0], packCommands(seeds).Remaining)
+	buildPut := func(text string) []byte {
+		return AppendCommand(nil, KindPut, auth.Identity{Name: text[1:]}, wire.AppendBytes(nil, 1, []byte(text)))
+	}
+	for _, length := range []int{maxPackedKeyBytes - 1, maxPackedKeyBytes, maxPackedKeyBytes + 1} {
+		common := strings.Repeat("k", length)
+		f.Add(buildPut(common+"a"), buildPut(common+"b"), buildPut("c"+common), []byte{0, byte(KindPut), 0xff, 0xff, 0})
+	}
 	f.Fuzz(func(t *testing.T, first, second, third, packed []byte) {
 		defer func() {
 			switch cause := recover().(type) {

@@ -5,36 +5,67 @@ import (
 	"quorate/internal/wire"
 )
 
-// PrefetchState starts to load the session, caller, first key and lease of each decoded command, so that their cache misses overlap.
+// leaseUse is a lease that a command will access.
+type leaseUse struct {
+	id   int64
+	user *command
+}
+
+// PrefetchState starts to load the session, caller, first key and lease of each decoded command, and sets its hints.
+// Each burst holds one level of pointers of all these structures, so that their cache misses overlap.
 func (m *Machine) PrefetchState() {
-	commands := m.decoded
+	commands, burst := m.decoded, &m.burst
 	if len(commands) <= 1 {
 		return
 	}
-	keyHashes, leaseIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]int64, 0, 2*MaxDecodedCommands)
+	var nameHashes [MaxDecodedCommands]uint64
+	keyHashes, sessionIDs := make([]mvcc.KeyHash, 0, MaxDecodedCommands), make([]uint64, 1, 1+MaxDecodedCommands)
+	writes, leaseUses := make([]*command, 0, MaxDecodedCommands), make([]leaseUse, 0, MaxDecodedCommands)
 	for index := range commands {
 		c := &commands[index]
 		key, leaseID := c.peekRequest()
-		if len(key) > 0 {
-			keyHashes = append(keyHashes, mvcc.HashKey(key))
+		if c.keyHint = uint8(len(keyHashes)); len(key) > 0 {
+			keyHashes, writes = append(keyHashes, mvcc.HashKey(key)), append(writes, c)
 		}
 		if leaseID != 0 {
-			leaseIDs = append(leaseIDs, leaseID)
+			leaseUses = append(leaseUses, leaseUse{leaseID, c})
+			m.leases.PrefetchIndex(burst, leaseID)
+		}
+		if id := c.number.SessionID; id != sessionIDs[len(sessionIDs)-1] && id != 0 {
+			sessionIDs = append(sessionIDs, id)
 		}
 	}
-	m.prefetchSessions(commands)
-	m.callers.prefetchCallers(commands)
-	m.leases.PrefetchLeases(m.store.PrefetchWrites(keyHashes, leaseIDs))
+	burst.Prefetch()
+	m.callers.prefetchIndex(burst, commands, nameHashes[:])
+	burst.Prefetch()
+	m.store.PrefetchWriteSlots(burst, keyHashes)
+	m.sessions.PrefetchSessions(burst, sessionIDs[1:])
+
+	m.store.PrefetchWriteEntries(burst, keyHashes)
+	m.callers.prefetchCallers(burst, commands, nameHashes[:])
+	m.prefetchLeases(leaseUses)
+
+	m.store.PrefetchWriteRecords(burst)
+	m.callers.prefetchRanges(writes)
+	leaseUses = leaseUses[:0]
+	for index, c := range writes {
+		if c.kind == KindPut {
+			continue
+		}
+		if leaseID := m.store.GetPrefetchedLease(index); leaseID != 0 {
+			leaseUses = append(leaseUses, leaseUse{leaseID, c})
+			m.leases.PrefetchIndex(burst, leaseID)
+		}
+	}
+	burst.Prefetch()
+	m.prefetchLeases(leaseUses)
 }
 
-func (m *Machine) prefetchSessions(commands []command) {
-	ids := make([]uint64, 0, MaxDecodedCommands)
-	for index := range commands {
-		if id := commands[index].number.SessionID; id != 0 {
-			ids = append(ids, id)
-		}
+func (m *Machine) prefetchLeases(uses []leaseUse) {
+	for _, use := range uses {
+		use.user.leaseSlotHint = m.leases.PrefetchLease(&m.burst, use.id)
 	}
-	m.sessions.PrefetchSessions(ids)
+	m.burst.Prefetch()
 }
 
 // peekRequest returns zero values for what the request lacks.

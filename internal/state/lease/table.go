@@ -25,6 +25,8 @@ type Table struct {
 	freeSlots, freeKeySets pagedArray[uint32]
 	snapshotCount          uint64
 	slotIndexes            *slotindex.Index
+	// SlotHint is the slot that Find tries first, and then sets. It may have any value.
+	SlotHint uint32
 
 	// queues is indexed by the bit length of the TTL, and usedQueues has a bit for each nonempty one.
 	queues         [64]expiryQueue
@@ -64,10 +66,13 @@ func DecodeTable(data []byte, getKey func(mvcc.KeyID) []byte) (*Table, error) {
 
 // Find returns the lease with the given id, or nil.
 func (t *Table) Find(id int64) *Lease {
-	if slotIndex, isFound := t.slotIndexes.Find(uint64(id)); isFound {
-		return t.slots.getWritableElement(slotIndex)
+	if t.SlotHint >= t.slots.length || t.slots.getElement(t.SlotHint).ID != id || id == 0 {
+		var isFound bool
+		if t.SlotHint, isFound = t.slotIndexes.Find(uint64(id)); !isFound {
+			return nil
+		}
 	}
-	return nil
+	return t.slots.getWritableElement(t.SlotHint)
 }
 
 // Peek is Find for a caller that does not modify the lease. It writes nothing, so it may run concurrently with itself.
@@ -78,16 +83,18 @@ func (t *Table) Peek(id int64) *Lease {
 	return nil
 }
 
-// PrefetchLeases starts to load the leases with the given ids. It may run concurrently with Peek and TakeSnapshot.
-func (t *Table) PrefetchLeases(ids []int64) {
-	for _, id := range ids {
-		t.slotIndexes.Prefetch(uint64(id))
+// PrefetchIndex adds what PrefetchLease will read to burst. Both may run concurrently with Peek and TakeSnapshot.
+func (t *Table) PrefetchIndex(burst *cacheline.Burst, id int64) {
+	t.slotIndexes.Prefetch(burst, uint64(id))
+}
+
+// PrefetchLease adds the lease with the given id to burst, and returns its SlotHint.
+func (t *Table) PrefetchLease(burst *cacheline.Burst, id int64) (slotHint uint32) {
+	slotHint, isFound := t.slotIndexes.Find(uint64(id))
+	if isFound {
+		cacheline.AddValue(burst, t.slots.getElement(slotHint))
 	}
-	for _, id := range ids {
-		if target := t.Peek(id); target != nil {
-			cacheline.PrefetchValue(target)
-		}
-	}
+	return slotHint
 }
 
 // Grant adds a lease whose id is not in use.

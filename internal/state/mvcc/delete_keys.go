@@ -41,7 +41,7 @@ func (t *Transaction) DeleteKeys(ids []KeyID) {
 		s.prefetchValues(heads[:len(group)])
 		for _, id := range group {
 			key := s.getKey(id)
-			s.updateTreeCounts(key, -1, s.deleteEntry(s.getEntry(id), nil))
+			s.updateTreeCounts(id, key, -1, s.deleteEntry(s.getEntry(id), nil))
 		}
 	}
 }

@@ -82,10 +82,14 @@ func (s *state) findKey(key []byte, keyHash uint64) (KeyID, *keyEntry) {
 	return s.findEntry(keyHash, func(head recordRef) bool { return bytes.Equal(decodeKey(s.getRecord(head)), key) })
 }
 
-// foundKey is the writer's last successful lookup. A command usually compares, writes and attaches one key.
-type foundKey struct {
+type indexedKey struct {
 	id    KeyID
 	entry *keyEntry
+}
+
+// foundKey is the writer's last successful lookup. A command usually compares, writes and attaches one key.
+type foundKey struct {
+	indexedKey
 	// key refers to a record. Maintenance, which removes keys and releases slabs, clears it.
 	key []byte
 }

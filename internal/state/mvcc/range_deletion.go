@@ -231,7 +231,7 @@ func (s *state) advanceDeletion(maxCount int64) {
 func GetNextKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
 // revealKey writes the tombstone of a key that the pending deletion hides, so that a later event can follow it.
-func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
+func (s *state) revealKey(d *pendingDeletion, key []byte, id KeyID, entry *keyEntry) {
 	start := sequenceMark{*d.cursor.Load(), d.cursorSequence}
 	if index := sort.Search(len(d.marks), func(i int) bool { return bytes.Compare(d.marks[i].key, key) > 0 }); bytes.Compare(d.marks[index-1].key, start.key) > 0 {
 		start = d.marks[index-1]
@@ -242,7 +242,7 @@ func (s *state) revealKey(d *pendingDeletion, key []byte, entry *keyEntry) {
 		sequence += uint64(before.countWithin(keyRange{start.key, key}))
 	}
 	s.writeReservedTombstone(d, entry, sequence)
-	s.updateTreeCounts(key, -1, sequence)
+	s.updateTreeCounts(id, key, -1, sequence)
 }
 
 // saveKeyCounts caches the counts that the creation of key will change, so that revealKey need not recount those nodes.

@@ -168,7 +168,7 @@ func makeKeyHash(shard int, tag uint32) KeyHash {
 func (r *restorer) prefetchKnownKeys(sequences []uint64, keyHashes []KeyHash) {
 	var buffer [2 * cacheline.GroupLength]recordRef
 	refs := buffer[:0]
-	r.prefetchHashSlots(keyHashes)
+	r.prefetchHashSlots(new(cacheline.Burst), keyHashes)
 	for i, keyHash := range keyHashes {
 		r.findEntry(keyHash, func(head recordRef) bool {
 			refs = append(refs, head, r.getEvent(sequences[i]).record)
@@ -192,7 +192,7 @@ func (r *restorer) insertBaseKeys(shard int) error {
 			for i, base := range batch {
 				keyHashes[i] = makeKeyHash(shard, base.tag)
 			}
-			r.prefetchHashSlots(keyHashes[:len(batch)])
+			r.prefetchHashSlots(new(cacheline.Burst), keyHashes[:len(batch)])
 			for i, base := range batch {
 				isDuplicate := func(head recordRef) bool { return bytes.Equal(decodeKey(r.getRecord(head)), r.getKey(base.id)) }
 				if id, _ := r.findEntry(keyHashes[i], isDuplicate); id != 0 {

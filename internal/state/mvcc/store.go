@@ -93,10 +93,15 @@ type state struct {
 	// Only the writer accesses the remaining fields.
 	totals    totals
 	lastFound foundKey
+	// Maintenance, which removes keys, clears prefetchedKeyCount.
+	prefetchedKeyCount int
 	// No reader has pinned an epoch before oldestPinnedEpoch, and no view is open in one before oldestEpoch.
 	oldestEpoch, oldestPinnedEpoch *epoch
 	cleaner                        cleaner
 	transaction                    Transaction
+	prefetchedKeys                 [MaxPrefetchedWrites]indexedKey
+	burst                          cacheline.Burst
+	pathHints                      [pathHintCount]uint32
 }
 
 // liveKeyOverheadBytes approximates the record header and index memory of a key.

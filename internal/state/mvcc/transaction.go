@@ -50,7 +50,7 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 	if deletions != nil {
 		s.saveKeyCounts(deletions, key)
 	}
-	_, entry := s.findWriterKey(key)
+	id, entry := s.findWriterKey(key)
 	if entry == nil {
 		id, entry := s.allocateKey(&s.keys.freeIDs)
 		s.totals.addValue(s.appendEvent(entry, &kv, 0), &kv, 1)
@@ -59,11 +59,11 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 		return previous
 	}
 	if deletion := s.findHidingDeletion(deletions, entry.getHead(), sequence); deletion != nil {
-		s.revealKey(deletion, key, entry)
+		s.revealKey(deletion, key, id, entry)
 	}
 	previousRecord := s.readValue(entry.getHead(), &previous)
 	if previousRecord == nil {
-		s.updateTreeCounts(key, 1, sequence)
+		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
 		s.totals.addValue(previousRecord, &previous, -1)
@@ -77,11 +77,11 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 func (t *Transaction) DeleteRange(key, end []byte, visit func(KeyValue)) int64 {
 	s := t.state
 	if len(end) == 0 {
-		_, entry := s.findWriterKey(key)
+		id, entry := s.findWriterKey(key)
 		if entry == nil || !entry.getHead().isValue() || s.findHidingDeletion(s.getPendingDeletions(), entry.getHead(), t.endSequence) != nil {
 			return 0
 		}
-		s.updateTreeCounts(key, -1, s.deleteEntry(entry, visit))
+		s.updateTreeCounts(id, key, -1, s.deleteEntry(entry, visit))
 		return 1
 	}
 	bounds, isEmpty := parseRange(key, end)

@@ -161,18 +161,40 @@ func (s *state) insertInLeaf(leaf *node, bounds keyRange, key []byte, id KeyID) 
 	return s.buildLeaves(slots, splitIndex, int(leaf.prefixLength), bounds, leaf.changeSequence.Load())
 }
 
+// pathHintCount exceeds the number of keys, such as locks, that a typical workload keeps deleting and creating.
+const pathHintCount = 1 << 15
+
 // updateTreeCounts records that the event at sequence created (delta 1) or deleted (-1) an indexed key.
-func (s *state) updateTreeCounts(key []byte, delta int64, sequence uint64) {
-	for n := s.root.Load(); ; {
-		if n.addKeyCount(delta, sequence); n.isLeaf() {
-			if delta > 0 && s.getPendingDeletions() != nil {
-				s.markRecentSlot(n, s.findLeafSlots(n, keyRange{start: key})[0], sequence)
-			}
-			return
-		}
-		b := n.branch.Load()
-		n = b.children[b.findChild(key)].node
+func (s *state) updateTreeCounts(id KeyID, key []byte, delta int64, sequence uint64) {
+	path := s.findPath(make([]*node, 0, 8), key, &s.pathHints[id%pathHintCount])
+	for _, n := range path {
+		n.addKeyCount(delta, sequence)
 	}
+	if leaf := path[len(path)-1]; delta > 0 && s.getPendingDeletions() != nil {
+		s.markRecentSlot(leaf, s.findLeafSlots(leaf, keyRange{start: key})[0], sequence)
+	}
+}
+
+// findPath appends the nodes from the root to the leaf of key to the empty path. It first tries the child indexes
+// that are the digits of *hint, which may have any value. If key is not within the bounds of that leaf, it searches and sets *hint.
+func (s *state) findPath(path []*node, key []byte, hint *uint32) []*node {
+	var bounds keyRange
+	n := s.root.Load()
+	for digits := *hint; !n.isLeaf(); digits /= branchCapacity {
+		b := n.branch.Load()
+		index := min(int(digits%branchCapacity), len(b.children)-1)
+		path, bounds, n = append(path, n), b.getBounds(index, index, bounds.end), b.children[index].node
+	}
+	if bounds.containsKey(key) {
+		return append(path, n)
+	}
+	path, n, *hint = path[:0], s.root.Load(), 0
+	for weight := uint32(1); !n.isLeaf(); weight *= branchCapacity {
+		b := n.branch.Load()
+		index := b.findChild(key)
+		path, n, *hint = append(path, n), b.children[index].node, *hint+weight*uint32(index)
+	}
+	return append(path, n)
 }
 
 // removeTreeKey removes an indexed key whose head is a tombstone, so no count changes.

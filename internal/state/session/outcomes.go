@@ -47,9 +47,9 @@ func (l *outcomeLog) getRetainedData() []byte {
 	return l.data[l.offsets[l.firstIndex]:]
 }
 
-func (l *outcomeLog) prefetchEnd() {
-	if cacheline.PrefetchBytes(l.data[len(l.data):cap(l.data)], 1); len(l.offsets) > 0 {
-		cacheline.PrefetchValue(&l.offsets[len(l.offsets)-1])
+func (l *outcomeLog) prefetchEnd(burst *cacheline.Burst) {
+	if burst.AddBytes(l.data[len(l.data):cap(l.data)], 2*cacheline.Bytes); len(l.offsets) > 0 {
+		cacheline.AddValue(burst, &l.offsets[len(l.offsets)-1])
 	}
 }
 

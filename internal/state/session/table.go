@@ -149,10 +149,11 @@ func (t *Table) findByID(id uint64) *Session {
 }
 
 // PrefetchSessions starts to load what the next write of each session accesses.
-func (t *Table) PrefetchSessions(ids []uint64) {
+func (t *Table) PrefetchSessions(burst *cacheline.Burst, ids []uint64) {
 	for _, id := range ids {
-		t.indexesByID.Prefetch(id)
+		t.indexesByID.Prefetch(burst, id)
 	}
+	burst.Prefetch()
 	sessions := make([]*Session, 0, 4*cacheline.GroupLength)
 	for _, id := range ids {
 		if s := t.findByID(id); s != nil {
@@ -161,7 +162,7 @@ func (t *Table) PrefetchSessions(ids []uint64) {
 		}
 	}
 	for _, s := range sessions {
-		s.outcomes.prefetchEnd()
+		s.outcomes.prefetchEnd(burst)
 	}
 }
 

@@ -62,10 +62,12 @@ func (x *Index) findPosition(key uint64) (*shard, int) {
 	return s, position
 }
 
-// Prefetch starts to load what Find will read.
-func (x *Index) Prefetch(key uint64) {
+// Prefetch adds what Find will read to burst.
+func (x *Index) Prefetch(burst *cacheline.Burst, key uint64) {
 	s, position := x.findHome(key)
-	cacheline.PrefetchValue(&s.elements[position])
+	cacheline.AddValue(burst, &s.elements[position])
+	// A probe may continue in the next line.
+	cacheline.AddValue(burst, &s.elements[(position+2)&(len(s.elements)-1)])
 }
 
 // Find returns the slot of key.
