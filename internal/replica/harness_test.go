@@ -13,7 +13,6 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
-	"quorate/internal/storage/wal"
 	"quorate/internal/testutil"
 	"quorate/test/memfs"
 )
@@ -37,7 +36,7 @@ type steppedReplica struct {
 func newTestConfig() Config {
 	return Config{
 		ClusterID: 1, MemberID: 1, InitialMembership: raft.Membership{{ID: 1, Name: "n1", InitialVersion: 2}},
-		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), DataDirectory: "/data", Witness: &wal.MemoryWitness{},
+		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), DataDirectory: "/data", Witness: &memfs.Witness{},
 		Transport: noPeers{}, Clock: &manualClock{now: time.Second}, Logger: slog.New(slog.DiscardHandler),
 	}
 }

@@ -32,7 +32,7 @@ type node struct {
 	id                raft.MemberID
 	initialMembership raft.Membership
 	disk              *memfs.FS
-	witness           wal.MemoryWitness
+	witness           memfs.Witness
 	clock             nodeClock
 	// hasLostData is set from the loss of synced data until the replica is verified again.
 	hasLostData bool
@@ -41,7 +41,7 @@ type node struct {
 	mayHaveDamage bool
 	// otherDisk and otherWitness stay on the machine on which the member last ran before this one.
 	otherDisk    *memfs.FS
-	otherWitness wal.MemoryWitness
+	otherWitness memfs.Witness
 	// hasStaleWitness is set from a move until the replica has lost its witness.
 	hasStaleWitness bool
 	// reachesCurrentMember makes every start hear from a current member, until the lost data is recovered.
@@ -125,7 +125,7 @@ func (n *node) checkIO(operation memfs.Operation) error {
 
 // interceptedWitness makes each witness update a point at which the process can die.
 type interceptedWitness struct {
-	*wal.MemoryWitness
+	*memfs.Witness
 	node *node
 }
 
@@ -135,7 +135,7 @@ func (w interceptedWitness) Store(diskID [16]byte, sequence uint64) error {
 	if err := w.node.checkIO(operationWitness); err != nil {
 		return err
 	}
-	return w.MemoryWitness.Store(diskID, sequence)
+	return w.Witness.Store(diskID, sequence)
 }
 
 func (w interceptedWitness) Remove() error {
@@ -143,7 +143,7 @@ func (w interceptedWitness) Remove() error {
 		return err
 	}
 	w.node.hasStaleWitness = false
-	return w.MemoryWitness.Remove()
+	return w.Witness.Remove()
 }
 
 func (n *node) isRunning() bool { return n.replica != nil }
@@ -215,7 +215,7 @@ func (n *node) rebootMachine() {
 	n.killProcess()
 	n.cluster.tracef("n%d loses power", n.id)
 	n.disk.Crash()
-	n.witness, n.clock = wal.MemoryWitness{}, newNodeClock(n.cluster)
+	n.witness, n.clock = memfs.Witness{}, newNodeClock(n.cluster)
 }
 
 // closeProcess ends the process as Replica.Run does, which must complete every pending request.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 
+	"quorate/internal/kv"
 	"quorate/internal/platform/cacheline"
 )
 
@@ -110,7 +111,7 @@ func (a Access) containsRange(access authpb.Permission_Type, key, end []byte) bo
 		for index := 0; !isFound && a.shared != nil && index < len(*a.shared); index++ {
 			limit, isFound = (*a.shared)[index].getSet(access).findEnd(start)
 		}
-		if !isFound || limit == "" || len(end) == 0 || (!isUnbounded(end) && string(end) <= limit) {
+		if !isFound || limit == "" || len(end) == 0 || (!kv.IsUnbounded(end) && string(end) <= limit) {
 			return isFound
 		}
 		start = limit

@@ -54,7 +54,7 @@ func TestIntervalSetMatchesKeyByKeyCheck(t *testing.T) {
 		}
 	}
 	containsKey := func(p Permission, key string) bool {
-		return key == string(p.Key) || (key > string(p.Key) && (isUnbounded(p.End) || key < string(p.End)))
+		return key == string(p.Key) || (key > string(p.Key) && (kv.IsUnbounded(p.End) || key < string(p.End)))
 	}
 	for range 20000 {
 		permissions, request, expected := []Permission{generateRange(), generateRange(), generateRange(), generateRange()}, generateRange(), true

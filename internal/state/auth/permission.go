@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"quorate/internal/kv"
+
 	"go.etcd.io/etcd/api/v3/authpb"
 )
 
@@ -16,15 +18,11 @@ type Permission struct {
 }
 
 func (p Permission) isValid() bool {
-	return len(p.Key) > 0 && (len(p.End) == 0 || isUnbounded(p.End) || bytes.Compare(p.Key, p.End) < 0)
+	return len(p.Key) > 0 && (len(p.End) == 0 || kv.IsUnbounded(p.End) || bytes.Compare(p.Key, p.End) < 0)
 }
 
 func (p Permission) hasSameRange(other Permission) bool {
 	return bytes.Equal(p.Key, other.Key) && bytes.Equal(p.End, other.End)
-}
-
-func isUnbounded(end []byte) bool {
-	return len(end) == 1 && end[0] == 0
 }
 
 // interval is the half-open range [begin, end). A nil end is no upper bound.
@@ -43,7 +41,7 @@ func mergeIntervals(permissions []Permission, access authpb.Permission_Type) []i
 		switch {
 		case len(end) == 0:
 			end = append(slices.Clip(permission.Key), 0)
-		case isUnbounded(end):
+		case kv.IsUnbounded(end):
 			end = nil
 		case bytes.Compare(end, permission.Key) <= 0:
 			continue // An import can contain empty ranges, whose bounds would not ascend.

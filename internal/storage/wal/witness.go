@@ -26,28 +26,6 @@ type Witness interface {
 	Remove() error
 }
 
-// MemoryWitness is a Witness for simulations. Its zero value is empty.
-type MemoryWitness struct {
-	diskID   [16]byte
-	sequence uint64
-	isStored bool
-}
-
-// Load implements Witness.
-func (w *MemoryWitness) Load() ([16]byte, uint64, bool) { return w.diskID, w.sequence, w.isStored }
-
-// Store implements Witness.
-func (w *MemoryWitness) Store(diskID [16]byte, sequence uint64) error {
-	*w = MemoryWitness{diskID: diskID, sequence: sequence, isStored: true}
-	return nil
-}
-
-// Remove implements Witness.
-func (w *MemoryWitness) Remove() error {
-	*w = MemoryWitness{}
-	return nil
-}
-
 // A witness file holds the sequence (8 bytes, native byte order), the disk ID (16), witnessMagic
 // and the kernel's boot ID. The boot ID invalidates a file that outlived a reboot on a persistent
 // file system, where its last updates may have been lost.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/raft"
 )
 
@@ -125,10 +126,8 @@ func (l *link) maintainControlConnection() {
 				l.logger.Debug("cannot open the control connection", "error", err)
 			}
 		}
-		select {
-		case <-t.ctx.Done():
+		if !clock.SleepUnlessDone(t.ctx, maxRedialDelay) {
 			return
-		case <-time.After(maxRedialDelay):
 		}
 	}
 }
@@ -160,10 +159,7 @@ func (l *link) confirmRemoval() bool {
 // disconnectRemovedMember gives the peer one timeout to answer its clients and hand over
 // leadership. Then it gets the notice, or a refusal with the same meaning when it redials.
 func (l *link) disconnectRemovedMember() {
-	select {
-	case <-l.transport.ctx.Done():
-	case <-time.After(l.transport.options.Timeout):
-	}
+	clock.SleepUnlessDone(l.transport.ctx, l.transport.options.Timeout)
 	l.transport.retireLink(l.id)
 	evidence, err := json.Marshal(l.transport.buildHello())
 	for _, c := range append(l.listConnections(), l.control.listConnections()...) {
