@@ -139,6 +139,9 @@ func (n *Node) handleProbe(m *Message) {
 	if m.From == n.backoff.formerLeaderID {
 		n.backoff.formerLeaderID = 0
 	}
+	if m.From == n.leaderID {
+		n.alignProbes()
+	}
 	link.contactTime = n.probes.runTime
 	sample := n.now.Boot - m.Probe.EchoTime - m.Probe.HoldDuration
 	if f := &n.follower; m.From == f.leaderID && m.Term == n.term && f.appendSendTime != 0 && !f.hasLeaderResigned {
@@ -146,6 +149,27 @@ func (n *Node) handleProbe(m *Message) {
 		sample = max(sample, m.SendTime-f.appendSendTime-n.getTimeScale()/4)
 	}
 	link.roundTripTime = min(n.updateAverage(link.roundTripTime, sample), max(sample, 0))
+}
+
+// alignProbes advances this node's probes, in small steps, until they leave when the leader's arrives.
+// All members then send and receive at the same time, and an idle one wakes less often.
+func (n *Node) alignProbes() {
+	p, step := &n.probes, n.getProbeInterval()/8
+	if remaining := p.nextProbeTime - n.now.Boot; remaining > 0 && remaining < n.getProbeInterval()-step {
+		p.nextProbeTime -= min(remaining, step)
+	}
+}
+
+// GetIdleDelay returns the time until the next probe while the leadership is stable, because the other timers may then be that late. Otherwise it returns zero.
+func (n *Node) GetIdleDelay() time.Duration {
+	if n.leaderID == 0 || n.leader.transferTarget != 0 || n.isPeerDelayed(n.leaderID) {
+		return 0
+	}
+	dueTime := n.probes.nextProbeTime
+	if n.role != roleLeader {
+		dueTime = min(dueTime, n.election.deadline)
+	}
+	return max(dueTime-n.now.Boot, 0)
 }
 
 // updateAverage bounds the sample, so that one stall is forgotten before a peer can become slow.

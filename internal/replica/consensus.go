@@ -23,6 +23,8 @@ type consensusStage struct {
 	log *wal.Log
 	// flushDelay is the time until the next step is due, or zero.
 	flushDelay atomic.Int64
+	// idleDelay is the latest result of node.GetIdleDelay.
+	idleDelay atomic.Int64
 
 	// mutex guards all later fields.
 	mutex    sync.Mutex
@@ -89,6 +91,7 @@ func (c *consensusStage) advanceConsensusLocked() {
 	}
 	c.node.Flush()
 	c.flushDelay.Store(int64(c.releaseLongGroups(now.Boot, c.node.GetFlushDelay())))
+	c.idleDelay.Store(int64(c.node.GetIdleDelay()))
 
 	c.publishMembership()
 	c.sendMessages()
@@ -200,13 +203,18 @@ func (c *consensusStage) dispatchOwnGroups(entries []raft.Entry) {
 	}
 }
 
+// getBarrierInterval spaces the periodic read barriers while they succeed. Each costs a message to and from every member.
+func (c *Config) getBarrierInterval() time.Duration { return min(c.ElectionTimeout, time.Second) / 4 }
+
 // runHousekeeping enforces request timeouts and renews the periodic read barrier.
 func (c *consensusStage) runHousekeeping(now time.Duration) {
 	c.nextHousekeepingTime = now + min(c.config.ElectionTimeout, time.Second)/10
 	c.startTime.CompareAndSwap(0, int64(now))
 	barrierTime := time.Duration(c.barrierTime.Load())
 	c.isAvailable.Store(barrierTime != 0 && now-barrierTime < 3*c.config.ElectionTimeout)
-	c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})
+	if barrierTime == 0 || now-barrierTime >= c.config.getBarrierInterval() {
+		c.inputs.reads = append(c.inputs.reads, &barrierProbe{c.pipeline, now})
+	}
 	c.expireReads(now)
 	c.logSlowness()
 	c.proposer.failTimedOut(now)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -17,6 +18,13 @@ const LoopCount = int(StageSnapshot) + 1
 // timerStepsPerElectionTimeout sets the resolution of the consensus timers.
 const timerStepsPerElectionTimeout = 100
 
+// An idle replica waits for up to maxIdleStepCount of those steps at once. It cannot measure a stall that ends
+// within such a wait, so it returns to single steps for stallObservationTime after each stall that it does notice.
+const (
+	maxIdleStepCount     = 4
+	stallObservationTime = time.Second
+)
+
 const (
 	// minPacedInterval is the leader's cycle under high load. Each cycle costs every replica a wake-up and a WAL sync.
 	minPacedInterval = 240 * time.Microsecond
@@ -29,9 +37,11 @@ const minStall = 5 * time.Millisecond
 
 // Poller is the receiving side of a Transport.
 type Poller interface {
-	// Poll waits up to timeout for frames, and passes them to ReceiveFrame.
-	Poll(timeout time.Duration)
-	// Interrupt makes the current or next Poll return.
+	// WaitForFrames blocks loop for up to timeout.
+	WaitForFrames(loop *eventloop.Loop, timeout time.Duration)
+	// DeliverFrames passes the frames that WaitForFrames found to ReceiveFrame.
+	DeliverFrames()
+	// Interrupt makes the current or next WaitForFrames return.
 	Interrupt()
 }
 
@@ -42,9 +52,9 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 	var stages sync.WaitGroup
 	for _, stage := range []Stage{StageStorage, StageApply, StageSnapshot, StageLogRead} {
 		stages.Go(func() {
-			loop, waitForSignal := &eventloop.Loop{}, r.signals[stage].WaitInScheduler
+			loop := &eventloop.Loop{}
 			if stage == StageStorage || stage == StageApply {
-				loop, waitForSignal = threads.BindService(), r.signals[stage].Wait
+				loop = threads.BindService()
 			}
 			var load stepLoad
 			for startTime := clock.ReadMonotonic(); r.Step(stage) == nil; startTime = clock.ReadMonotonic() {
@@ -54,7 +64,7 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 				}
 				loop.YieldIfDue(now)
 				loop.SetPlacement(r.selectPlacement(stage))
-				waitForSignal()
+				loop.WaitForSignal(&r.signals[stage])
 			}
 		})
 	}
@@ -81,9 +91,11 @@ func (r *Replica) Run(ctx context.Context, poller Poller, threads *eventloop.Thr
 // interval and followers wake for its messages only, so that local inputs wake nobody.
 func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 	loop := threads.BindService()
+	defer loop.Close()
 	signal := &r.signals[StageConsensus]
 	timerResolution := min(r.config.ElectionTimeout, time.Second) / timerStepsPerElectionTimeout
 	pacer := eventloop.Pacer{MinEventsPerSecond: pacedCommandsPerSecond, Threads: threads}
+	var stallTime time.Duration
 	for wakeTime := clock.ReadMonotonic(); r.Step(StageConsensus) == nil; {
 		now := clock.ReadMonotonic()
 		loop.YieldIfDue(now)
@@ -101,15 +113,22 @@ func (r *Replica) runConsensus(poller Poller, threads *eventloop.Threads) {
 			pacer.Sleep(pacer.GetInterval(minPacedInterval))
 		case isPaced:
 			timeout = 2 * pacer.GetInterval(minPacedInterval)
-		case signal.PrepareWait():
+		case !signal.PrepareWait():
+		case now < stallTime+stallObservationTime:
 			timeout = timerResolution
+		default:
+			timeout = min(cmp.Or(time.Duration(r.consensus.idleDelay.Load()), timerResolution), maxIdleStepCount*timerResolution)
 		}
 		if delay := r.GetConsensusDelay(); delay != 0 {
 			timeout = min(timeout, delay)
 		}
-		poller.Poll(timeout)
+		poller.WaitForFrames(loop, timeout)
+		// Otherwise the first frame would interrupt the next wait.
+		signal.Take()
+		poller.DeliverFrames()
 		previousWakeTime := wakeTime
 		if wakeTime = clock.ReadMonotonic(); wakeTime-previousWakeTime > timeout+minStall {
+			stallTime = wakeTime
 			r.ReportStall(wakeTime - previousWakeTime - timeout)
 		}
 		signal.Take()

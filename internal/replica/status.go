@@ -65,12 +65,13 @@ func (r *Replica) GetMembersAndLeader() (raft.Membership, raft.MemberID) {
 func (r *Replica) HasLeader() bool { return r.leaderID.Load() != 0 }
 
 // GetLeaderlessDuration returns zero if the replica knows a leader. Otherwise it returns the time
-// since the start of the latest periodic read barrier that succeeded, or since the first consensus step.
+// since a periodic read barrier has been due without success, or since the first consensus step.
 func (r *Replica) GetLeaderlessDuration() time.Duration {
 	if r.HasLeader() || r.startTime.Load() == 0 {
 		return 0
 	}
-	return r.config.Clock.ReadSample().Boot - time.Duration(max(r.barrierTime.Load(), r.startTime.Load()))
+	dueTime := max(time.Duration(r.barrierTime.Load())+r.config.getBarrierInterval(), time.Duration(r.startTime.Load()))
+	return max(r.config.Clock.ReadSample().Boot-dueTime, 0)
 }
 
 // IsVerified reports whether the replica's disk is known to be current.

@@ -4,6 +4,7 @@ package clock
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,10 +34,17 @@ func (System) ReadSample() Sample {
 // ReadBootTime returns the system's Sample.Boot.
 func ReadBootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
 
+// ReadThreadCPUTime returns the CPU time of the calling thread.
+func ReadThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+// ReadProcessCPUTime returns the CPU time of all threads.
+func ReadProcessCPUTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
 func readClock(clockID int32) time.Duration {
 	var timespec unix.Timespec
-	if err := unix.ClockGettime(clockID, &timespec); err != nil {
-		panic(fmt.Sprintf("read clock %d: %v", clockID, err))
+	// unix.ClockGettime would wake the runtime's monitor thread, which then polls every 20 µs.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(&timespec)), 0); errno != 0 {
+		panic(fmt.Sprintf("read clock %d: %v", clockID, errno))
 	}
 	return time.Duration(timespec.Nano())
 }

@@ -14,3 +14,13 @@ func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 		return true
 	}
 }
+
+// GetTimeUntilTick returns the time until the next multiple of interval. Periodic tasks that wait for it share their wake-ups.
+func GetTimeUntilTick(interval time.Duration) time.Duration {
+	return interval - ReadMonotonic()%interval
+}
+
+// SleepUntilTick is SleepUnlessDone for the result of GetTimeUntilTick.
+func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
+	return SleepUnlessDone(ctx, GetTimeUntilTick(interval))
+}

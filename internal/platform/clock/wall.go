@@ -1,18 +1,19 @@
 package clock
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const wallUpdateInterval = 250 * time.Millisecond
+const wallUpdateInterval = 200 * time.Millisecond
 
 var getWallSeconds = sync.OnceValue(func() *atomic.Int64 {
 	var seconds atomic.Int64
 	seconds.Store(time.Now().Unix())
 	go func() {
-		for range time.Tick(wallUpdateInterval) {
+		for SleepUntilTick(context.Background(), wallUpdateInterval) {
 			seconds.Store(time.Now().Unix())
 		}
 	}()

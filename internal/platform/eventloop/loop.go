@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/platform/clock"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -23,11 +25,15 @@ type Loop struct {
 	nextYieldTime time.Duration
 	// lockCPUTime is the CPU time of the thread when the loop locked it.
 	lockCPUTime time.Duration
+	// A loop that parks has no thread of its own.
+	isParking   bool
+	epollWaiter *epollWaiter
+	lastRunTime time.Duration
 }
 
 func (l *Loop) lockThread() {
 	runtime.LockOSThread()
-	l.lockCPUTime = readThreadCPUTime()
+	l.lockCPUTime = clock.ReadThreadCPUTime()
 	if threadID := unix.Gettid(); threadID != l.threadID || !l.ownsThread.Load() {
 		l.threads.assignThread(l, threadID)
 	}
@@ -41,8 +47,14 @@ func (l *Loop) YieldIfDue(now time.Duration) {
 		return
 	}
 	l.nextYieldTime = now + yieldInterval
+	if isParking := l.threads.shouldPark(now); isParking != l.isParking {
+		l.setParking(isParking)
+	}
+	if l.isParking {
+		return
+	}
 	if l.cores != nil {
-		l.threads.recordUsage(now, readThreadCPUTime()-l.lockCPUTime)
+		l.threads.recordUsage(now, clock.ReadThreadCPUTime()-l.lockCPUTime)
 		// A locked goroutine would be handed back by a second thread.
 		runtime.UnlockOSThread()
 		defer l.lockThread()

@@ -16,6 +16,8 @@ func TestLoopKeepsItsCoreAcrossThreads(t *testing.T) {
 	}
 	threads := NewThreads(t.Context(), ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: runtime.NumCPU() - 1, IsPinned: true})
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	// The simulated time below would make the process appear idle.
+	threads.parking.sampleTime = time.Hour
 	const loopCount, quantumCount = 4, 200
 	var loops sync.WaitGroup
 	for index := range loopCount {

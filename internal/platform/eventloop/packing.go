@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // Under light load all loops share one core. Waking a loop on another, idle core takes an inter-processor
@@ -106,10 +105,4 @@ func (t *Threads) selectSpareCore(previous procfs.Stat, interval time.Duration) 
 	}
 	t.spareCore.Store(int64(selected))
 	return current
-}
-
-func readThreadCPUTime() time.Duration {
-	var timespec unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &timespec) //nolint:forbidigo // This clock measures work, not time, and cannot fail.
-	return time.Duration(timespec.Nano())
 }

@@ -1,6 +1,6 @@
 // Package eventloop has the waiting primitives of the loops that serve requests.
 //
-// Each such loop keeps its thread and blocks in the kernel. A hand-off through the Go scheduler
+// Under load each such loop keeps its thread and blocks in the kernel. A hand-off through the Go scheduler
 // wakes up to three threads, and a wake-up can cost more than a request (journal/threading.md).
 // The process needs one processor (GOMAXPROCS) per loop, besides those for other goroutines.
 package eventloop
@@ -16,6 +16,7 @@ const (
 	stateRunning uint32 = iota
 	stateNotified
 	stateWaiting
+	stateParked
 )
 
 // The operations of futex(2), with FUTEX_PRIVATE_FLAG.
@@ -27,19 +28,23 @@ const (
 // Signal tells one loop that it has work. Notifications merge. The zero value is ready for use.
 type Signal struct {
 	state uint32
-	// Interrupt ends the wait that follows PrepareWait. It is nil if the loop uses Wait.
+	// Interrupt ends the wait that follows PrepareWait. It is nil if the loop uses Loop.WaitForSignal.
 	Interrupt func()
 	wakeups   chan struct{}
 }
 
 // Notify makes a system call only if the loop is waiting.
 func (s *Signal) Notify() {
-	if atomic.LoadUint32(&s.state) == stateNotified || atomic.SwapUint32(&s.state, stateNotified) != stateWaiting {
+	if atomic.LoadUint32(&s.state) == stateNotified {
 		return
 	}
-	if s.Interrupt != nil {
+	switch previous := atomic.SwapUint32(&s.state, stateNotified); {
+	case previous == stateParked:
+		s.wakeups <- struct{}{}
+	case previous != stateWaiting:
+	case s.Interrupt != nil:
 		s.Interrupt()
-	} else {
+	default:
 		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&s.state)), futexWake, 1)
 	}
 }
@@ -47,22 +52,18 @@ func (s *Signal) Notify() {
 // Take consumes a notification and reports whether there was one.
 func (s *Signal) Take() bool { return atomic.SwapUint32(&s.state, stateRunning) == stateNotified }
 
-// Wait blocks until there is a notification, and consumes it. It may return early.
-func (s *Signal) Wait() {
-	if atomic.CompareAndSwapUint32(&s.state, stateRunning, stateWaiting) {
+func (s *Signal) waitInKernel() {
+	if s.PrepareWait() {
 		_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&s.state)), futexWait, uintptr(stateWaiting), 0, 0, 0)
 	}
 	s.Take()
 }
 
-// WaitInScheduler is Wait for a loop that rarely has work. The runtime takes the processor from a goroutine that
-// stays in a system call for 10 ms, and its monitor thread then wakes about 60 times before it slows down again.
-func (s *Signal) WaitInScheduler() {
+func (s *Signal) waitInScheduler() {
 	if s.wakeups == nil {
 		s.wakeups = make(chan struct{}, 1)
-		s.Interrupt = func() { s.wakeups <- struct{}{} }
 	}
-	if s.PrepareWait() {
+	if atomic.CompareAndSwapUint32(&s.state, stateRunning, stateParked) {
 		<-s.wakeups
 	}
 	s.Take()

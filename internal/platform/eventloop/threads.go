@@ -42,7 +42,8 @@ type ThreadOptions struct {
 
 // Threads assigns processors and cores to the loops of a process. A nil *Threads assigns nothing and has one poller.
 type Threads struct {
-	pollerCount int
+	pollerCount     int
+	hasServiceLoops bool
 	// cores is nil unless the loops are pinned. The first pollerCount go to the pollers.
 	cores []int
 	// monitorThreadID is a thread that is never bound to fewer than all cores, so its affinity
@@ -56,11 +57,13 @@ type Threads struct {
 	unrecordedCPUTime atomic.Int64
 	// openLoopTime and closedLoopTime are those of recent calls of RecordLoadKind.
 	openLoopTime, closedLoopTime atomic.Int64
+	isParking                    atomic.Bool
 
 	mutex sync.Mutex
 	// owners maps the ID of each bound thread to its loop.
 	owners  map[int]*Loop
 	packing packingPolicy
+	parking parkingPolicy
 	// sharedCore is the core of all loops, or noCore.
 	sharedCore int
 }
@@ -70,7 +73,7 @@ type Threads struct {
 func NewThreads(ctx context.Context, options ThreadOptions) *Threads {
 	const minSharedProcessorCount = 3
 	runtime.GOMAXPROCS(options.PollerCount + options.ServiceLoopCount + max(options.CoreCount, minSharedProcessorCount))
-	t := &Threads{pollerCount: options.PollerCount, owners: map[int]*Loop{}}
+	t := &Threads{pollerCount: options.PollerCount, hasServiceLoops: options.ServiceLoopCount > 0, owners: map[int]*Loop{}}
 	var set unix.CPUSet
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if !options.IsPinned || err != nil || unix.SchedGetaffinity(0, &set) != nil || set.Count() != options.CoreCount || options.PollerCount >= options.CoreCount {
@@ -127,7 +130,7 @@ func (t *Threads) GetPollerCount() int {
 // BindPoller returns the Loop of the calling goroutine, on the core of the poller with the given index.
 func (t *Threads) BindPoller(index int) *Loop {
 	if t == nil || t.cores == nil {
-		return &Loop{}
+		return &Loop{threads: t}
 	}
 	return t.bindLoop(t.cores[index : index+1])
 }
@@ -135,7 +138,7 @@ func (t *Threads) BindPoller(index int) *Loop {
 // BindService returns the Loop of the calling goroutine, on the service cores.
 func (t *Threads) BindService() *Loop {
 	if t == nil || t.cores == nil {
-		return &Loop{}
+		return &Loop{threads: t}
 	}
 	return t.bindLoop(t.cores[t.pollerCount:])
 }
@@ -170,8 +173,9 @@ func (l *Loop) SetPlacement(placement Placement) {
 	default:
 		l.cores = t.cores[:last]
 	}
-	l.placement = placement
-	t.setAffinity(l.threadID, t.getCoresLocked(l))
+	if l.placement = placement; !l.isParking {
+		t.setAffinity(l.threadID, t.getCoresLocked(l))
+	}
 }
 
 func (t *Threads) bindLoop(cores []int) *Loop {
@@ -187,12 +191,17 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 	if previous := t.owners[threadID]; previous != nil {
 		previous.ownsThread.Store(false)
 	}
-	if loop.ownsThread.Swap(true) {
+	t.releaseThreadLocked(loop)
+	loop.ownsThread.Store(true)
+	t.owners[threadID], loop.threadID = loop, threadID
+	t.configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
+}
+
+func (t *Threads) releaseThreadLocked(loop *Loop) {
+	if loop.ownsThread.Swap(false) {
 		delete(t.owners, loop.threadID)
 		t.configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
 	}
-	t.owners[threadID], loop.threadID = loop, threadID
-	t.configureThread(threadID, t.getCoresLocked(loop), shortTimeSlice, t.nice-niceDecrement)
 }
 
 // monitorThreads configures the threads without a loop, and selects spareCore, until ctx ends.

@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/platform/clock"
 )
 
 const (
@@ -44,8 +46,6 @@ func TuneCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	var peakScannedBytes uint64
-	ticker := time.NewTicker(tuneInterval)
-	defer ticker.Stop()
 	for appliedPercent := 0; ; {
 		metrics.Read(samples)
 		peakScannedBytes = max(peakScannedBytes, samples[1].Value.Uint64())
@@ -54,10 +54,8 @@ func TuneCollector(ctx context.Context) {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepUntilTick(ctx, tuneInterval) {
 			return
-		case <-ticker.C:
 		}
 	}
 }

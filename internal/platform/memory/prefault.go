@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/cores"
 )
 
@@ -34,14 +35,7 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
 	}
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-	ticker := time.NewTicker(prefaultInterval)
-	defer ticker.Stop()
-	for offset, previousHeapBytes := 0, 0; offset < len(reservation)*pieceBytes; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for offset, previousHeapBytes := 0, 0; offset < len(reservation)*pieceBytes && clock.SleepUntilTick(ctx, prefaultInterval); {
 		metrics.Read(samples)
 		heapBytes := 0
 		for _, sample := range samples {

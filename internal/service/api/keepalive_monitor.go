@@ -45,7 +45,7 @@ func (m *keepAliveMonitor) removeStream(s *keepAliveStream) {
 // scheduleCheck requires m.mutex.
 func (m *keepAliveMonitor) scheduleCheck() {
 	if m.isScheduled = len(m.streams) > 0; m.isScheduled {
-		time.AfterFunc(m.backend.options.ElectionTimeout/10, m.checkStreams)
+		time.AfterFunc(clock.GetTimeUntilTick(m.backend.options.ElectionTimeout/10), m.checkStreams)
 	}
 }
 

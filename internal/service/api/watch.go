@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
 	"quorate/internal/transport/rpc"
@@ -16,7 +17,7 @@ import (
 )
 
 // watchAvailabilityInterval is the period at which an unavailable replica ends its watch streams.
-const watchAvailabilityInterval = 250 * time.Millisecond
+const watchAvailabilityInterval = 200 * time.Millisecond
 
 // RegisterWatch serves the Watch service and the feeds of proxies until ctx ends.
 func RegisterWatch(ctx context.Context, router *rpc.Router, b *Backend, options watch.Options) *watch.Hub {
@@ -51,19 +52,12 @@ func (s *watchService) notifyApplied() {
 }
 
 func (s *watchService) monitorAvailability(ctx context.Context) {
-	ticker := time.NewTicker(watchAvailabilityInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			if !s.backend.replica.IsAvailable() {
-				s.hub.CheckAvailability()
-			}
-		case <-ctx.Done():
-			s.hub.Stop()
-			return
+	for clock.SleepUntilTick(ctx, watchAvailabilityInterval) {
+		if !s.backend.replica.IsAvailable() {
+			s.hub.CheckAvailability()
 		}
 	}
+	s.hub.Stop()
 }
 
 // CheckAvailability uses "no leader" only on request, because etcd's Go client does not resume watches after it.

@@ -53,7 +53,7 @@ func (s *Server) trackCertificate(certificate *auth.Certificate, socket net.Conn
 }
 
 func (s *Server) monitorCertificates() {
-	for clock.SleepUnlessDone(s.shutdownCtx, certificateCheckInterval) {
+	for clock.SleepUntilTick(s.shutdownCtx, certificateCheckInterval) {
 		s.closeInvalidConnections()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/testutil"
@@ -82,7 +83,8 @@ func (n *testNode) openTransport(t testing.TB) {
 	n.Transport = transport
 	go func() {
 		for transport.ctx.Err() == nil {
-			transport.Poll(100 * time.Millisecond)
+			transport.WaitForFrames(&eventloop.Loop{}, 100*time.Millisecond)
+			transport.DeliverFrames()
 		}
 	}()
 	t.Cleanup(n.Close)

@@ -23,31 +23,37 @@ type receiver struct {
 
 // receiverSet lets one goroutine read all peers, so that a frame reaches the consensus core without a hand-off.
 type receiverSet struct {
-	epoll  eventloop.Epoll
-	events [4 * raft.MaxMembers]unix.EpollEvent
+	epoll      eventloop.Epoll
+	events     [4 * raft.MaxMembers]unix.EpollEvent
+	eventCount int
 	// mutex is held while frames are delivered.
 	mutex     sync.Mutex
 	byToken   map[int32]*receiver
 	lastToken int32
 }
 
-// Poll waits up to timeout for input, and delivers the complete frames. Calls must not overlap.
-func (t *Transport) Poll(timeout time.Duration) {
+// WaitForFrames blocks loop until there is input, for up to timeout. That loop must then call DeliverFrames.
+func (t *Transport) WaitForFrames(loop *eventloop.Loop, timeout time.Duration) {
 	set := &t.receivers
-	events := set.epoll.Wait(set.events[:], timeout)
+	set.eventCount = len(loop.WaitForEvents(set.epoll, set.events[:], timeout))
+}
+
+// DeliverFrames reads the input that WaitForFrames found, and delivers the complete frames.
+func (t *Transport) DeliverFrames() {
+	set := &t.receivers
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	for _, event := range events {
+	for _, event := range set.events[:set.eventCount] {
 		if r := set.byToken[event.Fd]; r != nil {
-			t.deliverFrames(r)
+			t.readFrames(r)
 		}
 	}
 }
 
-// Interrupt makes the current or next Poll return.
+// Interrupt makes the current or next WaitForFrames return.
 func (t *Transport) Interrupt() { t.receivers.epoll.Interrupt() }
 
-// receiveUntilClosed offers c to Poll until it is closed.
+// receiveUntilClosed offers c to WaitForFrames until it is closed.
 func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 	set := &t.receivers
 	r := &receiver{from: from, connection: c, reader: frameReader{source: &c.socket, hasLengthChecksum: c.remote.SupportsLengthChecksum}}
@@ -60,7 +66,7 @@ func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 		c.cancel(err)
 	}
 	// TLS may have buffered frames during the handshake.
-	t.deliverFrames(r)
+	t.readFrames(r)
 	set.mutex.Unlock()
 
 	<-c.ctx.Done()
@@ -69,7 +75,7 @@ func (t *Transport) receiveUntilClosed(from raft.MemberID, c *connection) {
 	set.mutex.Unlock()
 }
 
-func (t *Transport) deliverFrames(r *receiver) {
+func (t *Transport) readFrames(r *receiver) {
 	c := r.connection
 	for c.socket.allowReads(); c.ctx.Err() == nil; {
 		switch kind, payload, err := r.reader.readFrame(maxFrameBytes); {

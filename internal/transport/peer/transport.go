@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
@@ -279,14 +280,7 @@ func (t *Transport) serveIncoming(conn net.Conn) {
 }
 
 func (t *Transport) checkConnections() {
-	ticker := time.NewTicker(t.options.Timeout / ticksPerTimeout)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for clock.SleepUntilTick(t.ctx, t.options.Timeout/ticksPerTimeout) {
 		for _, l := range *t.links.Load() {
 			var lossRatio float64
 			for _, c := range append(l.listConnections(), l.control.listConnections()...) {

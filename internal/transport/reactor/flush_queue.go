@@ -154,6 +154,9 @@ func (q *FlushQueue) flushOldest(maxCount int) {
 			q.prefetchFlusher(0)
 		}
 		q.prefetchFlusher(index + 1)
+		if q.poller != nil {
+			q.poller.loop.YieldAfterPause()
+		}
 		q.flushers[index].RunFlush(q)
 	}
 	q.flushers = slices.Delete(q.flushers, 0, index)

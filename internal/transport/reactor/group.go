@@ -124,6 +124,8 @@ const (
 
 func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 	loop := threads.BindPoller(p.index)
+	defer loop.Close()
+	p.loop = loop
 	pacer := eventloop.Pacer{MinEventsPerSecond: max(pacedEventsPerSecond/max(len(g.pollers), 2), minPacedEventsPerSecond), Threads: threads}
 	var flushQueue FlushQueue
 	for timeout := NoDeadline; !g.isClosing.Load(); {
@@ -131,7 +133,7 @@ func (g *Group) runOnThread(p *Poller, threads *eventloop.Threads) {
 		if timeout = p.limitTimeout(timeout); p.deferral.resumeTime != 0 {
 			events = p.waitDuringDeferral(timeout)
 		} else {
-			events = p.epoll.Wait(p.events[:], timeout)
+			events = loop.WaitForEvents(p.epoll, p.events[:], timeout)
 		}
 		hasMoreWork := p.handleEvents(&flushQueue, events)
 		// A lasting backlog on a shared core that is not full means a CPU quota. On separate cores the pollers would take all of it from consensus.

@@ -65,6 +65,7 @@ type Poller struct {
 	_          cacheline.Padding
 
 	// The polling goroutine owns the remaining fields.
+	loop *eventloop.Loop
 	// now is iterationStartTime, or the end of a later long quantum.
 	now, iterationStartTime time.Duration
 	// isPaced means that the caller of handleEvents flushes lowPriorityQueue.
@@ -102,6 +103,7 @@ func NewPoller() (*Poller, error) {
 	return &Poller{
 		epoll:            epoll,
 		needsWake:        true,
+		loop:             &eventloop.Loop{},
 		readBuffer:       make([]byte, MaxUnconsumedBytes+maxReadBytes),
 		ciphertextBuffer: make([]byte, maxReadBytes),
 	}, nil
@@ -177,6 +179,7 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
 	p.handleNotifications(flushQueue)
 	flushQueue.Flush()
+	p.iterationDuration = clock.ReadMonotonic() - p.iterationStartTime
 	return hasMoreWork || len(p.readySlots) > 0 || p.mayLackEvents
 }
 
@@ -188,6 +191,7 @@ func (p *Poller) runTasks(flushQueue *FlushQueue, tasks []postedTask, isLowPrior
 		case task.dueTime > p.now:
 			p.timedTasks.pushEntry(int64(task.dueTime), task.Flusher)
 		default:
+			p.loop.YieldAfterPause()
 			task.RunFlush(flushQueue)
 			if taskCount++; taskCount%maxTasksPerFlush == 0 {
 				flushQueue.Flush()

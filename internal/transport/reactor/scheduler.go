@@ -51,8 +51,10 @@ type scheduler struct {
 	// allowsOvertaking is the result of hasBurst after the latest quantum.
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
-	inputDelay       time.Duration
-	openLoopDetector openLoopDetector
+	inputDelay time.Duration
+	// iterationDuration is that of the previous iteration. Input that arrived meanwhile has waited before epoll reported it.
+	iterationDuration time.Duration
+	openLoopDetector  openLoopDetector
 }
 
 type readyState struct {
@@ -116,6 +118,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 				break
 			}
 		}
+		p.loop.YieldAfterPause()
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
 		if len(p.readySlots) > 0 {
@@ -129,7 +132,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			slot.isStale, p.staleCount = false, p.staleCount-1
 		}
 		if socket := slot.socket; socket != nil {
-			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
+			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor, p.iterationDuration)
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			if p.eventCount++; !socket.HasReadPriority {

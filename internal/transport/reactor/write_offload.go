@@ -64,7 +64,7 @@ func (g *Group) startWriterLoop(threads *eventloop.Threads) *writerLoop {
 			case writer := <-g.writerLoop.writers:
 				writer.WriteSocket()
 			default:
-				g.writerLoop.signal.Wait()
+				loop.WaitForSignal(&g.writerLoop.signal)
 			}
 			loop.YieldIfDue(clock.ReadMonotonic())
 		}
