@@ -44,7 +44,7 @@ func TestExtendedAudit(t *testing.T) {
 	if !*isExtended {
 		t.Skip("-extended is not set")
 	}
-	runScenarioWithOptions(t, scenarioOptions{useAuth: *useRandomAuth}, func(h *harness) {
+	runScenario(t, func(h *harness) {
 		if *replicaCores != "" {
 			for index, cores := range strings.Split(*replicaCores, "/") {
 				replica := h.Replicas[index]
@@ -92,7 +92,7 @@ func TestExtendedAudit(t *testing.T) {
 func (a *extendedAudit) dialEndpoint(endpoint *cluster.Endpoint, options ...grpc.DialOption) *clientv3.Client {
 	config := a.BuildClientConfig(endpoint.ClientAddress)
 	config.DialOptions = append(config.DialOptions, options...)
-	if *useRandomAuth && endpoint == a.proxy {
+	if *useAuth && endpoint == a.proxy {
 		// A certificate identifies no user through a proxy.
 		config.Username, config.Password = "root", userPassword
 	}

@@ -89,7 +89,7 @@ func (a *extendedAudit) startValueWorkload() (checkValues func()) {
 	w := &valueWorkload{extendedAudit: a, sentKeys: map[uint64]string{}, changes: map[int64]valueVersion{}}
 	initial, err := a.client.Get(a.ctx, valuePrefix)
 	testutil.RequireNoError(a.t, err)
-	if *useRandomAuth {
+	if *useAuth {
 		w.rootToken = testutil.RequireResult(a.client.Authenticate(a.ctx, "root", userPassword))(a.t).Token
 	}
 	watchContext, stopWatchers := context.WithCancel(context.Background())

@@ -29,7 +29,7 @@ func BenchmarkFailover(b *testing.B) {
 	for _, readMode := range readModes {
 		for _, fault := range faults {
 			b.Run(readMode+"/"+fault.name, func(b *testing.B) {
-				h := startHarness(b, readMode, scenarioOptions{useAuth: *useRandomAuth})
+				h := startHarness(b, readMode, scenarioOptions{})
 				h.isQuiet = true
 				var gaps []time.Duration
 				for b.Loop() {

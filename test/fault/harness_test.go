@@ -50,6 +50,8 @@ type harness struct {
 	recorder    *audit.Recorder
 	// client is a stock client of all replicas, whose requests are not recorded.
 	client *clientv3.Client
+	// userName is that of the workloads, or "" without auth.
+	userName string
 	// checkScenario, if set, makes a scenario's own checks of the history.
 	checkScenario func(*audit.History)
 }
@@ -80,6 +82,7 @@ func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults 
 }
 
 func startHarness(t testing.TB, readMode string, options scenarioOptions) *harness {
+	options.useAuth = options.useAuth || *useAuth
 	h := &harness{t: t, readMode: readMode, random: rand.New(rand.NewPCG(*randomSeed, 0)), network: createNetwork(t), disks: map[*cluster.Replica]*disk{}}
 	h.Cluster = cluster.New(t, cluster.Options{
 		ReplicaCount: replicaCount, GetHost: h.network.getHost, GetCommandPrefix: h.buildCommandPrefix,
@@ -103,20 +106,37 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	h.ProxyHost, h.ProxyCommandPrefix = "", nil
 	h.proxy = h.StartProxyTo([]string{h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress}, proxyFlags...)
 	t.Cleanup(h.saveLogs)
-	fleetConnectionFlags := h.BuildClientFlags(append(h.GetEndpoints(), h.listProxyAddresses()...)...)
 	config := audit.Config{Replicas: h.GetEndpoints(), Proxies: h.listProxyAddresses(), TLS: h.BuildTLSConfig("root"), RequestInterval: *requestInterval}
 	if options.useAuth {
 		config.Auth = h.enableAuth()
 		config.TLS = h.BuildTLSConfig(config.Auth.GuestUser)
-		fleetConnectionFlags = append(fleetConnectionFlags, "--user", config.Auth.User, "--password", config.Auth.Password)
+		h.userName = config.Auth.User
 	}
-	h.fleet = startFleet(t, fleetConnectionFlags)
+	h.fleet = startFleet(t, h.buildLoadFlags(append(h.GetEndpoints(), h.listProxyAddresses()...)...))
 	var err error
 	h.recorder, err = audit.StartRecorder(config)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(h.recorder.Close)
 	h.waitForWrites(h.Replicas...)
 	return h
+}
+
+// buildLoadFlags returns the flags that connect quorate-bench to addresses.
+func (h *harness) buildLoadFlags(addresses ...string) []string {
+	flags := h.BuildClientFlags(addresses...)
+	if h.userName != "" {
+		flags = append(flags, "--user", h.userName, "--password", userPassword)
+	}
+	return flags
+}
+
+// newWorkerClient returns a stock client of endpoint with the workloads' user. Its requests are not recorded.
+func (h *harness) newWorkerClient(endpoint *cluster.Endpoint) *clientv3.Client {
+	config := h.BuildClientConfig(endpoint.ClientAddress)
+	config.Username, config.Password = h.userName, userPassword
+	client := testutil.RequireResult(clientv3.New(config))(h.t)
+	h.t.Cleanup(func() { client.Close() })
+	return client
 }
 
 func (h *harness) foundWithEarlierRelease() {

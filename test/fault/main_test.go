@@ -30,7 +30,7 @@ var (
 	requestInterval = flag.Duration("request-interval", 20*time.Millisecond, "mean pause between the requests of one recording client")
 	useTLS          = flag.Bool("tls", false, "use mutual TLS in every scenario")
 	randomDuration  = flag.Duration("duration", 20*time.Second, "length of TestRandomFaults")
-	useRandomAuth   = flag.Bool("auth", false, "enable auth and mutual TLS in TestRandomFaults, TestExtendedAudit and BenchmarkFailover")
+	useAuth         = flag.Bool("auth", false, "enable auth and mutual TLS in every scenario")
 	otherBuildPath  = flag.String("other-build", "", "absolute path of a quorate binary that runs instead of this build in half of the replicas' starts")
 	founderPath     = flag.String("founding-build", "", "absolute path of an earlier release that creates the cluster, whose upgrade is then not finalized")
 	randomSeed      = flag.Uint64("seed", 1, "seed of the fault schedule of TestRandomFaults")

@@ -22,7 +22,7 @@ func (h *harness) overloadProcesses(cores float64, targets []*cluster.Endpoint, 
 	}
 	resultPath := filepath.Join(h.t.TempDir(), "burst.json")
 	arguments := strings.Fields(fmt.Sprint("burst --hosts 2 --put-fraction 0.5 --shards 1 --warmup 0s --burst-duration 12s --duration 19s --peak ", peakRate, " --burst-factor ", burstRate/peakRate))
-	output, err := buildChildCommand(runBenchVariable, append(append(arguments, "--json", resultPath), h.BuildClientFlags(addresses...)...)...).CombinedOutput()
+	output, err := buildChildCommand(runBenchVariable, append(append(arguments, "--json", resultPath), h.buildLoadFlags(addresses...)...)...).CombinedOutput()
 	if err != nil {
 		h.t.Fatalf("burst: %v\n%s", err, output)
 	}

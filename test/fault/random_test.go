@@ -19,7 +19,7 @@ var minorityFaults = []faultFunc{
 
 // TestRandomFaults draws faults for -duration. A seed repeats the draws, but not the processes' timing.
 func TestRandomFaults(t *testing.T) {
-	runScenarioWithOptions(t, scenarioOptions{useAuth: *useRandomAuth}, func(h *harness) {
+	runScenario(t, func(h *harness) {
 		faultCount := 0
 		for ; h.recorder.ReadClock() < *randomDuration && !h.t.Failed(); faultCount++ {
 			h.injectRandomFault()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/bench/driver"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 	"quorate/test/fault/audit"
@@ -98,7 +99,7 @@ func TestSlowFollower(t *testing.T) {
 func TestSlowRackProxy(t *testing.T) {
 	runSlowdowns(t, func(h *harness, slowdownIndex int, _ []*cluster.Replica) {
 		for _, rackProxy := range h.rackProxies {
-			pinnedClient := rackProxy.NewClient()
+			pinnedClient := h.newWorkerClient(rackProxy)
 			undo := slowdowns[slowdownIndex](h, rackProxy)
 			time.Sleep(faultDuration / rackProxyCount)
 			addresses := h.listProxyAddresses()
@@ -111,7 +112,7 @@ func TestSlowRackProxy(t *testing.T) {
 				cluster.WaitUntil(h.t, rackProxy.Name+" serves a light client", func() error {
 					ctx, cancel := context.WithTimeout(h.t.Context(), audit.RequestTimeout)
 					defer cancel()
-					_, err := pinnedClient.Put(ctx, "pinned", "")
+					_, err := pinnedClient.Put(ctx, driver.KeyPrefix+"pinned", "")
 					return err
 				})
 			}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/bench/driver"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -23,13 +24,15 @@ func newTimeoutContext(t testing.TB) context.Context {
 	return ctx
 }
 
-func openWatch(t testing.TB, endpoint *cluster.Endpoint, key string, startRevision int64) etcdserverpb.Watch_WatchClient {
-	stream, err := etcdserverpb.NewWatchClient(endpoint.NewClient().ActiveConnection()).Watch(newTimeoutContext(t))
+func (h *harness) openWatch(endpoint *cluster.Endpoint, key string, startRevision int64) etcdserverpb.Watch_WatchClient {
+	t := h.t
+	stream, err := etcdserverpb.NewWatchClient(h.newWorkerClient(endpoint).ActiveConnection()).Watch(newTimeoutContext(t))
 	testutil.RequireNoError(t, err)
 	create := &etcdserverpb.WatchCreateRequest{Key: []byte(key), StartRevision: startRevision}
 	testutil.RequireNoError(t, stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}))
-	_, err = stream.Recv()
-	testutil.RequireNoError(t, err)
+	if response := testutil.RequireResult(stream.Recv())(t); response.Canceled {
+		t.Fatalf("%s refused the watch of %q: %s", endpoint.Name, key, response.CancelReason)
+	}
 	return stream
 }
 
@@ -57,12 +60,12 @@ func receiveVersions(t testing.TB, stream etcdserverpb.Watch_WatchClient, versio
 func TestStalledWatchersAreCutOffAndResume(t *testing.T) {
 	runScenario(t, func(h *harness) {
 		// The values exceed the largest flow-control window of grpc-go, 16 MiB.
-		const key, versionCount, valueBytes = "/stalled", 96, 256 << 10
+		const key, versionCount, valueBytes = driver.KeyPrefix + "stalled", 96, 256 << 10
 		replicas := h.shuffleReplicas(0)
 		endpoints := []*cluster.Endpoint{&replicas[1].Endpoint, h.proxy}
 		var streams []etcdserverpb.Watch_WatchClient
 		for _, endpoint := range endpoints {
-			streams = append(streams, openWatch(h.t, endpoint, key, 0))
+			streams = append(streams, h.openWatch(endpoint, key, 0))
 		}
 		for range versionCount {
 			cluster.WaitUntil(h.t, "a large value is written", func() error { return putValue(h.client, key, strings.Repeat("v", valueBytes)) })
@@ -76,7 +79,7 @@ func TestStalledWatchersAreCutOffAndResume(t *testing.T) {
 			if compactRevision == 0 {
 				h.t.Fatalf("the stalled watcher of %s was not cut off", endpoints[index].Name)
 			}
-			resumed := openWatch(h.t, endpoints[1-index], key, compactRevision)
+			resumed := h.openWatch(endpoints[1-index], key, compactRevision)
 			if version, _ = receiveVersions(h.t, resumed, version, versionCount); version != versionCount {
 				h.t.Errorf("the resumed watcher ended at version %d, expected %d", version, versionCount)
 			}
@@ -106,7 +109,7 @@ func TestStreamsOnCutOffReplicaEnd(t *testing.T) {
 		var lostLeases []chan struct{}
 		var watches []etcdserverpb.Watch_WatchClient
 		for _, target := range targets {
-			watches = append(watches, openWatch(h.t, &target.Endpoint, "/idle", 0))
+			watches = append(watches, h.openWatch(&target.Endpoint, driver.KeyPrefix+"idle", 0))
 			// The stock client opens its keepalive stream on the target, and only then learns of the other replicas.
 			client := target.NewClient()
 			lease, err := client.Grant(ctx, ttlSeconds)
