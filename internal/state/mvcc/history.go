@@ -43,7 +43,7 @@ type eventChunk struct {
 
 // history is the event log. Readers access only chunks and blocks.
 type history struct {
-	chunks pagedTable[eventChunk]
+	chunks sharedTable[*eventChunk]
 	blocks blockIndex
 	_      cacheline.Padding
 	// The events in [firstSequence, nextSequence) are retained. firstSequence trails the

@@ -33,7 +33,7 @@ func (e *keyEntry) getLastSequence() uint64 { return e.lastEvent.Load() >> chain
 
 // keyTable maps key IDs to entries. It keeps the size of the highest key count so far.
 type keyTable struct {
-	chunks  pagedTable[[keyChunkLength]keyEntry]
+	chunks  sharedTable[*[keyChunkLength]keyEntry]
 	_       cacheline.Padding
 	freeIDs keyIDPool
 	// growthMutex guards chunkCount and the growth of chunks among the workers of Restore.

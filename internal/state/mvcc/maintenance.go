@@ -163,7 +163,7 @@ func (s *state) expireEvents(budget workUnits) workUnits {
 			budget -= s.expireTombstone(e.record)
 		}
 		if h.firstSequence++; h.firstSequence%eventChunkLength == 0 {
-			h.chunks.trimPages(h.firstSequence/eventChunkLength - 1)
+			h.chunks.trimElement(h.firstSequence/eventChunkLength - 1)
 			s.allocatedBytes.Add(-eventChunkBytes)
 		}
 		if h.firstSequence%expiredEventsPerSearch == 0 || h.firstSequence == endSequence {

@@ -64,7 +64,7 @@ func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
 	var burst cacheline.Burst
-	var keys [cacheline.GroupLength]indexedKey
+	var keys [4 * cacheline.GroupLength]indexedKey
 	// slices.Chunk would make every caller's keyHashes escape to the heap.
 	for start := 0; start < len(keyHashes); start += len(keys) {
 		current.prefetchHashes(&burst, keyHashes[start:min(start+len(keys), len(keyHashes))], keys[:])

@@ -9,10 +9,9 @@ import (
 
 const minSlabBytes = 512
 
-// slab is a pointer-free array of records. Written bytes never change. Readers access only data.
+// slab is a pointer-free array of records. Written bytes never change.
 type slab struct {
 	data        []byte
-	_           cacheline.Padding
 	id          uint32
 	usedBytes   int
 	recordCount int
@@ -50,10 +49,11 @@ const (
 	streamCount
 )
 
-// slabSet is the record storage. Readers access only table.
+// slabSet is the record storage. Readers access only data, which repeats that field of each slab in few cache lines.
 type slabSet struct {
-	table pagedTable[slab]
+	data  sharedTable[[]byte]
 	_     cacheline.Padding
+	table sharedTable[*slab]
 	// lastID is the highest ID ever used; IDs start at 1.
 	lastID  uint32
 	freeIDs []uint32
@@ -68,7 +68,7 @@ func (s *Store) GetWrittenBytes() int64 { return s.state.Load().slabs.writtenByt
 
 // getRecord returns a slice that starts with the record at ref.
 func (s *state) getRecord(ref recordRef) []byte {
-	return s.slabs.table.getElement(uint64(ref.getSlabID())).data[ref.getOffset():]
+	return s.slabs.data.getElement(uint64(ref.getSlabID()))[ref.getOffset():]
 }
 
 // readRecord decodes the record at ref into kv and returns its exact bytes.
@@ -88,6 +88,7 @@ func (s *state) addSlab(data []byte) *slab {
 		panic(fmt.Sprintf("mvcc: slab count exceeds maxSlabID %d", maxSlabID))
 	}
 	set.table.setElement(uint64(added.id), added)
+	set.data.setElement(uint64(added.id), data)
 	s.allocatedBytes.Add(int64(len(data)))
 	return added
 }
@@ -164,6 +165,7 @@ func (s *state) retireSlabIfDead(b *slab) {
 // as a caller or an image holds a slice of it.
 func (s *state) releaseSlab(b *slab) {
 	s.slabs.table.setElement(uint64(b.id), nil)
+	s.slabs.data.setElement(uint64(b.id), nil)
 	s.slabs.freeIDs = append(s.slabs.freeIDs, b.id)
 	s.allocatedBytes.Add(-int64(len(b.data)))
 }

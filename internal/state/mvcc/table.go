@@ -2,47 +2,44 @@ package mvcc
 
 import "sync/atomic"
 
-const tablePageLength = 128
-
-// pagedTable is an array of pointers with one writer and lock-free readers. It grows at
-// its end and shrinks at its start a page at a time, so neither copies the elements.
-type pagedTable[T any] struct {
-	directory atomic.Pointer[tableDirectory[T]]
+// sharedTable is an array with one writer and lock-free readers, which grows at its end and shrinks at its start. It is flat, because each
+// level of pointers is a cache miss in every lookup. Elements are not atomic: a reader must learn of an index through
+// an atomic store that follows setElement, and an element may change only while no reader can have its index.
+type sharedTable[T any] struct {
+	window atomic.Pointer[tableWindow[T]]
+	// minIndex follows the last trimmed element. Only the writer accesses it.
+	minIndex uint64
 }
 
-type tablePage[T any] [tablePageLength]atomic.Pointer[T]
-
-type tableDirectory[T any] struct {
-	firstPage uint64
-	pages     []*tablePage[T]
+type tableWindow[T any] struct {
+	firstIndex uint64
+	elements   []T
 }
 
-// getElement returns the element at index, which must have been set and not trimmed.
-func (t *pagedTable[T]) getElement(index uint64) *T {
-	directory := t.directory.Load()
-	return directory.pages[index/tablePageLength-directory.firstPage][index%tablePageLength].Load()
+// getElement returns the element at index, which must not be trimmed or above the highest that was set.
+func (t *sharedTable[T]) getElement(index uint64) T {
+	window := t.window.Load()
+	return window.elements[index-window.firstIndex]
 }
 
 // setElement stores element at index, which must not be below the first index that was set.
-func (t *pagedTable[T]) setElement(index uint64, element *T) {
-	page := index / tablePageLength
-	directory := t.directory.Load()
-	if directory == nil {
-		directory = &tableDirectory[T]{firstPage: page}
+func (t *sharedTable[T]) setElement(index uint64, element T) {
+	window := t.window.Load()
+	if window == nil {
+		window, t.minIndex = &tableWindow[T]{firstIndex: index}, index
 	}
-	for page-directory.firstPage >= uint64(len(directory.pages)) {
-		// append writes only beyond the length that readers of older directories see.
-		directory = &tableDirectory[T]{directory.firstPage, append(directory.pages, new(tablePage[T]))}
-		t.directory.Store(directory)
+	if index-window.firstIndex >= uint64(len(window.elements)) {
+		retained := window.elements[t.minIndex-window.firstIndex:]
+		window = &tableWindow[T]{t.minIndex, make([]T, 2*(index+1-t.minIndex))}
+		copy(window.elements, retained)
+		t.window.Store(window)
 	}
-	directory.pages[page-directory.firstPage][index%tablePageLength].Store(element)
+	window.elements[index-window.firstIndex] = element
 }
 
-// trimPages removes the element at index, which must be the lowest remaining index.
-func (t *pagedTable[T]) trimPages(index uint64) {
-	t.setElement(index, nil)
-	if (index+1)%tablePageLength == 0 {
-		directory := t.directory.Load()
-		t.directory.Store(&tableDirectory[T]{directory.firstPage + 1, directory.pages[1:]})
-	}
+// trimElement removes the element at index, which must be the lowest remaining index.
+func (t *sharedTable[T]) trimElement(index uint64) {
+	var zero T
+	t.setElement(index, zero)
+	t.minIndex = index + 1
 }
