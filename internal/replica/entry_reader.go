@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 )
@@ -47,6 +48,9 @@ func (r *entryReader) readEntries() {
 		if r.unreadEntries[0].Type != raft.EntryCommands {
 			continue
 		}
+		// Another core has written the entry. The hardware takes over in a long one.
+		const maxPrefetchedBytes = 4 << 10
+		cacheline.PrefetchBytes(r.unreadEntries[0].Data, maxPrefetchedBytes)
 		payload := r.decompressed.readCommands(&r.unreadEntries[0])
 		if len(payload) > 0 && payload[0] == packedMarker {
 			r.addPackedEntry(payload)
