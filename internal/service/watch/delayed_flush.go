@@ -13,6 +13,8 @@ const (
 	sendsPerDelayedQueue = 32
 	delayedSendCost      = 4
 	flushDelayPerWatcher = 2 * time.Microsecond
+	// From maxFlushLateness on, the due writes get a quantum's whole budget.
+	maxFlushLateness = 200 * time.Millisecond
 )
 
 // delayedFlusher postpones the socket write of small live responses under load. Most of them then
@@ -51,6 +53,16 @@ func (s *shard) selectLiveQueue(d *delivery) *rpc.FlushQueue {
 	last := s.delayedQueues[len(s.delayedQueues)-1]
 	last.sendCount++
 	return &last.FlushQueue
+}
+
+// getFlushCost returns the quantum's budget for due socket writes, which grows with their lateness. On a saturated poller
+// they therefore wait behind requests, and more of them leave with a response (journal/poller-scheduling.md).
+func (s *shard) getFlushCost() int {
+	if len(s.delayedQueues) == 0 {
+		return s.getDeliveryCost()
+	}
+	lateness := min(max(s.now-s.delayedQueues[0].flushTime, 0), maxFlushLateness)
+	return 1 + int(time.Duration(s.getDeliveryCost())*lateness/maxFlushLateness)
 }
 
 // flushDelayedQueues flushes queues that are due by dueTime, for at most maxCost, and returns when the next one is due, or 0.

@@ -179,7 +179,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.advanceLaggingStreams()
 	s.checkDelays()
 	s.sendProgressNotices()
-	flushTime := s.flushDelayedQueues(s.now, s.getDeliveryCost())
+	flushTime := s.flushDelayedQueues(s.now, s.getFlushCost())
 	if s.now >= s.nextRoundTime {
 		// The store precedes the load of changeCount in isRoundDue, so no change is missed.
 		s.isListening.Store(true)
