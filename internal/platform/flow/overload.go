@@ -19,8 +19,12 @@ type overloadDetector struct {
 	// queueStartTime is the last time without a queue. The costs are those since periodStartTime, which is 0 during burstTime.
 	responseTime, queueStartTime, periodStartTime time.Duration
 	arrivedCost, servedCost                       int
+	// excessCost is the growth of the queue in the completed periods. It excludes the backlog of an outage.
+	excessCost int
 	// confirmationTime is the end of the last period of overload, or 0.
 	confirmationTime time.Duration
+	// wasShrinking describes the previous period.
+	wasShrinking bool
 }
 
 // recordArrival ends an overload after a period without any request, in which the window could not grow again.
@@ -38,11 +42,13 @@ func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost i
 	if now-d.queueStartTime < burstTime || now-d.periodStartTime < detectionPeriod {
 		return
 	}
-	// An overload starts when the queue holds half a period's work and grows by an eighth of that work. An excess of a fiftieth continues it.
+	// An overload starts when the queue has grown by half a period's work, and by an eighth in the last period. An excess of a fiftieth continues it.
 	excessCost := d.arrivedCost - d.servedCost
-	if d.periodStartTime != 0 && ((waitingCost > d.servedCost/2 && excessCost > d.servedCost/8) || (d.isOverloaded() && excessCost > d.servedCost/50)) {
+	d.excessCost = max(d.excessCost+excessCost, 0)
+	if d.periodStartTime != 0 && ((min(waitingCost, d.excessCost) > d.servedCost/2 && excessCost > d.servedCost/8) || (d.isOverloaded() && excessCost > d.servedCost/50)) {
 		d.confirmationTime = now
 	}
+	d.wasShrinking = d.isShrinking()
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }
 
@@ -52,7 +58,7 @@ func (d *overloadDetector) isOverloaded() bool {
 
 // hasWaitedTooLong tolerates longer waits the longer no excess has been seen.
 func (d *overloadDetector) hasWaitedTooLong(wait time.Duration) bool {
-	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/64)
+	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/16)
 }
 
 // isGrowing anticipates the verdict on a large excess.
@@ -60,4 +66,14 @@ func (d *overloadDetector) isGrowing() bool {
 	return d.isOverloaded() || (d.periodStartTime != 0 && d.responseTime-d.periodStartTime > detectionPeriod/8 && d.arrivedCost > 2*d.servedCost)
 }
 
-func (d *overloadDetector) isShrinking() bool { return d.arrivedCost < d.servedCost*7/8 }
+func (d *overloadDetector) isShrinking() bool {
+	if d.responseTime-d.periodStartTime < detectionPeriod/4 {
+		return d.wasShrinking
+	}
+	return d.arrivedCost < d.servedCost*7/8
+}
+
+// hasExcess is true while each period confirms the overload.
+func (d *overloadDetector) hasExcess() bool {
+	return d.isOverloaded() && d.responseTime-d.confirmationTime < 3*detectionPeriod
+}

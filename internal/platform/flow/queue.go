@@ -29,7 +29,7 @@ const (
 	// maxClientCost bounds the waiting requests of one client, which are 16 MiB at most.
 	maxClientCost = 16 << 10
 	// While the queue is overloaded, a request that has waited for overloadTimeout is refused.
-	overloadTimeout = 20 * time.Millisecond
+	overloadTimeout = 30 * time.Millisecond
 	// defaultTimeout bounds the wait of a request without a deadline.
 	defaultTimeout = 5 * time.Second
 	sweepInterval  = overloadTimeout / 2
@@ -146,7 +146,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
-	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight)
+	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight, q.detector.hasExcess())
 	q.detector.recordResponse(now, r.Cost, q.waitingCost)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)

@@ -191,6 +191,25 @@ func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 	}
 }
 
+func TestOverloadOfIrregularBottleneck(t *testing.T) {
+	const capacity, end = 15_000.0, 40 * time.Second
+	for name, modify := range map[string]func(*model){
+		"constant": func(*model) {},
+		"CPU quota": func(m *model) {
+			m.getCapacity = func(now time.Duration) float64 { return buildStep(0, 10*capacity, 0, 5*tick)(now % (50 * tick)) }
+		},
+		"slower path for a time": func(m *model) {
+			m.getRoundTrip = buildStep(5*time.Millisecond, 300*time.Millisecond, 0, 4*time.Second)
+		},
+	} {
+		m := newModel(76, capacity)
+		modify(m)
+		all := m.addWorkers(10, worker{getRate: buildConstant(3 * capacity / 760)}, 10*time.Second, end)
+		m.runModel(t, end)
+		requireService(t, name, all, 0.95*capacity, 250*time.Millisecond, true)
+	}
+}
+
 func TestOutageRefusesNothing(t *testing.T) {
 	m := newModel(10, 0)
 	m.getCapacity = buildStep(50_000.0, 0, time.Second, 2300*time.Millisecond)
@@ -207,6 +226,19 @@ func TestWindowFollowsSlowerPath(t *testing.T) {
 		all := m.addWorkers(20, worker{getRate: buildConstant(50.0)}, 12*time.Second, 16*time.Second)
 		m.runModel(t, 16*time.Second)
 		requireService(t, "all", all, 9800, 2*roundTrip, false)
+	}
+}
+
+func TestWindowFollowsIrregularPath(t *testing.T) {
+	// Stalls far above unitDelay look like a queue and cost throughput, but must not collapse it.
+	for maxRoundTrip, minRate := range map[time.Duration]float64{150 * time.Millisecond: 19_600, 300 * time.Millisecond: 10_000} {
+		m := newModel(10, 1e6)
+		m.getRoundTrip = func(now time.Duration) time.Duration {
+			return time.Duration(rand.New(rand.NewPCG(uint64(now/(100*tick)), 0)).Int64N(int64(maxRoundTrip)))
+		}
+		all := m.addWorkers(20, worker{getRate: buildConstant(100.0)}, 12*time.Second, 40*time.Second)
+		m.runModel(t, 40*time.Second)
+		requireService(t, "all", all, minRate, 2*maxRoundTrip, maxRoundTrip > 2*unitDelay)
 	}
 }
 

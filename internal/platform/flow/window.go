@@ -16,13 +16,15 @@ func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 const (
 	// A sender with one request per client in flight tolerates a queueing delay of unitDelay. Its tolerance falls with the
 	// delayExponent-th root of that ratio, to 70% at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
-	unitDelay     = 120 * time.Millisecond
+	unitDelay     = 100 * time.Millisecond
 	delayExponent = 16
 	// The size is at least minWindowSize, and one for every two clients.
 	minWindowSize = 4
 	// A window shrinks to maxHeadroom times its use, or to idleWindowSize, so that all senders together cannot start a large burst.
 	idleWindowSize = 64
 	maxHeadroom    = 6
+	// maxOverloadGrowth is the limit per round while requests are refused.
+	maxOverloadGrowth = 1.25
 	// baseSmoothing is the number of rounds in which the base follows a lower latency.
 	baseSmoothing = 4
 )
@@ -46,7 +48,7 @@ func (w *window) updateSize(now time.Duration, hasBacklog, isShrinking bool) {
 	w.size = w.drain.limitSize(now, w.fullSize)
 }
 
-func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount int) {
+func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount int, hasExcess bool) {
 	latency := max(now-startTime, 1)
 	if w.baseLatency = cmp.Or(w.baseLatency, latency); w.drain.isActive() {
 		baseLatency, isFinished := w.drain.recordResponse(startTime, latency)
@@ -61,17 +63,21 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 	// A process that runs only now and then answers a few requests at once, so one fast response proves little.
 	w.baseLatency -= max(w.baseLatency-latency, 0) / baseSmoothing
 	w.drain.recordRound(now, w.baseLatency, max(latency, w.previousLatency))
-	w.adaptSize(latency, clientCount)
+	w.adaptSize(latency, clientCount, hasExcess)
 	w.roundStartTime, w.usedSize, w.answeredCost, w.previousLatency = now, 1, 0, latency
 }
 
 // adaptSize takes the latency of the first answered request that started after the previous change. One stall changes nothing.
-func (w *window) adaptSize(latency time.Duration, clientCount int) {
+func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess bool) {
 	usedSize := float64(w.usedSize)
 	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
 	ratio := float64(w.baseLatency+targetDelay) / float64(latency)
 	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
 	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)
+	if hasExcess {
+		// Any growth is used at once, and a saturated process answers some requests quickly by chance.
+		maxSize = w.fullSize*maxOverloadGrowth + 1
+	}
 	switch {
 	case ratio < 1 && w.previousLatency > w.baseLatency+targetDelay:
 		w.fullSize = max(min(w.fullSize, usedSize)*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)

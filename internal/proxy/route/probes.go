@@ -23,6 +23,8 @@ const (
 	minProbeInterval = 5 * time.Millisecond
 	// requestedProbeInterval limits the probes that stalled requests cause.
 	requestedProbeInterval = 20 * time.Millisecond
+	// A leader whose writes take slowWriteLatency may be about to be replaced, which the other replicas report first.
+	slowWriteLatency, leaderProbeInterval = 200 * time.Millisecond, 100 * time.Millisecond
 	// A probe that takes overdueTime starts the search for other upstreams, and the outage if there are none.
 	overdueTime = 300 * time.Millisecond
 
@@ -122,6 +124,8 @@ func (r *Router) getProbeDueTime(u *Upstream) time.Duration {
 		interval = minProbeInterval
 	case u.isProbeRequested:
 		interval = requestedProbeInterval
+	case u != r.Writes && r.traffic.WriteLatency > slowWriteLatency && u.Status != nil && u.Status.Tier == batchrpc.ReplicaTier:
+		interval = leaderProbeInterval
 	case r.lateScore > 0 || (!r.hasRole(u) && r.now < u.roleTime+lingerTime) || (u == r.Active && (r.candidate != nil || u.readCount == r.traffic.ReadCount && r.readRate == 0)):
 		interval = idleProbeInterval
 	}
@@ -164,7 +168,10 @@ func (r *Router) HandleProbe(now time.Duration, u *Upstream, status *batchrpc.St
 	u.lastLatency = latency
 	u.Status, u.zone, u.isZoneKnown, u.retryDelay, r.Outage = status, status.Zone, true, 0, 0
 	if u == r.Writes && status.Clock != 0 {
-		r.ClockOffset = status.Clock - now
+		// A delayed response understates the offset by up to its latency. A lower offset than that is another replica's clock.
+		if offset := status.Clock - now; offset > r.ClockOffset || offset+latency < r.ClockOffset {
+			r.ClockOffset = offset
+		}
 	}
 	r.recordOvertaking(u)
 	r.recordProbeLatency(u, latency)

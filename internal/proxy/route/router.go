@@ -48,6 +48,8 @@ type Options struct {
 // Traffic describes the requests since the proxy's start.
 type Traffic struct {
 	ReadCount, LateReadCount, WriteCount uint64
+	// WriteLatency is the age of the oldest unanswered write.
+	WriteLatency time.Duration
 	// AreReadsStalled and AreWritesStalled are set while requests have had no response for Routes.LateThreshold.
 	AreReadsStalled, AreWritesStalled bool
 }

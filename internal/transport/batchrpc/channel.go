@@ -9,8 +9,8 @@ import (
 	"quorate/internal/transport/rpc"
 )
 
-// handoverTimeout bounds the wait of new writes for the unanswered ones of a former stream.
-const handoverTimeout = 250 * time.Millisecond
+// handoverTimeout bounds the wait of new writes for the unanswered ones of a former stream. Its numbered writes are then sent again.
+const handoverTimeout = 100 * time.Millisecond
 
 // Exchange is a request that waits for its response.
 type Exchange interface {
@@ -60,6 +60,8 @@ type Statistics struct {
 	StartedCount, LateCount, HedgedCount uint64
 	// IsStalled means that a request is late, and that no response has arrived for as long.
 	IsStalled bool
+	// OldestAge is that of the oldest unanswered request on the current stream, at the latest check for late ones.
+	OldestAge time.Duration
 }
 
 // GetStatistics returns the current values.
@@ -124,6 +126,7 @@ func (c *Channel) Connect(flushQueue *rpc.FlushQueue, upstream Upstream) {
 func (c *Channel) awaitStreamLocked(flushQueue *rpc.FlushQueue, s *channelStream) {
 	c.former, c.awaited = append(c.former, s), s
 	flushQueue.RunAfter(handoverTimeout, func(flushQueue *rpc.FlushQueue) {
+		c.retryWrites(flushQueue, func(other *channelStream) bool { return other == s })
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.awaited == s {
@@ -135,10 +138,14 @@ func (c *Channel) awaitStreamLocked(flushQueue *rpc.FlushQueue, s *channelStream
 
 // RetryWrites gives FormRetry to the numbered writes that wait for a response from a former upstream.
 func (c *Channel) RetryWrites(flushQueue *rpc.FlushQueue, stalled Upstream) {
+	c.retryWrites(flushQueue, func(s *channelStream) bool { return s.upstream == stalled })
+}
+
+func (c *Channel) retryWrites(flushQueue *rpc.FlushQueue, isMatch func(*channelStream) bool) {
 	var writes []Exchange
 	c.mutex.Lock()
 	for _, s := range c.former {
-		if s.upstream == stalled {
+		if isMatch(s) {
 			writes = append(writes, s.takeExchangesLocked(isNumberedWrite)...)
 		}
 	}

@@ -154,7 +154,8 @@ func TestWritesDoNotOvertakeThoseOfFormerStream(t *testing.T) {
 		},
 		"timed out": func(f *channelFixture, _, next *fakeUpstream) {
 			f.advanceClock(handoverTimeout)
-			f.requireCounts(next, 2, 0, 0)
+			f.sendRequests(KindPut, 5)
+			f.requireCounts(next, 5, 0, 5)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

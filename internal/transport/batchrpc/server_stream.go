@@ -1,7 +1,6 @@
 package batchrpc
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +49,10 @@ func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) 
 	return func(_ *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
 		s.Version = readStreamVersion(transport)
-		s.encoder.isCompact = s.Version >= Version2
+		if s.Version >= Version2 {
+			s.encoder.isCompact = true
+			rpc.ShortenRetransmissionTimeout(transport)
+		}
 		meter.streamCount.Add(1)
 		s.handler = newHandler(s)
 		return s
@@ -139,10 +141,9 @@ func (s *ServerStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte)
 	}
 	s.mutex.Unlock()
 	s.meter.recordRequests(requests)
-	// A proxy's renewals outweigh the calls of one direct client, but must not wait for the share of one.
-	if !slices.ContainsFunc(requests, func(request Request) bool { return request.Kind != KindRenew }) {
-		flushQueue.ExemptInput(len(message))
-	}
+	// A proxy stands for many clients, and its window needs a latency that grows smoothly with the load. A charge
+	// by size would instead delay the largest batches, which are the cheapest per request, by seconds.
+	flushQueue.ExemptInput(len(message))
 	for index := range requests {
 		if request := &requests[index]; request.Deadline != 0 {
 			request.Deadline += flushQueue.GetPollTime()

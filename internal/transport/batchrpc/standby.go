@@ -121,6 +121,9 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 			c.hedgeRequestLocked(flushQueue, request.exchange.GetRequest())
 		}
 	}
+	if c.statistics.OldestAge = 0; s.unansweredCount > 0 {
+		c.statistics.OldestAge = now - s.findRequestLocked(s.firstID).sendTime
+	}
 	wasStalled, isLate := c.statistics.IsStalled, s.uncheckedID > s.firstID
 	c.statistics.IsStalled = isLate && now-s.responseTime >= c.lateThreshold
 	if isLate && c.OnLateRequests != nil && (c.statistics.IsStalled != wasStalled || now-c.reportTime >= lateReportInterval) {

@@ -57,6 +57,7 @@ func (s *socket) attachConn(ctx context.Context, conn *reactor.Conn) (err error)
 		return err
 	}
 	s.readBuffer, s.ciphertextBuffer = make([]byte, readBufferBytes), make([]byte, readBufferBytes)
+	s.stream.ShortenRetransmissionTimeout()
 	err = unix.SetsockoptInt(s.stream.GetDescriptor(), unix.SOL_SOCKET, unix.SO_PRIORITY, framePriority)
 	context.AfterFunc(ctx, func() {
 		s.writeMutex.Lock()

@@ -33,8 +33,6 @@ const (
 	// and input that is mostly refused delays its socket's next read by only 1/refusedCostDivisor of its size.
 	maxOvertakenTime   = time.Second
 	refusedCostDivisor = 8
-	// maxExemptBytes per read are about a thousand renewals.
-	maxExemptBytes = 16 << 10
 )
 
 type scheduler struct {
@@ -138,7 +136,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			if p.eventCount++; !socket.HasReadPriority {
 				p.recordQuantumBytes(byteCount)
 			}
-			chargedBytes := max(byteCount-min(p.exemptBytes, maxExemptBytes), 0)
+			chargedBytes := max(byteCount-p.exemptBytes, 0)
 			p.exemptBytes = 0
 			if p.inputLimit.IsLimiting() {
 				chargedBytes /= refusedCostDivisor

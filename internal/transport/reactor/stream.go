@@ -128,6 +128,13 @@ func (s *Stream) SetAcknowledgmentTimeout(timeout time.Duration) {
 	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
+// ShortenRetransmissionTimeout lowers TCP's minimum of 200 ms, which a lost packet otherwise costs. Both ends must call it, because it also
+// bounds their delayed acknowledgments. A Unix socket and Linux before 6.15 ignore it.
+func (s *Stream) ShortenRetransmissionTimeout() {
+	const minTimeout = 20 * time.Millisecond
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minTimeout.Microseconds()))
+}
+
 // SendCloseNotify sends TLS's close_notify alert once, and returns the part that the socket did not accept, for WriteQueue.
 // It counts as a write, and all earlier ciphertext must have been sent. Errors mean that the connection has ended, which reads report.
 func (s *Stream) SendCloseNotify() (unsent ByteQueue) {

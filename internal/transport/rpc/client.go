@@ -37,7 +37,7 @@ type ClientOptions struct {
 	KeepaliveInterval time.Duration
 	// KeepaliveTimeout is the further time after which the connection is closed. The default is 20 s.
 	KeepaliveTimeout time.Duration
-	// AcknowledgmentTimeout is the TCP_USER_TIMEOUT. The default is that of the kernel.
+	// AcknowledgmentTimeout is the TCP_USER_TIMEOUT. If set, the retransmission timeout is short too. The defaults are those of the kernel.
 	AcknowledgmentTimeout time.Duration
 	// HasReadPriority suits a connection that carries the calls of the poller's other connections. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
@@ -94,7 +94,10 @@ func newClientConn(ctx context.Context, socket net.Conn, authority string, optio
 		return nil, err
 	}
 	c.reader, c.socket.HasReadPriority = http2.NewReader(""), options.HasReadPriority
-	c.socket.SetAcknowledgmentTimeout(options.AcknowledgmentTimeout)
+	if options.AcknowledgmentTimeout > 0 {
+		c.socket.SetAcknowledgmentTimeout(options.AcknowledgmentTimeout)
+		c.socket.ShortenRetransmissionTimeout()
+	}
 	c.done = make(chan struct{})
 	c.requestEncoder.initializeEncoder(scheme, authority)
 	c.mutex.Lock()

@@ -32,6 +32,13 @@ func GetRemainingTime(info CallInfo) (remaining time.Duration, hasDeadline bool)
 	return 0, false
 }
 
+// ShortenRetransmissionTimeout is for a StreamHandler whose client has a ClientOptions.AcknowledgmentTimeout.
+func ShortenRetransmissionTimeout(transport ServerStream) {
+	if s, hasSocket := transport.(*stream); hasSocket {
+		s.connection.socket.ShortenRetransmissionTimeout()
+	}
+}
+
 // RequiresLeader reports whether the client has asked for an error instead of a wait while its server has no leader.
 func RequiresLeader(info CallInfo) bool {
 	return info.GetMetadata(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
