@@ -92,6 +92,7 @@ func (r *routing) runStep(flushQueue *rpc.FlushQueue) {
 func (p *Proxy) measureTraffic() route.Traffic {
 	writes := p.writes.channel.GetStatistics()
 	traffic := route.Traffic{WriteCount: writes.StartedCount, WriteLatency: writes.OldestAge, AreWritesStalled: writes.IsStalled || p.renewals.GetStatistics().IsStalled}
+	traffic.MoveDuration = p.watches.EstimateReconnectDuration()
 	for _, l := range p.reads {
 		reads := l.channel.GetStatistics()
 		traffic.ReadCount += reads.StartedCount

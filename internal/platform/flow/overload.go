@@ -56,9 +56,8 @@ func (d *overloadDetector) isOverloaded() bool {
 	return d.confirmationTime != 0 && d.responseTime-d.confirmationTime < overloadHoldTime
 }
 
-// hasWaitedTooLong tolerates longer waits the longer no excess has been seen.
 func (d *overloadDetector) hasWaitedTooLong(wait time.Duration) bool {
-	return d.isOverloaded() && wait > max(overloadTimeout, (d.responseTime-d.confirmationTime-detectionPeriod)/16)
+	return (d.hasExcess() && wait > overloadTimeout) || (d.isOverloaded() && wait > 3*overloadTimeout)
 }
 
 // isGrowing anticipates the verdict on a large excess.
@@ -75,5 +74,5 @@ func (d *overloadDetector) isShrinking() bool {
 
 // hasExcess is true while each period confirms the overload.
 func (d *overloadDetector) hasExcess() bool {
-	return d.isOverloaded() && d.responseTime-d.confirmationTime < 3*detectionPeriod
+	return d.isOverloaded() && d.responseTime-d.confirmationTime < 2*detectionPeriod
 }

@@ -16,8 +16,10 @@ func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 const (
 	// A sender with one request per client in flight tolerates a queueing delay of unitDelay. Its tolerance falls with the
 	// delayExponent-th root of that ratio, to 70% at 256. So the heaviest senders on a bottleneck set its queue, and get equal windows.
-	unitDelay     = 100 * time.Millisecond
+	unitDelay     = 80 * time.Millisecond
 	delayExponent = 16
+	// Lower bases count as minBaseLatency, because an error of a few milliseconds would double a sender's share.
+	minBaseLatency = 40 * time.Millisecond
 	// The size is at least minWindowSize, and one for every two clients.
 	minWindowSize = 4
 	// A window shrinks to maxHeadroom times its use, or to idleWindowSize, so that all senders together cannot start a large burst.
@@ -70,26 +72,27 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 // adaptSize takes the latency of the first answered request that started after the previous change. One stall changes nothing.
 func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess bool) {
 	usedSize := float64(w.usedSize)
-	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
-	ratio := float64(w.baseLatency+targetDelay) / float64(latency)
+	targetLatency := max(w.baseLatency, minBaseLatency) + time.Duration(float64(unitDelay)*math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
+	ratio := float64(targetLatency) / float64(latency)
 	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
 	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)
-	if hasExcess {
+	idleLatency := w.baseLatency + unitDelay/8
+	if hasExcess && max(latency, w.previousLatency) >= idleLatency {
 		// Any growth is used at once, and a saturated process answers some requests quickly by chance.
 		maxSize = w.fullSize*maxOverloadGrowth + 1
 	}
 	switch {
-	case ratio < 1 && w.previousLatency > w.baseLatency+targetDelay:
+	case ratio < 1 && w.previousLatency > targetLatency:
 		w.fullSize = max(min(w.fullSize, usedSize)*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)
 	case ratio < 1:
 	case usedSize < w.fullSize:
 		// The current rate must fit until the latency reaches its target, so that a short stall leaves no backlog here.
 		w.fullSize = max(usedSize*min(ratio, maxHeadroom), min(w.fullSize*ratio, idleWindowSize), w.fullSize*15/16)
-	case latency < w.baseLatency+targetDelay/8:
+	case latency < idleLatency:
 		w.fullSize *= 2
 	default:
 		w.fullSize *= min(math.Sqrt(ratio), 2)
 	}
 	w.fullSize = min(w.fullSize, maxSize)
-	w.expectedLatency = min(latency, w.baseLatency+targetDelay)
+	w.expectedLatency = min(latency, targetLatency)
 }

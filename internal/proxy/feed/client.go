@@ -141,8 +141,16 @@ func completeRefreshes(flushQueue *rpc.FlushQueue, refreshes *[]func(*rpc.FlushQ
 	*refreshes = nil
 }
 
-// Reconnect resumes all watches on a new stream of the Upstream. Authorizing 60,000 subscriptions takes about half a second,
-// so the former stream of a large feed delivers events meanwhile. A small feed saves the round trip that this adds.
+// EstimateReconnectDuration returns the time that an upstream needs to authorize all subscriptions.
+func (c *Client) EstimateReconnectDuration() time.Duration {
+	const durationPerSubscription = 8 * time.Microsecond
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Duration(len(c.subscriptionsByID)) * durationPerSubscription
+}
+
+// Reconnect resumes all watches on a new stream of the Upstream.
+// The former stream of a large feed delivers events meanwhile. A small feed saves the round trip that this adds.
 func (c *Client) Reconnect(flushQueue *rpc.FlushQueue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -213,6 +213,10 @@ func (r *Router) recordOvertaking(winner *Upstream) {
 		u.overtakingCounts[winner]++
 		count, silence := u.overtakingCounts[winner], r.now-u.probeTime
 		u.hasFailed = u.hasFailed || (u.IsStalled && count >= failedProbeCount && silence >= minFailureTime<<r.backoffLevel)
+		// Reads already use the standby. Moving a large feed for a shorter stall would only stall the next upstream.
+		if u == r.Active && u != r.Writes && silence < r.traffic.MoveDuration {
+			continue
+		}
 		if !u.IsStalled && count >= stalledProbeCount && silence >= minStallTime<<r.backoffLevel {
 			if u.IsStalled = true; u == r.Active || u == r.Writes {
 				r.raiseThresholds()

@@ -50,6 +50,8 @@ type Traffic struct {
 	ReadCount, LateReadCount, WriteCount uint64
 	// WriteLatency is the age of the oldest unanswered write.
 	WriteLatency time.Duration
+	// MoveDuration is how long another upstream would need to take over the watch feed.
+	MoveDuration time.Duration
 	// AreReadsStalled and AreWritesStalled are set while requests have had no response for Routes.LateThreshold.
 	AreReadsStalled, AreWritesStalled bool
 }
