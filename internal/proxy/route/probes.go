@@ -201,9 +201,18 @@ func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
 	return nil
 }
 
+// isReplacedIn reports whether u last described itself as the leader, and status names another one of a later term.
+func (u *Upstream) isReplacedIn(status *batchrpc.Status) bool {
+	own := u.Status
+	return own != nil && own.LeaderAddress != "" && (own.LeaderAddress == u.Name || own.LeaderAddress == u.MemberAddress) &&
+		status.Header.Term > own.Header.Term && status.LeaderAddress != own.LeaderAddress
+}
+
 // recordOvertaking judges the upstreams whose probes were already pending when winner's started.
 func (r *Router) recordOvertaking(winner *Upstream) {
 	for _, u := range r.upstreams {
+		// The replicas have already judged a leader that they replaced. Further probes would wait behind the requests of the outage.
+		u.IsStalled = u.IsStalled || (u.isReplacedIn(winner.Status) && u.getProbeAge(r.now) >= minStallTime)
 		if !u.isProbing || u.Status == nil || u.probeTime > winner.probeTime {
 			continue
 		}

@@ -59,7 +59,7 @@ func newWorld(t *testing.T, serverCount, proxyCount int, zone string) *world {
 	for index := range serverCount {
 		s := &server{status: batchrpc.Status{Tier: batchrpc.ReplicaTier, Zone: fmt.Sprint(index)}, getResponseTime: addRoundTrip}
 		s.status.Header.ClusterID = 1
-		w.servers, endpoints = append(w.servers, s), append(endpoints, Endpoint{Address: fmt.Sprint(index)})
+		w.servers, endpoints = append(w.servers, s), append(endpoints, Endpoint{Name: fmt.Sprint(index), Address: fmt.Sprint(index)})
 	}
 	for range proxyCount {
 		p := &simulatedProxy{world: w}
@@ -225,6 +225,36 @@ func TestCommonDelayMovesNoProxy(t *testing.T) {
 	requireNoMove("an overload")
 	if count := w.proxies[0].probeCount - previousCount; count > 100 {
 		t.Errorf("a proxy sent %d probes in 10 s of overload, expected at most 100", count)
+	}
+}
+
+func TestFirstAnswerAfterElectionReleasesWritesOfSilentLeader(t *testing.T) {
+	w := newWorld(t, 3, 4, "")
+	setLeader := func(address string) {
+		for _, s := range w.servers {
+			s.status.MemberAddresses, s.status.LeaderAddress = []string{"0", "1", "2"}, address
+			s.status.Header.Term++
+		}
+	}
+	setLeader("0")
+	w.runFor(5 * time.Second)
+	const electionDuration = 220 * time.Millisecond
+	electionEndTime := w.now + electionDuration
+	for _, s := range w.servers {
+		s.getResponseTime = func(now time.Duration) time.Duration { return max(now, electionEndTime) + roundTrip }
+	}
+	w.servers[0].getResponseTime = func(now time.Duration) time.Duration { return now + time.Hour }
+	var formerLeaders []*Upstream
+	for _, p := range w.proxies {
+		formerLeaders, p.counts.AreWritesStalled, p.nextTime = append(formerLeaders, p.Writes), true, w.now
+	}
+	w.runFor(electionDuration)
+	setLeader("1")
+	w.runFor(roundTrip + tick)
+	for index, u := range formerLeaders {
+		if u.Address != "0" || !u.IsStalled {
+			t.Errorf("proxy %d wrote to server %s, whose IsStalled is %t; expected server 0 and true", index, u.Address, u.IsStalled)
+		}
 	}
 }
 
