@@ -9,8 +9,8 @@ const (
 	// A delay of minStandingDelay in all rounds of minStandingTime needs an explanation.
 	minStandingDelay = unitDelay / 2
 	minStandingTime  = 500 * time.Millisecond
-	// Drains start at multiples of drainPeriod on the shared clock. A sender that has not had one
-	// lately, and whose backlog is not shrinking, uses the next multiple of firstDrainPeriod.
+	// Drains start at multiples of drainPeriod on the shared clock. An overloaded
+	// sender that has not had one lately uses the next multiple of firstDrainPeriod.
 	drainPeriod      = 6 * time.Second
 	firstDrainPeriod = drainPeriod / 12
 	// A drain leaves 1/drainDivisor of the window, and so of the queue. Less would waste more of a path that is only slow.
@@ -49,12 +49,12 @@ func (d *drain) recordRound(now, baseLatency, latency time.Duration) {
 }
 
 // startIfDue lets a sender without a backlog keep its idle window, because it is not the cause of the queue.
-func (d *drain) startIfDue(now, latency time.Duration, hasBacklog, isShrinking bool) {
+func (d *drain) startIfDue(now, latency time.Duration, hasBacklog, isOverloaded bool) {
 	if d.isActive() || (!d.isStanding && (!d.isBaseRaised || !hasBacklog)) {
 		return
 	}
 	period := drainPeriod
-	if d.isStanding && hasBacklog && !isShrinking && now-d.startTime > drainPeriod+firstDrainPeriod {
+	if d.isStanding && hasBacklog && isOverloaded && now-d.startTime > drainPeriod+firstDrainPeriod {
 		period = firstDrainPeriod
 	}
 	phase := (now + d.clockOffset) % period

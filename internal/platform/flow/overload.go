@@ -3,8 +3,7 @@ package flow
 import "time"
 
 const (
-	// The first burstTime of a queue is not judged, and then each detectionPeriod is. So nothing is refused
-	// in the time that it takes to replace a slow upstream or leader.
+	// The first burstTime of a queue is not judged, and then each detectionPeriod is.
 	burstTime       = 400 * time.Millisecond
 	detectionPeriod = time.Second
 	// overloadHoldTime bridges a stall or a lull, after which the queue would have to grow again.
@@ -23,8 +22,6 @@ type overloadDetector struct {
 	excessCost int
 	// confirmationTime is the end of the last period of overload, or 0.
 	confirmationTime time.Duration
-	// wasShrinking describes the previous period.
-	wasShrinking bool
 }
 
 // recordArrival ends an overload after a period without any request, in which the window could not grow again.
@@ -34,7 +31,7 @@ func (d *overloadDetector) recordArrival(now time.Duration, cost int, isIdle boo
 	}
 }
 
-func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost int) {
+func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost int, usual *usualRate) {
 	if now-d.responseTime > minOutage || (waitingCost == 0 && !d.isOverloaded()) {
 		*d = overloadDetector{queueStartTime: now, confirmationTime: d.confirmationTime}
 	}
@@ -45,10 +42,11 @@ func (d *overloadDetector) recordResponse(now time.Duration, cost, waitingCost i
 	// An overload starts when the queue has grown by half a period's work, and by an eighth in the last period. An excess of a fiftieth continues it.
 	excessCost := d.arrivedCost - d.servedCost
 	d.excessCost = max(d.excessCost+excessCost, 0)
-	if d.periodStartTime != 0 && ((min(waitingCost, d.excessCost) > d.servedCost/2 && excessCost > d.servedCost/8) || (d.isOverloaded() && excessCost > d.servedCost/50)) {
+	hasSlowedDown := float64(d.servedCost) < usual.getCost(now, detectionPeriod)
+	hasGrown := min(waitingCost, d.excessCost) > d.servedCost/2 && excessCost > d.servedCost/8
+	if d.periodStartTime != 0 && ((hasGrown && !hasSlowedDown) || (d.isOverloaded() && excessCost > d.servedCost/50)) {
 		d.confirmationTime = now
 	}
-	d.wasShrinking = d.isShrinking()
 	d.periodStartTime, d.arrivedCost, d.servedCost = now, 0, 0
 }
 
@@ -63,13 +61,6 @@ func (d *overloadDetector) hasWaitedTooLong(wait time.Duration) bool {
 // isGrowing anticipates the verdict on a large excess.
 func (d *overloadDetector) isGrowing() bool {
 	return d.isOverloaded() || (d.periodStartTime != 0 && d.responseTime-d.periodStartTime > detectionPeriod/8 && d.arrivedCost > 2*d.servedCost)
-}
-
-func (d *overloadDetector) isShrinking() bool {
-	if d.responseTime-d.periodStartTime < detectionPeriod/4 {
-		return d.wasShrinking
-	}
-	return d.arrivedCost < d.servedCost*7/8
 }
 
 // hasExcess is true while each period confirms the overload.

@@ -122,7 +122,7 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 	c := q.acquireClient(r)
 	r.client, r.time = c, now
 	q.detector.recordArrival(now, r.Cost, q.inflightCost+q.waitingCost == 0)
-	q.window.updateSize(now, q.HasBacklog(), q.detector.isShrinking())
+	q.window.updateSize(now, q.HasBacklog(), q.detector.isOverloaded())
 	if len(c.waiting) == 0 && (len(q.ready) == 0 || r.Cost < q.ready[0].getNextCost()) && q.canStart(r) {
 		q.startRequest(now, r)
 		return Started
@@ -147,7 +147,8 @@ func (q *Queue[Owner]) AddRequest(now time.Duration, r *Request[Owner]) Verdict 
 // FinishRequest returns the credit of a started request. responseBytes, which nobody knew before, delay the client's later ones.
 func (q *Queue[Owner]) FinishRequest(now time.Duration, r *Request[Owner], responseBytes int) {
 	q.window.recordResponse(now, r.time, r.Cost, q.clientWeight, q.detector.hasExcess())
-	q.detector.recordResponse(now, r.Cost, q.waitingCost)
+	q.window.usualRate.recordResponse(now, r.Cost, q.waitingCost > 0 || q.window.previousLatency > q.window.baseLatency+unitDelay)
+	q.detector.recordResponse(now, r.Cost, q.waitingCost, &q.window.usualRate)
 	if q.hasResponse = true; !r.client.isReady {
 		r.client.finishTag = max(r.client.finishTag, q.virtualTime) + float64(responseBytes/bytesPerCost)
 	}
@@ -186,7 +187,7 @@ func (q *Queue[Owner]) startRequest(now time.Duration, r *Request[Owner]) {
 
 // TakeStarted starts the next request that fits in the window, or returns nil.
 func (q *Queue[Owner]) TakeStarted(now time.Duration) *Request[Owner] {
-	for q.window.updateSize(now, q.HasBacklog(), q.detector.isShrinking()); len(q.ready) > 0; {
+	for q.window.updateSize(now, q.HasBacklog(), q.detector.isOverloaded()); len(q.ready) > 0; {
 		c := q.ready[0]
 		canStart := len(c.waiting) > 0 && q.canStart(c.waiting[0])
 		if !canStart && len(c.waiting) > 0 && c.inflightCost == 0 {

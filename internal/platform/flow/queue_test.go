@@ -218,6 +218,21 @@ func TestOutageRefusesNothing(t *testing.T) {
 	requireService(t, "all", all, 34_000, deadline, false)
 }
 
+func TestSlowMachineCausesNoRefusalUntilItIsReplaced(t *testing.T) {
+	const start, end = 2 * time.Second, 3600 * time.Millisecond
+	m := newModel(10, 0)
+	m.getCapacity = buildStep(100_000.0, 10_000, start, end)
+	all := m.addWorkers(20, worker{getRate: buildConstant(150.0)}, 0, 5*time.Second)
+	m.runModel(t, 5*time.Second)
+	requireService(t, "a tenth of the capacity", all, 29_000, deadline, false)
+
+	m = newModel(10, 100_000)
+	m.getRoundTrip = buildStep(15*time.Millisecond, 160*time.Millisecond, start, end)
+	all = m.addWorkers(20, worker{getRate: buildConstant(150.0)}, start, end)
+	m.runModel(t, 5*time.Second)
+	requireService(t, "a long round trip", all, 29_000, 350*time.Millisecond, false)
+}
+
 func TestWindowFollowsSlowerPath(t *testing.T) {
 	for _, milliseconds := range []int{60, 120, 180, 250, 400} {
 		roundTrip := time.Duration(milliseconds) * time.Millisecond

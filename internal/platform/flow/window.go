@@ -27,6 +27,8 @@ const (
 	maxHeadroom    = 6
 	// maxOverloadGrowth is the limit per round while requests are refused.
 	maxOverloadGrowth = 1.25
+	// The usual rate fits in the window up to maxStallLatency. More would pass the limits of a replica at its peak.
+	maxStallLatency = 200 * time.Millisecond
 	// baseSmoothing is the number of rounds in which the base follows a lower latency.
 	baseSmoothing = 4
 )
@@ -43,10 +45,13 @@ type window struct {
 	// previous round, and expectedLatency that of a request that starts now.
 	baseLatency, previousLatency, expectedLatency time.Duration
 	drain                                         drain
+	usualRate                                     usualRate
 }
 
-func (w *window) updateSize(now time.Duration, hasBacklog, isShrinking bool) {
-	w.drain.startIfDue(now, w.previousLatency, hasBacklog, isShrinking)
+func (w *window) updateSize(now time.Duration, hasBacklog, isOverloaded bool) {
+	if isOverloaded || now >= w.usualRate.expiryTime {
+		w.drain.startIfDue(now, w.previousLatency, hasBacklog, isOverloaded)
+	}
 	w.size = w.drain.limitSize(now, w.fullSize)
 }
 
@@ -66,6 +71,7 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 	w.baseLatency -= max(w.baseLatency-latency, 0) / baseSmoothing
 	w.drain.recordRound(now, w.baseLatency, max(latency, w.previousLatency))
 	w.adaptSize(latency, clientCount, hasExcess)
+	w.fullSize = max(w.fullSize, w.usualRate.getCost(now, min(2*latency, maxStallLatency)))
 	w.roundStartTime, w.usedSize, w.answeredCost, w.previousLatency = now, 1, 0, latency
 }
 

@@ -88,8 +88,8 @@ func (r *Router) recordCandidateProbe(u *Upstream, latency time.Duration) {
 
 func (r *Router) hasCandidatePassed() bool {
 	requiredCount := trialProbeCount
-	// Staying on a late upstream or on the leader is the greater risk.
-	if r.lateScore > 0 || r.isLeader(r.Active.endpointState) {
+	// Staying on a late or saturated upstream, or on the leader, is the greater risk.
+	if r.lateScore > 0 || r.Active.getExpectedLatency() > trialTolerance || r.isLeader(r.Active.endpointState) {
 		requiredCount /= urgentFactor
 	}
 	return r.candidate != nil && r.passedProbeCount >= requiredCount
