@@ -543,7 +543,7 @@ Those that are not listed follow renames, add cases, or left with the mechanism 
 | `replica/propose_test.go`: another key for the light client | As strict. The former key now names a heavy client's connection |
 | `test/proxysim` for `test/sessionsim` | It runs the real call path. Its allowances of 50 ms between cores and of 1 MiB of outcomes are documented limits, and none excuses a second execution. It does not model the limit of a poll |
 | `SlowRackProxy` stopped requiring writes of the clients that cannot leave the slow proxy | Too broad, and restored. Only the link of 256 kbit/s fails them: their own watches keep 40 KB in their socket, ahead of the responses. A client without watches had its puts answered there in 0.5 to 1.3 s, after one timeout. It is now required in all four cases, and the recording clients in the other three |
-| The CPU limiter refunded the time of its signals | Reverted, as the next table shows |
+| The CPU limiter refunded the time of its signals | Both forms were wrong, and a cgroup replaces them. See below |
 
 The fault suite's overload scenarios under each limiter, in read-index mode, one run each. All passed, and about 96,600 requests were offered.
 
@@ -552,6 +552,10 @@ The fault suite's overload scenarios under each limiter, in read-index mode, one
 | A cgroup | 3.0%; 80,254; 21,800 | 1.4-1.5%; 77,673 |
 | Signals | 3.0-3.1%; 83,323; 9,108 | 1.3-1.5%; 38,501 |
 | Signals, refunded | 4.6-5.4%; 91,586; 98 | 2.2-2.4%; 91,548 |
+
+So the refund gave a process up to 1.8 times its limit, and it was first simply reverted. That was wrong too. The direct overload test, at 3.5%, then lost 32 to 201 sessions in four runs of `12de06f`,
+and 0, 0, 0 and 1 under a cgroup. Stopping and resuming an idle replica's 16 threads every 50 ms took it from 2.1 to 5.0 ms per period, and the quota was 1.75 ms.
+The tests now use cgroups, with their original rates and limits. Rack proxies get 1%, because the signals had taken about half of their 1.5 or 2%. Only the files of cgroup version 1 were run.
 
 ### A proxy's memory under large writes
 

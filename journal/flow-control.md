@@ -85,7 +85,7 @@ A [stream limit of 0](experiments/call-pause.patch) for 2 to 4 s, from 1.5 s of 
 lost 2, 32, 107 and 143 leases, against 9, 45, 78 and 285 without it, and had less goodput. It was not kept.
 
 `test/overload` limits CPU time with `SIGSTOP`. At 3.5% its direct test lost 7 sessions in one full test run, and 60 to 199 in eight runs at once, in which the replicas did not even serve 100 requests/s.
-The limiter then refunded the CPU time of its own signals. That was a milder fault, and [was reverted](audit.md#changed-tests-after-5c152d4).
+The limiter then refunded the CPU time of its own signals. That was a milder fault, and [a cgroup replaced it](audit.md#changed-tests-after-5c152d4).
 At 18,000 and beside other packages' tests, the clients fell 6.4 s behind their schedule and lost 3 sessions. The package now runs alone.
 
 Renewals first counted against their connection's share of the waiting reads, and a throttled rack proxy with 18,000 workers lost 60 leases. They are now exempt.

@@ -1,68 +1,40 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"os"
-	"os/exec"
+	"path/filepath"
+	"strconv"
 	"sync"
-	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"quorate/internal/launcher"
 	"quorate/internal/testutil"
 )
 
-// cpuLimitVariable holds "PID CORES", and makes the test binary run enforceCPULimit.
-// In the test's own process, the limiter would wait behind the load that the test generates.
-const cpuLimitVariable = "RUN_CPU_LIMITER"
+// quotaPeriodMicroseconds is the kernel's default.
+const quotaPeriodMicroseconds = 100_000
 
-// LimitCPU restricts the process to cores of CPU time per second until removeLimit is called or the test ends.
-// It acts like a cgroup's quota, but uses SIGSTOP and so needs no privilege.
+// LimitCPU puts the process in a cgroup with a quota of cores until removeLimit is called or the test ends. It needs root.
+// SIGSTOP would need no privilege, but it and SIGCONT wake every thread, which can cost more than a small quota (journal/audit.md).
 func (p *Process) LimitCPU(cores float64) (removeLimit func()) {
 	p.t.Helper()
-	limiter := launcher.BindToParent(exec.Command(testutil.RequireResult(os.Executable())(p.t)))
-	limiter.Env = []string{fmt.Sprint(cpuLimitVariable, "=", p.GetPID(), " ", cores), "GOMAXPROCS=1"}
-	testutil.RequireNoError(p.t, limiter.Start())
+	rootDirectory, quotaFileName := "/sys/fs/cgroup/cpu", "cpu.cfs_quota_us"
+	if _, err := os.Stat("/sys/fs/cgroup/cgroup.controllers"); err == nil {
+		rootDirectory, quotaFileName = "/sys/fs/cgroup", "cpu.max"
+	}
+	writeNumber := func(directory, fileName string, number int) error {
+		return os.WriteFile(filepath.Join(directory, fileName), []byte(strconv.Itoa(number)), 0)
+	}
+	pid := p.GetPID()
+	directory := testutil.RequireResult(os.MkdirTemp(rootDirectory, fmt.Sprint("quorate-test-", pid, "-")))(p.t)
 	removeLimit = sync.OnceFunc(func() {
-		_, _ = limiter.Process.Kill(), limiter.Wait()
-		p.Resume()
+		// The move fails if the process has exited.
+		_ = writeNumber(rootDirectory, "cgroup.procs", pid)
+		if err := os.Remove(directory); err != nil {
+			p.t.Errorf("remove the CPU limit of %s: %v", p.Name, err)
+		}
 	})
 	p.t.Cleanup(removeLimit)
+	testutil.RequireNoError(p.t, errors.Join(writeNumber(directory, quotaFileName, int(cores*quotaPeriodMicroseconds)), writeNumber(directory, "cgroup.procs", pid)))
 	return removeLimit
-}
-
-// enforceCPULimit returns when the process has exited.
-func enforceCPULimit(setting string) {
-	const period, checkInterval, maxOverrunCount = 50 * time.Millisecond, 200 * time.Microsecond, 6
-	var pid int32
-	var cores float64
-	if _, err := fmt.Sscan(setting, &pid, &cores); err != nil {
-		panic(fmt.Sprintf("parse %s=%q: %v", cpuLimitVariable, setting, err))
-	}
-	// This is the result of clock_getcpuclockid(3).
-	clockID, quota := ^pid<<3|2, time.Duration(cores*float64(period))
-	var allowedTime time.Duration
-	for periodEnd := time.Now(); ; {
-		var reading unix.Timespec
-		if unix.ClockGettime(clockID, &reading) != nil {
-			return
-		}
-		usedTime := time.Duration(reading.Nano())
-		if time.Now().After(periodEnd) {
-			// Unused time is discarded. An overrun is charged for at most maxOverrunCount periods, so that a late check causes no long pause.
-			allowedTime, periodEnd = min(max(allowedTime, usedTime-maxOverrunCount*quota), usedTime)+quota, time.Now().Add(period)
-			if usedTime < allowedTime {
-				_ = syscall.Kill(int(pid), syscall.SIGCONT)
-			}
-		}
-		if usedTime < allowedTime {
-			// time.Sleep rounds up to a millisecond.
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(checkInterval))), nil)
-		} else {
-			_ = syscall.Kill(int(pid), syscall.SIGSTOP)
-			time.Sleep(time.Until(periodEnd))
-		}
-	}
 }

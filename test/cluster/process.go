@@ -33,10 +33,6 @@ const (
 )
 
 func init() {
-	if setting := os.Getenv(cpuLimitVariable); setting != "" {
-		enforceCPULimit(setting)
-		os.Exit(0)
-	}
 	if os.Getenv(runMainVariable) != "" {
 		os.Exit(cli.Execute())
 	}

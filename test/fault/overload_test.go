@@ -34,7 +34,7 @@ func (h *harness) overloadProcesses(cores float64, targets []*cluster.Endpoint, 
 }
 
 func TestOverloadedRackProxies(t *testing.T) {
-	runScenario(t, func(h *harness) { h.overloadProcesses(0.015, h.rackProxies, h.proxy.ClientAddress) })
+	runScenario(t, func(h *harness) { h.overloadProcesses(0.01, h.rackProxies, h.proxy.ClientAddress) })
 }
 
 func TestOverloadedReplicas(t *testing.T) {

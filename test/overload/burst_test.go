@@ -2,6 +2,7 @@ package overload
 
 import (
 	"context"
+	"os"
 	"regexp"
 	"runtime"
 	"strings"
@@ -23,14 +24,22 @@ const normalRate = 100
 // getCPUBurstRate exceeds the capacity of a server with a CPU limit, or on a small machine is as much as etcd's client can send.
 func getCPUBurstRate() float64 { return min(9000, 1000*float64(runtime.GOMAXPROCS(0))) }
 
+func skipWithoutRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a CPU limit needs root")
+	}
+}
+
 func TestBurstAtRackProxyLosesNoLease(t *testing.T) {
+	skipWithoutRoot(t)
 	t.Parallel()
 	h := startHarness(t, 8)
 	rackProxy := h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.02) })
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01) })
 }
 
 func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
+	skipWithoutRoot(t)
 	t.Parallel()
 	h := startHarness(t, 4)
 	h.startBothTiers()
@@ -39,6 +48,7 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 
 // It does not run in parallel, because the other tests' clients would stall these for seconds.
 func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
+	skipWithoutRoot(t)
 	h := startHarness(t, 8)
 	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
 }
