@@ -22,7 +22,8 @@ type queuedCall interface {
 
 // lane is a channel, and the queue of the requests that do not fit in its window.
 type lane struct {
-	channel batchrpc.Channel
+	// channel may be shared with the lanes of other pollers.
+	channel *batchrpc.Channel
 
 	mutex sync.Mutex
 	queue flow.Queue[queuedCall]
@@ -31,8 +32,8 @@ type lane struct {
 	isStarting, isFlushScheduled bool
 }
 
-func newLane(maxCost int, onLateRequests rpc.Flusher) *lane {
-	l := &lane{channel: batchrpc.Channel{OnLateRequests: onLateRequests}}
+func newLane(maxCost int, channel *batchrpc.Channel) *lane {
+	l := &lane{channel: channel}
 	l.queue.Initialize(maxCost)
 	return l
 }

@@ -42,6 +42,15 @@ func (e Epoll) Control(operation, descriptor int, events uint32, token int32) er
 
 // Wait returns a prefix of buffer. It may return before timeout without events.
 func (e Epoll) Wait(buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+	return e.waitForEvents(buffer, timeout, false)
+}
+
+// WaitBriefly is Wait for a few milliseconds at most. It keeps its processor, for the reason that Pacer.Sleep does.
+func (e Epoll) WaitBriefly(buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+	return e.waitForEvents(buffer, timeout, true)
+}
+
+func (e Epoll) waitForEvents(buffer []unix.EpollEvent, timeout time.Duration, keepsProcessor bool) []unix.EpollEvent {
 	descriptor, events, capacity := uintptr(e.Descriptor), unsafe.Pointer(&buffer[0]), uintptr(len(buffer))
 	var eventCount uintptr
 	var errno unix.Errno
@@ -49,7 +58,11 @@ func (e Epoll) Wait(buffer []unix.EpollEvent, timeout time.Duration) []unix.Epol
 		eventCount, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(events), capacity, 0, 0, 0)
 	} else {
 		timespec := unix.NsecToTimespec(int64(timeout))
-		eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), capacity, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		if keepsProcessor {
+			eventCount, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), capacity, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		} else {
+			eventCount, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, descriptor, uintptr(events), capacity, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		}
 		// Linux before 5.11 has only millisecond timeouts, and older seccomp profiles refuse unknown calls.
 		if errno == unix.ENOSYS || errno == unix.EPERM {
 			milliseconds := min(timeout, time.Hour).Milliseconds() + 1

@@ -154,13 +154,36 @@ func newEpollWaiter(epoll Epoll) (*epollWaiter, error) {
 	return w, nil
 }
 
-func (w *epollWaiter) waitForEvents(buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
-	timeout = min(timeout, time.Hour)
-	if now := clock.ReadMonotonic(); w.armedTime <= now || w.armedTime > now+timeout {
+// RunInScheduler calls runIteration, which must poll e, after each event and by the wakeTime that it has returned.
+// The goroutine parks after every call, even if e has further events.
+func (e Epoll) RunInScheduler(runIteration func() (wakeTime time.Duration, isDone bool)) {
+	w, err := newEpollWaiter(e)
+	if err == nil {
+		defer w.closeDescriptors()
+		err = w.rawConn.Read(func(uintptr) bool {
+			wakeTime, isDone := runIteration()
+			w.armTimer(wakeTime)
+			return isDone
+		})
+	}
+	if err != nil {
+		panic(fmt.Sprintf("wait for epoll descriptor: %v", err))
+	}
+}
+
+// armTimer ensures an event by wakeTime.
+func (w *epollWaiter) armTimer(wakeTime time.Duration) {
+	if now := clock.ReadMonotonic(); w.armedTime <= now || w.armedTime > wakeTime {
+		// A value of zero would disarm it.
+		timeout := min(max(wakeTime-now, 1), time.Hour)
 		w.armedTime = now + timeout
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0) // The arguments are valid.
 	}
+}
+
+func (w *epollWaiter) waitForEvents(buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
+	w.armTimer(clock.ReadMonotonic() + min(timeout, time.Hour))
 	w.events, w.pollCount = buffer[:0:len(buffer)], 0
 	if err := w.rawConn.Read(w.pollEvents); err != nil {
 		panic(fmt.Sprintf("wait for epoll descriptor: %v", err))

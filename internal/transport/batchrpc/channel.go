@@ -36,8 +36,8 @@ type Channel struct {
 	OnTicket func(flushQueue *rpc.FlushQueue, ticket []byte, source Upstream)
 	// Renewals, if not nil, sends the renewals that cannot share this channel's messages. It is called with the lock held.
 	Renewals *Channel
-	// Writes, if not nil, carries the writes of the clients whose reads this channel carries.
-	Writes *Channel
+	// Executors, if not nil, has that of each poller. A response is then handled on the poller that sent its request.
+	Executors []rpc.Executor
 	// pacedInterval is that of the current stream while it holds new requests, and otherwise 0.
 	pacedInterval atomic.Int64
 
@@ -110,6 +110,7 @@ func (c *Channel) Connect(flushQueue *rpc.FlushQueue, upstream Upstream) {
 	if upstream == c.upstream {
 		return
 	}
+	c.pacedInterval.Store(0)
 	var repeated []Exchange
 	if s := c.current; s != nil {
 		repeated = s.takeExchangesLocked(func(request Request) bool { return !request.Kind.IsWrite() })

@@ -1,10 +1,10 @@
 package batchrpc
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -36,15 +36,11 @@ type pendingRequest struct {
 	// exchange is nil once this stream no longer has to answer it.
 	exchange Exchange
 	// A hedged copy has no exchange. It takes that of the request originID of origin, unless that was answered first.
-	origin     *channelStream
-	originID   uint64
-	sendTime   time.Duration
-	isAnswered bool
-}
-
-type answeredExchange struct {
-	exchange Exchange
-	response Response
+	origin      *channelStream
+	originID    uint64
+	sendTime    time.Duration
+	pollerIndex int32
+	isAnswered  bool
 }
 
 func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
@@ -60,6 +56,7 @@ func (s *channelStream) appendRequestLocked(flushQueue *rpc.FlushQueue, request 
 		request.Deadline = max(request.Deadline-pending.sendTime, 1)
 	}
 	s.encoder.appendRequest(&request)
+	pending.pollerIndex = int32(flushQueue.GetShardIndex())
 	s.pending.pushItem(pending)
 	if s.unansweredCount++; len(s.encoder.message) >= targetMessageBytes || s.encoder.requestCount == maxMessageRequests {
 		s.sendMessageLocked(flushQueue)
@@ -82,7 +79,7 @@ func (s *channelStream) RunFlush(flushQueue *rpc.FlushQueue) {
 
 // isHeld reports whether the unsent requests must wait. They never do while so few others
 // are unanswered that the stream is within messagesPerLatency anyway, as that of a host usually is.
-// Nor do those that missed their message because deferInputLocked left them unread.
+// Nor do those that missed their message because their poller deferred its input.
 func (s *channelStream) isHeld(flushQueue *rpc.FlushQueue) bool {
 	unsentCount := s.encoder.requestCount
 	return unsentCount > 0 && s.unansweredCount-unsentCount >= messagesPerLatency && flushQueue.ReadClock() < s.pacer.dueTime && !flushQueue.HasLateInput()
@@ -94,28 +91,23 @@ func (s *channelStream) sendMessageLocked(flushQueue *rpc.FlushQueue) {
 	}
 	s.pacer.recordMessage(flushQueue.ReadClock(), s.firstID+uint64(len(s.pending.getItems()))-1)
 	s.encoder.message, s.encoder.requestCount = sendMessage(flushQueue, s.transport, s.encoder.message), 0
-	s.deferInputLocked(flushQueue)
+	s.publishIntervalLocked()
 }
 
-// deferInputLocked leaves the clients' sockets unread for as long as both a read and a write would be held.
-func (s *channelStream) deferInputLocked(flushQueue *rpc.FlushQueue) {
-	c := s.channel
-	if s != c.current {
-		return
-	}
+func (s *channelStream) publishIntervalLocked() {
 	// Twice the count of isHeld leaves room for the responses of one interval.
 	var interval time.Duration
-	if s.unansweredCount-s.encoder.requestCount >= 2*messagesPerLatency {
+	if s.pacer.isContinuous && s.unansweredCount-s.encoder.requestCount >= 2*messagesPerLatency {
 		interval = s.pacer.interval
 	}
-	if c.pacedInterval.Store(int64(interval)); c.Writes != nil {
-		flushQueue.DeferInput(c.getHoldEndTimeLocked(flushQueue.ReadClock()))
+	if c := s.channel; s == c.current {
+		c.pacedInterval.Store(int64(interval))
 	}
 }
 
-// getHoldEndTimeLocked returns the time of the next message of c or c.Writes.
-func (c *Channel) getHoldEndTimeLocked(now time.Duration) time.Duration {
-	return min(c.current.pacer.dueTime, getNextTick(now, time.Duration(min(c.pacedInterval.Load(), c.Writes.pacedInterval.Load()))))
+// GetHoldEndTime returns the time at which a new request would probably be sent. It takes no lock.
+func (c *Channel) GetHoldEndTime(now time.Duration) time.Duration {
+	return getNextTick(now, time.Duration(c.pacedInterval.Load()))
 }
 
 func (s *channelStream) closeSendLocked(flushQueue *rpc.FlushQueue) {
@@ -144,58 +136,49 @@ func (s *channelStream) findRequestLocked(requestID uint64) *pendingRequest {
 
 func (s *channelStream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 	c := s.channel
+	decodeErr := s.decodeResponses(message)
 	c.mutex.Lock()
-	if err := s.matchResponsesLocked(flushQueue, message); err != nil {
+	switch {
+	case cmp.Or(s.matchResponsesLocked(flushQueue), decodeErr) != nil:
 		s.transport.Cancel(flushQueue)
-	} else if s.isFlushScheduled && !s.isHeld(flushQueue) {
+	case s.isFlushScheduled && !s.isHeld(flushQueue):
 		s.sendMessageLocked(flushQueue)
-	} else {
-		s.deferInputLocked(flushQueue)
+	default:
+		s.publishIntervalLocked()
 	}
 	s.responseTime, c.statistics.IsStalled = flushQueue.GetPollTime(), c.statistics.IsStalled && s != c.current
 	c.mutex.Unlock()
-	for group := range slices.Chunk(s.answered, cacheline.GroupLength) {
-		prefetchExchanges(group)
-		for index := range group {
-			group[index].exchange.HandleResponse(flushQueue, &group[index].response)
-		}
-	}
+	deliverResponses(flushQueue, c.distributeResponses(flushQueue, s.answered))
 	s.decoder.dictionary.releaseBodies()
 	clear(s.answered)
 	s.answered = s.answered[:0]
 }
 
-// ClientExchange is an Exchange whose response completes a call.
-type ClientExchange interface {
-	rpc.Prefetcher
-	GetClient() rpc.CallInfo
-}
-
-// prefetchExchanges follows each pointer for the whole group before the next one, so that the cache misses overlap.
-func prefetchExchanges(group []answeredExchange) {
-	exchanges := make([]ClientExchange, 0, cacheline.GroupLength)
-	for index := range group {
-		cacheline.PrefetchBytes(group[index].response.Body, 3*cacheline.Bytes)
-		if exchange, hasClient := group[index].exchange.(ClientExchange); hasClient {
-			exchange.PrefetchState()
-			exchanges = append(exchanges, exchange)
-		}
-	}
-	for _, exchange := range exchanges {
-		rpc.Prefetch(exchange.GetClient())
-	}
-}
-
-func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue, message []byte) error {
+func (s *channelStream) decodeResponses(message []byte) error {
 	for scanner := (wire.Scanner{Remaining: message}); len(scanner.Remaining) > 0; {
 		response, err := s.decoder.readResponse(&scanner)
-		request := s.findRequestLocked(s.decoder.requestID)
-		if err != nil || request == nil || request.isAnswered {
+		if err != nil {
+			return err
+		}
+		s.answered = append(s.answered, answeredExchange{requestID: s.decoder.requestID, response: response})
+	}
+	return nil
+}
+
+// matchResponsesLocked sets the exchanges of s.answered, and removes the elements that have none.
+func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue) error {
+	defer func() {
+		s.answered = slices.DeleteFunc(s.answered, func(answer answeredExchange) bool { return answer.exchange == nil })
+	}()
+	for index := range s.answered {
+		answer := &s.answered[index]
+		request, response := s.findRequestLocked(answer.requestID), &answer.response
+		if request == nil || request.isAnswered {
 			return errMalformed
 		}
 		request.isAnswered = true
 		s.unansweredCount--
-		if s.pacer.isSampled(s.decoder.requestID) {
+		if s.pacer.isSampled(answer.requestID) {
 			s.pacer.finishSample(flushQueue.ReadClock())
 		}
 		if response.Form == FormSeparate && s.channel.OnTicket != nil {
@@ -206,7 +189,7 @@ func (s *channelStream) matchResponsesLocked(flushQueue *rpc.FlushQueue, message
 			request = request.origin.findRequestLocked(request.originID)
 		}
 		if request != nil && request.exchange != nil {
-			s.answered, request.exchange = append(s.answered, answeredExchange{request.exchange, response}), nil
+			answer.exchange, answer.pollerIndex, request.exchange = request.exchange, request.pollerIndex, nil
 		}
 	}
 	s.firstID += uint64(s.pending.removePrefix(func(request pendingRequest) bool { return request.isAnswered }))

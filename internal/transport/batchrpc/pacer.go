@@ -19,6 +19,8 @@ const (
 // on packets long before it does on bytes, and its latency then grows, so congestion makes batches larger.
 type pacer struct {
 	interval time.Duration
+	// isContinuous means that the latest message followed no pause.
+	isContinuous bool
 	// dueTime is the earliest time of the next message.
 	dueTime time.Duration
 	// One request at a time is timed. sampleTime is its send time, or 0, and latency is that of the previous one.
@@ -28,9 +30,7 @@ type pacer struct {
 
 // recordMessage lets one message follow a pause at once, so that a sparse stream is rarely delayed.
 func (p *pacer) recordMessage(now time.Duration, lastRequestID uint64) {
-	if now >= p.dueTime+p.interval {
-		p.dueTime = now
-	} else {
+	if p.isContinuous, p.dueTime = now < p.dueTime+p.interval, now; p.isContinuous {
 		p.dueTime = getNextTick(now, p.interval)
 	}
 	if p.sampleTime == 0 {

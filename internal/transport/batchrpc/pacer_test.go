@@ -36,22 +36,22 @@ func TestStreamsWithDifferentLatenciesSendTogether(t *testing.T) {
 	}
 }
 
-func TestInputIsDeferredOnlyWhileReadsAndWritesAreHeld(t *testing.T) {
-	const busyCount, sparseCount = 2 * messagesPerLatency, 1
-	for _, counts := range [][2]int{{busyCount, busyCount}, {busyCount, sparseCount}, {sparseCount, busyCount}} {
-		reads, writes := newChannelFixture(t), newChannelFixture(t)
-		reads.Writes = &writes.Channel
-		for index, f := range []*channelFixture{reads, writes} {
-			f.connectUpstream().stream.pacer = pacer{interval: 4 * time.Millisecond, dueTime: f.now}
-			f.sendRequests([]Kind{KindRange, KindPut}[index], counts[index])
-			f.advanceClock(0)
-		}
-		expected := reads.now + 1
-		if counts[0] == counts[1] {
-			expected = writes.current.pacer.dueTime
-		}
-		if actual := reads.getHoldEndTimeLocked(reads.now); actual != expected {
-			t.Errorf("with %v unanswered reads and writes, input is deferred by %v, expected %v", counts, actual-reads.now, expected-reads.now)
+func TestChannelReportsHoldOnlyWhileBusy(t *testing.T) {
+	f := newChannelFixture(t)
+	upstream := f.connectUpstream()
+	upstream.stream.pacer = pacer{interval: 4 * time.Millisecond, dueTime: f.now}
+	requireHold := func(state string, expected time.Duration) {
+		t.Helper()
+		if actual := f.GetHoldEndTime(f.now); actual != expected {
+			t.Fatalf("the %s channel holds requests for %v, expected %v", state, actual-f.now, expected-f.now)
 		}
 	}
+	f.sendRequests(KindRange, 1)
+	f.advanceClock(0)
+	requireHold("sparse", f.now+1)
+	f.sendRequests(KindRange, 2*messagesPerLatency)
+	f.advanceClock(0)
+	requireHold("busy", upstream.stream.pacer.dueTime)
+	upstream.answerRequests(f.flushQueue)
+	requireHold("idle", f.now+1)
 }

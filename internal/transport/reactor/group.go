@@ -1,9 +1,7 @@
 package reactor
 
 import (
-	"errors"
-	"fmt"
-	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,15 +35,7 @@ func StartGroup(threads *eventloop.Threads) (*Group, error) {
 			return nil, err
 		}
 		poller.index = index
-		if g.pollers = append(g.pollers, poller); threads == nil {
-			continue
-		}
-		priorityEpoll, err := eventloop.NewEpoll()
-		if err != nil {
-			g.Close()
-			return nil, err
-		}
-		poller.priorityEpoll = &priorityEpoll
+		g.pollers = append(g.pollers, poller)
 	}
 	for _, poller := range g.pollers {
 		if threads == nil {
@@ -84,30 +74,23 @@ func (g *Group) Close() {
 // iteration. A waiting poller therefore holds no processor, and a saturated one alternates
 // with all other goroutines, including those that wait for their own sockets.
 func (g *Group) runInScheduler(p *Poller) {
-	descriptor, err := unix.FcntlInt(uintptr(p.epoll.Descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	if err = errors.Join(err, unix.SetNonblock(descriptor, true)); err != nil {
-		panic(fmt.Sprintf("add epoll descriptor to the runtime's poller: %v", err))
-	}
-	file := os.NewFile(uintptr(descriptor), "epoll")
-	defer file.Close()
-	rawConn, _ := file.SyscallConn() // It fails only for a nil file.
 	var flushQueue FlushQueue
-	armedTime := NoDeadline
-	runIteration := func(uintptr) (isDone bool) {
-		p.Poll(&flushQueue, 0)
-		if timerTime := p.getNextTimerTime(); timerTime < armedTime {
-			armedTime = timerTime
-			_ = file.SetReadDeadline(time.Now().Add(timerTime - clock.ReadMonotonic())) //nolint:forbidigo // Only the monotonic reading is used.
+	p.epoll.RunInScheduler(func() (wakeTime time.Duration, isDone bool) {
+		hasMoreWork := p.handleEvents(&flushQueue, p.epoll.Wait(p.events[:], 0))
+		for p.updateDeferral() && !g.isClosing.Load() {
+			// The wait holds what may be the only processor.
+			runtime.Gosched()
+			var timeout time.Duration
+			if p.prepareWait(hasMoreWork) {
+				timeout = p.limitTimeout(NoDeadline)
+			}
+			hasMoreWork = p.handleEvents(&flushQueue, p.waitDuringDeferral(timeout))
 		}
-		return g.isClosing.Load()
-	}
-	for err := rawConn.Read(runIteration); err != nil; err = rawConn.Read(runIteration) {
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			panic(fmt.Sprintf("wait for epoll descriptor: %v", err))
+		if !p.prepareWait(hasMoreWork) {
+			p.epoll.Interrupt()
 		}
-		armedTime = NoDeadline
-		_ = file.SetReadDeadline(time.Time{})
-	}
+		return p.getNextTimerTime(), g.isClosing.Load()
+	})
 }
 
 const (

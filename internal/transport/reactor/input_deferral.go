@@ -20,8 +20,9 @@ const (
 // inputDeferral decides when a poller reads only its sockets with HasReadPriority. One
 // system call then finds several requests of a client, and fewer wake-ups are needed (journal/proxy-cpu.md).
 type inputDeferral struct {
-	// neededTime is the argument of the latest DeferInput.
-	neededTime time.Duration
+	// getNeededTime is the argument of DeferInput, or nil. neededTime is its latest result.
+	getNeededTime func(now time.Duration) time.Duration
+	neededTime    time.Duration
 	// resumeTime ends the deferral. It is 0 once the deferred input has been handled.
 	resumeTime time.Duration
 	// deadline is the neededTime of the start of the deferral.
@@ -30,17 +31,20 @@ type inputDeferral struct {
 	catchUpDuration time.Duration
 }
 
-// DeferInput tells q's poller that no request of a client can proceed before neededTime. It replaces the previous time.
-func (q *FlushQueue) DeferInput(neededTime time.Duration) {
-	if q.poller != nil && q.poller.priorityEpoll != nil {
-		q.poller.deferral.setNeededTime(neededTime)
+// DeferInput makes q's poller leave its clients' sockets unread until shortly before
+// getNeededTime, which returns the earliest time at which a new request can proceed.
+func (q *FlushQueue) DeferInput(getNeededTime func(now time.Duration) time.Duration) {
+	if q.poller != nil {
+		q.poller.deferral.getNeededTime = getNeededTime
 	}
 }
 
 // setNeededTime lets catchUpDuration decay, because one that prevents all deferrals gets no further samples.
 func (d *inputDeferral) setNeededTime(neededTime time.Duration) {
 	const decayDivisor = 256
-	d.neededTime, d.catchUpDuration = neededTime, d.catchUpDuration-d.catchUpDuration/decayDivisor
+	if neededTime != d.neededTime {
+		d.neededTime, d.catchUpDuration = neededTime, d.catchUpDuration-d.catchUpDuration/decayDivisor
+	}
 }
 
 // HasLateInput reports whether q's poller is handling deferred input after the time at which it was needed.
@@ -65,7 +69,11 @@ func (d *inputDeferral) updateResumeTime(now, readTime time.Duration) {
 
 // updateDeferral reports whether the next wait must be waitDuringDeferral.
 func (p *Poller) updateDeferral() (isDeferred bool) {
-	if d := &p.deferral; d.resumeTime != 0 || d.neededTime > p.now {
+	d := &p.deferral
+	if d.getNeededTime == nil {
+		return false
+	}
+	if d.setNeededTime(d.getNeededTime(p.now)); d.resumeTime != 0 || d.neededTime-p.now >= minInputDeferral {
 		var readTime time.Duration
 		// A saturated poller always has ready sockets.
 		if !p.omitsClients && (len(p.readySlots) == 0 || (d.resumeTime != 0 && p.now-d.resumeTime >= MaxInputDeferral)) {
@@ -73,11 +81,11 @@ func (p *Poller) updateDeferral() (isDeferred bool) {
 		}
 		d.updateResumeTime(clock.ReadMonotonic(), readTime)
 	}
-	return p.deferral.resumeTime != 0
+	return d.resumeTime != 0
 }
 
 func (p *Poller) waitDuringDeferral(timeout time.Duration) []unix.EpollEvent {
-	events := p.priorityEpoll.Wait(p.events[:], min(timeout, p.deferral.resumeTime-clock.ReadMonotonic()))
+	events := p.priorityEpoll.WaitBriefly(p.events[:], min(timeout, p.deferral.resumeTime-clock.ReadMonotonic()))
 	if p.omitsClients = clock.ReadMonotonic() < p.deferral.resumeTime; p.omitsClients {
 		return events
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quorate/internal/platform/clock"
-	"quorate/internal/platform/eventloop"
 	"quorate/internal/testutil"
 )
 
@@ -35,7 +34,6 @@ func TestDeferralEndsBeforeInputIsNeeded(t *testing.T) {
 
 func TestDeferringPollerServesOnlyPrioritySocketsAndTasks(t *testing.T) {
 	poller := newTestPoller(t)
-	poller.priorityEpoll = new(testutil.RequireResult(eventloop.NewEpoll())(t))
 	client, sockets := connectHandler(t, poller), testutil.NewSocketPair(t)
 	upstream := &recordingHandler{t: t, remote: sockets[1], socket: Socket{HasReadPriority: true}}
 	testutil.RequireNoError(t, upstream.socket.Attach(&Conn{Conn: sockets[0]}, poller, upstream))

@@ -6,6 +6,7 @@ package reactor
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,8 +47,8 @@ type postedTask struct {
 // A program that needs the callbacks on a goroutine of its own calls NewPoller, and then Poll continuously.
 type Poller struct {
 	epoll eventloop.Epoll
-	// priorityEpoll has the sockets of epoll that have HasReadPriority. It is nil unless the poller has a thread.
-	priorityEpoll *eventloop.Epoll
+	// priorityEpoll has the sockets of epoll that have HasReadPriority.
+	priorityEpoll eventloop.Epoll
 	// index is the position in the Group.
 	index int
 	// offloadTarget is set while the poller is behind with many sockets.
@@ -100,7 +101,13 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
+	priorityEpoll, err := eventloop.NewEpoll()
+	if err != nil {
+		epoll.Close()
+		return nil, err
+	}
 	return &Poller{
+		priorityEpoll:    priorityEpoll,
 		epoll:            epoll,
 		needsWake:        true,
 		loop:             &eventloop.Loop{},
@@ -136,9 +143,8 @@ func (p *Poller) Close() {
 	p.needsWake = false
 	p.mutex.Unlock()
 	p.interrupts.Wait()
-	if p.epoll.Close(); p.priorityEpoll != nil {
-		p.priorityEpoll.Close()
-	}
+	p.epoll.Close()
+	p.priorityEpoll.Close()
 }
 
 func (p *Poller) limitTimeout(timeout time.Duration) time.Duration {
@@ -204,6 +210,13 @@ func (p *Poller) runTasks(flushQueue *FlushQueue, tasks []postedTask, isLowPrior
 func (p *Poller) prepareWait(hasMoreWork bool) (isIdle bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A timer that the iteration has set must not cause another one.
+	p.tasks = slices.DeleteFunc(p.tasks, func(task postedTask) bool {
+		if task.dueTime > p.now {
+			p.timedTasks.pushEntry(int64(task.dueTime), task.Flusher)
+		}
+		return task.dueTime > p.now
+	})
 	p.needsWake = !hasMoreWork && len(p.notified) == 0 && len(p.tasks) == 0
 	p.waitsForPriority = p.deferral.resumeTime != 0
 	return p.needsWake
@@ -216,7 +229,7 @@ func (p *Poller) unlockAndWake() {
 		return
 	}
 	p.needsWake = false
-	epoll := &p.epoll
+	epoll := p.epoll
 	if p.waitsForPriority {
 		epoll = p.priorityEpoll
 	}

@@ -146,7 +146,7 @@ func (s *Socket) register(p *Poller) error {
 func (s *Socket) controlEpollLocked(operation int) error {
 	p, events := s.poller, s.interest.Load()|unix.EPOLLET
 	err := p.epoll.Control(operation, s.descriptor, events, s.slotIndex)
-	if err == nil && s.HasReadPriority && p.priorityEpoll != nil {
+	if err == nil && s.HasReadPriority {
 		err = p.priorityEpoll.Control(operation, s.descriptor, events, s.slotIndex)
 	}
 	return err
