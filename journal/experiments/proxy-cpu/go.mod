@@ -1,0 +1,3 @@
+module proxycpu
+
+go 1.26
