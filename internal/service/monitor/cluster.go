@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// clusterViewTTL bounds the peer connections that clients of /metrics and /ui cause.
 	clusterViewTTL = 500 * time.Millisecond
+	// healthyViewTTL applies to /metrics while all members are connected, because each report costs a TLS handshake.
+	healthyViewTTL = 10 * time.Second
 	reportTimeout  = time.Second
 )
 
@@ -45,9 +48,9 @@ type clusterView struct {
 }
 
 type clusterViewCache struct {
-	mutex      sync.Mutex
-	view       clusterView
-	expiryTime time.Duration
+	mutex     sync.Mutex
+	view      clusterView
+	fetchTime time.Duration
 	// fetches leaves at most one request for a report pending per member.
 	fetches singleflight.Group
 }
@@ -72,12 +75,16 @@ func (m *monitor) encodeReport() json.RawMessage {
 	return encoded
 }
 
-// getClusterView needs no quorum, and takes at most reportTimeout.
-func (m *monitor) getClusterView() clusterView {
+// getClusterView needs no quorum, and takes at most reportTimeout. It reuses a healthy view for maxHealthyAge.
+func (m *monitor) getClusterView(maxHealthyAge time.Duration) clusterView {
 	cache := &m.clusterCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if clock.ReadMonotonic() < cache.expiryTime {
+	maxAge := clusterViewTTL
+	if cache.view.Verdict.State == health.Healthy && m.isFullyConnected() {
+		maxAge = maxHealthyAge
+	}
+	if cache.fetchTime != 0 && clock.ReadMonotonic()-cache.fetchTime < maxAge {
 		return cache.view
 	}
 	status := m.Replica.GetStatus()
@@ -94,8 +101,15 @@ func (m *monitor) getClusterView() clusterView {
 		})
 	}
 	queries.Wait()
-	cache.view, cache.expiryTime = clusterView{health.EvaluateMembers(members), views}, clock.ReadMonotonic()+clusterViewTTL
+	cache.view, cache.fetchTime = clusterView{health.EvaluateMembers(members), views}, clock.ReadMonotonic()
 	return cache.view
+}
+
+func (m *monitor) isFullyConnected() bool {
+	status := m.Replica.GetStatus()
+	return status.IsAvailable && len(status.Membership) == len(m.clusterCache.view.Members) && !slices.ContainsFunc(status.Membership, func(member raft.Member) bool {
+		return member.ID != status.MemberID && !m.Peers.IsConnected(member.ID)
+	})
 }
 
 func (m *monitor) queryMember(member raft.Member, isSelf bool) memberView {

@@ -110,7 +110,7 @@ func (m *monitor) collectStore(w metricWriter) {
 }
 
 func (m *monitor) collectHealth(w metricWriter) {
-	view := m.getClusterView()
+	view := m.getClusterView(healthyViewTTL)
 	verdict := view.Verdict
 	for _, member := range view.Members {
 		w.writeFlag("member_slow", "Whether a majority of the voters finds the member slow.", member.IsSlow, prometheus.Labels{"member": member.Name})

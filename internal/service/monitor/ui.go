@@ -50,7 +50,7 @@ func RegisterWaitingUI(mux *http.ServeMux, getReason gateway.ReadinessCheck) {
 }
 
 func (m *monitor) registerUI(mux *http.ServeMux) {
-	registerPublicUI(mux, m.getClusterView)
+	registerPublicUI(mux, func() clusterView { return m.getClusterView(clusterViewTTL) })
 	handleUIPath(mux, "GET /ui/state", m.serveState)
 	handleUIPath(mux, "GET /ui/locks", m.serveLocks)
 	handleUIPath(mux, "POST /ui/usage", m.serveUsage)
