@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -55,7 +57,7 @@ func (t *Threads) recordUsage(now, cpuTime time.Duration) {
 	}
 	defer t.mutex.Unlock()
 	t.packing.recordUsage(now, time.Duration(t.unrecordedCPUTime.Swap(0)))
-	t.placeLoopsLocked()
+	t.placeThreadsLocked()
 }
 
 // SpreadLoops ends the sharing of a core without waiting for the interval's end. A poller calls it while it is far behind.
@@ -63,25 +65,37 @@ func (t *Threads) SpreadLoops(now time.Duration) {
 	if t.cores != nil && t.mutex.TryLock() {
 		defer t.mutex.Unlock()
 		t.packing = packingPolicy{startTime: now, averageUsage: initialSpreadUsage}
-		t.placeLoopsLocked()
+		t.placeThreadsLocked()
 	}
 }
 
-func (t *Threads) placeLoopsLocked() {
+// placeThreadsLocked applies the policies. While the loops park, any thread may run them, so all threads share the core. Linux hands
+// a quota to one core at a time, in slices of 5 ms. Under a small one, each wake-up on another core would wait for a later period.
+func (t *Threads) placeThreadsLocked() {
 	sharedCore := noCore
-	if t.packing.isPacked {
+	if t.packing.isPacked || t.parking.isParking {
 		sharedCore = int(t.spareCore.Load())
 	}
-	if sharedCore != t.sharedCore {
-		t.sharedCore = sharedCore
-		for threadID, loop := range t.owners {
-			t.setAffinity(threadID, t.getCoresLocked(loop))
-		}
+	isConfined := t.parking.isParking && sharedCore != noCore
+	if t.cores == nil || (sharedCore == t.sharedCore && isConfined == t.isConfined) {
+		return
+	}
+	threadIDs := maps.Keys(t.owners)
+	if isConfined || t.isConfined {
+		threadIDs = t.iterateThreadIDs
+	}
+	t.sharedCore, t.isConfined = sharedCore, isConfined
+	for threadID := range threadIDs {
+		t.setAffinity(threadID, t.getCoresLocked(t.owners[threadID]))
 	}
 }
 
+// getCoresLocked takes nil for a thread without a loop.
 func (t *Threads) getCoresLocked(loop *Loop) []int {
-	if t.sharedCore == noCore {
+	switch {
+	case loop == nil && !t.isConfined:
+		return t.cores
+	case t.sharedCore == noCore:
 		return loop.cores
 	}
 	return []int{t.sharedCore}
@@ -102,6 +116,12 @@ func (t *Threads) selectSpareCore(previous procfs.Stat, interval time.Duration) 
 	selected := noCore
 	if candidates := slices.DeleteFunc(slices.Clone(t.cores), func(core int) bool { return getIdleShare(core) < minSelectedIdleShare }); len(candidates) > 0 {
 		selected = candidates[rand.IntN(len(candidates))]
+	}
+	if os.Getenv("XC") == "1" {
+		selected = noCore
+	}
+	if os.Getenv("XC") == "2" && selected == noCore {
+		selected = t.cores[rand.IntN(len(t.cores))]
 	}
 	t.spareCore.Store(int64(selected))
 	return current

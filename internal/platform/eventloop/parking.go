@@ -49,6 +49,7 @@ func (t *Threads) shouldPark(now time.Duration) bool {
 		if now-t.parking.sampleTime >= yieldInterval {
 			t.parking.recordUsage(now, clock.ReadProcessCPUTime())
 			t.isParking.Store(t.parking.isParking)
+			t.placeThreadsLocked()
 		}
 	}
 	return t.isParking.Load()
@@ -71,19 +72,17 @@ func (l *Loop) setParking(isParking bool) {
 
 // YieldAfterPause lets the service loops run first when a throttled process resumes. A poller calls it between units of work.
 // The sleep costs no throughput, because the quota lasts for the whole period.
-func (l *Loop) YieldAfterPause() {
-	if l.isParking {
-		l.yieldAfterPause()
+func (l *Loop) YieldAfterPause() (wasPaused bool) {
+	if !l.isParking {
+		return false
 	}
-}
-
-func (l *Loop) yieldAfterPause() {
-	now := clock.ReadMonotonic()
-	if now-l.lastRunTime >= minPauseDuration && l.threads.hasServiceLoops {
+	previousTime := l.lastRunTime
+	l.lastRunTime = clock.ReadMonotonic()
+	if wasPaused = l.lastRunTime-previousTime >= minPauseDuration; wasPaused && l.threads.hasServiceLoops {
 		time.Sleep(serviceLeadTime)
-		now = clock.ReadMonotonic()
+		l.lastRunTime = clock.ReadMonotonic()
 	}
-	l.lastRunTime = now
+	return wasPaused
 }
 
 // WaitForSignal blocks until signal has a notification, and consumes it. It may return early. The zero Loop always parks here.

@@ -72,3 +72,22 @@ func TestPausedPollerYieldsToServiceLoops(t *testing.T) {
 		t.Errorf("YieldAfterPause took %v, expected at least %v", elapsed, serviceLeadTime)
 	}
 }
+
+func TestAllThreadsShareCoreOnlyWhileLoopsPark(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("pinning needs two cores")
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	threads := NewThreads(t.Context(), ThreadOptions{CoreCount: runtime.NumCPU(), PollerCount: 1, IsPinned: true})
+	threads.mutex.Lock()
+	defer threads.mutex.Unlock()
+	for _, expectedCount := range []int{1, runtime.NumCPU()} {
+		threads.spareCore.Store(int64(threads.cores[0]))
+		threads.parking.isParking = expectedCount == 1
+		threads.placeThreadsLocked()
+		var set unix.CPUSet
+		if err := unix.SchedGetaffinity(0, &set); err != nil || set.Count() != expectedCount {
+			t.Errorf("a thread without a loop has %d cores (error %v), expected %d", set.Count(), err, expectedCount)
+		}
+	}
+}

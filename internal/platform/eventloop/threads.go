@@ -66,6 +66,8 @@ type Threads struct {
 	parking parkingPolicy
 	// sharedCore is the core of all loops, or noCore.
 	sharedCore int
+	// isConfined means that the threads without a loop are on sharedCore too.
+	isConfined bool
 }
 
 // NewThreads sets GOMAXPROCS so that each loop has a processor besides those of the other goroutines.
@@ -200,7 +202,7 @@ func (t *Threads) assignThread(loop *Loop, threadID int) {
 func (t *Threads) releaseThreadLocked(loop *Loop) {
 	if loop.ownsThread.Swap(false) {
 		delete(t.owners, loop.threadID)
-		t.configureThread(loop.threadID, t.cores, otherTimeSlice, t.nice)
+		t.configureThread(loop.threadID, t.getCoresLocked(nil), otherTimeSlice, t.nice)
 	}
 }
 
@@ -214,12 +216,11 @@ func (t *Threads) monitorThreads(ctx context.Context) {
 	for {
 		// A loop may have been bound while taskset was between two threads.
 		if affinity := t.readProcessAffinity(); isConfigured == nil || affinity != appliedAffinity {
-			isConfigured, appliedAffinity = map[int]bool{t.monitorThreadID: true}, affinity
+			isConfigured, appliedAffinity = map[int]bool{}, affinity
 		}
 		coreTimes = t.selectSpareCore(coreTimes, interval)
-		tasks, _ := os.ReadDir("/proc/self/task")
-		for _, task := range tasks {
-			if threadID, err := strconv.Atoi(task.Name()); err == nil && !isConfigured[threadID] {
+		for threadID := range t.iterateThreadIDs {
+			if !isConfigured[threadID] {
 				isConfigured[threadID] = true
 				t.reconfigureThread(threadID)
 			}
@@ -232,13 +233,23 @@ func (t *Threads) monitorThreads(ctx context.Context) {
 	}
 }
 
+// iterateThreadIDs omits monitorThreadID.
+func (t *Threads) iterateThreadIDs(yield func(int) bool) {
+	tasks, _ := os.ReadDir("/proc/self/task")
+	for _, task := range tasks {
+		if threadID, err := strconv.Atoi(task.Name()); err == nil && threadID != t.monitorThreadID && !yield(threadID) {
+			return
+		}
+	}
+}
+
 func (t *Threads) reconfigureThread(threadID int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if loop := t.owners[threadID]; loop != nil {
 		t.setAffinity(threadID, t.getCoresLocked(loop))
 	} else {
-		t.configureThread(threadID, t.cores, otherTimeSlice, t.nice)
+		t.configureThread(threadID, t.getCoresLocked(nil), otherTimeSlice, t.nice)
 	}
 }
 

@@ -4,9 +4,11 @@ import "time"
 
 const (
 	// maxInputDelay is how long calls may wait in a socket once that has lasted for detectionPeriod.
-	maxInputDelay = 100 * time.Millisecond
-	// The admitted share of the calls falls linearly from maxInputDelay to fullRefusalDelay. A call takes about three such delays.
-	fullRefusalDelay = 500 * time.Millisecond
+	maxInputDelay = 250 * time.Millisecond
+	// The admitted share of the input falls linearly from maxInputDelay to fullRefusalDelay.
+	fullRefusalDelay = time.Second
+	// The answers to tailAllowance small calls cost less than the system calls of their socket. They are taken from the last tailBytes.
+	tailAllowance, tailBytes = 3, 400
 	// Most of the cost of a call of bytesPerAllowance has been paid when it is received, so a refusal would save little.
 	bytesPerAllowance = 4 << 10
 )
@@ -17,13 +19,12 @@ const (
 type InputLimit struct {
 	// Some input was delayed, with no gap of minOutage, from firstDelayTime to lastDelayTime.
 	firstDelayTime, lastDelayTime time.Duration
-	// allowance is the number of further calls to admit from the current input, if isLimiting. Each call adds admittedShare.
-	allowance, admittedShare float64
+	// If isLimiting, the calls that start in the last admittedBytes of the current input are admitted, and allowance others.
+	allowance, admittedBytes int
 	isLimiting               bool
 }
 
-// StartInput precedes the calls of one socket read. The first is always admitted: the system calls
-// cost more than its answer.
+// StartInput precedes the calls of one socket read. The first is always admitted.
 func (l *InputLimit) StartInput(now, delay time.Duration, byteCount int) {
 	if l.isLimiting = false; delay <= maxInputDelay {
 		return
@@ -32,8 +33,8 @@ func (l *InputLimit) StartInput(now, delay time.Duration, byteCount int) {
 		l.firstDelayTime = now - delay
 	}
 	l.lastDelayTime = now
-	l.allowance, l.isLimiting = float64(1+byteCount/bytesPerAllowance), l.HasLastingDelay(now)
-	l.admittedShare = float64(max(fullRefusalDelay-delay, 0)) / float64(fullRefusalDelay-maxInputDelay)
+	l.allowance, l.isLimiting = 1+byteCount/bytesPerAllowance, l.HasLastingDelay(now)
+	l.admittedBytes = int(time.Duration(byteCount) * (fullRefusalDelay - delay) / (fullRefusalDelay - maxInputDelay))
 }
 
 // HasLastingDelay reports whether some input has been delayed for long enough to limit it.
@@ -44,10 +45,14 @@ func (l *InputLimit) HasLastingDelay(now time.Duration) bool {
 // IsLimiting is false while ShouldRefuseCall has no effect.
 func (l *InputLimit) IsLimiting() bool { return l.isLimiting }
 
-// ShouldRefuseCall is asked once for each call that may be refused.
-func (l *InputLimit) ShouldRefuseCall() bool {
-	if l.allowance += l.admittedShare; l.allowance < 1 {
-		return l.isLimiting
+// ShouldRefuseCall is asked once for each call that may be refused, which starts remainingBytes before the end
+// of the input. It prefers the newest calls, because the oldest are close to their deadlines.
+func (l *InputLimit) ShouldRefuseCall(remainingBytes int) bool {
+	if !l.isLimiting || remainingBytes <= l.admittedBytes {
+		return false
+	}
+	if l.allowance <= 0 && (remainingBytes > tailBytes || l.allowance <= -tailAllowance) {
+		return true
 	}
 	l.allowance--
 	return false

@@ -6,28 +6,29 @@ import (
 )
 
 func TestOnlyLastingDelayRefusesCallsBeyondAllowance(t *testing.T) {
-	const callCount, delay = 10, fullRefusalDelay
+	const callCount, byteCount, delay = 10, 10 * tailBytes, fullRefusalDelay
 	var limit InputLimit
 	now := origin
 	for index, input := range []struct {
 		elapsed, delay           time.Duration
 		byteCount, expectedCount int
 	}{
-		{0, delay, 500, callCount},
-		{minOutage / 2, delay, 500, callCount},
-		{minOutage / 2, delay, 500, 1},
-		{0, (maxInputDelay + fullRefusalDelay) / 2, 500, 1 + callCount/2},
-		// An iteration that is longer than minOutage is no gap in the delay.
-		{2 * minOutage, 2 * minOutage, 500, 1},
-		{0, maxInputDelay, 500, callCount},
+		{0, 2 * maxInputDelay, byteCount, callCount},
+		{minOutage / 2, 2 * maxInputDelay, byteCount, callCount},
+		{minOutage, delay, byteCount, 2},
+		{0, delay, tailBytes, 1 + tailAllowance},
+		{0, (maxInputDelay + delay) / 2, byteCount, 1 + callCount/2},
+		// A quantum that is longer than minOutage is no gap in the delay.
+		{2 * minOutage, delay, byteCount, 2},
+		{0, maxInputDelay, byteCount, callCount},
 		{0, delay, 3 * bytesPerAllowance, 4},
-		{2*minOutage + delay, delay, 500, callCount},
+		{4 * minOutage, 2 * maxInputDelay, byteCount, callCount},
 	} {
 		now += input.elapsed
 		limit.StartInput(now, input.delay, input.byteCount)
 		admittedCount := 0
-		for range callCount {
-			if !limit.ShouldRefuseCall() {
+		for callIndex := range callCount {
+			if !limit.ShouldRefuseCall(input.byteCount * (callCount - callIndex) / callCount) {
 				admittedCount++
 			}
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func (l *readList) addRead(flushQueue *rpc.FlushQueue, read *batchedRequest) {
 	err := b.admitCall(read.Caller)
 	switch {
 	case err != nil:
-	case l.owner.stream.Version < batchrpc.Version2 && flushQueue.ShouldRefuseCall():
+	case l.owner.stream.Version < batchrpc.Version2 && flushQueue.ShouldRefuseCall(math.MaxInt):
 		// Later versions have a window.
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	case read.Kind == batchrpc.KindRange:

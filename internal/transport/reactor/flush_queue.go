@@ -86,8 +86,9 @@ func (q *FlushQueue) GetShardIndex() int {
 
 // ShouldRefuseCall reports whether the current call should be refused to relieve a saturated
 // poller. A handler asks once, while it handles the call's input, and only for calls that may be refused.
-func (q *FlushQueue) ShouldRefuseCall() bool {
-	return q.poller != nil && q.poller.inputLimit.ShouldRefuseCall()
+// The call starts at most remainingBytes before the end of the current input.
+func (q *FlushQueue) ShouldRefuseCall(remainingBytes int) bool {
+	return q.poller != nil && q.poller.inputLimit.ShouldRefuseCall(remainingBytes)
 }
 
 // IsOverloaded is false while ShouldRefuseCall has no effect.

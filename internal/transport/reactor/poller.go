@@ -185,7 +185,6 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
 	p.handleNotifications(flushQueue)
 	flushQueue.Flush()
-	p.iterationDuration = clock.ReadMonotonic() - p.iterationStartTime
 	return hasMoreWork || len(p.readySlots) > 0 || p.mayLackEvents
 }
 

@@ -50,18 +50,20 @@ type scheduler struct {
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
 	inputDelay time.Duration
-	// iterationDuration is that of the previous iteration. Input that arrived meanwhile has waited before epoll reported it.
-	iterationDuration time.Duration
-	openLoopDetector  openLoopDetector
+	// currentSlot is set during its quantum.
+	currentSlot      *pollerSlot
+	renewalScanIndex int
+	openLoopDetector openLoopDetector
 }
 
 type readyState struct {
-	// drainTime is that of the last quantum, or 0 if it left input unread.
-	drainTime time.Duration
+	// quantumTime is that of the last quantum. So is drainTime, which is 0 if it left input unread.
+	quantumTime, drainTime time.Duration
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its quantum.
 	readyEvents uint32
 	// isStale means that the socket became ready during what may have been a pause, and has had no quantum since.
-	isStale bool
+	isStale         bool
+	carriesRenewals bool
 	// readyTime is when the socket last had no unread input, as far as the poller knows.
 	readyTime time.Duration
 	// markedBytes is the unread part of the input that the kernel held at markTime.
@@ -116,7 +118,11 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 				break
 			}
 		}
-		p.loop.YieldAfterPause()
+		// Under a small quota all quanta would take many periods, in which no response is sent and no delay is measured.
+		if p.loop.YieldAfterPause() && quantumCount > 0 {
+			break
+		}
+		totalBytes += p.runRenewalQuantum(flushQueue)
 		next := p.readySlots.popEntry()
 		p.virtualTime = max(p.virtualTime, next.key)
 		if len(p.readySlots) > 0 {
@@ -130,7 +136,6 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			slot.isStale, p.staleCount = false, p.staleCount-1
 		}
 		if socket := slot.socket; socket != nil {
-			p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor, p.iterationDuration)
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
 			if p.eventCount++; !socket.HasReadPriority {
@@ -178,7 +183,8 @@ func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
 	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
-	slot.drainTime = 0
+	p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
+	slot.drainTime, slot.quantumTime, p.currentSlot = 0, p.now, slot
 	for remainingEvents = slot.readyEvents; ; {
 		var readBytes int
 		readBytes, remainingEvents = slot.socket.handleEvents(p, flushQueue, remainingEvents)
@@ -189,6 +195,7 @@ func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount
 			p.now = clock.ReadMonotonic()
 		}
 		if !mayHaveWaited || remainingEvents&^hangUpEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
+			p.currentSlot = nil
 			return byteCount, remainingEvents
 		}
 		p.inputDelay = max(p.inputDelay, p.now-slot.markTime)

@@ -15,11 +15,12 @@ import (
 
 // recordingHandler checks that its input is the sequence of buildInput.
 type recordingHandler struct {
-	t         *testing.T
-	socket    Socket
-	remote    net.Conn
-	byteCount int
-	err       error
+	t               *testing.T
+	socket          Socket
+	remote          net.Conn
+	byteCount       int
+	err             error
+	carriesRenewals bool
 }
 
 func buildInput(offset, byteCount int) []byte {
@@ -34,6 +35,9 @@ func buildInput(offset, byteCount int) []byte {
 func (h *recordingHandler) HandleInput(flushQueue *FlushQueue, input []byte) ([]byte, error) {
 	if !bytes.Equal(input, buildInput(h.byteCount, len(input))) {
 		h.t.Errorf("input at offset %d differs from what was sent", h.byteCount)
+	}
+	if h.carriesRenewals {
+		flushQueue.RecordRenewal()
 	}
 	consumedBytes := len(input) / 10 * 10
 	h.byteCount += consumedBytes
@@ -96,6 +100,33 @@ func TestLightSocketOvertakesBackloggedOnes(t *testing.T) {
 		if heavy.byteCount != heavyBytes {
 			t.Fatalf("heavy socket %d received %d bytes, expected %d", index, heavy.byteCount, heavyBytes)
 		}
+	}
+}
+
+func TestOverdueSocketWithRenewalsOvertakesLighterOnes(t *testing.T) {
+	const heavyBytes = 100_000
+	poller := newTestPoller(t)
+	renewing, other := connectHandler(t, poller), connectHandler(t, poller)
+	renewing.carriesRenewals = true
+	handlers := []*recordingHandler{renewing, other}
+	for range 4 * maxQuantaPerPoll {
+		handlers = append(handlers, connectHandler(t, poller))
+	}
+	renewing.sendInput(0, heavyBytes)
+	other.sendInput(0, heavyBytes)
+	poller.Poll(new(FlushQueue), 0)
+	for _, handler := range handlers {
+		handler.sendInput(handler.byteCount, 10)
+	}
+	poller.Poll(new(FlushQueue), 0)
+	// The process may be younger than the delay.
+	poller.inputLimit.StartInput(-time.Hour, time.Hour, 0)
+	for index := range poller.slots {
+		slot := &poller.slots[index]
+		slot.readyTime, slot.markTime, slot.quantumTime = poller.now-2*maxRenewalWait, poller.now-2*maxRenewalWait, poller.now-2*maxRenewalWait
+	}
+	if poller.Poll(new(FlushQueue), 0); renewing.byteCount != heavyBytes+10 || other.byteCount != heavyBytes {
+		t.Errorf("the heavy sockets with and without renewals received %d and %d bytes, expected %d and %d", renewing.byteCount, other.byteCount, heavyBytes+10, heavyBytes)
 	}
 }
 

@@ -18,6 +18,8 @@ type readerState struct {
 	controlPeriodStart  time.Duration
 	lastInputTime       time.Duration
 	keepalivePingTime   time.Duration
+	// remainingInputBytes counts from the start of the current frame.
+	remainingInputBytes int
 	refusalState
 }
 
@@ -26,7 +28,9 @@ func (c *connection) HandleInput(flushQueue *FlushQueue, input []byte) (rest []b
 	c.lastInputTime = c.socket.GetPollTime()
 	headers := reactor.GetQueueState[http2.HeaderList](flushQueue)
 	defer c.finishRefusals(flushQueue)
+	remainingBytes := len(input)
 	return c.reader.ReadFrames(input, func(f http2.Frame) error {
+		c.remainingInputBytes, remainingBytes = remainingBytes, remainingBytes-http2.FrameHeaderBytes-len(f.Payload)
 		switch f.Kind {
 		case h2.FrameData:
 			return c.handleDataFrame(flushQueue, f)

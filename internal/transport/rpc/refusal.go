@@ -39,7 +39,7 @@ func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID u
 	}
 	path := headers.Entries[pathIndex].Field
 	isRefusable := path == c.refusedPath || c.server.router.routes[path.Value].refusalObserver != nil
-	if !isRefusable || !flushQueue.ShouldRefuseCall() {
+	if !isRefusable || !flushQueue.ShouldRefuseCall(c.remainingInputBytes) {
 		return false
 	}
 	if path != c.refusedPath || c.refusedStreamID != 0 {
@@ -61,7 +61,7 @@ func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID u
 // refuseLateRequest repeats the decision for a request that follows the headers of later calls.
 // Headers alone are cheap to read, so a client that sends them far ahead has caused no delay by then.
 func (c *serverConnection) refuseLateRequest(flushQueue *FlushQueue, s *stream) (isRefused bool) {
-	if s.id == c.lastStreamID || s.refusalObserver == nil || !flushQueue.ShouldRefuseCall() {
+	if s.id == c.lastStreamID || s.refusalObserver == nil || !flushQueue.ShouldRefuseCall(c.remainingInputBytes) {
 		return false
 	}
 	s.refusalObserver(s, 1)
