@@ -268,13 +268,17 @@ func (r *Router) connectEndpoint(e *endpointState) *Upstream {
 	return u
 }
 
-// connectUpstreams connects to the leader, and to further endpoints while fewer than two respond.
+// connectUpstreams connects to the leader, and to further endpoints while too few respond.
 func (r *Router) connectUpstreams() (nextTime time.Duration) {
 	if leader := r.selectEndpoint(func(e *endpointState) bool { return r.isLeader(e) && r.findUpstream(e) == nil }); leader != nil {
 		r.connectEndpoint(leader)
 	}
-	responsiveCount := r.countResponsive()
-	if responsiveCount >= min(2, max(len(r.endpoints), 1)) || (len(r.upstreams) >= maxUpstreamCount && r.Outage < replacementOutage) {
+	responsiveCount, requiredCount := r.countResponsive(), 2
+	if r.readRate >= busyReadRate && r.Writes != nil && r.isLeader(r.Writes.endpointState) && r.now >= r.ownDelayEndTime {
+		// The leader would otherwise be every proxy's standby, and receive the reads of any slow follower.
+		requiredCount++
+	}
+	if responsiveCount >= min(requiredCount, max(len(r.endpoints), 1)) || (len(r.upstreams) >= maxUpstreamCount && r.Outage < replacementOutage) {
 		return never
 	}
 	isConnecting := slices.ContainsFunc(r.upstreams, func(u *Upstream) bool { return u.Status == nil })

@@ -194,11 +194,33 @@ func TestProxiesLeaveSlowUpstreamAndReturn(t *testing.T) {
 	}
 }
 
-func TestLargeFeedMovesOnlyForLongerStall(t *testing.T) {
-	w := newWorld(t, 4, 12, "")
+// announceLeader makes the second of four servers the leader.
+func (w *world) announceLeader() {
 	for _, s := range w.servers {
 		s.status.LeaderAddress, s.status.MemberAddresses = "1", []string{"0", "1", "2", "3"}
 	}
+}
+
+func TestStandbyOfBusyProxyIsAFollower(t *testing.T) {
+	w := newWorld(t, 4, 12, "")
+	w.announceLeader()
+	w.runFor(time.Minute)
+	for range 50 {
+		for _, p := range w.proxies {
+			p.counts.ReadCount += busyReadRate
+		}
+		w.runFor(100 * time.Millisecond)
+	}
+	for _, p := range w.proxies {
+		if p.Standby == nil || p.Standby == p.Writes {
+			t.Errorf("the proxy on %s has no follower as its standby", p.Active.Name)
+		}
+	}
+}
+
+func TestLargeFeedMovesOnlyForLongerStall(t *testing.T) {
+	w := newWorld(t, 4, 12, "")
+	w.announceLeader()
 	for _, p := range w.proxies {
 		p.counts.MoveDuration = 250 * time.Millisecond
 	}
