@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/cacheline"
 	"quorate/internal/platform/flow"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -119,6 +120,9 @@ func (m *mergedRequest) refuseCall(flushQueue *rpc.FlushQueue) {
 	}
 	m.passResponse(flushQueue, &response)
 }
+
+// PrefetchState implements rpc.Prefetcher.
+func (m *mergedRequest) PrefetchState() { cacheline.PrefetchValue(m) }
 
 func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
 

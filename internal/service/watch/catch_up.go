@@ -108,7 +108,7 @@ func (r *pageRead) ReceivePage(flushQueue *rpc.FlushQueue, page *Page) {
 
 // HasLiveWatchers implements PageWaiter.
 func (r *pageRead) HasLiveWatchers() bool {
-	return r.stream.shard.feedCount > 0 || len(r.watcher.group.liveWatchers) > 0
+	return r.stream.shard.feedCount.Load() > 0 || len(r.watcher.group.liveWatchers) > 0
 }
 
 // resumeRead ends the wait of r. A nil page repeats the query.

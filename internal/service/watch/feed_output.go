@@ -27,7 +27,6 @@ var errFeedStalled = status.Error(codes.Unavailable, "quorate: the feed has stop
 
 // feedState is the part of a shard that sends to feeds.
 type feedState struct {
-	feedCount int
 	// privateFeeds have private intervals.
 	privateFeeds []*feed
 	// dirtyFeeds have something to send. The first roundFeedCount of them belong to the current round.

@@ -148,3 +148,19 @@ func (h *Hub) findShard(executor Executor, isPaced bool) *shard {
 	h.shards.Store(&shards)
 	return created
 }
+
+// reserveFeedShard returns the shard for a feed that arrived on the executor of local. Each shard with a feed
+// scans all events, so a few feeds share one. More would delay each other's subscriptions and fetches.
+func (h *Hub) reserveFeedShard(local *shard) *shard {
+	const minFeedsPerShard = 4
+	h.shardMutex.Lock()
+	defer h.shardMutex.Unlock()
+	selected := local
+	for _, s := range *h.shards.Load() {
+		if count := s.feedCount.Load(); local.statistics.streamCount.Load() == 0 && s.isPaced == local.isPaced && count > selected.feedCount.Load() && count < minFeedsPerShard {
+			selected = s
+		}
+	}
+	selected.feedCount.Add(1)
+	return selected
+}

@@ -11,7 +11,7 @@ const (
 	// Above it, each delivery per second adds intervalPerRate, up to busyInterval.
 	intervalPerRate = 250 * time.Nanosecond
 	busyInterval    = 2 * time.Millisecond
-	// A round costs each feed a packet, so a shard that serves feeds pauses longer, by busyInterval for each.
+	// A round costs each feed a packet, so a shard that serves feeds pauses longer, by half of busyInterval for each.
 	feedIntervalPerRate = 4 * time.Microsecond
 	busyFeedInterval    = 10 * time.Millisecond
 	// Broadcast traffic lengthens the interval further, by bulkIntervalPerRate, up to bulkInterval.
@@ -46,7 +46,7 @@ func getRoundInterval(rate int64, feedCount int) time.Duration {
 	}
 	interval := min(time.Duration(rate-maxUnpacedRate)*intervalPerRate, busyInterval)
 	if feedCount > 0 {
-		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyInterval*time.Duration(1+feedCount), busyFeedInterval)
+		interval = min(time.Duration(rate-maxUnpacedRate)*feedIntervalPerRate, busyInterval*time.Duration(3+feedCount)/2, busyFeedInterval)
 	}
 	return max(interval, min(time.Duration(rate)*bulkIntervalPerRate, bulkInterval))
 }

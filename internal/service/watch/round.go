@@ -82,7 +82,7 @@ func (s *shard) startRound() {
 	s.releaseTime = s.reader.ReleaseHistory(s.now, s.position-1)
 	if s.isPaced {
 		rate := s.pacer.measureRate(s.now)
-		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, s.feedCount), getFlushDelay(rate)
+		s.nextRoundTime, s.flushDelay = s.now+getRoundInterval(rate, int(s.feedCount.Load())), getFlushDelay(rate)
 	}
 }
 

@@ -36,6 +36,8 @@ type shard struct {
 	executor Executor
 	isPaced  bool
 
+	// feedCount includes the feeds that are about to join.
+	feedCount atomic.Int64
 	// isListening asks Hub.NotifyChange for a quantum.
 	isListening atomic.Bool
 	inboxMutex  sync.Mutex
@@ -146,7 +148,7 @@ func (s *shard) planQuantum() {
 // streams misses the cache and often costs a packet, so a whole quantum of them would delay reads by milliseconds (journal/loop-scheduling.md).
 func (s *shard) getDeliveryCost() int {
 	const streamCostDivisor = 4
-	if s.feedCount > 0 {
+	if s.feedCount.Load() > 0 {
 		return s.quantumCost
 	}
 	return max(s.quantumCost/streamCostDivisor, 1)

@@ -75,6 +75,9 @@ func (h *Hub) AcceptWatchStream(flushQueue *rpc.FlushQueue, transport rpc.Server
 
 func (h *Hub) addStream(flushQueue *rpc.FlushQueue, s *stream) *stream {
 	s.shard = h.findShard(h.options.Scheduler.GetExecutor(flushQueue), s.transport.GetMetadata(LowLatencyMetadataKey) != "true")
+	if s.feed != nil {
+		s.shard = h.reserveFeedShard(s.shard)
+	}
 	s.postTask(flushQueue, func() {
 		s.joinShard()
 		s.checkAvailability()
@@ -88,9 +91,7 @@ func (s *stream) joinShard() {
 		owner.openReader()
 	}
 	s.shardIndex, owner.streams = int32(len(owner.streams)), append(owner.streams, s)
-	if owner.statistics.streamCount.Add(1); s.feed != nil {
-		owner.feedCount++
-	}
+	owner.statistics.streamCount.Add(1)
 }
 
 // leaveShard moves the shard's last stream to the index of s.
@@ -102,7 +103,7 @@ func (s *stream) leaveShard() {
 	owner.streams[lastIndex] = nil
 	owner.streams = owner.streams[:lastIndex]
 	if owner.statistics.streamCount.Add(-1); s.feed != nil {
-		owner.feedCount--
+		owner.feedCount.Add(-1)
 	}
 }
 

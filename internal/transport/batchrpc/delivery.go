@@ -80,9 +80,12 @@ func prefetchExchanges(group []answeredExchange) {
 	exchanges := make([]ClientExchange, 0, cacheline.GroupLength)
 	for index := range group {
 		cacheline.PrefetchBytes(group[index].response.Body, 3*cacheline.Bytes)
-		if exchange, hasClient := group[index].exchange.(ClientExchange); hasClient {
+		switch exchange := group[index].exchange.(type) {
+		case ClientExchange:
 			exchange.PrefetchState()
 			exchanges = append(exchanges, exchange)
+		case rpc.Prefetcher:
+			exchange.PrefetchState()
 		}
 	}
 	for _, exchange := range exchanges {
