@@ -54,10 +54,12 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	if len(request) > MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	if err := s.backend.authChanges.Acquire(ctx, 1); err != nil {
+	weight := int64(len(request)) + s.backend.machine.GetAuthState().EstimateChangedBytes(change, maxAuthChangeBytes)
+	weight = min(max(weight, minAuthChangeBytes), maxAuthChangeBytes)
+	if err := s.backend.authChanges.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	defer s.backend.authChanges.Release(1)
+	defer s.backend.authChanges.Release(weight)
 	state := s.backend.machine.GetAuthState()
 	if addsData, err := state.CheckGrowth(change); err != nil {
 		return nil, err

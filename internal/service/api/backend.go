@@ -36,7 +36,11 @@ const (
 // MaxRequestBytes is etcd's limit on a request that goes through the log.
 const MaxRequestBytes = wire.MaxRequestBytes
 
-const maxPendingAuthChanges = 4
+// Up to 128 small auth changes may be pending, which take 3 ms to apply, or four of any size.
+const (
+	maxPendingAuthBytes                    = 256 << 10
+	minAuthChangeBytes, maxAuthChangeBytes = maxPendingAuthBytes / 128, maxPendingAuthBytes / 4
+)
 
 // Options configures a Backend. A zero field selects its default.
 type Options struct {
@@ -73,7 +77,7 @@ type Backend struct {
 
 	_            cacheline.Padding
 	pendingReads readLimit
-	// authChanges bounds the pending auth changes, each of which takes apply time proportional to the number of users.
+	// authChanges bounds the pending auth changes by auth.State.EstimateChangedBytes.
 	authChanges     *semaphore.Weighted
 	readCores       coreQueue
 	timeSliceCount  atomic.Uint64
@@ -97,7 +101,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		options:     options,
 		clusterID:   replicaStatus.ClusterID,
 		memberID:    uint64(replicaStatus.MemberID),
-		authChanges: semaphore.NewWeighted(maxPendingAuthChanges),
+		authChanges: semaphore.NewWeighted(maxPendingAuthBytes),
 		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1)},
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}

@@ -21,6 +21,22 @@ func (s *State) GetBytes() int64 { return s.byteCount }
 // GetChangedBytes returns a running total whose growth is proportional to the work of ApplyChange.
 func (s *State) GetChangedBytes() int64 { return s.changedBytes }
 
+// EstimateChangedBytes returns the size of the existing users and roles that change would process. It may stop counting at maxBytes.
+func (s *State) EstimateChangedBytes(change Change, maxBytes int64) (byteCount int64) {
+	if role := s.Roles.Find(change.Role); role != nil {
+		byteCount = role.getBytes()
+	}
+	if change.Operation == DeleteRole || change.Operation == GrantPermission || change.Operation == RevokePermission {
+		s.grants.AscendRange(roleGrant{role: change.Role}, roleGrant{role: change.Role + "\x00"}, func(grant roleGrant) bool {
+			byteCount += s.Users.Find(grant.user).getBytes()
+			return byteCount < maxBytes
+		})
+	} else if user := s.Users.Find(change.User); user != nil {
+		byteCount += user.getBytes()
+	}
+	return byteCount
+}
+
 func (u *User) getBytes() int64 {
 	byteCount := entryOverheadBytes + len(u.Name) + len(u.PasswordHash) + len(u.copied) + len(u.Roles)*elementOverheadBytes
 	for _, role := range u.Roles {
