@@ -37,9 +37,10 @@ const internalClient ClientKey = 0
 
 const (
 	// The cost of a command is its size in bytes, and at least minCommandCost.
-	minCommandCost = 1 << 10
+	minCommandCost = 512
 	// It is also at least bytesPerApplyCost per unit of fsm.Cost, so that a capacity bounds the time that apply lags.
-	bytesPerApplyCost = 128
+	// The fsm.Cost of a write of one key overstates its time, so smallApplyCost is deducted.
+	bytesPerApplyCost, smallApplyCost = 128, 12
 	// Commands are charged to their clients only while over 1/chargingDivisor of a capacity is in use.
 	chargingDivisor = 24
 )
@@ -47,10 +48,10 @@ const (
 type priorityCosts [priorityCount]int64
 
 // capacities absorb the writes of a failover. One client can use a quarter, and one proxy half.
-var capacities = priorityCosts{PriorityNormal: 96 << 20, PriorityHigh: 192 << 20, prioritySubstitute: 384 << 20}
+var capacities = priorityCosts{PriorityNormal: 96 << 20, PriorityHigh: 96 << 20, prioritySubstitute: 192 << 20}
 
 func (c *groupCommand) getCost() int64 {
-	return max(int64(c.encodedBytes), minCommandCost, int64(c.applyCost)*bytesPerApplyCost)
+	return max(int64(c.encodedBytes), minCommandCost, int64(c.applyCost-smallApplyCost)*bytesPerApplyCost)
 }
 
 // admissionQueue bounds the commands that are not yet applied, and passes them to the consensus stage.

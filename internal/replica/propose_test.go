@@ -23,7 +23,7 @@ func TestHeavyClientsDoNotDisplaceLightClient(t *testing.T) {
 	}{
 		"one client with large values":   {PriorityNormal, 1, 40, 1, 1 << 20},
 		"many clients with large values": {PriorityNormal, 64, 1, 1, 1 << 20},
-		"many clients with small values": {PriorityNormal, 500, 1, 256, 8},
+		"many clients with small values": {PriorityNormal, 500, 2, 256, 8},
 		"many clients that renew":        {PriorityHigh, 500, 2, 256, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
