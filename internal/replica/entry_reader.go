@@ -8,6 +8,9 @@ import (
 	"quorate/internal/state/fsm"
 )
 
+// maxPrefetchedBytes of an entry, which another core has written, hold two batches of small commands.
+const maxPrefetchedBytes = 4 << 10
+
 // entryContent describes an entry of type raft.EntryCommands.
 type entryContent struct {
 	// commandCount excludes the hash reports.
@@ -48,8 +51,6 @@ func (r *entryReader) readEntries() {
 		if r.unreadEntries[0].Type != raft.EntryCommands {
 			continue
 		}
-		// Another core has written the entry. The hardware takes over in a long one.
-		const maxPrefetchedBytes = 4 << 10
 		cacheline.PrefetchBytes(r.unreadEntries[0].Data, maxPrefetchedBytes)
 		payload := r.decompressed.readCommands(&r.unreadEntries[0])
 		if len(payload) > 0 && payload[0] == packedMarker {
@@ -93,6 +94,7 @@ func (r *entryReader) applyCommands(machine *fsm.Machine, count int, receiveResu
 					machine.DecodePacked(&r.contents[next.contentIndex].unpacker)
 				}
 			}
+			cacheline.PrefetchBytes(r.contents[batch[len(batch)-1].contentIndex].unpacker.Remaining, maxPrefetchedBytes)
 			machine.PrefetchState()
 			clear(batch)
 			r.commandIndex += len(batch)

@@ -61,6 +61,9 @@ func (s *state) prefetchHashSlots(burst *cacheline.Burst, keyHashes []KeyHash) {
 
 // PrefetchKeys starts to load the latest versions of the keys that have the given hashes.
 func (s *Store) PrefetchKeys(keyHashes []KeyHash) {
+	if len(keyHashes) <= 1 {
+		return
+	}
 	current := s.state.Load()
 	_, readerCount := current.pinEpoch()
 	var burst cacheline.Burst
