@@ -34,14 +34,14 @@ Delay-based windows need the latency without a queue. Each of these was tried:
 | The least latency in a drain of 300 ms, common to all senders | Model: full throughput at 60 to 400 ms. Real processes on a link of 30 KB/s: the queue outlasted the drain, and the base rose from 186 to 1,444 ms in 20 s |
 | The same, times 7/8 | Model: a path of 400 ms kept 6% |
 | The least latency in a common drain of 1.5 latencies plus 100 ms | Model: full throughput. That link: the base stayed below 210 ms from the third drain on. Separate machines at `--rate 10`: the least latency hid their ordinary stalls, and 250,000 to 590,000 requests were refused |
-| **The mean latency in that drain, every 6 s, with an eighth of the window** | No refusal at `--rate 10` or 14. It costs under 1% of the model's goodput |
+| **The mean latency in that drain, with an eighth of the window** | No refusal at `--rate 10` or 14. It costs under 1% of the model's goodput |
 
 Under a CPU quota one request in many is answered within a millisecond, and a base that followed it at once kept the windows at 4. It now falls over four rounds.
 
 ## How much delay
 
 The first target was 100 ms, halved for a window of 256 per client, with 15% of room above the use. That passed the model, but on separate machines at
-`--rate 10` ordinary stalls became backlogs and 74,000 refusals. The target is now 120 ms, 70% of that for such a window, and an unfilled window may be six times its use.
+`--rate 10` ordinary stalls became backlogs and 74,000 refusals. The target became 120 ms, 70% of that for such a window, and an unfilled window may be six times its use.
 That room alone let a tenfold burst queue for 1.9 s in the model, so the rate of the responses also bounds the growth.
 
 ## When to refuse
@@ -57,6 +57,49 @@ The backlog of an outage of 1.3 s at 70% load shrinks, so nothing of it is refus
 
 Self-clocked fair queuing made a light writer wait behind all large ones with the same tag (p99 1.9 s). Virtual time now advances by the cost per ready client,
 and small requests pass large ones: 149 ms. A small put still waited for 19 of one worker's 32 puts of 1 MiB, until one client was limited to 4 MiB in flight.
+
+## The latency of admitted requests
+
+Between machines the p99 under overload was 1 to 2 s, where the model gave 220 ms. A trace of each lane's state showed four causes:
+
+| Cause | Change |
+|---|---|
+| The shared clock came from a probe's response, which waited in the same queue. Its error reached 300 ms, so drains missed each other and the base rose from 1 to 277 ms | The least delayed sample counts |
+| A first drain, outside the common period, ran while the queue was at its longest. In the model it also poisoned the bases after an outage | Only common drains, every 4 s |
+| A saturated poller charged each socket by bytes. A host's batch of 700 requests then waited 3 s while smaller ones took 40 ms, and windows grew fivefold in the lucky rounds | Batches are not charged by size, and an overloaded window grows by a quarter per round at most |
+| Bases of 22 and 28 ms gave two hosts windows of 30 and 94. The second then had no excess, left the overload, and queued for 0.5 s | Bases below 40 ms count as 40, and the delay above that is 80 ms |
+
+With the clock and the charge alone, a rack proxy's link at ten times its capacity had a p99 of 261 ms in the median second instead of 2 s, and full goodput instead of 76%.
+A rack proxy with 8% of a core went from 1.3 s to 700 ms. The other changes were separated only in the model. Before them, the model's tests passed or failed with
+every 5 ms of the target; they now pass from 75 to 90 ms.
+
+### Without drains
+
+Four designs needed no shared clock. Each raises its target when several reductions do not lower the latency. The last is a [patch](experiments/window-without-drain.patch).
+
+| How a raised target falls | Result |
+|---|---|
+| By 1/32 per full round | Model: a path of 400 ms kept 4% of its throughput |
+| By 2% per round, and a raise restores the window | The model's usual cases passed. On a real link the targets rose from 100 to 420 ms in 20 s, and the goodput was 79% |
+| By a fifth whenever a reduction helped | Model: a round trip that varies from 0 to 300 ms kept 6% (with drains: 79%) |
+| At common times, with a higher target for senders without a backlog | Model: a third of the hosts took the whole capacity, had no backlog, and kept the others at 519 ms |
+
+A sender that lowers its target alone cannot tell the others' queue from a slower path. The target must also fall with the window, or shares diverge. The guess that drains were the problem was wrong.
+
+### A slow machine is no overload
+
+A leader on a link of 100 Mbit/s was replaced in 1.2 s, but the verdict came at 1.4 s and refused 134,000 requests. A leader's delay of 50 ms shrank the windows, and locks took 754 ms instead of `5c152d4`'s 174.
+Each lane now remembers its rate from before requests began to wait. For 2.5 s, that rate fits in the window up to a latency of 200 ms, and serving less than it is not an overload.
+
+### Large requests
+
+A drain leaves one large request per host in flight, so the base of `bulk` was 50 to 74 ms. With the full delay above that, small puts had a p50 of 89 and 93 ms; with a third of it, 58 to 75, at 51 to 54 MB/s either way.
+The model lost 8% of its throughput with a third, so it is half.
+
+### What the target costs
+
+A rack proxy with a CPU quota pays about 50 µs per exchange and 1.5 µs per request, so longer queues make it more efficient. With 10% of a core and 76 hosts it served 27,000 requests/s,
+41,000 with a delay of 240 ms, and 60,000 without windows (`5c152d4`, which collapsed to 3,000-8,000 in two of four runs). The latency target was kept.
 
 ## Direct clients
 

@@ -29,6 +29,25 @@ In the package's simulation, 12 proxies leave a frozen upstream within 100 ms, o
 | Late reads and trials count while the proxy itself is throttled | That rack proxy made one to three moves in 30 s between healthy replicas. It served 500 to 3,200 requests/s in six runs | No optional move after a late timer: 1,350 to 5,100 |
 | All reads of a proxy go to one upstream | On separate machines at `--rate 10`, a replica's stall filled the window, which was worse than `5c152d4` | A read that the window has no room for goes to the standby, if that is faster |
 | A busy proxy samples one endpoint every 2 s, starting after 10 s | Reads stayed on the leader for a whole run: 83 MB/s against 27 to 66 | Every second, and only among the endpoints that can be better |
+| The standby is any second upstream | That was nearly always the leader, which has a connection anyway. At `--rate 20` it sent 128 MB/s, and one follower 35 | A busy proxy keeps a third upstream |
+| Rebalancing evens out the request rates | At `--rate 10`, 30 racks moved 99 times in 18 s, onto a follower with 1.4 cores of steal and off it again | A busy proxy does not move to a replica whose reads are slower |
+| Every feed moves after 45 ms | A feed of 23,000 subscriptions needs about 200 ms of its next upstream | The thresholds grow with the feed |
+| Writes leave a deposed leader when it stops answering probes | A leader on a narrow link answers them, and kept its proxies' writes for 1.5 s. After a cut, three further probes added 100 ms to the election | Slow writes make the proxy ask the others every 100 ms. It sends them again 100 ms after a move, or at once if the former leader is silent |
+
+## Lost packets
+
+Moving away took 1 to 3 s, in which every retransmission timeout cost TCP's minimum of 200 ms. Linux 6.15 has `TCP_RTO_MIN_US`, and links between proxies and replicas now set 20 ms.
+The kernel keeps delayed acknowledgments below that value (`tcp_delack_max`), so both ends must set it; a stock client's 40 ms would cause spurious retransmissions.
+
+| 3% loss at `--rate 3`; worst second's p99 in ms, one run each | Before | After | Seconds without a fault, after |
+|---|---|---|---|
+| A follower: watches | 232 | 98 | 60-126 |
+| The leader: locks | 639 | 98 | 41-124 |
+
+In `bulk`, which saturates the leader's link, it had 7 and 40 timeouts in three million segments instead of none, and the same throughput.
+
+A frozen follower still delays watches by 200-270 ms: about 50 until reads are late, 60 for three probes of the standby, and the rest for the subscriptions and the replay.
+Only a second, live feed avoids the first two. It would double the feeds' bytes and the replicas' subscriptions, and was not built.
 
 ## Not built
 

@@ -9,10 +9,9 @@ const (
 	// A delay of minStandingDelay in all rounds of minStandingTime needs an explanation.
 	minStandingDelay = unitDelay / 2
 	minStandingTime  = 500 * time.Millisecond
-	// Drains start at multiples of drainPeriod on the shared clock. An overloaded
-	// sender that has not had one lately uses the next multiple of firstDrainPeriod.
-	drainPeriod      = 6 * time.Second
-	firstDrainPeriod = drainPeriod / 12
+	// Drains start at multiples of drainPeriod on the shared clock.
+	drainPeriod = 4 * time.Second
+	maxRampTime = drainPeriod / 8
 	// A drain leaves 1/drainDivisor of the window, and so of the queue. Less would waste more of a path that is only slow.
 	drainDivisor = 8
 	// maxClockError is the difference between two senders' views of the shared clock.
@@ -49,20 +48,16 @@ func (d *drain) recordRound(now, baseLatency, latency time.Duration) {
 }
 
 // startIfDue lets a sender without a backlog keep its idle window, because it is not the cause of the queue.
-func (d *drain) startIfDue(now, latency time.Duration, hasBacklog, isOverloaded bool) {
+func (d *drain) startIfDue(now, latency time.Duration, hasBacklog bool) {
 	if d.isActive() || (!d.isStanding && (!d.isBaseRaised || !hasBacklog)) {
 		return
 	}
-	period := drainPeriod
-	if d.isStanding && hasBacklog && isOverloaded && now-d.startTime > drainPeriod+firstDrainPeriod {
-		period = firstDrainPeriod
-	}
-	phase := (now + d.clockOffset) % period
-	if phase > min(latency+2*maxClockError, period/2) || now-d.startTime < firstDrainPeriod {
+	phase := (now + d.clockOffset) % drainPeriod
+	if phase > min(latency+2*maxClockError, drainPeriod/4) || now-d.startTime < drainPeriod/2 {
 		return
 	}
 	// After the ramp, the requests in flight need one more latency.
-	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, firstDrainPeriod)+1, 0, 0, idleWindowSize
+	d.startTime, d.rampTime, d.latencySum, d.responseCount, d.minSize = now-phase, min(latency/2, maxRampTime)+1, 0, 0, idleWindowSize
 	if d.endTime = d.startTime + 3*d.rampTime + 2*maxClockError; hasBacklog {
 		d.minSize = minWindowSize / 2
 	}
@@ -77,14 +72,11 @@ func (d *drain) limitSize(now time.Duration, size float64) float64 {
 
 // recordResponse finishes the drain with the first request that started after the queue had filled again.
 func (d *drain) recordResponse(startTime, latency time.Duration) (baseLatency time.Duration, isFinished bool) {
-	if startTime >= d.startTime+2*d.rampTime && startTime < d.endTime {
+	if startTime >= d.startTime+2*d.rampTime && (startTime < d.endTime || d.responseCount == 0) {
 		d.latencySum, d.responseCount = d.latencySum+latency, d.responseCount+1
 	}
 	if isFinished = startTime >= d.endTime+2*maxClockError; isFinished {
-		// A drain without a sample is repeated soon.
-		if d.endTime = 0; d.responseCount == 0 {
-			d.startTime = 0
-		}
+		d.endTime = 0
 	}
 	return d.latencySum / time.Duration(max(d.responseCount, 1)), isFinished
 }

@@ -39,8 +39,8 @@ type window struct {
 	// size is fullSize, except in a drain.
 	size, fullSize float64
 	// usedSize is the least size that would have admitted the requests since roundStartTime.
-	usedSize, answeredCost int
-	roundStartTime         time.Duration
+	usedSize, answeredCost, answeredCount int
+	roundStartTime                        time.Duration
 	// baseLatency is that of the path without a queue, previousLatency that of the
 	// previous round, and expectedLatency that of a request that starts now.
 	baseLatency, previousLatency, expectedLatency time.Duration
@@ -50,7 +50,7 @@ type window struct {
 
 func (w *window) updateSize(now time.Duration, hasBacklog, isOverloaded bool) {
 	if isOverloaded || now >= w.usualRate.expiryTime {
-		w.drain.startIfDue(now, w.previousLatency, hasBacklog, isOverloaded)
+		w.drain.startIfDue(now, w.previousLatency, hasBacklog)
 	}
 	w.size = w.drain.limitSize(now, w.fullSize)
 }
@@ -64,7 +64,7 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 		}
 		w.baseLatency = cmp.Or(baseLatency, w.baseLatency)
 	}
-	if w.answeredCost += cost; startTime < w.roundStartTime {
+	if w.answeredCost, w.answeredCount = w.answeredCost+cost, w.answeredCount+1; startTime < w.roundStartTime {
 		return
 	}
 	// A process that runs only now and then answers a few requests at once, so one fast response proves little.
@@ -72,13 +72,18 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 	w.drain.recordRound(now, w.baseLatency, max(latency, w.previousLatency))
 	w.adaptSize(latency, clientCount, hasExcess)
 	w.fullSize = max(w.fullSize, w.usualRate.getCost(now, min(2*latency, maxStallLatency)))
-	w.roundStartTime, w.usedSize, w.answeredCost, w.previousLatency = now, 1, 0, latency
+	w.roundStartTime, w.usedSize, w.answeredCost, w.answeredCount, w.previousLatency = now, 1, 0, 0, latency
 }
 
 // adaptSize takes the latency of the first answered request that started after the previous change. One stall changes nothing.
 func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess bool) {
 	usedSize := float64(w.usedSize)
-	targetLatency := max(w.baseLatency, minBaseLatency) + time.Duration(float64(unitDelay)*math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
+	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
+	if w.answeredCost > maxSmallCost*w.answeredCount {
+		// Large requests stay in flight through a drain, so the base already includes a queue of them.
+		targetDelay /= 2
+	}
+	targetLatency := max(w.baseLatency, minBaseLatency) + targetDelay
 	ratio := float64(targetLatency) / float64(latency)
 	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
 	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)

@@ -103,6 +103,10 @@ func (r *Router) isImprovement(u *Upstream) bool {
 	if isActiveRemote := r.isInOtherZone(r.Active.endpointState); isActiveRemote != r.isInOtherZone(u.endpointState) {
 		return isActiveRemote
 	}
+	// Machines differ in speed, so an equal share of a high load can saturate one.
+	if r.readRate >= busyReadRate && !r.isLeader(r.Active.endpointState) && u.Status.ReadLatency > r.Active.Status.ReadLatency+minLateness/2 {
+		return false
+	}
 	ownLoad := r.readRate + float64(batchrpc.StreamLoad*r.options.ReadStreamCount)
 	if r.Writes == r.Active && !r.isLeader(r.Active.endpointState) {
 		// The streams of writes and of renewals move too.
