@@ -94,7 +94,7 @@ Each lane now remembers its rate from before requests began to wait. For 2.5 s, 
 ### Large requests
 
 A drain leaves one large request per host in flight, so the base of `bulk` was 50 to 74 ms. With the full delay above that, small puts had a p50 of 89 and 93 ms; with a third of it, 58 to 75, at 51 to 54 MB/s either way.
-The model lost 8% of its throughput with a third, so it is half.
+In the model, unequal bases then made the shares diverge. Such senders now count bases below 80 ms as 80, and add a quarter of the delay.
 
 ### What the target costs
 

@@ -79,11 +79,11 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess bool) {
 	usedSize := float64(w.usedSize)
 	targetDelay := time.Duration(float64(unitDelay) * math.Pow(usedSize/float64(clientCount), -1.0/delayExponent))
-	if w.answeredCost > maxSmallCost*w.answeredCount {
-		// Large requests stay in flight through a drain, so the base already includes a queue of them.
-		targetDelay /= 2
-	}
 	targetLatency := max(w.baseLatency, minBaseLatency) + targetDelay
+	if w.answeredCost > maxSmallCost*w.answeredCount {
+		// Large requests stay in flight through a drain, so their base is higher, and already includes a queue.
+		targetLatency = max(w.baseLatency, 2*minBaseLatency) + targetDelay/4
+	}
 	ratio := float64(targetLatency) / float64(latency)
 	// The sample is a round trip old. The square root damps that loop, and the rate of the responses bounds the growth.
 	maxSize := max(w.fullSize, idleWindowSize, 2*float64(w.answeredCost)*ratio)
