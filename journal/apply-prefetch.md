@@ -39,3 +39,39 @@ The total gain is 17% of the time. The same gain on the fleet's 1.9 µs would gi
 
 Shares of the same 31.6 s: prefetching users and their permissions (13%, five levels of pointers), `updateTreeCounts`
 (4%, not prefetched), `cutWriteNumber` (3%, called twice), and the map of sessions (2%).
+
+## Bursts
+
+Between machines, the prefetch instruction itself was 14% of apply. A C program that prefetches 64 random lines of 1 GiB, and then reads them, shows why:
+
+| Instructions between two prefetches | 0 | 50 | 100 | 200 | 400 | 800 |
+|---|---|---|---|---|---|---|
+| ns per line, less those instructions' own time | 13 | 36 | 53 | 29 | 62 | 97 |
+
+Within 8 MiB the prefetches hid behind those instructions. So a prefetch probably does not retire before its TLB miss is served. That rules out spreading the prefetches over the execution of earlier commands.
+`cacheline.Burst` instead collects one level of pointers of all structures, and prefetches it in a loop of five instructions.
+
+Variants shared one core, on three or four cores at once. The host moved one binary between 370 and 1,280 ns, so only ratios within a run count.
+
+| Apply of the `fleet` mix, with every response | Change of the median time, each alone |
+|---|---|
+| Bursts; commands keep the key and lease that the prefetch found; one prefetch per run of a session | -5 to -6% |
+| Each key remembers the child indexes on the path to its leaf, checked by the leaf's bounds | -2 to -5% |
+| One-byte lengths in packed names and keys; unrolled varints in responses | -3 to -4% |
+| Prefetching a probe's second line, and the path | -2 to -6% |
+| **All** | -10 to -26%: 778 → 626, 805 → 638, 997 → 741, 684 → 615, 514 → 415, 564 → 500 ns |
+| Dropped: release stores. `XCHG` had 7% of the samples | -2 to -6% if inlined, which Go's memory model does not cover; 0% as assembly calls |
+| Dropped: [decoding varints by words, and keeping the decoded record](experiments/apply-record-decoding.patch) | 0%; 0% |
+| Dropped: indexes that are a quarter full; 8 shards instead of 64 | -2%; 0% |
+| Dropped: a load after every 16 prefetches, in case the core discards them | +6% |
+
+`PREFETCHW` for a group's results did not change their share of a replica's profile, and prefetching the slab that is being cleaned did not change the time of reclamation.
+
+| 64 Zipf point reads of 1.5 million keys in 2,000 slabs; each row adds to the one before | ns per key, on three cores |
+|---|---|
+| Before | 328, 334, 337 |
+| Bursts | 296, 296, 320 |
+| 64 keys at a time instead of 16 | 268, 267, 300 |
+| A flat table of the slabs' data, instead of a directory, a page and the slab | 199, 201, 215 |
+
+Apply gained nothing from the flat tables. With the short batches of 3,000 direct connections, prefetching and reading together took the same time as before.

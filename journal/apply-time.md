@@ -155,3 +155,28 @@ Three alternating runs, each build with its own generator. The host was busy in 
 | `txn --value-size 16 --clients 8000` on five replicas, thousands a second | 878, 891, 1,161 | 927, 1,030, 1,152 |
 
 Apply keeps up, at over 90% of its core. Fewer locks are won at that latency, so there are fewer releases than the 880,000 writes assume. The cause of the worse p99 is unknown.
+
+### After bursts
+
+The changes are in [apply-prefetch.md](apply-prefetch.md#bursts). Four alternating runs on a machine that ran nothing else, direct with mutual TLS and auth. The first run of `056aac3` had 3.9 cores of steal. `95dcd45` has other changes too.
+
+| `fleet --client batch --rate 10 --read-factor 0.1 --data-scale 0.2`, three replicas of 6 cores, 96 MiB of history | `056aac3` | `95dcd45` |
+|---|---|---|
+| Apply, µs per write | 1.72, 1.50, 1.42, 1.39 | 1.28, 1.22, 1.17, 1.20 |
+| Pollers: µs to start and complete a write | 2.16, 1.82, 1.64, 1.65 | 1.46, 1.40, 1.42, 1.43 |
+| Write p99, ms | 54, 19, 16, 15 | 18, 14, 12, 14 |
+| `txn --value-size 16 --clients 8000` on five replicas, thousands a second | 643, 938, 816, 953 | 1,071, 982, 1,088, 1,073 |
+
+Between machines, aggregated, one profile each; the hosts differed:
+
+| µs per write | Rate 14, `127b4e1` | Rate 10, `49e6138` | Rate 20, `49e6138`; 738,000 writes/s |
+|---|---|---|---|
+| The leader's apply | 1.3 | 1.08 | 0.93 |
+| The followers' apply | 0.9-1.4 | 1.01-1.33 | 0.92-1.08 |
+| The leader's pollers | 2.8 | 0.98 | 0.86 |
+
+**The goal of 0.5 µs is missed.** Apply is 68 to 80% busy at rate 20, and would be about 90% busy if all locks were won. Single-stepping counted roughly 3,300 instructions per write, and no function has over 6% of the time.
+Where pollers sleep between results, waking them is another 20% of apply; between machines at rate 20 it was 3%.
+
+[A decoding thread](experiments/apply-decoding-thread.patch) unpacked the commands, hashed their keys and found their callers. It spun, so no wake-up is counted. Apply then took 568, 636, 458, 523 and 402 ns, against 955, 454, 654, 381 and 425 alone.
+That shows no gain within the noise. It removes about a fifth of the instructions, but apply fetches each decoded command from another core. Renewals were not applied in bulk either: each needs its own user and permission check, and their execution is 4% of apply.

@@ -100,7 +100,25 @@ Between machines, reads took 600-800 ms for 5 s, about 12 s after a replica retu
 From 17 s after its return, proxies of `5c152d4` moved to it three times and left it 0.5-0.8 s later. It was idle, so the rebalancer chose it as soon as its lag was within the timeout of a first probe.
 The reads then waited until the failure detector gave up. With routing by latency, one proxy moved there, once, after it had caught up.
 
-## A distant follower
+## A change of leader under load
+
+Between machines at rate 7, a cut-off leader left a gap of 694 ms. By the logs, corrected for the clocks' offsets, its successor was elected about 222 ms after the cut, and the election took 21 ms.
+A trace of the proxies in namespaces found a further wait. They learned of the new leader at once, but sent their unanswered writes again only after another replica had answered three more probes.
+After such a silence those are up to 40 ms apart, and they wait behind the requests of the outage. A later term with another leader is now enough.
+
+| Namespaces on a busy machine; four rack proxies, three cuts per build | Before | After |
+|---|---|---|
+| From the election until the writes are sent again, ms | 123-146 | 7-22 |
+| From the election until the first is acknowledged | 156-181 | 39-101 |
+
+The elections there came 206 to 447 ms after the cut. The likely cause is that the followers' own stalls raise their threshold, which was kept because it prevents [false alarms](#false-alarms).
+
+**The change without a fault** in another such run was justified. That leader had 1.2 to 1.8 cores of steal and was stalled for 57% of the time. Locks took 0.4 to 1 s before the change, and under 40 ms from the second full second after it.
+
+**Locks of 900 ms** came 1.3 s after a cut-off replica had returned, although its catch-up had begun at once and lasted for several more seconds. They are not explained. The leader's metrics show one collector pause of 135 ms,
+and the period of its collections fits that moment. But in namespaces a pause of 140 ms left gaps of only 159 to 172 ms. Only one proxy's log was kept.
+
+
 
 A follower 520 ms away served no read for 30 s after missing 150 MiB. Wrong guess: that its snapshot was involved, since zeros should compress to nothing. Large commands are not compressed,
 and catch-up from the WAL sent 2 MiB per round trip.

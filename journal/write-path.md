@@ -97,3 +97,24 @@ Each peer message costs tens of microseconds of system time on each side, and at
 
 A third of etcd's CPU costs three times the median read latency, and slows every client that waits for each answer. It saves 0.2 core
 on each of five mostly idle machines. Latency was kept.
+
+## The leader's pollers behind proxies
+
+At rate 14 between machines they took 14.7 s of a 10 s profile for writes, twice as much as apply. With 30 to 100 ms of commands in flight, everything that a command touched had left the cache.
+
+| Seconds | Cause | Now |
+|---|---|---|
+| 4.4 | A pooled object per command, and results that apply's core had written | The group holds its commands by value, and prefetches them and the results |
+| 2.0 | Two maps of charges, at admission and at the refund | One sender's consecutive charges touch no map. A worker is charged only once its proxy holds 1/32 of the capacity, or nears its share |
+| 1.2 | Each caller's resolution, certificate and token | Bursts of 64 |
+
+They were measured [only together](apply-time.md#after-bursts).
+
+At rate 20 the leader then refused at least 117,000 writes. A conditional one counted as 1.5 KiB, so 30 proxies could have 36,000 pending, or 110 ms, while their windows tolerate a queue of about that length.
+A small write now counts as 512 B. The cost is that one client can queue 49,000 of them. That change was not measured between machines.
+
+## Changes of users
+
+Creating 30,000 users between machines took 45 to 60 s. Wrong guess: that apply was linear in their number. The log had 3.7 changes per entry, because a replica still allowed only four pending ones,
+a limit from the time when each cloned all users. Changes now count by the bytes that they process. In namespaces with a round trip of 5 ms, 30 generators created about 560 users a second before and 870 after, one run each.
+Each user also takes a TLS handshake, and all processes shared 14 cores.
