@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,17 +62,14 @@ func (b *pollerBarrier) startRound(startTime time.Duration) {
 		return
 	}
 	var finishedCount atomic.Int64
-	var finishPoll rpc.FlusherFunc
-	finishPoll = func(flushQueue *rpc.FlushQueue) {
+	readTimes := make([]time.Duration, len(b.executors))
+	var finishPoll rpc.FlusherFunc = func(flushQueue *rpc.FlushQueue) {
 		// One poll reads a bounded number of sockets.
-		if flushQueue.HasStaleInput() {
-			flushQueue.GetExecutor().Post(finishPoll)
-			return
-		}
+		readTimes[flushQueue.GetShardIndex()] = min(startTime, flushQueue.GetStaleInputTime())
 		if finishedCount.Add(1) < int64(len(b.executors)) {
 			return
 		}
-		b.confirmedTime.Store(int64(startTime - reactor.MaxInputDeferral))
+		b.confirmedTime.Store(int64(slices.Min(readTimes) - reactor.MaxInputDeferral))
 		b.isRoundRunning.Store(false)
 		for _, executor := range b.executors {
 			executor.Post(b)

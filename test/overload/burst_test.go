@@ -53,12 +53,38 @@ func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
 	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
 }
 
+func TestBurstOfRackProxyClientsLosesNoLease(t *testing.T) {
+	skipWithoutRoot(t)
+	t.Parallel()
+	h := startHarness(t, 8)
+	rackProxy := h.StartProxy()
+	h.connectHostsTo(rackProxy.ClientAddress)
+	// A closed loop reaches about a third of the burst's rate.
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.035) })
+}
+
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 	t.Parallel()
 	const linkBytesPerSecond, burstRate = 30_000, 2000
 	h := startHarness(t, 4)
 	link := startNarrowLink(t, h.StartProxy())
 	h.startHostProxies(link.address)
+	burst := h.requireBurstIsSurvived(burstRate, func() func() {
+		link.setRate(linkBytesPerSecond)
+		return func() { link.setRate(rate.Inf) }
+	})
+	if burst.FailureCount == 0 {
+		t.Errorf("the burst %+v has no failed request, expected an overload", burst)
+	}
+}
+
+func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
+	t.Parallel()
+	// The link carries about 430 requests a second.
+	const linkBytesPerSecond, burstRate = 100_000, 1300
+	h := startHarness(t, 4)
+	link := startNarrowLink(t, h.StartProxy())
+	h.connectHostsTo(link.address)
 	burst := h.requireBurstIsSurvived(burstRate, func() func() {
 		link.setRate(linkBytesPerSecond)
 		return func() { link.setRate(rate.Inf) }

@@ -55,6 +55,13 @@ func (h *harness) startHostProxies(upstreamAddress string) {
 	}
 }
 
+// connectHostsTo makes the workers use address without a host proxy.
+func (h *harness) connectHostsTo(address string) {
+	for index := range h.hosts {
+		h.hosts[index].Endpoint = address
+	}
+}
+
 // newWorkerClient returns a client with its own connection to the proxy of the first host.
 func (h *harness) newWorkerClient() *clientv3.Client {
 	config := h.BuildClientConfig(h.hosts[0].Endpoint)

@@ -28,9 +28,11 @@ const (
 type Link struct {
 	Shard *Shard
 	// transport is nil while the link is connecting.
-	transport    transport
-	waitingCalls []*Call
-	streams      []*Stream
+	transport transport
+	// Until reservationEndTime a stream waits at the server's stream limit, and later calls must not overtake it.
+	reservationEndTime time.Duration
+	waitingCalls       []*Call
+	streams            []*Stream
 	// replaceRequests holds at most one request to replace the connection.
 	replaceRequests   chan struct{}
 	stop              context.CancelFunc
@@ -183,6 +185,10 @@ func (l *Link) Send(call *Call, method Method, completer Completer) {
 		l.waitingCalls = append(l.waitingCalls, call)
 		return
 	}
+	if l.Shard.Now < l.reservationEndTime {
+		l.Shard.ScheduleTimer(l.Shard.Now, TimerFunc(func(time.Duration) { call.completeCall(nil, rpc.ErrTooManyCalls) }))
+		return
+	}
 	l.transport.sendCall(l.Shard.flushQueue, method, call.Request, call)
 }
 
@@ -223,8 +229,9 @@ func IsRefusal(err error) bool {
 	return outcome.IsOverload(err) || err != nil && status.Convert(err).Message() == "etcdserver: too many requests"
 }
 
+const retryJitter = 5 * minRetryDelay
+
 // ScheduleRetry runs timer after a short random delay.
 func (s *Shard) ScheduleRetry(timer Timer) {
-	const retryJitter = 5 * minRetryDelay
 	s.ScheduleTimer(s.Now+minRetryDelay+time.Duration(s.Random.Int64N(int64(retryJitter))), timer)
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -110,7 +111,9 @@ func (a *streamAttempt) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 	if a.owner == nil || shard.Run.ctx.Err() != nil {
 		return
 	}
-	stream.Restart()
+	if stream.Restart(); errors.Is(err, rpc.ErrTooManyCalls) {
+		stream.link.reservationEndTime = shard.Now + minRetryDelay + retryJitter
+	}
 	if err == nil {
 		err = status.Error(codes.Unknown, "server ended a stream with status OK")
 	}

@@ -72,17 +72,16 @@ func (l *Loop) setParking(isParking bool) {
 
 // YieldAfterPause lets the service loops run first when a throttled process resumes. A poller calls it between units of work.
 // The sleep costs no throughput, because the quota lasts for the whole period.
-func (l *Loop) YieldAfterPause() (wasPaused bool) {
-	if !l.isParking {
-		return false
+func (l *Loop) YieldAfterPause() {
+	if !l.isParking || !l.threads.hasServiceLoops {
+		return
 	}
 	previousTime := l.lastRunTime
 	l.lastRunTime = clock.ReadMonotonic()
-	if wasPaused = l.lastRunTime-previousTime >= minPauseDuration; wasPaused && l.threads.hasServiceLoops {
+	if l.lastRunTime-previousTime >= minPauseDuration {
 		time.Sleep(serviceLeadTime)
 		l.lastRunTime = clock.ReadMonotonic()
 	}
-	return wasPaused
 }
 
 // WaitForSignal blocks until signal has a notification, and consumes it. It may return early. The zero Loop always parks here.

@@ -45,7 +45,6 @@ type Stream struct {
 
 // HandleMessage implements rpc.Receiver.
 func (s *Stream) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
-	flushQueue.RecordRenewal()
 	leaseID, err := wire.DecodeInt(message, wire.LeaseIDField)
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()

@@ -163,7 +163,7 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 			p.markReady(event.Fd, event.Events)
 		}
 	}
-	p.markStaleSockets(p.now - p.iterationStartTime)
+	p.markStaleSockets()
 	p.iterationStartTime = p.now
 	p.mutex.Lock()
 	tasks := p.tasks

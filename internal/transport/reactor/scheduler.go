@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +19,8 @@ const (
 	// maxQuantaPerPoll and maxBytesPerPoll bound the work between two flushes.
 	maxQuantaPerPoll = 64
 	maxBytesPerPoll  = 2 * maxReadBytes
+	// Under a small CPU quota that work would take many periods, in which no response is sent and no delay is measured.
+	maxPollDuration = 10 * time.Millisecond
 	// A socket with read priority may read priorityReadFactor times as much, so that its responses share the socket writes.
 	priorityReadFactor = 8
 	// Input that has waited for minPauseDuration, as in a paused process, can hold a request and its cancellation.
@@ -46,12 +47,12 @@ type scheduler struct {
 	// staleCount is the number of slots with isStale. mayLackEvents is set during the first iteration after a pause.
 	staleCount    int
 	mayLackEvents bool
+	// Epoll has reported all input that arrived before completeTime.
+	completeTime time.Duration
 	// allowsOvertaking is the result of hasBurst after the latest quantum.
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
-	inputDelay time.Duration
-	// currentSlot is set during its quantum.
-	currentSlot      *pollerSlot
+	inputDelay       time.Duration
 	renewalScanIndex int
 	openLoopDetector openLoopDetector
 }
@@ -62,8 +63,9 @@ type readyState struct {
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its quantum.
 	readyEvents uint32
 	// isStale means that the socket became ready during what may have been a pause, and has had no quantum since.
-	isStale         bool
-	carriesRenewals bool
+	isStale bool
+	// staleTime precedes that pause.
+	staleTime time.Duration
 	// readyTime is when the socket last had no unread input, as far as the poller knows.
 	readyTime time.Duration
 	// markedBytes is the unread part of the input that the kernel held at markTime.
@@ -82,6 +84,8 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 		startTime := max(slot.virtualFinishTime, p.virtualTime)
 		if p.allowsOvertaking && slot.socket != nil && events == unix.EPOLLIN && slot.socket.getUnreadBytes() <= maxSmallInputBytes {
 			startTime = min(startTime, p.readySlots[0].key-1)
+		} else if len(p.readySlots) > 0 && slot.socket != nil && p.inputLimit.HasLastingDelay(p.now) && slot.socket.HasReadPriority {
+			startTime = max(slot.virtualFinishTime, p.readySlots[0].key-1)
 		}
 		p.readySlots.pushEntry(startTime, slotIndex)
 		// The increment keeps arrivals in order, and lets a backlogged socket advance among ever new ones.
@@ -90,17 +94,42 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 	slot.readyEvents |= events
 }
 
-// markStaleSockets follows each wait, which ended interval after the previous one. Two waits follow a
-// pause, because it may have interrupted the first. Repeated pauses cannot keep staleCount above 0.
-func (p *Poller) markStaleSockets(interval time.Duration) {
-	followsPause := interval >= minPauseDuration && p.staleCount == 0 && !p.mayLackEvents
+// markStaleSockets follows each wait. Two waits follow a pause, because it may have interrupted the first.
+func (p *Poller) markStaleSockets() {
+	followsPause := p.now-p.iterationStartTime >= minPauseDuration
+	if !p.mayLackEvents {
+		p.completeTime = p.iterationStartTime
+	}
 	if followsPause || p.mayLackEvents {
 		for _, ready := range p.readySlots {
-			p.slots[ready.value].isStale = true
+			if slot := &p.slots[ready.value]; !slot.isStale {
+				slot.isStale, slot.staleTime, p.staleCount = true, p.completeTime, p.staleCount+1
+			}
 		}
-		p.staleCount = len(p.readySlots)
 	}
-	p.mayLackEvents = followsPause
+	p.mayLackEvents, p.completeTime = followsPause, p.iterationStartTime
+}
+
+func (p *Poller) clearStaleMark(slot *pollerSlot) {
+	if slot.isStale {
+		slot.isStale, p.staleCount = false, p.staleCount-1
+	}
+}
+
+// GetStaleInputTime returns a time before the earliest pause whose input b's poller may have yet to read.
+// It advances with the reads even if the process is paused again and again, as under a CPU quota.
+func (b *FlushQueue) GetStaleInputTime() time.Duration {
+	p := b.poller
+	if !b.HasStaleInput() {
+		return NoDeadline
+	}
+	staleTime := p.completeTime
+	for _, ready := range p.readySlots {
+		if slot := &p.slots[ready.value]; slot.isStale && slot.socket != nil {
+			staleTime = min(staleTime, slot.staleTime)
+		}
+	}
+	return staleTime
 }
 
 // HasStaleInput reports whether b's poller may have yet to read sockets that became ready during a pause of the process.
@@ -110,16 +139,10 @@ func (b *FlushQueue) HasStaleInput() bool {
 }
 
 func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
-	var burstEndTime time.Duration
+	startTime := clock.ReadMonotonic()
 	for quantumCount, totalBytes := 0, 0; len(p.readySlots) > 0 && quantumCount < maxQuantaPerPoll && totalBytes < maxBytesPerPoll; quantumCount++ {
-		if p.hasBurst() {
-			now := clock.ReadMonotonic()
-			if burstEndTime = cmp.Or(burstEndTime, now+maxBurstPollDuration); now > burstEndTime {
-				break
-			}
-		}
-		// Under a small quota all quanta would take many periods, in which no response is sent and no delay is measured.
-		if p.loop.YieldAfterPause() && quantumCount > 0 {
+		p.loop.YieldAfterPause()
+		if elapsed := clock.ReadMonotonic() - startTime; quantumCount > 0 && (elapsed > maxPollDuration || (elapsed > maxBurstPollDuration && p.hasBurst())) {
 			break
 		}
 		totalBytes += p.runRenewalQuantum(flushQueue)
@@ -132,9 +155,6 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 		}
 		// Slots are allocated only in handleNotifications, so the pointer stays valid.
 		slot := &p.slots[next.value]
-		if slot.isStale {
-			slot.isStale, p.staleCount = false, p.staleCount-1
-		}
 		if socket := slot.socket; socket != nil {
 			byteCount, remainingEvents := p.runQuantum(flushQueue, slot)
 			totalBytes += socket.getPollCost(byteCount)
@@ -153,6 +173,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			slot.markedBytes -= int32(byteCount)
 		}
 		if slot.socket == nil {
+			p.clearStaleMark(slot)
 			slot.readyEvents = 0
 			p.releaseSlot(next.value)
 		} else if slot.readyEvents != 0 {
@@ -181,10 +202,11 @@ func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 }
 
 func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
+	p.clearStaleMark(slot)
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
 	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
 	p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)
-	slot.drainTime, slot.quantumTime, p.currentSlot = 0, p.now, slot
+	slot.drainTime, slot.quantumTime = 0, p.now
 	for remainingEvents = slot.readyEvents; ; {
 		var readBytes int
 		readBytes, remainingEvents = slot.socket.handleEvents(p, flushQueue, remainingEvents)
@@ -195,7 +217,6 @@ func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount
 			p.now = clock.ReadMonotonic()
 		}
 		if !mayHaveWaited || remainingEvents&^hangUpEvents != unix.EPOLLIN || readBytes == 0 || byteCount >= maxPausedReadBytes || slot.socket == nil {
-			p.currentSlot = nil
 			return byteCount, remainingEvents
 		}
 		p.inputDelay = max(p.inputDelay, p.now-slot.markTime)

@@ -43,6 +43,8 @@ type Socket struct {
 	// HasReadPriority suits a socket that carries the calls of the poller's other sockets. With an equal
 	// share of the reads, a saturated poller would accept requests faster than it reads their responses.
 	HasReadPriority bool
+	// CarriesRenewals means that a lease depends on the socket. Only the handler's callbacks may use it.
+	CarriesRenewals bool
 
 	handler       Handler
 	handlerRegion memoryRegion

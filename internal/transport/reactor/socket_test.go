@@ -15,12 +15,11 @@ import (
 
 // recordingHandler checks that its input is the sequence of buildInput.
 type recordingHandler struct {
-	t               *testing.T
-	socket          Socket
-	remote          net.Conn
-	byteCount       int
-	err             error
-	carriesRenewals bool
+	t         *testing.T
+	socket    Socket
+	remote    net.Conn
+	byteCount int
+	err       error
 }
 
 func buildInput(offset, byteCount int) []byte {
@@ -35,9 +34,6 @@ func buildInput(offset, byteCount int) []byte {
 func (h *recordingHandler) HandleInput(flushQueue *FlushQueue, input []byte) ([]byte, error) {
 	if !bytes.Equal(input, buildInput(h.byteCount, len(input))) {
 		h.t.Errorf("input at offset %d differs from what was sent", h.byteCount)
-	}
-	if h.carriesRenewals {
-		flushQueue.RecordRenewal()
 	}
 	consumedBytes := len(input) / 10 * 10
 	h.byteCount += consumedBytes
@@ -107,7 +103,7 @@ func TestOverdueSocketWithRenewalsOvertakesLighterOnes(t *testing.T) {
 	const heavyBytes = 100_000
 	poller := newTestPoller(t)
 	renewing, other := connectHandler(t, poller), connectHandler(t, poller)
-	renewing.carriesRenewals = true
+	renewing.socket.CarriesRenewals = true
 	handlers := []*recordingHandler{renewing, other}
 	for range 4 * maxQuantaPerPoll {
 		handlers = append(handlers, connectHandler(t, poller))

@@ -20,6 +20,7 @@ type readerState struct {
 	keepalivePingTime   time.Duration
 	// remainingInputBytes counts from the start of the current frame.
 	remainingInputBytes int
+	callWindow          callWindow
 	refusalState
 }
 

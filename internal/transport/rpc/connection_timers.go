@@ -67,6 +67,9 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	if c.heldProbeTime != 0 {
 		wakeTime = min(wakeTime, c.heldProbeTime+probeMaxDelay)
 	}
+	if c.callWindow.dueTime != 0 {
+		wakeTime = min(wakeTime, c.callWindow.dueTime)
+	}
 	if c.lingerDeadline != 0 {
 		wakeTime = min(wakeTime, c.lingerDeadline)
 	}
@@ -89,6 +92,9 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 	}
 	if c.heldProbeTime != 0 && now >= c.heldProbeTime+probeMaxDelay {
 		c.acknowledgeProbeLocked()
+	}
+	if c.callWindow.dueTime != 0 && now >= c.callWindow.dueTime {
+		c.handleWindowTimerLocked(flushQueue)
 	}
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = reactor.NoDeadline

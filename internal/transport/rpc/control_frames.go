@@ -48,6 +48,8 @@ func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) e
 	switch {
 	case f.Kind == h2.FrameSettings && !f.Flags.Has(h2.FlagSettingsAck):
 		return c.applySettingsLocked(flushQueue, f)
+	case f.Kind == h2.FrameSettings:
+		c.handleSettingsAckLocked(flushQueue)
 	case f.Kind == h2.FramePing && !f.Flags.Has(h2.FlagPingAck):
 		c.handlePingLocked(flushQueue, f.Payload)
 	case f.Kind == h2.FrameWindowUpdate:

@@ -73,6 +73,8 @@ type Server struct {
 	// chargedOutputBytes is the part of outputBudget that the connections hold.
 	chargedOutputBytes atomic.Int64
 	isRefusingCalls    atomic.Bool
+	// slowProbeTime is when the probe of a callWindow was last slow.
+	slowProbeTime      atomic.Int64
 	isReclaiming       atomic.Bool
 	_                  cacheline.Padding
 	bufferedInputBytes atomic.Int64

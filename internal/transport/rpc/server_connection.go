@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strconv"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -26,6 +27,7 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	if streamID <= c.lastStreamID || streamID%2 == 0 {
 		return c.handleRequestTrailers(flushQueue, streamID)
 	}
+	c.countCall(flushQueue)
 	if c.refuseIfOverloaded(flushQueue, streamID, headers, endsStream) {
 		return nil
 	}
@@ -34,6 +36,7 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	target, httpStatus, err := c.parseRequestHeaders(s, headers)
 	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary
 	s.refusalObserver = target.refusalObserver
+	c.socket.CarriesRenewals = c.socket.CarriesRenewals || s.carriesRenewals
 
 	c.mutex.Lock()
 	c.lastStreamID = streamID
@@ -132,6 +135,7 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		}
 		s.metadataBytes = headers.SizeBytes
 	}
+	s.carriesRenewals = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName
 	target, err = c.server.router.FindRoute(path)
 	return target, "", err
 }

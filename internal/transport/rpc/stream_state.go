@@ -39,7 +39,8 @@ type stream struct {
 	missingContentBytes int
 	hasContentLength    bool
 	// endsOnShutdown is true for a server's streaming call.
-	endsOnShutdown bool
+	endsOnShutdown  bool
+	carriesRenewals bool
 
 	// The connection's mutex guards the remaining fields.
 	pending reactor.ByteQueue

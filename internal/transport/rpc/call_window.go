@@ -1,0 +1,139 @@
+package rpc
+
+import (
+	"cmp"
+	"time"
+
+	h2 "golang.org/x/net/http2"
+)
+
+// A renewal waits behind its connection's other calls: in the client, in the network and in this process. Refusals shorten only the last of these queues.
+// So a server times the acknowledgment of SETTINGS, which passes all of them, and bounds the calls of a slow connection with the stream limit (journal/direct-clients.md).
+const (
+	// A connection without a limit is probed once per probeInterval, while it makes minBusyCallCount calls within maxBusyDuration, and otherwise after maxUnprobedCallCount.
+	minBusyCallCount, maxUnprobedCallCount = 4, 64
+	maxBusyDuration                        = 200 * time.Millisecond
+	probeInterval                          = 300 * time.Millisecond
+	// Above targetRoundTripTime the window shrinks to the calls that arrive in that time.
+	targetRoundTripTime = 300 * time.Millisecond
+	// The window is closed while a probe is overdue. Calls that expire just after they are sent would pass any other.
+	maxRoundTripTime = 400 * time.Millisecond
+	// minCallWindow keeps one slow call from blocking a connection.
+	minCallWindow = 2
+	// A limit outlasts the last slow round trip by minLimitDuration.
+	minLimitDuration = 2 * time.Second
+)
+
+// callWindow bounds the KV calls of a connection that has a LeaseKeepAlive stream. The server does not enforce it. Only the poller uses it.
+type callWindow struct {
+	// size is 0 without a limit.
+	size int
+	// callCount is the number of calls since probeTime. It was last a multiple of minBusyCallCount at countTime.
+	callCount            int
+	probeTime, countTime time.Duration
+	// slowTime is the end of the last slow round trip.
+	slowTime time.Duration
+	isFilled bool
+	// unacknowledgedCount is the number of SETTINGS frames in flight, without the preface.
+	unacknowledgedCount int
+	// dueTime is when the probe is overdue, or when the next one is sent. It is 0 while the window is closed or nothing is due.
+	dueTime time.Duration
+}
+
+// countCall follows the headers of each call.
+func (c *connection) countCall(flushQueue *FlushQueue) {
+	w := &c.callWindow
+	if w.callCount++; w.callCount%minBusyCallCount != 0 || !c.socket.CarriesRenewals {
+		return
+	}
+	now := c.socket.GetPollTime()
+	// Connections usually share their bottleneck, so one slow round trip makes all of them probe.
+	isBusy := now-w.countTime <= maxBusyDuration || w.callCount >= maxUnprobedCallCount || now-time.Duration(c.server.slowProbeTime.Load()) < minLimitDuration
+	w.countTime = now
+	if w.size == 0 && w.unacknowledgedCount == 0 && isBusy && (w.probeTime == 0 || now-w.probeTime >= probeInterval) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.sendWindowProbeLocked(flushQueue)
+	}
+}
+
+func (c *connection) sendStreamLimitLocked(flushQueue *FlushQueue, streamCount int) {
+	c.callWindow.unacknowledgedCount++
+	c.output.AppendSettings(0, h2.Setting{ID: h2.SettingMaxConcurrentStreams, Val: uint32(streamCount)})
+	c.scheduleFlushLocked(flushQueue)
+}
+
+// sendWindowProbeLocked announces the window. It ends the limit if the client no longer fills it, or no longer renews.
+func (c *connection) sendWindowProbeLocked(flushQueue *FlushQueue) {
+	w := &c.callWindow
+	streamLimit, timeout := c.server.maxStreamCount, maxRoundTripTime
+	if w.size != 0 {
+		otherCount, carriesRenewals := c.countOtherStreamsLocked()
+		w.isFilled = 2*(w.callCount+c.streams.Count-otherCount) >= w.size
+		if carriesRenewals && (w.isFilled || c.socket.GetPollTime()-w.slowTime < minLimitDuration) {
+			streamLimit, timeout = min(w.size+otherCount, streamLimit), 3*maxRoundTripTime
+			// grpc-go passes a free stream to its oldest waiting call, which is about to expire. An increase of the limit makes all of them compete.
+			c.sendStreamLimitLocked(flushQueue, streamLimit-1)
+		} else {
+			w.size, c.socket.CarriesRenewals = 0, carriesRenewals
+		}
+	}
+	c.sendStreamLimitLocked(flushQueue, streamLimit)
+	w.callCount, w.probeTime = 0, c.socket.GetPollTime()
+	w.dueTime = w.probeTime + timeout
+	c.socket.ScheduleTimer(w.dueTime)
+}
+
+// countOtherStreamsLocked counts the streams that are no KV calls.
+func (c *connection) countOtherStreamsLocked() (streamCount int, carriesRenewals bool) {
+	for s := range c.streams.IterateStreams() {
+		if s.refusalObserver == nil {
+			streamCount, carriesRenewals = streamCount+1, carriesRenewals || s.carriesRenewals
+		}
+	}
+	return streamCount, carriesRenewals
+}
+
+// handleWindowTimerLocked sends the next probe, or closes the window until the backlog has drained.
+func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
+	if w := &c.callWindow; w.unacknowledgedCount == 0 {
+		c.sendWindowProbeLocked(flushQueue)
+	} else {
+		w.dueTime = 0
+		c.server.slowProbeTime.Store(int64(c.socket.GetPollTime()))
+		c.sendStreamLimitLocked(flushQueue, 0)
+	}
+}
+
+func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
+	w := &c.callWindow
+	if w.unacknowledgedCount == 0 {
+		return
+	}
+	if w.unacknowledgedCount--; w.unacknowledgedCount > 0 {
+		return
+	}
+	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.dueTime == 0, w.size != 0
+	// The wait for a saturated poller depends on its number of sockets more than on their calls.
+	target := targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
+	roundTripTime := now - w.probeTime
+	switch {
+	case roundTripTime > target:
+		usedSize := cmp.Or(min(w.size, max(w.callCount, w.size/2)), w.callCount)
+		w.size, w.slowTime = max(int(time.Duration(usedSize)*target/roundTripTime), minCallWindow), now
+	case !w.isFilled:
+	case roundTripTime < targetRoundTripTime/4:
+		w.size *= 2
+	default:
+		w.size += (w.size + 3) / 4
+	}
+	switch {
+	case w.size == 0 && !wasClosed:
+		w.dueTime = 0
+	case wasClosed || !wasLimited:
+		c.sendWindowProbeLocked(flushQueue)
+	default:
+		w.dueTime = now + probeInterval*2/3
+		c.socket.ScheduleTimer(w.dueTime)
+	}
+}

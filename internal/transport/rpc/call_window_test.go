@@ -1,0 +1,49 @@
+package rpc_test
+
+import (
+	"net"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	h2 "golang.org/x/net/http2"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
+)
+
+func (p *rawPeer) readStreamLimit() uint32 {
+	for {
+		if limit, hasLimit := readFrameOfType[*h2.SettingsFrame](p).Value(h2.SettingMaxConcurrentStreams); hasLimit {
+			return limit
+		}
+	}
+}
+
+func TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit(t *testing.T) {
+	t.Parallel()
+	const fullLimit, callCount = 1 << 16, 200
+	service := newTestService()
+	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
+	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
+	serveTestService(t, service, socket, listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()))
+	acknowledgment := encodeFrame(h2.FrameSettings, h2.FlagSettingsAck, 0, nil)
+	peer.readStreamLimit()
+	frames := [][]byte{acknowledgment, encodeHeadersFrame(1, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName)}
+	for index := range uint32(callCount) {
+		frames = append(frames, encodeCall(3+2*index, "/test/Generate", encodeSize(0)))
+	}
+	peer.writeFrames(frames...)
+	if probeLimit, overdueLimit := peer.readStreamLimit(), peer.readStreamLimit(); probeLimit != fullLimit || overdueLimit != 0 {
+		t.Fatalf("the limits without an acknowledgment are %d and %d, expected %d and 0", probeLimit, overdueLimit, fullLimit)
+	}
+	peer.writeFrames(acknowledgment, acknowledgment)
+	limit := peer.readStreamLimit()
+	if limit < 2 || limit > callCount {
+		t.Fatalf("the limit after the backlog is %d, expected 2 to %d", limit, callCount)
+	}
+	for ; limit != fullLimit; limit = peer.readStreamLimit() {
+		peer.writeFrames(acknowledgment)
+	}
+}
