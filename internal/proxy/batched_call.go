@@ -39,7 +39,7 @@ func (c *forwardedCall) sendInBatch(flushQueue *rpc.FlushQueue) {
 	if c.isSerializable {
 		c.requiredRevision = c.proxy.session.GetWriteRevision()
 	}
-	c.lane.channel.Send(flushQueue, c)
+	c.lane.selectChannel(flushQueue.GetPollTime()).Send(flushQueue, c)
 }
 
 // GetRequest implements batchrpc.Exchange.

@@ -22,8 +22,8 @@ type queuedCall interface {
 
 // lane is a channel, and the queue of the requests that do not fit in its window.
 type lane struct {
-	// channel may be shared with the lanes of other pollers.
-	channel *batchrpc.Channel
+	channel batchrpc.Channel
+	sharing readSharing
 
 	mutex sync.Mutex
 	queue flow.Queue[queuedCall]
@@ -32,8 +32,8 @@ type lane struct {
 	isStarting, isFlushScheduled bool
 }
 
-func newLane(maxCost int, channel *batchrpc.Channel) *lane {
-	l := &lane{channel: channel}
+func newLane(maxCost int, onLateRequests rpc.Flusher) *lane {
+	l := &lane{channel: batchrpc.Channel{OnLateRequests: onLateRequests}}
 	l.queue.Initialize(maxCost)
 	return l
 }
@@ -71,6 +71,7 @@ func (l *lane) finishCall(flushQueue *rpc.FlushQueue, request *flow.Request[queu
 		l.queue.CancelRequest(request)
 	} else {
 		l.queue.FinishRequest(flushQueue.GetPollTime(), request, responseBytes)
+		l.sharing.recordResponse(flushQueue.GetPollTime(), flow.ComputeCost(responseBytes))
 	}
 	l.scheduleFlushLocked(flushQueue)
 }

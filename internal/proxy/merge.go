@@ -96,7 +96,7 @@ func (m *mergedRequest) startAttempt(flushQueue *rpc.FlushQueue) {
 	case m.request.IsHarmfulWhenLate():
 		flushQueue.Defer(m)
 	default:
-		m.lane.channel.Send(flushQueue, m)
+		m.lane.selectChannel(flushQueue.GetPollTime()).Send(flushQueue, m)
 	}
 }
 

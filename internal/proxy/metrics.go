@@ -18,13 +18,11 @@ type laneTotals struct {
 
 func (p *Proxy) sumLanes() (totals laneTotals) {
 	totals.Statistics = p.renewals.GetStatistics()
-	for _, channel := range append([]*batchrpc.Channel{p.writes.channel}, p.readChannels...) {
-		statistics := channel.GetStatistics()
+	for _, l := range p.listLanes() {
+		statistics := l.channel.GetStatistics()
 		totals.StartedCount += statistics.StartedCount
 		totals.LateCount += statistics.LateCount
 		totals.HedgedCount += statistics.HedgedCount
-	}
-	for _, l := range p.listLanes() {
 		l.mutex.Lock()
 		windowSize, waitingCost := l.queue.GetSizes()
 		l.mutex.Unlock()

@@ -77,17 +77,16 @@ type Proxy struct {
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
-	reads        []*lane
-	readChannels []*batchrpc.Channel
-	writes       *lane
-	renewals     batchrpc.Channel
-	tickets      ticketSources
-	session      *batchrpc.Session
-	identity     *lentIdentity
-	methods      methodCache
-	keepAlives   keepAliveStreams
-	locks        *lock.Service
-	watches      *feed.Client
+	reads      []*lane
+	writes     *lane
+	renewals   batchrpc.Channel
+	tickets    ticketSources
+	session    *batchrpc.Session
+	identity   *lentIdentity
+	methods    methodCache
+	keepAlives keepAliveStreams
+	locks      *lock.Service
+	watches    *feed.Client
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
 
@@ -122,7 +121,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	// Waiting reads, waiting writes and the requests of dedicated streams may each take as much memory as the output budget.
 	budgetCost := flow.ComputeCost(options.OutputBudget.GetLimitBytes())
 	waitingCost := min(maxWaitingCost*options.CoreCount, budgetCost)
-	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, &batchrpc.Channel{OnLateRequests: p.routing}), p.routing
+	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, p.routing), p.routing
 	p.writes.channel.Renewals = &p.renewals
 	p.createReadLanes(executors, waitingCost/options.CoreCount)
 	p.dedicatedCalls.limit, p.renewalCalls.limit = min(maxUnqueuedCost*options.CoreCount, budgetCost), maxUnqueuedCost*options.CoreCount

@@ -37,7 +37,7 @@ type routing struct {
 func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration, seed uint64) *routing {
 	r := &routing{proxy: p, executor: executor, linksByUpstream: map[*route.Upstream]*upstreamLinks{}}
 	r.router = route.New(now, r, route.Options{
-		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.countReadChannels(),
+		Zone: p.options.Zone, RebalanceInterval: p.options.RebalanceInterval, ReadStreamCount: p.options.CoreCount,
 		Random: rand.New(rand.NewPCG(seed, 0)),
 	})
 	r.startConnection = func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error)) {
@@ -93,8 +93,8 @@ func (p *Proxy) measureTraffic() route.Traffic {
 	writes := p.writes.channel.GetStatistics()
 	traffic := route.Traffic{WriteCount: writes.StartedCount, WriteLatency: writes.OldestAge, AreWritesStalled: writes.IsStalled || p.renewals.GetStatistics().IsStalled}
 	traffic.MoveDuration = p.watches.EstimateReconnectDuration()
-	for _, channel := range p.readChannels {
-		reads := channel.GetStatistics()
+	for _, l := range p.reads {
+		reads := l.channel.GetStatistics()
 		traffic.ReadCount += reads.StartedCount
 		traffic.LateReadCount += reads.LateCount
 		traffic.AreReadsStalled = traffic.AreReadsStalled || reads.IsStalled
@@ -118,9 +118,9 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 		p.connectionCount.Add(1)
 		p.watches.Reconnect(flushQueue)
 	}
-	for index, channel := range p.readChannels {
-		channel.SetStandby(flushQueue, convertLink(p.getReadLink(standby, index)), routes.LateThreshold)
-		channel.Connect(flushQueue, convertLink(p.getReadLink(active, index)))
+	for index, l := range p.reads {
+		l.channel.SetStandby(flushQueue, convertLink(standby.getDataLink(index)), routes.LateThreshold)
+		l.channel.Connect(flushQueue, convertLink(active.getDataLink(index)))
 	}
 	p.renewals.SetStandby(flushQueue, nil, routes.LateThreshold)
 	p.renewals.Connect(flushQueue, convertLink(writes.getControlLink()))

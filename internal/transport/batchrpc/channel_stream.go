@@ -105,9 +105,12 @@ func (s *channelStream) publishIntervalLocked() {
 	}
 }
 
+// GetPacedInterval returns the time between messages while new requests are held, and otherwise 0. It takes no lock.
+func (c *Channel) GetPacedInterval() time.Duration { return time.Duration(c.pacedInterval.Load()) }
+
 // GetHoldEndTime returns the time at which a new request would probably be sent. It takes no lock.
 func (c *Channel) GetHoldEndTime(now time.Duration) time.Duration {
-	return getNextTick(now, time.Duration(c.pacedInterval.Load()))
+	return getNextTick(now, c.GetPacedInterval())
 }
 
 func (s *channelStream) closeSendLocked(flushQueue *rpc.FlushQueue) {
