@@ -55,6 +55,7 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [proxy-failover](proxy-failover.md) | A busy or a frozen upstream; the backlog of an election; a saturated proxy |
 | | [large-responses](large-responses.md) | Large reads and lists through a proxy |
 | | [bytes-per-request](bytes-per-request.md) | Where each byte and microsecond of a request goes; response references; delta-encoded feeds |
+| | [proxy-cpu](proxy-cpu.md) | Deferred input and a shared stream of reads; the floors of a rack proxy's time and of the bytes; a proxy under a CPU quota |
 | | [batch-protocol](batch-protocol.md) | Batches between proxies and replicas, their pacing, and routing |
 | | [write-sessions](write-sessions.md) | Exactly-once writes across failovers |
 | | [call-path](call-path.md) | One path for all calls through a proxy; the outcome of a failed write; shares behind proxies |
