@@ -3,7 +3,6 @@ package eventloop
 import (
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -116,12 +115,6 @@ func (t *Threads) selectSpareCore(previous procfs.Stat, interval time.Duration) 
 	selected := noCore
 	if candidates := slices.DeleteFunc(slices.Clone(t.cores), func(core int) bool { return getIdleShare(core) < minSelectedIdleShare }); len(candidates) > 0 {
 		selected = candidates[rand.IntN(len(candidates))]
-	}
-	if os.Getenv("XC") == "1" {
-		selected = noCore
-	}
-	if os.Getenv("XC") == "2" && selected == noCore {
-		selected = t.cores[rand.IntN(len(t.cores))]
 	}
 	t.spareCore.Store(int64(selected))
 	return current
