@@ -43,10 +43,12 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [slow-requests](slow-requests.md) | Lazy range deletes, lists in bounded memory, restart time |
 | | [poller-scheduling](poller-scheduling.md) | Fair queuing, the writer loop, core scaling, io_uring, and what each low-level trick gains |
 | | [light-load](light-load.md) | Why a nearly idle cluster is expensive, and sharing one core |
+| | [idle-cost](idle-cost.md) | The wake-ups of an idle replica, and parking its loops |
 | | [first-release-figures](first-release-figures.md) | The measurements of `237f258`, with the floors of TCP and of the disk |
 | | [release-comparison](release-comparison.md) | What is faster and slower than in `237f258` |
 | | [overload](overload.md) | Refusing when the queue is in the sockets |
 | | [flow-control](flow-control.md) | Not sending the excess: who sizes a window, and how a queue differs from a slow path |
+| | [direct-clients](direct-clients.md) | Leases without a host proxy, under a CPU quota or on a full link |
 | | [routing](routing.md) | Leaving a slow upstream, hedging, and when not to move |
 | | [watch-dispatch](watch-dispatch.md) | Cursors, shards, coalescing and cut-offs |
 | | [watch-catch-up](watch-catch-up.md) | Indexes of the history, and how a proxy resumes |

@@ -116,6 +116,8 @@ and their system calls cost more than the answer.
 
 ## A replica under a CPU quota
 
+[direct-clients](direct-clients.md) replaces the conclusions of this section and the previous one.
+
 Several pollers use up a quota early in each period, and the kernel then stops the consensus thread with them. At 5% of a core and six threads, direct clients
 lost 300 of 300 leases, and 288 with [pollers that pause under congestion](experiments/congested-poller-pacing.patch). With two threads they lost none
 (`5c152d4`: 173). A throttled replica therefore keeps its loops on one core.

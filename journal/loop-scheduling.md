@@ -134,3 +134,19 @@ The finished build then ran on five replicas, but the host was oversubscribed. T
 | `tenthProxies` | 2.3, 2.2, 2.7 replica cores, but with a send lag of 0.2 to 1.8 s, which enlarges batches | 2.2-8.0 |
 | `cores2`, `cores16` | 454, 469, 619 and 1,959, 1,742, 1,893 thousand `get`s a second | 0-0.7 and 4.9-6.1 |
 | Their `broadcast` | 16, 20, 23 and 201, 182, 216 million deliveries a second. Alternating on two cores of another machine: 31, 29, 29; before the shorter quanta 38, 25, 26; `5c152d4` 32, 34, 31 | 0-0.4 and 4.2-7.0 |
+
+## Beside `5c152d4` on an idle machine
+
+Five replicas on 15 cores, TLS and auth, three alternating runs of 4 to 5 s. Scale 1 has 200 MB.
+
+| | `5c152d4` | New |
+|---|---|---|
+| 3,000 connections: read p99, ms (cores of steal) | 18.9 (2.5), 16.9 (1.5), 12.6 (0.1) | 6.4 (0.3), 8.8 (0.4), 5.4 (0) |
+| `--client batch --rate 5`: read p99 (send lag p99) | 39 (30), 29 (21), 21 (10) | 18 (9), 32 (20), 14 (5) |
+| Its read p50; replica cores | 3.0-4.7; 11.6-12.7 | 4.1-5.4; 10.3-10.6 |
+| Scale 0.1, direct: replica cores; etcd has 13.4-13.6 | 4.0, 3.7, 3.7 | 3.8, 4.0, 3.8 |
+| Scale 0.1, deployed: replica cores (read p50) | 3.1 (5.2), 3.9 (2.7), 3.9 (2.8) | 3.5 (3.8), 3.6 (3.6), 3.7 (3.3) |
+
+At rate 5 the generator uses all of its 16 cores, and its send lag is a third to three quarters of the p99. With 3,000 connections, a trace of the pollers' iterations found them 71 to 87% busy.
+A second's read p99 was 4.6 to 7.3 ms, except for 32 ms around a slowdown of 60 ms that looks like a collection.
+Behind proxies the loops probably do not pace, because a batch stream looks closed-loop. That was not tested.

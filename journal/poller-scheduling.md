@@ -102,6 +102,18 @@ Five replicas on 15 cores, direct, mutual TLS and auth, two alternating runs of 
 On one replica with a fifth of that load, the p99 was 332 ms before, 85 with the loop, 122 with the loop and fixed watch quanta, and 438 with a third, unpinned poller instead (one run each).
 The target of 25 ms is still missed. The cores are now 96% busy, so scheduling has little left to give, and two cores of steal bring back 189 ms and refusals.
 
+## Watch writes behind requests
+
+With 60,000 connections, about 40% of the socket writes carried only a watch event, and a poller that was behind gave them half of its time. Their budget now grows with their lateness, up to 200 ms,
+so more of them leave with a response. On one replica with a fifth of the load, that took the read p99 from 144 to 41 ms and the watch p99 from 221 to 202 (500 ms: 88 and 301). With 3.5 to 4 cores of steal, the read p99 was 375 against 291.
+
+| Five replicas on 15 cores, three alternating runs, 0.2-3.7 cores of steal | Read p99, ms | Watch p99, ms | Refused |
+|---|---|---|---|
+| `237f258` | 549, 367, 412 | 1,020, 868, 1,172 | 149,900, 32,315, 46,843 |
+| New | 113, 151, 94 | 348, 328, 307 | 0 |
+
+A later run without steal had 69 ms. The replicas use 14.6 of their 15 cores, of which TCP alone needs 9.2, so 25 ms is still missed.
+
 ## Mechanisms measured alone
 
 Three alternating runs each, with mutual TLS and auth.
