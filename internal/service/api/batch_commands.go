@@ -128,7 +128,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool)
 	if resolution := c.Caller.GetResolution(); resolution != nil && identity.CredentialVersion != 0 {
 		// Only a change after StateVersion can revoke the token, so apply decides alike for both versions.
 		// That one is the same for all callers, and takes no space in a packed command.
-		identity.CredentialVersion = resolution.StateVersion
+		identity.CredentialVersion = max(identity.CredentialVersion, resolution.StateVersion)
 	}
 	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
 	// Without a session or a valid caller, nothing reaches the log.

@@ -214,8 +214,8 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 				endCost = 0
 			}
 			if c.encodedBytes > maxDecodedTxnBytes {
-				// The element would retain a large entry until it is used again.
-				*c = command{txn: c.txn}
+				// The element would retain a large entry until it is used again. An Unpacker may still refer to its buffers.
+				*c = command{txn: c.txn, nameBuffer: c.nameBuffer, keyBuffer: c.keyBuffer}
 			}
 			if receiveResult != nil {
 				receiveResult(result)

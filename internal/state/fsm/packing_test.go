@@ -3,6 +3,7 @@ package fsm
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -101,4 +102,30 @@ func FuzzPackedCommands(f *testing.F) {
 			unpacker.unpackCommand(&actual)
 		}
 	})
+}
+
+func TestPackedCommandsApplyAlikeInBatchesOfAnyLength(t *testing.T) {
+	const commandCount = 2 * MaxDecodedCommands
+	for _, batchLength := range []int{1, 2, 8, MaxDecodedCommands} {
+		m := newTestMachine(t)
+		var commands [][]byte
+		for index := range commandCount {
+			m.caller.Name = fmt.Sprint("host-", index/3)
+			value := make([]byte, min(index%5, 1)*maxDecodedTxnBytes)
+			commands = append(commands, m.buildCommand(&pb.PutRequest{Key: fmt.Append(nil, "prefix/", index, "/suffix"), Value: value}))
+		}
+		unpacker := packCommands(commands)
+		for batch := range slices.Chunk(commands, batchLength) {
+			for index, data := range batch {
+				var expected command
+				expected.decodeCommand(data)
+				if m.DecodePacked(unpacker); describeCommand(&m.decoded[index]) != describeCommand(&expected) {
+					t.Fatalf("batchLength %d: %q writes %q, expected %q and %q", batchLength, m.decoded[index].name, m.decoded[index].put.Key, expected.name, expected.put.Key)
+				}
+			}
+			m.PrefetchState()
+			m.ApplyDecoded(len(batch), nil)
+		}
+		m.requireKeyCount(commandCount)
+	}
 }
