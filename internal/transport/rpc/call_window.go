@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"quorate/internal/platform/clock"
+
 	h2 "golang.org/x/net/http2"
 )
 
@@ -18,6 +20,8 @@ const (
 	targetRoundTripTime = 300 * time.Millisecond
 	// The window is closed while a probe is overdue. Calls that expire just after they are sent would pass any other.
 	maxRoundTripTime = 400 * time.Millisecond
+	// maxBaseRoundTripTime covers a satellite link. A connection that opens during an overload measures a queue instead.
+	maxBaseRoundTripTime = 600 * time.Millisecond
 	// minCallWindow keeps one slow call from blocking a connection.
 	minCallWindow = 2
 	// A limit outlasts the last slow round trip by minLimitDuration.
@@ -31,6 +35,8 @@ type callWindow struct {
 	// callCount is the number of calls since probeTime. It was last a multiple of minBusyCallCount at countTime.
 	callCount            int
 	probeTime, countTime time.Duration
+	// baseRoundTripTime is the least so far, starting with that of the preface. All limits count from it.
+	prefaceTime, baseRoundTripTime time.Duration
 	// slowTime is the end of the last slow round trip.
 	slowTime time.Duration
 	isFilled bool
@@ -80,7 +86,7 @@ func (c *connection) sendWindowProbeLocked(flushQueue *FlushQueue) {
 	}
 	c.sendStreamLimitLocked(flushQueue, streamLimit)
 	w.callCount, w.probeTime = 0, c.socket.GetPollTime()
-	w.dueTime = w.probeTime + timeout
+	w.dueTime = w.probeTime + w.baseRoundTripTime + timeout
 	c.socket.ScheduleTimer(w.dueTime)
 }
 
@@ -107,6 +113,10 @@ func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
 
 func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	w := &c.callWindow
+	if w.prefaceTime != 0 {
+		w.prefaceTime, w.baseRoundTripTime = 0, min(clock.ReadMonotonic()-w.prefaceTime, maxBaseRoundTripTime)
+		return
+	}
 	if w.unacknowledgedCount == 0 {
 		return
 	}
@@ -115,8 +125,9 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	}
 	now, wasClosed, wasLimited := c.socket.GetPollTime(), w.dueTime == 0, w.size != 0
 	// The wait for a saturated poller depends on its number of sockets more than on their calls.
-	target := targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
+	target := w.baseRoundTripTime + targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
 	roundTripTime := now - w.probeTime
+	w.baseRoundTripTime = min(w.baseRoundTripTime, roundTripTime)
 	switch {
 	case roundTripTime > target:
 		usedSize := cmp.Or(min(w.size, max(w.callCount, w.size/2)), w.callCount)

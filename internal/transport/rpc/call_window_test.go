@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"net"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	h2 "golang.org/x/net/http2"
@@ -23,18 +24,7 @@ func (p *rawPeer) readStreamLimit() uint32 {
 func TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit(t *testing.T) {
 	t.Parallel()
 	const fullLimit, callCount = 1 << 16, 200
-	service := newTestService()
-	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
-	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
-	serveTestService(t, service, socket, listener.Options{})
-	peer := newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()))
-	acknowledgment := encodeFrame(h2.FrameSettings, h2.FlagSettingsAck, 0, nil)
-	peer.readStreamLimit()
-	frames := [][]byte{acknowledgment, encodeHeadersFrame(1, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName)}
-	for index := range uint32(callCount) {
-		frames = append(frames, encodeCall(3+2*index, "/test/Generate", encodeSize(0)))
-	}
-	peer.writeFrames(frames...)
+	peer, acknowledgment := startRenewingPeer(t, callCount, 0)
 	if probeLimit, overdueLimit := peer.readStreamLimit(), peer.readStreamLimit(); probeLimit != fullLimit || overdueLimit != 0 {
 		t.Fatalf("the limits without an acknowledgment are %d and %d, expected %d and 0", probeLimit, overdueLimit, fullLimit)
 	}
@@ -45,5 +35,34 @@ func TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit(t *testing.T) {
 	}
 	for ; limit != fullLimit; limit = peer.readStreamLimit() {
 		peer.writeFrames(acknowledgment)
+	}
+}
+
+// startRenewingPeer acknowledges the preface after prefaceDelay, opens a keepalive stream and makes callCount calls.
+func startRenewingPeer(t *testing.T, callCount int, prefaceDelay time.Duration) (*rawPeer, []byte) {
+	service := newTestService()
+	service.router.HandleUnary(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, func(*FlushQueue, Call, []byte) {})
+	socket := testutil.RequireResult(net.Listen("unix", ""))(t)
+	serveTestService(t, service, socket, listener.Options{})
+	peer := newRawPeer(t, dialNetwork(t, "unix", socket.Addr().String()))
+	acknowledgment := encodeFrame(h2.FrameSettings, h2.FlagSettingsAck, 0, nil)
+	peer.readStreamLimit()
+	time.Sleep(prefaceDelay)
+	frames := [][]byte{acknowledgment, encodeHeadersFrame(1, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName)}
+	for index := range uint32(callCount) {
+		frames = append(frames, encodeCall(3+2*index, "/test/Generate", encodeSize(0)))
+	}
+	peer.writeFrames(frames...)
+	return peer, acknowledgment
+}
+
+func TestProbeOfDistantConnectionIsOverdueLater(t *testing.T) {
+	t.Parallel()
+	const roundTripTime, overdueTime = 500 * time.Millisecond, 400 * time.Millisecond
+	startTime := time.Now()
+	peer, _ := startRenewingPeer(t, 200, roundTripTime)
+	peer.readStreamLimit()
+	if limit, elapsed := peer.readStreamLimit(), time.Since(startTime); limit != 0 || elapsed < 2*roundTripTime+overdueTime*3/4 {
+		t.Fatalf("the limit became %d after %v, expected 0 after two round trips of %v and %v", limit, elapsed, roundTripTime, overdueTime)
 	}
 }

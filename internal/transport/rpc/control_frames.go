@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/transport/http2"
 )
 
@@ -144,6 +145,7 @@ func (c *connection) applyWindowUpdateLocked(flushQueue *FlushQueue, streamID ui
 
 // appendPrefaceLocked queues the SETTINGS frame and opens the connection's receive window.
 func (c *connection) appendPrefaceLocked(roleSetting h2.Setting) {
+	c.callWindow.prefaceTime = clock.ReadMonotonic()
 	c.output.AppendSettings(0, roleSetting,
 		h2.Setting{ID: h2.SettingInitialWindowSize, Val: uint32(c.limits.streamWindowBytes)},
 		h2.Setting{ID: h2.SettingMaxHeaderListSize, Val: http2.MaxHeaderListBytes})
