@@ -92,6 +92,9 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	})
 	for _, replica := range h.Replicas {
 		h.disks[replica] = createDisk(t, replica)
+		if *pathDelay > 0 {
+			t.Cleanup(h.network.delayOutput(replica.Host, *pathDelay))
+		}
 	}
 	if *founderPath != "" {
 		h.foundWithEarlierRelease()
@@ -101,7 +104,7 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 	proxyFlags := []string{"--watch-stall-timeout", watchStallTimeout.String()}
 	for index := range rackProxyCount {
 		h.ProxyHost, h.ProxyCommandPrefix = h.network.getHost(replicaCount+index), h.network.buildCommandPrefix(replicaCount+index)
-		h.rackProxies = append(h.rackProxies, h.StartProxy(proxyFlags...))
+		h.rackProxies = append(h.rackProxies, h.StartProxy(append(proxyFlags, fmt.Sprint("--cores=", *rackCoreCount))...))
 	}
 	h.ProxyHost, h.ProxyCommandPrefix = "", nil
 	h.proxy = h.StartProxyTo([]string{h.rackProxies[0].ClientAddress, h.rackProxies[1].ClientAddress}, proxyFlags...)

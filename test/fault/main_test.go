@@ -27,6 +27,8 @@ var (
 	fleetFlags      = flag.String("fleet-flags", "--shards 1", "further flags of the fleet load")
 	serveFlags      = flag.String("serve-flags", "--snapshot-log-size 16MiB", "further flags of the replicas")
 	processorCount  = flag.Int("replica-processors", 2, "GOMAXPROCS of each replica")
+	rackCoreCount   = flag.Int("rack-cores", 1, "--cores of each rack proxy")
+	pathDelay       = flag.Duration("delay", 0, "delay of every replica's packets; the scenarios with a slow machine do not support it")
 	requestInterval = flag.Duration("request-interval", 20*time.Millisecond, "mean pause between the requests of one recording client")
 	useTLS          = flag.Bool("tls", false, "use mutual TLS in every scenario")
 	randomDuration  = flag.Duration("duration", 20*time.Second, "length of TestRandomFaults")
