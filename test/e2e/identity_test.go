@@ -13,6 +13,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/service/api"
 	"quorate/internal/service/usage"
@@ -138,4 +141,30 @@ func TestPlaintextPeerPortExcludesOtherLocalUsers(t *testing.T) {
 		}
 		accepted.Close()
 	}
+}
+
+// Until it has replayed its log, a restarted replica may not know that auth is enabled.
+func TestCertificateIdentifiesWriteBeforeReplayEnds(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{UseTLS: true})
+	enableAuth(t, c)
+	testutil.RequireResult(c.Certificates.IssueClient("alice"))(t)
+	config := c.BuildClientConfig(c.Replicas[0].ClientAddress)
+	config.TLS, config.MaxUnaryRetries = c.BuildTLSConfig("alice"), 1
+	for _, replica := range c.Replicas {
+		replica.Kill()
+	}
+	c.Replicas[0].Start()
+	client := newUserClient(t, config, "", "")
+	putKey := func() error {
+		_, err := pb.NewKVClient(client.ActiveConnection()).Put(t.Context(), &pb.PutRequest{Key: []byte("jobs/1")}, grpc.WaitForReady(true))
+		return err
+	}
+	err := putKey()
+	c.Replicas[1].Start()
+	c.Replicas[2].Start()
+	for deadline := time.Now().Add(cluster.Timeout); status.Code(err) == codes.Unavailable && time.Now().Before(deadline); {
+		err = putKey()
+	}
+	requireEtcdError(t, "the first admitted put", err, nil)
 }

@@ -36,6 +36,15 @@ func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
 	return identity, nil
 }
 
+// identifyWriter is identifyCaller for a command, which apply checks against a later auth state. A replica that
+// replays its log may not know yet that auth is enabled, and a certificate, unlike a token, does not show it.
+func (b *Backend) identifyWriter(info rpc.CallInfo) (auth.Identity, error) {
+	if !b.replica.HasCaughtUp() && !b.machine.GetAuthState().IsEnabled && info.GetCertificate() != nil {
+		return auth.Identity{}, errAuthStateBehind
+	}
+	return b.identifyCaller(info)
+}
+
 // confirmCaller returns the caller's identity or etcd's error. A refusal is final only after a barrier.
 // A token takes precedence over the common name of a client certificate, which no proxy or gateway lends to its clients.
 func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {

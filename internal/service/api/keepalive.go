@@ -43,7 +43,7 @@ func (m *keepAliveMonitor) acceptStream(flushQueue *rpc.FlushQueue, stream rpc.S
 	defer m.addStream(s)
 	if err := b.admitCall(stream); err != nil {
 		s.FinishLocked(flushQueue, err)
-	} else if s.identity, err = b.identifyCaller(stream); err != nil {
+	} else if s.identity, err = b.identifyWriter(stream); err != nil {
 		b.deferRead(flushQueue, s)
 	} else {
 		s.isIdentified = true

@@ -28,7 +28,7 @@ func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fs
 		call.Fail(flushQueue, err)
 		return
 	}
-	identity, err := b.identifyCaller(call)
+	identity, err := b.identifyWriter(call)
 	if err == nil {
 		b.proposeWrite(flushQueue, call, identity, write)
 	} else if reservation, isReserved := b.pendingReads.reserveRead(flushQueue, call, write.Request); isReserved {
