@@ -2,7 +2,7 @@
 """Runs the workloads of docs/performance.md on a 32-core machine and prints one line per workload.
 
 Usage: measure.py SEED GROUP[,GROUP...] NAME=PATH...
-Each group gets a new cluster per system. A system named "released" logs in with passwords behind a proxy.
+Each group gets a new cluster per system. Systems named "237f258" or "etcd" log in with passwords behind a proxy.
 PRINT_TIMELINE=1 adds the p99s of each second of fleet.
 """
 import json
@@ -24,6 +24,7 @@ SHARED_CORE = "--replicas 3 --server-cores 18 --client-cores 19-31"
 ONE_REPLICA = "--topology direct --replicas 1 --client-cores 16-31 --server-cores"
 SATURATING_GET = "get --keys 20000 --connections 195 --clients 8000"
 OVERLOAD = "--scale 0.2 --data-scale 0.01 --warmup 1s"
+HALF_READS = "--read-factor 0.5 --data-scale 0.02 --warmup 2s --duration 14s"
 SHORT = "--duration 1s --warmup 0.3s"
 MEDIUM = "--value-size 65536 --clients 100 --keys 200"
 LARGE = "--value-size 1048576 --clients 16 --keys 16"
@@ -49,6 +50,9 @@ GROUPS = {
     "txn": (DIRECT, "--duration 3s --warmup 0.5s", {"txn": "txn --value-size 16 --clients 8000"}),
     "fleet": (DIRECT, "", {"fleet": "fleet --duration 10s --warmup 3s"}),
     "expiry": (DIRECT, "", {"expiry": "fleet --data-scale 0.01 --duration 13s --scenario mass-expiry --scenario-delay 1s --warmup 1s"}),
+    # The system needs --watch-stall-timeout 8s.
+    "stalled": (DIRECT, HALF_READS, {"stalled": "fleet --scenario stalled-streams --scenario-delay 1s --stall-duration 11s"}),
+    "stalledBaseline": (DIRECT, HALF_READS, {"baseline": "fleet"}),
     "workers": (DIRECT + " --processes 4", "", {"workers": "fleet --connection-per-worker --data-scale 0.01 --duration 5s --warmup 2s"}),
     # The system is echo-server.
     "echo": ("--server-cores 0-14 --client-cores 15-31 --processes 4", "", {"echo": "echo --connections 60000 --requests-per-second 344000 --duration 3s"}),
@@ -103,7 +107,7 @@ def format_result(path, label):
             text += f" cpu{replica_cores:.1f}"
         if result["steal_seconds"] / seconds >= 0.3:
             text += f" st{result['steal_seconds'] / seconds:.1f}"
-    for name in ("refusals", "errors", "dropped", "leases_lost"):
+    for name in ("refusals", "errors", "dropped", "leases_lost", "stalled_cutoffs"):
         if counters[name]:
             text += f" {name}={counters[name]}"
     return text + (f" VIOLATIONS {result['violations']}" if result["violations"] else "")
@@ -118,7 +122,7 @@ def run_group(group_name, seed, systems):
     cells, durations = {label: [] for label in workloads}, []
     for system in systems:
         system_name, start_time = system.split("=")[0], time.monotonic()
-        login_flags = ["--login", "password"] if system_name == "released" and "direct" not in cluster_flags else []
+        login_flags = ["--login", "password"] if system_name in ("237f258", "etcd") and "direct" not in cluster_flags else []
         with tempfile.TemporaryDirectory() as output_directory:
             command = [BENCH_PATH, "run-local", "-q", *cluster_flags.split(), *login_flags, "--system", system, "--output-dir", output_directory]
             process = subprocess.run([*command, "--", *arguments[1:]], capture_output=True, text=True)
