@@ -45,6 +45,8 @@ CLIENTS = {
 GROUPS = {
     "direct": (DIRECT, SHORT, OPERATIONS),
     "rack": (RACK, SHORT + " --connections 12", OPERATIONS),
+    # Behind etcd's proxy, renewals fail with auth.
+    "rackEtcd": (RACK, SHORT + " --connections 12", {label: OPERATIONS[label] for label in ("get", "range", "put", "txn", "watch", "lock")}),
     "host": (HOST, SHORT + " --connections 4", OPERATIONS),
     "clients": (DIRECT, SHORT, CLIENTS),
     "txn": (DIRECT, "--duration 3s --warmup 0.5s", {"txn": "txn --value-size 16 --clients 8000"}),
