@@ -38,12 +38,16 @@ func startFleet(t testing.TB, connectionFlags []string) *fleetLoad {
 	f.command.Stdout, f.command.Stderr = logFile, logFile
 	testutil.RequireNoError(t, f.command.Start())
 	t.Cleanup(func() { _, _ = f.command.Process.Kill(), f.command.Wait() })
-	cluster.WaitUntil(t, "the fleet prints its first progress line", func() error {
-		if _, progress, _ := strings.Cut(f.readLog(), "share started"); strings.Count(progress, "\n") < 2 {
-			return errors.New(f.readLog())
-		}
-		return nil
-	})
+	// The preload of a large scale may exceed one timeout.
+	for log, progress := "", ""; strings.Count(progress, "\n") < 2; _, progress, _ = strings.Cut(log, "share started") {
+		previous := log
+		cluster.WaitUntil(t, "the fleet prints its next line", func() error {
+			if log = f.readLog(); log == previous {
+				return errors.New(log)
+			}
+			return nil
+		})
+	}
 	return f
 }
 

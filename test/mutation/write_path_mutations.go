@@ -21,6 +21,11 @@ var writePathMutations = []mutation{
 		randomSeeds,
 	},
 	{
+		"large command clears the previous packed key", "internal/state/fsm/machine.go",
+		", keyBuffer: c.keyBuffer}", "}",
+		suite{packagePath: "./internal/state/fsm", testPattern: "^TestPackedCommandsApplyAlike"},
+	},
+	{
 		"WAL keeps waiting after a save", "internal/replica/replica.go",
 		"p.signals[StageStorage].Notify", "func() {}",
 		randomSeeds,
