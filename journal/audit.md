@@ -536,7 +536,7 @@ Those that are not listed follow renames, add cases, or left with the mechanism 
 
 | Test | Verdict |
 |---|---|
-| The authorization checker, `GOGC` in the proxy's memory test, Kubernetes' 100 ms, `countWrites`, `ErrTooManyCalls` | Restored. `test/watch/isolation_test.go` still sets `GOGC=100` for its replica |
+| The authorization checker, `GOGC` in the proxy's memory test, Kubernetes' 100 ms, `countWrites`, `ErrTooManyCalls` | Restored. `test/watch` now passes without its `GOGC=100` too |
 | `test/watch`: the replica advertises the throttled relay | As strict about reconnecting. It no longer requires the proxy to ignore a faster address, which it now should use |
 | `rpc/refusal_test.go`, `batchrpc/pacer_test.go` | New expected values for new rules, with the same tolerance |
 | `batchrpc/channel_test.go` | Stricter about moves. The window's tests are now those of `flow`, and the order of a backlog is checked only by `test/proxysim` |
@@ -565,3 +565,29 @@ Its queues held up to 256 MiB whatever the limit, and only a proxy with several 
 | Limit of the cgroup | 128 MiB | 256 MiB | 512 MiB | 1 GiB | 16 GiB |
 |---|---|---|---|---|---|
 | Peak resident MiB, with the shared pages of the program; one run, none killed | 141 | 241 | 425 | 780 | 1,870 |
+
+## Changes after `056aac3`
+
+A model that wrote none of them read the product's changes, except `478423a`, `6056b60` and most of `4c326f3`. `-auth` now applies to every scenario of the fault suite.
+
+| Finding | Cause | Why the tests missed it |
+|---|---|---|
+| After a restart, two replicas replayed their log to another hash and exited. Fixed in `a87785d` | Applying a command above 4 KiB cleared the name and key that the next packed command refers to, if that was in the next batch | The unit tests applied each packed entry in one batch. Reading missed it too: `test/isolation` with a million keys found it |
+| A replica that had just restarted refused a certificate's put with `user name is empty`. Fixed in `36806a8` | It had not replayed the command that enabled auth, so it proposed the write without an identity | `KillAnyTwo` ran without auth |
+| A direct client with a round trip above 300 ms was held at two calls. Fixed in `9c3c0c4` | The call window ignored the path's own delay | No test had such a path. Reading found it |
+
+| Recorded run: TLS, auth, both tiers, both read modes unless named | Build | Result |
+|---|---|---|
+| 31 tests, five at a time, at a load average of up to 190 on 32 cores | `a87785d` | 29 passed. `KillAnyTwo` found the second fault. `OverloadedReplicas/lease` lost 21 leases while its generator was 5.8 s late |
+| Both overload scenarios, on cores of their own | `9c3c0c4` | No violation |
+| `KillAnyTwo`, `KillAllFive`, `LeaderFrozenBriefly`, `ConstantLeaderTransfers`, `RackProxyFailuresWithAuth`, with `-delay 2ms -rack-cores 4` | `36806a8` | No violation |
+| `TestRandomFaults`, 40 s, seed 1536, founded by and mixed with `237f258`, and the same with `5c152d4` | `36806a8` | No violation |
+| `TestExtendedAudit`, 120 s, seed 1546, `-rack-cores 4`: 23 faults | `36806a8` | No violation |
+| [At full size](#at-the-fleets-full-size): `TestRandomFaults/lease`, 60 s, seed 1537, 4 faults; `KillAllFive/read-index` | `36806a8` | No violation, no lost lease. 10.6 and 9.5 million requests were served, and the generator dropped 10.2 and 17.1 million |
+
+1,500 new seeds of `test/sim` and 2,000 of `test/watchsim` passed on `d269a29`. These remain open:
+
+- `TestBurstOfDirectClientsLosesNoLease` depends on the machine's speed, because its CPU quota and its 9,000 requests/s are fixed. From `9c3c0c4` on it passed four runs that served 340 to 900 requests/s,
+  and lost 9, 91 and 177 sessions in three that served 150 to 330. Without that commit it lost 4 in one of three runs, at 750.
+- One of 600 new seeds of `test/proxysim` fails. In 910053 a read takes 3.06 s, and the bound is 3 s.
+- A replica exited in one of 23 runs of `ExpensiveRequests/random`, in an instrumented build before `a87785d`. Its log was lost. Two runs under the race detector showed no race or panic, but both had timeouts.

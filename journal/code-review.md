@@ -31,3 +31,9 @@ identifier with `go/types` found two unused methods.
 
 Seven suites ran at once, started on two cores. Two cases of the load generator's checker test failed: their fixed second or five held too few answers.
 They now measure until the violation appears. The proxy's failover test assumed that the first replica in use is the preferred one, which is false if that one answers slowly.
+
+## A second search for code to remove
+
+`deadcode`, a scan for clones and reading about 25,000 of the 65,200 lines removed about 750. Of those, 550 only moved: the simulated file system and witness are now in `test/memfs`.
+The rest were a second JSON encoder, a second TLS loader, a handwritten version service and sleep loops. A JSON `get` takes 72 µs (60-78), and took 75 (71-80).
+A much smaller product needs fewer features or slower hot paths.
