@@ -590,4 +590,4 @@ A model that wrote none of them read the product's changes, except `478423a`, `6
 - `TestBurstOfDirectClientsLosesNoLease` depends on the machine's speed, because its CPU quota and its 9,000 requests/s are fixed. From `9c3c0c4` on it passed four runs that served 340 to 900 requests/s,
   and lost 9, 91 and 177 sessions in three that served 150 to 330. Without that commit it lost 4 in one of three runs, at 750.
 - One of 600 new seeds of `test/proxysim` fails. In 910053 a read takes 3.06 s, and the bound is 3 s.
-- A replica exited in one of 23 runs of `ExpensiveRequests/random`, in an instrumented build before `a87785d`. Its log was lost. Two runs under the race detector showed no race or panic, but both had timeouts.
+- A replica exited in one of 23 runs of `ExpensiveRequests/random`, in an instrumented build before `a87785d`. Its log was lost. It did not recur in 26 runs with the fix. Four under the race detector showed no race or panic, but had timeouts.
