@@ -34,8 +34,8 @@ const (
 	// and input that is mostly refused delays its socket's next read by only 1/refusedCostDivisor of its size.
 	maxOvertakenTime   = time.Second
 	refusedCostDivisor = 8
-	// maxExemptBytes per read cover a host's window, or about a thousand renewals. A flood of batches is charged for the rest.
-	maxExemptBytes = 16 << 10
+	// Exempt input still costs 1/exemptCostDivisor of its size, so that a flood of it leaves light sockets several quanta per round.
+	exemptCostDivisor = 64
 )
 
 type scheduler struct {
@@ -163,7 +163,7 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			if p.eventCount++; !socket.HasReadPriority {
 				p.recordQuantumBytes(byteCount)
 			}
-			chargedBytes := max(byteCount-min(p.exemptBytes, maxExemptBytes), 0)
+			chargedBytes := max(byteCount-p.exemptBytes, byteCount/exemptCostDivisor)
 			p.exemptBytes = 0
 			if p.inputLimit.IsLimiting() {
 				chargedBytes /= refusedCostDivisor
