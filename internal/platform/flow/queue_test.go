@@ -277,3 +277,11 @@ func TestGreedyWorkerDelaysNoOther(t *testing.T) {
 		requireService(t, "light", light, 80, 200*time.Millisecond, false)
 	}
 }
+
+func TestLateRoundWithOneRequestDoesNotCollapseWindow(t *testing.T) {
+	const latency = 150 * time.Millisecond
+	w := window{fullSize: 200, usedSize: 1, answeredCost: 1, answeredCount: 1, baseLatency: tick, previousLatency: latency}
+	if w.adaptSize(latency, 1, false); w.fullSize < 50 || w.fullSize >= 200 {
+		t.Errorf("fullSize is %.0f, expected 50 to 199", w.fullSize)
+	}
+}

@@ -71,7 +71,10 @@ func (w *window) recordResponse(now, startTime time.Duration, cost, clientCount 
 	w.baseLatency -= max(w.baseLatency-latency, 0) / baseSmoothing
 	w.drain.recordRound(now, w.baseLatency, max(latency, w.previousLatency))
 	w.adaptSize(latency, clientCount, hasExcess)
-	w.fullSize = max(w.fullSize, w.usualRate.getCost(now, min(2*latency, maxStallLatency)))
+	if !hasExcess {
+		// The usual rate must fit until a drain has had the time to measure a slower path.
+		w.fullSize = max(w.fullSize, w.usualRate.getCost(now-drainPeriod, min(2*latency, maxStallLatency)))
+	}
 	w.roundStartTime, w.usedSize, w.answeredCost, w.answeredCount, w.previousLatency = now, 1, 0, 0, latency
 }
 
@@ -94,7 +97,8 @@ func (w *window) adaptSize(latency time.Duration, clientCount int, hasExcess boo
 	}
 	switch {
 	case ratio < 1 && w.previousLatency > targetLatency:
-		w.fullSize = max(min(w.fullSize, usedSize)*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)
+		// One round with few requests must not collapse the window.
+		w.fullSize = max(min(w.fullSize, max(usedSize, w.fullSize/2))*min(math.Sqrt(ratio), 1.4*ratio), minWindowSize, float64(clientCount)/2)
 	case ratio < 1:
 	case usedSize < w.fullSize:
 		// The current rate must fit until the latency reaches its target, so that a short stall leaves no backlog here.
