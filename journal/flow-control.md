@@ -66,12 +66,18 @@ Between machines the p99 under overload was 1 to 2 s, where the model gave 220 m
 |---|---|
 | The shared clock came from a probe's response, which waited in the same queue. Its error reached 300 ms, so drains missed each other and the base rose from 1 to 277 ms | The least delayed sample counts |
 | A first drain, outside the common period, ran while the queue was at its longest. In the model it also poisoned the bases after an outage | Only common drains, every 4 s |
-| A saturated poller charged each socket by bytes. A host's batch of 700 requests then waited 3 s while smaller ones took 40 ms, and windows grew fivefold in the lucky rounds | Batches are not charged by size, and an overloaded window grows by a quarter per round at most |
+| A saturated poller charged each socket by bytes. A host's batch of 700 requests then waited 3 s while smaller ones took 40 ms, and windows grew fivefold in the lucky rounds | Batches are charged a 64th of their size, and an overloaded window grows by a quarter per round at most |
 | Bases of 22 and 28 ms gave two hosts windows of 30 and 94. The second then had no excess, left the overload, and queued for 0.5 s | Bases below 40 ms count as 40, and the delay above that is 80 ms |
 
 With the clock and the charge alone, a rack proxy's link at ten times its capacity had a p99 of 261 ms in the median second instead of 2 s, and full goodput instead of 76%.
 A rack proxy with 8% of a core went from 1.3 s to 700 ms. The other changes were separated only in the model. Before them, the model's tests passed or failed with
 every 5 ms of the target; they now pass from 75 to 90 ms.
+
+Exempting only 16 KiB per read, to keep light sockets ahead of a flood, brought the fault back once a host's window exceeded that. With 60 hosts and 20% of a core, the median second's p99 was 2 s, and 2.8 million
+calls timed out in 60 s. With a 64th it was 434 and 676 ms, and with no charge 432, without a timeout.
+
+The proxy simulation found a window that fell from 188 to 4 in one round of a 150 ms path, in which a new session had held all but one write. A reduction now starts from half of the window at least,
+and the usual rate (below) fits until the next drain. Its seed needs both changes.
 
 ### Without drains
 

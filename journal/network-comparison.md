@@ -114,3 +114,40 @@ Cells are the closed loop and the burst's goodput in thousands per second; sessi
 | `3fe1256`, `a166d8b` | 600,000 workers had a watch p99 of 465 ms. In `broadcast` the replicas sent 455 MB/s, and the p99 was 15 s |
 
 Not measured on the finished build: any run over 136 s, memory over time, `--skew 0` (108 B per request on `25fd814`), a killed or frozen leader between machines, a rebuild, and etcd with a slow leader.
+
+## After the second pass: `9c3c0c4`
+
+Of 65 VMs, a 9 s load showed steal of 0 to 1.8 cores. The best 35 had the rates, and the next 22 the overload rows. A VM with over a core of steal sets the fleet's p99 by itself: on unselected VMs,
+`49e6138` had a read p99 of 62 and 72 ms at rate 10, and of 569 deployed, where most machines had 18-50 and those around two slow ones 400-700. Runs lasted 10-12 s and alternated.
+
+| Load | Build | Read | Lock | Watch p99 | µs: replicas, rack | Bytes | Refused or dropped |
+|---|---|---|---|---|---|---|---|
+| Rate 10 | New | 13 / 31, 33, 37 | 18 / 37, 39, 40 | 54, 54, 60 | 2.8-3.0, 15.8-16.5 | 69 | 0 |
+| | `5c152d4` | 14 / 45, 35, 40 | 20 / 52, 45, 56 | 60, 62, 68 | 3.3-3.5, 16.5-16.8 | 130 | 0 |
+| Rate 14 | New | 18 / 50 | 24 / 49 | 85 | 2.5, 12.5 | 69 | 0 |
+| | `5c152d4` | 21 / 52 | 38 / 87 | 86 | 2.8, 13.3 | 128 | 0 |
+| Rate 20 | New | 45 / 272, 289, 243 | 64 / 293, 220, 255 | 336, 299, 256 | 2.0-2.3, 9.5-9.9 | 68 | 244,000, 367,000, 122,000 |
+| | `5c152d4` | 45 / 430, 299, 193 | 99 / 1,458, 1,131, 406 | 1,499, 1,098, 404 | 2.1-2.4, 10.2 | 125 | 145,000, 2,300, 2,000 |
+| Deployed | New | 18 / 44 | 21 / 46 | 57 | 14, 28 | 99 | 0 |
+| | `5c152d4` | 19 / 46 | 22 / 45 | 57 | 14, 28 | 157 | 0 |
+
+- **The rack proxy's gain in [isolation](proxy-cpu.md), from 17 to 11 µs, did not appear here.** The cause is unknown. With `--cores 2`, `49e6138` used 13.7 instead of 16.2.
+- At rate 20 the leader's VM lost about 2 cores to steal in each run. The guess that 130 MB/s fills a link was wrong for these VMs: `5c152d4` sent 224.
+- The idle echo's p99 was 84 to 106 ms before three runs, and 12 before another, which made the generator report them as inside the objective. The manual uses the usual 7-8.
+- The population's slow start was the creation of 30,000 users, four at a time per replica. Moves of feeds were a wrong guess. It then ran on `2f5463d`, as did `--skew 0`, `broadcast`, the rack proxy's CPU row and the last two of `bulk`.
+- A first `broadcast` ran with one load machine's link still limited to 20 Mbit/s. The streams behind it did not catch up, and failed the completeness check. It was repeated.
+- **Unexplained: three leader transfers without a fault**, each within about a minute after a population run. No follower suspected the leader, and in two of them replicas saved snapshots at full speed,
+  so the probable rule is that of a stalled apply.
+
+| Overload; offered and served in thousands per second, sessions lost | New, 60 s | `5c152d4`, 20 s |
+|---|---|---|
+| Link of 20 Mbit/s | 150, 16.1, 0 | 150, 0.4, 600 |
+| Rack proxy with 20% | 135, 68.5, 0 | 254, 17.1, 0. Its closed loop reaches 84.6, against 44.9 |
+| Replicas with 10%, direct | 40.9, 20.1, 0 | 20.6, 2.8, 300 |
+| `bulk`, 120 and 960 writers, MB/s | 57, and 30 to 54 | 8.7 and 1.2 |
+
+Tiny quotas, on one VM each with `558da75` and periods of 100 ms: a rack proxy at 2% served 127 and 159% of its closed loop, and replicas at 3% and 5% behind proxies 123 and 217%. None lost a session.
+Their p99 was 0.4 to 2 s before the burst as well, and none was normal within 5 s after it.
+
+The manual's slow-machine rows are from earlier builds of that day: the followers and the leader's loss and CPU from before the rule that [a slow machine is no overload](flow-control.md#a-slow-machine-is-no-overload), and the others from `2993172`.
+Its zone figure and etcd's rates are those of the first pass. A power loss of all five replicas with 200 MB, under a saturated generator, stopped writes for 3 s, with no violation or lost lease.
