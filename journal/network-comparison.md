@@ -136,8 +136,8 @@ Of 65 VMs, a 9 s load showed steal of 0 to 1.8 cores. The best 35 had the rates,
 - The idle echo's p99 was 84 to 106 ms before three runs, and 12 before another, which made the generator report them as inside the objective. The manual uses the usual 7-8.
 - The population's slow start was the creation of 30,000 users, four at a time per replica. Moves of feeds were a wrong guess. It then ran on `2f5463d`, as did `--skew 0`, `broadcast`, the rack proxy's CPU row and the last two of `bulk`.
 - A first `broadcast` ran with one load machine's link still limited to 20 Mbit/s. The streams behind it did not catch up, and failed the completeness check. It was repeated.
-- **Unexplained: three leader transfers without a fault**, each within about a minute after a population run. No follower suspected the leader, and in two of them replicas saved snapshots at full speed,
-  so the probable rule is that of a stalled apply.
+- **Three leader transfers had no fault.** Each fell in the setup of a run after the population's, in which every generator process grants a permission to the role of all 30,000 users.
+  Such a change takes 104 ms of apply per 10,000 holders (`BenchmarkAuthChanges`), so 30 of them probably stalled it for seconds. No follower suspected the leader. This is not fixed, and was not reproduced alone.
 
 | Overload; offered and served in thousands per second, sessions lost | New, 60 s | `5c152d4`, 20 s |
 |---|---|---|
