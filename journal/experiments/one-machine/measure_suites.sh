@@ -19,6 +19,6 @@ isolation)
 	run_unprivileged taskset -c 24-30 ./isolation.test -test.v -test.run ExpensiveRequests -wrapper "$PWD/pin_process" -keys 1000000 -duration 1s -memory-mib 4096
 	;;
 failover)
-	./fault.test -test.v -test.run '^$' -test.bench "Failover/read-index/$3" -test.benchtime 20x -auth -scale 0.1 -fleet-flags=--shards=2 -serve-flags=
+	./fault.test -test.v -test.run '^$' -test.bench "Failover/read-index/$3" -test.benchtime 20x -auth -scale 0.02 -serve-flags=
 	;;
 esac
