@@ -10,13 +10,7 @@ watch)
 	run_unprivileged taskset -c 16-31 ./watch.test -test.run '^$' -test.bench 'ResumeStreams|ProxyRestart' -test.benchtime 1x -replica-cores 0-2,3-5,6-8,9-11,12-14
 	;;
 isolation)
-	cat >pin_process <<-'END'
-		#!/bin/bash
-		case $1 in proxy) cores=21-22 ;; light) cores=23 ;; *) cores=$(($1 * 7))-$(($1 * 7 + 6)) ;; esac
-		exec taskset -c "$cores" "${@:2}"
-	END
-	chmod 755 pin_process
-	run_unprivileged taskset -c 24-30 ./isolation.test -test.v -test.run ExpensiveRequests -wrapper "$PWD/pin_process" -keys 1000000 -duration 1s -memory-mib 4096
+	run_unprivileged taskset -c 18-31 ./isolation.test -test.v -test.run ExpensiveRequests -keys 1000000 -duration 1s -memory-mib 4096
 	;;
 failover)
 	./fault.test -test.v -test.run '^$' -test.bench "Failover/read-index/$3" -test.benchtime 20x -auth -scale 0.02 -serve-flags=
