@@ -341,3 +341,5 @@ Three alternating runs, direct, with at most 0.4 core of steal. The fleet had 3,
 | `put`, JSON | **61, 62, 61** | 61, 63, 64 |
 | `get` on one replica with 2 cores | 713, 682, 738 | 463, 510, 523 |
 | Its cores | **1.9, 2.0, 1.9** | 1.1, 1.0, 1.1 |
+
+The overloading `broadcast` on 16 cores was repeated on an idle machine, alternately: 241, 230 and 228 million deliveries/s, against 223, 229 and 48 for `5c152d4`. So both builds sometimes collapse; the cause is unknown.
