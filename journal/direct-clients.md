@@ -72,3 +72,9 @@ The barrier covers only pauses. A cancellation in the ordinary backlog of a satu
 | 10% per 20 ms, threads for 8 cores | 254% | 0 | 4 s |
 | 5%, `GOMAXPROCS=2` | 148% | 0 | over 5 s |
 | The same on `5c152d4` | 112% | 153 | over 5 s |
+
+## An open failure
+
+`TestBurstOfDirectClientsLosesNoLease` fails when its quota of 3.5% barely serves the normal 100 requests/s. In one such run, a third of the calls kept timing out for 25 s after the burst, and a session ended in that time.
+The stream limit's own probes were suspected. [Ending the limit without a backlog](experiments/call-window-early-end.patch) did not help: at 2.5% and 4,000 requests/s, four runs were normal after 7 to over 12 s,
+against 6 to 7 s without it, and none of the eight lost a session. The cause is unknown.
