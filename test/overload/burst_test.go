@@ -69,13 +69,7 @@ func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
 	h := startHarness(t, 4)
 	link := startNarrowLink(t, h.StartProxy())
 	h.startHostProxies(link.address)
-	burst := h.requireBurstIsSurvived(burstRate, func() func() {
-		link.setRate(linkBytesPerSecond)
-		return func() { link.setRate(rate.Inf) }
-	})
-	if burst.FailureCount == 0 {
-		t.Errorf("the burst %+v has no failed request, expected an overload", burst)
-	}
+	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
 }
 
 func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
@@ -85,12 +79,16 @@ func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
 	h := startHarness(t, 4)
 	link := startNarrowLink(t, h.StartProxy())
 	h.connectHostsTo(link.address)
+	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
+}
+
+func (h *harness) requireLinkOverloadIsSurvived(link *narrowLink, linkBytesPerSecond rate.Limit, burstRate float64) {
 	burst := h.requireBurstIsSurvived(burstRate, func() func() {
 		link.setRate(linkBytesPerSecond)
 		return func() { link.setRate(rate.Inf) }
 	})
 	if burst.FailureCount == 0 {
-		t.Errorf("the burst %+v has no failed request, expected an overload", burst)
+		h.t.Errorf("the burst %+v has no failed request, expected an overload", burst)
 	}
 }
 
