@@ -7,7 +7,7 @@ QUICK_PACKAGES = $(shell go list ./... | grep -v -E '/test/(sim|fault|release|ov
 # Each test of these packages starts several processes. By default `go test` would run as many tests at once as the square of the core count.
 PROCESS_PACKAGES = $(addprefix quorate/,test/e2e test/upgrade test/watch test/isolation test/differential test/proxy test/clients test/unique internal/bench/command)
 
-.PHONY: build release test-release test-compat test test-sim test-fault test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
+.PHONY: build release test-release test-compat test test-sim test-fault test-known-issues test-mutation test-fuzz test-race test-python lint lint-python python-proto vet clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -47,6 +47,11 @@ test-sim:
 test-fault: bin/python
 	go test -count=1 ./test/fault/audit
 	go test -count=1 -timeout 30m ./test/fault $(FAULT_FLAGS)
+
+# The tests of the README's known issues, which are expected to fail. It prints the result of each.
+test-known-issues: bin/etcd bin/etcdctl bin/etcdutl
+	QUORATE_KNOWN_ISSUES=1 go test -json -count=1 -parallel $$(($$(nproc) / 2 + 1)) -run '^TestKnownIssue' \
+		$$(grep -r -l --include='*_test.go' '^func TestKnownIssue' . | xargs -r dirname | sort -u) ./test/knownissues | go run ./test/knownissues/report
 
 # Checks that the suites catch deliberate bugs.
 test-mutation:
