@@ -97,6 +97,9 @@ func (s *streamedResponse) writeChunk(write func([]byte)) error {
 	write(chunk)
 	s.sentBytes, s.sentChecksum = s.sentBytes+len(chunk), crc32.Update(s.sentChecksum, crc32.IEEETable, chunk)
 	s.next.ClearBytes()
+	if s.nextErr != nil && s.method.convertError != nil {
+		return s.method.convertError(s.nextErr)
+	}
 	return s.nextErr
 }
 

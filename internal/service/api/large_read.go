@@ -163,11 +163,12 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 			}
 			return context.Canceled
 		}
-		if err = query.StreamResponse(evaluate, limits, writePart); status.Code(err) == codes.ResourceExhausted {
+		cause := query.StreamResponse(evaluate, limits, writePart)
+		// The last part of the padding ends the call with err, before PadResponse returns.
+		if err = r.describeError(cause); status.Code(cause) == codes.ResourceExhausted {
 			// Padding fails only if the call has ended.
 			_ = query.PadResponse(writePart)
 		}
-		err = r.describeError(err)
 	})
 	remainingBytes := totalBytes
 	call.ReplyInParts(rpc.PartialResponse{
