@@ -6,8 +6,8 @@ import (
 	"quorate/internal/kv"
 )
 
-// Version1ProxyMetadataKey marks the Watch stream of a proxy of the first release. That proxy takes
-// the header revision of each response with events as one through which the watch is complete.
+// Version1ProxyMetadataKey marks the Watch stream of a proxy of the first release. That proxy takes the header revision of
+// a fragment as one through which the watch is complete, and that of a created response as the current revision.
 const Version1ProxyMetadataKey = "quorate-feed"
 
 const eventsField = 11

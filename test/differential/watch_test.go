@@ -29,6 +29,10 @@ func (c *comparison) openWatch(request *pb.WatchCreateRequest) {
 	if refusal := pair.quorate.created; refusal.Canceled && c.quorate.conn == c.proxy {
 		refusal.Header.Revision = max(refusal.Header.Revision, pair.etcd.created.Header.Revision)
 	}
+	// etcd reports its current revision, after which a client that resumes there would skip events.
+	if request.StartRevision > 0 && !pair.etcd.created.Canceled {
+		pair.etcd.created.Header.Revision = request.StartRevision - 1
+	}
 	c.requireEqual(request, pair.etcd.created, pair.quorate.created)
 	c.watches = append(c.watches, pair)
 }

@@ -5,6 +5,11 @@ var watchSeeds = suite{packagePath: "./test/watchsim"}
 // watchMutations break the rules of the watch engine and of a proxy's feed.
 var watchMutations = []mutation{
 	{
+		"catch-up response has the current revision", "internal/service/watch/catch_up.go",
+		"revision := prefix.next.Revision - 1", "revision := s.shard.position - 1",
+		watchSeeds,
+	},
+	{
 		"congested feed omits events without a gap", "internal/service/watch/feed_events.go",
 		"f.addGap([]byte(g.Key), []byte(g.End))", "f.markDirty()",
 		suite{packagePath: "./test/watchsim", testPattern: "RandomSchedules"},

@@ -110,14 +110,17 @@ func (c *client) HandleMessage(_ *rpc.FlushQueue, message []byte) {
 	case index < 0 || (response.Fragment && !c.watches[index].request.Fragment):
 		c.world.reportViolation("addressing", "no watch expects %.300v", response)
 	case response.Fragment:
+		// etcd's Go client gives the application the header of the first fragment.
+		if revision := response.Events[len(response.Events)-1].Kv.ModRevision; response.Header.Revision != revision {
+			c.world.reportViolation("header revision", "a fragment of revision %d has the header revision %d", revision, response.Header.Revision)
+		}
 		c.fragments = response
 	case response.Canceled:
 		c.checkCancellation(c.watches[index], response)
 		c.watches = slices.Delete(c.watches, index, index+1)
-	case len(response.Events) == 0:
-		c.checkEvents(c.watches[index], nil, response.Header.Revision)
 	default:
-		c.checkEvents(c.watches[index], response.Events, response.Events[len(response.Events)-1].Kv.ModRevision)
+		// Some clients resume after the header revision and others after the last event, so no event may lie between them.
+		c.checkEvents(c.watches[index], response.Events, response.Header.Revision)
 	}
 }
 
@@ -143,6 +146,9 @@ func (c *client) handleCreated(response *pb.WatchResponse) {
 		if created.nextRevision = response.Header.Revision + 1; created.nextRevision <= created.requestRevision || response.Header.Revision > c.world.model.revision {
 			c.world.reportViolation("linearizability", "a watch requested at revision %d starts at %d", created.requestRevision, created.nextRevision)
 		}
+	}
+	if response.Header.Revision != created.nextRevision-1 {
+		c.world.reportViolation("header revision", "a watch from revision %d was created with the header revision %d", created.nextRevision, response.Header.Revision)
 	}
 	created.id, c.watches = response.WatchId, append(c.watches, created)
 }
@@ -196,7 +202,11 @@ func isSameKeyValue(left, right *mvccpb.KeyValue) bool {
 func (c *client) checkCancellation(w *clientWatch, response *pb.WatchResponse) {
 	m := c.world.model
 	switch w.end = response; {
-	case response.CompactRevision == 0 || strings.Contains(response.CancelReason, "replaced"):
+	case strings.Contains(response.CancelReason, "replaced"):
+	case response.CompactRevision == 0:
+		if response.Header.Revision >= w.nextRevision {
+			c.checkEvents(w, nil, response.Header.Revision)
+		}
 	case response.CancelReason == watch.CompactedReason:
 		if w.nextRevision >= response.CompactRevision || response.CompactRevision > m.compactRevision {
 			c.world.reportViolation("cut off", "a watch at revision %d received %v, and the compaction revision is %d", w.nextRevision, response, m.compactRevision)

@@ -270,10 +270,11 @@ func (r *pageRead) advanceWatcher(writableBytes int) {
 // sendEvents starts the response that prefix describes, with the first bytes of its events.
 func (r *pageRead) sendEvents(prefix eventPrefix, events []byte) {
 	s := r.stream
-	// etcd reports the current revision during catch-up.
-	revision := s.shard.position - 1
-	if s.isVersion1Proxy {
-		revision = prefix.next.Revision - 1
+	// Clients resume after the header revision, so it passes no undelivered event. A fragment has the revision of its
+	// events, because etcd's Go client keeps the header of the first one.
+	revision := prefix.next.Revision - 1
+	if prefix.next.EventIndex > 0 && !s.isVersion1Proxy {
+		revision++
 	}
 	s.sendResponse(s.shard.flushQueue, revision, &wire.WatchResponse{WatchID: r.watcher.id, IsFragment: prefix.next.EventIndex > 0}, events, prefix.byteCount-len(events))
 	s.shard.statistics.eventCount.Add(uint64(prefix.eventCount))

@@ -407,6 +407,10 @@ func (s *stream) addWatcher(r *request) {
 	}
 	index, _ := s.findWatcher(w.id)
 	s.watchers, s.wasAuthorized = slices.Insert(s.watchers, index, w), true
+	if !s.isVersion1Proxy {
+		// npm's etcd3 resumes after this header too, where the current revision would skip or repeat events.
+		revision = w.nextRevision - 1
+	}
 	s.sendControl(revision, wire.WatchResponse{WatchID: w.id, IsCreated: true})
 	if w.nextRevision >= owner.position {
 		w.joinLiveWatchers()
@@ -427,7 +431,7 @@ func (s *stream) answerCancel(watchID int64) {
 	}
 	w := s.watchers[index]
 	w.sendPendingEvents()
-	s.sendControl(s.shard.position-1, wire.WatchResponse{WatchID: watchID, IsCanceled: true})
+	s.sendControl(min(s.shard.position, w.getCursor())-1, wire.WatchResponse{WatchID: watchID, IsCanceled: true})
 	w.removeWatcher()
 }
 
