@@ -81,5 +81,5 @@ func newServeCommand() *cobra.Command {
 func addMemberFlags(flags *pflag.FlagSet, name, dataDirectory *string, cluster *[]string) {
 	flags.StringVar(name, "name", defaultMemberName, "name of this member")
 	flags.StringVar(dataDirectory, "data-dir", defaultDataDirectory, "data directory of this member")
-	flags.StringSliceVar(cluster, "cluster", nil, "`NAME=HOST:PEERPORT,...` of the members, this one included (default: only this one)")
+	flags.Var(netaddr.NewListFlag(cluster), "cluster", "`NAME=HOST:PEERPORT,...` of the members, this one included (default: only this one)")
 }

@@ -23,6 +23,7 @@ import (
 	"quorate/internal/platform/logqueue"
 	"quorate/internal/service/watch"
 	"quorate/internal/transport/listener"
+	"quorate/internal/transport/netaddr"
 )
 
 // logFlags are the logging flags of the commands that run a server.
@@ -60,7 +61,7 @@ func addListenerFlags(flags *pflag.FlagSet, security *listener.Security, allowed
 	flags.StringVar(&security.TLS.Key, "key-file", "", "key of --cert-file")
 	flags.StringVar(&security.TLS.TrustedCA, "trusted-ca-file", "", "require client certificates that this CA signed")
 	flags.BoolVar(&security.IsInsecure, "insecure", false, "allow a non-loopback listener without authenticated TLS")
-	flags.StringSliceVar(allowedHosts, "allowed-hosts", nil, "further DNS names that plaintext HTTP requests may use in Host")
+	flags.Var(netaddr.NewListFlag(allowedHosts), "allowed-hosts", "further DNS names that plaintext HTTP requests may use in Host")
 }
 
 func addWatchFlags(flags *pflag.FlagSet, stallTimeout, progressInterval *time.Duration) {

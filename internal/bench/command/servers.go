@@ -97,7 +97,7 @@ func newReplicaCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&m.program, "program", "bin/quorate", "'PATH [FLAG...]' of quorate or etcd")
-	flags.StringSliceVar(&m.machines, "machines", nil, "IP address of each replica's machine")
+	flags.Var(netaddr.NewListFlag(&m.machines), "machines", "IP address of each replica's machine")
 	flags.IntVar(&m.index, "index", 0, "index of this machine in --machines")
 	flags.IntVar(&m.clientPort, "port", 2379, "client port; the next one is for peers, and the one after that for the echo server")
 	flags.StringVar(&m.caDirectory, "ca-dir", "", "use mutual TLS, with the CAs in this output `directory` of quorate tls")

@@ -51,7 +51,8 @@ type runFlags struct {
 // addFlags takes the defaults of the client, the times and the failover timeout from f.
 func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
-	flags.StringSliceVar(&f.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT or URL of each replica or proxy")
+	f.Endpoints = []string{"127.0.0.1:2379"}
+	flags.Var(netaddr.NewListFlag(&f.Endpoints), "endpoints", "HOST:PORT or URL of each replica or proxy")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the measurement")
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "load before the measurement; only its violations count")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the request schedule")
@@ -68,8 +69,8 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	flags.AddFlagSet(newTopologyFlags(&f.topology))
 	flags.StringVar(&f.proxyProgram, "program", "bin/quorate", "'PATH [FLAG...]' of the system's proxy")
 	flags.StringVar(&f.topology.CADirectory, "ca-dir", "", "use mutual TLS, with a certificate per host from the CA in this output `directory` of quorate tls")
-	flags.StringSliceVar(&f.topology.Machines, "machines", nil, "address of each process's machine; its hosts then use the next machine's rack proxies")
-	flags.StringSliceVar(&f.echoEndpoints, "echo-endpoints", nil, "first time an idle echo to these servers, and add three times its p99 to the objective")
+	flags.Var(netaddr.NewListFlag(&f.topology.Machines), "machines", "address of each process's machine; its hosts then use the next machine's rack proxies")
+	flags.Var(netaddr.NewListFlag(&f.echoEndpoints), "echo-endpoints", "first time an idle echo to these servers, and add three times its p99 to the objective")
 	flags.StringVar(&f.topology.OutputPrefix, "output-prefix", "", "keep the proxies' logs and the profiles in files whose paths start with this `prefix`")
 
 	flags.IntVar(&f.ProcessCount, "process-count", 1, "number of processes that share the workload")
