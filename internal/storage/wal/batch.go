@@ -56,9 +56,11 @@ type batch struct {
 	entries []raft.Entry
 }
 
-func (b *batch) hasSameLog(other *batch) bool {
-	return [logIDBytes]byte(b.diskID[:]) == [logIDBytes]byte(other.diskID[:])
-}
+// logID is the constant part of a disk ID. It is random and never leaves the machine, so it tells
+// a batch from the bytes of a client's value, which a torn write or a recycled file leaves at block boundaries.
+type logID [logIDBytes]byte
+
+func (b *batch) getLogID() logID { return logID(b.diskID[:]) }
 
 func (b *batch) getEncodedBytes() int {
 	byteCount := batchHeaderBytes

@@ -88,6 +88,7 @@ func (w *crashWorkload) runOperation() error {
 		entryCount++
 	}
 	entries := makeEntries(model.getLastIndex()+1, entryCount, model.hardState.Term, []int{0, 50, 3000, 20000}[w.random.IntN(4)])
+	w.plantForgedBatches(entries)
 	model.entries = slices.Concat(model.entries, entries)
 	w.pending = model
 	return w.log.Append(model.hardState, entries)

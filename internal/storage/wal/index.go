@@ -148,9 +148,9 @@ func (l *Log) ReadEntries(firstIndex, maxIndex uint64) ([]raft.Entry, error) {
 	if l.readBuffer, err = vfs.ReadBlocks(l.pool.fileSystem, path, found.startOffset, found.endOffset, l.readBuffer); err != nil {
 		return nil, err
 	}
-	// The batches of a file that was recycled during the read have another segment number.
+	// A file that was recycled during the read holds batches with another segment number, or a client's bytes.
 	scan, err := scanSegment(l.readBuffer, found.segmentNumber)
-	if err != nil || scan.endOffset != len(l.readBuffer) {
+	if err != nil || scan.endOffset != len(l.readBuffer) || *scan.logID != logID(l.diskID[:]) {
 		return nil, errors.Join(fmt.Errorf("%s has no intact batch at offset %d", path, found.startOffset+scan.endOffset), err)
 	}
 	var entries []raft.Entry

@@ -86,7 +86,7 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 
 	if replayed.lastBatch == nil || recovered.IsDamaged {
 		l.diskID = fileSystem.GenerateID()
-		if recovered.IsDamaged {
+		if replayed.newestBatch != nil {
 			l.sequence.Store(replayed.newestBatch.sequence)
 		}
 		firstBatch := newResetBatch(recovered.HardState, snapshotPosition)

@@ -28,24 +28,34 @@ type Recovered struct {
 type segmentScan struct {
 	number    uint64
 	fileBytes int
-	// batches are the intact batches at the start of the file. They end at endOffset.
-	batches   []batch
+	// logID is that of the header at offset 0, the only block that never holds a client's bytes. It is nil if that header is invalid.
+	logID *logID
+	// batches are the intact batches of logID that continue the one at offset 0. They end at endOffset.
+	batches   []scannedBatch
 	endOffset int
-	// orphans are the valid headers from endOffset on.
+	// orphans are the other valid headers, which may be forged.
 	orphans []batch
+}
+
+type scannedBatch struct {
+	batch
+	offset int
 }
 
 func scanSegment(content []byte, number uint64) (segmentScan, error) {
 	scan := segmentScan{number: number, fileBytes: len(content)}
 	for offset := 0; offset < len(content); {
 		b, err := decodeHeader(content[offset:], number)
+		if offset == 0 && err == nil {
+			scan.logID = new(b.getLogID())
+		}
 		switch {
 		case errors.Is(err, ErrUnsupportedVersion) && offset == 0:
 			return scan, err
 		case err != nil:
 			offset += vfs.BlockBytes
-		case offset == scan.endOffset && decodeEntries(content[offset:], &b):
-			scan.batches = append(scan.batches, b)
+		case (offset == 0 || scan.isContinuedBy(&b)) && decodeEntries(content[offset:], &b):
+			scan.batches = append(scan.batches, scannedBatch{b, offset})
 			offset += b.getEncodedBytes()
 			scan.endOffset = offset
 		default:
@@ -54,6 +64,15 @@ func scanSegment(content []byte, number uint64) (segmentScan, error) {
 		}
 	}
 	return scan, nil
+}
+
+// isContinuedBy does not require b to lie at endOffset, because releases up to cluster version 3 appended after forged batches.
+func (s *segmentScan) isContinuedBy(b *batch) bool {
+	return len(s.batches) > 0 && b.isSuccessorOf(&s.batches[len(s.batches)-1].batch)
+}
+
+func (b *batch) isSuccessorOf(previous *batch) bool {
+	return b.getLogID() == previous.getLogID() && b.sequence == previous.sequence+1
 }
 
 // scanSegments reads segments from the newest back to the first one that reaches snapshotIndex,
@@ -84,38 +103,39 @@ func (l *Log) scanSegments(numbers []uint64, snapshotIndex uint64) ([]segmentSca
 type replay struct {
 	// lastBatch is the last applied batch, or nil.
 	lastBatch *batch
-	// newestBatch has the highest sequence of all valid headers, applied or not.
-	newestBatch *batch
-	entries     []raft.Entry
-	index       logIndex
-	endOffset   int
+	// newestBatch has the highest sequence of all authentic headers, applied or not. It is nil if there is none.
+	newestBatch  *batch
+	entries      []raft.Entry
+	index        logIndex
+	endOffset    int
+	segmentCount int
 }
 
 func replaySegments(scans []segmentScan) replay {
-	var r replay
-	entryCount := 0
+	r := replay{segmentCount: len(scans)}
+	entryCount, isAuthentic := 0, map[logID]bool{}
 	for _, scan := range scans {
 		for index := range scan.batches {
 			entryCount += len(scan.batches[index].entries)
 		}
+		if scan.logID != nil {
+			isAuthentic[*scan.logID] = true
+		}
 	}
 	r.entries = make([]raft.Entry, 0, entryCount)
 	for _, scan := range scans {
-		endOffset := 0
 		for index := range scan.batches {
-			b, offset := &scan.batches[index], endOffset
-			endOffset += b.getEncodedBytes()
+			b := &scan.batches[index].batch
 			r.observeHeader(b)
-			if r.lastBatch != nil && (b.sequence != r.lastBatch.sequence+1 || !b.hasSameLog(r.lastBatch)) {
+			if r.lastBatch != nil && !b.isSuccessorOf(r.lastBatch) {
 				continue
 			}
-			r.index.addBatch(b, offset, scan.fileBytes)
+			r.index.addBatch(b, scan.batches[index].offset, scan.fileBytes)
 			r.applyBatch(b)
 			r.endOffset = scan.endOffset
 		}
 		for index := range scan.orphans {
-			// An orphan can lie inside a torn payload, where a client could have forged it without the disk ID.
-			if b := &scan.orphans[index]; r.lastBatch == nil || b.hasSameLog(r.lastBatch) {
+			if b := &scan.orphans[index]; isAuthentic[b.getLogID()] {
 				r.observeHeader(b)
 			}
 		}
@@ -158,6 +178,9 @@ func (r *replay) buildRecovered(snapshot raft.Position) (recovered Recovered, co
 		} else if offset := snapshot.Index - firstIndex; offset < uint64(len(r.entries)) && r.entries[offset].Term == snapshot.Term {
 			recovered.Entries, containsSnapshot = r.entries[offset+1:], true
 		}
+	} else if r.segmentCount > 0 {
+		// A log's first segment is created atomically, with its first batch.
+		recovered.Damage = fmt.Sprintf("none of the %d segments starts with an intact batch", r.segmentCount)
 	}
 	// A batch is written only after its predecessor was synced. So a header with sequence n
 	// proves that batch n-1 was durable, and only the batch after the last intact one can be torn.
