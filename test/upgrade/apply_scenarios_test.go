@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/quota"
 )
 
 // applyScenarios are the input of the recorded digests, so an existing scenario must not change.
@@ -26,6 +27,9 @@ var applyScenarios = []struct {
 	{"large ranges", (*logRecorder).applyLargeRanges},
 	{"large values", (*logRecorder).applyLargeValues},
 	{"sessions and estimates", (*logRecorder).applySessionScenario},
+	{"quotas", (*logRecorder).applyQuotaScenario},
+	{"full leases", (*logRecorder).applyFullLeases},
+	{"contenders", (*logRecorder).applyContenderScenario},
 }
 
 func (l *logRecorder) applyRandomRequests() {
@@ -264,4 +268,74 @@ func (l *logRecorder) applyLargeValues() {
 	}
 	l.applyRequest(fsm.KindTxn, txn)
 	l.recordState()
+}
+
+// applyQuotaScenario grows and shrinks the keys of nested prefixes near their limits, and then recounts one after a large delete.
+func (l *logRecorder) applyQuotaScenario() {
+	setQuota := func(prefix string, limitBytes int64) {
+		l.applyCommand(fsm.BuildQuotaCommand(l.caller, quota.Limit{Prefix: []byte(prefix), LimitBytes: limitBytes}))
+	}
+	drawKey := func() []byte { return slices.Concat([]byte("q"), l.drawKey(), l.drawKey()) }
+	l.applyRandomEntries(func() {
+		if l.drawChance(100) {
+			setQuota(string(drawKey()[:1+l.random.IntN(2)]), l.random.Int64N(8)<<11)
+		}
+		txn := &pb.TxnRequest{}
+		for range 1 + l.random.IntN(3) {
+			operation := wrapPut(&pb.PutRequest{Key: drawKey(), Value: make([]byte, l.random.IntN(200))})
+			if l.drawChance(4) {
+				operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: drawKey()}}
+			}
+			txn.Success = append(txn.Success, operation)
+		}
+		l.applyRequest(fsm.KindTxn, txn)
+	})
+	setQuota("r", 1<<20)
+	for index := range 30_000 {
+		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r%05d", index)})
+	}
+	l.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: []byte("r01"), RangeEnd: []byte("r04")})
+	for index := range 40 {
+		l.beginEntry(time.Millisecond)
+		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Appendf(nil, "r9%04d", index)})
+		l.recordState()
+	}
+}
+
+// applyFullLeases takes leases to their key limit with transactions, and lets them expire before leases with one key.
+func (l *logRecorder) applyFullLeases() {
+	const fullLeaseCount, putsPerTxn = 3, 128
+	l.beginEntry(0)
+	for id := int64(1); id <= 3*fullLeaseCount; id++ {
+		l.beginEntry(time.Millisecond)
+		l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: id, TTL: 2})
+		l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: fmt.Append(nil, id), Lease: id})
+		for first := 0; id <= fullLeaseCount && first < fsm.MaxLeaseKeyCount+putsPerTxn; first += putsPerTxn {
+			txn := &pb.TxnRequest{}
+			for index := range putsPerTxn {
+				txn.Success = append(txn.Success, wrapPut(&pb.PutRequest{Key: fmt.Appendf(nil, "%d/k%d", id, first+index), Lease: id}))
+			}
+			l.applyEncoded(fsm.KindEstimatedWrite, slices.Concat(protowire.AppendVarint([]byte{byte(fsm.KindTxn)}, uint64(fsm.MaxWriteCost)), l.encodeRequest(txn)))
+		}
+	}
+	l.beginEntry(3 * time.Second)
+	for range 30 {
+		l.recordState()
+		l.beginEntry(20 * time.Millisecond)
+	}
+}
+
+// applyContenderScenario moves keys that are named after leases between those leases.
+func (l *logRecorder) applyContenderScenario() {
+	l.applyRandomEntries(func() {
+		key := fmt.Appendf(nil, "%s/%x", l.drawKey(), l.drawLeaseID())
+		switch l.random.IntN(10) {
+		case 0, 1:
+			l.applyRequest(fsm.KindLeaseGrant, &pb.LeaseGrantRequest{ID: l.drawLeaseID(), TTL: 5})
+		case 2:
+			l.applyRequest(fsm.KindDelete, &pb.DeleteRangeRequest{Key: key, RangeEnd: l.drawRangeEnd()})
+		default:
+			l.applyRequest(fsm.KindPut, &pb.PutRequest{Key: key, Lease: l.drawLeaseID()})
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/service/api"
 	"quorate/internal/state/fsm"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
@@ -57,6 +58,12 @@ func describeState(t *testing.T, c *cluster.Cluster) string {
 	for _, key := range []string{"kept/", "large/"} {
 		_, err := alice.Get(ctx, key)
 		lines = append(lines, fmt.Sprintf("alice reads %s with error %v", key, err))
+	}
+	// A cluster without quotas adds no line.
+	if quotas, err := api.ListQuotasMethod.SendRequest(ctx, root.ActiveConnection(), nil); err == nil {
+		for _, listed := range quotas {
+			lines = append(lines, fmt.Sprintf("%s has a quota of %d bytes, and uses %d", listed.Prefix, listed.LimitBytes, listed.UsedBytes))
+		}
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
@@ -145,6 +152,11 @@ func writeRecordedState(t *testing.T, c *cluster.Cluster, version fsm.Version) {
 	testutil.RequireResult(root.Grant(ctx, tenYears+1))(t)
 	if version >= fsm.Version2 {
 		writeVersion2Formats(t, newUserClient(t, c, "root", c.StartProxy().ClientAddress))
+	}
+	if version >= fsm.Version3 {
+		for _, command := range []string{"quota set kept/ 1MiB", "revoke certificate " + strings.Repeat("ab", 32), "revoke tokens"} {
+			testutil.RequireResult(c.RunQuorate(append(strings.Fields(command), "--user", "root:root-password")...))(t)
+		}
 	}
 	for batch := range 80 {
 		var puts []clientv3.Op

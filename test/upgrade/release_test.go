@@ -25,7 +25,7 @@ type release struct {
 }
 
 var (
-	releases       = []release{newRelease("237f258", fsm.Version1), newRelease("5c152d4", fsm.Version2)}
+	releases       = []release{newRelease("237f258", fsm.Version1), newRelease("5c152d4", fsm.Version2), newRelease("0f4185e", fsm.Version3)}
 	buildDirectory = filepath.Join(os.TempDir(), "quorate-releases-"+rand.Text())
 )
 
