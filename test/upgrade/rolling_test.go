@@ -70,6 +70,15 @@ func (c *loadedCluster) requireFinalizeFails(expectedText string) {
 	}
 }
 
+func (c *loadedCluster) requireVersion3CommandsFail() {
+	c.t.Helper()
+	for _, commandLine := range []string{"quota set a/ 1MiB", "revoke tokens", "revoke certificate " + strings.Repeat("ab", 32)} {
+		if _, err := c.RunQuorate(strings.Fields(commandLine)...); err == nil || !strings.Contains(err.Error(), "quorate upgrade finalize") {
+			c.t.Errorf("%s returned %v, expected a refusal until the upgrade is finalized", commandLine, err)
+		}
+	}
+}
+
 func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) { runForEachRelease(t, checkRollingUpgrade) }
 
 func checkRollingUpgrade(t *testing.T, previous release) {
@@ -108,10 +117,8 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 
 	t.Log("upgrade and finalize")
 	c.restartSequentially(nil, c.Replicas...)
-	for _, commandLine := range []string{"quota set a/ 1MiB", "revoke tokens", "revoke certificate " + strings.Repeat("ab", 32)} {
-		if _, err := c.RunQuorate(strings.Fields(commandLine)...); err == nil || !strings.Contains(err.Error(), "quorate upgrade finalize") {
-			t.Errorf("%s returned %v, expected a refusal until the upgrade is finalized", commandLine, err)
-		}
+	if previous.version < fsm.Version3 {
+		c.requireVersion3CommandsFail()
 	}
 	testutil.RequireResult(c.RunQuorate("upgrade", "finalize"))(t)
 	waitForVersion(t, c.Cluster, fsm.NewestVersion)
@@ -120,15 +127,19 @@ func checkRollingUpgrade(t *testing.T, previous release) {
 	third.Stop()
 	third.CommandPrefix = previousPrefix
 	third.Start()
-	third.WaitForLog(map[fsm.Version]string{fsm.Version1: "identity.json has format version 3", fsm.Version2: "needs cluster version 3"}[previous.version])
+	if previous.version == fsm.Version1 {
+		third.WaitForLog(fmt.Sprint("identity.json has format version ", fsm.NewestVersion))
+	} else {
+		third.WaitForLog(fmt.Sprint("needs cluster version ", fsm.NewestVersion))
+	}
 	third.WaitForExit()
 	third.WipeDisk()
 	third.Start()
-	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected 3", previous.version))
+	first.WaitForLog(fmt.Sprintf("supports cluster version %d, expected %d", previous.version, fsm.NewestVersion))
 	cluster.WaitUntil(t, "the previous release waits", func() error {
 		err := third.CheckReady()
 		if err == nil {
-			t.Fatal("the previous release serves a cluster of version 3")
+			t.Fatal("the previous release serves a cluster of the newest version")
 		}
 		if strings.Contains(err.Error(), "not ready") {
 			return nil
@@ -192,10 +203,11 @@ func checkWitnessSurvives(t *testing.T, previous release) {
 	}
 }
 
+// Release 5c152d4 issues no renewal tokens.
 func TestKeepAliveStreamOfNewProxyContinuesOnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	c := cluster.New(t, cluster.Options{ReplicaCount: 1})
-	replica, previousPrefix := c.Replicas[0], releases[len(releases)-1].getCommandPrefix(t)
+	replica, previousPrefix := c.Replicas[0], releases[1].getCommandPrefix(t)
 	replica.CommandPrefix = previousPrefix
 	c.StartAll()
 	restartReplica := func(commandPrefix []string) {

@@ -20,8 +20,10 @@ const (
 	Version2 Version = 2
 	// Version3 is described there too.
 	Version3 Version = 3
+	// Version4 is described there too.
+	Version4 Version = 4
 	// NewestVersion is the highest version that this release supports, and that of a new cluster.
-	NewestVersion = Version3
+	NewestVersion = Version4
 )
 
 // GetVersion returns the cluster version at the applied index. Any goroutine may call it.
