@@ -146,7 +146,7 @@ func (o *restoreOptions) restoreState(command *cobra.Command, isJSON bool, loadS
 	}
 	result := restoreResult{SourceRevision: machine.GetStore().GetRevision(), Revision: o.revision, KeyCount: machine.GetStore().GetSizes().KeyCount}
 	if result.Revision == 0 {
-		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, machine.GetVersion(), time.Now()); err != nil {
+		if result.Revision, err = backup.ChooseRevision(result.SourceRevision, time.Now()); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ func newSnapshotExportCommand() *cobra.Command {
 		}
 		_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
 		if err == nil && revision == 0 {
-			revision, err = backup.ChooseRevision(machine.GetStore().GetRevision(), machine.GetVersion(), time.Now())
+			revision, err = backup.ChooseRevision(machine.GetStore().GetRevision(), time.Now())
 		}
 		if err == nil {
 			err = backup.ExportState(command.Context(), machine, revision, arguments[1])

@@ -24,9 +24,6 @@ import (
 	"quorate/test/cluster"
 )
 
-// revisionEpoch is the time from which the first revision of a restore or an import counts microseconds.
-var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
 // startFromState runs a restore or an import for one member of a new cluster, and starts that cluster.
 func startFromState(t *testing.T, arguments ...string) *cluster.Cluster {
 	t.Helper()
@@ -92,7 +89,7 @@ func TestBackupUnderLoadRestoresTwiceWithoutRepeatingTokens(t *testing.T) {
 		if saved.ModRevision != savedRevision || saved.Lease != int64(lease.ID) || ledgerCount != 1 || response.Responses[2].GetResponseRange().Count != 0 {
 			t.Fatalf("restored state is %v, expected that of revision %d with the key %q", response, savedRevision, ledgerKey)
 		}
-		if slices.Contains(clusterIDs, response.Header.ClusterId) || response.Header.Revision <= highestToken || response.Header.Revision > time.Since(revisionEpoch).Microseconds() {
+		if slices.Contains(clusterIDs, response.Header.ClusterId) || response.Header.Revision <= highestToken || response.Header.Revision > time.Now().UnixMicro() {
 			t.Fatalf("header is %v, expected a new cluster ID and a revision above %d", response.Header, highestToken)
 		}
 		if watched := <-client.Watch(ctx, "saved", clientv3.WithRev(highestToken)); !errors.Is(watched.Err(), rpctypes.ErrCompacted) {
@@ -207,7 +204,7 @@ func TestImportFromEtcd(t *testing.T) {
 	expected, sourceErr := source.Get(ctx, "", clientv3.WithPrefix())
 	actual, err := client.Get(ctx, "", clientv3.WithPrefix())
 	testutil.RequireNoError(t, errors.Join(sourceErr, err))
-	if fmt.Sprint(actual.Kvs) != fmt.Sprint(expected.Kvs) || actual.Header.Revision <= sourceRevision || actual.Header.Revision > time.Since(revisionEpoch).Microseconds() {
+	if fmt.Sprint(actual.Kvs) != fmt.Sprint(expected.Kvs) || actual.Header.Revision <= sourceRevision || actual.Header.Revision > time.Now().UnixMicro() {
 		t.Fatalf("imported %v at revision %d, expected %v above revision %d", actual.Kvs, actual.Header.Revision, expected.Kvs, sourceRevision)
 	}
 	for lease, expectedKeyCount := range map[*clientv3.LeaseGrantResponse]int{usedLease: 1, unusedLease: 0} {

@@ -8,36 +8,22 @@ import (
 	"time"
 
 	"quorate/internal/kv"
-	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
 )
 
 func TestChooseRevisionRefusesClockThatIsBehind(t *testing.T) {
 	now := time.Date(2030, time.March, 1, 0, 0, 0, 0, time.UTC)
-	first, err := ChooseRevision(1000, fsm.Version3, now)
+	first, err := ChooseRevision(1000, now)
 	if err != nil {
 		t.Fatal(err)
 	}
 	// The first cluster issues 999,999 revisions in the second before the next restore.
-	if second, err := ChooseRevision(1000, fsm.Version3, now.Add(time.Second)); err != nil || second <= first+999_999 {
+	if second, err := ChooseRevision(1000, now.Add(time.Second)); err != nil || second <= first+999_999 {
 		t.Errorf("second revision is %d, %v; expected more than %d", second, err, first+999_999)
 	}
 	for savedRevision, clock := range map[int64]time.Time{first: now, 1000: time.Unix(3600, 0)} {
-		if revision, err := ChooseRevision(savedRevision, fsm.Version3, clock); err == nil {
+		if revision, err := ChooseRevision(savedRevision, clock); err == nil {
 			t.Errorf("revision after %d at %v is %d, expected an error", savedRevision, clock, revision)
-		}
-	}
-}
-
-func TestChooseRevisionHas14DigitsUnlessEarlierTokensCanBeLarger(t *testing.T) {
-	now := time.Date(2029, time.March, 1, 0, 0, 0, 0, time.UTC)
-	if revision, err := ChooseRevision(1000, fsm.Version3, now); err != nil || revision >= 1e14 {
-		t.Errorf("revision is %d, %v; expected less than 1e14", revision, err)
-	}
-	earlierRevision := now.Add(-time.Second).UnixMicro()
-	for savedRevision, savedVersion := range map[int64]fsm.Version{1000: fsm.Version2, earlierRevision: fsm.Version3} {
-		if revision, err := ChooseRevision(savedRevision, savedVersion, now); err != nil || revision <= earlierRevision+999_999 {
-			t.Errorf("revision after %d of version %d is %d, %v; expected more than %d", savedRevision, savedVersion, revision, err, earlierRevision+999_999)
 		}
 	}
 }

@@ -80,7 +80,8 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
 	isVisited := map[string]bool{}
 	err := visitMessages(transaction, "key", &mvccpb.KeyValue{}, func(revisionKey []byte, stored *mvccpb.KeyValue) error {
 		revision = max(revision, decodeRevision(revisionKey))
-		if !isVisited[string(stored.Key)] && len(revisionKey) == revisionKeyBytes {
+		// `etcdutl snapshot restore --bump-revision` marks its revision with a record that has no key.
+		if len(stored.Key) > 0 && !isVisited[string(stored.Key)] && len(revisionKey) == revisionKeyBytes {
 			store.Import(mvcc.KeyValue{
 				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,

@@ -28,7 +28,7 @@ const keysPerTransaction = 1000
 
 // ExportState writes machine's keys, leases, users and roles to path as a snapshot of etcd, which continues at revision with a compacted history.
 func ExportState(ctx context.Context, machine *fsm.Machine, revision int64, path string) error {
-	if err := checkRevision(machine, revision); err != nil {
+	if err := checkRevision(machine.GetStore(), revision, false); err != nil {
 		return err
 	}
 	return writeAtomically(path, func(file *os.File) error {

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/raft"
 	"quorate/internal/replica"
 	"quorate/internal/state/fsm"
+	"quorate/internal/state/mvcc"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
@@ -20,8 +21,8 @@ import (
 // maxRevision leaves room for more changes than any cluster makes.
 const maxRevision = 1 << 62
 
-// revisionEpoch precedes every restore, so it also tells an unset clock from a working one.
-var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+// minRestoreTime precedes every restore, so it tells an unset clock from a working one.
+var minRestoreTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Target is the one member of a new cluster that receives the state. The
 // other members start with empty data directories and copy it from this one.
@@ -40,29 +41,28 @@ func (t Target) Validate() error {
 	return datadir.CheckEmpty(t.DataDirectory)
 }
 
-// ChooseRevision returns the first revision of a cluster that is restored at now: the microseconds
-// since revisionEpoch, which until March 2029 fit the 14 digits that Lua's cjson prints (journal/cluster-identity.md).
+// ChooseRevision returns the first revision of a cluster that is restored at now: the Unix time in microseconds.
 //
 // A fixed increment would repeat fencing tokens when one backup is restored twice, and nothing but the
 // clock orders two such restores. A cluster that averages under a million changes a second stays below
 // the clock, so each restore starts above everything that any earlier cluster issued.
-//
-// Releases before cluster version 3 count from 1970. So does a restore of state that one of them
-// can have restored already, or whose revision shows that it descends from such a restore.
-func ChooseRevision(savedRevision int64, savedVersion fsm.Version, now time.Time) (int64, error) {
-	revision := now.Sub(revisionEpoch).Microseconds()
-	if savedVersion < fsm.Version3 || savedRevision >= max(revision, revisionEpoch.UnixMicro()) {
-		revision = now.UnixMicro()
-	}
-	if now.Before(revisionEpoch) || revision <= savedRevision {
+// The rule must not depend on the state: another backup of the same cluster may have been restored before.
+func ChooseRevision(savedRevision int64, now time.Time) (int64, error) {
+	revision := now.UnixMicro()
+	if now.Before(minRestoreTime) || revision <= savedRevision {
 		return 0, fmt.Errorf("the clock (%s) gives no revision safely above %d: correct it, or pass --revision", now.Format(time.RFC3339), savedRevision)
 	}
 	return revision, nil
 }
 
-func checkRevision(machine *fsm.Machine, revision int64) error {
-	if savedRevision := machine.GetStore().GetRevision(); revision < savedRevision || revision > maxRevision {
-		return fmt.Errorf("--revision is %d, expected %d to %d", revision, savedRevision, maxRevision)
+// checkRevision allows store's own revision only if hasHistory. Watches and compares would otherwise miss the changes of that revision.
+func checkRevision(store *mvcc.Store, revision int64, hasHistory bool) error {
+	minRevision := store.GetRevision()
+	if !hasHistory {
+		minRevision++
+	}
+	if revision < minRevision || revision > maxRevision {
+		return fmt.Errorf("--revision is %d, expected %d to %d", revision, minRevision, maxRevision)
 	}
 	return nil
 }
@@ -74,7 +74,8 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 	if err := target.Validate(); err != nil {
 		return identity, err
 	}
-	if err := checkRevision(machine, revision); err != nil {
+	store := machine.GetStore()
+	if err := checkRevision(store, revision, store.GetCompactRevision() < store.GetRevision()); err != nil {
 		return identity, err
 	}
 	machine.PrepareNewCluster(revision, []byte(rand.Text()))
@@ -89,11 +90,11 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 	}
 	defer directory.Close()
 	return identity, directory.Populate(func() error {
-		store, err := snapshot.Open(vfs.OS, filepath.Join(directory.Path, replica.SnapshotDirectoryName), snapshot.Options{})
+		snapshots, err := snapshot.Open(vfs.OS, filepath.Join(directory.Path, replica.SnapshotDirectoryName), snapshot.Options{})
 		if err != nil {
 			return err
 		}
-		if err := store.Save(ctx, restored); err != nil {
+		if err := snapshots.Save(ctx, restored); err != nil {
 			return err
 		}
 		return directory.SaveIdentity(identity)
