@@ -3,6 +3,7 @@ package lock
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -33,6 +34,11 @@ const (
 // errKeyRewritten means that another call with the same lease has become the key's owner.
 var errKeyRewritten = errors.New("the lock key was written by another call")
 
+// newForeignKeyError refuses a key that is older than the call. As a contender it would precede a holder that has ignored it.
+func newForeignKeyError(key []byte) error {
+	return status.Errorf(codes.FailedPrecondition, "quorate: the key %.256q exists, but is not this lease's lock key; delete it, or use another lease", key)
+}
+
 // contender is one call's key in a queue. Calls with the same lease share the key, and the last one to
 // write it is its owner. Only the owner may report success or delete the key, so no call deletes a lock that another was granted.
 type contender struct {
@@ -48,6 +54,10 @@ type contender struct {
 	receipt []byte
 	// mayBeGranted is true if key may have held the lock before that write, so that another call may have reported success.
 	mayBeGranted bool
+	// hasWrittenValue is true once a write of value may have been applied.
+	hasWrittenValue bool
+	// isOutcomeLost is true if the last write was proposed, but will never be answered.
+	isOutcomeLost bool
 }
 
 // acquireLock queues a key for leaseID under name, and blocks until it holds the lock.
@@ -95,7 +105,7 @@ func (s *Service) contendForLock(ctx context.Context, c *contender) error {
 	isHolder, err := s.createKey(ctx, c)
 	if errors.Is(err, errKeyRewritten) {
 		isHolder, err = s.adoptKey(ctx, c)
-		if errors.Is(err, errKeyDeleted) {
+		if errors.Is(err, errKeyDeleted) && c.header == nil {
 			// The earlier call withdrew the key between the two writes.
 			return s.contendForLock(ctx, c)
 		}
@@ -117,8 +127,10 @@ func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserve
 	}
 	defer time.AfterFunc(writeTimeout, func() { c.failCall(rpctypes.ErrGRPCTimeout) }).Stop()
 	response, err := s.kv.Txn(metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), wire.AwaitOutcomeMetadataKey, "true"), request)
-	if err == nil && response.Succeeded {
-		c.header, c.receipt = response.Header, findReceipt(response.Responses[0].GetResponsePut())
+	if c.isOutcomeLost = isOutcomeLost(err); c.isOutcomeLost {
+		c.hasWrittenValue = true
+	} else if err == nil && response.Succeeded {
+		c.header, c.receipt, c.hasWrittenValue = response.Header, findReceipt(response.Responses[0].GetResponsePut()), true
 	}
 	return response, err
 }
@@ -143,25 +155,42 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		return false, err
 	}
 	if !response.Succeeded {
-		c.createRevision = response.Responses[0].GetResponseRange().Kvs[0].CreateRevision
+		c.createRevision = getFirstKey(response.Responses[0]).GetCreateRevision()
 		return false, errKeyRewritten
 	}
 	c.createRevision = response.Header.Revision
 	return len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1, nil
 }
 
-// adoptKey makes this call the owner of an existing key, which keeps its position.
+// adoptKey makes this call the owner of an existing key of its lease, which keeps its position.
 func (s *Service) adoptKey(ctx context.Context, c *contender) (isHolder bool, err error) {
-	response, err := s.writeKey(ctx, c, &etcdserverpb.TxnRequest{
-		Compare: compareCreateRevision(c.key, c.createRevision),
-		Success: []*etcdserverpb.RequestOp{s.newContenderPut(c)},
-	})
-	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || err == nil && !response.Succeeded {
-		return false, errKeyDeleted
-	} else if err != nil {
-		return false, err
+	put := s.newContenderPut(c)
+	if c.hasWrittenValue {
+		// Another call of the lease may have been granted the lock, and have proclaimed a newer value.
+		put.GetRequestPut().Value, put.GetRequestPut().IgnoreValue = nil, true
 	}
-	// A predecessor that exists after the write also existed at the write.
+	olderKeys := c.name.NewContenderRequest(wire.SelectContenderKeys)
+	olderKeys.MaxCreateRevision, olderKeys.Limit = c.createRevision-1, 1
+	response, err := s.writeKey(ctx, c, &etcdserverpb.TxnRequest{
+		Compare: append(compareCreateRevision(c.key, c.createRevision), compareLease(c.key, c.leaseID)...),
+		Success: []*etcdserverpb.RequestOp{put, newRangeOperation(olderKeys)},
+		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})},
+	})
+	switch {
+	case errors.Is(err, rpctypes.ErrGRPCLeaseNotFound):
+		return false, errKeyDeleted
+	case err != nil:
+		return false, err
+	case !response.Succeeded && getFirstKey(response.Responses[0]).GetCreateRevision() == c.createRevision:
+		return false, newForeignKeyError(c.key)
+	case !response.Succeeded:
+		return false, errKeyDeleted
+	}
+	// The write's own answer lets a call that has meanwhile lost its access withdraw the key.
+	if slices.ContainsFunc(response.Responses[1].GetResponseRange().Kvs, c.name.IsContender) {
+		return false, nil
+	}
+	// A replica of the first release ignores the selection. A predecessor that exists after the write also existed at the write.
 	var predecessor *mvccpb.KeyValue
 	err = s.retryUntilStopped(func() (err error) {
 		predecessor, _, err = c.name.FindPredecessor(context.WithoutCancel(ctx), s.kv, c.createRevision)

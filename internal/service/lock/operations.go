@@ -1,6 +1,9 @@
 package lock
 
-import "go.etcd.io/etcd/api/v3/etcdserverpb"
+import (
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
 
 func compareModRevision(key []byte, modRevision int64) []*etcdserverpb.Compare {
 	return []*etcdserverpb.Compare{{
@@ -16,6 +19,18 @@ func compareCreateRevision(key []byte, createRevision int64) []*etcdserverpb.Com
 		Target:      etcdserverpb.Compare_CREATE,
 		TargetUnion: &etcdserverpb.Compare_CreateRevision{CreateRevision: createRevision},
 	}}
+}
+
+func compareLease(key []byte, leaseID int64) []*etcdserverpb.Compare {
+	return []*etcdserverpb.Compare{{Key: key, Target: etcdserverpb.Compare_LEASE, TargetUnion: &etcdserverpb.Compare_Lease{Lease: leaseID}}}
+}
+
+// getFirstKey returns the first key of a range operation's response, or nil.
+func getFirstKey(response *etcdserverpb.ResponseOp) *mvccpb.KeyValue {
+	if keyValues := response.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+		return keyValues[0]
+	}
+	return nil
 }
 
 func newRangeOperation(request *etcdserverpb.RangeRequest) *etcdserverpb.RequestOp {

@@ -33,6 +33,8 @@ type tracker struct {
 // waiter is one blocked call. Calls that use the same lease share a key.
 type waiter struct {
 	key string
+	// clusterID is that of the call's last write to key.
+	clusterID uint64
 	// modRevision is that of the call's last write to key.
 	createRevision, modRevision int64
 	// decision receives nil once the key is the holder, or else errKeyDeleted or errKeyRewritten.
@@ -58,7 +60,9 @@ func (s *Service) waitUntilDecided(ctx context.Context, c *contender, handleSucc
 	}).Stop()
 	for {
 		t, isCreator := s.retainTracker(ctx, c.name)
-		isTrackerStopped, err := t.waitForDecision(ctx, newWaiter(string(c.key), c.createRevision, c.header.Revision), handleSuccessor)
+		w := newWaiter(string(c.key), c.createRevision, c.header.Revision)
+		w.clusterID = c.header.ClusterId
+		isTrackerStopped, err := t.waitForDecision(ctx, w, handleSuccessor)
 		s.releaseTracker(c.name, t)
 		// A tracker uses its creator's credentials, so its error may not apply to another caller.
 		if !isTrackerStopped || isCreator || isUnavailable(err) {
@@ -186,10 +190,15 @@ func (t *tracker) applyRevision(header *etcdserverpb.ResponseHeader, events []*m
 // wakeDecidedWaiters requires t.mutex.
 func (t *tracker) wakeDecidedWaiters(key string) {
 	t.deleteWaiters(key, func(w *waiter) bool {
-		if t.queue == nil || t.queue.header.Revision < w.modRevision {
+		if t.queue == nil {
 			return false
 		}
 		switch current := t.queue.getContender(key); {
+		case t.queue.header.ClusterId != w.clusterID:
+			// The cluster was replaced. A new write shows whether the key or the queue is outdated.
+			w.decision <- errKeyRewritten
+		case t.queue.header.Revision < w.modRevision:
+			return false
 		case current.GetCreateRevision() != w.createRevision:
 			w.decision <- errKeyDeleted
 		case current.ModRevision != w.modRevision:

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -28,17 +30,38 @@ const (
 
 // withdrawKey deletes the key of a failed call, unless another call has adopted it or may hold the lock with it.
 func (s *Service) withdrawKey(ctx context.Context, c *contender) {
+	if c.isOutcomeLost {
+		// After an error, c still describes the last answered write.
+		_ = s.retryUntilStopped(func() error { return s.recoverKey(ctx, c) })
+	}
 	if c.header == nil || c.mayBeGranted {
 		return
 	}
 	if c.header.Revision != c.createRevision {
-		clock.SleepUnlessDone(s.shutdownCtx, sharedKeyDelay)
+		clock.SleepUnlessDone(s.stoppedCtx, sharedKeyDelay)
 	}
 	version := &mvccpb.KeyValue{Key: c.key, ModRevision: c.header.Revision, Value: c.receipt}
 	if s.retryUntilStopped(func() error { return s.deleteVersion(ctx, version) }) != nil {
 		// After an error, the key stays until its lease ends.
 		_ = s.retryUntilStopped(func() error { return s.deleteWithoutAccess(ctx, version) })
 	}
+}
+
+// isOutcomeLost reports whether err ends a write that was proposed, as when a snapshot has replaced its entry or its session has ended.
+func isOutcomeLost(err error) bool {
+	return err != nil && (outcome.Classify(err) == outcome.Applied ||
+		errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToConnectionLost))
+}
+
+// recoverKey adopts the key that a write without an outcome may have created. Another call of the lease may have created it instead.
+func (s *Service) recoverKey(ctx context.Context, c *contender) error {
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
+	if err != nil || len(response.Kvs) == 0 {
+		return err
+	}
+	c.createRevision = response.Kvs[0].CreateRevision
+	_, err = s.adoptKey(ctx, c)
+	return err
 }
 
 func (s *Service) deleteVersion(ctx context.Context, version *mvccpb.KeyValue) error {
