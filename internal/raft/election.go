@@ -218,7 +218,8 @@ func (n *Node) handleVoteRequest(m *Message) {
 	}
 	// A request that does not name this incarnation may predate a vote that the disk has lost.
 	isRequestFresh := n.isVerified || m.Target == n.config.Incarnation
-	if isRequestFresh && isLogCurrent && (n.vote == 0 || n.vote == m.From) {
+	// A candidate asks once per term. A second request with its member ID may be that of another process.
+	if isRequestFresh && isLogCurrent && n.vote == 0 {
 		n.vote = m.From
 		n.becomeFollower()
 		n.scheduleElection(3 * n.getHeartbeatInterval())

@@ -93,7 +93,7 @@ func (n *Node) handleAppend(m *Message) {
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
-		if m.VerificationIndex != 0 && f.verificationIndex == 0 {
+		if m.VerificationIndex > f.verificationIndex {
 			f.verificationIndex, f.isUnanimous = m.VerificationIndex, m.IsUnanimous
 		}
 	}
@@ -130,7 +130,7 @@ func (n *Node) acceptEntry(entry Entry) {
 // driver must restore the state machine from the snapshot, and a later Write names it.
 func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
 	n.learnFromPeer(header)
-	if !n.acceptTerm(header) || !n.followLeader(header) {
+	if n.isReplaced || !n.acceptTerm(header) || !n.followLeader(header) {
 		return false
 	}
 	n.follower.matchIndex = max(n.follower.matchIndex, position.Index)
@@ -151,7 +151,7 @@ func (n *Node) flushFollower() {
 	f := &n.follower
 	savedMatchIndex := min(f.matchIndex, n.storage.savedIndex)
 	if f.verificationIndex != 0 && savedMatchIndex >= f.verificationIndex && (f.isUnanimous || n.commitIndex >= f.verificationIndex) {
-		n.markVerified()
+		n.markVerified(generation{term: n.term, index: f.verificationIndex})
 	}
 	summary := responseSummary{
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,

@@ -46,7 +46,7 @@ func (l *leaderState) findPeer(id MemberID) *progress {
 }
 
 func (n *Node) becomeLeader(isUnanimous bool) {
-	n.markVerified()
+	n.markVerified(generation{term: n.term})
 	n.role, n.leaderID = roleLeader, n.config.ID
 	n.election.failedCampaignCount, n.election.waitReason = 0, ""
 	n.leader = leaderState{

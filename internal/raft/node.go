@@ -73,6 +73,9 @@ type Node struct {
 	isVerified bool
 	// reliesOnWitness means that nothing but the witness has verified this incarnation.
 	reliesOnWitness bool
+	// Invariant: while isVerified, findLatestGeneration is not after verifiedGeneration.
+	verifiedGeneration generation
+	isReplaced         bool
 
 	log         memoryLog
 	commitBound CommitBound
@@ -109,8 +112,9 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 		n.log.appendEntry(entry)
 	}
 	n.commitBound, n.verifications, n.reliesOnWitness, n.lastEntryTime = state.CommitBound, state.Verifications, state.IsVerified, now.Raw
-	// A snapshot or a commit bound can be saved before the WAL has recorded its term.
-	if lastTerm := max(n.log.getLastEntry().Term, n.commitBound.Term); lastTerm > n.term {
+	n.verifiedGeneration = n.findLatestGeneration()
+	// A snapshot, a commit bound or a verification can be saved before the WAL has recorded its term.
+	if lastTerm := max(n.log.getLastEntry().Term, n.commitBound.Term, n.verifiedGeneration.term); lastTerm > n.term {
 		n.term, n.vote = lastTerm, 0
 		n.storage.markDirty()
 	}
@@ -143,7 +147,9 @@ func (n *Node) SetTime(now Time) {
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
-	n.learnFromPeer(m)
+	if n.learnFromPeer(m); n.isReplaced {
+		return
+	}
 	switch m.Type {
 	case MessageCommitBound:
 		return
@@ -212,9 +218,10 @@ func (n *Node) becomeFollower() {
 	n.role, n.leaderID = roleFollower, 0
 }
 
-func (n *Node) markVerified() {
-	if !n.isVerified {
-		n.isVerified = true
+// markVerified ignores a verification that a later one has superseded.
+func (n *Node) markVerified(verified generation) {
+	if !n.isVerified && !n.findLatestGeneration().isAfter(verified) {
+		n.isVerified, n.verifiedGeneration = true, verified
 		n.verifications, n.storage.isCommitBoundDirty = CountVerification(n.verifications, n.config.ID), true
 		// The forced write creates the witness.
 		n.storage.markDirty()
@@ -223,6 +230,9 @@ func (n *Node) markVerified() {
 
 // Flush acts on expired timers and turns the accumulated inputs into messages.
 func (n *Node) Flush() {
+	if n.isReplaced {
+		return
+	}
 	n.shareVerifications()
 	n.raiseCommitBoundFromLog()
 	if n.isVersion3 {

@@ -58,7 +58,7 @@ func (p *progress) rewindSentIndex(index uint64) {
 
 func (p *progress) getWindowStart() uint64 { return max(p.matchIndex, p.minWindowStart) }
 
-// needsVerification applies to an unverified response. One that follows a verified one shows that the peer has found its witness stale.
+// needsVerification applies to an unverified response. One that follows a verified one shows that the peer has heard of a later verification.
 func (p *progress) needsVerification(round uint64) bool {
 	if p.isVerified {
 		return round > p.round
@@ -90,6 +90,10 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))
 		n.enqueueRead(&peer.reads, m.ReadSequence)
 	} else if !m.IsVerified && peer.needsVerification(m.Round) {
+		if peer.isVerified {
+			// A verified response that is still on its way is older than this one.
+			peer.minVerifiedRound = m.Round + 1
+		}
 		n.appendOwnEntry(EntryTick, nil)
 		peer.isVerified, peer.isUnanimous = false, false
 		peer.verificationIndex, n.leader.lastVerificationIndex = n.log.lastIndex, n.log.lastIndex

@@ -61,6 +61,10 @@ type searchMachine struct {
 type searchState struct {
 	now      time.Duration
 	machines []searchMachine
+	// unreachable is empty, or holds a second running machine of the last member. A step may exchange the two first.
+	unreachable []searchMachine
+	// replacedIncarnation, if not zero, is a process whose replacement all nodes know to be verified.
+	replacedIncarnation Incarnation
 	// messages were sent in the latest exchange. The next exchange of the same step delivers those to connected nodes.
 	messages []Message
 	// committedTerms holds the term of each entry that any node has committed, and membership is the one after them.
@@ -73,7 +77,7 @@ type searchState struct {
 	startCount byte
 
 	// blocks backs the logs of machines after copyFrom.
-	blocks *[maxSearchNodes][logBlockLength]logSlot
+	blocks *[maxSearchNodes + 1][logBlockLength]logSlot
 }
 
 func describeSearchMember(id MemberID) Member { return Member{ID: id, PeerAddress: fmt.Sprint(id)} }
@@ -114,13 +118,14 @@ func (s *searchState) restartProcess(m *searchMachine) {
 
 // copyFrom shares the unused capacity of source's append-only slices, so source must not change while s is in use.
 func (s *searchState) copyFrom(source *searchState) {
-	s.machines = append(s.machines[:0], source.machines...)
-	machines, messages, blocks := s.machines, s.messages[:0], s.blocks
+	machines := append(append(s.machines[:0], source.machines...), source.unreachable...)
+	messages, blocks := s.messages[:0], s.blocks
 	if blocks == nil {
-		blocks = new([maxSearchNodes][logBlockLength]logSlot)
+		blocks = new([maxSearchNodes + 1][logBlockLength]logSlot)
 	}
 	*s = *source
-	s.machines, s.messages, s.blocks, s.leaders = machines, messages, blocks, slices.Clone(source.leaders)
+	s.machines, s.unreachable = machines[:len(source.machines)], machines[len(source.machines):]
+	s.messages, s.blocks, s.leaders = messages, blocks, slices.Clone(source.leaders)
 	for index := range machines {
 		n := &machines[index].Node
 		copy(blocks[index][:], n.log.blocks[0][:n.log.lastIndex+1])
@@ -188,6 +193,7 @@ func (m *searchMachine) saveWrite() bool {
 
 // checkSafety requires one leader per term, and one entry per committed index.
 func (s *searchState) checkSafety(m *searchMachine) {
+	s.checkReplacedProcess(m)
 	if m.role == roleLeader {
 		for uint64(len(s.leaders)) <= m.term {
 			s.leaders = append(s.leaders, Incarnation{})
@@ -235,7 +241,8 @@ func (e *stateEncoder) addMachine(s *searchState, m *searchMachine) {
 	e.addNumbers(m.term, uint64(m.vote), uint64(m.leaderID), m.commitIndex, m.commitBound.Index, m.commitBound.CommitIndex, m.log.lastIndex, m.storage.savedIndex,
 		disk.HardState.Term, uint64(disk.HardState.Vote), disk.HardState.Commit, disk.CommitBound.Index, uint64(len(disk.Entries)),
 		f.matchIndex, f.verificationIndex, uint64(l.transferTarget), uint64(len(m.proposals.unaccepted)), uint64(len(l.peers)), uint64(len(m.log.memberships)))
-	e.addFlags(m.isVerified, m.reliesOnWitness, disk.IsVerified, m.hasLostData, f.isUnanimous, f.hasLeaderResigned, f.round == 0, l.isLeaseDisabled, l.hasSentTimeout,
+	e.addNumbers(m.verifiedGeneration.term, m.verifiedGeneration.index)
+	e.addFlags(m.isReplaced, m.config.Incarnation == s.replacedIncarnation, m.isVerified, m.reliesOnWitness, disk.IsVerified, m.hasLostData, f.isUnanimous, f.hasLeaderResigned, f.round == 0, l.isLeaseDisabled, l.hasSentTimeout,
 		s.now < m.election.promisedUntil, s.now < m.election.restartHoldUntil)
 	for index := range m.log.lastIndex {
 		entry := &m.log.getSlot(index + 1).entry
@@ -268,6 +275,9 @@ func (s *searchState) computeFingerprint() uint64 {
 	e.addNumbers(s.committedTerms...)
 	for index := range s.machines {
 		e.addMachine(s, &s.machines[index])
+	}
+	for index := range s.unreachable {
+		e.addMachine(s, &s.unreachable[index])
 	}
 	return maphash.Bytes(fingerprintSeed, e)
 }

@@ -36,10 +36,15 @@ type searchStep struct {
 	connected     nodeSet
 	exchangeCount int
 	isDiskSlow    bool
+	// swapsMachines first makes searchState.unreachable the machine that the others reach.
+	swapsMachines bool
 }
 
 func (step searchStep) String() string {
 	text := fmt.Sprintf("node %d %s", step.id, step.kind)
+	if step.swapsMachines {
+		text = "the last member's other machine becomes reachable; " + text
+	}
 	if step.argument != 0 {
 		text += fmt.Sprint(" ", step.argument)
 	}
@@ -54,6 +59,19 @@ func (step searchStep) String() string {
 
 // listSteps returns every step that is within the fault model, without its exchangeCount.
 func (s *searchState) listSteps() []searchStep {
+	steps := s.listStepsWithoutSwap()
+	if len(s.unreachable) > 0 {
+		s.swapMachines()
+		for _, step := range s.listStepsWithoutSwap() {
+			step.swapsMachines = true
+			steps = append(steps, step)
+		}
+		s.swapMachines()
+	}
+	return steps
+}
+
+func (s *searchState) listStepsWithoutSwap() []searchStep {
 	steps := []searchStep{{id: 1, kind: stepPowerLoss}}
 	addExchanges := func(step searchStep) {
 		for step.connected = 1; step.connected <= s.getAllNodes(); step.connected++ {
@@ -100,7 +118,7 @@ func (s *searchState) listSteps() []searchStep {
 
 func (s *searchState) collectLostNodes() (lost nodeSet) {
 	for index := range s.machines {
-		if s.machines[index].hasLostData {
+		if s.machines[index].hasLostData || s.hasTwoMachines(MemberID(index+1)) {
 			lost |= 1 << index
 		}
 	}
@@ -129,6 +147,9 @@ func (s *searchState) isLossTolerated(targets nodeSet, removalCount int) bool {
 
 // beginStep does everything but the exchange of messages.
 func (s *searchState) beginStep(step searchStep) {
+	if step.swapsMachines {
+		s.swapMachines()
+	}
 	m := s.getMachine(step.id)
 	if step.kind == stepLateCampaign || step.kind == stepLateSuspect {
 		s.now += maxPromise
@@ -142,8 +163,10 @@ func (s *searchState) beginStep(step searchStep) {
 	}
 	switch step.kind {
 	case stepCampaign, stepLateCampaign:
-		m.becomeFollower()
-		m.startPreVote()
+		if !m.isReplaced {
+			m.becomeFollower()
+			m.startPreVote()
+		}
 	case stepSuspect, stepLateSuspect:
 		for _, id := range (step.connected &^ newNodeSet(step.id)).listIDs() {
 			s.getMachine(id).markPeerSlow(step.id)
@@ -228,7 +251,8 @@ func (s *searchState) checkReads(scratch *searchState) {
 			}
 			scratch.runUntilIdle(connected)
 			for _, id := range connected.listIDs() {
-				if sequence, readIndex := scratch.getMachine(id).GetConfirmedRead(); sequence != 0 && readIndex < committedIndex {
+				m := scratch.getMachine(id)
+				if sequence, readIndex := m.GetConfirmedRead(); sequence == m.reads.requestedSequence && readIndex < committedIndex {
 					panic(fmt.Sprintf("linearizability violated at node %d, connected to %v: read index is %d, expected %d", id, connected.listIDs(), readIndex, committedIndex))
 				}
 			}
@@ -284,7 +308,7 @@ func (s *searchState) checkAvailability(scratch *searchState) {
 		return
 	}
 	voters := collectVoters(s.membership)
-	lacksWitness := func(id MemberID) bool { return !s.getMachine(id).disk.IsVerified }
+	lacksWitness := func(id MemberID) bool { return !s.getMachine(id).disk.IsVerified || s.hasTwoMachines(id) }
 	knowsVoters := func(id MemberID) bool {
 		m := s.getMachine(id)
 		return m.commitIndex >= m.log.memberships[len(m.log.memberships)-1].change.Index && slices.Equal(m.log.getMembership(), s.membership)

@@ -22,6 +22,8 @@ type searchRoot struct {
 	removedID      MemberID
 	promotionCount int
 	extraDepth     int
+	// replacement, if set, finally gives the last member a second machine.
+	replacement *searchReplacement
 }
 
 var searchRoots = []searchRoot{
@@ -32,6 +34,10 @@ var searchRoots = []searchRoot{
 	{name: "3 voters after 1", initialVoterCount: 2, joinerCount: 2, removedID: 2, promotionCount: 2},
 	{name: "4 voters and a learner", initialVoterCount: 4, joinerCount: 1, extraDepth: -1},
 	{name: "5 voters after 2", initialVoterCount: 2, joinerCount: 3, promotionCount: 3, extraDepth: -1},
+	{name: "3 voters, 1 being replaced", initialVoterCount: 3, replacement: &searchReplacement{}},
+	{name: "3 voters, 1 replaced", initialVoterCount: 3, replacement: &searchReplacement{isVerified: true}},
+	{name: "3 voters, 1 with a witness replaced", initialVoterCount: 3, replacement: &searchReplacement{isVerified: true, hasWitness: true}},
+	{name: "5 voters, 1 replaced", initialVoterCount: 5, replacement: &searchReplacement{isVerified: true}, extraDepth: -1},
 }
 
 // buildState keeps as old disks those before the first promotion and those at the end.
@@ -67,6 +73,9 @@ func (root searchRoot) buildState(useLeaderLease bool) *searchState {
 		runStep(searchStep{id: 1, kind: stepTransfer, argument: MemberID(len(s.machines))})
 	}
 	keepDisks()
+	if root.replacement != nil {
+		s.replaceLastMember(*root.replacement)
+	}
 	if actual := s.membership.CountVoters(); actual != expectedVoterCount || len(s.committedTerms) < 2 {
 		panic(fmt.Sprintf("root has %d voters and %d committed entries, expected %d voters", actual, len(s.committedTerms), expectedVoterCount))
 	}

@@ -13,6 +13,6 @@ func (n *Node) TrustDisk() error {
 	}
 	// An election that began while the node was unverified stays subject to the unanimous rule, so it is abandoned.
 	n.becomeFollower()
-	n.markVerified()
+	n.markVerified(n.findLatestGeneration())
 	return nil
 }

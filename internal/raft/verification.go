@@ -45,10 +45,8 @@ func (n *Node) recordVerification(verification Verification) {
 	n.verifications = replaceVerification(n.verifications, position, verification)
 	n.storage.isCommitBoundDirty = true
 	n.storage.markDirty()
-	if verification.ID == n.config.ID && n.reliesOnWitness {
-		n.isVerified, n.reliesOnWitness, n.storage.isWitnessStale = false, false, true
-		n.follower.reads = overlappedReads{}
-		n.becomeFollower()
+	if verification.ID == n.config.ID {
+		n.handleOwnVerification(verification.VerificationCount > known.VerificationCount)
 	}
 }
 

@@ -78,6 +78,9 @@ func (c *consensusStage) advanceConsensusLocked() {
 	for index := range c.inputs.frames {
 		c.handleFrame(&c.inputs.frames[index])
 	}
+	if c.node.IsReplaced() {
+		c.stop(ErrReplaced)
+	}
 	if now.Boot >= c.nextHousekeepingTime {
 		c.runHousekeeping(now.Boot)
 	}

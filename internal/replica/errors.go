@@ -15,6 +15,8 @@ var (
 	ErrStopped = errors.New("replica stopped")
 	// ErrRemoved is returned by Run when the cluster has removed this member.
 	ErrRemoved = errors.New("this member was removed from the cluster")
+	// ErrReplaced is returned by Run when another process has been verified as this member.
+	ErrReplaced = errors.New("another process has replaced this one as the same member; disable the service on the machine that is not at the member's peer address")
 	// ErrDiverged is returned by Run when the state differs from that of a majority.
 	ErrDiverged = errors.New("state differs from the hashes that a majority logged; keep the data directory. If `quorate status` shows a healthy " +
 		"majority, rename it and restart to copy their state; otherwise run the release that wrote it")

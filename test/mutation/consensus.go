@@ -35,9 +35,39 @@ var consensusMutations = []mutation{
 		selectSchedule("WriteThatTimedOutOnIsolatedFollowerNeverCommits"),
 	},
 	{
-		"witness outlives a run elsewhere", "internal/raft/verification.go",
-		"&& n.reliesOnWitness", "&& false",
+		"witness outlives a run elsewhere", "internal/raft/replacement.go",
+		"n.isVerified && (n.reliesOnWitness || ", "n.isVerified && !n.reliesOnWitness && (",
 		selectSchedule("WitnessThatMissedCatchUpElsewhereIsRevoked"),
+	},
+	{
+		"former process stays verified in the search", "internal/raft/replacement.go",
+		" || latest.isAfter(n.verifiedGeneration)", "",
+		exhaustiveSearch,
+	},
+	{
+		"former process stays verified in a schedule", "internal/raft/replacement.go",
+		" || latest.isAfter(n.verifiedGeneration)", "",
+		selectSchedule("FormerProcessCountsTowardNoMajority"),
+	},
+	{
+		"former process stays verified in random runs", "internal/raft/replacement.go",
+		" || latest.isAfter(n.verifiedGeneration)", "",
+		selectSchedule("SeedsWithTwoProcessesOfOneMember"),
+	},
+	{
+		"former process is verified again", "internal/raft/replacement.go",
+		"n.isReplaced = true", "",
+		selectSchedule("FormerProcessIsNotVerifiedAgain"),
+	},
+	{
+		"superseded verification is accepted", "internal/raft/node.go",
+		" && !n.findLatestGeneration().isAfter(verified)", "",
+		suite{packagePath: "./internal/raft", testPattern: "^TestSupersededVerificationIsIgnored$"},
+	},
+	{
+		"two processes of a member get one voter's vote", "internal/raft/election.go",
+		"&& n.vote == 0", "&& (n.vote == 0 || n.vote == m.From)",
+		suite{packagePath: "./internal/raft", testPattern: "^TestVoterGrantsOneProcessOfMemberPerTerm$"},
 	},
 	{
 		"voters do not save an election's verifications", "internal/raft/node.go",
@@ -106,7 +136,7 @@ var consensusMutations = []mutation{
 	},
 	{
 		"log time restarts with each term", "internal/raft/leader.go",
-		"n.markVerified()", "n.markVerified(); n.lastEntryTime = n.now.Raw",
+		"n.markVerified(generation{term: n.term})", "n.markVerified(generation{term: n.term}); n.lastEntryTime = n.now.Raw",
 		selectSchedule("LeaseExpiresThroughConstantTransfers"),
 	},
 	{

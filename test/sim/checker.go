@@ -119,7 +119,7 @@ func (k *checker) observeMessage(m *raft.Message) {
 
 // checkWitness requires that a replica starts verified only with the committed entries that it acknowledged.
 func (k *checker) checkWitness(n *node) {
-	if status := n.replica.GetStatus(); status.IsVerified && !n.hasStaleWitness && status.LastIndex < k.acknowledgedIndexes[n.id-1] {
+	if status := n.replica.GetStatus(); status.IsVerified && !n.hasStaleWitness && !n.hasTwoMachines && status.LastIndex < k.acknowledgedIndexes[n.id-1] {
 		reportViolation(checkerDurability, "n%d starts verified with last index %d, but acknowledged index %d",
 			n.id, status.LastIndex, k.acknowledgedIndexes[n.id-1])
 	}
@@ -169,7 +169,7 @@ func (k *checker) recordMembership(membership raft.Membership) {
 }
 
 func (k *checker) checkRemoval(n *node) {
-	if !n.isRemovalRequested {
+	if !k.cluster.getNode(n.id).isRemovalRequested {
 		reportViolation(checkerLiveness, "n%d stopped as removed, which nobody requested", n.id)
 	}
 }
@@ -211,7 +211,7 @@ func (k *checker) checkMajorityContact(o *operation) {
 		minSendTime -= k.cluster.config.electionTimeout
 	}
 	for _, peer := range k.cluster.nodes {
-		if peer != o.node && o.node.contactTimes[peer.id-1] >= minSendTime {
+		if peer.id != o.node.id && o.node.contactTimes[peer.id-1] >= minSendTime {
 			contactCount++
 		}
 	}

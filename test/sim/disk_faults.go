@@ -18,7 +18,7 @@ const maxDiskImages = 4
 func (f *faultInjector) isWithinFaultModel(target *node, removalCount int) bool {
 	lossCount, emptyCount := 0, 0
 	for _, n := range f.nodes {
-		if n.hasLostData || n == target {
+		if n.hasLostData || (target != nil && n.id == target.id) {
 			lossCount++
 		} else if n.initialMembership != nil && !n.isRetired && !n.hasSavedLog && len(f.checker.leaders) > 0 {
 			emptyCount++
@@ -95,14 +95,14 @@ func (f *faultInjector) damageDisk(target *node) {
 	if err != nil {
 		panic(err)
 	}
-	target.mayHaveDamage = true
+	f.getNode(target.id).mayHaveDamage = true
 	f.loseDisk(target, disk)
 }
 
 // checkDamagedFiles finds damage that the replica caused itself, which a repair by its peers would hide.
 func (n *node) checkDamagedFiles() {
 	for _, path := range n.disk.ListAllFiles() {
-		if !n.mayHaveDamage && strings.HasSuffix(path, ".damaged") {
+		if !n.cluster.getNode(n.id).mayHaveDamage && strings.HasSuffix(path, ".damaged") {
 			reportViolation(checkerDurability, "n%d has %s, although no fault damaged its disk", n.id, path)
 		}
 	}

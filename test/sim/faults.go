@@ -65,6 +65,9 @@ func (f *faultInjector) startFaults(duration time.Duration) {
 	for range c.random.IntN(4) {
 		f.kinds = append(f.kinds, slices.Repeat([]faultKind{drawElement(c.random, faultKinds...)}, 1+len(f.kinds)/2)...)
 	}
+	if c.config.hasReplacements {
+		f.kinds = append(f.kinds, slices.Repeat([]faultKind{{"second process", (*faultInjector).duplicateMember}}, 1+len(f.kinds)/2)...)
+	}
 	w := &c.network
 	w.maxDelay, w.isOrdered = drawElement(c.random, time.Millisecond, timeout/100, timeout/20), c.drawChance(0.5)
 	w.lossRate, w.duplicationRate = drawElement(c.random, 0, 0, 0.01, 0.15), drawElement(c.random, 0, 0.05)
@@ -116,6 +119,7 @@ func (f *faultInjector) scheduleFault() {
 func (f *faultInjector) injectFault(target *node) {
 	if f.now < f.endTime && !target.isRetired {
 		kind := drawElement(f.random, f.kinds...)
+		target = target.drawMachine()
 		f.tracef("FAULT %s on n%d", kind.name, target.id)
 		f.counters[kind.name]++
 		kind.inject(f, target)
@@ -128,6 +132,7 @@ func (f *faultInjector) stopFaults() {
 	w.lossRate, w.duplicationRate, w.longDelayRate, w.minDelay, w.intercept = 0, 0, 0, 0, nil
 	// With the smallest flow-control window, a slow disk or reordering leaves less capacity than the load needs.
 	w.isOrdered, f.config.maxSyncDelay = true, min(f.config.maxSyncDelay, f.config.electionTimeout/50)
+	f.retireFormerMachines()
 	w.healLinks()
 	w.releaseHeld()
 	for _, n := range f.nodes {

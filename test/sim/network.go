@@ -74,7 +74,7 @@ func (t transport) SendControl(to raft.MemberID, frame []byte) { t.sendFrame(lan
 
 func (t transport) sendFrame(lane lane, to raft.MemberID, frame []byte) {
 	c := t.node.cluster
-	c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: bytes.Clone(frame), lane: lane})
+	c.network.sendEnvelope(&envelope{from: t.node, to: c.findRecipient(t.node, to), frame: bytes.Clone(frame), lane: lane})
 }
 
 func (t transport) SendInBackground(to raft.MemberID, _ int, _ bool, encodeParts func([]byte) [][]byte) {
@@ -85,7 +85,7 @@ func (t transport) SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Sna
 	c := t.node.cluster
 	var stream bytes.Buffer
 	err := snapshot.Write(&stream, s)
-	if !c.network.sendEnvelope(&envelope{from: t.node, to: c.getNode(to), frame: header, stream: stream.Bytes()}) {
+	if !c.network.sendEnvelope(&envelope{from: t.node, to: c.findRecipient(t.node, to), frame: header, stream: stream.Bytes()}) {
 		err = errTransferFailed
 	}
 	t.node.scheduleInProcess(c.drawDuration(20*c.network.maxDelay), func() { done(err) })

@@ -44,6 +44,11 @@ type node struct {
 	otherWitness memfs.Witness
 	// hasStaleWitness is set from a move until the replica has lost its witness.
 	hasStaleWitness bool
+	// former, if not nil, is a machine that goes on running as this member. formerShares holds the share of each peer's messages that it gets.
+	former       *node
+	formerShares [maxNodeCount]float64
+	// hasTwoMachines stays set once the member has run on two machines at the same time.
+	hasTwoMachines bool
 	// reachesCurrentMember makes every start hear from a current member, until the lost data is recovered.
 	reachesCurrentMember bool
 	// isRetired means that the member was removed and never starts again.
@@ -254,6 +259,9 @@ func (n *node) handleFatalError(err error) {
 		n.cluster.checker.checkRemoval(n)
 		n.isRetired, n.hasLostData = true, false
 		n.closeProcess()
+	case errors.Is(err, replica.ErrReplaced) && n.hasTwoMachines:
+		n.cluster.counters["replaced process"]++
+		n.closeProcess()
 	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC):
 		n.closeProcess()
 	default:
@@ -362,7 +370,7 @@ func (n *node) finishStep(stage replica.Stage, err error) {
 	checker.checkCompletedOperations()
 	if err != nil || n.isDying {
 		n.handleFatalError(err)
-	} else if (n.hasLostData || !n.hasSavedLog) && n.replica.IsVerified() && !n.hasStaleWitness {
+	} else if (n.hasLostData || !n.hasSavedLog) && n.replica.IsVerified() && !n.hasStaleWitness && n.cluster.getNode(n.id).former == nil {
 		if n.hasLostData {
 			n.cluster.counters["recovery from data loss"]++
 		}

@@ -21,6 +21,8 @@ const (
 	pollInterval    = 50 * time.Millisecond
 	// The seeds from firstLargeValueSeed on set clusterConfig.hasLargeValues.
 	firstLargeValueSeed = 1_000_000_000
+	// The seeds from firstReplacementSeed up to firstLargeValueSeed set clusterConfig.hasReplacements.
+	firstReplacementSeed = 500_000_000
 )
 
 func drawConfig(random *rand.Rand) clusterConfig {
@@ -57,6 +59,7 @@ func runSeed(seed uint64, trace io.Writer) (*cluster, error) {
 		config.snapshotLogBytes, config.historyBytes = drawElement[int64](random, 1, 4)*segmentBytes, drawElement[int64](random, 2, 8)*segmentBytes
 	}
 	config.hasBatches = seed%32 == 0 && !config.hasLargeValues
+	config.hasReplacements = seed >= firstReplacementSeed && !config.hasLargeValues
 	c := newCluster(random, config, trace)
 	c.tracef("seed %d: %+v", seed, c.config)
 	return c, c.capturePanic(func() {

@@ -27,7 +27,7 @@ func (w *worker) scheduleRequest() {
 		if c.now >= w.endTime {
 			return
 		}
-		if n := drawElement(c.random, c.nodes...); n.isRunning() {
+		if n := drawElement(c.random, c.nodes...).drawMachine(); n.isRunning() {
 			w.sendRequest(n)
 		}
 		w.scheduleRequest()
@@ -46,7 +46,7 @@ func (w *worker) sendRequest(n *node) {
 	case choice < 40:
 		// The immediate read finds a replica that has not learned of the acknowledged write.
 		n.submitWrite(&write{key: key, onApplied: func(int64) {
-			if reader := drawElement(c.random, c.nodes...); reader.isRunning() {
+			if reader := drawElement(c.random, c.nodes...).drawMachine(); reader.isRunning() {
 				reader.submitRead(key)
 			}
 		}})

@@ -29,7 +29,11 @@ const (
 func (t *Transport) Discover(ctx context.Context, reportWait func(reason error)) (raft.Identity, error) {
 	for round := 0; ; round++ {
 		mayBootstrap := round >= bootstrapRoundCount || len(t.options.Seeds) == 1
-		identity, err := t.chooseIdentity(t.queryPeers(), mayBootstrap)
+		o := t.queryPeers()
+		identity, err := t.chooseIdentity(o, mayBootstrap)
+		if err == nil && len(o.listMembers()) > 0 {
+			err = t.checkAddressUnused(identity)
+		}
 		if err == nil {
 			return identity, t.saveIdentity(identity)
 		}

@@ -44,6 +44,8 @@ func (p purpose) isQuery() bool {
 type hello struct {
 	// Identity has a zero ClusterID while the sender has none. Its Membership is committed.
 	raft.Identity
+	// ProcessID is random, and tells two processes of one member apart. Earlier releases omit it.
+	ProcessID uint64 `json:"processID,omitempty"`
 	// AppliedIndex tells which of two peers has the newer Membership.
 	AppliedIndex uint64 `json:"appliedIndex"`
 	// Log is absent until the sender has read it. The receiver then assumes an empty log with Membership.
@@ -104,7 +106,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Lock()
 	identity, handler := t.identity, t.handler
 	t.mutex.Unlock()
-	message := hello{Identity: identity, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
+	message := hello{Identity: identity, ProcessID: t.processID, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
 	message.SupportedVersion, message.SupportsLengthChecksum = t.options.SupportedVersion, true
 	if handler != nil {
@@ -203,7 +205,9 @@ func (t *Transport) acceptPeer(c *connection) (err error) {
 		local.Report = (*buildReport)()
 	}
 	if !c.remote.Purpose.isQuery() {
-		refusal = errors.Join(t.checkRequest(c.remote), refusal)
+		if refusal = errors.Join(t.checkRequest(c.remote), refusal); refusal == nil {
+			refusal = t.checkSoleProcess(local, c.remote)
+		}
 	}
 	if refusal != nil {
 		local.Refusal, local.IsReceiverRemoved = refusal.Error(), errors.Is(refusal, errMemberRemoved)

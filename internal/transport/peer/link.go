@@ -162,7 +162,7 @@ func (l *link) disconnectRemovedMember() {
 	clock.SleepUnlessDone(l.transport.ctx, l.transport.options.Timeout)
 	l.transport.retireLink(l.id)
 	evidence, err := json.Marshal(l.transport.buildHello())
-	for _, c := range append(l.listConnections(), l.control.listConnections()...) {
+	for _, c := range l.listAllConnections() {
 		if err == nil {
 			c.sendFrame(kindRemoved, evidence)
 		}
@@ -179,6 +179,7 @@ func (l *link) attachConnection(c *connection, direction direction) {
 	if err := c.socket.attachConn(c.ctx, &c.stream); err != nil {
 		c.cancel(err)
 	}
+	l.transport.disconnectOtherProcesses(l.id, c.remote.ProcessID)
 	l.isDownReportPending.Store(true)
 	l.updateConnections(func() {
 		if previous := l.connections[direction]; previous != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -77,10 +78,11 @@ type Options struct {
 
 // Transport connects one replica to its peers. It implements replica.Transport.
 type Transport struct {
-	options  Options
-	listener net.Listener
-	ctx      context.Context
-	cancel   context.CancelFunc
+	options   Options
+	listener  net.Listener
+	processID uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
 	// goroutines holds every goroutine that may call the handler.
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
@@ -116,6 +118,7 @@ func NewTransport(listener net.Listener, options Options) (*Transport, error) {
 		receivers:  receiverSet{epoll: epoll, byToken: map[int32]*receiver{}},
 		options:    options,
 		listener:   listener,
+		processID:  max(rand.Uint64(), 1),
 		refusalLog: rate.Sometimes{Interval: 10 * time.Second},
 		identity:   options.Identity,
 		removedIDs: map[raft.MemberID]bool{},
@@ -283,7 +286,7 @@ func (t *Transport) checkConnections() {
 	for clock.SleepUntilTick(t.ctx, t.options.Timeout/ticksPerTimeout) {
 		for _, l := range *t.links.Load() {
 			var lossRatio float64
-			for _, c := range append(l.listConnections(), l.control.listConnections()...) {
+			for _, c := range l.listAllConnections() {
 				c.checkLiveness()
 				lossRatio = max(lossRatio, c.measureLoss())
 			}

@@ -1,0 +1,43 @@
+package raft
+
+import "testing"
+
+// A verified process needs a majority and its unverified replacement every voter, so both could win one term.
+func TestVoterGrantsOneProcessOfMemberPerTerm(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	followers := c.listFollowers()
+	voter, candidateID := followers[0], followers[1].config.ID
+	grantCount := 0
+	c.isDropped = func(m *Message) bool {
+		if m.Type == MessageVoteResponse && m.From == voter.config.ID {
+			grantCount++
+		}
+		return true
+	}
+	request := Message{Type: MessageVote, From: candidateID, Term: voter.term + 1, Index: voter.log.lastIndex, LogTerm: voter.term, IsTransfer: true}
+	for _, request.Incarnation = range []Incarnation{{'a'}, {'b'}} {
+		voter.HandleMessage(&request)
+		c.deliverMessages()
+	}
+	if grantCount != 1 {
+		t.Fatalf("voter granted %d votes in term %d, expected 1", grantCount, request.Term)
+	}
+}
+
+func TestSupersededVerificationIsIgnored(t *testing.T) {
+	now := Time{Boot: testElectionTimeout, Raw: testElectionTimeout}
+	n := newTestCluster(t, 3, false).listFollowers()[0].Node
+	n = NewNode(n.config, RecoveredState{Membership: n.log.getMembership()}, now)
+	leaderID := n.config.ID%3 + 1
+	// The entry at index 1 was to verify this process, and the one at index 2 another process of its member.
+	n.HandleMessage(&Message{
+		Type: MessageAppend, From: leaderID, Term: 1, Round: 1, Commit: 2, Target: n.config.Incarnation, VerificationIndex: 1,
+		Entries:       []Entry{{Index: 1, Term: 1, Type: EntryTick}, {Index: 2, Term: 1, Type: EntryTick}},
+		Verifications: []Verification{{ID: n.config.ID, Term: 1, Index: 2}},
+	})
+	n.TakeWrite(nil)
+	n.ReportSaved()
+	if n.Flush(); n.isVerified || n.storage.savedIndex != 2 {
+		t.Fatalf("status is %+v, expected an unverified node that has saved index 2", n.GetStatus())
+	}
+}

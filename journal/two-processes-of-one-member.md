@@ -1,0 +1,38 @@
+# Two processes of one member
+
+## Problem
+
+Two testers (models) that wrote none of the code found a split brain in three ways. A hung machine was replaced under its DNS name, and resumed. A machine
+booted again after `member update` had moved its member. A replacement started with the `--cluster` entry of a member that still ran. Each time two processes
+counted as one member on the two sides of a partition: an acknowledged write was lost, and two workers got one lock with one token.
+
+Peers already told a member of its later verifications ([witness-binding.md](witness-binding.md)), but only a process that relied on its witness reacted.
+One that peers had verified was assumed to be the latest run. No simulation ran two processes of one member.
+
+## Fix
+
+| Part | Effect |
+|---|---|
+| Each process knows the *generation* (term and index) of its own verification, and becomes unverified when it hears of a later one | Safety, whatever the addresses. A verification is saved by a majority without the member, or by all voters, so every later quorum holds a node that reports it |
+| A superseded verification is ignored, and a later term in a generation is adopted | Without the first, the process verifies itself again at once. Without the second, a failed campaign would leave it unverified for the rest of its leader's term |
+| A voter grants one request per term, not one candidate ID | A verified process and its unverified replacement could both win a term |
+| A process that has confirmed a read, and hears that another was verified, exits | The former process never counts again. Otherwise the two would take the verification from each other |
+| A peer that sees two processes keeps the one that answers at the member's address | A former machine that reboots does not displace its replacement |
+| An empty replica dials its own address before it adopts an ID | A wrong `--cluster` entry waits, and says why |
+
+Rejected: comparing addresses in the hello misses the shared DNS name. A process that checks its own address finds itself in a Kubernetes pod, whose `/etc/hosts` holds its name.
+Exiting at any later generation would end a healthy replica after a failed campaign that had seen it unverified.
+
+A *new* process on the former machine is an old disk, which the fault model allows to return. It is refused while the replacement answers at the address. If the replacement is down,
+a majority without the member verifies it, and it is then the replacement.
+
+## Cost
+
+No format changes; the hello has one optional field. A peer that reconnects while its former connection looks alive waits for one more handshake.
+The protection needs the former process to run this release.
+
+## Tests
+
+`TestFormerProcessCountsTowardNoMajority` (3 and 5 replicas, with and without a witness), `TestFormerProcessIsNotVerifiedAgain` and `TestSeedsWithTwoProcessesOfOneMember` in `test/sim`;
+four roots of `TestExhaustiveSearch`; `TestVoterGrantsOneProcessOfMemberPerTerm`; `TestProcessAtMemberAddressDisplacesAnother` and `TestEmptyReplicaDoesNotAdoptIDOfRunningMember`.
+Six mutations cover them. The search, the schedule and the random runs each fail with the former rule.

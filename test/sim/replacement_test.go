@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSeedsWithTwoProcessesOfOneMember(t *testing.T) {
+	const runCount = 300
+	counters := runSeeds(t, firstReplacementSeed, runCount)
+	if !t.Failed() && counters["replaced process"] == 0 {
+		t.Errorf("%d seeds produced no replaced process", runCount)
+	}
+}
+
+// replacePausedMember pauses former, and returns its replacement once the peers know that it is verified.
+func (s *scenario) replacePausedMember(former *node) *node {
+	const pauseDuration = 4 * time.Second
+	former.pausedUntil = s.now + pauseDuration
+	replacement := s.startReplacement(former, s.newEmptyDisk())
+	replacement.startProcess()
+	s.runFor(pauseDuration - time.Millisecond)
+	if !replacement.replica.IsVerified() {
+		reportViolation("schedule", "the replacement is not verified after %v\n%s", pauseDuration, s.describeNodes())
+	}
+	return replacement
+}
+
+func TestFormerProcessCountsTowardNoMajority(t *testing.T) {
+	for _, config := range []clusterConfig{threeReplicas, fiveReplicas} {
+		for _, hasWitness := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d replicas, hasWitness %t", config.replicaCount, hasWitness), func(t *testing.T) {
+				runScenario(t, config, func(s *scenario, nodes []*node) {
+					leader, former, quorumSize := nodes[0], nodes[1], len(nodes)/2+1
+					if hasWitness {
+						former.restartProcess()
+						s.runFor(2 * time.Second)
+					}
+					replacement := s.replacePausedMember(former)
+					// The leader's side has a majority only with the former process, and the other side with the replacement.
+					leaderSide, otherSide := slices.Concat(nodes[:1], nodes[2:quorumSize]), nodes[quorumSize:]
+					s.network.cutLinks(leaderSide, otherSide, actionDrop)
+					s.network.cutLinks(otherSide, leaderSide, actionDrop)
+					for _, n := range leaderSide {
+						replacement.formerShares[n.id-1] = 1
+					}
+					s.runFor(10 * time.Millisecond)
+					s.candidates = nodes
+					operations := []*operation{leader.submitWrite(&write{key: "key"}), leader.submitRead("key")}
+					if s.config.useLeaderLease {
+						operations = operations[:1]
+					}
+					s.requireNever("a request with the former process", func() bool { return slices.ContainsFunc(operations, (*operation).hasSucceeded) })
+					s.commitWrites(replacement, 1)
+					if former.isRunning() {
+						reportViolation("schedule", "the former process is still running: %+v", former.replica.GetStatus())
+					}
+					s.retireFormerMachines()
+				})
+			})
+		}
+	}
+}
+
+// Every peer reaches only the former process again, so a majority without the member could verify it.
+func TestFormerProcessIsNotVerifiedAgain(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		former := nodes[2]
+		replacement := s.replacePausedMember(former)
+		replacement.killProcess()
+		replacement.formerShares = [maxNodeCount]float64{1, 1}
+		s.waitUntil("the end of the former process", func() bool { return !former.isRunning() })
+		s.retireFormerMachines()
+	})
+}
