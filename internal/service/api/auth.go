@@ -26,6 +26,7 @@ func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.IssueRenewalTokenMethod, backend.issueRenewalToken)
 	service := &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)}
 	pb.RegisterAuthServer(router, service)
+	router.RefuseUnderOverload(pb.Auth_Authenticate_FullMethodName, backend.buildRefusalObserver(pb.Auth_Authenticate_FullMethodName))
 	service.registerRevocation(router)
 }
 

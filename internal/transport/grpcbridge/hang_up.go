@@ -2,11 +2,9 @@ package grpcbridge
 
 import (
 	"context"
-	"errors"
 	"net"
-	"syscall"
 
-	"golang.org/x/sys/unix"
+	"quorate/internal/transport/reactor"
 )
 
 type hangUpCheckKey struct{}
@@ -19,20 +17,10 @@ func WithHangUpCheck(ctx context.Context, conn net.Conn) context.Context {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	return context.WithValue(ctx, hangUpCheckKey{}, func() {
-		if hasHungUp(conn.(syscall.Conn)) {
+		if reactor.HasHungUp(conn) {
 			cancel()
 		}
 	})
-}
-
-func hasHungUp(socket syscall.Conn) bool {
-	var readyCount int
-	raw, err := socket.SyscallConn()
-	return err != nil || raw.Control(func(descriptor uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			readyCount, err = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-		}
-	}) != nil || readyCount > 0
 }
 
 // isContextAbandoned decides by the context, so that a call under context.WithoutCancel outlives its connection.

@@ -34,7 +34,7 @@ func (s *Server) WaitUntilIdle(ctx context.Context) {
 	// An HTTP connection that stays idle for this long is unlikely to have a request on its way.
 	const pollInterval = time.Second
 	for clock.SleepUnlessDone(ctx, pollInterval) {
-		if len(s.handshakeSlots) == 0 && !s.rpcServer.HasConnections() {
+		if s.handshakes.isEmpty() && !s.rpcServer.HasConnections() {
 			_ = s.httpServer.Shutdown(ctx)
 			return
 		}

@@ -17,7 +17,7 @@ const http1Protocol = "http/1.1"
 
 // acceptTLS runs the handshake. It prefers HTTP/2, which carries both gRPC and plain requests.
 // isGRPCOnly is true for a client that offers h2 but not http/1.1, as gRPC libraries do.
-func acceptTLS(ctx context.Context, conn *reactor.Conn, original *tls.Config) (isGRPCOnly bool, err error) {
+func acceptTLS(ctx context.Context, conn *reactor.Conn, pending *handshake, original *tls.Config) (isGRPCOnly bool, err error) {
 	selectConfig := func(hello *tls.ClientHelloInfo) (config *tls.Config, err error) {
 		isGRPCOnly = slices.Contains(hello.SupportedProtos, http2.NextProtoTLS) && !slices.Contains(hello.SupportedProtos, http1Protocol)
 		if original.GetConfigForClient != nil {
@@ -28,6 +28,9 @@ func acceptTLS(ctx context.Context, conn *reactor.Conn, original *tls.Config) (i
 		config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
 		return config, err
 	}
+	queued := &queuedConn{conn.Conn, ctx, pending}
+	defer queued.endQueuing()
+	conn.Conn = queued
 	err = conn.StartTLS(ctx, &tls.Config{GetConfigForClient: selectConfig}, tls.Server)
 	return isGRPCOnly, err
 }

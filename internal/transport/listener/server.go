@@ -23,11 +23,9 @@ import (
 )
 
 const (
-	// maxConcurrentHandshakes bounds the goroutines of connections that have not yet chosen a protocol.
-	maxConcurrentHandshakes = 16384
-	acceptRetryDelay        = 50 * time.Millisecond
-	limitLogInterval        = 10 * time.Second
-	httpIdleTimeout         = 2 * time.Minute
+	acceptRetryDelay = 50 * time.Millisecond
+	limitLogInterval = 10 * time.Second
+	httpIdleTimeout  = 2 * time.Minute
 )
 
 // Options configures a Server. A zero field selects its default.
@@ -61,7 +59,7 @@ type Server struct {
 	grpcGoListener  *channelListener
 	httpServer      *http.Server
 	httpListener    *channelListener
-	handshakeSlots  chan struct{}
+	handshakes      *handshakeQueue
 	descriptorLimit reactor.DescriptorLimit
 	limitLog        rate.Sometimes
 	certificates    certificateMonitor
@@ -82,7 +80,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 		options:         options,
 		httpListener:    newChannelListener(),
 		grpcGoListener:  newChannelListener(),
-		handshakeSlots:  make(chan struct{}, maxConcurrentHandshakes),
+		handshakes:      newHandshakeQueue(options.ServerOptions),
 		descriptorLimit: reactor.ReadDescriptorLimit(),
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 	}
@@ -138,8 +136,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		case err == nil && !s.descriptorLimit.AllowsSocket(socket):
 			s.rejectSocket(socket, reactor.ErrNoDescriptor)
 		case err == nil:
-			s.handshakeSlots <- struct{}{}
-			go s.serveSocket(socket)
+			go s.serveSocket(s.handshakes.admitSocket(socket))
 		case s.shutdownCtx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -151,10 +148,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveSocket(socket net.Conn) {
-	defer func() { <-s.handshakeSlots }()
-	if err := s.dispatchSocket(socket); err != nil {
-		s.rejectSocket(socket, err)
+func (s *Server) serveSocket(pending *handshake) {
+	defer pending.finishHandshake()
+	if err := s.dispatchSocket(pending); err != nil {
+		s.rejectSocket(pending.socket, err)
 	}
 }
 
@@ -166,20 +163,22 @@ func (s *Server) rejectSocket(socket net.Conn, reason error) {
 	_ = socket.Close()
 }
 
-func (s *Server) dispatchSocket(socket net.Conn) error {
+func (s *Server) dispatchSocket(pending *handshake) error {
 	ctx, cancel := context.WithTimeout(s.shutdownCtx, s.options.HandshakeTimeout)
 	defer cancel()
-	conn, rawSocket := &reactor.Conn{Conn: socket}, socket
+	socket, rawSocket := pending.socket, pending.socket
+	conn := &reactor.Conn{Conn: socket}
 	var prefix []byte
 	var isGRPCOnly bool
 	var err error
 	if s.options.TLSConfig != nil {
-		isGRPCOnly, err = acceptTLS(ctx, conn, s.options.TLSConfig)
+		isGRPCOnly, err = acceptTLS(ctx, conn, pending, s.options.TLSConfig)
 		socket = conn.Conn
 	} else {
 		prefix, err = readPreface(ctx, socket)
 		socket, isGRPCOnly = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
 	}
+	pending.stopWaiting()
 	certificate := rpc.DescribeCertificate(conn.TLSState)
 	switch {
 	case err != nil:

@@ -7,12 +7,21 @@ import (
 	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/http2"
 )
 
 // A connection's frames arrive in order, so a lease renewal waits until all earlier calls are answered or refused.
 // A refusal is therefore made from the HEADERS frame alone, without a stream or a handler (journal/overload.md).
-var refusalBlock = slices.Concat(responseHeaderBlock, encodeTrailers(status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)))
+var (
+	refusalBlock      = encodeRefusal(rpctypes.ErrGRPCRequestTooManyRequests)
+	errLoginRefused   = outcome.ConvertLoginError(rpctypes.ErrGRPCRequestTooManyRequests)
+	loginRefusalBlock = encodeRefusal(errLoginRefused)
+)
+
+func encodeRefusal(err error) []byte {
+	return slices.Concat(responseHeaderBlock, encodeTrailers(status.Convert(err)))
+}
 
 // RefusalObserver learns that callCount calls of one connection and method were refused.
 // firstCall is valid until it returns. It runs on a poller, and must not block.
@@ -50,9 +59,13 @@ func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID u
 	if c.refusedCount++; !endsStream {
 		c.refusedStreamID = streamID
 	}
+	block := refusalBlock
+	if c.firstRefused.isLogin {
+		block = loginRefusalBlock
+	}
 	c.mutex.Lock()
 	c.lastStreamID = streamID
-	c.appendHeadersLocked(streamID, refusalBlock, h2.FlagHeadersEndStream)
+	c.appendHeadersLocked(streamID, block, h2.FlagHeadersEndStream)
 	c.scheduleFlushLocked(flushQueue)
 	c.mutex.Unlock()
 	return true
@@ -64,8 +77,11 @@ func (c *serverConnection) refuseLateRequest(flushQueue *FlushQueue, s *stream) 
 	if s.id == c.lastStreamID || s.refusalObserver == nil || !flushQueue.ShouldRefuseCall(c.remainingInputBytes) {
 		return false
 	}
-	s.refusalObserver(s, 1)
-	s.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
+	if s.refusalObserver(s, 1); s.isLogin {
+		s.Fail(flushQueue, errLoginRefused)
+	} else {
+		s.Fail(flushQueue, rpctypes.ErrGRPCRequestTooManyRequests)
+	}
 	return true
 }
 

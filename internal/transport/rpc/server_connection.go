@@ -135,7 +135,7 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		}
 		s.metadataBytes = headers.SizeBytes
 	}
-	s.carriesRenewals = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName
+	s.carriesRenewals, s.isLogin = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, path == etcdserverpb.Auth_Authenticate_FullMethodName
 	target, err = c.server.router.FindRoute(path)
 	return target, "", err
 }

@@ -41,6 +41,8 @@ type stream struct {
 	// endsOnShutdown is true for a server's streaming call.
 	endsOnShutdown  bool
 	carriesRenewals bool
+	// isLogin selects the refusal of outcome.ConvertLoginError.
+	isLogin bool
 
 	// The connection's mutex guards the remaining fields.
 	pending reactor.ByteQueue

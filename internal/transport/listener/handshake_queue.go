@@ -1,0 +1,242 @@
+package listener
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quorate/internal/platform/clock"
+	"quorate/internal/transport/reactor"
+	"quorate/internal/transport/rpc"
+)
+
+const (
+	// maxPendingHandshakes bounds the goroutines of connections that have not yet chosen a protocol.
+	// A small process has one per pendingHandshakeBytes of its output budget, and at least minPendingHandshakes.
+	minPendingHandshakes, maxPendingHandshakes = 1024, 16384
+	pendingHandshakeBytes                      = 16 << 10
+	// At that bound, the handshakes that have waited for their clients for maxClientDelay in total are closed, once per evictionInterval.
+	maxClientDelay   = time.Second
+	evictionInterval = 100 * time.Millisecond
+	// hangUpCheckInterval bounds the time for which a queued handshake keeps a socket that its client has closed.
+	hangUpCheckInterval = time.Second
+	// A step that lasts minThrottledDuration was probably stopped by a CPU quota, of which one busy core can take all.
+	// Its core then stays unused for idleFactor times that duration, up to maxIdleDuration, so that consensus has whole periods.
+	minThrottledDuration = 20 * time.Millisecond
+	idleFactor           = 2
+	maxIdleDuration      = 300 * time.Millisecond
+)
+
+var errClientClosed = errors.New("the client closed the connection while its TLS handshake was queued")
+
+// handshakeQueue bounds the connections that have not yet chosen a protocol, and the cores that compute their TLS handshakes.
+// Unbounded, those goroutines take the processors and the CPU quota from consensus (journal/handshake-burst.md).
+// A handshake holds no core while it waits for its client.
+type handshakeQueue struct {
+	slots    chan struct{}
+	eviction rate.Sometimes
+
+	mutex         sync.Mutex
+	pending       map[*handshake]struct{}
+	freeCoreCount int
+	// The two lists of *handshake take turns. newWaiters has the newest first, because under overload the clients of the oldest
+	// are about to give up. startedWaiters, to which the server has already replied, has the oldest first.
+	newWaiters, startedWaiters list.List
+	prefersStarted             bool
+}
+
+func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
+	maxPendingCount := min(max(options.OutputBudget.GetLimitBytes()/pendingHandshakeBytes, minPendingHandshakes), maxPendingHandshakes)
+	return &handshakeQueue{
+		slots: make(chan struct{}, maxPendingCount), eviction: rate.Sometimes{Interval: evictionInterval},
+		pending: map[*handshake]struct{}{}, freeCoreCount: (len(options.Pollers.GetPollers()) + 1) / 2,
+	}
+}
+
+func (q *handshakeQueue) isEmpty() bool { return len(q.slots) == 0 }
+
+// handshake is a connection from its acceptance until finishHandshake.
+type handshake struct {
+	queue  *handshakeQueue
+	socket net.Conn
+	// Only the connection's goroutine uses hasCore and hasReplied.
+	hasCore, hasReplied bool
+	coreGrants          chan struct{}
+
+	// The queue's mutex guards the remaining fields. clientDelay omits the current wait, whose waitStartTime is 0 if there is none.
+	clientDelay, waitStartTime time.Duration
+	coreGrantTime              time.Duration
+}
+
+// admitSocket waits until fewer than the maximum number of handshakes are pending. Slow or silent clients delay it by about maxClientDelay at most.
+func (q *handshakeQueue) admitSocket(socket net.Conn) *handshake {
+	for isAdmitted := false; !isAdmitted; {
+		if len(q.slots) == cap(q.slots) {
+			q.eviction.Do(q.closeSlowClients)
+		}
+		select {
+		case q.slots <- struct{}{}:
+			isAdmitted = true
+		case <-time.After(evictionInterval):
+		}
+	}
+	h := &handshake{queue: q, socket: socket, coreGrants: make(chan struct{}, 1), waitStartTime: clock.ReadMonotonic()}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pending[h] = struct{}{}
+	return h
+}
+
+func (q *handshakeQueue) closeSlowClients() {
+	q.mutex.Lock()
+	var slowSockets []net.Conn
+	now := clock.ReadMonotonic()
+	for h := range q.pending {
+		if h.waitStartTime != 0 && h.clientDelay+now-h.waitStartTime >= maxClientDelay {
+			slowSockets = append(slowSockets, h.socket)
+		}
+	}
+	q.mutex.Unlock()
+	for _, socket := range slowSockets {
+		_ = socket.Close()
+	}
+}
+
+// stopWaiting follows the handshake's last read. The connection may then wait for its server without being closed.
+func (h *handshake) stopWaiting() {
+	h.releaseCore()
+	h.queue.mutex.Lock()
+	defer h.queue.mutex.Unlock()
+	delete(h.queue.pending, h)
+}
+
+// finishHandshake follows stopWaiting, and is the last use of h.
+func (h *handshake) finishHandshake() { <-h.queue.slots }
+
+// acquireCore ends a wait for the client. After an error h may still hold a core.
+func (h *handshake) acquireCore(ctx context.Context) error {
+	waiters, element := h.requestCore()
+	if element == nil {
+		h.hasCore = true
+		return nil
+	}
+	var err error
+	for err == nil && !h.hasCore {
+		select {
+		case <-h.coreGrants:
+			h.hasCore = true
+		case <-time.After(hangUpCheckInterval):
+		case <-ctx.Done():
+		}
+		if err = ctx.Err(); err == nil && reactor.HasHungUp(h.socket) {
+			err = errClientClosed
+		}
+	}
+	if !h.hasCore {
+		h.queue.mutex.Lock()
+		defer h.queue.mutex.Unlock()
+		// A grant since the select has removed the element already.
+		waiters.Remove(element)
+		h.hasCore = len(h.coreGrants) > 0
+	}
+	return err
+}
+
+// requestCore returns a nil element if it has taken a free core.
+func (h *handshake) requestCore() (waiters *list.List, element *list.Element) {
+	q := h.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	h.clientDelay, h.waitStartTime = h.clientDelay+clock.ReadMonotonic()-h.waitStartTime, 0
+	switch {
+	case q.freeCoreCount > 0:
+		q.freeCoreCount, h.coreGrantTime = q.freeCoreCount-1, clock.ReadMonotonic()
+		return nil, nil
+	case h.hasReplied:
+		return &q.startedWaiters, q.startedWaiters.PushBack(h)
+	default:
+		return &q.newWaiters, q.newWaiters.PushFront(h)
+	}
+}
+
+// releaseCore starts a wait for the client. It does nothing without a core.
+func (h *handshake) releaseCore() {
+	if !h.hasCore {
+		return
+	}
+	q := h.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	h.hasCore, h.waitStartTime = false, clock.ReadMonotonic()
+	stepDuration := h.waitStartTime - h.coreGrantTime
+	if stepDuration < minThrottledDuration {
+		q.assignCoreLocked()
+		return
+	}
+	time.AfterFunc(min(idleFactor*stepDuration, maxIdleDuration), func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.assignCoreLocked()
+	})
+}
+
+func (q *handshakeQueue) assignCoreLocked() {
+	waiters := &q.newWaiters
+	if q.prefersStarted = !q.prefersStarted; waiters.Len() == 0 || (q.prefersStarted && q.startedWaiters.Len() > 0) {
+		waiters = &q.startedWaiters
+	}
+	if waiters.Len() == 0 {
+		q.freeCoreCount++
+		return
+	}
+	h := waiters.Remove(waiters.Front()).(*handshake)
+	h.coreGrantTime = clock.ReadMonotonic()
+	h.coreGrants <- struct{}{}
+}
+
+// queuedConn is the socket below a TLS connection. crypto/tls computes between a read and the next read or write,
+// so until endQueuing a read returns with a core, and an operation that may block releases it.
+type queuedConn struct {
+	net.Conn
+	ctx       context.Context
+	handshake *handshake
+}
+
+func (c *queuedConn) Read(buffer []byte) (int, error) {
+	h := c.handshake
+	if h == nil {
+		return c.Conn.Read(buffer)
+	}
+	if h.hasCore && !reactor.IsReadable(c.Conn) {
+		h.releaseCore()
+	}
+	byteCount, err := c.Conn.Read(buffer)
+	if err == nil && !h.hasCore {
+		if err := h.acquireCore(c.ctx); err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, err
+}
+
+func (c *queuedConn) Write(data []byte) (int, error) {
+	if h := c.handshake; h != nil {
+		h.hasReplied = true
+		h.releaseCore()
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *queuedConn) endQueuing() { c.ctx, c.handshake = nil, nil }
+
+func (c *queuedConn) NetConn() net.Conn { return c.Conn }
+
+func (c *queuedConn) SyscallConn() (syscall.RawConn, error) {
+	return c.Conn.(syscall.Conn).SyscallConn()
+}
