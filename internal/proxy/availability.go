@@ -137,15 +137,22 @@ func (p *Proxy) waitForLink(info rpc.CallInfo) (*link, error) {
 	}
 }
 
-// CheckReady returns nil if a read barrier succeeds on a replica, and a lent identity is usable.
+// CheckReady returns nil if a read barrier succeeds on a replica, a lent identity is usable, and the revocations are current.
 func (p *Proxy) CheckReady(ctx context.Context) error {
+	if _, err := p.callControlLink(ctx, barrierProbeMethod, nil); err != nil {
+		return err
+	}
+	return cmp.Or(p.identity.checkReady(), p.revocations.checkReady())
+}
+
+// callControlLink makes a call of the proxy itself, which is subject to none of the limits that its clients share.
+func (p *Proxy) callControlLink(ctx context.Context, method *rpc.Method, request []byte) ([]byte, error) {
 	l := p.routing.active.Load().getControlLink().acquireReference()
 	if l == nil {
-		return p.getUnavailableError(false)
+		return nil, p.getUnavailableError(false)
 	}
 	defer l.releaseReference()
-	_, err := l.conn.CallAndWait(ctx, barrierProbeMethod, nil)
-	return cmp.Or(err, p.identity.checkReady())
+	return l.conn.CallAndWait(ctx, method, request)
 }
 
 // handleProbe answers a downstream proxy from this one's own probes, unless it asks for a barrier.

@@ -77,16 +77,17 @@ type Proxy struct {
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
-	reads      []*lane
-	writes     *lane
-	renewals   batchrpc.Channel
-	tickets    ticketSources
-	session    *batchrpc.Session
-	identity   *lentIdentity
-	methods    methodCache
-	keepAlives keepAliveStreams
-	locks      *lock.Service
-	watches    *feed.Client
+	reads       []*lane
+	writes      *lane
+	renewals    batchrpc.Channel
+	tickets     ticketSources
+	session     *batchrpc.Session
+	identity    *lentIdentity
+	revocations revocationCopy
+	methods     methodCache
+	keepAlives  keepAliveStreams
+	locks       *lock.Service
+	watches     *feed.Client
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
 
@@ -144,6 +145,8 @@ func (p *Proxy) registerHandlers(router *rpc.Router) {
 	// Lock and Campaign run in the first proxy, so that their writes are numbered.
 	p.locks = lock.Register(router, p.localConn, p.options.OutputBudget, nil)
 	router.HandleUnary(wire.ProbeMethod, p.handleProbe)
+	p.revocations.proxy = p
+	batchrpc.FetchRevocationsMethod.RegisterHandler(router, p.revocations.answerFetch)
 	p.registerWatches(router)
 }
 

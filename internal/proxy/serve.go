@@ -84,7 +84,7 @@ func Serve(ctx context.Context, config Config) error {
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getMux().ServeHTTP(writer, request) })
 	var getRevocations func() listener.Revocations
 	if config.Security.TLS.TrustedCA != "" {
-		getRevocations = followRevocations(proxyCtx, grpcbridge.NewLocalConn(router))
+		getRevocations = p.revocations.followList(proxyCtx)
 	}
 	server := listener.NewServer(router, listener.Options{
 		ServerOptions:  rpc.ServerOptions{Pollers: config.Pollers, OutputBudget: p.options.OutputBudget, Logger: config.Logger},
@@ -104,7 +104,9 @@ func Serve(ctx context.Context, config Config) error {
 		p.session.InheritWrites()
 	}
 	getHealthServer().SetHandler(handler)
-	p.serveClients(ctx, server, listeners, &config)
+	if p.revocations.waitForList(ctx) {
+		p.serveClients(ctx, server, listeners, &config)
+	}
 	return nil
 }
 

@@ -83,6 +83,13 @@ func (p *barrierProbe) CompleteRead(err error) {
 	}
 }
 
+// HasBarrierWithin reports whether the state machine reflects every write that was acknowledged until maxAge ago.
+// Unlike IsAvailable it reads the clock, so it is false right after a pause of the process.
+func (r *Replica) HasBarrierWithin(maxAge time.Duration) bool {
+	barrierTime := time.Duration(r.barrierTime.Load())
+	return barrierTime != 0 && r.config.Clock.ReadSample().Boot-barrierTime <= maxAge
+}
+
 // requestReadIndex assigns arrivals to a request that is not yet sent.
 func (c *consensusStage) requestReadIndex(arrivals []ReadWaiter, deadline time.Duration) {
 	node, reads := c.node, &c.reads

@@ -77,9 +77,6 @@ func (r *Replica) GetLeaderlessDuration() time.Duration {
 // IsVerified reports whether the replica's disk is known to be current.
 func (r *Replica) IsVerified() bool { return r.isVerified.Load() }
 
-// HasCaughtUp reports whether a read barrier has succeeded since the start.
-func (r *Replica) HasCaughtUp() bool { return r.barrierTime.Load() != 0 }
-
 // IsAvailable reports whether a read barrier succeeded within the last three election timeouts.
 func (r *Replica) IsAvailable() bool { return r.isAvailable.Load() }
 

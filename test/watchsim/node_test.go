@@ -88,10 +88,10 @@ func (r *replica) installSnapshot() {
 }
 
 func (r *replica) OpenSession(info rpc.CallInfo) watch.Session {
-	return r.OpenTokenSession(info.GetMetadata(tokenKey))
+	return r.OpenTokenSession(info, info.GetMetadata(tokenKey))
 }
 
-func (r *replica) OpenTokenSession(token string) watch.Session {
+func (r *replica) OpenTokenSession(_ rpc.CallInfo, token string) watch.Session {
 	return &session{replica: r, token: token}
 }
 

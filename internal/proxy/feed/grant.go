@@ -37,7 +37,7 @@ type session struct {
 func (c *Client) OpenSession(info rpc.CallInfo) watch.Session { return &session{client: c, info: info} }
 
 // OpenTokenSession implements watch.Backend.
-func (c *Client) OpenTokenSession(token string) watch.Session {
+func (c *Client) OpenTokenSession(_ rpc.CallInfo, token string) watch.Session {
 	return &session{client: c, token: token}
 }
 

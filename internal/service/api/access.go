@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -16,18 +17,44 @@ import (
 // errAuthStateBehind means that this replica's auth state does not accept the caller, but may be out of date.
 var errAuthStateBehind = errors.New("the auth state needs a read barrier")
 
+// maxAuthStateAge bounds how far the state that accepts a writer's credentials may be behind the cluster's. Apply checks
+// permissions and passwords in log order, but neither the expiry of a token nor the revocation of a certificate.
+const maxAuthStateAge = 2 * time.Second
+
+// freshness says how current the local auth state is for a request that has arrived.
+type freshness uint8
+
+const (
+	stateStale freshness = iota
+	// stateRecent is at most maxAuthStateAge behind.
+	stateRecent
+	// stateConfirmed follows a barrier that started after the request arrived.
+	stateConfirmed
+)
+
+// sampleFreshness must follow the request's arrival, because the process may have been paused before it.
+func (b *Backend) sampleFreshness() freshness {
+	if b.replica.HasBarrierWithin(maxAuthStateAge) {
+		return stateRecent
+	}
+	return stateStale
+}
+
+// needsBarrier reports whether a command of the caller must wait for a barrier, whatever the local state says of its credentials.
+func (f freshness) needsBarrier(info rpc.CallInfo) bool {
+	return f == stateStale && (getToken(info) != "" || getConnectionCertificate(info) != nil)
+}
+
 // identifyCaller returns the caller's identity without a barrier. Its only error is
 // errAuthStateBehind: the caller must then take the barrier and use confirmCaller.
 func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
-	state := b.machine.GetAuthState()
-	if !state.IsEnabled {
-		// A token that is newer than the state shows that auth was enabled meanwhile.
+	// A token that is newer than the state shows that auth was enabled meanwhile.
+	if state := b.machine.GetAuthState(); !state.IsEnabled {
 		if token := getToken(info); token != "" {
 			if claims, _ := b.tokens.VerifyToken(state, token); claims.Identity.CredentialVersion > state.Version {
 				return auth.Identity{}, errAuthStateBehind
 			}
 		}
-		return auth.Identity{}, nil
 	}
 	identity, err := b.confirmCaller(info)
 	if err != nil {
@@ -36,13 +63,21 @@ func (b *Backend) identifyCaller(info rpc.CallInfo) (auth.Identity, error) {
 	return identity, nil
 }
 
-// identifyWriter is identifyCaller for a command, which apply checks against a later auth state. A replica that
-// replays its log may not know yet that auth is enabled, and a certificate, unlike a token, does not show it.
-func (b *Backend) identifyWriter(info rpc.CallInfo) (auth.Identity, error) {
-	if !b.replica.HasCaughtUp() && !b.machine.GetAuthState().IsEnabled && info.GetCertificate() != nil {
-		return auth.Identity{}, errAuthStateBehind
+// identifyWriter returns the identity for a command of the caller. Unless current is stateConfirmed, its only error is errAuthStateBehind.
+func (b *Backend) identifyWriter(info rpc.CallInfo, current freshness) (identity auth.Identity, err error) {
+	switch {
+	case current.needsBarrier(info):
+		return identity, errAuthStateBehind
+	case current == stateConfirmed:
+		identity, err = b.confirmCaller(info)
+	default:
+		identity, err = b.identifyCaller(info)
 	}
-	return b.identifyCaller(info)
+	// Auth is disabled in the local state, but may be enabled when the command is applied.
+	if err == nil && identity.Name == "" && getToken(info) == "" {
+		identity = getCertificateIdentity(info)
+	}
+	return identity, err
 }
 
 // confirmCaller returns the caller's identity or etcd's error. A refusal is final only after a barrier.
@@ -55,8 +90,8 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 // resolveCaller is confirmCaller with the user. A proxy's caller keeps the result until the auth state changes.
 func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, err error) {
 	state := b.machine.GetAuthState()
-	if !state.IsEnabled {
-		return resolution, nil
+	if err := checkRevocation(state, getConnectionCertificate(info)); err != nil || !state.IsEnabled {
+		return resolution, err
 	}
 	caller, isBatched := info.(*batchrpc.Caller)
 	if isBatched {
@@ -70,17 +105,40 @@ func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, 
 			return resolution, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		resolution.Claims = claims
-	} else if certificate := info.GetCertificate(); certificate != nil && !wire.IsRelayedCall(info) {
-		if err := certificate.CheckValidity(state.IsRevoked(certificate.Fingerprint), clock.GetUnixSeconds()); err != nil {
-			return resolution, err
+	} else if resolution.Identity = getCertificateIdentity(info); resolution.Identity.Certificate != nil {
+		if err := resolution.Identity.Certificate.CheckValidity(false, clock.GetUnixSeconds()); err != nil {
+			return auth.Resolution{}, err
 		}
-		resolution.Identity = auth.Identity{Name: certificate.Name, Certificate: certificate}
 	}
 	resolution.StateVersion = state.Version
 	if resolution.User, err = state.ResolveUser(resolution.Identity); err == nil && isBatched {
 		caller.SetResolution(new(resolution))
 	}
 	return resolution, err
+}
+
+// getCertificateIdentity returns the user of the caller's own certificate, or the anonymous identity.
+func getCertificateIdentity(info rpc.CallInfo) auth.Identity {
+	if certificate := info.GetCertificate(); certificate != nil && !wire.IsRelayedCall(info) {
+		return auth.Identity{Name: certificate.Name, Certificate: certificate}
+	}
+	return auth.Identity{}
+}
+
+// getConnectionCertificate returns the certificate of the connection on which a request arrived, which may be a proxy's, or nil.
+func getConnectionCertificate(info rpc.CallInfo) *auth.Certificate {
+	if caller, isBatched := info.(*batchrpc.Caller); isBatched {
+		return caller.ConnectionCertificate
+	}
+	return info.GetCertificate()
+}
+
+// checkRevocation applies with or without auth or a token, because the listener closes a connection only some time after its revocation.
+func checkRevocation(state *auth.State, certificate *auth.Certificate) error {
+	if certificate == nil || !state.IsRevoked(certificate.Fingerprint) {
+		return nil
+	}
+	return certificate.CheckValidity(true, 0)
 }
 
 func getToken(info rpc.CallInfo) string {

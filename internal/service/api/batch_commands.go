@@ -30,8 +30,8 @@ var commandKinds = [...]fsm.Kind{
 	batchrpc.KindNoOp:     fsm.KindRefusal,
 }
 
-// heldCommands wait for a barrier, because the local auth state did not accept a caller, or did not know a session.
-// Numbered writes that arrive meanwhile wait too, so that they are proposed in order.
+// heldCommands wait for a barrier, because the local state was stale, did not accept a caller, or did not know a session.
+// Writes that arrive meanwhile wait too, so that they are proposed in order.
 type heldCommands struct {
 	mutex    sync.Mutex
 	commands []heldCommand
@@ -74,11 +74,11 @@ func prefetchWriters(requests []batchrpc.Request) {
 	burst.Prefetch()
 }
 
-func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, request *batchedRequest, startTime time.Duration) {
+func (s *batchStream) startCommand(flushQueue *rpc.FlushQueue, request *batchedRequest, startTime time.Duration, current freshness) {
 	c := batchedCommand{batchedRequest: *request, owner: s, startTime: startTime}
 	s.held.mutex.Lock()
 	defer s.held.mutex.Unlock()
-	if (len(s.held.commands) == 0 || !c.isNumbered()) && c.tryPropose(flushQueue, false) {
+	if (len(s.held.commands) == 0 || (!c.isNumbered() && !c.Kind.IsWrite())) && c.tryPropose(flushQueue, current) {
 		return
 	}
 	reservation, isReserved := s.backend.pendingReads.reserveRead(flushQueue, c.Caller, c.Body)
@@ -101,10 +101,14 @@ func (s *batchStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	held := &s.held
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
+	current := stateConfirmed
 	for index, c := range held.commands {
+		if index == held.coveredCount {
+			current = s.backend.sampleFreshness()
+		}
 		if err != nil {
 			c.failCopy(flushQueue, err)
-		} else if !c.tryPropose(flushQueue, index < held.coveredCount) {
+		} else if !c.tryPropose(flushQueue, current) {
 			held.commands = held.commands[index:]
 			s.requestBarrierLocked(flushQueue)
 			return
@@ -118,13 +122,13 @@ func (c *batchedCommand) isNumbered() bool { return c.Number.SessionID != 0 }
 
 // tryPropose returns false if the command needs a barrier first. It proposes the refusal of a numbered
 // write under that number, because an earlier copy may have been executed: only apply knows the outcome.
-func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool) bool {
+func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshness) bool {
 	b := c.owner.backend
 	if !b.replica.IsVerified() {
 		c.failCopy(flushQueue, ErrUnverified)
 		return true
 	}
-	identity, write, err := c.checkRequest(hasBarrier)
+	identity, write, err := c.checkRequest(current)
 	if resolution := c.Caller.GetResolution(); resolution != nil && identity.CredentialVersion != 0 {
 		// Only a change after StateVersion can revoke the token, so apply decides alike for both versions.
 		// That one is the same for all callers, and takes no space in a packed command.
@@ -134,7 +138,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool)
 	// Without a session or a valid caller, nothing reaches the log.
 	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
 	switch client, waiter := replica.ClientKey(c.Caller.ClientID), (&groupedWaiter{batched: *c}); {
-	case err == errAuthStateBehind || (isUnknown && !hasBarrier): //nolint:errorlint // It is never wrapped.
+	case err == errAuthStateBehind || (isUnknown && current != stateConfirmed): //nolint:errorlint // It is never wrapped.
 		return false
 	case isUnknown && c.isNumbered():
 		c.finishCommand(flushQueue, batchrpc.Response{Form: batchrpc.FormUnknownSession})
@@ -156,7 +160,7 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, hasBarrier bool)
 	return true
 }
 
-func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, write fsm.Write, err error) {
+func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity, write fsm.Write, err error) {
 	b := c.owner.backend
 	switch write = (fsm.Write{Kind: commandKinds[c.Kind], Request: c.Body}); {
 	case c.Kind == batchrpc.KindNoOp:
@@ -172,16 +176,12 @@ func (c *batchedCommand) checkRequest(hasBarrier bool) (identity auth.Identity, 
 	if err != nil {
 		return identity, write, err
 	}
-	if c.Kind == batchrpc.KindRenew {
+	if c.Kind == batchrpc.KindRenew && !current.needsBarrier(c.Caller) {
 		if identity, isValid := b.verifyRenewalToken(c.Caller); isValid {
 			return identity, write, nil
 		}
 	}
-	if hasBarrier {
-		identity, err = b.confirmCaller(c.Caller)
-	} else {
-		identity, err = b.identifyCaller(c.Caller)
-	}
+	identity, err = b.identifyWriter(c.Caller, current)
 	return identity, write, err
 }
 

@@ -113,6 +113,10 @@ type batchedRequest struct {
 func (s *batchStream) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	startTime := clock.ReadMonotonic()
 	reads := s.newReadList(startTime)
+	current := stateStale
+	if slices.ContainsFunc(requests, func(request batchrpc.Request) bool { return !request.Kind.IsRead() }) {
+		current = s.backend.sampleFreshness()
+	}
 	for index := range requests {
 		request := batchedRequest{requests[index], firstID + uint64(index)}
 		s.backend.sampleRequest(request.Caller, request.Kind, request.Body)
@@ -123,7 +127,7 @@ func (s *batchStream) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64,
 			if index%prefetchedCount == 0 && len(requests) > 1 {
 				prefetchWriters(requests[index:min(index+prefetchedCount, len(requests))])
 			}
-			s.startCommand(flushQueue, &request, startTime)
+			s.startCommand(flushQueue, &request, startTime, current)
 		}
 	}
 	reads.requestBarrier(flushQueue)

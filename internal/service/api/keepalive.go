@@ -2,7 +2,9 @@ package api
 
 import (
 	"sync"
+	"time"
 
+	"quorate/internal/platform/clock"
 	"quorate/internal/service/keepalive"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
@@ -22,6 +24,10 @@ type keepAliveStream struct {
 	isIdentified bool
 	// authVersion is that of the last check of identity.
 	authVersion uint64
+	// barrierTime is when the pending barrier was requested, or 0. Renewals wait for it.
+	barrierTime time.Duration
+	// The renewals below the ordinal confirmedCount arrived before the latest barrier.
+	confirmedCount uint64
 }
 
 // renewal is one proposal of a keepAliveStream.
@@ -43,26 +49,32 @@ func (m *keepAliveMonitor) acceptStream(flushQueue *rpc.FlushQueue, stream rpc.S
 	defer m.addStream(s)
 	if err := b.admitCall(stream); err != nil {
 		s.FinishLocked(flushQueue, err)
-	} else if s.identity, err = b.identifyWriter(stream); err != nil {
-		b.deferRead(flushQueue, s)
+	} else if s.identity, err = b.identifyWriter(stream, b.sampleFreshness()); err != nil {
+		s.requestBarrierLocked(flushQueue, 0)
 	} else {
 		s.isIdentified = true
 	}
 	return s
 }
 
-// runAfterBarrier identifies a caller that the local auth state did not accept at first.
+// requestBarrierLocked starts a barrier for the first receivedCount renewals.
+func (s *keepAliveStream) requestBarrierLocked(flushQueue *rpc.FlushQueue, receivedCount uint64) {
+	s.barrierTime, s.confirmedCount = clock.ReadMonotonic(), receivedCount
+	s.backend.deferRead(flushQueue, s)
+}
+
+// runAfterBarrier identifies the caller if the local auth state has not accepted it, and starts the renewals that have waited.
 func (s *keepAliveStream) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	if err == nil && !s.IsFinishedLocked() {
-		s.identity, err = s.backend.confirmCaller(s.Transport)
+	if err == nil && !s.isIdentified && !s.IsFinishedLocked() {
+		s.identity, err = s.backend.identifyWriter(s.Transport, stateConfirmed)
 	}
 	if err != nil {
 		s.FinishLocked(flushQueue, err)
 		return
 	}
-	s.isIdentified = true
+	s.isIdentified, s.barrierTime = true, 0
 	s.AdvanceLocked(flushQueue)
 }
 
@@ -85,16 +97,18 @@ func (s *keepAliveStream) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 
 // StartRenewalLocked implements keepalive.Renewer.
 func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID int64, ordinal uint64) bool {
-	if !s.isIdentified {
+	if s.barrierTime != 0 {
 		return false
 	}
+	// The state is read after its age.
+	isStale := ordinal >= s.confirmedCount && s.backend.sampleFreshness().needsBarrier(s.Transport)
 	if state := s.backend.machine.GetAuthState(); state.Version != s.authVersion {
-		s.authVersion = state.Version
-		if _, err := state.ResolveUser(s.identity); err != nil {
-			s.isIdentified = false
-			s.backend.deferRead(flushQueue, s)
-			return false
-		}
+		_, err := state.ResolveUser(s.identity)
+		s.authVersion, s.isIdentified = state.Version, err == nil && checkRevocation(state, s.Transport.GetCertificate()) == nil
+	}
+	if isStale || !s.isIdentified {
+		s.requestBarrierLocked(flushQueue, max(ordinal+1, s.CountRequestsLocked()))
+		return false
 	}
 	proposed := renewalPool.Get().(*renewal)
 	proposed.owner, proposed.ordinal = s, ordinal

@@ -82,6 +82,9 @@ func (s *keepAliveStream) finishIfStalled(flushQueue *rpc.FlushQueue, hasNewRequ
 	defer s.Mutex.Unlock()
 	b := s.backend
 	isWaiting, progressTime := s.GetProgressLocked()
+	if !isWaiting && s.barrierTime != 0 {
+		isWaiting, progressTime = true, s.barrierTime
+	}
 	switch isAvailable := b.replica.IsAvailable(); {
 	case s.IsFinishedLocked():
 	case b.hasLostLeader() && rpc.RequiresLeader(s.Transport):

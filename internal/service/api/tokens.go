@@ -50,8 +50,10 @@ func (b *Backend) signToken(state *auth.State, identity auth.Identity, expiry ti
 
 func (b *Backend) extendToken(claims auth.Claims) {
 	defer b.tokens.FinishExtension(claims)
-	// After a failure, the token's next use tries again.
-	_, _ = b.replica.ProposeAndWait(context.Background(), fsm.BuildTokenExtensionCommand(claims, b.options.TokenTTL))
+	// Apply extends even an expired token, and the local log time may be old. After a failure, the token's next use tries again.
+	if b.replica.WaitForReadBarrier(context.Background()) == nil && b.machine.GetTokenExpiry(claims) > b.machine.GetLogTime() {
+		_, _ = b.replica.ProposeAndWait(context.Background(), fsm.BuildTokenExtensionCommand(claims, b.options.TokenTTL))
+	}
 }
 
 // renewToken implements wire.RenewTokenMethod.

@@ -6,12 +6,12 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/watch"
 	"quorate/internal/state/auth"
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -82,12 +82,12 @@ func (*watchService) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.
 }
 
 func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
-	return &watchSession{backend: s.backend, info: info}
+	return &watchSession{backend: s.backend, info: info, certificate: getConnectionCertificate(info)}
 }
 
-// OpenTokenSession has no TLS state, because a proxy does not lend its certificate.
-func (s *watchService) OpenTokenSession(token string) watch.Session {
-	return s.OpenSession(rpc.NewCallInfo(metadata.Pairs(rpctypes.TokenFieldNameGRPC, token), nil))
+// OpenTokenSession gives the subscriber no identity from the certificate of feed, because a proxy does not lend it.
+func (s *watchService) OpenTokenSession(feed rpc.CallInfo, token string) watch.Session {
+	return s.OpenSession(&batchrpc.Caller{Token: token, ConnectionCertificate: feed.GetCertificate()})
 }
 
 // watchSession is a watch.Session, and the watch.Grant of all its watches.
@@ -96,6 +96,8 @@ type watchSession struct {
 	// identity replaces info once it is determined, so an open stream outlives its token's expiry. Revocation still ends it.
 	info     rpc.CallInfo
 	identity auth.Identity
+	// certificate is that of the connection, or nil.
+	certificate *auth.Certificate
 }
 
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
@@ -123,6 +125,9 @@ func (p pendingGrant) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 }
 
 func (s *watchSession) CheckAccess(selector *watch.Selector) error {
+	if err := checkRevocation(s.backend.machine.GetAuthState(), s.certificate); err != nil {
+		return watch.RefusalError(err.Error())
+	}
 	if s.info != nil {
 		identity, err := s.backend.confirmCaller(s.info)
 		if err != nil {

@@ -28,7 +28,7 @@ func (b *Backend) startWrite(flushQueue *rpc.FlushQueue, call rpc.Call, write fs
 		call.Fail(flushQueue, err)
 		return
 	}
-	identity, err := b.identifyWriter(call)
+	identity, err := b.identifyWriter(call, b.sampleFreshness())
 	if err == nil {
 		b.proposeWrite(flushQueue, call, identity, write)
 	} else if reservation, isReserved := b.pendingReads.reserveRead(flushQueue, call, write.Request); isReserved {
@@ -88,7 +88,7 @@ func completeCall(flushQueue *rpc.FlushQueue, call rpc.Call, response []byte, er
 	}
 }
 
-// unidentifiedWrite waits for a barrier, because the local auth state did not accept its caller.
+// unidentifiedWrite waits for a barrier, because the local auth state was stale or did not accept its caller.
 // Unauthenticated requests therefore never reach the log.
 type unidentifiedWrite struct {
 	backend     *Backend
@@ -101,7 +101,7 @@ func (w *unidentifiedWrite) runAfterBarrier(flushQueue *rpc.FlushQueue, err erro
 	w.backend.pendingReads.releaseReservation(w.reservation)
 	var identity auth.Identity
 	if err == nil {
-		identity, err = w.backend.confirmCaller(w.call)
+		identity, err = w.backend.identifyWriter(w.call, stateConfirmed)
 	}
 	if err != nil {
 		w.call.Fail(flushQueue, err)

@@ -131,6 +131,9 @@ func (s *Stream) GetProgressLocked() (isWaiting bool, progressTime time.Duration
 	return s.startedCount > s.answeredCount, s.progressTime
 }
 
+// CountRequestsLocked returns the number of requests that have been started or queued.
+func (s *Stream) CountRequestsLocked() uint64 { return s.startedCount + uint64(len(s.queuedIDs)) }
+
 // FinishLocked ends the stream with the status of err, unless it has ended.
 func (s *Stream) FinishLocked(flushQueue *rpc.FlushQueue, err error) {
 	s.isFinished, s.queuedIDs = true, nil

@@ -77,6 +77,8 @@ func (s *Service) deleteWithoutAccess(ctx context.Context, version *mvccpb.KeyVa
 	if s.issueCleanupToken == nil {
 		return s.conn.Invoke(ctx, wire.WithdrawKeyMethod, version, &emptypb.Empty{})
 	}
+	// The certificate of the caller's connection may be revoked.
+	ctx = rpc.WithCallInfo(ctx, rpc.NewCallInfo(nil, nil))
 	return s.deleteVersion(metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, s.issueCleanupToken()), version)
 }
 

@@ -24,8 +24,8 @@ import (
 type Backend interface {
 	// OpenSession returns the Session of a Watch stream's caller.
 	OpenSession(info rpc.CallInfo) Session
-	// OpenTokenSession returns the Session of a feed's subscriber, whose only credential is token.
-	OpenTokenSession(token string) Session
+	// OpenTokenSession returns the Session of a subscriber of the call feed, whose only credential is token.
+	OpenTokenSession(feed rpc.CallInfo, token string) Session
 	// CheckAvailability returns the error with which to refuse or end a stream, or nil.
 	CheckAvailability(info rpc.CallInfo) error
 	// GetHeader returns the response header. The Hub sets its revision.

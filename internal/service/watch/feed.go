@@ -95,7 +95,7 @@ func (f *feed) findSession(r *request) Session {
 	if caller, isKnown := f.callers[r.token]; isKnown && r.isKnownCaller {
 		return caller.session
 	}
-	return f.stream.shard.hub.backend.OpenTokenSession(r.token)
+	return f.stream.shard.hub.backend.OpenTokenSession(f.stream.transport, r.token)
 }
 
 func (f *feed) answerRequest(r *request) {

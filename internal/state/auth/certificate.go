@@ -35,6 +35,25 @@ func (r *Revocation) getBytes() int64 { return int64(entryOverheadBytes + len(r.
 // IsRevoked reports whether the key with fingerprint was revoked.
 func (s *State) IsRevoked(fingerprint string) bool { return s.Revocations.Find(fingerprint) != nil }
 
+// MarkTokensUntraceable returns the state after an upgrade to cluster version 4. A token from before
+// version 3 does not name its certificate, use extends it without end, and no state says when that version began.
+func (s *State) MarkTokensUntraceable() *State {
+	if !s.IsEnabled {
+		return s
+	}
+	next := *s
+	next.Version++
+	if next.FirstTraceableVersion = next.Version; next.RevocationHash != 0 {
+		next.endUntraceableTokens()
+	}
+	next.hash ^= computeHash(&s.Settings) ^ computeHash(&next.Settings)
+	return &next
+}
+
+func (s *State) endUntraceableTokens() {
+	s.EnableVersion, s.FirstTraceableVersion = max(s.EnableVersion, s.FirstTraceableVersion), 0
+}
+
 // CheckValidity returns a PermissionDenied error if the certificate is revoked, or has expired at unixSeconds.
 func (c *Certificate) CheckValidity(isRevoked bool, unixSeconds int64) error {
 	switch {

@@ -102,6 +102,7 @@ func (s *State) applyInPlace(change Change) error {
 		s.Revocations.tree = s.Revocations.tree.Clone()
 		s.Revocations.replaceEntry(s, change.Fingerprint, revocation)
 		s.RevocationHash ^= computeHash(revocation)
+		s.endUntraceableTokens()
 		return nil
 	case AddUser:
 		return s.addUser(change)

@@ -67,12 +67,14 @@ type Settings struct {
 	Version uint64 `json:"version"`
 	// Revision is etcd's auth revision, which enabling does not raise.
 	Revision uint64 `json:"revision"`
-	// EnableVersion is the Version that last enabled auth or replaced SigningKey. Older tokens are invalid.
+	// EnableVersion is the Version that last enabled auth or replaced SigningKey, or FirstTraceableVersion. Older tokens are invalid.
 	EnableVersion uint64 `json:"enableVersion"`
 	// SigningKey authenticates tokens.
 	SigningKey []byte `json:"signingKey,omitempty"`
 	// RevocationHash is the XOR of the hashes of all revocations.
 	RevocationHash uint64 `json:"revocationHash,omitempty"`
+	// Tokens below FirstTraceableVersion may have been issued for a certificate without naming it, so any revocation ends them.
+	FirstTraceableVersion uint64 `json:"firstTraceableVersion,omitempty"`
 }
 
 // State is the whole auth state. Its JSON encoding is part of the snapshot format.

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -68,6 +69,9 @@ func decodeToken(token string) (claims Claims, content, signature []byte) {
 	content, signature = data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
 	identity := Identity{CredentialVersion: binary.BigEndian.Uint64(content[1:])}
 	switch body := content[tokenHeaderBytes:]; {
+	case identity.CredentialVersion == 0:
+		// That version marks a certificate, which no password change or new key ends.
+		return Claims{}, nil, nil
 	case content[0] == tokenFormat:
 		identity.Name = string(body)
 	case content[0] == certificateTokenFormat && len(body) > certificateBytes:
@@ -88,14 +92,20 @@ type TokenVerifier struct {
 	pendingExtensions sync.Map
 }
 
+// verifiedToken is a value of TokenVerifier.claimsByToken.
+type verifiedToken struct {
+	claims     Claims
+	signingKey []byte
+}
+
 // VerifyToken returns the claims of token and whether its signature is valid and its version is not above
 // that of state. The claims of an invalid token are untrusted. Expiry is left to the caller, and revocation to State.ResolveUser.
 func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, isValid bool) {
-	if cached, isCached := v.claimsByToken.Load(token); isCached {
-		return cached.(Claims), true
+	if cached, isCached := v.claimsByToken.Load(token); isCached && bytes.Equal(cached.(*verifiedToken).signingKey, state.SigningKey) {
+		return cached.(*verifiedToken).claims, true
 	}
 	claims, content, signature := decodeToken(token)
-	// A cached token of a future version would outlive its signing key: no later EnableVersion need exceed it.
+	// An open stream with a token of a future version would outlive the signing key: no later EnableVersion need exceed it.
 	if content == nil || claims.Identity.CredentialVersion > state.Version || len(state.SigningKey) == 0 || !hmac.Equal(signature, state.computeSignature(content)) {
 		return claims, false
 	}
@@ -103,6 +113,6 @@ func (v *TokenVerifier) VerifyToken(state *State, token string) (claims Claims, 
 		v.claimsByToken.Clear()
 		v.cachedCount.Store(1)
 	}
-	v.claimsByToken.Store(token, claims)
+	v.claimsByToken.Store(token, &verifiedToken{claims, state.SigningKey})
 	return claims, true
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 )
 
@@ -14,12 +15,14 @@ const formerReceiptLifetime = 10 * time.Second
 type formerSigner struct {
 	state  *auth.State
 	expiry time.Duration
+	// revision is the last one for which state has signed a receipt.
+	revision int64
 }
 
 // retainSigner precedes the change of the auth state to next.
 func (m *Machine) retainSigner(next *auth.State) {
 	if current := m.GetAuthState(); len(current.SigningKey) > 0 && !bytes.Equal(current.SigningKey, next.SigningKey) {
-		m.formerSigner.Store(&formerSigner{current, m.GetLogTime() + formerReceiptLifetime})
+		m.formerSigner.Store(&formerSigner{current, m.GetLogTime() + formerReceiptLifetime, m.store.GetRevision()})
 	}
 }
 
@@ -29,5 +32,10 @@ func (m *Machine) VerifyReceipt(receipt, key []byte, revision int64) bool {
 		return true
 	}
 	former := m.formerSigner.Load()
-	return former != nil && m.GetLogTime() < former.expiry && former.state.VerifyReceipt(receipt, key, revision)
+	if former == nil || m.GetLogTime() >= former.expiry || revision > former.revision || !former.state.VerifyReceipt(receipt, key, revision) {
+		return false
+	}
+	// The former key may have leaked, so it is accepted only for what it can have signed. A receipt deletes no other version.
+	latest, _, _ := m.store.GetLatest(key)
+	return latest.ModRevision != revision || kv.IsContenderKey(key[:bytes.LastIndexByte(key, '/')+1], key, latest.Lease)
 }

@@ -50,6 +50,9 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 	if size <= 0 {
 		return wire.ErrMalformed
 	}
-	m.RaiseVersion(Version(version))
+	previous := m.GetVersion()
+	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
+		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
+	}
 	return nil
 }

@@ -21,6 +21,8 @@ type Caller struct {
 	RequiresLeader bool
 	// RequiresBarrier makes serializable reads linearizable.
 	RequiresBarrier bool
+	// ConnectionCertificate is set by the receiver, and is the sender's or nil. It gives the caller no identity, but can be revoked.
+	ConnectionCertificate *auth.Certificate
 	// resolution is a *auth.Resolution. An atomic.Pointer could not be copied, as senders do with a Caller.
 	resolution unsafe.Pointer
 }

@@ -47,7 +47,8 @@ type ServerStream struct {
 // NewStreamHandler returns the handler of ExchangeMethod. It calls newHandler for each stream.
 func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
 	return func(_ *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
-		s := &ServerStream{Transport: transport, meter: meter, decoder: requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost()}}
+		s := &ServerStream{Transport: transport, meter: meter}
+		s.decoder = requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost(), certificate: transport.GetCertificate()}
 		s.Version = readStreamVersion(transport)
 		if s.Version >= Version2 {
 			s.encoder.isCompact = true

@@ -31,11 +31,31 @@ func (m JSONMethod[Request, Response]) RegisterHandler(router *Router, handler f
 }
 
 // SendRequest calls the method on conn.
-func (m JSONMethod[Request, Response]) SendRequest(ctx context.Context, conn grpc.ClientConnInterface, request Request) (response Response, err error) {
+func (m JSONMethod[Request, Response]) SendRequest(ctx context.Context, conn grpc.ClientConnInterface, request Request) (Response, error) {
+	return m.invokeMethod(request, func(request, response *wrapperspb.BytesValue) error {
+		return conn.Invoke(ctx, string(m), request, response)
+	})
+}
+
+// ExchangeMessages calls the method through call, which takes and returns an encoded message.
+func (m JSONMethod[Request, Response]) ExchangeMessages(request Request, call func([]byte) ([]byte, error)) (Response, error) {
+	return m.invokeMethod(request, func(request, response *wrapperspb.BytesValue) error {
+		message, err := MarshalMessage(request)
+		if err == nil {
+			message, err = call(message)
+		}
+		if err != nil {
+			return err
+		}
+		return UnmarshalMessage(message, response)
+	})
+}
+
+func (JSONMethod[Request, Response]) invokeMethod(request Request, invoke func(request, response *wrapperspb.BytesValue) error) (response Response, err error) {
 	var message wrapperspb.BytesValue
 	encoded, err := json.Marshal(request)
 	if err == nil {
-		err = conn.Invoke(ctx, string(m), wrapperspb.Bytes(encoded), &message)
+		err = invoke(wrapperspb.Bytes(encoded), &message)
 	}
 	if err == nil {
 		err = json.Unmarshal(message.Value, &response)

@@ -1,0 +1,63 @@
+package fsm
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/state/auth"
+)
+
+var authEnablingChanges = []auth.Change{
+	{Operation: auth.AddUser, User: auth.RootName}, {Operation: auth.GrantRole, User: auth.RootName, Role: auth.RootName},
+	{Operation: auth.Enable, SigningKey: []byte("first key")},
+}
+
+func TestFormerSigningKeyDeletesOnlyEarlierContenders(t *testing.T) {
+	m := newTestMachine(t)
+	m.caller = auth.Identity{Name: auth.RootName}
+	m.changeAuth(authEnablingChanges...)
+	leaked := m.GetAuthState()
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 0x1a, TTL: 60})
+	revisions := map[string]int64{}
+	putKey := func(key string, leaseID int64) {
+		m.applyRequest(buildPut(key, leaseID))
+		revisions[key] = m.store.GetRevision()
+	}
+	putKey("waiter/1a", 0x1a)
+	putKey("unleased/1a", 0)
+	putKey("leased/data", 0x1a)
+	m.changeAuth(auth.Change{Operation: auth.RotateSigningKey, SigningKey: []byte("second key")})
+	putKey("later/1a", 0x1a)
+	for key, revision := range revisions {
+		if isValid := m.VerifyReceipt(leaked.SignReceipt([]byte(key), revision), []byte(key), revision); isValid != (key == "waiter/1a") {
+			t.Errorf("validity of the former key's receipt for %q is %v", key, isValid)
+		}
+	}
+}
+
+func TestRevocationEndsTokensFromBeforeUpgrade(t *testing.T) {
+	revocation := auth.Change{Operation: auth.RevokeCertificate, Fingerprint: "host"}
+	for _, revokesFirst := range []bool{false, true} {
+		m := newTestMachine(t)
+		m.version.Store(uint32(Version3))
+		m.caller = auth.Identity{Name: auth.RootName}
+		m.changeAuth(authEnablingChanges...)
+		isValid := func(issuer *auth.State) bool {
+			_, err := m.restoreCopy().GetAuthState().ResolveUser(auth.Identity{Name: auth.RootName, CredentialVersion: issuer.Version})
+			return err == nil
+		}
+		beforeUpgrade := m.GetAuthState()
+		if revokesFirst {
+			m.changeAuth(revocation)
+		}
+		m.Apply(BuildVersionCommand(Version4), nil)
+		afterUpgrade := m.GetAuthState()
+		if isValid(beforeUpgrade) == revokesFirst {
+			t.Errorf("revokesFirst is %v, and so is the validity of an earlier token after the upgrade", revokesFirst)
+		}
+		if m.changeAuth(revocation); isValid(beforeUpgrade) || !isValid(afterUpgrade) {
+			t.Errorf("after the revocation, validity of the earlier token is %v and of the later one %v", isValid(beforeUpgrade), isValid(afterUpgrade))
+		}
+	}
+}
