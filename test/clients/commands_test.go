@@ -19,6 +19,8 @@ import (
 func startCommand(t *testing.T, c *cluster.Cluster, arguments ...string) *cluster.Process {
 	t.Helper()
 	process := cluster.NewProcess(t, arguments[0], arguments...)
+	// A signal that this process ignores, as SIGHUP under nohup, would stay ignored in the command.
+	process.CommandPrefix = []string{"env", "--default-signal"}
 	process.Environment = []string{"QUORATE_ENDPOINTS=http://" + strings.Join(c.GetEndpoints(), ", "), "QUORATE_TIMEOUT=" + cluster.Timeout.String()}
 	process.Start()
 	return process
