@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// keyWatchDelay saves a lock that is held briefly the watch of its own key.
+	// keyWatchDelay saves a lock that is held briefly the watches of its keys.
 	keyWatchDelay = 100 * time.Millisecond
 	// repeatDelay is the interval between the attempts of a transaction that a server keeps failing.
 	repeatDelay = 100 * time.Millisecond
@@ -43,23 +44,24 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 		l := &Lock{Name: name, Key: string(layout.Name(name).FormatKey(session.leaseID)), session: session}
 		l.ctx, l.cancel = context.WithCancelCause(session.ctx)
 		err = l.runAttempt(ctx, value, shouldWait)
-		// However the lock ends, its keys are deleted and its lease is no longer renewed for it.
-		released := make(chan struct{})
-		context.AfterFunc(l.ctx, func() {
-			defer close(released)
-			l.Unlock()
-		})
 		if err == nil {
 			return l, nil
 		}
 		// A paused process may learn that its key is gone before its timer reports why.
 		isUnconfirmed := session.Context().Err() != nil && errors.Is(context.Cause(session.ctx), ErrLeaseUnconfirmed)
+		// The caller has started no work, so the lock is released at once.
 		l.cancel(err)
+		released := make(chan struct{})
+		go func() {
+			defer close(released)
+			l.Unlock()
+		}()
 		select {
 		case <-released:
 		case <-time.After(maxWithdrawalWait):
 		}
-		if !isUnconfirmed && !errors.Is(err, errTokenOvertaken) && !errors.Is(err, ErrClusterChanged) {
+		// The lease of an idle session may have been revoked.
+		if !isUnconfirmed && !errors.Is(err, errTokenOvertaken) && !errors.Is(err, ErrClusterChanged) && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return nil, err
 		}
 	}
@@ -68,15 +70,18 @@ func (c *Client) acquireLock(ctx context.Context, name, value string, shouldWait
 func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) error {
 	ctx, cancel := joinContexts(l.session.cluster.bindContext(ctx), l.ctx)
 	defer cancel(nil)
-	if err := l.enqueueKey(ctx, value); err != nil {
+	guard, revision, err := l.enqueueKey(ctx, value)
+	if err != nil {
 		return err
 	}
 	go l.watchOwnKey()
-	if l.guardRevision == 0 {
-		if err := l.waitInQueue(ctx, cancel, shouldWait); err != nil {
+	if guard.GetLease() != l.session.leaseID {
+		if guard, revision, err = l.waitInQueue(ctx, cancel, shouldWait); err != nil {
 			return cmp.Or(context.Cause(ctx), rpctypes.Error(err))
 		}
 	}
+	l.guardRevision.Store(guard.GetCreateRevision())
+	go l.maintainGuard(revision)
 	// After an outage the lease may be near its end, so success counts only with a recent renewal.
 	for l.session.getTimeUntil(grantFraction) <= 0 && sleepUnlessDone(ctx, minRetryDelay) {
 	}
@@ -84,93 +89,92 @@ func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) er
 }
 
 // enqueueKey creates the key, and the guard if the lock has no other key. Otherwise it creates the wait marker.
-func (l *Lock) enqueueKey(ctx context.Context, value string) error {
+// Its results are those of writeKeys.
+func (l *Lock) enqueueKey(ctx context.Context, value string) (*mvccpb.KeyValue, int64, error) {
 	isFree := []clientv3.Cmp{compareCreateRevision(l.Name, 0), compareCreateRevision(l.Name+"/", 0).WithPrefix()}
 	put := clientv3.OpPut(l.Key, value, clientv3.WithLease(l.session.GetLease()))
 	putMarker := clientv3.OpTxn(isFree, nil, []clientv3.Op{clientv3.OpPut(l.Key+layout.WaitMarkerSuffix, l.Key, clientv3.WithLease(l.session.GetLease()))})
-	_, _, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put, putMarker}, nil))
+	guard, revision, err := l.writeKeys(ctx, isFree, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, 0)}, []clientv3.Op{put, putMarker}, nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
-		return fmt.Errorf("%w: a lock needs read and write permission for the key %q and the prefix %q", err, l.Name, l.Name+"/")
+		err = fmt.Errorf("%w: a lock needs read and write permission for the key %q and the prefix %q", err, l.Name, l.Name+"/")
 	}
-	return err
+	return guard, revision, err
 }
 
-// writeKeys applies operations, creates the guard if guardConditions hold, and updates Token and guardRevision.
+// writeKeys applies operations, creates the guard if guardConditions hold, and sets Token at its first call.
 // It returns the key Name, which may be another client's or nil, and the revision of the transaction.
 func (l *Lock) writeKeys(ctx context.Context, guardConditions []clientv3.Cmp, operations ...clientv3.Op) (*mvccpb.KeyValue, int64, error) {
 	putGuard := clientv3.OpPut(l.Name, l.Key, clientv3.WithLease(l.session.GetLease()))
 	operations = append(operations, clientv3.OpTxn(guardConditions, []clientv3.Op{putGuard}, nil), clientv3.OpGet(l.Key), clientv3.OpGet(l.Name))
 	response, isAmbiguous, err := l.session.client.repeatTransaction(ctx, operations...)
 	if isAmbiguous || err != nil {
-		l.needsRevocation.Store(true)
+		l.forbidLeaseReuse()
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	key, guard := getKeyValue(response.Responses[len(operations)-2]), getKeyValue(response.Responses[len(operations)-1])
-	if guard.GetLease() == l.session.leaseID {
-		l.guardRevision = guard.CreateRevision
-	}
 	if l.Token == 0 {
 		l.Token = key.GetCreateRevision()
 	}
 	if key.GetCreateRevision() != l.Token || key.GetLease() != l.session.leaseID {
-		return nil, 0, l.markLost()
+		return nil, 0, l.markLost(ErrLockLost)
 	}
 	return guard, response.Header.Revision, nil
 }
 
-// waitInQueue returns nil when the key is first in the queue and no try-lock is held.
-func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, shouldWait bool) error {
+// waitInQueue returns when the key is first in the queue and no try-lock is held. Its results are those of writeKeys.
+func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, shouldWait bool) (*mvccpb.KeyValue, int64, error) {
 	c := l.session.client
-	guardSeen := make(chan struct{})
-	go func() {
-		if err := l.watchTryLocks(ctx); err != nil {
-			cancel(err)
-		}
-		close(guardSeen)
-	}()
+	checkedRevisions := make(chan int64, 1)
+	go func() { cancel(l.watchTryLocks(ctx, checkedRevisions)) }()
 	for {
 		blocker, header, err := layout.Name(l.Name).FindPredecessor(ctx, c.rawKV, l.Token)
 		revision := header.GetRevision()
-		if err == nil && blocker == nil {
-			blocker, revision, err = l.writeKeys(ctx, []clientv3.Cmp{compareCreateRevision(l.Key, l.Token), compareCreateRevision(l.Name, 0)},
+		isFirst := err == nil && blocker == nil
+		if isFirst {
+			blocker, revision, err = l.writeKeys(ctx, l.compareKeys(0),
 				l.newDeletion(l.Key+layout.WaitMarkerSuffix, clientv3.Compare(clientv3.LeaseValue(l.Name), "=", clientv3.NoLease)))
 		}
 		switch {
 		case err != nil:
-			return err
-		case l.guardRevision != 0:
-			<-guardSeen
-			return context.Cause(ctx)
-		case blocker.GetLease() == 0:
-			// Name holds data, which excludes try-locks as a guard would.
-			return nil
+			return nil, 0, err
+		case isFirst && (blocker.GetLease() == l.session.leaseID || blocker.GetLease() == 0):
+			// Name is the guard, or holds data, which excludes try-locks as a guard would.
+			for checkedRevision := l.Token; checkedRevision < blocker.GetCreateRevision() && ctx.Err() == nil; {
+				select {
+				case checkedRevision = <-checkedRevisions:
+				case <-ctx.Done():
+				}
+			}
+			return blocker, revision, context.Cause(ctx)
 		case !shouldWait:
-			return ErrLocked
+			return nil, 0, ErrLocked
 		}
 		if err := c.waitForRelease(ctx, blocker, revision); err != nil {
-			return err
+			return nil, 0, err
 		}
 	}
 }
 
-// watchTryLocks returns nil when it sees the lock's own guard, if no try-lock was granted since the token was.
-func (l *Lock) watchTryLocks(ctx context.Context) error {
-	isOvertaken := false
-	err := l.session.client.connection.runWatcher(ctx, &watcher{key: []byte(l.Name), revision: l.Token, handleEvents: func(events []*mvccpb.Event) bool {
-		for _, event := range events {
-			isOvertaken = event.Kv.Lease != 0 && event.Kv.Version == 1 && !layout.IsGuard(event.Kv)
-			if isOvertaken || event.Kv.Lease == l.session.leaseID {
-				return true
-			}
+// watchTryLocks keeps in checkedRevisions, whose capacity is 1, the latest revision up to which no try-lock was granted since the token was.
+func (l *Lock) watchTryLocks(ctx context.Context, checkedRevisions chan int64) error {
+	w := &watcher{key: []byte(l.Name), revision: l.Token}
+	w.handleEvents = func(events []*mvccpb.Event) bool {
+		if slices.ContainsFunc(events, l.isTryLockGrant) {
+			return true
 		}
+		select {
+		case <-checkedRevisions:
+		default:
+		}
+		checkedRevisions <- w.revision
 		return false
-	}})
-	if isOvertaken || errors.Is(err, rpctypes.ErrCompacted) {
-		return errTokenOvertaken
 	}
-	return err
+	if err := l.session.client.connection.runWatcher(ctx, w); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+		return err
+	}
+	return errTokenOvertaken
 }
 
 // watchOwnKey detects a key that was deleted while its lease lives.
@@ -178,7 +182,7 @@ func (l *Lock) watchOwnKey() {
 	key := &mvccpb.KeyValue{Key: []byte(l.Key), CreateRevision: l.Token, Lease: l.session.leaseID}
 	for sleepUnlessDone(l.ctx, keyWatchDelay) {
 		if l.session.client.waitForRelease(l.ctx, key, l.Token) == nil {
-			_ = l.markLost()
+			_ = l.markLost(ErrLockLost)
 		}
 	}
 }

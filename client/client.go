@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 )
 
 // DefaultTTL is the default of Config.TTL.
@@ -26,7 +27,7 @@ const DefaultTTL = 10 * time.Second
 var (
 	// ErrLocked means that every requested lock has another holder.
 	ErrLocked = errors.New("the lock is held")
-	// ErrLockLost means that the lock's key was deleted. A transaction that returns it wrote nothing.
+	// ErrLockLost means that the lock's key was deleted, or that it no longer excludes try-locks. A transaction that returns it wrote nothing.
 	ErrLockLost = errors.New("the lock key was deleted")
 	// ErrLeaseUnconfirmed means that a lease may expire soon, so whatever depends on it must stop.
 	ErrLeaseUnconfirmed = errors.New("no lease renewal was acknowledged in time")
@@ -108,6 +109,10 @@ func (c *Client) BindToCluster(ctx context.Context) context.Context {
 	}
 	return c.connection.selector.current.Load().cluster.bindContext(ctx)
 }
+
+// GetConnection returns the client's connection for the stubs of other services. Like KV, it repeats a call
+// only if that is a read, a grant of a lease without an ID, or was certainly not executed.
+func (c *Client) GetConnection() grpc.ClientConnInterface { return c.connection }
 
 // Close releases all locks, closes all sessions and stops all caches. After an error, the leases expire by themselves.
 func (c *Client) Close() error {

@@ -73,9 +73,9 @@ func newConnection(config Config) (*connection, error) {
 	return c, nil
 }
 
-// Invoke implements grpc.ClientConnInterface for the KV service.
+// Invoke implements grpc.ClientConnInterface.
 func (c *connection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return c.sendRequest(ctx, isReadOnly(request), func(ctx context.Context, l *link) error { return l.Invoke(ctx, method, request, response) })
+	return c.sendRequest(ctx, isRepeatable(request), func(ctx context.Context, l *link) error { return l.Invoke(ctx, method, request, response) })
 }
 
 // NewStream implements grpc.ClientConnInterface. A stream stays on the link on which it opens.
@@ -125,9 +125,12 @@ func (c *connection) retryAttempts(ctx context.Context, isRepeatable bool, send 
 		}
 		switch isUnknown := !isRepeatable && err != nil && outcome.Classify(err) != outcome.NotExecuted; {
 		case isUnknown && isInterrupted:
-			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cmp.Or(context.Cause(ctx), context.DeadlineExceeded))
+			return newOutcomeError(cmp.Or(ctx.Err(), context.DeadlineExceeded), context.Cause(ctx))
+		case isUnknown && status.Code(err) == codes.Canceled:
+			// etcd's KV replaces an error that wraps this status by that of a context that ends meanwhile.
+			return newOutcomeError(context.Canceled, err)
 		case isUnknown:
-			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+			return newOutcomeError(err, nil)
 		case isInterrupted:
 		case !isTransient(err):
 			return err

@@ -35,13 +35,21 @@ type Lock struct {
 	session *Session
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// guardRevision is the create revision of the key Name, or 0 if this lock has not created it.
-	guardRevision int64
-	// needsRevocation is true if the lease may have, or may still get, keys besides Key, its wait marker and the guard.
-	needsRevocation atomic.Bool
-	releaseOnce     sync.Once
-	releaseErr      error
+	// guardRevision is the create revision of the key Name, up to which no try-lock was granted since Token. It is 0 before the grant.
+	guardRevision atomic.Int64
+	// leaseState is one of the constants below. It changes only from leaseReusable.
+	leaseState  atomic.Int32
+	releaseOnce sync.Once
+	releaseErr  error
 }
+
+const (
+	leaseReusable int32 = iota
+	// leaseNeedsRevocation means that the lease may have, or may still get, keys besides Key, its wait marker and the guard.
+	leaseNeedsRevocation
+	// leaseReused means that a later lock may have the lease.
+	leaseReused
+)
 
 // Lock waits for the lock name, in order of arrival. ctx limits only the wait. After an error, the lock is not held.
 func (c *Client) Lock(ctx context.Context, name string) (*Lock, error) {
@@ -108,51 +116,71 @@ func (c *Client) tryFreeLocks(ctx context.Context, names []string) (*Lock, error
 
 // Context returns a context for the work that the lock protects. It ends like that of a Session,
 // before the lease can expire, and with the cause ErrLockLost soon after the lock is broken.
+// Unless it is broken, the lock stays held until Unlock or until its lease can expire, so that the work has time to stop.
 func (l *Lock) Context() context.Context { return sessionContext{l.ctx, l.session} }
+
+// GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
+func (l *Lock) GetTTL() time.Duration { return l.session.GetTTL() }
 
 // GetRemainingTTL returns the time until the lock's lease can expire.
 func (l *Lock) GetRemainingTTL() time.Duration { return l.session.GetRemainingTTL() }
 
-// GetLease returns a lease for keys that must end with the lock.
+// GetLease returns a lease for keys that must end with the lock. After Unlock, that lease does not exist.
 func (l *Lock) GetLease() clientv3.LeaseID {
-	l.needsRevocation.Store(true)
+	if l.forbidLeaseReuse(); l.leaseState.Load() == leaseReused {
+		// Servers choose only positive IDs.
+		return -l.session.GetLease()
+	}
 	return l.session.GetLease()
 }
 
+func (l *Lock) forbidLeaseReuse() { l.leaseState.CompareAndSwap(leaseReusable, leaseNeedsRevocation) }
+
 // Commit applies operations in one transaction if the lock is still held, and otherwise returns ErrLockLost or ErrClusterChanged.
 // After ErrOutcomeUnknown, they can still be applied, but only until the lock is released.
+// Without operations, it is a linearizable read that proves that the lock has been held since its grant.
 func (l *Lock) Commit(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	response, err := l.session.client.Txn(l.session.cluster.bindContext(ctx)).If(compareCreateRevision(l.Key, l.Token)).Then(operations...).Commit()
-	if err == nil && !response.Succeeded {
-		return nil, l.markLost()
+	for ctx = l.session.cluster.bindContext(ctx); ; {
+		guardRevision := l.guardRevision.Load()
+		response, err := l.session.client.Txn(ctx).If(l.compareKeys(guardRevision)...).Then(operations...).Else(clientv3.OpGet(l.Key)).Commit()
+		if err != nil || response.Succeeded {
+			return response, err
+		}
+		if getKeyValue(response.Responses[0]).GetCreateRevision() != l.Token {
+			return nil, l.markLost(ErrLockLost)
+		}
+		if err := l.waitForNextGuard(ctx, guardRevision); err != nil {
+			return nil, err
+		}
 	}
-	return response, err
 }
 
-// Unlock ends the context and releases the lock. After an error, the lock is released when its lease expires.
-// Further calls return the same result.
+// Unlock ends the context and releases the lock, so call it only when the work has stopped.
+// After an error, the lock is released when its lease expires. Further calls return the same result.
 func (l *Lock) Unlock() error {
 	l.cancel(ErrClosed)
 	l.releaseOnce.Do(func() {
-		if l.needsRevocation.Load() || l.deleteKeys() != nil {
-			l.releaseErr = l.session.Close()
-		} else {
+		if l.leaseState.Load() == leaseReusable && l.deleteKeys() && l.leaseState.CompareAndSwap(leaseReusable, leaseReused) {
 			l.session.client.addIdleSession(l.session)
+		} else {
+			l.releaseErr = l.session.Close()
 		}
 	})
 	return l.releaseErr
 }
 
-// deleteKeys is conditional on create revisions, so a delayed copy cannot affect a later lock with the same lease.
-func (l *Lock) deleteKeys() error {
+// deleteKeys is conditional on Token, so a delayed copy cannot affect a later lock with the same lease.
+// It returns false if a key may remain, or if Key was gone, as it is after the end of the lease.
+func (l *Lock) deleteKeys() bool {
 	ctx, cancel := context.WithTimeout(l.session.ctx, releaseTimeout)
 	defer cancel()
 	// The holder may have replaced the guard by data of its own.
-	isGuard := []clientv3.Cmp{compareCreateRevision(l.Name, l.guardRevision), clientv3.Compare(clientv3.LeaseValue(l.Name), "=", l.session.leaseID)}
-	_, _, err := l.session.client.repeatTransaction(ctx,
-		l.newDeletion(l.Key), l.newDeletion(l.Key+layout.WaitMarkerSuffix),
-		clientv3.OpTxn(isGuard, []clientv3.Op{clientv3.OpDelete(l.Name)}, nil))
-	return err
+	isGuard := []clientv3.Cmp{clientv3.Compare(clientv3.LeaseValue(l.Name), "=", l.session.leaseID)}
+	deletions := []clientv3.Op{
+		clientv3.OpDelete(l.Key), clientv3.OpDelete(l.Key + layout.WaitMarkerSuffix), clientv3.OpTxn(isGuard, []clientv3.Op{clientv3.OpDelete(l.Name)}, nil),
+	}
+	response, _, err := l.session.client.repeatTransaction(ctx, clientv3.OpTxn([]clientv3.Cmp{compareCreateRevision(l.Key, l.Token)}, deletions, nil))
+	return err == nil && response.Responses[0].GetResponseTxn().GetSucceeded()
 }
 
 // newDeletion returns an operation that deletes key if its create revision is Token and conditions hold.
@@ -160,9 +188,14 @@ func (l *Lock) newDeletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
 	return clientv3.OpTxn(append(conditions, compareCreateRevision(key, l.Token)), []clientv3.Op{clientv3.OpDelete(key)}, nil)
 }
 
-func (l *Lock) markLost() error {
-	err := fmt.Errorf("%q: %w", l.Key, ErrLockLost)
+// markLost ends a lock that no longer excludes other holders, and so releases it at once. cause wraps ErrLockLost.
+func (l *Lock) markLost(cause error) error {
+	// A paused process may learn that its key is gone before its timer reports why.
+	l.session.checkDeadline()
+	err := fmt.Errorf("%q: %w", l.Key, cause)
+	l.forbidLeaseReuse()
 	l.cancel(err)
+	go l.Unlock()
 	return err
 }
 

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,6 +19,15 @@ var tokenErrors = []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUser
 // newRefusalError returns the transient error of an attempt that the client knows not to have been executed.
 func newRefusalError(reason string) error {
 	return status.Errorf(codes.Unavailable, "%s: %s", outcome.NotProposedText, reason)
+}
+
+// newOutcomeError wraps ErrOutcomeUnknown and err. It only quotes cause, which may be nil, because
+// the cause of a lock's context is an error such as ErrLockLost, which says that nothing was written.
+func newOutcomeError(err, cause error) error {
+	if cause == nil || errors.Is(err, cause) {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return fmt.Errorf("%w: %w: %s", ErrOutcomeUnknown, err, cause.Error())
 }
 
 // hasStatus reports whether err has the code and the whole message of one of expected.
@@ -37,13 +48,18 @@ func isDefinite(err error) bool {
 	return outcome.Classify(err) != outcome.Unknown && !isTransient(err)
 }
 
-func isReadOnly(request any) bool {
-	txn, isTxn := request.(*etcdserverpb.TxnRequest)
-	if !isTxn {
-		_, isRange := request.(*etcdserverpb.RangeRequest)
-		return isRange
+func isRepeatable(request any) bool {
+	switch request := request.(type) {
+	case *etcdserverpb.RangeRequest:
+		return true
+	case *etcdserverpb.LeaseGrantRequest:
+		// The lease of an unanswered attempt has no keys, and expires.
+		return request.ID == 0
+	case *etcdserverpb.TxnRequest:
+		return !slices.ContainsFunc(slices.Concat(request.Success, request.Failure), func(operation *etcdserverpb.RequestOp) bool {
+			return operation.GetRequestRange() == nil
+		})
+	default:
+		return false
 	}
-	return !slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(operation *etcdserverpb.RequestOp) bool {
-		return operation.GetRequestRange() == nil
-	})
 }

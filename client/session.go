@@ -40,6 +40,9 @@ type Session struct {
 	renewalSendTime atomic.Int64
 	ctx             context.Context
 	cancel          context.CancelCauseFunc
+	// releaseCtx ends when the owner has declared its work stopped. The end of ctx only tells the work to stop.
+	releaseCtx context.Context
+	release    context.CancelFunc
 	// renewalStream is nil or open, and belongs to the goroutine of maintainLease.
 	renewalStream etcdserverpb.Lease_LeaseKeepAliveClient
 	// finished is closed after revokeErr is set.
@@ -68,6 +71,7 @@ func (c *Client) NewSession(ctx context.Context) (*Session, error) {
 	}
 	c.sessions[s] = struct{}{}
 	s.ctx, s.cancel = context.WithCancelCause(s.cluster.ctx)
+	s.releaseCtx, s.release = context.WithCancel(s.cluster.ctx)
 	go s.maintainLease()
 	go func() {
 		for sleepUnlessDone(s.ctx, min(s.scaleTTL(pollFraction), s.getTimeUntil(stopFraction))) {
@@ -82,14 +86,19 @@ func (s *Session) GetLease() clientv3.LeaseID { return clientv3.LeaseID(s.leaseI
 
 // Context returns a context that ends 30% of the TTL before the lease can expire.
 // context.Cause is then ErrLeaseUnconfirmed, or else ErrLeaseEnded, ErrClusterChanged or ErrClosed.
+// The lease is not revoked during those 30%, except by Close.
 func (s *Session) Context() context.Context { return sessionContext{s.ctx, s} }
+
+// GetTTL returns the TTL that the cluster has granted, which can exceed Config.TTL.
+func (s *Session) GetTTL() time.Duration { return s.ttl }
 
 // GetRemainingTTL returns the time until the lease can expire, counted from when its last acknowledged renewal was sent.
 func (s *Session) GetRemainingTTL() time.Duration { return s.getTimeUntil(1) }
 
-// Close ends the context and revokes the lease. After an error, the lease expires by itself.
+// Close ends the context and revokes the lease, so call it only when the work has stopped. After an error, the lease expires by itself.
 func (s *Session) Close() error {
 	s.cancel(ErrClosed)
+	s.release()
 	err := context.DeadlineExceeded
 	select {
 	case <-s.finished:
@@ -126,7 +135,7 @@ func (s *Session) getTimeUntil(ttlFraction float64) time.Duration {
 	return time.Duration(s.renewalSendTime.Load()) + s.scaleTTL(ttlFraction) - readClock()
 }
 
-// maintainLease renews the lease until the session ends, and then revokes it.
+// maintainLease renews the lease until the session ends, and revokes it once the session's work must have stopped.
 func (s *Session) maintainLease() {
 	c := s.client
 	for sleepUnlessDone(s.ctx, max(s.getTimeUntil(renewFraction), s.scaleTTL(pollFraction))) {
@@ -139,11 +148,13 @@ func (s *Session) maintainLease() {
 		}
 	}
 	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
+		sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
 		// In another cluster, the same ID may be another client's lease.
 		if err := c.connection.sendRequest(s.cluster.ctx, true, s.sendRevocation); !errors.Is(err, ErrClusterChanged) {
 			s.revokeErr = err
 		}
 	}
+	s.release()
 	c.mutex.Lock()
 	delete(c.sessions, s)
 	delete(c.idleSessions, s)

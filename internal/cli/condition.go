@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"quorate/internal/service/api"
+	"quorate/client"
 )
 
 // writeOptions holds the flags that make put and del conditional.
@@ -32,9 +32,10 @@ func addWriteFlags(command *cobra.Command) *writeOptions {
 }
 
 // executeWrite applies operation to key if every condition holds, and otherwise reports which one failed.
-func (o *writeOptions) executeWrite(command *cobra.Command, client *clientv3.Client, key string, operation clientv3.Op) (*clientv3.TxnResponse, error) {
-	if (o.lockKey != "") != (o.fencingToken > 0) {
-		return nil, errors.New("--lock-key and a positive --fencing-token must be given together")
+func (o *writeOptions) executeWrite(command *cobra.Command, store *client.Client, key string, operation clientv3.Op) (*clientv3.TxnResponse, error) {
+	fences, err := listFences(o.lockKey, o.fencingToken)
+	if err != nil {
+		return nil, err
 	}
 	var comparisons []clientv3.Cmp
 	if command.Flags().Changed("if-revision") {
@@ -48,38 +49,41 @@ func (o *writeOptions) executeWrite(command *cobra.Command, client *clientv3.Cli
 	}
 	// The reads explain a failure. An unconditional write has none, so it needs no read permission.
 	var reads []clientv3.Op
-	if o.lockKey != "" {
-		reads = append(reads, clientv3.OpGet(o.lockKey))
-	}
 	if len(comparisons) > 0 {
 		reads = append(reads, clientv3.OpGet(key))
 	}
-	if o.lockKey != "" {
-		comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(o.lockKey), "=", o.fencingToken))
-	}
 	ctx, cancel := o.newRequestContext(command.Context())
 	defer cancel()
-	response, err := client.Txn(ctx).If(comparisons...).Then(operation).Else(reads...).Commit()
+	response, err := commitFenced(ctx, store, fences, comparisons, operation, reads)
 	switch {
-	case err != nil && !errors.Is(err, api.ErrUnverified) && (ctx.Err() != nil || isUnavailable(err)):
-		return nil, fmt.Errorf("the write may or may not have been applied: %w", err)
+	case errors.Is(err, errFenceLost):
+		return nil, reportFailure(command, exitLockLost, "nothing written: %v", err)
 	case err != nil:
 		return nil, err
-	case !response.Succeeded:
-		return nil, o.reportFailedCondition(command, key, response)
+	case response.Succeeded:
+		return response, nil
 	}
-	return response, nil
+	current := response.Responses[0].GetResponseRange().Kvs
+	if len(current) == 0 {
+		return nil, reportFailure(command, exitConditionFailed, "nothing written: key %q does not exist", key)
+	}
+	return nil, reportFailure(command, exitConditionFailed, "nothing written: the condition is false for key %q, last modified at revision %d", key, current[0].ModRevision)
 }
 
-func (o *writeOptions) reportFailedCondition(command *cobra.Command, key string, response *clientv3.TxnResponse) error {
-	if o.lockKey != "" {
-		if locks := response.Responses[0].GetResponseRange().Kvs; len(locks) == 0 || locks[0].CreateRevision != o.fencingToken {
-			return reportFailure(command, exitLockLost, "nothing written: lock key %q is not held with fencing token %d", o.lockKey, o.fencingToken)
-		}
+// printWriteResult prints document, or line without --json. Its error says that the write was applied.
+func (o *connectionOptions) printWriteResult(command *cobra.Command, document, line any) (err error) {
+	if o.isJSON {
+		err = printJSON(command.OutOrStdout(), document)
+	} else {
+		_, err = fmt.Fprintln(command.OutOrStdout(), line)
 	}
-	current := response.Responses[len(response.Responses)-1].GetResponseRange().Kvs
-	if len(current) == 0 {
-		return reportFailure(command, exitConditionFailed, "nothing written: key %q does not exist", key)
+	return explainOutputError(err)
+}
+
+// explainOutputError takes the error of printing the result of an applied write, or nil.
+func explainOutputError(err error) error {
+	if err != nil {
+		return fmt.Errorf("the write was applied, but its result cannot be printed: %w", err)
 	}
-	return reportFailure(command, exitConditionFailed, "nothing written: the condition is false for key %q, last modified at revision %d", key, current[0].ModRevision)
+	return nil
 }

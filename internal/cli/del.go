@@ -2,10 +2,11 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/client"
 )
 
 type deleteResultJSON struct {
@@ -35,17 +36,13 @@ func newDeleteCommand() *cobra.Command {
 		if *isPrefix {
 			operation = clientv3.OpDelete(key, clientv3.WithPrefix())
 		}
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			response, err := options.executeWrite(command, client, key, operation)
+		return options.runWithLibraryClient(command, func(store *client.Client) error {
+			response, err := options.executeWrite(command, store, key, operation)
 			if err != nil {
 				return err
 			}
 			result := deleteResultJSON{Revision: response.Header.Revision, DeletedCount: response.Responses[0].GetResponseDeleteRange().Deleted}
-			if options.isJSON {
-				return printJSON(command.OutOrStdout(), result)
-			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), result.DeletedCount)
-			return err
+			return options.printWriteResult(command, result, result.DeletedCount)
 		})
 	}
 	return command

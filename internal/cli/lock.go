@@ -58,14 +58,27 @@ func newLockCommand() *cobra.Command {
 			return reportFailure(command, exitCommandNotFound, "%v", err)
 		}
 		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
-			return runUnderGuard(command, holder, options.ttl, arguments[1:])
+			environment, err := buildHolderEnvironment(command.Context(), holder)
+			if err != nil {
+				return reportStartFailure(command, holder, err)
+			}
+			return runUnderGuard(command, holder, environment, arguments[1:])
 		})
 	}
 	return command
 }
 
+// reportStartFailure reports err, which has kept the command of holder from starting.
+func reportStartFailure(command *cobra.Command, holder *client.Lock, err error) error {
+	if holder.Context().Err() != nil {
+		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", context.Cause(holder.Context()))
+	}
+	return fmt.Errorf("command not started: %w", err)
+}
+
 // runUnderGuard runs commandLine as the child of a guard process. All its descendants end before the lock is released or can expire.
-func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duration, commandLine []string) error {
+func runUnderGuard(command *cobra.Command, holder *client.Lock, environment, commandLine []string) error {
+	ttl := holder.GetTTL()
 	ctx, stopSignals := signal.NotifyContext(command.Context(), listTerminationSignals()...)
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
@@ -76,7 +89,7 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 	if schedule.IsForeground {
 		defer restoreForegroundGroup()
 	}
-	guardID, pipe, err := startGuard(holder, commandLine)
+	guardID, pipe, err := startGuard(environment, commandLine)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
@@ -115,7 +128,7 @@ func runUnderGuard(command *cobra.Command, holder *client.Lock, ttl time.Duratio
 }
 
 // startGuard returns the guard's process ID and the pipe for its schedules.
-func startGuard(holder *client.Lock, commandLine []string) (guardID int, pipe *os.File, err error) {
+func startGuard(environment, commandLine []string) (guardID int, pipe *os.File, err error) {
 	guardEnd, pipe, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
@@ -131,10 +144,7 @@ func startGuard(holder *client.Lock, commandLine []string) (guardID int, pipe *o
 		// An upgrade may have replaced the file of os.Executable.
 		Path: "/proc/self/exe", Args: append([]string{os.Args[0], guardCommandName, strconv.Itoa(descriptor)}, commandLine...),
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
-		Env: append(os.Environ(),
-			environmentPrefix+"FENCING_TOKEN="+strconv.FormatInt(holder.Token, 10),
-			environmentPrefix+"LOCK_KEY="+holder.Key,
-			environmentPrefix+"LOCK_LEASE="+formatLease(int64(holder.GetLease()))),
+		Env: environment,
 		// A shell stops or kills the whole group of a job.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/client"
 	"quorate/internal/service/lock"
 )
 
@@ -41,10 +41,10 @@ func newLocksCommand() *cobra.Command {
 		if len(arguments) > 0 {
 			prefix = arguments[0]
 		}
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
+		return options.runWithLibraryClient(command, func(store *client.Client) error {
 			ctx, cancel := options.newRequestContext(command.Context())
 			defer cancel()
-			listing, err := lock.ListLocks(ctx, client.ActiveConnection(), prefix)
+			listing, err := lock.ListLocks(ctx, store.GetConnection(), prefix)
 			if err != nil {
 				return err
 			}

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"quorate/client"
 	"quorate/internal/service/api"
 )
 
@@ -50,12 +52,12 @@ func newPutCommand() *cobra.Command {
 			}
 			value = string(input)
 		}
-		return options.runWithClient(command.Context(), func(client *clientv3.Client) error { return options.runPut(command, client, key, value) })
+		return options.runWithLibraryClient(command, func(store *client.Client) error { return options.runPut(command, store, key, value) })
 	}
 	return command
 }
 
-func (o *putOptions) runPut(command *cobra.Command, client *clientv3.Client, key, value string) error {
+func (o *putOptions) runPut(command *cobra.Command, store *client.Client, key, value string) error {
 	var leaseID int64
 	var err error
 	switch {
@@ -65,29 +67,24 @@ func (o *putOptions) runPut(command *cobra.Command, client *clientv3.Client, key
 		}
 	case command.Flags().Changed("ttl"):
 		// If the write fails, the empty lease expires by itself.
-		lease, err := o.grantLease(command.Context(), client, o.ttl)
-		if err != nil {
+		if leaseID, err = o.grantLease(command.Context(), store, o.ttl); err != nil {
 			return err
 		}
-		leaseID = int64(lease.ID)
 	}
-	response, err := o.executeWrite(command, client, key, clientv3.OpPut(key, value, clientv3.WithLease(clientv3.LeaseID(leaseID))))
+	response, err := o.executeWrite(command, store, key, clientv3.OpPut(key, value, clientv3.WithLease(clientv3.LeaseID(leaseID))))
 	if err != nil {
 		return err
 	}
-	if o.isJSON {
-		return printJSON(command.OutOrStdout(), putResultJSON{Revision: response.Header.Revision, Lease: formatLease(leaseID)})
-	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), response.Header.Revision)
-	return err
+	return o.printWriteResult(command, putResultJSON{Revision: response.Header.Revision, Lease: formatLease(leaseID)}, response.Header.Revision)
 }
 
 // grantLease grants a lease of at least ttl.
-func (o *connectionOptions) grantLease(ctx context.Context, client *clientv3.Client, ttl time.Duration) (*clientv3.LeaseGrantResponse, error) {
+func (o *connectionOptions) grantLease(ctx context.Context, store *client.Client, ttl time.Duration) (leaseID int64, err error) {
 	if err := checkTTL(ttl); err != nil {
-		return nil, err
+		return 0, err
 	}
 	ctx, cancel := o.newRequestContext(ctx)
 	defer cancel()
-	return client.Grant(ctx, int64((ttl-1)/time.Second)+1)
+	response, err := etcdserverpb.NewLeaseClient(store.GetConnection()).LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64((ttl-1)/time.Second) + 1})
+	return response.GetID(), err
 }

@@ -15,9 +15,9 @@ import (
 func getGuardedKey(lock string) string { return strings.TrimSuffix(lock, "/") + ".guarded" }
 
 // groupHolds returns, for each lock, the acquisitions with a nonempty hold interval, in the order of their starts.
-func groupHolds(history *History) map[string][]Acquisition {
+func groupHolds(acquisitions []Acquisition) map[string][]Acquisition {
 	holds := map[string][]Acquisition{}
-	for _, acquisition := range history.Acquisitions {
+	for _, acquisition := range acquisitions {
 		if acquisition.HoldStart < acquisition.HoldEnd {
 			holds[acquisition.Lock] = append(holds[acquisition.Lock], acquisition)
 		}
@@ -30,7 +30,7 @@ func groupHolds(history *History) map[string][]Acquisition {
 
 // checkLockExclusion checks that a lock's holders overlap neither in real time nor in revisions.
 func checkLockExclusion(history *History, changes keyChanges, report reportFunc) {
-	for _, holds := range groupHolds(history) {
+	for _, holds := range groupHolds(slices.Concat(history.Acquisitions, history.WorkIntervals)) {
 		for index := 1; index < len(holds); index++ {
 			if holds[index].HoldStart < holds[index-1].HoldEnd {
 				report("%+v overlaps %+v", holds[index], holds[index-1])
@@ -51,7 +51,7 @@ func checkLockExclusion(history *History, changes keyChanges, report reportFunc)
 
 // checkFencing checks that tokens grow from holder to holder, and that a lost lock's token opens nothing.
 func checkFencing(history *History, _ keyChanges, report reportFunc) {
-	for _, holds := range groupHolds(history) {
+	for _, holds := range groupHolds(slices.Concat(history.Acquisitions, history.WorkIntervals)) {
 		for index := 1; index < len(holds); index++ {
 			if holds[index].Token <= holds[index-1].Token {
 				report("the token of %+v is not above that of its predecessor %+v", holds[index], holds[index-1])

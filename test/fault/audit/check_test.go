@@ -125,6 +125,9 @@ func TestEachCheckerDetectsItsViolations(t *testing.T) {
 		{"watch-completeness", "split revision", func(h *History) { h.Watches[0].Deliveries[3].IsFirstInResponse = true }},
 		{"watch-completeness", "silent cancellation", func(h *History) { h.Watches[0].IsCanceledSilently = true }},
 		{"lock-exclusion", "overlap in time", func(h *History) { h.Acquisitions[1].HoldStart = 11 * second }},
+		{"lock-exclusion", "overlap of work", func(h *History) {
+			h.WorkIntervals = []Acquisition{{Lock: "work/", Token: 1, HoldEnd: 2 * second}, {Lock: "work/", Token: 2, HoldStart: second, HoldEnd: 3 * second}}
+		}},
 		{"lock-exclusion", "waiter acts as the holder", func(h *History) { h.Changes[6].Value = "6" }},
 		{"lock-exclusion", "token without a key", func(h *History) { h.Acquisitions[1].Token = 7 }},
 		{"orphaned-locks", "key of a failed call", func(h *History) { addLockRounds(h, h.Changes[1]) }},

@@ -28,9 +28,11 @@ type History struct {
 	Watches      []Watch
 	Leases       []Lease
 	Acquisitions []Acquisition
-	LockRounds   []LockRound
-	Isolations   []Isolation
-	Grants       []Grant
+	// WorkIntervals are acquisitions of one lock whose holders, when told to stop, work until their leases can expire.
+	WorkIntervals []Acquisition
+	LockRounds    []LockRound
+	Isolations    []Isolation
+	Grants        []Grant
 	// Denials describes the requests with valid credentials that were refused for their credentials.
 	Denials []string
 }

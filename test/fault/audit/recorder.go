@@ -62,6 +62,8 @@ type Recorder struct {
 	balanced  endpoint
 	// libraries has a client of all replicas, and one of each proxy.
 	libraries []*client.Client
+	// longHolderLibrary is nil or the client of startLongHolders.
+	longHolderLibrary *client.Client
 	// With auth, accessEndpoints is endpoints without a token, and rootEndpoints has root's client of each replica.
 	accessEndpoints, rootEndpoints []endpoint
 	guestToken                     string
@@ -85,6 +87,9 @@ func StartRecorder(config Config) (*Recorder, error) {
 	workerContext, r.stopWorkers = context.WithCancel(context.Background())
 	watcherContext, r.stopWatchers = context.WithCancel(context.Background())
 	startRevision, err := r.connectClients()
+	if err == nil {
+		err = r.startLongHolders(workerContext)
+	}
 	if err != nil {
 		r.Close()
 		return nil, err
@@ -145,11 +150,16 @@ func (r *Recorder) connectClients() (revision int64, err error) {
 	return revision, err
 }
 
-func (r *Recorder) connectLibraries() error {
-	config := client.Config{TLS: r.config.TLS, TTL: liveTTL}
+func (r *Recorder) buildLibraryConfig(ttl time.Duration) client.Config {
+	config := client.Config{TLS: r.config.TLS, TTL: ttl}
 	if auth := r.config.Auth; auth != nil {
 		config.Username, config.Password = auth.User, auth.Password
 	}
+	return config
+}
+
+func (r *Recorder) connectLibraries() error {
+	config := r.buildLibraryConfig(liveTTL)
 	for _, config.Endpoints = range slices.AppendSeq([][]string{r.config.Replicas}, slices.Chunk(r.config.Proxies, 1)) {
 		library, err := client.New(config)
 		if err != nil {
@@ -363,6 +373,9 @@ func (r *Recorder) Close() {
 	}
 	r.workers.Wait()
 	r.watchers.Wait()
+	if r.longHolderLibrary != nil {
+		r.longHolderLibrary.Close()
+	}
 }
 
 // sleepFor returns false as soon as ctx ends.
