@@ -50,14 +50,16 @@ def test_lock_loses_no_increment(client: quorate.Client) -> None:
 def test_lock_excludes_try_lock(client: quorate.Client) -> None:
     holder = client.acquire_lock("jobs/a")
     assert not take_try_lock(client).succeeded
+    holder.close()
 
-    # Without its guard, the holder is that of etcd's Lock service, which admits a try-lock.
-    client.delete_key("jobs/a")
+    # A holder of etcd's Lock service has no guard, and admits a try-lock.
+    stock_holder = client.open_session()
+    client.put_key(f"jobs/a/{stock_holder.lease_id:x}", "", stock_holder.lease_id)
     waiter = start_acquisition(client, 2)
     _, contender, marker = sorted(client.list_keys("jobs/a/"), key=lambda stored: stored.create_revision)
     assert (marker.key, marker.value, marker.lease_id) == (contender.key + "/waiting", contender.key.encode(), contender.lease_id)
     try_lock_token = take_try_lock(client).revision
-    holder.close()
+    stock_holder.close()
     with pytest.raises(quorate.LockHeldError):
         client.try_lock("jobs/a")
     assert not futures.wait([waiter], 0.2).done

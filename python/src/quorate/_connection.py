@@ -44,6 +44,10 @@ class Connection:
         """Return whether this process is a fork, which lacks the client's threads."""
         return os.getpid() != self._process_id
 
+    def raise_if_inherited(self) -> None:
+        if self.is_inherited():
+            raise QuorateError("the Client was created before a fork: use the start method spawn, and one Client for each process")
+
     def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
@@ -61,10 +65,15 @@ class Connection:
             request.key = key_values[-1].key + b"\0"
 
     def send_transaction(
-        self, context: Context, conditions: Sequence[pb.Compare], operations: Sequence[pb.Operation], is_idempotent: bool = False
+        self,
+        context: Context,
+        conditions: Sequence[pb.Compare],
+        operations: Sequence[pb.Operation],
+        else_reads: Sequence[pb.Operation] = (),
+        is_idempotent: bool = False,
     ) -> pb.TxnResponse:
         is_repeatable = is_idempotent or all(operation.HasField("range") for operation in operations)
-        request = pb.TxnRequest(conditions=conditions, operations=operations)
+        request = pb.TxnRequest(conditions=conditions, operations=operations, else_operations=else_reads)
         return self.send_request(context, "/etcdserverpb.KV/Txn", request, pb.TxnResponse, is_repeatable)
 
     def send_request(
@@ -77,8 +86,7 @@ class Connection:
 
     def retry_attempts(self, context: Context, send_attempt: Callable[[Link, Metadata], _Result], is_repeatable: bool = True) -> _Result:
         """Try again after a transient error. Unless is_repeatable, stop after the first attempt that may have been executed."""
-        if self.is_inherited():
-            raise QuorateError("the Client was created before a fork: use the start method spawn, and one Client for each process")
+        self.raise_if_inherited()
         delay, last_failure = MIN_RETRY_DELAY, ""
         while not (cause := context.get_cause()):
             link = self.selector.current

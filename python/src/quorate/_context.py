@@ -15,12 +15,20 @@ from .errors import ClosedError, DeadlineExceededError, QuorateError
 # The shared generator of the module random belongs to the application, which may have seeded it.
 jitter = random.SystemRandom()
 
+# About 30 years.
+_MAX_TIMEOUT = 1e9
+
 
 def read_clock() -> float:
     """Return monotonic seconds. On Linux they include the time for which the host was suspended."""
     if sys.platform == "linux":
         return time.clock_gettime(time.CLOCK_BOOTTIME)
     return time.monotonic()
+
+
+def limit_timeout(seconds: float) -> float | None:
+    """Return the timeout for a wait, or None for no bound. Above 2**63 ns, grpcio fails each call and threading raises."""
+    return None if seconds > _MAX_TIMEOUT else max(seconds, 0)
 
 
 def start_thread(run: Callable[[], object]) -> threading.Thread:
@@ -82,7 +90,7 @@ class Context:
     def get_timeout(self, limit: float = math.inf) -> float | None:
         """Return the seconds until the deadline, at most limit, or None for no bound."""
         timeout = min(limit, self._deadline - read_clock())
-        return None if timeout == math.inf else max(timeout, 0)
+        return limit_timeout(timeout)
 
     def sleep_unless_ended(self, seconds: float) -> bool:
         """Return False if the context ends before the time has passed."""

@@ -70,20 +70,27 @@ class HeaderResponse(_message.Message):
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ...) -> None: ...
 
 class KeyValue(_message.Message):
-    __slots__ = ["create_revision", "key", "lease_id", "mod_revision", "value", "version"]
+    __slots__ = ["contender_status", "create_revision", "key", "lease_id", "mod_revision", "value", "version"]
+    class ContenderStatus(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    CONTENDER: KeyValue.ContenderStatus
+    CONTENDER_STATUS_FIELD_NUMBER: _ClassVar[int]
     CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
+    IMPLIED_BY_LEASE: KeyValue.ContenderStatus
     KEY_FIELD_NUMBER: _ClassVar[int]
     LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     MOD_REVISION_FIELD_NUMBER: _ClassVar[int]
+    NOT_CONTENDER: KeyValue.ContenderStatus
     VALUE_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    contender_status: KeyValue.ContenderStatus
     create_revision: int
     key: bytes
     lease_id: int
     mod_revision: int
     value: bytes
     version: int
-    def __init__(self, key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., create_revision: _Optional[int] = ..., mod_revision: _Optional[int] = ..., version: _Optional[int] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ..., contender_status: _Optional[_Union[KeyValue.ContenderStatus, str]] = ...) -> None: ...
 
 class LeaseRequest(_message.Message):
     __slots__ = ["lease_id"]
@@ -208,6 +215,12 @@ class TxnResponse(_message.Message):
     succeeded: bool
     def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., succeeded: bool = ..., results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
 
+class WatchCancellation(_message.Message):
+    __slots__ = ["watch_id"]
+    WATCH_ID_FIELD_NUMBER: _ClassVar[int]
+    watch_id: int
+    def __init__(self, watch_id: _Optional[int] = ...) -> None: ...
+
 class WatchCreation(_message.Message):
     __slots__ = ["key", "progress_notify", "range_end", "start_revision"]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -221,25 +234,29 @@ class WatchCreation(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., start_revision: _Optional[int] = ..., progress_notify: bool = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ["creation", "progress"]
+    __slots__ = ["cancellation", "creation", "progress"]
+    CANCELLATION_FIELD_NUMBER: _ClassVar[int]
     CREATION_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    cancellation: WatchCancellation
     creation: WatchCreation
     progress: Empty
-    def __init__(self, creation: _Optional[_Union[WatchCreation, _Mapping]] = ..., progress: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, creation: _Optional[_Union[WatchCreation, _Mapping]] = ..., cancellation: _Optional[_Union[WatchCancellation, _Mapping]] = ..., progress: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class WatchResponse(_message.Message):
-    __slots__ = ["cancel_reason", "canceled", "compact_revision", "created", "events", "header"]
+    __slots__ = ["cancel_reason", "canceled", "compact_revision", "created", "events", "header", "watch_id"]
     CANCELED_FIELD_NUMBER: _ClassVar[int]
     CANCEL_REASON_FIELD_NUMBER: _ClassVar[int]
     COMPACT_REVISION_FIELD_NUMBER: _ClassVar[int]
     CREATED_FIELD_NUMBER: _ClassVar[int]
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     HEADER_FIELD_NUMBER: _ClassVar[int]
+    WATCH_ID_FIELD_NUMBER: _ClassVar[int]
     cancel_reason: str
     canceled: bool
     compact_revision: int
     created: bool
     events: _containers.RepeatedCompositeFieldContainer[Event]
     header: Header
-    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., created: bool = ..., canceled: bool = ..., compact_revision: _Optional[int] = ..., cancel_reason: _Optional[str] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
+    watch_id: int
+    def __init__(self, header: _Optional[_Union[Header, _Mapping]] = ..., watch_id: _Optional[int] = ..., created: bool = ..., canceled: bool = ..., compact_revision: _Optional[int] = ..., cancel_reason: _Optional[str] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...

@@ -30,15 +30,11 @@ class Watcher:
         """Pass whole revisions, or no changes for a progress notice, to handle_changes until it returns True."""
 
         def follow_stream(link: Link, metadata: Metadata) -> None:
-            # Without hasleader, etcd keeps a stream open on a member that is cut off.
-            # As from etcd's Go client, this key tells a proxy that is being replaced that the watch will resume.
-            metadata = [*metadata, ("client-api-version", "3.7")]
-            metadata = [*metadata, ("hasleader", "true"), *([] if self.needs_progress else [("quorate-low-latency", "true")])]
             answered, is_created = threading.Event(), False
             with Context(context, link.use_context) as stream_context:
                 requests = self._generate_requests(stream_context, answered)
-                for response in link.open_stream(stream_context, "/etcdserverpb.Watch/Watch", requests, pb.WatchResponse, metadata):
-                    _raise_if_canceled(response)
+                for response in open_watch_stream(link, stream_context, requests, metadata, not self.needs_progress):
+                    raise_if_canceled(response)
                     # A progress notice that precedes the creation says nothing about this watch.
                     if not is_created:
                         is_created = response.created
@@ -75,7 +71,18 @@ class Watcher:
         return handle_changes(changes)
 
 
-def _raise_if_canceled(response: pb.WatchResponse) -> None:
+def open_watch_stream(
+    link: Link, context: Context, requests: Iterator[pb.WatchRequest], metadata: Metadata, needs_low_latency: bool
+) -> Iterator[pb.WatchResponse]:
+    # As from etcd's Go client, the version tells a proxy that is being replaced that the watch will resume.
+    # Without hasleader, etcd keeps a stream open on a member that is cut off.
+    metadata = [*metadata, ("client-api-version", "3.7"), ("hasleader", "true")]
+    if needs_low_latency:
+        metadata.append(("quorate-low-latency", "true"))
+    return link.open_stream(context, "/etcdserverpb.Watch/Watch", requests, pb.WatchResponse, metadata)
+
+
+def raise_if_canceled(response: pb.WatchResponse) -> None:
     if response.compact_revision > 0:
         raise CompactedError(f"the changes before revision {response.compact_revision} have left the history")
     if response.canceled:

@@ -7,7 +7,7 @@ import threading
 
 from . import _etcd_pb2 as pb
 from ._connection import MAX_RETRY_DELAY, Connection
-from ._context import Context, read_clock, start_thread
+from ._context import Context, limit_timeout, read_clock, start_thread
 from ._watch import PROGRESS_INTERVAL, Watcher
 from .errors import ClosedError, QuorateError
 from .transactions import decode_key, encode_key, encode_prefix
@@ -64,19 +64,24 @@ class Cache:
 
     def get_value(self, key: str) -> bytes | None:
         """Return the value of key, which includes the prefix."""
+        self._connection.raise_if_inherited()
         with self._changed:
             return self._values.get(encode_key(key))
 
     def get_status(self) -> CacheStatus:
+        self._connection.raise_if_inherited()
         with self._changed:
             return CacheStatus(self._revision, self._error is None and read_clock() < self._current_until, self._error)
 
     def get_snapshot(self) -> Snapshot:
+        self._connection.raise_if_inherited()
         with self._changed:
             return Snapshot(self.get_status(), {decode_key(key): value for key, value in self._values.items()}, self._change_count)
 
     def wait_for_change(self, previous: Snapshot, timeout: float | None = None) -> Snapshot:
         """Return a snapshot once the values have changed since previous, or after timeout seconds. Raise ClosedError after close."""
+        self._connection.raise_if_inherited()
+        timeout = None if timeout is None else limit_timeout(timeout)
         with self._changed:
             self._changed.wait_for(lambda: self._change_count != previous.change_count or self._context.get_cause(), timeout)
             self._context.raise_if_ended()

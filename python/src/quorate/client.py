@@ -7,16 +7,14 @@ import functools
 import math
 import os
 import socket
-import threading
-import weakref
 from collections.abc import Iterable, Sequence
-from typing import TypeVar
 
 from . import _etcd_pb2 as pb
 from ._connection import Connection
-from ._context import Context, jitter
+from ._context import Context, jitter, read_clock
 from ._failover import Selector
 from ._link import Link
+from ._registry import Registry
 from ._settings import FilePath, TLSFiles, parse_endpoints
 from .cache import Cache
 from .errors import ClosedError, ClusterChangedError, DeadlineExceededError, LeaseUnconfirmedError, LockHeldError, QuorateError
@@ -43,8 +41,6 @@ from .transactions import (
 _NAMES_PER_READ = 32
 # How long the error of an acquisition waits for the deletion of its key, which continues afterwards.
 _MAX_WITHDRAWAL_WAIT = 1.0
-
-_AnySession = TypeVar("_AnySession", bound=Session)
 
 
 @functools.cache
@@ -91,16 +87,14 @@ class Client:
             raise QuorateError(
                 "this process was forked after its parent had created a Client, and grpcio would hang: use the start method spawn"
             )
-        self._ttl, self._request_timeout = math.ceil(ttl), request_timeout
+        self._request_timeout = request_timeout
         self._owner = owner or f"{socket.gethostname()} pid {os.getpid()}"
-        self._mutex = threading.Lock()
-        # A session's threads keep it alive until its lease is revoked.
-        self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
         self._context = Context()
         selector = Selector(
             self._context, addresses, lambda address: Link(address, tls_files and tls_files.load_credentials(), self._context)
         )
         self._connection = Connection(selector, login)
+        self._registry = Registry(self._connection, math.ceil(ttl), request_timeout)
         try:
             with self._open_request_context() as context:
                 self._connection.retry_attempts(context, lambda *_: None)
@@ -118,13 +112,8 @@ class Client:
         """Release all locks, close all sessions and stop all caches. In a forked child, do nothing."""
         if self._connection.is_inherited():
             return
-        with self._mutex:
-            sessions = list(self._sessions)
         cause = ClosedError("the client is closed")
-        for session in sessions:
-            session._context.cancel(cause)
-        for session in sessions:
-            session.close()
+        self._registry.close(cause)
         self._context.cancel(cause)
 
     def get_key(self, key: str) -> KeyValue | None:
@@ -156,7 +145,7 @@ class Client:
     def open_session(self) -> Session:
         """Grant a lease that is renewed until the session is closed, for keys that must end with this process."""
         with self._open_request_context() as context:
-            return self._register_session(Session(self._connection, context, self._ttl))
+            return Session(self._registry, context)
 
     def open_cache(self, prefix: str) -> Cache:
         """Read the keys that start with prefix, and follow their changes until the cache is closed."""
@@ -197,11 +186,6 @@ class Client:
     def _open_request_context(self) -> Context:
         return Context(self._context, timeout=self._request_timeout)
 
-    def _register_session(self, session: _AnySession) -> _AnySession:
-        with self._mutex:
-            self._sessions.add(session)
-        return session
-
     def _list_free_locks(self, names: Sequence[str]) -> list[str]:
         reads = []
         for name in names:
@@ -220,13 +204,14 @@ class Client:
         """Queue again with a new lease if an attempt outlasts its lease, its token or the cluster."""
         with Context(self._context, timeout=timeout) as context:
             while True:
-                lock = self._register_session(Lock(self._connection, context, self._ttl, name, self._request_timeout))
+                lock = Lock(self._registry, context, name)
                 try:
                     lock._acquire_key(context, value, should_wait)
                     return lock
                 except BaseException as error:
                     is_outdated = isinstance(lock._context.get_cause(), LeaseUnconfirmedError | ClusterChangedError)
-                    lock._context.cancel(ClosedError("the lock was not acquired"))
-                    lock._renewer.join(_MAX_WITHDRAWAL_WAIT)
+                    # The caller has started no work, so the lock is released at once.
+                    lock._grant.release_lease(ClosedError("the lock was not acquired"))
+                    lock._grant.wait_for_revocation(read_clock(), _MAX_WITHDRAWAL_WAIT)
                     if not isinstance(error, QuorateError if is_outdated else TokenOvertakenError):
                         raise

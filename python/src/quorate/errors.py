@@ -39,11 +39,11 @@ class SessionEndedError(QuorateError):
 
 
 class LockLostError(SessionEndedError):
-    """The lock's key was deleted. A transaction that raises it wrote nothing."""
+    """The lock's key was deleted, or it no longer excludes try-locks. A transaction that raises it wrote nothing."""
 
 
 class LeaseUnconfirmedError(SessionEndedError):
-    """No renewal was acknowledged in time, so the lease may expire soon."""
+    """No renewal was acknowledged in time, so the lease may expire soon. Or the end of a `with` block could not confirm its session."""
 
 
 class LeaseEndedError(SessionEndedError):

@@ -3,10 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import threading
+from collections.abc import Callable
 
 from . import _etcd_pb2 as pb
 from ._connection import MIN_RETRY_DELAY, Connection
 from ._context import Context, start_thread
+from ._key_watcher import KeyWatch
+from ._registry import Registry
 from ._watch import Watcher, wait_for_release
 from .errors import CompactedError, LockHeldError, LockLostError, QuorateError, RequestError
 from .session import Session
@@ -25,8 +29,6 @@ from .transactions import (
 
 # The latest time at which a lock is reported as acquired, as a fraction of the TTL since the last acknowledged renewal was sent.
 _GRANT_FRACTION = 0.4
-# It saves a lock that is held briefly the watch of its own key.
-_KEY_WATCH_DELAY = 0.1
 # The growth of the limit after a page without a contender, from a server that ignores the selection.
 _PAGE_GROWTH_FACTOR = 8
 # It follows a contender's key in its wait marker, which exists until the contender holds the lock.
@@ -38,6 +40,8 @@ class TokenOvertakenError(QuorateError):
 
 
 def is_contender(name: str, stored: pb.KeyValue) -> bool:
+    if stored.contender_status != pb.KeyValue.IMPLIED_BY_LEASE:
+        return stored.contender_status == pb.KeyValue.CONTENDER and decode_key(stored.key).rpartition("/")[0] == name
     return stored.lease_id != 0 and decode_key(stored.key) in (f"{name}/{stored.lease_id:x}", f"{name}/{stored.lease_id}")
 
 
@@ -59,6 +63,11 @@ def _compare_create_revision(key: str, create_revision: int, range_end: bytes = 
     return pb.Compare(target=pb.Compare.CREATE_REVISION, key=encode_key(key), create_revision=create_revision, range_end=range_end)
 
 
+def _get_key_value(result: pb.OperationResult) -> pb.KeyValue:
+    """Return the key that a read has found, or one with the create revision 0."""
+    return next(iter(result.range.key_values), pb.KeyValue())
+
+
 def _build_conditional_write(conditions: list[pb.Compare], write: Put | Delete) -> pb.Operation:
     return pb.Operation(transaction=pb.TxnRequest(conditions=conditions, operations=[encode_operation(write)]))
 
@@ -70,58 +79,83 @@ class Lock(Session):
     so a write that got no answer cannot take a lock later, however long it is delayed.
     """
 
-    def __init__(self, connection: Connection, context: Context, ttl: int, name: str, request_timeout: float) -> None:
+    def __init__(self, registry: Registry, context: Context, name: str) -> None:
         """Use Client.acquire_lock."""
-        super().__init__(connection, context, ttl)
+        super().__init__(registry, context)
         self.name = name
         self.key = f"{name}/{self.lease_id:x}"
         #: The fencing token: the create revision of key. It grows from each holder to the next.
         self.token = 0
-        self._request_timeout = request_timeout
+        # The create revision of the key NAME, up to which no try-lock was granted since token. client/guard.go has the reasons.
+        self._guard_revision = 0
 
     def commit_operations(self, *operations: Operation) -> TransactionResult:
         """Apply operations in one transaction if the lock is still held, and otherwise raise a SessionEndedError.
 
         After OutcomeUnknownError they can still be applied, but only until the lock is released.
         """
-        conditions, encoded = [_compare_create_revision(self.key, self.token)], [encode_operation(operation) for operation in operations]
-        with Context(self._cluster.context, timeout=self._request_timeout) as context:
-            response = self._connection.send_transaction(context, conditions, encoded)
-        if not response.succeeded:
-            raise self._mark_lost()
-        return decode_result(response)
+        self._connection.raise_if_inherited()
+        encoded = [encode_operation(operation) for operation in operations]
+        with Context(self._grant.cluster.context, timeout=self._request_timeout) as context:
+            return decode_result(self._commit_fenced(context, encoded))
 
     def proclaim_value(self, value: bytes | str) -> None:
         """Replace the leader's value. The errors are those of commit_operations."""
         self.commit_operations(Put(self.key, value, self.lease_id))
 
-    def _mark_lost(self) -> LockLostError:
-        error = LockLostError(f"the lock key {self.key!r} was deleted")
+    def _confirm_ownership(self, context: Context) -> None:
+        self._commit_fenced(context, [])
+
+    def _compare_keys(self, guard_revision: int) -> list[pb.Compare]:
+        return [_compare_create_revision(self.key, self.token), _compare_create_revision(self.name, guard_revision)]
+
+    def _commit_fenced(self, context: Context, operations: list[pb.Operation]) -> pb.TxnResponse:
+        while True:
+            guard_revision, reads = self._guard_revision, [encode_operation(Get(self.key))]
+            response = self._connection.send_transaction(context, self._compare_keys(guard_revision), operations, reads)
+            if response.succeeded:
+                return response
+            if _get_key_value(response.results[0]).create_revision != self.token:
+                raise self._mark_lost()
+            while self._guard_revision == guard_revision:
+                if self._context.get_cause():
+                    raise self._build_guard_error("the lock has ended")
+                if not context.sleep_unless_ended(MIN_RETRY_DELAY):
+                    context.raise_if_ended()
+
+    def _build_guard_error(self, consequence: str) -> LockLostError:
+        return LockLostError(f"the key {self.name!r} with the lock's name was deleted, and {consequence}")
+
+    def _mark_lost(self, error: LockLostError | None = None) -> LockLostError:
+        """End a lock that no longer excludes other holders, and so release it at once."""
+        error = error or LockLostError(f"the lock key {self.key!r} was deleted")
         # A process that was paused may learn that its key is gone before it has noticed why.
-        if self.is_valid():
-            self._context.cancel(error)
+        self._lease.check_deadline()
+        self._grant.release_lease(error)
         return error
 
     def _acquire_key(self, wait_context: Context, value: bytes, should_wait: bool) -> None:
         with Context(wait_context, self._context) as context:
-            is_holder = self._enqueue_key(context, value)
-            start_thread(self._watch_own_key)
-            if not is_holder:
-                self._wait_in_queue(context, should_wait)
+            guard, revision = self._enqueue_key(context, value)
+            self._watch_own_key(self.token)
+            if guard.lease_id != self.lease_id:
+                guard, revision = self._wait_in_queue(context, should_wait)
+            self._guard_revision = guard.create_revision
+            self._watch_guard(revision)
             # After an outage the lease may be near its end, so success counts only with a recent renewal.
-            while self._get_time_until(_GRANT_FRACTION) <= 0 and context.sleep_unless_ended(MIN_RETRY_DELAY):
+            while self._lease.get_time_until(_GRANT_FRACTION) <= 0 and context.sleep_unless_ended(MIN_RETRY_DELAY):
                 pass
             context.raise_if_ended()
 
-    def _enqueue_key(self, context: Context, value: bytes) -> bool:
-        """Create the key. If the lock has no other key, also create the guard and return True. Otherwise create the wait marker."""
+    def _enqueue_key(self, context: Context, value: bytes) -> tuple[pb.KeyValue, int]:
+        """Create the key, and the guard if the lock has no other key, or else the wait marker. Return the result of _write_keys."""
         prefix = self.name + "/"
         is_free = [_compare_create_revision(self.name, 0), _compare_create_revision(prefix, 0, encode_prefix(prefix)[1])]
         put = _build_conditional_write([_compare_create_revision(self.key, 0)], Put(self.key, value, self.lease_id))
         put_marker = encode_operation(Put(self.key + _WAIT_MARKER_SUFFIX, self.key, self.lease_id))
         put.transaction.operations.add(transaction=pb.TxnRequest(conditions=is_free, else_operations=[put_marker]))
         try:
-            return self._write_keys(context, is_free, put)[0].lease_id == self.lease_id
+            return self._write_keys(context, is_free, put)
         except RequestError as error:
             if error.code != "PERMISSION_DENIED":
                 raise
@@ -133,53 +167,97 @@ class Lock(Session):
         put_guard = _build_conditional_write(guard_conditions, Put(self.name, self.key, self.lease_id))
         reads = [encode_operation(Get(self.key)), encode_operation(Get(self.name))]
         response = self._connection.send_transaction(context, [], [*operations, put_guard, *reads], is_idempotent=True)
-        key, guard = (next(iter(result.range.key_values), pb.KeyValue()) for result in response.results[-2:])
+        key, guard = map(_get_key_value, response.results[-2:])
         self.token = self.token or key.create_revision
         if (key.create_revision, key.lease_id) != (self.token, self.lease_id):
             raise self._mark_lost()
         return guard, response.header.revision
 
-    def _wait_in_queue(self, context: Context, should_wait: bool) -> None:
-        """Return when the key is first in the queue and no try-lock is held."""
-        try_lock_watcher = start_thread(lambda: self._watch_try_locks(context))
-        guard_conditions = [_compare_create_revision(self.key, self.token), _compare_create_revision(self.name, 0)]
+    def _wait_in_queue(self, context: Context, should_wait: bool) -> tuple[pb.KeyValue, int]:
+        """Return the result of _write_keys when the key is first in the queue and no try-lock is held."""
+        checked_revision, progressed = self.token, threading.Event()
+
+        def record_progress(revision: int) -> bool:
+            nonlocal checked_revision
+            checked_revision = revision
+            progressed.set()
+            return False
+
+        def watch_try_locks() -> None:
+            try:
+                self._check_history(context, self.token, record_progress)
+            except QuorateError as error:
+                context.cancel(TokenOvertakenError() if isinstance(error, CompactedError) else error)
+
+        start_thread(watch_try_locks)
         marker = self.key + _WAIT_MARKER_SUFFIX
         has_no_lease = pb.Compare(target=pb.Compare.LEASE, key=encode_key(self.name), lease_id=0)
         delete_marker = _build_conditional_write([_compare_create_revision(marker, self.token), has_no_lease], Delete(marker))
         while True:
             blocker, revision = find_contender(self._connection, context, self.name, self.token)
+            is_first = blocker is None
             if blocker is None:
-                blocker, revision = self._write_keys(context, guard_conditions, delete_marker)
-            if blocker.lease_id == self.lease_id:
-                try_lock_watcher.join()
-                return
-            if blocker.lease_id == 0:
-                # The key NAME holds data, which excludes try-locks as a guard would.
-                return
+                blocker, revision = self._write_keys(context, self._compare_keys(0), delete_marker)
+            # The key NAME is the guard, or holds data, which excludes try-locks as a guard would.
+            if is_first and blocker.lease_id in (self.lease_id, 0):
+                while checked_revision < blocker.create_revision:
+                    context.raise_if_ended()
+                    progressed.wait(MIN_RETRY_DELAY)
+                    progressed.clear()
+                return blocker, revision
             if not should_wait:
                 raise LockHeldError(f"the lock {self.name!r} is held")
             wait_for_release(self._connection, context, blocker, revision)
 
-    def _watch_try_locks(self, context: Context) -> None:
-        """Return on seeing the lock's own guard. Cancel context if a try-lock may have been granted since the token was."""
+    def _check_history(self, context: Context, revision: int, is_done: Callable[[int], bool]) -> None:
+        """Follow the key NAME after revision until is_done accepts a checked revision. Raise TokenOvertakenError at a try-lock."""
+        watcher = Watcher(self._connection, encode_key(self.name), revision)
 
-        def find_own_guard(changes: list[pb.KeyValue]) -> bool:
+        def check_changes(changes: list[pb.KeyValue]) -> bool:
             for change in changes:
-                if change.lease_id == self.lease_id:
-                    return True
-                if change.lease_id and change.version == 1 and decode_key(change.value) != f"{self.name}/{change.lease_id:x}":
+                is_guard = decode_key(change.value) == f"{self.name}/{change.lease_id:x}"
+                if change.version == 1 and change.lease_id not in (0, self.lease_id) and not is_guard:
                     raise TokenOvertakenError
-            return False
+            return is_done(watcher.revision)
 
-        try:
-            Watcher(self._connection, encode_key(self.name), self.token).follow_changes(context, find_own_guard)
-        except QuorateError as error:
-            context.cancel(TokenOvertakenError() if isinstance(error, CompactedError) else error)
+        watcher.follow_changes(context, check_changes)
 
-    def _watch_own_key(self) -> None:
-        """Detect a key that was deleted while its lease lives."""
-        key = pb.KeyValue(key=encode_key(self.key), create_revision=self.token, lease_id=self.lease_id)
-        while self._context.sleep_unless_ended(_KEY_WATCH_DELAY):
-            with contextlib.suppress(QuorateError):
-                wait_for_release(self._connection, self._context, key, self.token)
+    def _watch_own_key(self, revision: int) -> None:
+        """Detect a key that is deleted after revision while its lease lives."""
+
+        def is_released(stored: pb.KeyValue) -> bool:
+            return (stored.create_revision, stored.lease_id) != (self.token, self.lease_id)
+
+        def handle_end(revision: int, has_changed: bool) -> None:
+            if not has_changed:
+                with contextlib.suppress(QuorateError):
+                    response = self._connection.read_range(self._context, pb.RangeRequest(key=encode_key(self.key)))
+                    revision, has_changed = response.header.revision, all(map(is_released, response.key_values))
+            if has_changed:
                 self._mark_lost()
+            else:
+                self._watch_own_key(revision)
+
+        self._grant.key_watcher.add_watch(KeyWatch(self._context, encode_key(self.key), revision, is_released, handle_end))
+
+    def _watch_guard(self, revision: int) -> None:
+        def is_replaced(stored: pb.KeyValue) -> bool:
+            return stored.create_revision != self._guard_revision
+
+        self._grant.key_watcher.add_watch(KeyWatch(self._context, encode_key(self.name), revision, is_replaced, self._restore_guard))
+
+    def _restore_guard(self, revision: int, has_changed: bool) -> None:
+        """Create the guard if the key NAME was deleted after revision, and end the lock if a try-lock was first."""
+        try:
+            guard, write_revision = self._write_keys(self._context, self._compare_keys(0))
+            if guard.create_revision != self._guard_revision:
+                has_changed = True
+                self._check_history(self._context, revision, lambda checked_revision: checked_revision >= guard.create_revision)
+            self._guard_revision, revision = guard.create_revision, write_revision
+        except TokenOvertakenError:
+            self._mark_lost(self._build_guard_error("a try-lock was granted"))
+        except QuorateError as error:
+            if has_changed:
+                # No other holder is known, so the work gets the rest of the TTL to stop.
+                self._context.cancel(self._build_guard_error(f"try-locks cannot be excluded: {error}"))
+        self._watch_guard(revision)

@@ -39,7 +39,7 @@ def hold_shared_lock(_: int) -> None:
         }
         time.sleep(random.uniform(0, 0.04))
         now = send_report()
-        send_report(Acquisition=acquisition | {"HoldEnd": now if lock.is_valid() else 0})
+        send_report(Acquisition=acquisition | {"HoldEnd": now if lock.get_remaining_ttl() > 0 else 0})
         # The checkers find the write among the changes, if it took effect.
         with contextlib.suppress(quorate.SessionEndedError, quorate.OutcomeUnknownError, TimeoutError):
             lock.commit_operations(quorate.Put(lock_name + ".guarded", str(lock.token)))

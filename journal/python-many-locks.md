@@ -1,0 +1,15 @@
+# A Python client lost most of its 500 locks
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** Without any fault, 398 of 500 locks ended with `LeaseUnconfirmedError`. `Client.close()` took 0.5 s for each lock if no server answered, and left the locks held that other threads were acquiring.
+`acquire_lock(timeout=sys.maxsize)` never returned.
+
+**Cause.** Each lock had four polling threads and two streams, which starved the renewals of the GIL. `close` waited for each session in turn, and accepted new ones meanwhile. grpcio fails a call whose timeout exceeds 2^63 ns.
+
+**Fix.** A client has one stream for all renewals and one for the keys of all held locks. A lease whose renewal is rejected moves to a stream of its own, because a rejection ends the stream.
+`close` refuses later sessions and has one deadline. A timeout above 10^9 s means none.
+
+**Cost.** Renewals are sent in batches, at 18 to 20% of the TTL.
+
+**Tests.** `test_held_locks_share_threads_and_end_separately`, `test_rejected_renewal_ends_only_its_session`, `test_close_releases_locks_that_are_being_acquired`, `test_close_waits_once_for_all_locks`, `test_huge_timeouts_mean_no_limit`.

@@ -1,0 +1,149 @@
+"""Watches the keys of many locks on one stream, so that a held lock needs no thread."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import queue
+import threading
+from collections.abc import Callable, Iterator
+
+from . import _etcd_pb2 as pb
+from ._connection import Connection
+from ._context import Context, read_clock, start_thread
+from ._link import Link, Metadata
+from ._watch import open_watch_stream, raise_if_canceled
+from .errors import ClosedError, QuorateError, RequestError
+
+# It saves a lock that is held briefly the watches of its keys.
+_WATCH_DELAY = 0.1
+
+
+@dataclasses.dataclass(eq=False)
+class KeyWatch:
+    """Lasts until context ends, or until handle_end is called."""
+
+    context: Context
+    key: bytes
+    #: No change up to it was relevant.
+    revision: int
+    is_relevant: Callable[[pb.KeyValue], bool]
+    #: It runs in a new thread, and gets revision and True after a relevant change, or False if the server has canceled the watch.
+    handle_end: Callable[[int, bool], None]
+    start_time: float = dataclasses.field(default_factory=lambda: read_clock() + _WATCH_DELAY)
+
+
+class _Stream:
+    """The state of one call. The mutex of its KeyWatcher guards the dictionaries."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context
+        #: The watches to create, the IDs to cancel, and None at the end.
+        self.requests: queue.SimpleQueue[KeyWatch | int | None] = queue.SimpleQueue()
+        #: Only one creation is unanswered at a time, because a refusal does not say which watch it is for.
+        self.requested_watch: KeyWatch | None = None
+        self.creation_slot = threading.Semaphore()
+        self.watches: dict[int, KeyWatch] = {}
+        self.watch_ids: dict[KeyWatch, int] = {}
+        context.add_callback(lambda _: self.requests.put(None))
+        context.add_callback(lambda _: self.creation_slot.release())
+
+
+class KeyWatcher:
+    """Watches keys of one cluster. Its thread runs only while it has watches."""
+
+    def __init__(self, connection: Connection, cluster_context: Context) -> None:
+        self._connection, self._cluster_context = connection, cluster_context
+        self._mutex = threading.Lock()
+        # The keys are in the order of their start times. Each value is the watch's child context.
+        self._watches: dict[KeyWatch, Context] = {}
+        self._stream: _Stream | None = None
+        self._is_running = False
+
+    def add_watch(self, watch: KeyWatch) -> None:
+        context = Context(watch.context)
+        with self._mutex:
+            self._watches[watch] = context
+            if self._stream:
+                self._stream.requests.put(watch)
+            if not self._is_running:
+                start_thread(self._run_streams)
+                self._is_running = True
+        context.add_callback(lambda _: self._remove_watch(watch))
+
+    def _remove_watch(self, watch: KeyWatch) -> Context | None:
+        """Return the watch's child context, or None if it was removed before."""
+        with self._mutex:
+            context, stream = self._watches.pop(watch, None), self._stream
+            if stream and (watch_id := stream.watch_ids.pop(watch, None)) is not None:
+                del stream.watches[watch_id]
+                stream.requests.put(watch_id)
+            is_unused = not self._watches
+        if stream and is_unused:
+            stream.context.cancel(ClosedError("no key is watched"))
+        return context
+
+    def _end_watch(self, watch: KeyWatch, has_changed: bool) -> None:
+        if context := self._remove_watch(watch):
+            context.cancel(ClosedError("the watch has ended"))
+            start_thread(lambda: watch.handle_end(watch.revision, has_changed))
+
+    def _run_streams(self) -> None:
+        while self._cluster_context.sleep_unless_ended(_WATCH_DELAY):
+            with self._mutex:
+                self._is_running = bool(self._watches)
+                if not self._is_running:
+                    return
+            with contextlib.suppress(QuorateError):
+                self._connection.retry_attempts(self._cluster_context, self._follow_stream)
+
+    def _follow_stream(self, link: Link, metadata: Metadata) -> None:
+        with Context(self._cluster_context, link.use_context) as context:
+            with self._mutex:
+                if not any(watch.start_time <= read_clock() for watch in self._watches):
+                    return
+                stream = self._stream = _Stream(context)
+                for watch in self._watches:
+                    stream.requests.put(watch)
+            try:
+                for response in open_watch_stream(link, context, self._generate_requests(stream), metadata, needs_low_latency=True):
+                    self._handle_response(stream, response)
+            finally:
+                with self._mutex:
+                    self._stream = None
+        raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
+
+    def _generate_requests(self, stream: _Stream) -> Iterator[pb.WatchRequest]:
+        while (item := stream.requests.get()) is not None:
+            if isinstance(item, int):
+                yield pb.WatchRequest(cancellation=pb.WatchCancellation(watch_id=item))
+            elif item.context.sleep_unless_ended(item.start_time - read_clock()):
+                stream.creation_slot.acquire()
+                if stream.context.get_cause():
+                    return
+                stream.requested_watch = item
+                yield pb.WatchRequest(creation=pb.WatchCreation(key=item.key, start_revision=item.revision + 1, progress_notify=True))
+
+    def _handle_response(self, stream: _Stream, response: pb.WatchResponse) -> None:
+        with self._mutex:
+            watch = stream.requested_watch if response.created else stream.watches.get(response.watch_id)
+            if response.created and not response.canceled:
+                if watch and watch in self._watches:
+                    stream.watches[response.watch_id], stream.watch_ids[watch] = watch, response.watch_id
+                else:
+                    stream.requests.put(response.watch_id)
+        if response.created:
+            stream.creation_slot.release()
+        if not watch:
+            return
+        if response.canceled or response.compact_revision:
+            self._end_watch(watch, has_changed=False)
+            if not response.compact_revision:
+                # A new stream may have a new auth token.
+                raise_if_canceled(response)
+        elif any(watch.is_relevant(event.key_value) for event in response.events):
+            self._end_watch(watch, has_changed=True)
+        elif not response.created:
+            watch.revision = max(
+                watch.revision, response.events[-1].key_value.mod_revision if response.events else response.header.revision
+            )

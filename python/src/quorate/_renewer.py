@@ -1,0 +1,141 @@
+"""Renews many leases on one stream. With threads for each lease, the renewals of a few hundred would starve for the GIL."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import threading
+from collections.abc import Iterator
+
+from . import _etcd_pb2 as pb
+from ._connection import Connection
+from ._context import Context, read_clock, start_thread
+from ._link import Link, Metadata
+from ._outcome import TOKEN_MESSAGES, is_definite, is_transient
+from .errors import LeaseEndedError, LeaseUnconfirmedError, QuorateError, RequestError
+
+LEASE_SERVICE = "/etcdserverpb.Lease/"
+
+# The schedule, as fractions of the TTL since the last acknowledged grant or renewal was sent.
+_RENEW_FRACTION = 0.2
+# The rest of the TTL is for the session's work to stop.
+_STOP_FRACTION = 0.7
+# The period of the checks for both. They poll, because timers ignore host suspension.
+_POLL_FRACTION = 0.02
+
+
+class Lease:
+    """A granted lease, and the context of the work that depends on it."""
+
+    def __init__(self, grant: pb.LeaseResponse, send_time: float, cluster_context: Context) -> None:
+        self.id: int = grant.lease_id
+        self.ttl: int = grant.ttl
+        #: When the last acknowledged grant or renewal was sent.
+        self.send_time = send_time
+        self.context = Context(cluster_context)
+
+    def get_time_until(self, ttl_fraction: float) -> float:
+        return self.send_time + ttl_fraction * self.ttl - read_clock()
+
+    def check_deadline(self) -> bool:
+        """End the context if no renewal was acknowledged in time. Return whether the work may continue."""
+        if self.get_time_until(_STOP_FRACTION) <= 0:
+            self.context.cancel(LeaseUnconfirmedError("no lease renewal was acknowledged in time"))
+        return self.context.get_cause() is None
+
+
+# The lease and the send time of each request, by lease ID.
+_Requests = dict[int, tuple[Lease, float]]
+
+
+class Renewer:
+    """Renews leases of one cluster, and ends those whose renewals are late. Its threads run only while it has leases."""
+
+    def __init__(self, connection: Connection, cluster_context: Context) -> None:
+        self._connection, self._cluster_context = connection, cluster_context
+        self._mutex = threading.Lock()
+        self._leases: set[Lease] = set()
+        self._poll_interval = math.inf
+        self._is_running = False
+
+    def add_lease(self, lease: Lease) -> None:
+        with self._mutex:
+            self._leases.add(lease)
+            self._poll_interval = min(self._poll_interval, _POLL_FRACTION * lease.ttl)
+            if not self._is_running:
+                start_thread(self._monitor_deadlines)
+                self._is_running = True
+        lease.context.add_callback(lambda _: self._remove_lease(lease))
+
+    def _remove_lease(self, lease: Lease) -> None:
+        with self._mutex:
+            self._leases.discard(lease)
+
+    def _list_due_leases(self) -> list[Lease]:
+        with self._mutex:
+            return [lease for lease in self._leases if lease.get_time_until(_RENEW_FRACTION) <= self._poll_interval]
+
+    def _monitor_deadlines(self) -> None:
+        with Context(self._cluster_context) as context:
+            start_thread(lambda: self._renew_leases(context))
+            while True:
+                with self._mutex:
+                    leases = list(self._leases)
+                    self._is_running = bool(leases)
+                if not leases:
+                    return
+                stop_delays = [lease.get_time_until(_STOP_FRACTION) for lease in leases if lease.check_deadline()]
+                context.sleep_unless_ended(min([self._poll_interval, *stop_delays]))
+
+    def _renew_leases(self, context: Context) -> None:
+        while context.sleep_unless_ended(self._poll_interval):
+            # After any error, the loop tries again until the deadlines.
+            with contextlib.suppress(QuorateError):
+                while self._list_due_leases():
+                    self._connection.retry_attempts(context, lambda link, metadata: self._renew_on_stream(context, link, metadata))
+
+    def _isolate_leases(self, leases: list[Lease]) -> None:
+        """Give each lease a stream of its own. The rejection of one, as for a missing permission, ends the stream of all."""
+        for lease in leases:
+            with self._mutex:
+                if len(self._leases) == 1 or lease not in self._leases:
+                    continue
+                self._leases.remove(lease)
+            Renewer(self._connection, self._cluster_context).add_lease(lease)
+
+    def _renew_on_stream(self, parent: Context, link: Link, metadata: Metadata) -> None:
+        """Keep the stream open. An overloaded server limits the streams of a connection, and a new one would wait behind all calls."""
+        unanswered: _Requests = {}
+        has_response = False
+        try:
+            with Context(parent, link.use_context) as context:
+                requests = self._generate_requests(context, unanswered)
+                for response in link.open_stream(context, LEASE_SERVICE + "LeaseKeepAlive", requests, pb.LeaseResponse, metadata):
+                    if response.lease_id not in unanswered:
+                        raise RequestError("UNAVAILABLE", f"the endpoint renewed lease {response.lease_id:x} without a request")
+                    lease, send_time = unanswered[response.lease_id]
+                    if lease.check_deadline() and response.ttl > 0:
+                        lease.send_time = send_time
+                    else:
+                        lease.context.cancel(LeaseEndedError("the lease expired or was revoked"))
+                    del unanswered[response.lease_id]
+                    has_response = True
+            raise RequestError("UNAVAILABLE", "the endpoint ended the renewal stream")
+        except RequestError as error:
+            if is_definite(error) and error.message not in TOKEN_MESSAGES:
+                self._isolate_leases([lease for lease, _ in unanswered.copy().values()])
+            # A return restarts the delays between attempts.
+            if not has_response or not is_transient(error):
+                raise
+
+    def _generate_requests(self, context: Context, unanswered: _Requests) -> Iterator[pb.LeaseRequest]:
+        selector = self._connection.selector
+        while not context.get_cause():
+            for lease in self._list_due_leases():
+                if lease.id not in unanswered:
+                    unanswered[lease.id] = lease, read_clock()
+                    yield pb.LeaseRequest(lease_id=lease.id)
+            delay = selector.get_request_delay()
+            context.sleep_unless_ended(min(delay, self._poll_interval) if unanswered else self._poll_interval)
+            if any(read_clock() - send_time >= delay for _, send_time in unanswered.copy().values()):
+                selector.request_search()
