@@ -38,6 +38,8 @@ type bridgedCall struct {
 	isClosed      bool
 	// rawResponse, if not nil, takes the place of the receiver in a unary call.
 	rawResponse RawResponse
+	// httpTransport is nil for an in-process call. It takes each message with gRPC's prefix, and in parts.
+	httpTransport *httpTransport
 
 	mutex sync.Mutex
 	// canceler is nil once the call is complete.
@@ -56,6 +58,7 @@ func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, descri
 	if local, isLocal := transport.(*localUnaryTransport); isLocal {
 		call.rawResponse, _ = local.response.(RawResponse)
 	}
+	call.httpTransport, _ = transport.(*httpTransport)
 	if target.UnaryHandler != nil {
 		return call.serveUnary(target.UnaryHandler, transport)
 	}
@@ -163,6 +166,10 @@ func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver rpc
 }
 
 func (c *bridgedCall) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) {
+	if c.httpTransport != nil {
+		prefix, _ := rpc.EncodePartPrefix(parts, 0)
+		parts = append([][]byte{prefix[:]}, parts...)
+	}
 	c.responses.PushMessage(flushQueue, bytes.Join(parts, nil))
 }
 
@@ -230,9 +237,18 @@ func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
 		c.Finish(&flushQueue, err)
 		return
 	}
-	message := make([]byte, 0, response.TotalBytes)
+	var prefix []byte
+	if c.httpTransport != nil {
+		if err := c.httpTransport.reserveResponse(response.TotalBytes); err != nil {
+			c.Finish(&flushQueue, err)
+			return
+		}
+		encoded, _ := rpc.EncodePartPrefix(nil, response.TotalBytes)
+		prefix = encoded[:]
+	}
+	message := append(make([]byte, 0, len(prefix)+response.TotalBytes), prefix...)
 	var err error
-	for err == nil && len(message) < response.TotalBytes {
+	for err == nil && len(message) < cap(message) {
 		if err = c.ctx.Err(); err == nil {
 			err = response.WritePart(func(part []byte) { message = append(message, part...) })
 		}

@@ -28,9 +28,9 @@ func (c *bridgedCall) GetWritableBytes() int {
 	return maxBridgedPartBytes
 }
 
-// SendPart assembles the message, unless the call's context comes from WithResponseParts.
+// SendPart assembles the message, unless the call has an httpTransport or its context comes from WithResponseParts.
 func (c *bridgedCall) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
-	forwardsParts := c.ctx.Value(responsePartsKey{}) != nil
+	forwardsParts := c.httpTransport != nil || c.ctx.Value(responsePartsKey{}) != nil
 	if forwardsParts && !c.isInsideMessage {
 		prefix, _ := rpc.EncodePartPrefix(parts, followingBytes)
 		c.assembledMessage = prefix[:]

@@ -34,7 +34,7 @@ type HeaderField struct {
 
 func newHeaderField(name, value string) *HeaderField {
 	field := &HeaderField{Name: name, Value: value, Kind: ClassifyHeader(name)}
-	field.IsMalformed = !isValidField(name, value)
+	field.IsMalformed = !IsValidField(name, value)
 	if strings.HasSuffix(name, "-bin") {
 		decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
 		field.Value, field.IsMalformed = string(decoded), field.IsMalformed || err != nil

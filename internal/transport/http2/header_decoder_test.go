@@ -88,7 +88,7 @@ func BenchmarkDecodeBlock(b *testing.B) {
 		"hpack": func() func([]byte) error {
 			var field HeaderField
 			decoder := hpack.NewDecoder(HeaderTableBytes, func(decoded hpack.HeaderField) {
-				field.Kind, field.IsMalformed = ClassifyHeader(decoded.Name), !isValidField(decoded.Name, decoded.Value)
+				field.Kind, field.IsMalformed = ClassifyHeader(decoded.Name), !IsValidField(decoded.Name, decoded.Value)
 			})
 			return func(block []byte) error {
 				_, err := decoder.Write(block)

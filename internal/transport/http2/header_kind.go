@@ -42,8 +42,8 @@ const (
 	uniqueHeaderKinds                 = requiredHeaderKinds | 1<<HeaderAuthority | 1<<HeaderHost | 1<<HeaderContentLength
 )
 
-// isValidField applies the rules of RFC 9113, 8.2, that need no other field.
-func isValidField(name, value string) bool {
+// IsValidField applies the rules of RFC 9113, 8.2, that need no other field.
+func IsValidField(name, value string) bool {
 	switch name {
 	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
 		return false

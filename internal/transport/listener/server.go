@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	h2 "golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
 	"quorate/internal/state/auth"
@@ -44,7 +45,7 @@ type Options struct {
 	GetRevocations func() Revocations
 	// HandshakeTimeout limits the TLS handshake, and the wait for the first bytes. The default is 20 s.
 	HandshakeTimeout time.Duration
-	// UseGRPCGo serves HTTP/2 with grpc-go, an independent implementation. It is off because
+	// UseGRPCGo serves HTTP/2 with net/http and grpc-go, an independent implementation. It is off because
 	// it needs several times the CPU per request and the memory per connection. Turn it on to
 	// check whether a client's problem is caused by the native transport. See journal/transport.md.
 	UseGRPCGo bool
@@ -53,10 +54,8 @@ type Options struct {
 // Server serves gRPC and plain HTTP on the same listeners.
 type Server struct {
 	options Options
-	// Exactly one of rpcServer and grpcGoServer is set.
+	// rpcServer serves HTTP/2, unless UseGRPCGo makes it nil. httpServer serves all other connections, and those that are refused.
 	rpcServer       *rpc.Server
-	grpcGoServer    *grpcbridge.Server
-	grpcGoListener  *channelListener
 	httpServer      *http.Server
 	httpListener    *channelListener
 	handshakes      *handshakeQueue
@@ -79,25 +78,30 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	s := &Server{
 		options:         options,
 		httpListener:    newChannelListener(),
-		grpcGoListener:  newChannelListener(),
 		handshakes:      newHandshakeQueue(options.ServerOptions),
 		descriptorLimit: reactor.ReadDescriptorLimit(),
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
+	handler := guardHTTP(options.HTTPHandler, options.AllowedHosts)
+	if options.UseGRPCGo {
+		handler = grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, handler)
+	} else {
+		s.rpcServer = rpc.NewServer(router, options.ServerOptions)
+	}
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(options.UseGRPCGo)
 	s.httpServer = &http.Server{
-		Handler:           s.closeAfterHandover(applyRefusal(grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, guardHTTP(options.HTTPHandler, options.AllowedHosts)))),
+		Protocols:         protocols,
+		Handler:           s.closeAfterHandover(applyRefusal(handler)),
 		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    http2.MaxHeaderListBytes,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-	}
-	if options.UseGRPCGo {
-		s.grpcGoServer = grpcbridge.StartServer(s.grpcGoListener, router, options.ServerOptions)
-	} else {
-		s.rpcServer = rpc.NewServer(router, options.ServerOptions)
 	}
 	if options.TLSConfig != nil && options.GetRevocations != nil {
 		s.certificates.sockets = map[net.Conn]*auth.Certificate{}
@@ -108,6 +112,9 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	return s
 }
 
+// errRefusedAtHandshake is for a connection whose reason to be refused has ended since. Only the rpc.Server could serve its gRPC calls.
+var errRefusedAtHandshake = errors.New("the connection was refused when it opened; reconnect")
+
 // describeConnection gives the requests of one HTTP connection a common rpc.CallInfo.
 func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.Context {
 	var tlsState *tls.ConnectionState
@@ -115,7 +122,11 @@ func (s *Server) describeConnection(ctx context.Context, conn net.Conn) context.
 		tlsState = new(tlsConn.ConnectionState())
 	}
 	peer := rpc.NewPeer(conn.RemoteAddr(), tlsState)
-	if err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn)); err != nil {
+	err := cmp.Or(s.checkCertificate(peer.GetCertificate()), s.checkAccess(conn))
+	if s.rpcServer != nil && tlsState != nil && tlsState.NegotiatedProtocol == h2.NextProtoTLS {
+		err = cmp.Or(err, errRefusedAtHandshake)
+	}
+	if err != nil {
 		return context.WithValue(ctx, refusalKey{}, err)
 	}
 	return rpc.WithCallInfo(grpcbridge.WithHangUpCheck(ctx, conn), &rpc.CallDescription{Peer: peer})
@@ -169,14 +180,15 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 	socket, rawSocket := pending.socket, pending.socket
 	conn := &reactor.Conn{Conn: socket}
 	var prefix []byte
-	var isGRPCOnly bool
+	var isGRPCOnly, isHTTP2 bool
 	var err error
 	if s.options.TLSConfig != nil {
 		isGRPCOnly, err = acceptTLS(ctx, conn, pending, s.options.TLSConfig)
-		socket = conn.Conn
+		socket, isHTTP2 = conn.Conn, err == nil && conn.TLSState.NegotiatedProtocol == h2.NextProtoTLS
 	} else {
 		prefix, err = readPreface(ctx, socket)
 		socket, isGRPCOnly = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
+		isHTTP2 = isGRPCOnly
 	}
 	pending.stopWaiting()
 	certificate := rpc.DescribeCertificate(conn.TLSState)
@@ -185,15 +197,15 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 		return err
 	case s.checkCertificate(certificate) != nil:
 		return s.httpListener.deliverConnection(socket)
-	case !isGRPCOnly || s.checkAccess(socket) != nil:
+	case !isHTTP2 || s.options.UseGRPCGo || s.checkAccess(socket) != nil:
 		s.trackCertificate(certificate, rawSocket)
 		return s.httpListener.deliverConnection(socket)
-	case s.options.UseGRPCGo:
-		s.trackCertificate(certificate, rawSocket)
-		return s.grpcGoListener.deliverConnection(grpcbridge.DescribeConn(socket, conn.TLSState))
 	}
 	defer s.trackCertificate(certificate, nil)
-	return s.rpcServer.ServeConn(conn, len(prefix))
+	if isGRPCOnly {
+		return s.rpcServer.ServeConn(conn, len(prefix), nil)
+	}
+	return s.rpcServer.ServeConn(conn, len(prefix), s.httpServer.Handler)
 }
 
 // Drain is Shutdown for a terminating process, which waits up to timeout.
@@ -210,9 +222,7 @@ func (s *Server) Drain(timeout time.Duration) {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginShutdown()
 	var waitGroup sync.WaitGroup
-	if s.options.UseGRPCGo {
-		waitGroup.Go(func() { s.grpcGoServer.Shutdown(ctx) })
-	} else {
+	if s.rpcServer != nil {
 		waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
 	}
 	if s.httpServer.Shutdown(ctx) != nil {

@@ -37,6 +37,12 @@ func (m *generatedMemory) addCalls(connectionID uint64, delta int) (callCount in
 	return m.callCountByConnection[connectionID]
 }
 
+// RunChargedCall is for other calls that have a goroutine. It counts them with those of generated handlers,
+// and returns the result of handle or a *budget.LimitError. The reservation is empty for a connection's first calls.
+func (r *Router) RunChargedCall(client budget.ClientPath, handle func(*budget.Reservation) error) error {
+	return r.generatedMemory.runCall(client, handle)
+}
+
 // runCall returns the result of handle, or refuses the call.
 func (m *generatedMemory) runCall(client budget.ClientPath, handle func(*budget.Reservation) error) error {
 	memory := m.budget.NewReservation(client)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,11 +109,13 @@ func NewServer(router *Router, options ServerOptions) *Server {
 }
 
 // ServeConn takes over conn, unless it fails. prefaceBytes of the HTTP/2 preface have been read from it.
-func (server *Server) ServeConn(conn *reactor.Conn, prefaceBytes int) error {
+// httpHandler serves the requests that are no gRPC calls, with a CallInfo in their context. If it is nil, they are refused.
+func (server *Server) ServeConn(conn *reactor.Conn, prefaceBytes int, httpHandler http.Handler) error {
 	c, err := server.newConnection(conn, prefaceBytes, server.pollers.SelectPoller())
 	if err != nil {
 		return err
 	}
+	c.httpHandler = httpHandler
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	c.mutex.Lock()

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"errors"
+	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,6 +22,8 @@ const unchargedHeaderListBytes = 1024
 // serverConnection is the connectionRole that accepts calls.
 type serverConnection struct {
 	connection
+	// httpHandler, if not nil, serves the requests that are no gRPC calls.
+	httpHandler http.Handler
 }
 
 func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
@@ -34,7 +38,7 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	s := c.newStream()
 	s.id, s.hasReceivedHeaders, s.isReceiveClosed = streamID, true, endsStream
 	target, httpStatus, err := c.parseRequestHeaders(s, headers)
-	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary
+	s.unaryHandler, s.isUnary, s.endsOnShutdown = target.UnaryHandler, target.UnaryHandler != nil, !target.IsUnary && !s.isPlainHTTP
 	s.refusalObserver = target.refusalObserver
 	c.socket.CarriesRenewals = c.socket.CarriesRenewals || s.carriesRenewals
 
@@ -84,7 +88,10 @@ func (c *serverConnection) handleRequestTrailers(flushQueue *FlushQueue, streamI
 // httpStatus is non-empty if err means that the request is not valid gRPC.
 func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderList) (target Route, httpStatus string, err error) {
 	if headers.SizeBytes > http2.MaxHeaderListBytes {
-		return Route{}, "", errHeaderListSize
+		if c.httpHandler != nil && !slices.ContainsFunc(headers.Entries, isGRPCContentTypeEntry) {
+			httpStatus = "431"
+		}
+		return Route{}, httpStatus, errHeaderListSize
 	}
 	if err := headers.ValidateRequest(); err != nil {
 		s.resetCode = h2.ErrCodeProtocol
@@ -117,9 +124,11 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 			s.encoding = field.Value
 		}
 	}
+	isPlainHTTP := c.httpHandler != nil && !IsGRPCContentType(contentType)
 	switch {
 	case s.isReceiveClosed && s.missingContentBytes > 0:
 		return Route{}, "400", errContentLength
+	case isPlainHTTP:
 	case !IsGRPCContentType(contentType):
 		return Route{}, "415", status.Errorf(codes.InvalidArgument, "invalid gRPC request content-type %q", contentType)
 	case method != "POST":
@@ -131,13 +140,27 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 	}
 	if headers.SizeBytes > unchargedHeaderListBytes {
 		if !c.reserveInputBytes(headers.SizeBytes) {
-			return Route{}, "", errInputBudget
+			if isPlainHTTP {
+				httpStatus = "429"
+			}
+			return Route{}, httpStatus, errInputBudget
 		}
 		s.metadataBytes = headers.SizeBytes
+	}
+	if isPlainHTTP {
+		exchange, err := c.prepareHTTPExchange(s, headers, method, path)
+		if err != nil {
+			return Route{}, "400", status.Errorf(codes.Internal, "rpc: malformed request: %v", err)
+		}
+		return Route{StreamHandler: exchange.startHandler}, "", nil
 	}
 	s.carriesRenewals, s.isLogin = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, path == etcdserverpb.Auth_Authenticate_FullMethodName
 	target, err = c.server.router.FindRoute(path)
 	return target, "", err
+}
+
+func isGRPCContentTypeEntry(entry http2.HeaderEntry) bool {
+	return entry.Field.Kind == http2.HeaderContentType && IsGRPCContentType(entry.Field.Value)
 }
 
 func (c *serverConnection) handleEndOfData(flushQueue *FlushQueue, s *stream, message []byte) {
@@ -207,7 +230,24 @@ func (server *Server) encodeFailure(err error) *encodedFailure {
 	return failure
 }
 
-func (c *connection) appendTrailersLocked(flushQueue *FlushQueue, s *stream) {
+// endResponseLocked follows the last pending byte of s. It may recycle s.
+func (c *connection) endResponseLocked(flushQueue *FlushQueue, s *stream) {
+	switch {
+	case !s.isPlainHTTP:
+		c.appendTrailersLocked(s)
+	case s.closeError == nil:
+		c.output.AppendEndOfData(s.id)
+	default:
+		c.resetStreamLocked(flushQueue, s, serverAbortCode, s.closeError)
+		return
+	}
+	if !s.isReceiveClosed {
+		c.sendResetLocked(flushQueue, s.id, s.resetCode)
+	}
+	c.removeStreamLocked(flushQueue, s, s.closeError)
+}
+
+func (c *connection) appendTrailersLocked(s *stream) {
 	block := s.trailerBlock
 	if block == nil {
 		block = successTrailerBlock
@@ -217,8 +257,4 @@ func (c *connection) appendTrailersLocked(flushQueue *FlushQueue, s *stream) {
 		block = append(append(buffer[:0], responseHeaderBlock...), block...)
 	}
 	c.appendHeadersLocked(s.id, block, h2.FlagHeadersEndStream)
-	if !s.isReceiveClosed {
-		c.sendResetLocked(flushQueue, s.id, s.resetCode)
-	}
-	c.removeStreamLocked(flushQueue, s, s.closeError)
 }

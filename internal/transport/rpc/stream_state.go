@@ -15,16 +15,18 @@ type stream struct {
 	connection *connection
 	id         uint32
 	// isUnary is true if unaryHandler or responseHandler, and not receiver, gets the call's events.
-	isUnary   bool
-	deadline  time.Duration
-	metadata  []*http2.HeaderField
-	authority string
+	isUnary bool
+	// isPlainHTTP is true for the stream of an httpExchange, which has no messages and no trailers.
+	isPlainHTTP bool
+	deadline    time.Duration
+	metadata    []*http2.HeaderField
+	authority   string
 	// metadataBytes is the part of the input budget that metadata holds.
 	metadataBytes int
 
 	// The poller owns the following fields.
 	receiver Receiver
-	// dataReceiver is set if a client's receiver implements it.
+	// dataReceiver is set if a client's receiver implements it, and for an httpExchange.
 	dataReceiver    DataReceiver
 	unaryHandler    UnaryHandler
 	refusalObserver RefusalObserver
@@ -121,11 +123,12 @@ func (c *connection) removeStreamLocked(flushQueue *FlushQueue, s *stream, err e
 		c.scheduleCloseLocked(s, err)
 	case s.isCompleted:
 		s.recycleStream()
+		return
 	default:
 		c.abandonedCallCount++
-		if s.canceler != nil {
-			s.canceler.Cancel()
-		}
+	}
+	if s.canceler != nil {
+		s.canceler.Cancel()
 	}
 }
 
@@ -186,7 +189,7 @@ func (c *connection) closeSendLocked(flushQueue *FlushQueue, s *stream) {
 
 func (c *connection) appendEndOfStreamLocked(flushQueue *FlushQueue, s *stream) {
 	if c.server != nil {
-		c.appendTrailersLocked(flushQueue, s)
+		c.endResponseLocked(flushQueue, s)
 	} else {
 		c.output.AppendEndOfData(s.id)
 	}
