@@ -20,6 +20,9 @@ One that peers had verified was assumed to be the latest run. No simulation ran 
 | A peer that sees two processes keeps the one that answers at the member's address | A former machine that reboots does not displace its replacement |
 | An empty replica dials its own address before it adopts an ID | A wrong `--cluster` entry waits, and says why |
 
+One seed in 9,000 showed a side effect: late responses of a process that had ended made the leader start verifications, each of which cost the live process its own.
+The leader now ignores another incarnation's response to a message that is older than the latest answered one.
+
 Rejected: comparing addresses in the hello misses the shared DNS name. A process that checks its own address finds itself in a Kubernetes pod, whose `/etc/hosts` holds its name.
 Exiting at any later generation would end a healthy replica after a failed campaign that had seen it unverified.
 
@@ -35,4 +38,4 @@ The protection needs the former process to run this release.
 
 `TestFormerProcessCountsTowardNoMajority` (3 and 5 replicas, with and without a witness), `TestFormerProcessIsNotVerifiedAgain` and `TestSeedsWithTwoProcessesOfOneMember` in `test/sim`;
 four roots of `TestExhaustiveSearch`; `TestVoterGrantsOneProcessOfMemberPerTerm`; `TestProcessAtMemberAddressDisplacesAnother` and `TestEmptyReplicaDoesNotAdoptIDOfRunningMember`.
-Six mutations cover them. The search, the schedule and the random runs each fail with the former rule.
+Seven mutations cover them. The search, the schedule and the random runs each fail with the former rule.

@@ -17,12 +17,17 @@ type ProposalID struct {
 // The data of a proposal's entry is incarnation (16) | sequence (8) | payload.
 const proposalHeaderBytes = len(Incarnation{}) + 8
 
+// maxRetransmittedBytes bounds the payloads that a timer sends again. A narrow link may still queue the first copy of more.
+const maxRetransmittedBytes = 16 << 10
+
 // proposalState is valid for one term. The leader accepts each incarnation's
 // proposals strictly in sequence, which makes retransmission safe.
 type proposalState struct {
 	lastSequence uint64
 	// unaccepted holds entries whose Index is the sequence number.
-	unaccepted     []Entry
+	unaccepted []Entry
+	// proposeTimes has one element for each of unaccepted.
+	proposeTimes   []time.Duration
 	forwardedCount int
 	retransmitTime time.Duration
 	// progressTime is when the leader last accepted a proposal, or unaccepted was last empty.
@@ -54,6 +59,7 @@ func (n *Node) Propose(entryType EntryType, payload []byte) ProposalID {
 		n.delayRetransmission()
 	}
 	p.unaccepted = append(p.unaccepted, Entry{Index: p.lastSequence, Type: entryType, Data: append(data, payload...)})
+	p.proposeTimes = append(p.proposeTimes, n.now.Boot)
 	return ProposalID{Incarnation: n.config.Incarnation, Term: n.term, Sequence: p.lastSequence}
 }
 
@@ -66,12 +72,30 @@ func (n *Node) delayRetransmission() {
 
 // withdrawProposals removes the payloads from further transmissions, so that a node that was cut off does not deliver
 // writes long after their callers have gone. The empty copies keep the sequence free of gaps, and fit one message.
+// It applies to all proposals, because the driver proposes again all that follow an empty one.
 func (p *proposalState) withdrawProposals() {
+	if p.withdrawnSequence == p.lastSequence {
+		return
+	}
 	for index := range p.unaccepted {
 		entry := &p.unaccepted[index]
 		entry.Type, entry.Data = EntryCommands, entry.Data[:proposalHeaderBytes]
 	}
-	p.withdrawnSequence = p.lastSequence
+	p.withdrawnSequence, p.forwardedCount = p.lastSequence, 0
+}
+
+// WithdrawProposal keeps the payload of id from being sent again, unless the leader has accepted it. It must precede the report of a timeout.
+func (n *Node) WithdrawProposal(id ProposalID) {
+	if p := &n.proposals; id.Term == n.term && len(p.unaccepted) > 0 && id.Sequence >= p.unaccepted[0].Index {
+		p.withdrawProposals()
+	}
+}
+
+// withdrawOldProposals must precede every use of the payloads.
+func (n *Node) withdrawOldProposals() {
+	if p := &n.proposals; len(p.unaccepted) > 0 && n.now.Boot-p.proposeTimes[0] > n.config.ElectionTimeout {
+		p.withdrawProposals()
+	}
 }
 
 // MayFollow reports whether a new proposal can take effect only after the uncommitted proposal id. Otherwise id may be lost:
@@ -84,12 +108,14 @@ func (n *Node) MayFollow(id ProposalID) bool {
 func (n *Node) takeProposalsToForward() []Entry {
 	p := &n.proposals
 	if n.now.Boot >= p.retransmitTime {
+		// The empty copies follow the first ones, and take effect only if those were lost.
+		if p.countForwardedBytes() > maxRetransmittedBytes {
+			p.withdrawProposals()
+		}
 		p.forwardedCount = 0
 		n.delayRetransmission()
 	}
-	if p.forwardedCount == 0 && len(p.unaccepted) > 0 && n.now.Boot-p.progressTime > n.config.ElectionTimeout {
-		p.withdrawProposals()
-	}
+	n.withdrawOldProposals()
 	if p.forwardedCount == len(p.unaccepted) {
 		return nil
 	}
@@ -101,12 +127,16 @@ func (n *Node) takeProposalsToForward() []Entry {
 	return p.unaccepted[start:p.forwardedCount]
 }
 
-// hasProposalQueue reports whether a response would wait behind the forwarded proposals, because they are large or their connection is stalled.
-func (n *Node) hasProposalQueue() bool {
-	p, byteCount := &n.proposals, int64(0)
+func (p *proposalState) countForwardedBytes() (byteCount int64) {
 	for index := range p.forwardedCount {
 		byteCount += int64(len(p.unaccepted[index].Data))
 	}
+	return byteCount
+}
+
+// hasProposalQueue reports whether a response would wait behind the forwarded proposals, because they are large or their connection is stalled.
+func (n *Node) hasProposalQueue() bool {
+	p, byteCount := &n.proposals, n.proposals.countForwardedBytes()
 	return n.isLongQueue(byteCount) || (n.isVersion3 && byteCount > 0 && n.now.Boot-p.progressTime > n.getHeartbeatInterval()/4)
 }
 
@@ -117,7 +147,7 @@ func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
 		count++
 	}
 	if count > 0 {
-		p.unaccepted = slices.Delete(p.unaccepted, 0, count)
+		p.unaccepted, p.proposeTimes = slices.Delete(p.unaccepted, 0, count), slices.Delete(p.proposeTimes, 0, count)
 		p.forwardedCount = max(p.forwardedCount-count, 0)
 		p.progressTime = n.now.Boot
 		n.delayRetransmission()
@@ -125,6 +155,7 @@ func (n *Node) acknowledgeProposals(acceptedSequence uint64) {
 }
 
 func (n *Node) acceptOwnProposals() {
+	n.withdrawOldProposals()
 	for _, proposal := range n.proposals.unaccepted {
 		n.acceptProposal(n.config.Incarnation, proposal)
 	}

@@ -41,3 +41,15 @@ func TestSupersededVerificationIsIgnored(t *testing.T) {
 		t.Fatalf("status is %+v, expected an unverified node that has saved index 2", n.GetStatus())
 	}
 }
+
+func TestLateResponseOfEarlierProcessIsIgnored(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	leader, followers := c.getLeader(), c.listFollowers()
+	followers[1].isPaused = true
+	leader.HandleMessage(&Message{
+		Type: MessageAppendResponse, From: followers[0].config.ID, Term: leader.term, Incarnation: Incarnation{'a'}, Round: 1, SendTime: c.now - testElectionTimeout/2,
+	})
+	if c.advanceTime(2 * testElectionTimeout); !followers[0].CanPropose() {
+		t.Fatalf("status is %+v, expected a verified follower", followers[0].GetStatus())
+	}
+}

@@ -73,6 +73,10 @@ func (n *Node) handleAppendResponse(m *Message) {
 		return
 	}
 	if m.Incarnation != peer.incarnation {
+		// A late response of an earlier process would cost the current one its verification.
+		if m.SendTime < peer.contactTime {
+			return
+		}
 		var minVerifiedRound uint64
 		if peer.incarnation != (Incarnation{}) {
 			minVerifiedRound, n.leader.isRoundNeeded = n.leader.round+1, true

@@ -190,7 +190,7 @@ func (p *proposer) abandonThrough(term uint64) {
 }
 
 // failTimedOut fails the groups whose deadline has passed.
-func (p *proposer) failTimedOut(now time.Duration) {
+func (p *proposer) failTimedOut(node *raft.Node, now time.Duration) {
 	remaining := p.proposed
 	p.proposed = p.proposed[:0]
 	for index := range p.proposals {
@@ -201,6 +201,7 @@ func (p *proposer) failTimedOut(now time.Duration) {
 			p.proposed = append(p.proposed, groups...)
 			continue
 		}
+		node.WithdrawProposal(pending.id)
 		pending.groupCount = 0
 		for _, g := range groups {
 			for priority, cost := range g.costs {

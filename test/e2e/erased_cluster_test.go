@@ -37,6 +37,11 @@ func TestReplicasErasedInTurnFormNewCluster(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	last := c.Replicas[4]
 	requireValue(t, last.NewClient(), "key", "former")
+	for _, replica := range c.Replicas[:4] {
+		replica.Kill()
+	}
+	// A leader that has not yet noticed its loss would copy its log to the first replicas that return.
+	waitForStatusText(t, c, "a majority of the voters is unreachable")
 	eraseAndRestart(c.Replicas[:4]...)
 	for _, replica := range c.Replicas[:4] {
 		replica.WaitForLog("lacks committed entries")

@@ -31,8 +31,28 @@ var consensusMutations = []mutation{
 	},
 	{
 		"isolated follower retransmits a write however late", "internal/raft/proposals.go",
-		"		p.withdrawProposals()", "",
-		selectSchedule("WriteThatTimedOutOnIsolatedFollowerNeverCommits"),
+		"	}\n	n.withdrawOldProposals()", "	}",
+		selectSchedule("IsolatedFollowerWithdrawsWriteAfterElectionTimeout"),
+	},
+	{
+		"write that has timed out is not withdrawn", "internal/replica/proposer.go",
+		"node.WithdrawProposal(pending.id)", "",
+		selectSchedule("WriteThatTimedOutJustAfterItsProposalNeverCommits"),
+	},
+	{
+		"large proposal is sent again and again", "internal/raft/proposals.go",
+		"p.countForwardedBytes() > maxRetransmittedBytes", "false",
+		suite{packagePath: "./internal/raft", testPattern: "^TestLargeProposalIsSentOnce$"},
+	},
+	{
+		"closed peer connection delivers its frames", "internal/transport/peer/socket.go",
+		"s.stream.DiscardOnClose()", "",
+		suite{packagePath: "./internal/transport/peer", testPattern: "^TestClosedConnectionDiscardsUnsentFrames$"},
+	},
+	{
+		"earlier process's response costs a verification", "internal/raft/replication.go",
+		"if m.SendTime < peer.contactTime {", "if false {",
+		suite{packagePath: "./internal/raft", testPattern: "^TestLateResponseOfEarlierProcessIsIgnored$"},
 	},
 	{
 		"witness outlives a run elsewhere", "internal/raft/replacement.go",

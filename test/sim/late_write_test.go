@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"quorate/internal/raft"
 )
 
 func TestWriteThatTimedOutOnIsolatedFollowerNeverCommits(t *testing.T) {
@@ -34,5 +36,60 @@ func TestWithdrawnWritesAreProposedAgainInOrder(t *testing.T) {
 			}
 			previousRevision = o.revision
 		}
+	})
+}
+
+// The acknowledgement of an earlier write is the first message after the partition. The follower has lost its leader by then.
+func TestWriteThatTimedOutBehindAcceptedWriteNeverCommits(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		follower, late := nodes[1], &write{key: "late"}
+		submitted := s.submitBehindAcceptedWrite(follower, late)
+		s.waitUntil("the timeout", func() bool { return submitted.isDone })
+		s.network.healLinks()
+		s.commitWrites(follower, 1)
+		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
+	})
+}
+
+func (s *scenario) submitBehindAcceptedWrite(follower *node, w *write) *operation {
+	leader, accepted := s.findLeader(), &write{key: "accepted"}
+	s.network.cutLinks(s.nodes, []*node{follower}, actionDrop)
+	follower.submitWrite(accepted)
+	s.waitUntil("the earlier write", func() bool { return accepted.revision != 0 })
+	s.network.isolateNodes(actionDrop, follower)
+	submitted := follower.submitWrite(w)
+	s.runFor(10 * time.Millisecond)
+	follower.replica.ReportPeerDown(leader.id)
+	return submitted
+}
+
+// A proxy without a session relies on this: it cancels its write, and sends the next one 2 s later.
+func TestIsolatedFollowerWithdrawsWriteAfterElectionTimeout(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		follower, late := nodes[1], &write{key: "late"}
+		submitted := s.submitBehindAcceptedWrite(follower, late)
+		s.runFor(s.config.electionTimeout + 50*time.Millisecond)
+		submitted.isCanceled = true
+		s.network.healLinks()
+		s.commitWrites(follower, 1)
+		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
+	})
+}
+
+// The write waits for a leader until shortly before its timeout, and the partition ends right after it.
+func TestWriteThatTimedOutJustAfterItsProposalNeverCommits(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		const requestTimeout = 7 * time.Second
+		follower, late := nodes[1], &write{key: "late"}
+		s.network.isolateNodes(actionDrop, follower)
+		s.runFor(2 * s.config.electionTimeout)
+		submitted := follower.submitWrite(late)
+		s.runFor(requestTimeout - s.config.electionTimeout/2)
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Proposals) > 0 })
+		s.network.healLinks()
+		s.waitUntil("the timeout", func() bool { return submitted.isDone })
+		s.filter = nil
+		s.commitWrites(follower, 1)
+		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
 	})
 }

@@ -26,8 +26,9 @@ type operation struct {
 	// checkSuccess runs once the history includes the operation's revision.
 	checkSuccess func(*operation)
 
-	isDone bool
-	err    error
+	isCanceled bool
+	isDone     bool
+	err        error
 	// revision is that of the response header.
 	revision int64
 	response []byte
@@ -37,7 +38,7 @@ type operation struct {
 func (o *operation) hasSucceeded() bool { return o.isDone && o.err == nil }
 
 // IsCanceled implements replica.GroupWaiter.
-func (o *operation) IsCanceled(int) bool { return false }
+func (o *operation) IsCanceled(int) bool { return o.isCanceled }
 
 // BuildSubstitute implements replica.GroupWaiter.
 func (o *operation) BuildSubstitute(int) []byte { return nil }

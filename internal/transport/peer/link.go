@@ -163,7 +163,7 @@ func (l *link) disconnectRemovedMember() {
 	l.transport.retireLink(l.id)
 	evidence, err := json.Marshal(l.transport.buildHello())
 	for _, c := range l.listAllConnections() {
-		if err == nil {
+		if err == nil && c.socket.deliverAfterClose() == nil {
 			c.sendFrame(kindRemoved, evidence)
 		}
 		c.cancel(errMemberRemoved)

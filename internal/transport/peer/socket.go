@@ -58,6 +58,8 @@ func (s *socket) attachConn(ctx context.Context, conn *reactor.Conn) (err error)
 	}
 	s.readBuffer, s.ciphertextBuffer = make([]byte, readBufferBytes), make([]byte, readBufferBytes)
 	s.stream.ShortenRetransmissionTimeout()
+	// The kernel would otherwise deliver a proposal minutes after its connection, or its process, has ended.
+	s.stream.DiscardOnClose()
 	err = unix.SetsockoptInt(s.stream.GetDescriptor(), unix.SOL_SOCKET, unix.SO_PRIORITY, framePriority)
 	context.AfterFunc(ctx, func() {
 		s.writeMutex.Lock()
@@ -72,6 +74,13 @@ func (s *socket) attachConn(ctx context.Context, conn *reactor.Conn) (err error)
 		s.stream.Close()
 	})
 	return err
+}
+
+// deliverAfterClose lets the kernel go on sending what was written before the socket is closed.
+func (s *socket) deliverAfterClose() error {
+	return s.runIfOpen(func() error {
+		return unix.SetsockoptLinger(s.stream.GetDescriptor(), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{})
+	})
 }
 
 // shutDown ends the wait of drainQueue, and makes the reader see the end of the input.

@@ -1,0 +1,25 @@
+# A write that timed out committed later
+
+## Problem
+
+A tester (a model) that wrote none of the code cut a follower off. A put on it timed out, another put of the key was acknowledged by the leader, and after the partition
+the first one overwrote it. At cluster version 1 the same reordered a proxy's writes and left the key of a failed `Lock`. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| Payloads were withdrawn by the time since the last acknowledgement, and only while a leader was known. The first append after the partition acknowledged an earlier proposal, and reset that time | The age of the oldest unaccepted proposal decides, before every use of a payload |
+| The replica reported the timeout without telling Raft, so a proposal made just before it was still sent afterwards | The timeout withdraws it first |
+| The kernel went on retransmitting from a closed peer socket | Peer sockets have `SO_LINGER` 0 from their start, which also covers a process that dies. Only a removal notice closes in order |
+
+Withdrawal always covers the whole queue. Withdrawing one proposal would execute the later ones twice, because an empty entry makes the proposer repeat all that follow it.
+
+A write that reached the leader's machine may still commit, as after any timeout.
+
+## Cost
+
+One timestamp per unaccepted proposal. No format changes.
+
+## Tests
+
+`TestWriteThatTimedOutBehindAcceptedWriteNeverCommits`, `TestIsolatedFollowerWithdrawsWriteAfterElectionTimeout` and `TestWriteThatTimedOutJustAfterItsProposalNeverCommits` in `test/sim`,
+and `TestClosedConnectionDiscardsUnsentFrames`. Each cause has a mutation.
