@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/service/backup"
 	"quorate/internal/state/fsm"
+	"quorate/internal/storage/snapshot"
 	"quorate/internal/transport/peer"
 )
 
@@ -65,6 +66,19 @@ func newSnapshotSaveCommand() *cobra.Command {
 	return command
 }
 
+// stateLoader reads a backup or a data directory.
+type stateLoader func(path string) (*snapshot.Snapshot, *fsm.Machine, error)
+
+func addSourceFlags(command *cobra.Command) stateLoader {
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "read what is left of a data directory that is damaged or known to be old")
+	return func(path string) (*snapshot.Snapshot, *fsm.Machine, error) {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return backup.LoadDataDirectory(path, *acceptsDataLoss)
+		}
+		return backup.LoadFile(path, newProgressPrinter(command, "reading", formatBytes))
+	}
+}
+
 type backupSummary struct {
 	Revision        int64  `json:"revision"`
 	CompactRevision int64  `json:"compact_revision"`
@@ -73,16 +87,19 @@ type backupSummary struct {
 	LeaseCount      int    `json:"lease_count"`
 	IsAuthEnabled   bool   `json:"auth_enabled"`
 	Members         string `json:"members"`
+	LogTerm         uint64 `json:"log_term"`
+	LogIndex        uint64 `json:"log_index"`
 }
 
 func newSnapshotInspectCommand() *cobra.Command {
 	var isJSON bool
+	var loadState stateLoader
 	command := &cobra.Command{
-		Use:   "inspect FILE",
-		Short: "Verify a backup and describe its content",
+		Use:   "inspect FILE|DATA_DIRECTORY",
+		Short: "Verify a backup or a stopped member's data directory, and describe its content",
 		Args:  requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			saved, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
+			saved, machine, err := loadState(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -91,18 +108,20 @@ func newSnapshotInspectCommand() *cobra.Command {
 				Revision: store.GetRevision(), CompactRevision: store.GetCompactRevision(),
 				KeyCount: store.GetSizes().KeyCount, DataBytes: store.GetSizes().LiveBytes,
 				IsAuthEnabled: machine.GetAuthState().IsEnabled, Members: peer.FormatSeeds(saved.Membership),
+				LogTerm: saved.Position.Term, LogIndex: saved.Position.Index,
 			}
 			summary.LeaseCount, _ = machine.GetLeaseCounts()
 			if isJSON {
 				return printJSON(command.OutOrStdout(), summary)
 			}
 			fmt.Fprintf(command.OutOrStdout(),
-				"checksum  ok\nrevision  %d (compacted at %d)\nkeys      %d (%s)\nleases    %d\nauth      %v\nmembers   %s\n",
+				"checksum  ok\nrevision  %d (compacted at %d)\nkeys      %d (%s)\nleases    %d\nauth      %v\nmembers   %s\nlog       term %d, index %d\n",
 				summary.Revision, summary.CompactRevision, summary.KeyCount, formatBytes(summary.DataBytes),
-				summary.LeaseCount, summary.IsAuthEnabled, quoteUnprintable([]byte(summary.Members)))
+				summary.LeaseCount, summary.IsAuthEnabled, quoteUnprintable([]byte(summary.Members)), summary.LogTerm, summary.LogIndex)
 			return nil
 		},
 	}
+	loadState = addSourceFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }
@@ -177,14 +196,11 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Long:  "Start a new cluster from a backup, or from a surviving member's data directory.\n\n" + restoreHelp,
 		Args:  requireArguments(1, 1),
 	}
-	options := addRestoreFlags(command)
+	options, loadState := addRestoreFlags(command), addSourceFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return options.restoreState(command, *isJSON, func() (*fsm.Machine, error) {
-			if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
-				return backup.LoadDataDirectory(arguments[0])
-			}
-			_, machine, err := backup.LoadFile(arguments[0], newProgressPrinter(command, "reading", formatBytes))
+			_, machine, err := loadState(arguments[0])
 			return machine, err
 		})
 	}

@@ -115,7 +115,7 @@ func (n *Node) startPreVote() {
 	// A repetition keeps the nonce and the ballots, so that a round trip may take longer than the retry interval.
 	isRepetition := n.role == rolePreCandidate && n.now.Boot-n.election.preVoteTime < n.config.ElectionTimeout
 	if n.role == rolePreCandidate || n.IsBelowCommitBound() {
-		n.election.waitReason = n.explainFailedPreVote()
+		n.election.waitReason = n.appendDataLoss(n.explainFailedPreVote())
 	}
 	n.becomeFollower()
 	interval := n.getHeartbeatInterval()
@@ -127,7 +127,7 @@ func (n *Node) startPreVote() {
 	if !isRepetition {
 		n.election.nonce, n.election.preVoteTime = n.config.Random.Uint64(), n.now.Boot
 		n.election.ballots = map[MemberID]ballot{n.config.ID: {
-			incarnation: n.config.Incarnation, isGranted: true, isVerified: n.isVerified, isEmpty: n.log.lastIndex == 0,
+			incarnation: n.config.Incarnation, isGranted: true, isVerified: n.isVerified, isEmpty: n.isDiskEmpty(),
 		}}
 	}
 	for _, member := range n.log.getMembership() {
@@ -191,7 +191,7 @@ func (n *Node) startCampaign(isTransfer bool) {
 			n.sendAfterSave(request)
 		}
 	}
-	n.sendAfterSave(Message{Type: MessageVoteResponse, To: n.config.ID, Nonce: n.election.nonce, IsEmpty: n.log.lastIndex == 0})
+	n.sendAfterSave(Message{Type: MessageVoteResponse, To: n.config.ID, Nonce: n.election.nonce, IsEmpty: n.isDiskEmpty()})
 }
 
 func (n *Node) handleVoteRequest(m *Message) {
@@ -201,14 +201,15 @@ func (n *Node) handleVoteRequest(m *Message) {
 	last := n.log.getLastEntry()
 	isLogCurrent := m.LogTerm > last.Term || (m.LogTerm == last.Term && m.Index >= last.Index)
 	isLogCurrent = isLogCurrent && !n.commitBound.IsAbove(m.Index, m.LogTerm)
-	response := Message{To: m.From, Nonce: m.Nonce, SendTime: m.SendTime, IsEmpty: last.Index == 0}
+	response := Message{To: m.From, Nonce: m.Nonce, SendTime: m.SendTime, IsEmpty: n.isDiskEmpty()}
 
 	if m.Type == MessagePreVote {
 		response.Type = MessagePreVoteResponse
-		response.IsRejected = isLeaderProtected || !isLogCurrent || m.Term <= n.term
+		isRival := n.now.Boot < n.follower.postponedUntil && m.From != n.follower.postponedForID
+		response.IsRejected = isRival || isLeaderProtected || !isLogCurrent || m.Term <= n.term
 		if !response.IsRejected {
 			response.Term = m.Term
-			n.postponeCampaign()
+			n.postponeCampaign(m.From)
 		}
 		n.queueMessage(response)
 		return
@@ -230,9 +231,9 @@ func (n *Node) handleVoteRequest(m *Message) {
 
 // postponeCampaign gives a pre-candidate the time to save its vote, however slow its disk is compared with getCampaignDelay.
 // It applies once per term, because one that receives no responses repeats its request.
-func (n *Node) postponeCampaign() {
+func (n *Node) postponeCampaign(preCandidateID MemberID) {
 	if f := &n.follower; n.role == roleFollower && f.postponedUntil == 0 {
-		f.postponedUntil = n.now.Boot + n.getHeartbeatInterval()
+		f.postponedUntil, f.postponedForID = n.now.Boot+n.getHeartbeatInterval(), preCandidateID
 		n.election.deadline = max(n.election.deadline, f.postponedUntil+n.getCampaignDelay())
 	}
 }

@@ -29,9 +29,11 @@ type followerState struct {
 	verificationIndex uint64
 	isUnanimous       bool
 	hasLeaderResigned bool
-	postponedUntil    time.Duration
-	isThrottled       bool
-	reads             overlappedReads
+	// Until postponedUntil, the node neither campaigns nor grants a PreVote to a rival of postponedForID.
+	postponedUntil time.Duration
+	postponedForID MemberID
+	isThrottled    bool
+	reads          overlappedReads
 
 	// rejection, if its IsRejected is set, holds the fields of the next response.
 	rejection    Message
@@ -150,7 +152,7 @@ func (n *Node) HandleSnapshot(header *Message, position Position, membership Mem
 func (n *Node) flushFollower() {
 	f := &n.follower
 	savedMatchIndex := min(f.matchIndex, n.storage.savedIndex)
-	if f.verificationIndex != 0 && savedMatchIndex >= f.verificationIndex && (f.isUnanimous || n.commitIndex >= f.verificationIndex) {
+	if f.verificationIndex != 0 && savedMatchIndex >= f.verificationIndex && (f.isUnanimous || n.commitIndex >= f.verificationIndex) && n.clearDataLoss() {
 		n.markVerified(generation{term: n.term, index: f.verificationIndex})
 	}
 	summary := responseSummary{

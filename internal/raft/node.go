@@ -47,6 +47,8 @@ type RecoveredState struct {
 	Entries       []Entry
 	CommitBound   CommitBound
 	Verifications []Verification
+	// DataLoss must have been saved. It is zero if IsVerified.
+	DataLoss DataLoss
 	// IsVerified means that the witness matches the disk.
 	IsVerified bool
 }
@@ -73,6 +75,7 @@ type Node struct {
 	isVerified bool
 	// reliesOnWitness means that nothing but the witness has verified this incarnation.
 	reliesOnWitness bool
+	dataLoss        DataLoss
 	// Invariant: while isVerified, findLatestGeneration is not after verifiedGeneration.
 	verifiedGeneration generation
 	isReplaced         bool
@@ -124,6 +127,7 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	n.commitThroughCommitBound()
 	n.raiseCommitBoundFromLog()
 	n.verificationsSendTime, n.storage.savedVerifications = now.Boot, state.Verifications
+	n.dataLoss, n.storage.savedDataLoss = state.DataLoss, state.DataLoss
 	n.startElectionTimer()
 	return n
 }
@@ -223,6 +227,7 @@ func (n *Node) markVerified(verified generation) {
 	if !n.isVerified && !n.findLatestGeneration().isAfter(verified) {
 		n.isVerified, n.verifiedGeneration = true, verified
 		n.verifications, n.storage.isCommitBoundDirty = CountVerification(n.verifications, n.config.ID), true
+		n.clearDataLoss()
 		// The forced write creates the witness.
 		n.storage.markDirty()
 	}

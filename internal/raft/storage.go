@@ -6,10 +6,11 @@ import "time"
 type Write struct {
 	// IsWitnessStale requires that the witness is removed before anything is saved.
 	IsWitnessStale bool
-	// If HasCommitBound is set, CommitBound and Verifications must be durable before the later fields.
+	// If HasCommitBound is set, CommitBound, Verifications and DataLoss must be durable before the later fields.
 	HasCommitBound bool
 	CommitBound    CommitBound
 	Verifications  []Verification
+	DataLoss       DataLoss
 	HardState      HardState
 	// Snapshot, if its Index is not zero, is an accepted snapshot that replaces the log before Entries.
 	Snapshot Position
@@ -34,6 +35,7 @@ type storageState struct {
 	writeStartTime     time.Duration
 	// writeVerifications replaces savedVerifications once the outstanding write completes.
 	savedVerifications, writeVerifications []Verification
+	savedDataLoss, writeDataLoss           DataLoss
 	// Votes wait in nextMessages until their write is issued, then in writeMessages until it completes.
 	nextMessages, writeMessages []Message
 }
@@ -72,9 +74,9 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 		Snapshot:   s.pendingSnapshot,
 		Entries:    n.log.copyEntries(buffer[:0], s.issuedIndex, lastIndex),
 		IsVerified: n.isVerified, IsWitnessStale: s.isWitnessStale,
-		HasCommitBound: s.isCommitBoundDirty, CommitBound: n.commitBound, Verifications: n.verifications,
+		HasCommitBound: s.isCommitBoundDirty, CommitBound: n.commitBound, Verifications: n.verifications, DataLoss: n.dataLoss,
 	}
-	s.isCommitBoundDirty, s.isWitnessStale, s.writeVerifications = false, false, n.verifications
+	s.isCommitBoundDirty, s.isWitnessStale, s.writeVerifications, s.writeDataLoss = false, false, n.verifications, n.dataLoss
 	s.issuedIndex, s.writeIndex = lastIndex, lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
 	s.isWriting, s.writeStartTime = true, n.now.Boot
@@ -85,7 +87,7 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 // ReportSaved reports that the outstanding write is durable.
 func (n *Node) ReportSaved() {
 	s := &n.storage
-	s.isWriting, s.savedIndex, s.savedVerifications = false, s.writeIndex, s.writeVerifications
+	s.isWriting, s.savedIndex, s.savedVerifications, s.savedDataLoss = false, s.writeIndex, s.writeVerifications, s.writeDataLoss
 	messages := s.writeMessages
 	s.writeMessages = nil
 	for index := range messages {

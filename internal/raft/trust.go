@@ -1,6 +1,9 @@
 package raft
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // TrustDisk makes the node verified, like a restart with RecoveredState.IsVerified.
 // The operator knows that the disk held, at NewNode, everything that the member had acknowledged.
@@ -8,6 +11,8 @@ func (n *Node) TrustDisk() error {
 	switch {
 	case n.isVerified:
 		return nil
+	case n.dataLoss.Reason != "":
+		return fmt.Errorf("the data directory cannot be current: %s", n.dataLoss.Reason)
 	case n.leaderID != 0:
 		return errors.New("a leader exists, and catching up with it will verify the disk")
 	}

@@ -22,9 +22,11 @@ type commitBoundRecord struct {
 	ClusterID     uint64              `json:"clusterID"`
 	CommitBound   raft.CommitBound    `json:"floor"`
 	Verifications []raft.Verification `json:"admissions"`
+	// Earlier releases ignore DataLoss, and drop it when they next save the file.
+	DataLoss raft.DataLoss `json:"dataLoss,omitzero"`
 }
 
-// loadCommitBound returns zero if the file is missing, damaged or of another cluster. The next message from a peer replaces it.
+// loadCommitBound returns zero if the file is missing or damaged. The next message from a peer replaces it.
 func loadCommitBound(config *Config) (commitBoundRecord, error) {
 	content, err := vfs.ReadFile(config.FS, filepath.Join(config.DataDirectory, commitBoundFileName), nil)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -33,14 +35,22 @@ func loadCommitBound(config *Config) (commitBoundRecord, error) {
 	var record commitBoundRecord
 	content = bytes.TrimRight(content, "\x00")
 	if len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) ||
-		json.Unmarshal(content[crc32.Size:], &record) != nil || record.ClusterID != config.ClusterID {
+		json.Unmarshal(content[crc32.Size:], &record) != nil {
 		record = commitBoundRecord{}
 	}
 	return record, nil
 }
 
-func saveCommitBound(config *Config, commitBound raft.CommitBound, verifications []raft.Verification) error {
-	encoded, err := json.Marshal(commitBoundRecord{config.ClusterID, commitBound, verifications})
+// selectCluster returns an empty record unless r is that of clusterID.
+func (r commitBoundRecord) selectCluster(clusterID uint64) commitBoundRecord {
+	if r.ClusterID != clusterID {
+		return commitBoundRecord{ClusterID: clusterID}
+	}
+	return r
+}
+
+func saveCommitBound(config *Config, record commitBoundRecord) error {
+	encoded, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}

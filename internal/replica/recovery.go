@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"quorate/internal/kv"
 	"quorate/internal/raft"
 	"quorate/internal/state/fsm"
 	"quorate/internal/storage/snapshot"
@@ -28,11 +27,16 @@ type diskState struct {
 	recovered         wal.Recovered
 	isSnapshotDamaged bool
 	damage            error
+	// record may be that of another cluster.
+	record commitBoundRecord
 }
 
 func readDisk(config *Config) (*diskState, error) {
 	var disk diskState
 	var err error
+	if disk.record, err = loadCommitBound(config); err != nil {
+		return nil, err
+	}
 	disk.snapshots, err = snapshot.Open(config.FS, filepath.Join(config.DataDirectory, SnapshotDirectoryName), config.Snapshots)
 	if err != nil {
 		return nil, fmt.Errorf("open snapshot store: %w", err)
@@ -60,7 +64,7 @@ func readDisk(config *Config) (*diskState, error) {
 // Open recovers a replica from its data directory, which the caller must have locked.
 func Open(config Config) (*Replica, error) {
 	config.applyDefaults()
-	disk, err := readDisk(&config)
+	disk, err := readOwnDisk(&config)
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +78,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) restoreFromDisk(disk *diskState) error {
 	config := &r.config
 	state := raft.RecoveredState{HardState: disk.recovered.HardState, Membership: config.InitialMembership, Entries: disk.recovered.Entries}
-	record, err := loadCommitBound(config)
-	if err != nil {
-		return err
-	}
+	record := disk.record.selectCluster(config.ClusterID)
 	state.CommitBound, state.Verifications = record.CommitBound.MergeWith(config.InitialCommitBound), record.Verifications
 	if disk.saved != nil {
 		state.Base, state.Membership = disk.saved.Position, disk.saved.Membership
@@ -86,9 +87,12 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		}
 	}
 	r.apply.publishApplied()
-	r.trustRefusal = disk.checkTrustable(config.DataDirectory)
 	diskID, sequence, hasWitness := config.Witness.Load()
 	state.IsVerified = hasWitness && disk.damage == nil && diskID == disk.log.GetDiskID() && sequence <= disk.log.GetSequence()
+	// The witness overrides saved evidence, which the first release does not clear.
+	if !state.IsVerified {
+		state.DataLoss = disk.findDataLoss(record.DataLoss, config.Witness)
+	}
 	r.consensus.node = raft.NewNode(raft.Config{
 		ID: config.MemberID, Incarnation: r.incarnation, Random: config.Random,
 		ElectionTimeout: config.ElectionTimeout, UseLeaderLease: config.UseLeaderLease,
@@ -104,9 +108,16 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 		}
 		config.Logger.Warn("renaming damaged files to *.damaged; the other replicas will repair this one", "damage", disk.damage)
 	}
+	// The steps after this one erase the other evidence.
+	if state.DataLoss != record.DataLoss {
+		record.DataLoss = state.DataLoss
+		if err := saveCommitBound(config, record); err != nil {
+			return fmt.Errorf("save evidence of data loss: %w", err)
+		}
+	}
 	if !state.IsVerified {
 		config.Logger.Info("no witness matches the disk; this replica counts toward no majority until it is verified",
-			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", disk.log.GetSequence())
+			"hasWitness", hasWitness, "witnessSequence", sequence, "walSequence", disk.log.GetSequence(), "dataLoss", state.DataLoss.Reason)
 		// A leftover witness would be overtaken during catch-up, and then verify an incomplete log.
 		if err := config.Witness.Remove(); err != nil {
 			return fmt.Errorf("remove witness: %w", err)
@@ -118,6 +129,7 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 			return fmt.Errorf("quarantine damaged snapshot: %w", err)
 		}
 	}
+	disk.snapshots.RemoveUnusedFiles()
 	if err := disk.log.Prepare(); err != nil {
 		return fmt.Errorf("prepare WAL: %w", err)
 	}
@@ -132,22 +144,8 @@ func (r *Replica) restoreFromDisk(disk *diskState) error {
 	return nil
 }
 
-// checkTrustable returns an error if the disk has evidently lost data.
-func (d *diskState) checkTrustable(dataDirectory string) error {
-	if d.damage != nil {
-		return fmt.Errorf("data directory %s cannot be current: %w", dataDirectory, d.damage)
-	}
-	if d.recovered.HardState.Term == 0 {
-		return fmt.Errorf("data directory %s cannot be current: it holds no log", dataDirectory)
-	}
-	return nil
-}
-
 // TrustDisk verifies a waiting replica whose disk the operator knows to be current.
 func (r *Replica) TrustDisk() error {
-	if r.trustRefusal != nil && !r.IsVerified() {
-		return r.trustRefusal
-	}
 	result := make(chan error, 1)
 	r.enqueueReport(func(node *raft.Node) { result <- node.TrustDisk() })
 	select {
@@ -166,14 +164,15 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
-	if err := disk.checkTrustable(dataDirectory); err != nil {
+	record := disk.record.selectCluster(config.ClusterID)
+	if err := disk.checkDataLoss(dataDirectory, record.DataLoss, witness); err != nil {
 		return err
 	}
-	record, err := loadCommitBound(config)
-	if err != nil {
-		return err
+	if config.InitialMembership = identity.Membership; disk.isOfOtherCluster(config) {
+		return fmt.Errorf("data directory %s %w: its WAL and snapshot belong to another cluster", dataDirectory, ErrDataLoss)
 	}
-	if err := saveCommitBound(config, record.CommitBound, raft.CountVerification(record.Verifications, identity.MemberID)); err != nil {
+	record.Verifications = raft.CountVerification(record.Verifications, identity.MemberID)
+	if err := saveCommitBound(config, record); err != nil {
 		return fmt.Errorf("save commit bound: %w", err)
 	}
 	return witness.Store(disk.log.GetDiskID(), disk.log.GetSequence())
@@ -181,25 +180,29 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 
 // ReadDataDirectory returns the state that a stopped replica would reach if its whole log were
 // committed. It serves to restore a cluster that has lost a majority of its disks.
-func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ kv.Image, err error) {
+// With acceptsDataLoss it returns what is left of a directory that would otherwise give ErrDataLoss.
+func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, acceptsDataLoss bool) (_ *snapshot.Snapshot, err error) {
 	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
 	if err != nil {
-		return kv.Image{}, err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, disk.log.Close()) }()
-	if disk.damage != nil {
-		return kv.Image{}, fmt.Errorf("read data directory %s: %w", dataDirectory, disk.damage)
+	if !disk.hasData() {
+		return nil, errors.Join(fmt.Errorf("data directory %s holds no data", dataDirectory), disk.damage)
 	}
-	machine := fsm.New()
+	if err := disk.checkDataLoss(dataDirectory, disk.record.DataLoss, nil); err != nil && !acceptsDataLoss {
+		return nil, err
+	}
+	machine, result := fsm.New(), &snapshot.Snapshot{Membership: disk.findMembership()}
 	if disk.saved != nil {
 		if err := machine.Restore(disk.saved.Image); err != nil {
-			return kv.Image{}, fmt.Errorf("restore snapshot: %w", err)
+			return nil, fmt.Errorf("restore snapshot: %w", err)
 		}
-	} else if len(disk.recovered.Entries) == 0 {
-		return kv.Image{}, fmt.Errorf("data directory %s holds no data", dataDirectory)
+		result.Position = disk.saved.Position
 	}
 	reader := entryReader{unreadEntries: disk.recovered.Entries}
 	for _, entry := range disk.recovered.Entries {
+		result.Position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
 		machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 		if entry.Type != raft.EntryCommands {
 			applyInitialVersion(machine, raft.DecodeChangeOutcome(&entry).Membership)
@@ -207,5 +210,6 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string) (_ kv.Image, err
 		}
 		reader.applyCommands(machine, reader.takeContent().commandCount, nil)
 	}
-	return machine.Capture().BuildImage(), nil
+	result.Image = machine.Capture().BuildImage()
+	return result, nil
 }

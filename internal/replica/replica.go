@@ -36,9 +36,6 @@ const (
 // Replica is one member of a cluster. Its methods are safe for concurrent use,
 // except that Step must not run concurrently for one stage.
 type Replica struct {
-	// trustRefusal is nil unless the disk was empty or damaged at Open.
-	trustRefusal error
-
 	*pipeline
 	consensus *consensusStage
 	storage   *storageStage

@@ -10,6 +10,14 @@ type Witness struct {
 // Load implements wal.Witness.
 func (w *Witness) Load() ([16]byte, uint64, bool) { return w.diskID, w.sequence, w.isStored }
 
+// FindHighestSequence implements wal.Witness. The first half of a disk ID identifies its log.
+func (w *Witness) FindHighestSequence(diskID [16]byte) uint64 {
+	if [8]byte(w.diskID[:]) != [8]byte(diskID[:]) {
+		return 0
+	}
+	return w.sequence
+}
+
 // Store implements wal.Witness.
 func (w *Witness) Store(diskID [16]byte, sequence uint64) error {
 	*w = Witness{diskID: diskID, sequence: sequence, isStored: true}

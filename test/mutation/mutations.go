@@ -82,13 +82,28 @@ var replicaMutations = []mutation{
 		selectSchedule("OldDiskFormsNoQuorumWithTwoLaggingNodes"),
 	},
 	{
+		"start erases the evidence of data loss", "internal/replica/recovery.go",
+		"if state.DataLoss != record.DataLoss {", "if false {",
+		selectSchedule("EvidenceOfDataLossOutlastsCrashesUntilVerification"),
+	},
+	{
+		"verification is announced before the evidence is cleared", "internal/raft/follower.go",
+		" && n.clearDataLoss() {", " {",
+		selectSchedule("EvidenceOfDataLossOutlastsCrashesUntilVerification"),
+	},
+	{
+		"copy of a deposed leader's log is not empty", "internal/raft/data_loss.go",
+		" || n.dataLoss.IsEmpty }", " }",
+		selectSchedule("EmptyMajorityWaitsAfterCopyingLogOfDeposedLeader"),
+	},
+	{
 		"witness is written during catch-up", "internal/replica/storage.go",
 		"if write.IsVerified {", "if true {",
 		selectSchedule("WipedReplicaSavesPrefixAndRestarts"),
 	},
 	{
 		"stale witness stays valid", "internal/replica/recovery.go",
-		"if !state.IsVerified {", "if false {",
+		"if !state.IsVerified {\n\t\tconfig.Logger", "if false {\n\t\tconfig.Logger",
 		selectSchedule("StaleWitnessIsOvertakenDuringCatchUp"),
 	},
 	{

@@ -60,7 +60,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"voter campaigns during the candidate's sync", "internal/raft/election.go",
-		"			n.postponeCampaign()\n", "",
+		"			n.postponeCampaign(m.From)\n", "",
 		selectSchedule("SlowSyncsDoNotSplitVotes"),
 	},
 	// Stability

@@ -116,7 +116,7 @@ func importAuth(transaction *bbolt.Tx, machine *fsm.Machine) error {
 	roleErr := visitMessages(transaction, "authRoles", &authpb.Role{}, func(name []byte, stored *authpb.Role) error {
 		role := &auth.Role{Name: string(name)}
 		for _, permission := range stored.KeyPermission {
-			role.Permissions = append(role.Permissions, auth.Permission{Type: permission.PermType, Key: permission.Key, End: permission.RangeEnd})
+			role.Permissions = mergePermission(role.Permissions, auth.Permission{Type: permission.PermType, Key: permission.Key, End: permission.RangeEnd})
 		}
 		roles[role.Name] = role
 		return nil
@@ -128,4 +128,18 @@ func importAuth(transaction *bbolt.Tx, machine *fsm.Machine) error {
 		Version:   1,
 	}, users, roles))
 	return errors.Join(userErr, roleErr)
+}
+
+// mergePermission keeps one permission per range, as a revocation requires. etcd can store several, and grants their union.
+func mergePermission(permissions []auth.Permission, added auth.Permission) []auth.Permission {
+	index := slices.IndexFunc(permissions, func(other auth.Permission) bool {
+		return bytes.Equal(other.Key, added.Key) && bytes.Equal(other.End, added.End)
+	})
+	if index < 0 {
+		return append(permissions, added)
+	}
+	if permissions[index].Type != added.Type {
+		permissions[index].Type = authpb.Permission_READWRITE
+	}
+	return permissions
 }

@@ -143,17 +143,19 @@ func LoadFile(path string, reportProgress ProgressFunc) (*snapshot.Snapshot, *fs
 	return saved, machine, machine.Restore(saved.Image)
 }
 
-// LoadDataDirectory returns the state of a stopped replica, including log entries that may not have committed.
-func LoadDataDirectory(path string) (*fsm.Machine, error) {
+// LoadDataDirectory is LoadFile for a stopped replica. The result includes log entries that may not have committed.
+func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *fsm.Machine, error) {
 	directory, err := datadir.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer directory.Close()
-	image, err := replica.ReadDataDirectory(vfs.OS, path)
-	if err != nil {
-		return nil, err
+	saved, err := replica.ReadDataDirectory(vfs.OS, path, acceptsDataLoss)
+	if errors.Is(err, replica.ErrDataLoss) {
+		return nil, nil, fmt.Errorf("%w; use another member's directory or a backup, or pass --accept-data-loss to read what is left", err)
+	} else if err != nil {
+		return nil, nil, err
 	}
 	machine := fsm.New()
-	return machine, machine.Restore(image)
+	return saved, machine, machine.Restore(saved.Image)
 }

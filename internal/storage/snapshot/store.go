@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -65,7 +66,9 @@ type Store struct {
 	savedIndex uint64
 	// savedChunks holds its chunks, and those that interrupted saves have synced since.
 	savedChunks map[chunkKey]blobInfo
-	recycler    sourceRecycler
+	// loadedFileNumbers holds the files of the snapshot that Load returned.
+	loadedFileNumbers map[uint64]bool
+	recycler          sourceRecycler
 }
 
 // Open returns the store in directory, which it creates if necessary.
@@ -136,6 +139,7 @@ func (s *Store) Load() (*Snapshot, error) {
 		return nil, err
 	}
 	s.recordSavedSnapshot(manifest, makeChunkKeys(blobs))
+	s.loadedFileNumbers = listFileNumbers(slices.Values(manifest.Blobs))
 	return manifest.buildSnapshot(blobs), nil
 }
 
@@ -173,6 +177,14 @@ func (s *Store) recordSavedSnapshot(manifest *description, keys []chunkKey) {
 			s.savedChunks[keys[index]] = manifest.Blobs[index]
 		}
 	}
+}
+
+// RemoveUnusedFiles removes what interrupted saves have left. It must follow Load or Discard, and precede the first save.
+// A save removes those files only when it succeeds, for which they may leave no space.
+func (s *Store) RemoveUnusedFiles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeBlobs(context.Background(), s.newSchedule(0, nil), func(fileNumber uint64) bool { return !s.loadedFileNumbers[fileNumber] })
 }
 
 // Discard renames the saved snapshot's files to NAME.N.damaged, which leaves the store empty.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -111,6 +112,19 @@ func Open(fileSystem vfs.FS, directory string, options Options, snapshotPosition
 		return l.Append(hardState, nil)
 	}
 	return l, recovered, nil
+}
+
+// Discard renames the files of the log in directory, which must not be open, to NAME.N.damaged.
+func Discard(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.ListDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return vfs.QuarantineFiles(fileSystem, directory, slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasSuffix(name, segmentSuffix) && !strings.HasSuffix(name, freeSuffix)
+	}))
 }
 
 // Prepare makes the recovered state durable and the log writable. It quarantines damaged files.

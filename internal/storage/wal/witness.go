@@ -20,6 +20,9 @@ import (
 type Witness interface {
 	// Load returns the last stored values. ok is false if there are none.
 	Load() (diskID [16]byte, sequence uint64, ok bool)
+	// FindHighestSequence returns a sequence that the log of diskID has reached, or 0. Unlike Load, it also uses
+	// a witness that missed a run: that cannot show that a disk is current, but still that one is behind.
+	FindHighestSequence(diskID [16]byte) uint64
 	// Store is atomic with respect to the death of the process.
 	Store(diskID [16]byte, sequence uint64) error
 	// Remove deletes the stored values, if there are any.
@@ -33,6 +36,8 @@ const (
 	witnessMagic       = "quorate witness 1\n"
 	witnessValuesBytes = 24
 	bootIDPath         = "/proc/sys/kernel/random/boot_id"
+	// invalidSuffix marks a witness that may have missed a run.
+	invalidSuffix = ".invalid"
 )
 
 // FileWitness maps its file, so that a Store with an unchanged disk ID is one atomic memory write.
@@ -44,8 +49,20 @@ type FileWitness struct {
 }
 
 // Load implements Witness.
-func (w *FileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) {
-	content, err := os.ReadFile(w.path)
+func (w *FileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) { return w.loadFile(w.path) }
+
+// FindHighestSequence implements Witness.
+func (w *FileWitness) FindHighestSequence(diskID [16]byte) (highestSequence uint64) {
+	for _, path := range []string{w.path, w.path + invalidSuffix} {
+		if storedID, sequence, _ := w.loadFile(path); logID(storedID[:]) == logID(diskID[:]) {
+			highestSequence = max(highestSequence, sequence)
+		}
+	}
+	return highestSequence
+}
+
+func (w *FileWitness) loadFile(path string) (diskID [16]byte, sequence uint64, ok bool) {
+	content, err := os.ReadFile(path)
 	if err != nil || len(content) < witnessValuesBytes || !bytes.Equal(content[witnessValuesBytes:], w.trailer) {
 		return diskID, 0, false
 	}
@@ -95,8 +112,10 @@ func (w *FileWitness) unmapFile() error {
 
 // Remove implements Witness.
 func (w *FileWitness) Remove() error {
-	if err := os.Remove(w.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("remove witness: %w", err)
+	for _, path := range []string{w.path, w.path + invalidSuffix} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("remove witness: %w", err)
+		}
 	}
 	return w.unmapFile()
 }

@@ -140,7 +140,9 @@ func bindWitness(path, dataDirectory string) error {
 	obsoletePaths := []string{filepath.Join(getDefaultWitnessDirectory(), bindingName)}
 	// Releases of cluster version 1 write neither file, and their witness stays valid across the upgrade.
 	if pointer.witnessPath != "" || binding != nil {
-		obsoletePaths = append([]string{path}, obsoletePaths...)
+		if err := os.Rename(path, path+invalidSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("invalidate the member's previous witness: %w", err)
+		}
 	}
 	if filepath.IsAbs(pointer.witnessPath) {
 		obsoletePaths = append(obsoletePaths, filepath.Join(filepath.Dir(pointer.witnessPath), bindingName))
