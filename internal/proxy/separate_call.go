@@ -6,11 +6,14 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 const (
 	// separateCallBytes is the memory of a separate call whose client does not read.
 	separateCallBytes = streamWindowBytes + (maxUnpausedChunks+2)*responseChunkBytes
+	// tokenRenewalBytes replaces it for wire.RenewTokenMethod, which each waiting Lock calls, and whose response is a duration.
+	tokenRenewalBytes = 4 << 10
 	// maxSeparateCallsPerWorker leaves slots for the other workers of its host. Further calls wait.
 	maxSeparateCallsPerWorker = 48
 )
@@ -46,8 +49,15 @@ func (c *separateCall) Cancel() {
 	}
 }
 
+func (c *separateCall) getReservedBytes() int {
+	if c.method.path == wire.RenewTokenMethod {
+		return tokenRenewalBytes
+	}
+	return separateCallBytes
+}
+
 func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
-	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(separateCallBytes); !c.hasMemory {
+	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(c.getReservedBytes()); !c.hasMemory {
 		c.retryCall(flushQueue)
 	} else if l, headers := c.prepareStream(flushQueue); l != nil {
 		c.openResponse(flushQueue, l, headers, c.request, c)
@@ -99,7 +109,7 @@ func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, 
 
 func (c *separateCall) releaseStream(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory {
-		c.proxy.options.OutputBudget.Release(separateCallBytes)
+		c.proxy.options.OutputBudget.Release(c.getReservedBytes())
 	}
 	c.proxy.separateCalls.releaseSlot(flushQueue, c.clientPath)
 }

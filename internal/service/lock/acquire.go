@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
 	"quorate/internal/wire"
@@ -67,21 +69,28 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 		return nil, errMissingName
 	case leaseID == 0:
 		return nil, errMissingLease
-	case !s.admitCall():
-		return nil, rpctypes.ErrGRPCStopped
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.shutdownCtx, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	slotCtx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	if !s.admitCall() {
+		releaseUnused()
+		return nil, rpctypes.ErrGRPCStopped
+	}
 	defer s.keepTokenAlive(ctx, cancel).Stop()
 
 	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
 	result := make(chan error, 1)
 	go func() {
 		defer s.calls.Done()
-		if err := s.contendForLock(ctx, c); err != nil {
+		if err := s.contendForLock(slotCtx, c); err != nil {
 			cancel(err)
 		}
+		releaseUnused()
 		err := context.Cause(ctx)
 		if err != nil {
 			s.withdrawKey(context.WithoutCancel(ctx), c)
@@ -122,6 +131,12 @@ func (s *Service) contendForLock(ctx context.Context, c *contender) error {
 
 // writeKey waits for the response even after the call has failed, because only the response says what to withdraw.
 func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	// The wait for a slot precedes the last check for a cancellation.
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, continuationClass)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUnused()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -220,7 +235,12 @@ func (s *Service) waitUntilHolder(ctx context.Context, c *contender) error {
 
 // confirmKey checks that the key exists and that the caller may still read it.
 func (s *Service) confirmKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
+	request := &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}
+	response, err := s.kv.Range(ctx, request)
+	// A refusal must not cost a waiter its position.
+	for outcome.IsOverload(err) && clock.SleepUnlessDone(ctx, retryInterval) {
+		response, err = s.kv.Range(ctx, request)
+	}
 	if err == nil && (len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != c.createRevision) {
 		return errKeyDeleted
 	}

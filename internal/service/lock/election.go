@@ -38,7 +38,7 @@ func (s *Service) Proclaim(ctx context.Context, request *v3electionpb.ProclaimRe
 	// The key keeps the lease of its campaign, whatever the request names.
 	put := newPutOperation(leader.Key, request.Value, 0)
 	put.GetRequestPut().IgnoreLease = true
-	response, err := s.executeIfLeader(ctx, leader, put)
+	response, err := s.executeIfLeader(ctx, newCallClass, leader, put)
 	if err != nil {
 		return nil, err
 	}
@@ -53,14 +53,21 @@ func (s *Service) Resign(ctx context.Context, request *v3electionpb.ResignReques
 	if request.Leader == nil {
 		return nil, errMissingLeaderKey
 	}
-	response, err := s.executeIfLeader(ctx, request.Leader, newDeleteOperation(request.Leader.Key))
+	response, err := s.executeIfLeader(ctx, releaseClass, request.Leader, newDeleteOperation(request.Leader.Key))
 	if err != nil {
 		return nil, err
 	}
 	return &v3electionpb.ResignResponse{Header: response.Header}, nil
 }
 
-func (s *Service) executeIfLeader(ctx context.Context, leader *v3electionpb.LeaderKey, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+func (s *Service) executeIfLeader(
+	ctx context.Context, class requestClass, leader *v3electionpb.LeaderKey, operation *etcdserverpb.RequestOp,
+) (*etcdserverpb.TxnResponse, error) {
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, class)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUnused()
 	return s.kv.Txn(ctx, &etcdserverpb.TxnRequest{
 		Compare: compareCreateRevision(leader.Key, leader.Rev),
 		Success: []*etcdserverpb.RequestOp{operation},
@@ -72,6 +79,11 @@ func (s *Service) Leader(ctx context.Context, request *v3electionpb.LeaderReques
 	if len(request.Name) == 0 {
 		return nil, errMissingName
 	}
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, newCallClass)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUnused()
 	leader, header, err := layout.Name(request.Name).FindHolder(ctx, s.kv)
 	if err != nil {
 		return nil, err
@@ -88,10 +100,15 @@ func (s *Service) Observe(request *v3electionpb.LeaderRequest, stream v3election
 	if len(request.Name) == 0 {
 		return errMissingName
 	}
-	ctx, cancel := context.WithCancelCause(stream.Context())
+	ctx, releaseUnused, err := s.conn.reserveSlot(stream.Context(), newCallClass)
+	if err != nil {
+		return err
+	}
+	defer releaseUnused()
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer s.keepTokenAlive(ctx, cancel).Stop()
-	err := s.followQueue(ctx, layout.Name(request.Name), wire.SelectContenders, &leaderObserver{stream: stream})
+	err = s.followQueue(ctx, layout.Name(request.Name), wire.SelectContenders, &leaderObserver{stream: stream})
 	return cmp.Or(context.Cause(ctx), err)
 }
 

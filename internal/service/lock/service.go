@@ -20,7 +20,9 @@ import (
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/clock"
+	"quorate/internal/platform/cores"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/rpc"
 )
 
 // shutdownTimeout covers an election. Only a process without a quorum waits that long.
@@ -42,7 +44,7 @@ type Service struct {
 	v3lockpb.UnsafeLockServer
 	v3electionpb.UnsafeElectionServer
 
-	conn              grpc.ClientConnInterface
+	conn              limitedConn
 	kv                etcdserverpb.KVClient
 	watch             etcdserverpb.WatchClient
 	outputBudget      *budget.Budget
@@ -65,8 +67,9 @@ type Service struct {
 // issueCleanupToken returns an auth token that may delete the key of a caller who has lost access while waiting.
 // If it is nil, conn must also reach wire.WithdrawKeyMethod.
 func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, outputBudget *budget.Budget, issueCleanupToken func() string) *Service {
+	limited := limitedConn{conn, newRequestLimiter(slotsPerCore * max(cores.GetCount(), 2))}
 	s := &Service{
-		conn: conn, kv: etcdserverpb.NewKVClient(conn), watch: etcdserverpb.NewWatchClient(conn),
+		conn: limited, kv: etcdserverpb.NewKVClient(limited), watch: etcdserverpb.NewWatchClient(limited),
 		outputBudget: outputBudget, issueCleanupToken: issueCleanupToken, trackers: map[layout.Name]*tracker{},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
@@ -74,6 +77,12 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 	v3lockpb.RegisterLockServer(registrar, s)
 	v3electionpb.RegisterElectionServer(registrar, s)
 	return s
+}
+
+// RefuseUnderOverload lets router refuse the calls that add work before they cost a goroutine.
+func (s *Service) RefuseUnderOverload(router *rpc.Router) {
+	router.SetCallLimit(s.conn.limiter, v3lockpb.Lock_Lock_FullMethodName, v3electionpb.Election_Campaign_FullMethodName,
+		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName)
 }
 
 // Shutdown fails the waiting calls and refuses new ones with Unavailable. It returns when
@@ -112,6 +121,11 @@ func (s *Service) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3l
 
 // Unlock deletes the key that Lock returned.
 func (s *Service) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest) (*v3lockpb.UnlockResponse, error) {
+	ctx, releaseUnused, err := s.conn.reserveSlot(ctx, releaseClass)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseUnused()
 	response, err := s.kv.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: request.Key})
 	if err != nil {
 		return nil, err

@@ -33,13 +33,16 @@ type refusalState struct {
 	firstRefused *stream
 	refusedPath  *http2.HeaderField
 	refusedCount int32
+	// hasRefusedCallLimit is Route.hasCallLimit of refusedPath.
+	hasRefusedCallLimit bool
 	// refusedStreamID is the latest refused call, until its request has ended.
 	refusedStreamID uint32
 }
 
 // refuseIfOverloaded reports whether it has refused the call that headers start.
 func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) bool {
-	if !flushQueue.IsOverloaded() {
+	limit := c.server.router.callLimit
+	if !flushQueue.IsOverloaded() && (limit == nil || !limit.IsOverloaded()) {
 		return false
 	}
 	pathIndex := slices.IndexFunc(headers.Entries, func(entry http2.HeaderEntry) bool { return entry.Field.Kind == http2.HeaderPath })
@@ -47,13 +50,18 @@ func (c *serverConnection) refuseIfOverloaded(flushQueue *FlushQueue, streamID u
 		return false
 	}
 	path := headers.Entries[pathIndex].Field
-	isRefusable := path == c.refusedPath || c.server.router.routes[path.Value].refusalObserver != nil
-	if !isRefusable || !flushQueue.ShouldRefuseCall(c.remainingInputBytes) {
+	isRefusable, hasCallLimit := true, c.hasRefusedCallLimit
+	if path != c.refusedPath {
+		route := c.server.router.routes[path.Value]
+		isRefusable, hasCallLimit = route.hasCallLimit || route.refusalObserver != nil, route.hasCallLimit
+	}
+	isOverLimit := hasCallLimit && limit.ShouldRefuseCall(c.GetConnectionID())
+	if !isOverLimit && (!isRefusable || !flushQueue.ShouldRefuseCall(c.remainingInputBytes)) {
 		return false
 	}
 	if path != c.refusedPath || c.refusedStreamID != 0 {
 		c.finishRefusals(flushQueue)
-		c.firstRefused, c.refusedPath = c.newStream(), path
+		c.firstRefused, c.refusedPath, c.hasRefusedCallLimit = c.newStream(), path, hasCallLimit
 		_, _, _ = c.parseRequestHeaders(c.firstRefused, headers) // An invalid call is refused like any other.
 	}
 	if c.refusedCount++; !endsStream {
@@ -95,7 +103,9 @@ func (c *connection) finishRefusals(flushQueue *FlushQueue) {
 		c.sendResetLocked(flushQueue, c.refusedStreamID, h2.ErrCodeNo)
 	}
 	c.mutex.Unlock()
-	c.server.router.routes[c.refusedPath.Value].refusalObserver(c.firstRefused, int(c.refusedCount))
+	if observer := c.server.router.routes[c.refusedPath.Value].refusalObserver; observer != nil {
+		observer(c.firstRefused, int(c.refusedCount))
+	}
 	c.firstRefused.recycleStream()
 	c.refusalState = refusalState{}
 }

@@ -20,6 +20,14 @@ type Route struct {
 	isGenerated bool
 	// refusalObserver is nil unless the method may be refused.
 	refusalObserver RefusalObserver
+	hasCallLimit    bool
+}
+
+// CallLimit bounds the work of methods whose calls may also wait for any time. Pollers call it, so it must not block.
+type CallLimit interface {
+	// IsOverloaded is false while ShouldRefuseCall refuses nothing.
+	IsOverloaded() bool
+	ShouldRefuseCall(connectionID uint64) bool
 }
 
 // Router maps method paths, such as "/etcdserverpb.KV/Range", to handlers.
@@ -28,6 +36,8 @@ type Router struct {
 	routes             map[string]Route
 	findUnknownHandler func(method string) StreamHandler
 	generatedMemory    generatedMemory
+	// callLimit may be nil.
+	callLimit CallLimit
 }
 
 // NewRouter returns a Router without methods.
@@ -45,6 +55,17 @@ func (r *Router) RefuseUnderOverload(method string, observer RefusalObserver) {
 	route := r.routes[method]
 	route.refusalObserver = observer
 	r.routes[method] = route
+}
+
+// SetCallLimit lets limit, or an overloaded poller, refuse calls of the registered methods. Unlike those of
+// RefuseUnderOverload, the calls do not count toward a connection's call window, which waiting calls would fill.
+func (r *Router) SetCallLimit(limit CallLimit, methods ...string) {
+	r.callLimit = limit
+	for _, method := range methods {
+		route := r.routes[method]
+		route.hasCallLimit = true
+		r.routes[method] = route
+	}
 }
 
 // AddRefusalObserver has no effect unless RefuseUnderOverload was called for method.
