@@ -13,3 +13,42 @@ func IsContenderKey(prefix, key []byte, leaseID int64) bool {
 	return hasPrefix && leaseID != 0 &&
 		(bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 16)) || bytes.Equal(suffix, strconv.AppendInt(digits[:0], leaseID, 10)))
 }
+
+// ContenderStatus corrects IsContenderKey for a key whose lease has changed. From cluster version 4, whether a key is a
+// contender is decided at its creation. Otherwise a put could take a holder out of its queue, or put an older key ahead of it.
+// The values are part of the store's records and of the protocol.
+type ContenderStatus uint8
+
+const (
+	// ContenderByLease means that IsContenderKey is right.
+	ContenderByLease ContenderStatus = iota
+	// ContenderRetained marks a contender that has left the lease of its name.
+	ContenderRetained
+	// ContenderExcluded marks other data that has been attached to the lease of its name.
+	ContenderExcluded
+)
+
+// IsContender reports whether k is in the queue of the lock whose keys start with prefix, which ends with a slash.
+func (k *KeyValue) IsContender(prefix []byte) bool {
+	if k.ContenderStatus == ContenderByLease {
+		return IsContenderKey(prefix, k.Key, k.Lease)
+	}
+	return k.ContenderStatus == ContenderRetained && bytes.Equal(prefix, getQueuePrefix(k.Key))
+}
+
+func getQueuePrefix(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
+
+// GetContenderStatusAfterPut returns the status with which k stays a contender, or stays other data, when its lease becomes leaseID.
+func (k *KeyValue) GetContenderStatusAfterPut(leaseID int64) ContenderStatus {
+	if leaseID == k.Lease {
+		return k.ContenderStatus
+	}
+	prefix := getQueuePrefix(k.Key)
+	switch isContender := k.IsContender(prefix); {
+	case len(prefix) == 0 || isContender == IsContenderKey(prefix, k.Key, leaseID):
+		return ContenderByLease
+	case isContender:
+		return ContenderRetained
+	}
+	return ContenderExcluded
+}

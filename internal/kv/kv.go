@@ -13,6 +13,8 @@ type KeyValue struct {
 	// Version is 1 at creation, and 0 if the key does not exist.
 	Version int64
 	Lease   int64
+	// ContenderStatus is in the store and in the responses of reads, but not in those of watches.
+	ContenderStatus ContenderStatus
 }
 
 // Event is one change of one key. A delete sets only Key and ModRevision of KeyValue.

@@ -1,5 +1,7 @@
 package wire
 
+import "quorate/internal/kv"
+
 // Unary methods of a replica that etcd lacks. A proxy forwards them with the caller's credentials.
 const (
 	// RenewTokenMethod takes an empty request and counts as a use of the call's auth token. It returns
@@ -57,3 +59,16 @@ const (
 // ReceiptField is a bool in the PutRequest of a lock's contender. While auth is enabled, the PutResponse
 // then has the receipt for WithdrawKeyMethod in a field of the same number.
 const ReceiptField = 20818
+
+// ContenderStatusField extends a KeyValue with a kv.ContenderStatus other than kv.ContenderByLease. Watch events lack it.
+const ContenderStatusField = 20819
+
+// DecodeContenderStatus returns the ContenderStatusField among the fields of a KeyValue.
+func DecodeContenderStatus(fields []byte) kv.ContenderStatus {
+	for reader := NewReader(fields); reader.Next(); {
+		if reader.Tag == ContenderStatusField<<3|VarintType {
+			return kv.ContenderStatus(reader.Varint)
+		}
+	}
+	return kv.ContenderByLease
+}

@@ -98,19 +98,26 @@ func getBytesSize(value []byte) int {
 
 // AppendKeyValue appends keyValue as an mvccpb.KeyValue field.
 func AppendKeyValue(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
-	buffer = append(appendKeyValueHead(buffer, number, keyValue), keyValue.Value...)
+	buffer = append(appendKeyValueHead(buffer, number, keyValue, 0), keyValue.Value...)
 	return AppendInt(buffer, 6, keyValue.Lease)
+}
+
+// AppendKeyValueWithStatus is AppendKeyValue with ContenderStatusField. Events must not have it, because proxies encode them anew.
+func AppendKeyValueWithStatus(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
+	status := protowire.AppendVarint(protowire.AppendTag(nil, ContenderStatusField, protowire.VarintType), uint64(keyValue.ContenderStatus))
+	buffer = append(appendKeyValueHead(buffer, number, keyValue, len(status)), keyValue.Value...)
+	return append(AppendInt(buffer, 6, keyValue.Lease), status...)
 }
 
 // AppendKeyValueWithoutValue is AppendKeyValue without the bytes of the value, which belong at valueOffset.
 func AppendKeyValueWithoutValue(buffer []byte, number byte, keyValue *kv.KeyValue) (extended []byte, valueOffset int) {
-	buffer = appendKeyValueHead(buffer, number, keyValue)
+	buffer = appendKeyValueHead(buffer, number, keyValue, 0)
 	return AppendInt(buffer, 6, keyValue.Lease), len(buffer)
 }
 
 // appendKeyValueHead appends everything that precedes the bytes of the value.
-func appendKeyValueHead(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
-	buffer = appendLength(buffer, number, GetKeyValueSize(keyValue))
+func appendKeyValueHead(buffer []byte, number byte, keyValue *kv.KeyValue, extensionBytes int) []byte {
+	buffer = appendLength(buffer, number, GetKeyValueSize(keyValue)+extensionBytes)
 	buffer = AppendBytes(buffer, 1, keyValue.Key)
 	buffer = AppendInt(buffer, 2, keyValue.CreateRevision)
 	buffer = AppendInt(buffer, 3, keyValue.ModRevision)

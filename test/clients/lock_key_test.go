@@ -7,6 +7,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,8 +32,11 @@ func runOnReplicaAndProxy(t *testing.T, tests map[string]func(t *testing.T, clie
 
 func TestExistingLockKey(t *testing.T) {
 	runOnReplicaAndProxy(t, map[string]func(*testing.T, *clientv3.Client, string){
-		"DataIsNotAdopted":      testLockRefusesDataKey,
-		"ProclaimedValueIsKept": testRepeatedCampaignKeepsProclaimedValue,
+		"DataIsNotAdopted":          testLockRefusesDataKey,
+		"AttachedDataIsNoContender": testAttachedDataIsNoContender,
+		"ResumedLeaderStays":        testResumedLeaderStays,
+		"HolderWithoutLeaseStays":   testHolderWithoutLeaseStays,
+		"ProclaimedValueIsKept":     testRepeatedCampaignKeepsProclaimedValue,
 	})
 }
 
@@ -50,6 +54,63 @@ func testLockRefusesDataKey(t *testing.T, client *clientv3.Client, name string) 
 		}
 		testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
 	}
+}
+
+// requireLeader checks Leader, and the first response of Observe.
+func requireLeader(t *testing.T, client *clientv3.Client, name string, expectedKey string) {
+	t.Helper()
+	ctx, request, election := testutil.NewContext(t), &v3electionpb.LeaderRequest{Name: []byte(name)}, v3electionpb.NewElectionClient(client.ActiveConnection())
+	leader, observer := testutil.RequireResult(election.Leader(ctx, request))(t), testutil.RequireResult(election.Observe(ctx, request))(t)
+	if observed := testutil.RequireResult(observer.Recv())(t); string(leader.Kv.Key) != expectedKey || string(observed.Kv.Key) != expectedKey {
+		t.Fatalf("Leader returned %v and Observe %v, expected the key %s", leader.Kv, observed.Kv, expectedKey)
+	}
+}
+
+func testAttachedDataIsNoContender(t *testing.T, client *clientv3.Client, name string) {
+	leaseID := grantLease(t, client)
+	key := fmt.Sprintf("%s/%x", name, leaseID)
+	testutil.RequireResult(client.Put(t.Context(), key, "data"))(t)
+	holder := testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t)
+	waiter := startWaiter(t, t.Context(), client, name, grantLease(t, client))
+	testutil.RequireResult(client.Put(t.Context(), key, "data", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+	if response, err := callLock(t.Context(), client, name, leaseID); status.Code(err) != codes.FailedPrecondition {
+		t.Fatalf("Lock returned %v and %v while %s holds the lock, expected FailedPrecondition", response, err, holder.Key)
+	}
+	requireLeader(t, client, name, string(holder.Key))
+	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
+	requireGrant(t, waiter)
+}
+
+// requireHolderSurvives checks that waiters from before and after moveKey succeed only once the holder's key is deleted.
+func requireHolderSurvives(t *testing.T, client *clientv3.Client, name, key string, moveKey func()) {
+	t.Helper()
+	earlier := startWaiter(t, t.Context(), client, name, grantLease(t, client))
+	moveKey()
+	later := startWaiter(t, t.Context(), client, name, grantLease(t, client))
+	requireLeader(t, client, name, key)
+	select {
+	case result := <-earlier:
+		t.Fatalf("Lock returned %v and %v while %s holds the lock", result.LockResponse, result.err, key)
+	case <-time.After(300 * time.Millisecond):
+	}
+	testutil.RequireResult(client.Delete(t.Context(), key))(t)
+	testutil.RequireResult(callUnlock(t.Context(), client, requireGrant(t, earlier).Key))(t)
+	requireGrant(t, later)
+}
+
+func testResumedLeaderStays(t *testing.T, client *clientv3.Client, name string) {
+	original := concurrency.NewElection(testutil.RequireResult(concurrency.NewSession(client))(t), name)
+	testutil.RequireNoError(t, original.Campaign(t.Context(), "first"))
+	requireHolderSurvives(t, client, name, original.Key(), func() {
+		resumed := concurrency.ResumeElection(testutil.RequireResult(concurrency.NewSession(client))(t), name, original.Key(), original.Rev())
+		testutil.RequireNoError(t, resumed.Proclaim(t.Context(), "resumed"))
+		testutil.RequireNoError(t, resumed.Proclaim(t.Context(), "again"))
+	})
+}
+
+func testHolderWithoutLeaseStays(t *testing.T, client *clientv3.Client, name string) {
+	key := string(testutil.RequireResult(callLock(t.Context(), client, name, grantLease(t, client)))(t).Key)
+	requireHolderSurvives(t, client, name, key, func() { testutil.RequireResult(client.Put(t.Context(), key, "value"))(t) })
 }
 
 func testRepeatedCampaignKeepsProclaimedValue(t *testing.T, client *clientv3.Client, name string) {

@@ -159,7 +159,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		Compare: compareCreateRevision(c.key, 0),
 		Success: []*etcdserverpb.RequestOp{s.newContenderPut(c)},
 		// Permissions are checked for both branches, so the count proves that the caller may read the queue that a shared tracker follows.
-		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}), newRangeOperation(countRequest)},
+		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key}), newRangeOperation(countRequest)},
 	}
 	// Counting the keys saves an uncontended call its watch. With a tracker, the lock is contended.
 	if !s.hasTracker(c.name) {
@@ -170,11 +170,19 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		return false, err
 	}
 	if !response.Succeeded {
-		c.createRevision = getFirstKey(response.Responses[0]).GetCreateRevision()
-		return false, errKeyRewritten
+		return false, cmp.Or(c.shareKey(getFirstKey(response.Responses[0])), errKeyRewritten)
 	}
 	c.createRevision = response.Header.Revision
 	return len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1, nil
+}
+
+// shareKey takes the position of an existing key, if that is a contender.
+func (c *contender) shareKey(existing *mvccpb.KeyValue) error {
+	if !c.name.IsContender(existing) {
+		return newForeignKeyError(c.key)
+	}
+	c.createRevision = existing.CreateRevision
+	return nil
 }
 
 // adoptKey makes this call the owner of an existing key of its lease, which keeps its position.

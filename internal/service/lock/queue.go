@@ -72,7 +72,7 @@ func (q *queue) applyEvent(event *mvccpb.Event) {
 	key := string(event.Kv.Key)
 	element := q.elements[key]
 	switch {
-	case event.Type == mvccpb.Event_DELETE || !q.name.IsContender(event.Kv):
+	case !q.name.IsContenderAfter(event.Kv, element != nil):
 		if element != nil {
 			q.order.Remove(element)
 			delete(q.elements, key)

@@ -55,12 +55,13 @@ func isOutcomeLost(err error) bool {
 
 // recoverKey adopts the key that a write without an outcome may have created. Another call of the lease may have created it instead.
 func (s *Service) recoverKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key})
 	if err != nil || len(response.Kvs) == 0 {
 		return err
 	}
-	c.createRevision = response.Kvs[0].CreateRevision
-	_, err = s.adoptKey(ctx, c)
+	if err = c.shareKey(response.Kvs[0]); err == nil {
+		_, err = s.adoptKey(ctx, c)
+	}
 	return err
 }
 

@@ -122,7 +122,11 @@ func (e *executor) reserveResponse(byteCount int) bool {
 }
 
 func (e *executor) appendKeyValue(number byte, keyValue *kv.KeyValue) {
-	if reference := e.valueReference; reference != nil && len(keyValue.Value) >= minReferencedValueBytes {
+	if keyValue.ContenderStatus != kv.ContenderByLease {
+		if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {
+			e.response = wire.AppendKeyValueWithStatus(e.response, number, keyValue)
+		}
+	} else if reference := e.valueReference; reference != nil && len(keyValue.Value) >= minReferencedValueBytes {
 		e.response, reference.Offset = wire.AppendKeyValueWithoutValue(e.response, number, keyValue)
 		reference.Value = keyValue.Value
 	} else if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {

@@ -214,7 +214,7 @@ func (e *executor) compareCandidates(left, right *kv.KeyValue) int {
 func matchesFilters(request *wire.RangeRequest, keyValue *kv.KeyValue) bool {
 	return isWithinBounds(keyValue.ModRevision, request.MinModRevision, request.MaxModRevision) &&
 		isWithinBounds(keyValue.CreateRevision, request.MinCreateRevision, request.MaxCreateRevision) &&
-		(request.Selection == wire.SelectAllKeys || kv.IsContenderKey(request.Key, keyValue.Key, keyValue.Lease))
+		(request.Selection == wire.SelectAllKeys || keyValue.IsContender(request.Key))
 }
 
 // isWithinBounds treats a maxRevision of 0 as no bound.

@@ -15,18 +15,20 @@ import (
 //	keyLength     uvarint
 //	key
 //	modRevision   uvarint
-//	version       uvarint; 0 marks a tombstone, which ends here
+//	version       uvarint; 0 marks a tombstone, which ends here. Bits 62 and 63 hold the ContenderStatus
 //	age           uvarint: modRevision - createRevision
 //	lease         uvarint
 //	valueLength   uvarint
 //	value
 //
 // Records contain no references, so that cleaning can move them and an image can
-// consist of the slabs themselves. A change of the layout changes imageVersion.
+// consist of the slabs themselves. A change of the layout changes imageVersion, or the cluster version.
 const (
 	sequenceBytes  = 6
 	maxSequence    = 1<<(8*sequenceBytes) - 1
 	minRecordBytes = sequenceBytes + 3
+
+	contenderStatusShift = 62
 )
 
 // recordRef locates a record; 0 is no record. From the most significant bit:
@@ -64,9 +66,13 @@ func (r recordRef) isValue() bool { return int64(r) > 0 }
 
 func getUvarintSize(value int64) int { return (bits.Len64(uint64(value)|1) + 6) / 7 }
 
+func encodeVersion(kv *KeyValue) int64 {
+	return kv.Version | int64(kv.ContenderStatus)<<contenderStatusShift
+}
+
 func getRecordSize(kv *KeyValue) int {
 	size := sequenceBytes + getUvarintSize(int64(len(kv.Key))) + len(kv.Key) +
-		getUvarintSize(kv.ModRevision) + getUvarintSize(kv.Version)
+		getUvarintSize(kv.ModRevision) + getUvarintSize(encodeVersion(kv))
 	if kv.Version == 0 {
 		return size
 	}
@@ -81,7 +87,7 @@ func encodeRecord(record []byte, sequence uint64, kv *KeyValue) {
 	offset := sequenceBytes + binary.PutUvarint(record[sequenceBytes:], uint64(len(kv.Key)))
 	offset += copy(record[offset:], kv.Key)
 	offset += binary.PutUvarint(record[offset:], uint64(kv.ModRevision))
-	offset += binary.PutUvarint(record[offset:], uint64(kv.Version))
+	offset += binary.PutUvarint(record[offset:], uint64(encodeVersion(kv)))
 	if kv.Version == 0 {
 		return
 	}
@@ -98,7 +104,8 @@ func decodeRecord(data []byte, kv *KeyValue) int {
 	kv.Key, offset = decodeBytes(data, offset, keyLength)
 	modRevision, offset := decodeUvarint(data, offset)
 	version, offset := decodeUvarint(data, offset)
-	if kv.ModRevision, kv.Version = int64(modRevision), int64(version); version == 0 {
+	kv.ContenderStatus = ContenderStatus(version >> contenderStatusShift)
+	if kv.ModRevision, kv.Version = int64(modRevision), int64(version&(1<<contenderStatusShift-1)); version == 0 {
 		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil
 	} else {
 		var age, lease, valueLength uint64

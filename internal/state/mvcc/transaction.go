@@ -43,6 +43,11 @@ func (t *Transaction) Commit() int64 {
 // Put copies key and value into the store and returns the version that it replaced,
 // whose Version is 0 if the key did not exist.
 func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
+	return t.PutWithStatus(key, value, lease, false)
+}
+
+// PutWithStatus is Put. With recordsStatus, a change of the lease does not change whether the key is a contender.
+func (t *Transaction) PutWithStatus(key, value []byte, lease int64, recordsStatus bool) (previous KeyValue) {
 	s := t.state
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
 	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
@@ -66,6 +71,9 @@ func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
 		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
+		if recordsStatus {
+			kv.ContenderStatus = previous.GetContenderStatusAfterPut(lease)
+		}
 		s.totals.addValue(previousRecord, &previous, -1)
 	}
 	s.totals.addValue(s.appendEvent(entry, &kv, len(previousRecord)), &kv, 1)

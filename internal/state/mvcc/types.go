@@ -18,6 +18,8 @@ var (
 type (
 	// KeyValue is kv.KeyValue.
 	KeyValue = kv.KeyValue
+	// ContenderStatus is kv.ContenderStatus.
+	ContenderStatus = kv.ContenderStatus
 	// Event is kv.Event.
 	Event = kv.Event
 )

@@ -1,6 +1,6 @@
 // Package layout defines the keys of a lock, for the Lock service and for package client.
 //
-// A contender for NAME is the key NAME/<lease ID>, bound to that lease. The contender with the
+// A contender for NAME is a key NAME/<lease ID> that was created with that lease. The contender with the
 // lowest create revision holds the lock, unless it has a wait marker. Other keys under NAME/, such as data and nested locks, do not count.
 package layout
 
@@ -39,9 +39,18 @@ func (n Name) NewContenderRequest(selection wire.KeySelection) *etcdserverpb.Ran
 	return request
 }
 
-// IsContender reports whether keyValue is in the lock's queue.
+// IsContender reports whether keyValue, which a read has returned, is in the lock's queue.
 func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
-	return kv.IsContenderKey([]byte(n+"/"), keyValue.Key, keyValue.Lease)
+	stored := kv.KeyValue{Key: keyValue.Key, Lease: keyValue.Lease, ContenderStatus: wire.DecodeContenderStatus(keyValue.ProtoReflect().GetUnknown())}
+	return stored.IsContender([]byte(n + "/"))
+}
+
+// IsContenderAfter is IsContender for the key of a watch event. Only a creation adds a contender, and only a deletion removes one.
+func (n Name) IsContenderAfter(event *mvccpb.KeyValue, wasContender bool) bool {
+	if event.CreateRevision == event.ModRevision {
+		return n.IsContender(event)
+	}
+	return wasContender && event.CreateRevision != 0
 }
 
 // IsGuard reports whether keyValue is the key NAME with which the holder of a queue excludes try-locks.
