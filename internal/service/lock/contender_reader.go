@@ -3,6 +3,7 @@ package lock
 import (
 	"context"
 	"encoding/binary"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -114,7 +115,12 @@ func (r *contenderReader) receiveEvents(stream grpc.ClientStream, current *queue
 	response, keptKeys, keptCount := new(etcdserverpb.WatchResponse), map[string]bool{}, 0
 	filterEvents := func() {
 		for _, event := range response.Events[keptCount:] {
-			if key := string(event.Kv.Key); r.name.IsContender(event.Kv) || current.getContender(key) != nil || keptKeys[key] {
+			key := string(event.Kv.Key)
+			contenderKey, isMarker := strings.CutSuffix(key, layout.WaitMarkerSuffix)
+			if isMarker {
+				event.Kv.Value = nil
+			}
+			if r.name.IsContender(event.Kv) || (current.getContender(contenderKey) != nil || keptKeys[contenderKey]) && (!isMarker || current.isWaiting != nil) {
 				r.keepKey(event.Kv)
 				response.Events[keptCount], keptKeys[key] = event, true
 				keptCount++

@@ -129,7 +129,7 @@ func (o *leaderObserver) resetQueue(current *queue) error {
 
 // isContinuedBy reports whether the last known leader also leads current, and has proclaimed at most once since.
 func (o *leaderObserver) isContinuedBy(current *queue) bool {
-	previous, next := o.queue.getHolder(), current.getHolder()
+	previous, next := o.queue.getLeader(), current.getLeader()
 	return previous != nil && next != nil && o.queue.header.ClusterId == current.header.ClusterId &&
 		layout.CompareContenders(previous, next) == 0 && next.Version <= previous.Version+1
 }
@@ -140,7 +140,7 @@ func (o *leaderObserver) applyRevision(header *etcdserverpb.ResponseHeader, even
 }
 
 func (o *leaderObserver) sendChangedLeader() error {
-	leader := o.queue.getHolder()
+	leader := o.queue.getLeader()
 	if leader == nil || o.lastSent != nil && layout.CompareContenders(leader, o.lastSent) == 0 && leader.ModRevision == o.lastSent.ModRevision {
 		return nil
 	}

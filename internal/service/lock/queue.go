@@ -31,6 +31,8 @@ type queue struct {
 	order     list.List // of *mvccpb.KeyValue, sorted by layout.CompareContenders
 	elements  map[string]*list.Element
 	byteCount int
+	// isWaiting has the key of each contender with a wait marker. It is nil if the markers are not followed.
+	isWaiting map[string]bool
 }
 
 func newQueue(name layout.Name, response *etcdserverpb.RangeResponse) *queue {
@@ -76,6 +78,7 @@ func (q *queue) applyEvent(event *mvccpb.Event) {
 		if element != nil {
 			q.order.Remove(element)
 			delete(q.elements, key)
+			delete(q.isWaiting, key)
 		}
 	case element != nil:
 		element.Value = event.Kv
@@ -95,6 +98,7 @@ func (q *queue) applyRevision(header *etcdserverpb.ResponseHeader, events []*mvc
 		key := string(event.Kv.Key)
 		q.byteCount -= getContenderBytes(q.getContender(key))
 		q.applyEvent(event)
+		q.applyMarkerEvent(event.Kv)
 		q.byteCount += getContenderBytes(q.getContender(key))
 	}
 }
@@ -114,7 +118,12 @@ func (s *Service) followQueue(ctx context.Context, name layout.Name, selection w
 	defer reader.memory.ReleaseBytes()
 	for {
 		current, err := reader.readQueue(ctx, s.conn)
-		if err != nil {
+		if err == nil && selection == wire.SelectContenders {
+			err = current.readWaitMarkers(ctx, s.kv)
+		}
+		if layout.IsCompacted(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := follower.resetQueue(current); err != nil {

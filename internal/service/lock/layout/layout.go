@@ -8,10 +8,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/kv"
@@ -78,9 +81,32 @@ func CompareContenders(left, right *mvccpb.KeyValue) int {
 	return cmp.Or(cmp.Compare(left.CreateRevision, right.CreateRevision), bytes.Compare(left.Key, right.Key))
 }
 
-// FindHolder returns the oldest contender, or nil, and the header of the read.
+// NewWaitMarkerRequest returns a read of the wait marker that contender had at revision. A marker is created with its contender.
+func NewWaitMarkerRequest(contender *mvccpb.KeyValue, revision int64) *etcdserverpb.RangeRequest {
+	return &etcdserverpb.RangeRequest{
+		Key: slices.Concat(contender.Key, []byte(WaitMarkerSuffix)), Revision: revision, KeysOnly: true,
+		MinCreateRevision: contender.CreateRevision, MaxCreateRevision: contender.CreateRevision,
+	}
+}
+
+// IsCompacted reports whether err is etcd's compaction error.
+func IsCompacted(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted) }
+
+// FindHolder returns the oldest contender, or nil if there is none or it still waits, and the header of the read.
 func (n Name) FindHolder(ctx context.Context, client etcdserverpb.KVClient) (*mvccpb.KeyValue, *etcdserverpb.ResponseHeader, error) {
-	return n.findContender(ctx, client, wire.SelectContenders, etcdserverpb.RangeRequest_ASCEND, 0)
+	for {
+		oldest, header, err := n.findContender(ctx, client, wire.SelectContenders, etcdserverpb.RangeRequest_ASCEND, 0)
+		if oldest == nil {
+			return nil, header, err
+		}
+		switch markers, err := client.Range(ctx, NewWaitMarkerRequest(oldest, header.Revision)); {
+		case IsCompacted(err):
+		case err != nil || len(markers.Kvs) > 0:
+			return nil, header, err
+		default:
+			return oldest, header, nil
+		}
+	}
 }
 
 // FindPredecessor returns the newest contender that is older than createRevision, without its value, or nil, and the header of the read.
