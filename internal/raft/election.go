@@ -22,9 +22,11 @@ type electionState struct {
 	leaderAliveUntil time.Duration
 	// promisedUntil backs the leader's lease. restartHoldUntil stands for the promises of the previous incarnation.
 	promisedUntil, restartHoldUntil time.Duration
-	// failedCampaignCount lengthens the retry delay, so that slow disks cannot prevent an election.
+	// failedCampaignCount lengthens the retry delay, so that slow disks cannot prevent an election. It counts this node's votes since an entry of its term committed.
 	failedCampaignCount int
-	nonce               uint64
+	// voteTimeout is the time for the other votes and the winner's first message, apart from the voters' saves.
+	voteTimeout time.Duration
+	nonce       uint64
 	// preVoteTime is the start of the current PreVote, whose requests are repeated for an election timeout.
 	preVoteTime time.Duration
 	// roundTripTime is that of the latest PreVote response.
@@ -77,7 +79,7 @@ func (n *Node) isBoundByPromise(candidateLastIndex uint64) bool {
 // mayCampaign includes a voter whose removal is uncommitted: its log may be the only one that can win.
 func (n *Node) mayCampaign() bool {
 	id := n.config.ID
-	return !n.isDiskStalled() && !n.IsBelowCommitBound() &&
+	return !n.isWriteOlderThan(n.config.ElectionTimeout) && !n.IsBelowCommitBound() &&
 		(n.log.getMembership().IsVoter(id) || n.log.getMembershipAt(n.commitIndex).IsVoter(id))
 }
 
@@ -148,6 +150,8 @@ func (n *Node) buildVoteRequest(messageType MessageType, to MemberID) Message {
 func (n *Node) handlePreVoteResponse(m *Message) {
 	if m.IsRejected && m.Term > n.term {
 		n.adoptTerm(m.Term)
+		// The candidate of that term may still be saving its vote.
+		n.election.deadline += n.getHeartbeatInterval() + 2*n.storage.saveDuration
 	} else if n.role == rolePreCandidate && m.Nonce == n.election.nonce {
 		// The first release echoes no SendTime.
 		if m.SendTime != 0 {
@@ -175,10 +179,7 @@ func (n *Node) startCampaign(isTransfer bool) {
 	if isTransfer {
 		minTimeout = n.config.ElectionTimeout
 	}
-	n.scheduleElection(max(minTimeout, n.getHeartbeatInterval()<<min(n.election.failedCampaignCount, 5)))
-	// Rivals that retry within a round trip of each other split the votes again.
-	n.election.deadline += n.drawDelay(4 * n.election.roundTripTime)
-	n.election.failedCampaignCount++
+	n.startVoteTimer(minTimeout)
 	for _, member := range n.log.getMembership() {
 		if preVote, hasResponded := preVotes[member.ID]; hasResponded && !preVote.isVerified && !isTransfer {
 			n.recordVerification(Verification{ID: member.ID, CampaignTerm: n.term})
@@ -194,6 +195,24 @@ func (n *Node) startCampaign(isTransfer bool) {
 	n.sendAfterSave(Message{Type: MessageVoteResponse, To: n.config.ID, Nonce: n.election.nonce, IsEmpty: n.isDiskEmpty()})
 }
 
+// startVoteTimer follows a vote for any candidate, this node included.
+func (n *Node) startVoteTimer(minTimeout time.Duration) {
+	e := &n.election
+	e.voteTimeout = max(minTimeout, n.getHeartbeatInterval()<<min(e.failedCampaignCount, 5))
+	e.failedCampaignCount++
+	n.restartVoteTimer()
+}
+
+// restartVoteTimer runs again when the vote is saved. Another voter may have to finish one write before that of its vote.
+func (n *Node) restartVoteTimer() {
+	if n.leaderID != 0 {
+		return
+	}
+	n.scheduleElection(n.election.voteTimeout)
+	// Rivals that retry within a round trip and a save of each other split the votes again.
+	n.election.deadline += 2*n.storage.saveDuration + n.drawDelay(4*n.election.roundTripTime+n.storage.saveDuration)
+}
+
 func (n *Node) handleVoteRequest(m *Message) {
 	// The leader that started a transfer gave up its lease, which releases the promises.
 	isLeaderProtected := !m.IsTransfer &&
@@ -205,8 +224,8 @@ func (n *Node) handleVoteRequest(m *Message) {
 
 	if m.Type == MessagePreVote {
 		response.Type = MessagePreVoteResponse
-		isRival := n.now.Boot < n.follower.postponedUntil && m.From != n.follower.postponedForID
-		response.IsRejected = isRival || isLeaderProtected || !isLogCurrent || m.Term <= n.term
+		isRival := (n.now.Boot < n.follower.postponedUntil && m.From != n.follower.postponedForID) || (n.storage.hasUnsavedVote() && m.From != n.vote)
+		response.IsRejected = isRival || n.isDiskStalled() || isLeaderProtected || !isLogCurrent || m.Term <= n.term
 		if !response.IsRejected {
 			response.Term = m.Term
 			n.postponeCampaign(m.From)
@@ -223,7 +242,7 @@ func (n *Node) handleVoteRequest(m *Message) {
 	if isRequestFresh && isLogCurrent && n.vote == 0 {
 		n.vote = m.From
 		n.becomeFollower()
-		n.scheduleElection(3 * n.getHeartbeatInterval())
+		n.startVoteTimer(3 * n.getHeartbeatInterval())
 		response.Type = MessageVoteResponse
 		n.sendAfterSave(response)
 	}
@@ -232,8 +251,8 @@ func (n *Node) handleVoteRequest(m *Message) {
 // postponeCampaign gives a pre-candidate the time to save its vote, however slow its disk is compared with getCampaignDelay.
 // It applies once per term, because one that receives no responses repeats its request.
 func (n *Node) postponeCampaign(preCandidateID MemberID) {
-	if f := &n.follower; n.role == roleFollower && f.postponedUntil == 0 {
-		f.postponedUntil, f.postponedForID = n.now.Boot+n.getHeartbeatInterval(), preCandidateID
+	if f := &n.follower; n.role != rolePreCandidate && f.postponedUntil == 0 {
+		f.postponedUntil, f.postponedForID = n.now.Boot+n.getHeartbeatInterval()+n.storage.saveDuration, preCandidateID
 		n.election.deadline = max(n.election.deadline, f.postponedUntil+n.getCampaignDelay())
 	}
 }

@@ -20,6 +20,8 @@ type followerState struct {
 	// updateSuspicion sets these three. isReadyToReplace waits for the end of this node's promises.
 	suspicion                           Suspicion
 	isReadyToReplace, isLeaderAbandoned bool
+	// abandonmentTime is the start of the latest attempt to replace the leader, or zero.
+	abandonmentTime time.Duration
 
 	// matchIndex is the highest index known to match the leader's log, saved or not.
 	matchIndex uint64
@@ -28,7 +30,9 @@ type followerState struct {
 	// verificationIndex is zero until the leader has named this incarnation.
 	verificationIndex uint64
 	isUnanimous       bool
-	hasLeaderResigned bool
+	// verificationDeadline, if not zero, ends the wait for a leader that takes this unverified incarnation for verified.
+	verificationDeadline time.Duration
+	hasLeaderResigned    bool
 	// Until postponedUntil, the node neither campaigns nor grants a PreVote to a rival of postponedForID.
 	postponedUntil time.Duration
 	postponedForID MemberID
@@ -46,7 +50,7 @@ type followerState struct {
 type responseSummary struct {
 	matchIndex, round, readSequence          uint64
 	isVerified, isBacklogged, isApplyStalled bool
-	hasApplyLag                              bool
+	hasApplyLag, isDiskStalled               bool
 }
 
 // followLeader records contact with the leader of the current term, and reports whether it still leads.
@@ -57,6 +61,7 @@ func (n *Node) followLeader(m *Message) bool {
 	f := &n.follower
 	if f.leaderID == 0 {
 		f.leaderID, f.startTime = m.From, n.probes.runTime
+		n.concludeAutomaticTransfer(m.From)
 	}
 	if m.Type == MessageAppend {
 		f.appendSendTime = max(f.appendSendTime, m.SendTime)
@@ -66,7 +71,7 @@ func (n *Node) followLeader(m *Message) bool {
 	}
 	n.role, n.leaderID = roleFollower, m.From
 	e := &n.election
-	e.failedCampaignCount, e.waitReason = 0, ""
+	e.waitReason = ""
 	// Followers hear the last heartbeat at different times; the margin lets the first PreVote succeed.
 	e.leaderAliveUntil = n.now.Boot + n.config.ElectionTimeout - n.getHeartbeatInterval()
 	f.promise = n.getPromise()
@@ -95,6 +100,7 @@ func (n *Node) handleAppend(m *Message) {
 	if m.Target == n.config.Incarnation {
 		n.handleReadProgress(m)
 		n.acknowledgeProposals(m.AcceptedSequence)
+		n.requestMissingVerification(m)
 		if m.VerificationIndex > f.verificationIndex {
 			f.verificationIndex, f.isUnanimous = m.VerificationIndex, m.IsUnanimous
 		}
@@ -158,8 +164,8 @@ func (n *Node) flushFollower() {
 	summary := responseSummary{
 		matchIndex: savedMatchIndex, round: f.round, readSequence: n.reads.requestedSequence, isVerified: n.isVerified,
 		isBacklogged:   n.log.countBytes(min(n.appliedIndex, n.storage.savedIndex), n.commitIndex) > backlogFactor*n.config.MaxInflightBytes,
-		isApplyStalled: n.isStalledBefore(n.commitIndex),
-		hasApplyLag:    n.isVersion2 && n.exceedsLag(n.appliedIndex, n.commitIndex, applyLagFactor),
+		isApplyStalled: n.isStalledBefore(n.commitIndex), isDiskStalled: n.isDiskStalled(),
+		hasApplyLag: n.isVersion2 && n.exceedsLag(n.appliedIndex, n.commitIndex, applyLagFactor),
 	}
 	proposals := n.takeProposalsToForward()
 	if summary == f.lastResponse && n.log.countBytes(f.reportedCommitIndex, n.commitIndex) <= n.config.MaxInflightBytes/4 && !f.rejection.IsRejected && len(proposals) == 0 {
@@ -169,7 +175,7 @@ func (n *Node) flushFollower() {
 	f.rejection, f.lastResponse, f.reportedCommitIndex = Message{}, summary, n.commitIndex
 	response.Type, response.To = MessageAppendResponse, n.leaderID
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
-	response.Commit, response.IsApplyStalled = n.commitIndex, summary.isApplyStalled
+	response.Commit, response.IsApplyStalled, response.IsDiskStalled = n.commitIndex, summary.isApplyStalled, summary.isDiskStalled
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, f.promise
 	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
 	if response.MayOvertake = n.hasProposalQueue(); response.MayOvertake {

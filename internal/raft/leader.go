@@ -48,7 +48,8 @@ func (l *leaderState) findPeer(id MemberID) *progress {
 func (n *Node) becomeLeader(isUnanimous bool) {
 	n.markVerified(generation{term: n.term})
 	n.role, n.leaderID = roleLeader, n.config.ID
-	n.election.failedCampaignCount, n.election.waitReason = 0, ""
+	n.election.waitReason = ""
+	n.concludeAutomaticTransfer(n.config.ID)
 	n.leader = leaderState{
 		termStartIndex: n.log.lastIndex + 1, electionTime: n.now.Boot, applyProgressTime: n.now.Boot,
 		isRoundNeeded: true, acceptedSequences: map[Incarnation]uint64{},
@@ -110,14 +111,16 @@ func (n *Node) flushLeader() {
 	}
 }
 
-// hasLostQuorum counts the voters of a unanimous election before they are verified. They need no
-// commit for that, only time to catch up, and a new term would abort their snapshot transfers.
+// hasLostQuorum gives the peers an election timeout for their first response.
 func (n *Node) hasLostQuorum() bool {
-	minContactTime := n.now.Boot - n.config.ElectionTimeout
-	return n.leader.electionTime < minContactTime && !n.hasQuorumWhere(func(id MemberID) bool {
-		peer := n.leader.findPeer(id)
-		return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.responseTime >= minContactTime)
-	})
+	return n.leader.electionTime < n.now.Boot-n.config.ElectionTimeout && (!n.hasQuorumWhere(n.isInContact) || n.isBlockingHealthyMajority())
+}
+
+// isInContact counts the voters of a unanimous election before they are verified. They need no
+// commit for that, only time to catch up, and a new term would abort their snapshot transfers.
+func (n *Node) isInContact(id MemberID) bool {
+	peer := n.leader.findPeer(id)
+	return id == n.config.ID || ((peer.isVerified || peer.isUnanimous) && peer.responseTime >= n.now.Boot-n.config.ElectionTimeout)
 }
 
 func (n *Node) shouldStartRound() bool {
@@ -176,13 +179,13 @@ func (n *Node) advanceCommitIndex() {
 	}
 }
 
-// isHealthy reports whether id is verified, responsive and close to the end of the log.
+// isHealthy reports whether id is verified, responsive, saves entries and is close to the end of the log.
 func (n *Node) isHealthy(id MemberID) bool {
 	if id == n.config.ID {
 		return true
 	}
 	peer := n.leader.findPeer(id)
-	return peer != nil && peer.isVerified && n.isResponsive(peer) && !peer.isDown && !peer.isBacklogged &&
+	return peer != nil && peer.isVerified && n.isResponsive(peer) && !peer.isDown && !peer.isDiskStalled && !peer.isBacklogged &&
 		peer.matchIndex >= n.log.baseIndex && n.log.countBytes(peer.matchIndex, n.commitIndex) <= n.config.MaxInflightBytes
 }
 

@@ -70,6 +70,8 @@ type Message struct {
 	IsBacklogged bool
 	// IsApplyStalled reports that the follower cannot answer renewals. The first release ignores it.
 	IsApplyStalled bool
+	// IsDiskStalled reports that the follower saves nothing. It is sent in the position of IsEmpty, where earlier releases ignore it.
+	IsDiskStalled bool
 	// NeedsThrottling reports that the follower's apply lags, or asks a follower to delay its large proposals. It exists from cluster version 2.
 	NeedsThrottling bool
 

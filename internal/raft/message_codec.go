@@ -27,7 +27,11 @@ const (
 var errMalformedMessage = errors.New("message is truncated or malformed")
 
 func (m *Message) listFlags() [8]*bool {
-	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, &m.IsEmpty, &m.IsApplyStalled, &m.NeedsThrottling}
+	isEmptyOrStalled := &m.IsEmpty
+	if m.Type == MessageAppendResponse {
+		isEmptyOrStalled = &m.IsDiskStalled
+	}
+	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, isEmptyOrStalled, &m.IsApplyStalled, &m.NeedsThrottling}
 }
 
 func packFlags(flags ...*bool) (packed byte) {

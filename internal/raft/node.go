@@ -79,6 +79,7 @@ type Node struct {
 	// Invariant: while isVerified, findLatestGeneration is not after verifiedGeneration.
 	verifiedGeneration generation
 	isReplaced         bool
+	isShuttingDown     bool
 
 	log         memoryLog
 	commitBound CommitBound
@@ -144,7 +145,7 @@ func (n *Node) SetTime(now Time) {
 	n.now = now
 	n.probes.runTime += min(elapsed, n.getProbeInterval())
 	n.tolerateStall(n.config.ID, elapsed)
-	if pause := elapsed - n.getTimeScale()/5; pause > 0 {
+	if pause := elapsed - n.config.ElectionTimeout/5; pause > 0 {
 		n.extendTimeouts(pause)
 	}
 }
@@ -243,7 +244,11 @@ func (n *Node) Flush() {
 	if n.isVersion3 {
 		n.flushProbes()
 	}
-	if n.role != roleLeader && n.now.Boot >= n.election.deadline {
+	if n.election.failedCampaignCount > 0 && n.log.getTerm(n.commitIndex) == n.term {
+		n.election.failedCampaignCount = 0
+	}
+	// The timeout of a vote starts when it is saved.
+	if n.role != roleLeader && n.now.Boot >= n.election.deadline && (n.leaderID != 0 || !n.storage.hasUnsavedVote()) {
 		n.startPreVote()
 	}
 	if n.role == roleLeader {

@@ -17,7 +17,7 @@ type Probe struct {
 	// AbandonedTerm is the highest term whose leader the sender is ready to replace.
 	AbandonedTerm   uint64
 	IsRecipientSlow bool
-	// IsPreferredLeader is that of the sender's Config.
+	// IsPreferredLeader asks for the leadership: see shouldLead.
 	IsPreferredLeader bool
 }
 
@@ -51,7 +51,7 @@ type peerLink struct {
 	// excessDuration grows while the delay is above the threshold. isSlow is true from its maximum until it is zero again.
 	excessDuration time.Duration
 	isSlow         bool
-	// healthyDuration is the time since the peer was last silent or slow. A transfer to a preferred peer waits for returnPenalty more.
+	// healthyDuration is the time since the peer was last silent, slow or not preferred. A transfer to a preferred peer waits for returnPenalty more.
 	healthyDuration, returnPenalty time.Duration
 }
 
@@ -63,6 +63,8 @@ type probeState struct {
 	nextProbeTime time.Duration
 	// stalledDuration is the sum of the stalls since stallSampleTime. stallDelay is a moving average of their penalty.
 	stalledDuration, stallSampleTime, stallDelay time.Duration
+	// longStallDelay weights each sample by its duration, so that it stays high between stalls that are longer than a probe interval.
+	longStallDelay time.Duration
 	// noiseDelay is the average of stallDelay over seconds. Where every process lacks CPU, the leader stalls
 	// several times as much as a follower because it has more work, and so would its successor.
 	noiseDelay time.Duration
@@ -90,7 +92,7 @@ func (p *probeState) findLink(id MemberID) *peerLink {
 }
 
 func (n *Node) getOwnEstimate(l *peerLink) time.Duration {
-	return max(l.roundTripTime, l.lossDelay, n.probes.stallDelay)
+	return max(l.roundTripTime, l.lossDelay, n.probes.stallDelay, n.probes.longStallDelay)
 }
 
 func (n *Node) getDelay(l *peerLink) time.Duration { return max(n.getOwnEstimate(l), l.probe.Delay) }
@@ -199,7 +201,7 @@ func (n *Node) flushProbes() {
 		}
 		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: target, SendTime: n.now.Boot, Probe: Probe{
 			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: n.getOwnEstimate(link),
-			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.config.IsPreferredLeader,
+			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.shouldLead(),
 		}})
 	}
 }
@@ -208,6 +210,10 @@ func (n *Node) updateOwnAverages() {
 	p := &n.probes
 	stalledShare := min(float64(p.stalledDuration)/float64(n.now.Boot-p.stallSampleTime+1), 1)
 	p.stallDelay = n.updateAverage(p.stallDelay, time.Duration(stalledShare*float64(stallPenalty)))
+	// One stall of any length keeps this average above the threshold for less than the time in which a peer becomes slow.
+	sampleDuration := min(n.now.Boot-p.stallSampleTime, n.getTimeScale())
+	weight := float64(sampleDuration) / float64(sampleDuration+n.getTimeScale())
+	p.longStallDelay += time.Duration(weight * (stalledShare*float64(stallPenalty) - float64(p.longStallDelay)))
 	p.noiseDelay += (p.stallDelay - p.noiseDelay) / 64
 	p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
 	p.recentBytes += (p.receivedBytes - p.recentBytes) / 4
@@ -268,7 +274,7 @@ func (n *Node) classifyLinks() {
 			link.excessDuration = min(link.excessDuration+interval, n.getTimeScale())
 		}
 		link.isSlow = link.excessDuration == n.getTimeScale() || (link.isSlow && link.excessDuration > 0)
-		if link.healthyDuration += interval; link.isSlow || silence >= n.getTimeScale() {
+		if link.healthyDuration += interval; link.isSlow || silence >= n.getTimeScale() || !link.probe.IsPreferredLeader {
 			link.healthyDuration = 0
 		}
 		link.returnPenalty = max(link.returnPenalty-interval/returnPenaltyDecayDivisor, 0)

@@ -24,7 +24,7 @@ type progress struct {
 	minWindowStart               uint64
 	epoch                        uint64
 	isBacklogged, isApplyStalled bool
-	hasApplyLag                  bool
+	hasApplyLag, isDiskStalled   bool
 	// isThrottled is the NeedsThrottling of the latest append.
 	isThrottled bool
 	// throttlingDeadline ends the time in which large proposals may wait for this peer.
@@ -106,7 +106,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 	if m.SendTime > peer.contactTime {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot
 	}
-	peer.isDown = false
+	peer.isDown, peer.isDiskStalled = false, m.IsDiskStalled
 	peer.isBacklogged, peer.isApplyStalled, peer.hasApplyLag = m.IsBacklogged, m.IsApplyStalled, m.NeedsThrottling
 	peer.matchIndex = max(peer.matchIndex, m.MatchIndex)
 	if m.IsRejected && m.Epoch == peer.epoch {

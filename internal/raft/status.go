@@ -8,6 +8,8 @@ type Status struct {
 	Term                               uint64
 	CommitIndex, LastIndex, SavedIndex uint64
 	IsVerified                         bool
+	// IsDiskStalled means that a write has exceeded its timeout.
+	IsDiskStalled bool
 	// WaitReason says what a node without a leader is waiting for, if it knows.
 	WaitReason string
 	// Suspicion is the reason for which this follower would replace its leader, or "".
@@ -39,7 +41,7 @@ func (n *Node) GetDelayStatus() DelayStatus {
 	if leader := n.probes.findLink(n.follower.leaderID); leader != nil {
 		status.LeaderDelay = n.getDelay(leader)
 	}
-	status.StalledShare = float64(n.probes.stallDelay) / float64(stallPenalty)
+	status.StalledShare = float64(max(n.probes.stallDelay, n.probes.longStallDelay)) / float64(stallPenalty)
 	for index, link := range n.probes.links {
 		if index == 0 || link.roundTripTime < status.RoundTripTime {
 			status.RoundTripTime = link.roundTripTime
@@ -52,7 +54,7 @@ func (n *Node) GetDelayStatus() DelayStatus {
 // GetStatus returns a summary of the node.
 func (n *Node) GetStatus() Status {
 	return Status{
-		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerified, WaitReason: n.election.waitReason,
+		LeaderID: n.leaderID, Term: n.term, IsVerified: n.isVerified, IsDiskStalled: n.isDiskStalled(), WaitReason: n.election.waitReason,
 		CommitIndex: n.commitIndex, LastIndex: n.log.lastIndex, SavedIndex: n.storage.savedIndex, Suspicion: n.follower.suspicion,
 	}
 }

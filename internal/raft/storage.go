@@ -32,7 +32,10 @@ type storageState struct {
 	isCommitBoundDirty bool
 	pendingSnapshot    Position
 	isWriting          bool
-	writeStartTime     time.Duration
+	// writeTimeout is the age at which the outstanding write is stalled.
+	writeStartTime, writeTimeout time.Duration
+	// saveDuration is that of the latest write. It estimates the time that any member needs to save a vote.
+	saveDuration time.Duration
 	// writeVerifications replaces savedVerifications once the outstanding write completes.
 	savedVerifications, writeVerifications []Verification
 	savedDataLoss, writeDataLoss           DataLoss
@@ -79,7 +82,7 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 	s.isCommitBoundDirty, s.isWitnessStale, s.writeVerifications, s.writeDataLoss = false, false, n.verifications, n.dataLoss
 	s.issuedIndex, s.writeIndex = lastIndex, lastIndex
 	s.isDirty, s.pendingSnapshot = false, Position{}
-	s.isWriting, s.writeStartTime = true, n.now.Boot
+	s.isWriting, s.writeStartTime, s.writeTimeout = true, n.now.Boot, n.getWriteTimeout(&write)
 	s.writeMessages, s.nextMessages = s.nextMessages, nil
 	return write, true
 }
@@ -88,8 +91,12 @@ func (n *Node) TakeWrite(buffer []Entry) (Write, bool) {
 func (n *Node) ReportSaved() {
 	s := &n.storage
 	s.isWriting, s.savedIndex, s.savedVerifications, s.savedDataLoss = false, s.writeIndex, s.writeVerifications, s.writeDataLoss
+	s.saveDuration = min(n.now.Boot-s.writeStartTime, n.config.ElectionTimeout)
 	messages := s.writeMessages
 	s.writeMessages = nil
+	if len(messages) > 0 {
+		n.restartVoteTimer()
+	}
 	for index := range messages {
 		if messages[index].To == n.config.ID {
 			n.HandleMessage(&messages[index])
@@ -99,6 +106,4 @@ func (n *Node) ReportSaved() {
 	}
 }
 
-func (n *Node) isDiskStalled() bool {
-	return n.storage.isWriting && n.now.Boot-n.storage.writeStartTime > n.config.ElectionTimeout
-}
+func (s *storageState) hasUnsavedVote() bool { return len(s.nextMessages)+len(s.writeMessages) > 0 }

@@ -19,6 +19,8 @@ const (
 	minProbationFactor, maxProbationFactor = 3, 48
 	// probationLimitFactor times its length ends a probation that the leader has not passed. The fault may be the leader's own.
 	probationLimitFactor = 32
+	// abandonmentIntervalFactor times getTimeScale separates the attempts to replace one leader.
+	abandonmentIntervalFactor = 16
 	// backoffDecayDivisor halves the raised thresholds in about 700 probe intervals.
 	backoffDecayDivisor = 1024
 )
@@ -35,6 +37,8 @@ type backoffState struct {
 	probationLength, probationRemainder, probationDeadline time.Duration
 	// hasFailedProbation means that the latest change did not help, which has doubled probationLength.
 	hasFailedProbation bool
+	// transferTarget is the preferred member that this node last handed over to, until the next leader is known.
+	transferTarget MemberID
 }
 
 // getSilenceTimeout leaves a third of a gap of 0.3 election timeouts for the election and the clients.
@@ -97,11 +101,21 @@ func (n *Node) updateSuspicion() (hasChanged bool) {
 	leader, wasReady := n.probes.findLink(f.leaderID), f.isReadyToReplace
 	f.suspicion = n.evaluateLeader(leader)
 	f.isReadyToReplace = f.suspicion != "" && !n.isBoundByPromise(n.log.lastIndex)
-	f.isLeaderAbandoned = leader != nil && n.isMajorityReadyToReplace()
+	f.isLeaderAbandoned = leader != nil && n.isMajorityReadyToReplace() && n.mayAbandonLeader()
 	if f.isLeaderAbandoned && n.leaderID != 0 {
 		n.abandonLeader()
 	}
 	return f.isReadyToReplace != wasReady
+}
+
+// mayAbandonLeader limits an attempt to getTimeScale. In a partition, this may be the only member
+// that sees the majority. The others then go on following, and their logs outgrow its own.
+func (n *Node) mayAbandonLeader() bool {
+	f := &n.follower
+	if f.abandonmentTime == 0 || n.now.Boot-f.abandonmentTime > abandonmentIntervalFactor*n.getTimeScale() {
+		f.abandonmentTime = n.now.Boot
+	}
+	return n.now.Boot-f.abandonmentTime < n.getTimeScale()
 }
 
 func (n *Node) isMajorityReadyToReplace() bool {
@@ -155,7 +169,7 @@ func (n *Node) getCampaignDelay() time.Duration {
 	for index := range n.probes.links {
 		link := &n.probes.links[index]
 		if link.id != n.follower.leaderID && link.isVerified && membership.IsVoter(link.id) && !n.isPeerDelayed(link.id) &&
-			(isSlow || getPriority(link.id, link.probe.IsPreferredLeader) > getPriority(n.config.ID, n.config.IsPreferredLeader)) {
+			(isSlow || getPriority(link.id, link.probe.IsPreferredLeader) > getPriority(n.config.ID, n.shouldLead())) {
 			earlierCount++
 		}
 	}

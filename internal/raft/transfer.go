@@ -60,6 +60,22 @@ func (n *Node) transferIfApplyStalls() {
 	}
 }
 
+// shouldLead reports whether this member is preferred and could win an election. The leader sees only its own link to it.
+func (n *Node) shouldLead() bool {
+	return n.config.IsPreferredLeader && !n.isShuttingDown && !n.isDiskStalled() && n.probes.quorumDelay < n.getTimeScale()
+}
+
+// BeginShutdown keeps the leadership from returning to this member. The probes that say so precede a transfer.
+func (n *Node) BeginShutdown() { n.isShuttingDown, n.probes.nextProbeTime = true, 0 }
+
+// concludeAutomaticTransfer is called when the leader of a term becomes known.
+func (n *Node) concludeAutomaticTransfer(leaderID MemberID) {
+	if link := n.probes.findLink(n.backoff.transferTarget); link != nil && link.id != leaderID {
+		n.delayReturn(link)
+	}
+	n.backoff.transferTarget = 0
+}
+
 // transferToPreferredMember gives the transfer only a few round trips and syncs, because proposals wait for it.
 func (n *Node) transferToPreferredMember() {
 	if n.config.IsPreferredLeader || n.leader.transferTarget != 0 || n.backoff.probationRemainder > 0 {
@@ -69,6 +85,7 @@ func (n *Node) transferToPreferredMember() {
 		link := &n.probes.links[index]
 		if link.probe.IsPreferredLeader && link.healthyDuration > minHealthyFactor*n.getTimeScale()+link.returnPenalty &&
 			n.isCurrent(link.id) && !n.isSlowToMajority() && n.TransferLeadership(link.id) == nil {
+			n.backoff.transferTarget = link.id
 			n.leader.transferDeadline = n.now.Boot + n.getHeartbeatInterval() + 4*n.getDelay(link)
 			return
 		}
@@ -98,6 +115,9 @@ func (n *Node) advanceTransfer() {
 			n.delayReturn(link)
 		}
 		l.transferTarget = 0
+		if !l.hasSentTimeout {
+			n.backoff.transferTarget = 0
+		}
 	} else if !l.hasSentTimeout && peer.matchIndex == n.log.lastIndex {
 		l.hasSentTimeout, l.isLeaseDisabled = true, true
 		n.queueMessage(Message{Type: MessageTimeoutNow, To: peer.id})

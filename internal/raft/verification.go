@@ -75,6 +75,22 @@ func (n *Node) shareVerifications() {
 	}
 }
 
+// requestMissingVerification handles a leader of the first release, which verifies no incarnation that it has seen verified.
+// A response under another incarnation makes it forget this one.
+func (n *Node) requestMissingVerification(m *Message) {
+	switch f := &n.follower; {
+	case n.isVerified || m.VerificationIndex != 0:
+		f.verificationDeadline = 0
+	case f.verificationDeadline == 0:
+		f.verificationDeadline = n.now.Boot + n.config.ElectionTimeout
+	case n.now.Boot >= f.verificationDeadline:
+		f.verificationDeadline = 0
+		response := n.addSender(Message{Type: MessageAppendResponse, To: m.From, Round: m.Round, SendTime: m.SendTime})
+		response.Incarnation[0]++
+		n.messages = append(n.messages, response)
+	}
+}
+
 // learnFromPeer must precede all other processing of m.
 func (n *Node) learnFromPeer(m *Message) {
 	n.raiseCommitBound(m.CommitBound)

@@ -105,8 +105,16 @@ func (r *Replica) TransferLeadership(ctx context.Context, target raft.MemberID) 
 	return err
 }
 
-// HandOverLeadership moves leadership elsewhere if this replica leads and a healthy voter exists.
+// BeginShutdown keeps the leadership from returning to this replica for its zone.
+func (r *Replica) BeginShutdown() {
+	r.consensus.mutex.Lock()
+	defer r.consensus.mutex.Unlock()
+	r.consensus.node.BeginShutdown()
+}
+
+// HandOverLeadership moves leadership elsewhere if this replica leads and a healthy voter exists. It begins a shutdown.
 func (r *Replica) HandOverLeadership() {
+	r.BeginShutdown()
 	err := r.TransferLeadership(context.Background(), 0)
 	if errors.Is(err, ErrTimeout) {
 		r.config.Logger.Warn("leadership was not handed over within an election timeout")

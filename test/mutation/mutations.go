@@ -15,7 +15,7 @@ func selectSchedule(name string) suite {
 	return suite{packagePath: "./test/sim", testPattern: "^Test" + name + "$"}
 }
 
-var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, slowMachineMutations, sessionMutations, watchMutations)
+var mutations = slices.Concat(replicaMutations, writePathMutations, consensusMutations, livenessMutations, slowMachineMutations, sessionMutations, watchMutations)
 
 var replicaMutations = []mutation{
 	// Durability

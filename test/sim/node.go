@@ -58,6 +58,8 @@ type node struct {
 	contactTimes [maxNodeCount]time.Duration
 
 	slowdown slowdown
+	// minSyncDelay is added to each step of the storage stage.
+	minSyncDelay time.Duration
 	// linkIdleTime is when a narrow link will have sent its queue.
 	linkIdleTime time.Duration
 
@@ -307,16 +309,16 @@ func (n *node) scheduleSignaledStages() {
 
 func (n *node) scheduleStep(stage replica.Stage) {
 	config := &n.cluster.config
-	maxDelay := config.maxStepDelay
+	minDelay, maxDelay := time.Duration(0), config.maxStepDelay
 	switch {
 	case stage == replica.StageStorage:
-		maxDelay = config.maxSyncDelay
+		minDelay, maxDelay = n.minSyncDelay, config.maxSyncDelay
 	case stage == replica.StageConsensus && n.schedule == replica.SchedulePaced:
 		// The cycle is long enough to collect several inputs of the simulated load. Cycles without an input are skipped.
 		maxDelay = config.electionTimeout / 50
 	}
 	n.isScheduled[stage] = true
-	n.scheduleStage(stage, n.cluster.drawDuration(maxDelay))
+	n.scheduleStage(stage, minDelay+n.cluster.drawDuration(maxDelay))
 }
 
 func (n *node) scheduleStage(stage replica.Stage, delay time.Duration) {

@@ -67,6 +67,8 @@ func (b *Backend) CheckRootAccess(info rpc.CallInfo) error {
 // DescribeProblem says why the replica cannot serve consistent requests, or returns "".
 func (b *Backend) DescribeProblem() string {
 	switch replicaStatus := b.replica.GetStatus(); {
+	case replicaStatus.IsDiskStalled:
+		return "the disk is stalled: a write has not completed within the election timeout"
 	case replicaStatus.WaitReason != "":
 		return replicaStatus.WaitReason
 	case replicaStatus.LeaderID == 0:
