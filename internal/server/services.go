@@ -64,10 +64,10 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	return stopWatches
 }
 
-// checkReady takes a read barrier, unless it is certain to wait.
+// checkReady takes a read barrier, unless it is certain to wait, or the replica counts as down.
 func (s *server) checkReady(ctx context.Context, backend *api.Backend) error {
 	err := errors.New("not ready")
-	if s.replica.HasLeader() && s.replica.IsVerified() {
+	if s.replica.HasLeader() && s.replica.IsVerified() && !s.replica.GetStatus().IsDiskStalled {
 		if err = s.replica.WaitForReadBarrier(ctx); err == nil {
 			return nil
 		}

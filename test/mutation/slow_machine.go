@@ -86,7 +86,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"short stalls are no delay", "internal/raft/probes.go",
-		", n.probes.stallDelay", "",
+		", n.probes.stallDelay, n.probes.longStallDelay", "",
 		selectSchedule("SlowLeaderIsReplacedOnce/short.*"),
 	},
 	{
