@@ -31,6 +31,7 @@ const noReplicaText = "quorate proxy: no replica is available"
 // upstreamState is what the routes have learned about the cluster.
 type upstreamState struct {
 	status atomic.Pointer[batchrpc.Status]
+	term   latestTerm
 	// outage is route.Router.Outage. probeTime is the start of the active upstream's pending probe, or 0.
 	outage, probeTime atomic.Int64
 	// clockOffset is route.Router.ClockOffset.

@@ -18,6 +18,9 @@ import (
 // above the upstream's limit would end the stream that all clients share, at every attempt.
 const maxMergedRequestBytes = wire.MaxRequestBytes + 2*maxMetadataBytes
 
+// unchargedCallerBytes exceeds the token and host of an ordinary caller.
+const unchargedCallerBytes = 512
+
 // downstreamWeight is the flow.Request.ClientWeight of a proxy. It is below the usual number of its
 // workers, so that the queue of an overload forms here, where it is fair among the hosts, and not in a replica.
 const downstreamWeight = 4
@@ -50,7 +53,7 @@ func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Ha
 func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
 	for index, request := range requests {
 		id := firstID + uint64(index)
-		if len(request.Body)+len(request.Caller.Token)+len(request.Caller.Host) > maxMergedRequestBytes {
+		if callerBytes := getCallerBytes(request.Caller); callerBytes > 2*maxMetadataBytes || len(request.Body)+callerBytes > maxMergedRequestBytes {
 			d.stream.Respond(flushQueue, id, batchrpc.NewErrorResponse(rpctypes.ErrGRPCRequestTooLarge))
 			continue
 		}
@@ -66,9 +69,13 @@ func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uin
 	}
 }
 
+func getCallerBytes(caller *batchrpc.Caller) int { return len(caller.Token) + len(caller.Host) }
+
 func (m *mergedRequest) admitRequest(flushQueue *rpc.FlushQueue) {
 	p, clientID := m.downstream.proxy, m.downstream.clientID
-	m.queued = flow.Request[queuedCall]{Owner: m, ClientID: clientID, ClientWeight: downstreamWeight, Cost: flow.ComputeCost(len(m.request.Body))}
+	// A sender defines a caller once, but the upstream's table of callers can overflow, and then each request carries its own.
+	byteCount := len(m.request.Body) + max(getCallerBytes(&m.caller)-unchargedCallerBytes, 0)
+	m.queued = flow.Request[queuedCall]{Owner: m, ClientID: clientID, ClientWeight: downstreamWeight, Cost: flow.ComputeCost(byteCount)}
 	switch {
 	case m.request.Kind.IsRead():
 		m.lane, m.queued.Deadline = p.getReadLane(flushQueue), m.request.Deadline

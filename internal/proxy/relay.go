@@ -1,11 +1,13 @@
 package proxy
 
 import (
+	"bytes"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/service/api"
 	"quorate/internal/transport/rpc"
 )
 
@@ -46,8 +48,18 @@ func (r *relay) HandleMessage(flushQueue *rpc.FlushQueue, message []byte) {
 		r.Finish(flushQueue, rpc.ErrExtraRequest)
 		return
 	}
+	if r.method.path == string(api.RevokeCertificateMethod) && namesOwnCertificate(r, message) {
+		r.Finish(flushQueue, api.ErrSelfRevocation)
+		return
+	}
 	r.call = r.proxy.acceptCall(flushQueue, r, r.method, message)
 	r.call.stream = r
+}
+
+// namesOwnCertificate checks a request of api.RevokeCertificateMethod, because a replica sees only this proxy's certificate.
+func namesOwnCertificate(info rpc.CallInfo, request []byte) bool {
+	certificate := info.GetCertificate()
+	return certificate != nil && bytes.Contains(request, []byte(certificate.Fingerprint))
 }
 
 func (r *relay) HandleHalfClose(flushQueue *rpc.FlushQueue) {

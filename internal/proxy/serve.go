@@ -86,12 +86,13 @@ func Serve(ctx context.Context, config Config) error {
 	if config.Security.TLS.TrustedCA != "" {
 		getRevocations = p.revocations.followList(proxyCtx)
 	}
+	allowedHosts := append([]string{config.Listen}, config.AllowedHosts...)
 	server := listener.NewServer(router, listener.Options{
 		ServerOptions:  rpc.ServerOptions{Pollers: config.Pollers, OutputBudget: p.options.OutputBudget, Logger: config.Logger},
 		TLSConfig:      tlsConfig,
 		GetRevocations: getRevocations,
 		HTTPHandler:    handler,
-		AllowedHosts:   append([]string{config.Listen}, config.AllowedHosts...),
+		AllowedHosts:   allowedHosts,
 	})
 
 	waitGroup.Go(func() { p.Run(proxyCtx) })
@@ -103,7 +104,7 @@ func Serve(ctx context.Context, config Config) error {
 		listeners.takeOver(&config)
 		p.session.InheritWrites()
 	}
-	getHealthServer().SetHandler(handler)
+	getHealthServer().SetHandler(handler, allowedHosts)
 	if p.revocations.waitForList(ctx) {
 		p.serveClients(ctx, server, listeners, &config)
 	}

@@ -49,6 +49,7 @@ func (c *separateCall) streamResponse(source *upstreamResponse) {
 	c.proxy.largeReads.recordResponse(c.caller.ClientID, source.totalBytes)
 	var encodedHeader []byte
 	s.header, encodedHeader = s.readHeader()
+	c.proxy.term.recordHeader(&s.header)
 	s.bodyBytes = source.totalBytes - len(encodedHeader)
 	c.client.(rpc.Call).ReplyInParts(rpc.PartialResponse{
 		TotalBytes: source.totalBytes,

@@ -37,10 +37,16 @@ func (u watchUpstream) RenewToken(flushQueue *rpc.FlushQueue, info rpc.CallInfo,
 	return false
 }
 
-func (u watchUpstream) GetHeader() wire.Header { return u.proxy.status.Load().Header }
+func (u watchUpstream) GetHeader() wire.Header {
+	return u.proxy.term.raiseTerm(u.proxy.status.Load().Header)
+}
 
 func (u watchUpstream) CheckAvailability(info rpc.CallInfo) error {
-	return cmp.Or(u.proxy.identity.checkStream(info), u.proxy.checkAvailability(rpc.RequiresLeader(info)))
+	err := u.proxy.checkAvailability(rpc.RequiresLeader(info))
+	if err != nil {
+		err = watch.OutageError{Cause: err}
+	}
+	return cmp.Or(u.proxy.identity.checkStream(info), err)
 }
 
 func (p *Proxy) registerWatches(router *rpc.Router) {

@@ -197,12 +197,13 @@ func (s *server) listenForClients() (net.Listener, error) {
 }
 
 func (s *server) newClientServer(router *rpc.Router, mux *http.ServeMux, checkRemoteAccess func() error, getRevocations func() listener.Revocations) *listener.Server {
-	s.healthServer.SetHandler(mux)
+	allowedHosts := append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...)
+	s.healthServer.SetHandler(mux, allowedHosts)
 	return listener.NewServer(router, listener.Options{
 		ServerOptions:     rpc.ServerOptions{Pollers: s.pollers, OutputBudget: s.outputBudget, Logger: s.config.Logger},
 		TLSConfig:         s.clientTLS,
 		HTTPHandler:       mux,
-		AllowedHosts:      append([]string{s.peerOptions.ClientAddress}, s.config.AllowedHosts...),
+		AllowedHosts:      allowedHosts,
 		GetRevocations:    getRevocations,
 		CheckRemoteAccess: checkRemoteAccess,
 		UseGRPCGo:         s.config.UseGRPCGo,

@@ -242,6 +242,8 @@ func TestClientsCannotTakeTheDescriptorsThatFilesNeed(t *testing.T) {
 	replica := cluster.Start(t, cluster.Options{
 		ReplicaCount:     1,
 		GetCommandPrefix: func(int) []string { return []string{"prlimit", fmt.Sprint("--nofile=", descriptorCount)} },
+		// Each poller has four to six descriptors, so those of 32 cores can leave none for a client.
+		Environment: []string{"GOMAXPROCS=4"},
 	}).Replicas[0]
 	client := replica.NewClient()
 	putValue(t, client, "key", "before")

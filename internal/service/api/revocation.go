@@ -23,6 +23,9 @@ const (
 	RotateSigningKeyMethod rpc.JSONMethod[struct{}, struct{}] = "/quorate.v1.Auth/RotateSigningKey"
 )
 
+// ErrSelfRevocation refuses the revocation of the certificate with which the caller has connected, to a replica or to a proxy.
+var ErrSelfRevocation = status.Error(codes.FailedPrecondition, "quorate: a certificate cannot revoke itself: connect with another one")
+
 // FingerprintPattern matches the results of auth.ComputeFingerprint.
 var FingerprintPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
@@ -53,7 +56,7 @@ func (s *authService) revokeCertificate(ctx context.Context, request auth.Revoca
 	identity, _ := s.backend.confirmCaller(info)
 	for _, own := range []*auth.Certificate{info.GetCertificate(), identity.Certificate} {
 		if own != nil && own.Fingerprint == request.Fingerprint {
-			return response, status.Error(codes.FailedPrecondition, "quorate: a certificate cannot revoke itself: connect with another one")
+			return response, ErrSelfRevocation
 		}
 	}
 	_, err = s.proposeChange(ctx, auth.Change{Operation: auth.RevokeCertificate, User: truncateText(request.Name), Fingerprint: request.Fingerprint}, nil)

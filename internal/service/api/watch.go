@@ -68,7 +68,7 @@ func (s *watchService) CheckAvailability(info rpc.CallInfo) error {
 	case !b.replica.IsVerified():
 		return ErrUnverified
 	case !b.replica.IsAvailable():
-		return rpctypes.ErrGRPCUnhealthy
+		return watch.OutageError{Cause: rpctypes.ErrGRPCUnhealthy}
 	}
 	return nil
 }

@@ -14,16 +14,12 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
+	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/rpc"
 )
 
-const (
-	// maxDecodedResponseBytes is the size above which a response is transcoded as its client reads it.
-	maxDecodedResponseBytes = 32 << 10
-	// A client must send a large request, and read a large response, at a minimum rate.
-	baseTransferTimeout       = 30 * time.Second
-	minTransferBytesPerSecond = 1 << 20
-)
+// maxDecodedResponseBytes is the size above which a response is transcoded as its client reads it.
+const maxDecodedResponseBytes = 32 << 10
 
 // writerKey is the context key of a call's *messageWriter.
 type writerKey struct{}
@@ -95,7 +91,7 @@ func (r *unaryReceiver) writeResponse(t *transcoder, byteCount int) error {
 	writer := r.writer.ResponseWriter
 	writer.Header().Set("Content-Type", marshaler.ContentType(r.response))
 	controller, output := http.NewResponseController(writer), bufio.NewWriterSize(yieldingWriter{writer, r.slots}, maxDecodedResponseBytes)
-	t.output, t.err = output, controller.SetWriteDeadline(computeTransferDeadline(byteCount))
+	t.output, t.err = output, controller.SetWriteDeadline(grpcbridge.ComputeTransferDeadline(byteCount))
 	if t.convertMessage(r.response.ProtoReflect().Descriptor(), byteCount); t.err == nil {
 		t.err = cmp.Or(output.Flush(), controller.SetWriteDeadline(time.Time{}))
 	} else if document, err := marshaler.Marshal(status.Convert(t.err).Proto()); err == nil {
@@ -105,8 +101,4 @@ func (r *unaryReceiver) writeResponse(t *transcoder, byteCount int) error {
 	}
 	r.writer.isBypassed, r.writer.isTruncated = true, t.err != nil
 	return t.err
-}
-
-func computeTransferDeadline(byteCount int) time.Time {
-	return time.Now().Add(baseTransferTimeout + time.Duration(byteCount/minTransferBytesPerSecond)*time.Second) //nolint:forbidigo // The deadline has a monotonic reading.
 }

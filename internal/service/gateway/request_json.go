@@ -9,11 +9,19 @@ import (
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"quorate/internal/wire"
 )
 
 // minRoundedNumber is the first integer that a common format rounds: C's %g prints six digits.
 const minRoundedNumber = 1e6
+
+// maxObjectCount is twice what the largest transaction needs, whose operations have two objects each.
+const maxObjectCount = 4 * wire.MaxTxnOperations * wire.MaxTxnOperations
 
 var (
 	marshaler = &exactMarshaler{runtime.JSONPb{
@@ -35,11 +43,24 @@ func (m *exactMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 		if err := decoder.Decode(&document); err != nil {
 			return err
 		}
-		if err := checkExactNumbers(document); err != nil {
-			return err
-		}
-		return m.Unmarshal(document, request)
+		return m.decodeDocument(document, request)
 	})
+}
+
+func (m *exactMarshaler) decodeDocument(document []byte, request any) error {
+	if err := checkExactNumbers(document); err != nil {
+		return err
+	}
+	return m.Unmarshal(document, request)
+}
+
+// countObjects refuses a text with more objects than any valid request has. protojson would build them all before any limit is checked.
+func countObjects(text []byte) (objectCount int, err error) {
+	// Keys and values are base64, so a brace in a string is rare, and may count.
+	if objectCount = bytes.Count(text, []byte{'{'}); objectCount > maxObjectCount {
+		return 0, status.Errorf(codes.InvalidArgument, "%s: the JSON text has %d objects, expected at most %d", rpctypes.ErrTooManyOps, objectCount, maxObjectCount)
+	}
+	return objectCount, nil
 }
 
 // checkExactNumbers refuses a revision or an ID whose notation omits its last digits, as in 1.7994001910711e+15.

@@ -18,6 +18,8 @@ import (
 type transcoder struct {
 	receivePart func(part *[]byte) error
 	output      io.Writer
+	// observeTrueField, if not nil, is called for each Boolean field that is written.
+	observeTrueField func(protoreflect.FieldDescriptor)
 	// part is the unread remainder of the last part, and offset counts the bytes that were read.
 	part   []byte
 	offset int
@@ -125,7 +127,9 @@ func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, b
 func (t *transcoder) convertValue(field protoreflect.FieldDescriptor, value uint64) {
 	switch field.Kind() {
 	case protoreflect.BoolKind:
-		t.writeText("true")
+		if t.writeText("true"); t.observeTrueField != nil {
+			t.observeTrueField(field)
+		}
 	case protoreflect.EnumKind:
 		t.writeText(`"`, string(field.Enum().Values().ByNumber(protoreflect.EnumNumber(value)).Name()), `"`)
 	case protoreflect.Int64Kind:

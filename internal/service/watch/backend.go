@@ -67,6 +67,11 @@ type RefusalError string
 
 func (e RefusalError) Error() string { return string(e) }
 
+// OutageError is a result of Backend.CheckAvailability after which the watches can continue, once a quorum is reachable again.
+type OutageError struct{ Cause error }
+
+func (e OutageError) Error() string { return e.Cause.Error() }
+
 // Reader is one shard's access to the history. The Backend's owner calls Hub.NotifyChange when the history changes.
 type Reader interface {
 	// GetRevisions returns the revision through which the history is complete, which never decreases, and the compaction revision.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -129,6 +130,12 @@ func (s *stream) checkAvailability() {
 	if h := s.shard.hub; h.isStopped.Load() {
 		s.finishStream(rpctypes.ErrGRPCStopped)
 	} else if err := h.backend.CheckAvailability(s.transport); err != nil {
+		if outage, isOutage := errors.AsType[OutageError](err); isOutage {
+			observer, canObserve := s.transport.(rpc.OutageObserver)
+			if err = outage.Cause; canObserve && len(s.watchers) > 0 && !rpc.RequiresLeader(s.transport) && observer.ReportOutage(s.shard.flushQueue, err) {
+				return
+			}
+		}
 		s.finishStream(err)
 	}
 }

@@ -38,14 +38,17 @@ type bridgedCall struct {
 	isClosed      bool
 	// rawResponse, if not nil, takes the place of the receiver in a unary call.
 	rawResponse RawResponse
-	// httpTransport is nil for an in-process call. It takes each message with gRPC's prefix, and in parts.
+	// httpTransport is nil for an in-process call.
 	httpTransport *httpTransport
+	// forwardsParts means that the transport takes each message with gRPC's prefix, and in parts.
+	forwardsParts bool
 
 	mutex sync.Mutex
 	// canceler is nil once the call is complete.
 	canceler rpc.Canceler
 
-	// The caller of SendPart owns these two.
+	// The caller of SendPart and ReportOutage owns these three.
+	nextNoticeTime   time.Duration
 	assembledMessage []byte
 	isInsideMessage  bool
 }
@@ -59,6 +62,8 @@ func serveBridgedCall(ctx, shutdownCtx context.Context, target rpc.Route, descri
 		call.rawResponse, _ = local.response.(RawResponse)
 	}
 	call.httpTransport, _ = transport.(*httpTransport)
+	_, isLocalStream := transport.(*localStream)
+	call.forwardsParts = call.httpTransport != nil || (isLocalStream && ctx.Value(responsePartsKey{}) != nil)
 	if target.UnaryHandler != nil {
 		return call.serveUnary(target.UnaryHandler, transport)
 	}
@@ -166,7 +171,7 @@ func (c *bridgedCall) forwardResponses(transport blockingTransport, receiver rpc
 }
 
 func (c *bridgedCall) Send(flushQueue *rpc.FlushQueue, parts ...[]byte) {
-	if c.httpTransport != nil {
+	if c.forwardsParts {
 		prefix, _ := rpc.EncodePartPrefix(parts, 0)
 		parts = append([][]byte{prefix[:]}, parts...)
 	}
@@ -237,12 +242,14 @@ func (c *bridgedCall) ReplyInParts(response rpc.PartialResponse) {
 		c.Finish(&flushQueue, err)
 		return
 	}
-	var prefix []byte
 	if c.httpTransport != nil {
 		if err := c.httpTransport.reserveResponse(response.TotalBytes); err != nil {
 			c.Finish(&flushQueue, err)
 			return
 		}
+	}
+	var prefix []byte
+	if c.forwardsParts {
 		encoded, _ := rpc.EncodePartPrefix(nil, response.TotalBytes)
 		prefix = encoded[:]
 	}

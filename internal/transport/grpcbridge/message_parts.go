@@ -13,7 +13,7 @@ const maxBridgedPartBytes = 16 << 10
 type responsePartsKey struct{}
 
 // WithResponseParts returns a context whose streams through NewLocalConn receive the argument of each
-// ServerStream.SendPart as a message of its own. The first part of a response starts with gRPC's 5-byte prefix.
+// ServerStream.SendPart or Send as a message of its own. The first part of a response starts with gRPC's 5-byte prefix.
 func WithResponseParts(ctx context.Context) context.Context {
 	return context.WithValue(ctx, responsePartsKey{}, true)
 }
@@ -28,15 +28,14 @@ func (c *bridgedCall) GetWritableBytes() int {
 	return maxBridgedPartBytes
 }
 
-// SendPart assembles the message, unless the call has an httpTransport or its context comes from WithResponseParts.
+// SendPart assembles the message, unless c.forwardsParts.
 func (c *bridgedCall) SendPart(flushQueue *rpc.FlushQueue, followingBytes int, parts ...[]byte) {
-	forwardsParts := c.httpTransport != nil || c.ctx.Value(responsePartsKey{}) != nil
-	if forwardsParts && !c.isInsideMessage {
+	if c.forwardsParts && !c.isInsideMessage {
 		prefix, _ := rpc.EncodePartPrefix(parts, followingBytes)
 		c.assembledMessage = prefix[:]
 	}
 	c.assembledMessage, c.isInsideMessage = append(c.assembledMessage, slices.Concat(parts...)...), followingBytes > 0
-	if forwardsParts || !c.isInsideMessage {
+	if c.forwardsParts || !c.isInsideMessage {
 		c.responses.PushMessage(flushQueue, c.assembledMessage)
 		c.assembledMessage = nil
 	}

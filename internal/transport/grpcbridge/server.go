@@ -25,7 +25,9 @@ type transportKey struct{}
 func NewHTTPHandler(shutdownCtx context.Context, router *rpc.Router, options rpc.ServerOptions, next http.Handler) http.Handler {
 	options = options.ApplyDefaults()
 	server := grpc.NewServer(
-		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return serveStream(shutdownCtx, router, stream) }),
+		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			return rpc.TruncateStatus(rpc.ConvertToStatus(serveStream(shutdownCtx, router, stream))).Err()
+		}),
 		grpc.ForceServerCodec(RawCodec{}),
 		grpc.MaxRecvMsgSize(options.MaxMessageBytes),
 	)

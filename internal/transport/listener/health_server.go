@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"quorate/internal/transport/netaddr"
+	"quorate/internal/transport/reactor"
 )
 
 const (
@@ -39,30 +40,50 @@ func ListenForHealthChecks(address string) (net.Listener, error) {
 
 // StartHealthServer serves listener unless that is nil. Until SetHandler, the process is live but not ready.
 func StartHealthServer(listener net.Listener) *HealthServer {
-	mux := http.NewServeMux()
-	s := &HealthServer{server: http.Server{Handler: mux, ReadTimeout: healthRequestTimeout, WriteTimeout: healthRequestTimeout, MaxHeaderBytes: maxHealthHeaderBytes}}
-	if listener == nil {
-		return s
+	s := &HealthServer{server: http.Server{ReadTimeout: healthRequestTimeout, WriteTimeout: healthRequestTimeout, MaxHeaderBytes: maxHealthHeaderBytes}}
+	s.handler.Store(new(selectHealthPaths(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "not ready: the process is starting", http.StatusServiceUnavailable)
+	}))))
+	s.server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		(*s.handler.Load()).ServeHTTP(writer, request)
+	})
+	if listener != nil {
+		limited := descriptorLimitListener{listener, reactor.ReadHealthDescriptorLimit()}
+		// Serve retries temporary errors, so it returns only after Close.
+		go func() { _ = s.server.Serve(netutil.LimitListener(limited, maxHealthConnections)) }()
 	}
-	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	for _, path := range []string{"/readyz", "/health", "/metrics"} {
-		mux.HandleFunc("GET "+path, s.forwardRequest)
-	}
-	// Serve retries temporary errors, so it returns only after Close.
-	go func() { _ = s.server.Serve(netutil.LimitListener(listener, maxHealthConnections)) }()
 	return s
 }
 
-func (s *HealthServer) forwardRequest(writer http.ResponseWriter, request *http.Request) {
-	if handler := s.handler.Load(); handler != nil {
-		(*handler).ServeHTTP(writer, request)
-	} else {
-		http.Error(writer, "not ready: the process is starting", http.StatusServiceUnavailable)
+func selectHealthPaths(handler http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	for _, path := range []string{"/readyz", "/health", "/metrics"} {
+		mux.Handle("GET "+path, handler)
 	}
+	return mux
 }
 
-// SetHandler takes the HTTP handler of the client port.
-func (s *HealthServer) SetHandler(handler http.Handler) { s.handler.Store(&handler) }
+// SetHandler takes the Options.HTTPHandler and Options.AllowedHosts of the client port.
+func (s *HealthServer) SetHandler(handler http.Handler, allowedHosts []string) {
+	s.handler.Store(new(guardHTTP(selectHealthPaths(handler), allowedHosts)))
+}
+
+// descriptorLimitListener closes the connections past limit.
+type descriptorLimitListener struct {
+	net.Listener
+	limit reactor.DescriptorLimit
+}
+
+func (l descriptorLimitListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil || l.limit.AllowsSocket(socket) {
+			return socket, err
+		}
+		_ = socket.Close()
+	}
+}
 
 // Close closes the listener and all connections.
 func (s *HealthServer) Close() error { return s.server.Close() }

@@ -14,10 +14,12 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/reactor"
+	"quorate/internal/transport/rpc"
 )
 
 // Security is the protection of one listener.
@@ -82,6 +84,17 @@ func guardHTTP(next http.Handler, allowedHosts []string) http.Handler {
 			return
 		}
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// limitBodyWait ends the wait for a body that does not arrive, whether next or net/http reads it. next may change the deadline.
+func limitBodyWait(next http.Handler, timeout time.Duration) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isGRPC := request.ProtoMajor == 2 && rpc.IsGRPCContentType(request.Header.Get("Content-Type")); request.ContentLength != 0 && !isGRPC {
+			// net/http clears the deadline at the end of the body. An error means that the connection has closed.
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout)) //nolint:forbidigo // The deadline has a monotonic reading.
+		}
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -43,7 +43,7 @@ type Options struct {
 	// GetRevocations, if set, makes the server refuse and close the connections whose certificate is revoked or has expired.
 	// It returns the same pointer until the set changes.
 	GetRevocations func() Revocations
-	// HandshakeTimeout limits the TLS handshake, and the wait for the first bytes. The default is 20 s.
+	// HandshakeTimeout limits the TLS handshake, and the waits for the first bytes, for HTTP headers and for a body. The default is 20 s.
 	HandshakeTimeout time.Duration
 	// UseGRPCGo serves HTTP/2 with net/http and grpc-go, an independent implementation. It is off because
 	// it needs several times the CPU per request and the memory per connection. Turn it on to
@@ -95,7 +95,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	protocols.SetUnencryptedHTTP2(options.UseGRPCGo)
 	s.httpServer = &http.Server{
 		Protocols:         protocols,
-		Handler:           s.closeAfterHandover(applyRefusal(handler)),
+		Handler:           limitBodyWait(s.closeAfterHandover(applyRefusal(handler)), options.HandshakeTimeout),
 		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,

@@ -19,14 +19,25 @@ var ErrNoDescriptor = errors.New("too many connections for the file descriptor l
 // kernel assigns the lowest free number, so the numbers from there on remain for files and peers.
 type DescriptorLimit int
 
-// ReadDescriptorLimit derives the limit from RLIMIT_NOFILE.
+// ReadDescriptorLimit derives the limit of a client port from RLIMIT_NOFILE.
 func ReadDescriptorLimit() DescriptorLimit {
+	count, reservedCount := readDescriptorCounts()
+	return DescriptorLimit(count - reservedCount)
+}
+
+// ReadHealthDescriptorLimit adds an eighth of the reserved descriptors, so that health checks pass while the client port is full.
+func ReadHealthDescriptorLimit() DescriptorLimit {
+	count, reservedCount := readDescriptorCounts()
+	return DescriptorLimit(count - reservedCount + reservedCount/8)
+}
+
+func readDescriptorCounts() (count, reservedCount uint64) {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
+		return math.MaxInt32, 0
 	}
-	count := min(limit.Cur, math.MaxInt32)
-	return DescriptorLimit(count - min(count/4, maxReservedDescriptors))
+	count = min(limit.Cur, math.MaxInt32)
+	return count, min(count/4, maxReservedDescriptors)
 }
 
 // AllowsDescriptor reports whether a connection may keep descriptor.

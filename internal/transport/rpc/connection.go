@@ -61,6 +61,8 @@ type connection struct {
 	// abandonedCallCount counts removed streams whose unary handler has not completed.
 	abandonedCallCount int
 	peerMaxStreamCount int
+	// chargedStreamCount streams are covered by the input budget.
+	chargedStreamCount int
 	// earliestDeadline is a lower bound of the streams' deadlines.
 	earliestDeadline time.Duration
 	// closeError is the reason for which the poller will close, or has closed, the connection.

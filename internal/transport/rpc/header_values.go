@@ -11,6 +11,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/transport/http2"
 )
 
 const grpcContentType = "application/grpc"
@@ -64,7 +66,21 @@ var (
 	successTrailerBlock = []byte("\x00\x0bgrpc-status\x010")
 )
 
+// TruncateStatus returns a status whose trailers fit in a header list. A larger block would close the connection, which a proxy shares among its clients.
+func TruncateStatus(callStatus *status.Status) *status.Status {
+	const maxEncodedBytes, truncatedBytes = http2.MaxHeaderListBytes * 3 / 4, 2 << 10
+	message, detailBytes := callStatus.Message(), 0
+	if statusProto := callStatus.Proto(); len(statusProto.GetDetails()) > 0 {
+		detailBytes = base64.RawStdEncoding.EncodedLen(proto.Size(statusProto))
+	}
+	if len(message) <= maxEncodedBytes && len(encodeStatusMessage(message))+detailBytes <= maxEncodedBytes {
+		return callStatus
+	}
+	return status.New(callStatus.Code(), strings.ToValidUTF8(message[:min(len(message), truncatedBytes)], "")+"...")
+}
+
 func encodeTrailers(callStatus *status.Status) []byte {
+	callStatus = TruncateStatus(callStatus)
 	pairs := []string{"grpc-status", strconv.Itoa(int(callStatus.Code())), "grpc-message", encodeStatusMessage(callStatus.Message())}
 	if statusProto := callStatus.Proto(); len(statusProto.GetDetails()) > 0 {
 		if details, err := proto.Marshal(statusProto); err == nil {

@@ -51,8 +51,14 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 		return c.countControlFrame()
 	}
 	c.lastAcceptedStreamID = streamID
-	c.addStreamLocked(s)
+	if c.addStreamLocked(s); err == nil {
+		if err = c.reserveStreamLocked(); err != nil && s.isPlainHTTP {
+			httpStatus = "429"
+		}
+	}
 	if err != nil {
+		// A refusal ends with trailers.
+		s.isPlainHTTP = false
 		if httpStatus != "" {
 			s.hasSentHeaders = true
 			c.appendHeadersLocked(streamID, encodeStatelessHeaders(":status", httpStatus, "content-type", grpcContentType), 0)

@@ -104,6 +104,12 @@ type ServerStream interface {
 	SetReceivePaused(flushQueue *FlushQueue, isPaused bool)
 }
 
+// OutageObserver is a ServerStream whose client may prefer a notice of a lost quorum to the end of the stream.
+type OutageObserver interface {
+	// ReportOutage must not overlap SendPart. The handler finishes the stream with err unless it stays open.
+	ReportOutage(flushQueue *FlushQueue, err error) (staysOpen bool)
+}
+
 // Receiver handles the events of one stream. HandleMessage, HandleHalfClose and
 // HandleClose are serialized; HandleWritable may run concurrently with them.
 // No transport lock is held during a callback.

@@ -108,6 +108,7 @@ func (c *connection) addStreamLocked(s *stream) {
 // unlinkStreamLocked closes s without scheduling a callback.
 func (c *connection) unlinkStreamLocked(flushQueue *FlushQueue, s *stream) {
 	c.streams.RemoveStream(s.id)
+	c.releaseStreamLocked()
 	s.isRemoved, s.isSendClosed, s.isReceiveClosed = true, true, true
 	s.consumePendingLocked(s.pending.GetLength())
 	if c.isDraining && !c.isClosed {

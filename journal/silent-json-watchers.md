@@ -1,0 +1,17 @@
+# JSON watchers went silent
+
+**Found by** two testers (models) that wrote none of the code. The clients share the fault, but the manual lists them as working.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a pause of its host, a Patroni standby kept a stale cache, and was never promoted | Its watch was canceled as compacted or too slow. Patroni ignores `canceled`, and the response stayed open without any watch | The response ends once its body has ended and its last watch is canceled. Patroni then reloads |
+| After a loss of the quorum, python3-etcd3gw delivered nothing more and raised nothing | The stream ended with an `error` document. That library's thread dies unnoticed at a document without `result`, and at the end of the response | A JSON watch that does not require a leader stays open, as on etcd, and continues afterwards |
+| The same library lost a value of 1.2 MB behind a proxy of 256 MiB | It parses each chunk as a document, and the response was split | [A chunk needs less memory](json-watchers-hold-budget.md) |
+
+Silence during an outage would have taken from other clients their signal to move to another replica. So the open stream gets `{"result":{},"error":...}` every 5 s, which both kinds of client accept.
+
+**What remains.** python3-etcd3gw still stops silently when its watch is cut off or its server stops, and at a response that is split because its memory is not available. Nothing that a server sends makes it raise an error.
+
+**Cost.** A program that waits for the end of the response, instead of reading `error`, must now send `Grpc-Metadata-Hasleader: true` to leave a cut-off replica.
+
+**Tests.** `TestJSONWatchResponseEndsWithItsLastWatch` and `TestJSONWatchReportsAndOutlastsLossOfQuorum` in `test/proxy`.
