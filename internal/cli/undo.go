@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/term"
 
 	"quorate/client"
@@ -21,7 +22,7 @@ const maxTerminalRowCount = 10
 
 type undoOptions struct {
 	*connectionOptions
-	isConfirmed, shouldOverwrite bool
+	isConfirmed, shouldOverwrite, isForced bool
 	// The changes from firstRevision through lastRevision are undone.
 	firstRevision, lastRevision int64
 }
@@ -45,17 +46,14 @@ func newUndoCommand() *cobra.Command {
 	options := &undoOptions{connectionOptions: addConnectionFlags(command)}
 	command.Flags().BoolVar(&options.isConfirmed, "yes", false, "write without asking")
 	command.Flags().BoolVar(&options.shouldOverwrite, "overwrite", false, "also undo all later changes")
+	command.Flags().BoolVar(&options.isForced, "force", false, "also write the keys for which a concurrent change cannot be ruled out")
 	options.setKeyCompletion(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := options.parseRevisions(arguments[1]); err != nil {
 			return err
 		}
 		return options.runWithLibraryClient(command, func(store *client.Client) error {
-			err := options.runUndo(command, store, arguments[0])
-			if errors.Is(err, rpctypes.ErrCompacted) {
-				return fmt.Errorf("the state before revision %d has left the history (--history-size), so only a backup has it", options.firstRevision)
-			}
-			return err
+			return options.runUndo(command, store, arguments[0])
 		})
 	}
 	return command
@@ -77,39 +75,76 @@ func (o *undoOptions) parseRevisions(text string) error {
 
 func (o *undoOptions) runUndo(command *cobra.Command, store *client.Client, prefix string) error {
 	ctx := command.Context()
-	currentRevision, err := o.fetchRevision(ctx, store, prefix)
+	startKey, endKey := rangeQuery{key: prefix, isPrefix: true}.getBounds()
+	current, err := store.Get(ctx, startKey, clientv3.WithRange(endKey), clientv3.WithLimit(1), clientv3.WithKeysOnly())
 	if err != nil {
 		return err
 	}
-	if o.lastRevision > currentRevision {
-		return fmt.Errorf("revision %d does not exist: the current one is %d", o.lastRevision, currentRevision)
+	if o.lastRevision > current.Header.Revision {
+		return fmt.Errorf("revision %d does not exist: the current one is %d", o.lastRevision, current.Header.Revision)
 	}
-	if o.shouldOverwrite {
-		o.lastRevision = currentRevision
-	}
-	plan, err := newUndoPlan(o.connectionOptions, store, prefix, o.lastRevision)
+	directory, err := openUndoDirectory(fmt.Sprintf("%x %q %d %d %t", current.Header.ClusterId, prefix, o.firstRevision, o.lastRevision, o.shouldOverwrite))
 	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	firstWatchedRevision := o.firstRevision
+	if directory.hasSteps {
+		fmt.Fprintf(command.ErrOrStderr(), "continuing the interrupted run whose values are in %s; remove that directory to start over\n", directory.lock.Name())
+		// The checkpoint names the revision from which to continue, and no later change is undone.
+		firstWatchedRevision = o.lastRevision
+	} else if o.shouldOverwrite {
+		o.lastRevision = current.Header.Revision
+	}
+	plan := &undoPlan{connectionOptions: o.connectionOptions, store: store, prefix: prefix, directory: directory}
+	if plan.file, err = directory.openSteps(); err != nil {
 		return err
 	}
 	defer plan.file.Close()
-	counts, err := o.printPreview(command, plan)
+	checkpoint, err := directory.openFile(undoChangesFileName)
 	if err != nil {
 		return err
 	}
-	if len(counts) == 0 {
-		return reportFailure(command, exitConditionFailed, "nothing to undo: %q is the same before revision %d and after %d", prefix, o.firstRevision, o.lastRevision)
+	defer checkpoint.Close()
+	if plan.history, err = loadUndoHistory(checkpoint, firstWatchedRevision, o.lastRevision); err != nil {
+		return err
+	}
+	plan.history.startWatch(ctx, store, prefix)
+	// loadSteps can replace stopWatch.
+	defer func() { plan.history.stopWatch() }()
+	return o.runPlan(command, plan)
+}
+
+func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
+	counts, err := o.printPreview(command, plan)
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		return fmt.Errorf("the state before revision %d has left the history (--history-size), so only a backup has it", o.firstRevision)
+	} else if err != nil {
+		return err
+	}
+	if len(counts) == 0 && !plan.directory.hasSteps {
+		return reportFailure(command, exitConditionFailed, "nothing to undo: %q is the same before revision %d and after %d", plan.prefix, o.firstRevision, o.lastRevision)
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%d keys to restore, %d to revert and %d to delete; keeping %d that changed later (see --overwrite) and %d with a lease\n",
 		counts[actionRestore], counts[actionRevert], counts[actionDelete], counts[actionKeepChanged], counts[actionKeepLeased])
 	if plan.stepCount > 0 && !o.isConfirmed && !askForConfirmation(command) {
 		return reportFailure(command, exitConditionFailed, "nothing written: pass --yes to write")
 	}
-	writtenCount, err := plan.applySteps(ctx, newProgressPrinter(command, "writing", func(count int64) string { return strconv.FormatInt(count, 10) }))
-	if err != nil {
-		return fmt.Errorf("stopped after %d of %d keys; the same command continues: %w", writtenCount, plan.stepCount, err)
+	writer := &undoWriter{undoPlan: plan, isForced: o.isForced}
+	err = writer.applySteps(command.Context(), newProgressPrinter(command, "writing", func(count int64) string { return strconv.FormatInt(count, 10) }))
+	writtenCount, directoryPath := writer.writtenCount.Load(), plan.directory.lock.Name()
+	switch {
+	case err != nil:
+		return fmt.Errorf("stopped after %d of %d keys; the same command continues, with the values in %s: %w", writtenCount, plan.stepCount, directoryPath, err)
+	case writer.uncheckedCount > 0:
+		return fmt.Errorf("wrote %d keys, but the changes since the interruption have left the history, so %d keys to restore may have been written and deleted since. "+
+			"Add --force to restore them, from the values in %s", writtenCount, writer.uncheckedCount, directoryPath)
+	case len(writer.oversizedKeys) > 0:
+		return fmt.Errorf("wrote %d keys, but %d are too large for a conditional write, such as %.200s. Stop their writers and add --force to write them, from the values in %s",
+			writtenCount, len(writer.oversizedKeys), quoteUnprintable(writer.oversizedKeys[0]), directoryPath)
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "wrote %d keys; %d had been written since the preview\n", writtenCount, plan.stepCount-writtenCount)
-	return nil
+	return plan.directory.removeSteps()
 }
 
 // printPreview builds plan, and returns the number of keys of each action.
@@ -117,7 +152,7 @@ func (o *undoOptions) printPreview(command *cobra.Command, plan *undoPlan) (map[
 	// Flush returns the error of any earlier write.
 	output, counts := bufio.NewWriter(command.OutOrStdout()), map[undoAction]int{}
 	isTerminal := term.IsTerminal(int(os.Stdout.Fd()))
-	err := plan.buildSteps(command.Context(), o.firstRevision-1, o.lastRevision, func(action undoAction, key []byte) {
+	reportKey := func(action undoAction, key []byte) {
 		switch counts[action]++; {
 		case o.isJSON:
 			row := undoRowJSON{Action: action}
@@ -128,7 +163,13 @@ func (o *undoOptions) printPreview(command *cobra.Command, plan *undoPlan) (map[
 		case counts[action] == maxTerminalRowCount+1:
 			fmt.Fprintf(output, "%s\t... (redirect the output to list all)\n", action)
 		}
-	})
+	}
+	var err error
+	if plan.directory.hasSteps {
+		err = plan.loadSteps(command.Context(), reportKey)
+	} else {
+		err = plan.buildSteps(command.Context(), o.firstRevision-1, o.lastRevision, reportKey)
+	}
 	return counts, cmp.Or(err, output.Flush())
 }
 

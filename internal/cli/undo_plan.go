@@ -6,27 +6,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"os"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"quorate/client"
-	"quorate/internal/platform/clock"
-	"quorate/internal/service/backup"
-)
-
-// A transaction of this size stays well below the limits on a write, and delays no other client noticeably.
-const (
-	maxUndoBatchKeyCount = 100
-	maxUndoBatchBytes    = 256 << 10
-	undoConcurrency      = 4
 )
 
 // undoAction is what `undo` does with a key that the undone revisions have changed.
@@ -41,55 +29,66 @@ const (
 	actionKeepLeased undoAction = "keep-leased"
 )
 
-var errRevisionReached = errors.New("the watch has reached the current revision")
-
 // undoPlan holds the writes that undo a range of revisions.
 type undoPlan struct {
 	*connectionOptions
-	store  *client.Client
-	prefix string
-	// changedKeys holds the keys that changed after the undone revisions, up to watchedRevision.
-	changedKeys     map[string]bool
-	watchedRevision int64
-	// file has no name, and holds stepCount steps: the first writes of a large undo can push the remaining values out of the history.
+	store     *client.Client
+	prefix    string
+	directory *undoDirectory
+	history   *undoHistory
+	// hasHistoryGap means that the changes since an interrupted run have been compacted.
+	hasHistoryGap bool
+	// file holds stepCount steps.
 	// A step is a KeyValue with the value to write, or the Version 0 for a deletion, and the ModRevision that the key must still have.
 	file      *os.File
 	stepCount int64
 }
 
-func newUndoPlan(options *connectionOptions, store *client.Client, prefix string, lastRevision int64) (*undoPlan, error) {
-	file, err := os.CreateTemp("", "quorate-undo-")
-	if err != nil {
-		return nil, fmt.Errorf("create a file in TMPDIR for the values to restore: %w", err)
-	}
-	return &undoPlan{connectionOptions: options, store: store, prefix: prefix, changedKeys: map[string]bool{}, watchedRevision: lastRevision, file: file}, os.Remove(file.Name())
-}
-
-// updateChangedKeys reads the history, because the current state does not show a key that was written and deleted again.
-func (p *undoPlan) updateChangedKeys(ctx context.Context) error {
+// updateHistory returns once history has every change that has been acknowledged.
+func (p *undoPlan) updateHistory(ctx context.Context) error {
 	currentRevision, err := p.fetchRevision(ctx, p.store, p.prefix)
-	if err != nil || currentRevision <= p.watchedRevision {
+	if err != nil {
 		return err
 	}
-	startKey, endKey := rangeQuery{key: p.prefix, isPrefix: true}.getBounds()
-	err = p.store.Watch(ctx, startKey, endKey, p.watchedRevision, func(events []*mvccpb.Event, revision int64) error {
-		for _, event := range events {
-			p.changedKeys[string(event.Kv.Key)] = true
+	return p.history.waitForRevision(ctx, currentRevision)
+}
+
+// loadSteps is buildSteps for the plan of an interrupted run. It reports the keys that this run or another client has written as changed.
+func (p *undoPlan) loadSteps(ctx context.Context, reportKey func(undoAction, []byte)) error {
+	err := p.updateHistory(ctx)
+	if p.hasHistoryGap = errors.Is(err, rpctypes.ErrCompacted); p.hasHistoryGap {
+		p.history.stopWatch()
+		p.history.checkpoint = nil
+		p.history.watchedRevision, err = p.fetchRevision(ctx, p.store, p.prefix)
+		p.history.startWatch(ctx, p.store, p.prefix)
+	}
+	if err != nil {
+		return err
+	}
+	return p.visitSteps(ctx, func(step *mvccpb.KeyValue) {
+		action := p.getStepAction(step)
+		if reportKey(action, step.Key); action != actionKeepChanged {
+			p.stepCount++
 		}
-		if p.watchedRevision = revision; revision >= currentRevision {
-			return errRevisionReached
-		}
-		return nil
 	})
-	if errors.Is(err, errRevisionReached) {
-		return nil
+}
+
+func (p *undoPlan) visitSteps(ctx context.Context, visit func(step *mvccpb.KeyValue)) error {
+	_, err := p.file.Seek(0, io.SeekStart)
+	for steps := bufio.NewReader(p.file); err == nil; {
+		step := &mvccpb.KeyValue{}
+		if err = cmp.Or(context.Cause(ctx), protodelim.UnmarshalFrom(steps, step)); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			visit(step)
+		}
 	}
 	return err
 }
 
 // buildSteps compares the prefix at two revisions, and reports each key that differs.
 func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision int64, reportKey func(undoAction, []byte)) error {
-	if err := p.updateChangedKeys(ctx); err != nil {
+	if err := p.updateHistory(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -129,86 +128,28 @@ func (p *undoPlan) buildSteps(ctx context.Context, targetRevision, lastRevision 
 		if before != nil && after != nil && before.Lease == after.Lease && bytes.Equal(before.Value, after.Value) {
 			continue
 		}
-		action := p.chooseAction(key, before, after)
+		step := &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()}
+		action := p.getStepAction(step)
+		if before.GetLease() != 0 || after.GetLease() != 0 || p.history.hadLease(key) {
+			action = actionKeepLeased
+		}
 		if reportKey(action, key); action != actionKeepChanged && action != actionKeepLeased {
-			_, _ = protodelim.MarshalTo(steps, &mvccpb.KeyValue{Key: key, Value: before.GetValue(), Version: before.GetVersion(), ModRevision: after.GetModRevision()})
+			_, _ = protodelim.MarshalTo(steps, step)
 			p.stepCount++
 		}
 	}
 	return cmp.Or(context.Cause(ctx), steps.Flush())
 }
 
-// chooseAction takes the key's state before and after the undone revisions, which is nil if it is absent.
-func (p *undoPlan) chooseAction(key []byte, before, after *mvccpb.KeyValue) undoAction {
+func (p *undoPlan) getStepAction(step *mvccpb.KeyValue) undoAction {
 	switch {
-	case before.GetLease() != 0 || after.GetLease() != 0:
-		return actionKeepLeased
-	case p.changedKeys[string(key)]:
+	case p.history.getChangeRevision(step.Key) != 0:
 		return actionKeepChanged
-	case before == nil:
+	case step.Version == 0:
 		return actionDelete
-	case after == nil:
+	case step.ModRevision == 0:
 		return actionRestore
 	default:
 		return actionRevert
-	}
-}
-
-// applySteps returns the number of keys that it is known to have written.
-func (p *undoPlan) applySteps(ctx context.Context, reportProgress backup.ProgressFunc) (int64, error) {
-	_, err := p.file.Seek(0, io.SeekStart)
-	if err = cmp.Or(err, p.updateChangedKeys(ctx)); err != nil {
-		return 0, err
-	}
-	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(undoConcurrency)
-	var writtenCount atomic.Int64
-	var batch []clientv3.Op
-	batchBytes := 0
-	sendBatch := func() {
-		if operations := batch; len(operations) > 0 {
-			writers.Go(func() error { return p.writeBatch(ctx, operations, &writtenCount) })
-		}
-		batch, batchBytes = nil, 0
-	}
-	steps := bufio.NewReader(p.file)
-	for index := int64(0); index < p.stepCount && err == nil; index++ {
-		var step mvccpb.KeyValue
-		if err = cmp.Or(context.Cause(ctx), protodelim.UnmarshalFrom(steps, &step)); err != nil || p.changedKeys[string(step.Key)] {
-			continue
-		}
-		stepBytes := 2*len(step.Key) + len(step.Value)
-		if len(batch) == maxUndoBatchKeyCount || batchBytes+stepBytes > maxUndoBatchBytes {
-			sendBatch()
-			reportProgress(index, p.stepCount)
-		}
-		write := clientv3.OpPut(string(step.Key), string(step.Value))
-		if step.Version == 0 {
-			write = clientv3.OpDelete(string(step.Key))
-		}
-		isUnchanged := clientv3.Compare(clientv3.ModRevision(string(step.Key)), "=", step.ModRevision)
-		batch, batchBytes = append(batch, clientv3.OpTxn([]clientv3.Cmp{isUnchanged}, []clientv3.Op{write}, nil)), batchBytes+stepBytes
-	}
-	sendBatch()
-	err = cmp.Or(writers.Wait(), err)
-	return writtenCount.Load(), err
-}
-
-// writeBatch outlasts a failover or an outage. Each write is conditional, so a second copy changes nothing.
-func (p *undoPlan) writeBatch(ctx context.Context, operations []clientv3.Op, writtenCount *atomic.Int64) error {
-	for {
-		response, err := p.store.Txn(ctx).Then(operations...).Commit()
-		if errors.Is(err, client.ErrOutcomeUnknown) && isUnavailable(err) && clock.SleepUnlessDone(ctx, retryInterval) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		for _, result := range response.Responses {
-			if result.GetResponseTxn().Succeeded {
-				writtenCount.Add(1)
-			}
-		}
-		return nil
 	}
 }

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/platform/clock"
+	"quorate/internal/service/backup"
+)
+
+// A transaction of this size stays well below the limits on a write, and delays no other client noticeably.
+const (
+	maxUndoBatchKeyCount = 100
+	maxUndoBatchBytes    = 256 << 10
+	undoConcurrency      = 4
+)
+
+// undoWriter carries out a plan.
+type undoWriter struct {
+	*undoPlan
+	// isForced also writes the keys for which a later change cannot be ruled out.
+	isForced bool
+	// finishCtx ends one --timeout after a signal, because a write that was sent must still be checked.
+	finishCtx context.Context
+	// writtenCount is the number of keys that are known to have been written.
+	writtenCount atomic.Int64
+	// uncheckedCount is the number of absent keys that were left out because of undoPlan.hasHistoryGap.
+	uncheckedCount int64
+
+	mutex sync.Mutex
+	// oversizedKeys were left out because a compare does not fit into the request beside their values.
+	oversizedKeys [][]byte
+}
+
+func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.ProgressFunc) error {
+	if err := w.directory.keepSteps(w.file); err != nil {
+		return err
+	}
+	if err := w.updateHistory(ctx); err != nil {
+		return err
+	}
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(undoConcurrency)
+	finishCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	context.AfterFunc(ctx, func() {
+		clock.SleepUnlessDone(finishCtx, w.timeout)
+		cancel()
+	})
+	w.finishCtx = finishCtx
+
+	var batch []*mvccpb.KeyValue
+	batchBytes, visitedCount := 0, int64(0)
+	sendBatch := func() {
+		steps := batch
+		writers.Go(func() error { return w.writeBatch(ctx, steps) })
+		batch, batchBytes = nil, 0
+	}
+	err := w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
+		visitedCount++
+		if w.hasHistoryGap && !w.isForced && w.getStepAction(step) == actionRestore {
+			w.uncheckedCount++
+			return
+		}
+		stepBytes := 2*len(step.Key) + len(step.Value)
+		if len(batch) == maxUndoBatchKeyCount || batchBytes+stepBytes > maxUndoBatchBytes {
+			sendBatch()
+			reportProgress(visitedCount, w.stepCount)
+		}
+		batch, batchBytes = append(batch, step), batchBytes+stepBytes
+	})
+	sendBatch()
+	return cmp.Or(writers.Wait(), err)
+}
+
+// writeBatch outlasts a failover or an outage. It repeats only the steps whose keys have still not changed.
+func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) error {
+	for {
+		steps = slices.DeleteFunc(steps, func(step *mvccpb.KeyValue) bool { return w.history.getChangeRevision(step.Key) != 0 })
+		if err := context.Cause(ctx); err != nil || len(steps) == 0 {
+			return err
+		}
+		response, err := w.commitSteps(steps)
+		switch {
+		case err == nil:
+			return w.checkWrites(steps, response)
+		case errors.Is(err, rpctypes.ErrRequestTooLarge) && len(steps) == 1:
+			return w.writeOversizedStep(steps[0])
+		case !shouldRepeatWrite(ctx, err):
+			return err
+		}
+		if err := w.updateHistory(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func shouldRepeatWrite(ctx context.Context, err error) bool {
+	return errors.Is(err, client.ErrOutcomeUnknown) && isUnavailable(err) && clock.SleepUnlessDone(ctx, retryInterval)
+}
+
+func (w *undoWriter) commitSteps(steps []*mvccpb.KeyValue) (*clientv3.TxnResponse, error) {
+	operations := make([]clientv3.Op, len(steps))
+	for index, step := range steps {
+		write := clientv3.OpPut(string(step.Key), string(step.Value))
+		if step.Version == 0 {
+			write = clientv3.OpDelete(string(step.Key))
+		}
+		isUnchanged := clientv3.Compare(clientv3.ModRevision(string(step.Key)), "=", step.ModRevision)
+		operations[index] = clientv3.OpTxn([]clientv3.Cmp{isUnchanged}, []clientv3.Op{write}, nil)
+	}
+	return w.store.Txn(w.finishCtx).Then(operations...).Commit()
+}
+
+// checkWrites deletes each restored key again that another client had written and deleted just before.
+// No compare can detect that, since both states are absent.
+func (w *undoWriter) checkWrites(steps []*mvccpb.KeyValue, response *clientv3.TxnResponse) error {
+	revision := response.Header.Revision
+	var deletions []*mvccpb.KeyValue
+	for index, step := range steps {
+		if !response.Responses[index].GetResponseTxn().Succeeded {
+			continue
+		}
+		if err := w.history.waitForRevision(w.finishCtx, revision); err != nil {
+			return err
+		}
+		if w.history.getChangeRevision(step.Key) < revision {
+			deletions = append(deletions, &mvccpb.KeyValue{Key: step.Key, ModRevision: revision})
+		} else {
+			w.writtenCount.Add(1)
+		}
+	}
+	for len(deletions) > 0 {
+		if _, err := w.commitSteps(deletions); !shouldRepeatWrite(w.finishCtx, err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *undoWriter) writeOversizedStep(step *mvccpb.KeyValue) error {
+	if !w.isForced || step.Version == 0 {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.oversizedKeys = append(w.oversizedKeys, step.Key)
+		return nil
+	}
+	current, err := w.store.Get(w.finishCtx, string(step.Key), clientv3.WithKeysOnly())
+	if err != nil || (len(current.Kvs) > 0 && current.Kvs[0].ModRevision != step.ModRevision) || (len(current.Kvs) == 0 && step.ModRevision != 0) {
+		return err
+	}
+	if _, err = w.store.Put(w.finishCtx, string(step.Key), string(step.Value)); err == nil {
+		w.writtenCount.Add(1)
+	}
+	return err
+}
