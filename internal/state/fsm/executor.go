@@ -63,6 +63,7 @@ type executor struct {
 	// outcomes holds the result of the compares of each executed transaction, in preorder.
 	outcomes     []bool
 	outcomeIndex int
+	plan         writePlan
 
 	scan            rangeScan
 	compare         *wire.Compare

@@ -27,17 +27,24 @@ const leaseCostResolution Cost = 64
 var ErrLeaseFull = status.Errorf(codes.FailedPrecondition,
 	"quorate: the lease has reached the limit of %d keys or %d MiB of key names; grant another lease", MaxLeaseKeyCount, maxLeaseKeyBytes>>20)
 
-func isLeaseFull(target *lease.Lease) bool {
-	return target.GetKeyCount() >= MaxLeaseKeyCount || target.GetKeyBytes() >= maxLeaseKeyBytes
+// attachments is the keys that a command adds to a lease.
+type attachments struct{ keyCount, keyBytes int64 }
+
+func (a attachments) addKey(key []byte) attachments {
+	return attachments{a.keyCount + 1, a.keyBytes + int64(len(key))}
+}
+
+func isLeaseFull(target *lease.Lease, added attachments) bool {
+	return target.GetKeyCount()+added.keyCount >= MaxLeaseKeyCount || target.GetKeyBytes()+added.keyBytes >= maxLeaseKeyBytes
 }
 
 func (m *Machine) canAttachKey(target *lease.Lease, key []byte) bool {
-	if !isLeaseFull(target) || m.GetVersion() == Version1 {
+	if !isLeaseFull(target, attachments{}) || m.GetVersion() == Version1 {
 		return true
 	}
 	m.detachHiddenKeys(target)
 	previous, _ := m.executor.transaction.Get(key)
-	return previous.Lease == target.ID || !isLeaseFull(target)
+	return previous.Lease == target.ID || !isLeaseFull(target, attachments{})
 }
 
 func (m *Machine) attachKey(leaseID int64, key []byte) {

@@ -66,9 +66,9 @@ func getGrowthBytes(request *wire.PutRequest, previous *kv.KeyValue) int64 {
 	return mvcc.GetLiveBytes(&kv.KeyValue{Key: request.Key, Value: request.Value})
 }
 
-func (e *executor) reserveQuota(request *wire.PutRequest) error {
+func (e *executor) reserveQuota(request *wire.PutRequest) (isExceeded bool) {
 	if !e.machine.quotas.CoversKey(request.Key) {
-		return nil
+		return false
 	}
 	previous, _ := e.transaction.Get(request.Key)
 	return e.machine.quotas.ReserveGrowth(request.Key, getGrowthBytes(request, &previous))

@@ -33,7 +33,11 @@ func (e *executor) runTxn(source keySource, request *wire.TxnRequest) error {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
 	e.outcomes, e.outcomeIndex = e.outcomes[:0], 0
+	e.plan.isOpen = e.transaction != nil && e.machine.GetVersion() >= Version4
 	err := e.planTxn(source, request)
+	if e.plan.isOpen {
+		err = e.closePlan(err)
+	}
 	if e.transaction != nil {
 		e.endPlanning()
 	}

@@ -63,8 +63,12 @@ func (e *executor) preparePut(request *wire.PutRequest) error {
 			request.Lease = previous.Lease
 		}
 	}
-	if e.chargeCost(getPutCost(request)); e.err == nil && !e.machine.quotas.IsEmpty() {
-		return e.reserveQuota(request)
+	switch e.chargeCost(getPutCost(request)); {
+	case e.err != nil:
+	case e.plan.isOpen:
+		e.plan.puts = append(e.plan.puts, request)
+	case !e.machine.quotas.IsEmpty() && e.reserveQuota(request):
+		return e.machine.quotas.CheckReservations(request.Key)
 	}
 	return e.err
 }

@@ -26,7 +26,7 @@ const (
 
 const exceededText = "quorate: the quota of the prefix"
 
-// IsExceeded reports whether refusal is the error of ReserveGrowth.
+// IsExceeded reports whether refusal is the error of CheckReservations.
 func IsExceeded(refusal *status.Status) bool {
 	return refusal.Code() == codes.FailedPrecondition && strings.HasPrefix(refusal.Message(), exceededText)
 }
@@ -139,15 +139,28 @@ func (t *Table) CoversKey(key []byte) (isCovered bool) {
 // BeginCommand discards the reservations of ReserveGrowth.
 func (t *Table) BeginCommand() { t.commandCount++ }
 
-// ReserveGrowth returns an error if growthBytes for key, with the command's earlier reservations, exceed a quota.
-func (t *Table) ReserveGrowth(key []byte, growthBytes int64) (err error) {
+// ReserveGrowth reports whether growthBytes for key, with the command's earlier reservations, exceed a quota. growthBytes may be negative.
+func (t *Table) ReserveGrowth(key []byte, growthBytes int64) (isExceeded bool) {
 	t.visitCovering(key, func(q *Quota) {
 		if q.plannedCommand != t.commandCount {
 			q.plannedCommand, q.plannedBytes = t.commandCount, 0
 		}
-		if q.plannedBytes += growthBytes; q.plannedBytes > 0 && q.UsedBytes+q.plannedBytes > q.LimitBytes {
-			err = cmp.Or(err, status.Errorf(codes.FailedPrecondition, exceededText+" %q is exceeded: %d of %d bytes are used, and the request adds %d",
-				q.Prefix, q.UsedBytes, q.LimitBytes, q.plannedBytes))
+		q.plannedBytes += growthBytes
+		isExceeded = isExceeded || q.isExceeded()
+	})
+	return isExceeded
+}
+
+func (q *Quota) isExceeded() bool {
+	return q.plannedBytes > 0 && q.UsedBytes+q.plannedBytes > q.LimitBytes
+}
+
+// CheckReservations returns an error if the command's reservations exceed a quota of key, which must have had one.
+func (t *Table) CheckReservations(key []byte) (err error) {
+	t.visitCovering(key, func(q *Quota) {
+		if err == nil && q.isExceeded() {
+			err = status.Errorf(codes.FailedPrecondition, exceededText+" %q is exceeded: %d of %d bytes are used, and the request adds %d",
+				q.Prefix, q.UsedBytes, q.LimitBytes, q.plannedBytes)
 		}
 	})
 	return err

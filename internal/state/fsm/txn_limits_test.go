@@ -1,0 +1,103 @@
+package fsm
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/internal/testutil"
+)
+
+func newNewestMachine(t *testing.T) *testMachine {
+	m := newTestMachine(t)
+	m.RaiseVersion(NewestVersion)
+	return m
+}
+
+func (m *testMachine) requireErrorText(request proto.Message, expectedText string) {
+	m.t.Helper()
+	var result Result
+	if m.Apply(m.buildCommand(request), &result); !strings.Contains(fmt.Sprint(result.Err), expectedText) {
+		m.t.Fatalf("the request returned %v, expected %s", result.Err, expectedText)
+	}
+}
+
+func (m *testMachine) putKeys(prefix string, keyCount int, leaseID int64) {
+	for index := range keyCount {
+		m.Apply(m.buildCommand(&pb.PutRequest{Key: fmt.Appendf(nil, "%s%05d", prefix, index), Lease: leaseID}), nil)
+	}
+}
+
+func TestQuotaLimitsSumOfTransaction(t *testing.T) {
+	m := newNewestMachine(t)
+	buildSizedPut := func(key string, valueBytes int) *pb.PutRequest {
+		return &pb.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes)}
+	}
+	m.Apply(buildLimitCommand("a/", 4096), nil)
+	m.Apply(buildLimitCommand("a/inner/", 100), nil)
+	m.applyRequest(buildTxn(buildSizedPut("a/1", 0), buildSizedPut("a/2", 3000)))
+	m.requireErrorText(buildTxn(buildSizedPut("a/1", 3000), buildTxn(buildSizedPut("a/2", 0))), "<nil>")
+	m.requireErrorText(buildTxn(buildSizedPut("a/2", 4000), buildSizedPut("a/1", 0)), `"a/" is exceeded: 3134 of 4096 bytes are used, and the request adds 1000`)
+	m.requireErrorText(buildTxn(buildSizedPut("a/inner/1", 100), buildSizedPut("a/1", 0)), `"a/inner/" is exceeded`)
+	m.requireErrorText(buildTxn(buildSizedPut("a/2", 1000)), `"a/" is exceeded`)
+	m.requireErrorText(buildSizedPut("a/2", 1000), `"a/" is exceeded`)
+	m.requireKeyCount(2)
+}
+
+func TestTransactionCannotOverfillLease(t *testing.T) {
+	const deletedCount = 2000
+	for _, isDeletionPending := range []bool{false, true} {
+		m := newNewestMachine(t)
+		m.applyRequest(&pb.LeaseGrantRequest{ID: 1, TTL: 10})
+		m.applyRequest(&pb.LeaseGrantRequest{ID: 2, TTL: 10})
+		m.putKeys("deleted", deletedCount, 1)
+		m.putKeys("kept", MaxLeaseKeyCount-deletedCount-2, 1)
+		m.requireErrorText(buildTxn(buildPut("a", 1), buildPut("b", 1), buildTxn(buildPut("c", 1))), "the lease has reached the limit")
+
+		m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("deleted"), RangeEnd: []byte("e")})
+		if !isDeletionPending {
+			m.GetHash()
+		}
+		m.applyRequest(buildTxn(buildPut("a", 1), buildPut("b", 1), buildPut("c", 1)))
+		m.putKeys("refilled", deletedCount-3, 1)
+		// Keys that the lease has, and those of other leases, take no room.
+		m.applyRequest(buildTxn(buildPut("a", 1), buildPut("other", 2), buildPut("d", 1), buildPut("e", 1), buildPut("b", 1)))
+		m.requireErrorText(buildPut("f", 1), "the lease has reached the limit")
+	}
+}
+
+// The store cannot size a part of a prefix without reading its keys.
+func TestKnownIssueQuotaCountsKeysOfLargeDelete(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const keyCount, keyBytes = 2000, 64 + len("a/00000")
+	m := newNewestMachine(t)
+	m.Apply(buildLimitCommand("a/", int64(keyCount*keyBytes)), nil)
+	m.putKeys("a/", keyCount, 0)
+	m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("a/00001"), RangeEnd: []byte("a/1")})
+	m.requireErrorText(buildPut("a/new", 0), "<nil>")
+}
+
+// Expiry deletes about 625,000 keys a second, in the order of the deadlines.
+func TestKnownIssueLeaseExpiresLateBehindLargeLeases(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	const largeLeaseCount, ttl, maxDelay = 30, time.Second, 2 * time.Second
+	m := newNewestMachine(t)
+	for id := int64(1); id <= largeLeaseCount; id++ {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: id, TTL: int64(ttl.Seconds())})
+		m.putKeys(fmt.Sprint(id, "/"), MaxLeaseKeyCount, id)
+	}
+	m.applyRequest(&pb.LeaseGrantRequest{ID: largeLeaseCount + 1, TTL: int64(ttl.Seconds())})
+	m.applyRequest(buildPut("lock", largeLeaseCount+1))
+	for logTime := ttl; logTime <= ttl+maxDelay; logTime += time.Millisecond {
+		m.setLogTime(logTime)
+	}
+	if m.leases.Find(largeLeaseCount+1) != nil {
+		t.Errorf("a lease with one key exists %v after its deadline", maxDelay)
+	}
+}
