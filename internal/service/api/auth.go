@@ -24,7 +24,7 @@ const reservedAuthBytes = 1 << 20
 func RegisterAuth(router *rpc.Router, backend *Backend) {
 	rpc.RegisterMethod(router, wire.RenewTokenMethod, backend.renewToken)
 	rpc.RegisterMethod(router, wire.IssueRenewalTokenMethod, backend.issueRenewalToken)
-	service := &authService{backend: backend, passwords: newPasswordHasher(backend.options.CoreCount)}
+	service := &authService{backend: backend, largeChanges: newChangePacer(), passwords: newPasswordHasher(backend.options.CoreCount)}
 	pb.RegisterAuthServer(router, service)
 	router.RefuseUnderOverload(pb.Auth_Authenticate_FullMethodName, backend.buildRefusalObserver(pb.Auth_Authenticate_FullMethodName))
 	service.registerRevocation(router)
@@ -32,8 +32,9 @@ func RegisterAuth(router *rpc.Router, backend *Backend) {
 
 type authService struct {
 	pb.UnsafeAuthServer
-	backend   *Backend
-	passwords *passwordHasher
+	backend      *Backend
+	passwords    *passwordHasher
+	largeChanges changePacer
 }
 
 // proposeChange commits change with the hash of password, if that is not nil, and returns the response header.
@@ -55,7 +56,14 @@ func (s *authService) proposeChange(ctx context.Context, change auth.Change, pas
 	if len(request) > MaxRequestBytes {
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	}
-	weight := int64(len(request)) + s.backend.machine.GetAuthState().EstimateChangedBytes(change, maxAuthChangeBytes)
+	weight := int64(len(request)) + s.backend.machine.GetAuthState().EstimateChangedBytes(change, minPacedChangeBytes)
+	if weight >= minPacedChangeBytes {
+		finishChange, err := s.largeChanges.beginChange(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer finishChange()
+	}
 	weight = min(max(weight, minAuthChangeBytes), maxAuthChangeBytes)
 	if err := s.backend.authChanges.Acquire(ctx, weight); err != nil {
 		return nil, err
