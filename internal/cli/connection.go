@@ -44,6 +44,8 @@ type connectionOptions struct {
 	keyFile   string
 	user      string
 	password  string
+	// userFlag and passwordFlag are the flags from which user and password come.
+	userFlag, passwordFlag *pflag.Flag
 	// timeout limits one request, not the command.
 	timeout time.Duration
 	isJSON  bool
@@ -59,6 +61,7 @@ func addConnectionFlags(command *cobra.Command) *connectionOptions {
 	options.addTransportFlags(flags, "127.0.0.1:"+netaddr.DefaultClientPort)
 	flags.StringVar(&options.user, "user", "", "user `name`, or name:password")
 	flags.StringVar(&options.password, "password", "", "password of --user; prefer QUORATE_PASSWORD or the prompt")
+	options.userFlag, options.passwordFlag = flags.Lookup("user"), flags.Lookup("password")
 	flags.DurationVar(&options.timeout, "timeout", 5*time.Second, "timeout of each request")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return options
@@ -82,12 +85,13 @@ func (o *connectionOptions) loadTransport() (addresses []string, loadTLSConfig f
 }
 
 // resolvePassword completes o.password from --user name:password or a terminal prompt.
+// With --password on the command line, a colon is part of the name.
 func (o *connectionOptions) resolvePassword() error {
-	if o.user == "" || o.password != "" {
+	if name, password, hasPassword := strings.Cut(o.user, ":"); hasPassword && (o.password == "" || isFromEnvironment(o.passwordFlag) && !isFromEnvironment(o.userFlag)) {
+		o.user, o.password, o.passwordFlag = name, password, o.userFlag
 		return nil
 	}
-	var hasPassword bool
-	if o.user, o.password, hasPassword = strings.Cut(o.user, ":"); hasPassword {
+	if o.user == "" || o.password != "" {
 		return nil
 	}
 	if !term.IsTerminal(int(os.Stdin.Fd())) {

@@ -17,9 +17,11 @@ import (
 )
 
 type leaderJSON struct {
-	FencingToken int64  `json:"fencing_token"`
-	Key          string `json:"key"`
-	Value        string `json:"value"`
+	FencingToken int64   `json:"fencing_token"`
+	Key          *string `json:"key,omitempty"`
+	KeyBase64    []byte  `json:"key_base64,omitempty"`
+	Value        *string `json:"value,omitempty"`
+	ValueBase64  []byte  `json:"value_base64,omitempty"`
 }
 
 func newElectCommand() *cobra.Command {
@@ -70,6 +72,9 @@ func (o *holderOptions) runCampaign(command *cobra.Command, name, value string) 
 		}
 		select {
 		case <-command.Context().Done():
+			if err := o.confirmTenure(command.Context(), holder); err != nil {
+				return reportFailure(command, exitLockLost, "leadership lost or not confirmed: %v", err)
+			}
 			return nil
 		case <-holder.Context().Done():
 			return reportFailure(command, exitLockLost, "leadership lost: %v", context.Cause(holder.Context()))
@@ -77,25 +82,59 @@ func (o *holderOptions) runCampaign(command *cobra.Command, name, value string) 
 	})
 }
 
+// electionQueue is the keys of an election at one revision.
+type electionQueue struct {
+	name layout.Name
+	// contenders and waitMarkers are indexed by their own keys.
+	contenders, waitMarkers map[string]*mvccpb.KeyValue
+}
+
+// addKey takes a key that a read has returned.
+func (q electionQueue) addKey(keyValue *mvccpb.KeyValue) {
+	if q.name.IsContender(keyValue) {
+		q.contenders[string(keyValue.Key)] = keyValue
+	} else if layout.IsWaitMarker(keyValue) {
+		q.waitMarkers[string(keyValue.Key)] = keyValue
+	}
+}
+
+func (q electionQueue) applyEvent(event *mvccpb.Event) {
+	key := string(event.Kv.Key)
+	isContender := q.name.IsContenderAfter(event.Kv, q.contenders[key] != nil)
+	delete(q.contenders, key)
+	delete(q.waitMarkers, key)
+	if isContender {
+		q.contenders[key] = event.Kv
+	} else if layout.IsWaitMarker(event.Kv) {
+		q.waitMarkers[key] = event.Kv
+	}
+}
+
+// findLeader returns the oldest contender unless that still waits, or nil.
+func (q electionQueue) findLeader() *mvccpb.KeyValue {
+	if len(q.contenders) == 0 {
+		return nil
+	}
+	oldest := slices.MinFunc(slices.Collect(maps.Values(q.contenders)), layout.CompareContenders)
+	if q.waitMarkers[string(oldest.Key)+layout.WaitMarkerSuffix] != nil {
+		return nil
+	}
+	return oldest
+}
+
 // observeLeaders follows the queue itself, because a call of Observe cannot resume after a failover.
 func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Client, name layout.Name) (err error) {
-	contenders := map[string]*mvccpb.KeyValue{}
-	updateContender := func(keyValue *mvccpb.KeyValue) {
-		if delete(contenders, string(keyValue.Key)); name.IsContender(keyValue) {
-			contenders[string(keyValue.Key)] = keyValue
-		}
-	}
+	queue := electionQueue{name: name, contenders: map[string]*mvccpb.KeyValue{}, waitMarkers: map[string]*mvccpb.KeyValue{}}
 	var printed *mvccpb.KeyValue
 	printChangedLeader := func() error {
-		if previous := printed; len(contenders) > 0 {
-			if printed = slices.MinFunc(slices.Collect(maps.Values(contenders)), layout.CompareContenders); printed != previous {
-				return o.printLeader(command.OutOrStdout(), printed)
-			}
+		if leader := queue.findLeader(); leader != nil && leader != printed {
+			printed = leader
+			return o.printLeader(command.OutOrStdout(), leader)
 		}
 		return nil
 	}
 	query := rangeQuery{key: string(name) + "/", isPrefix: true}
-	if query.revision, err = o.scanRange(command.Context(), store, query, updateContender); err == nil {
+	if query.revision, err = o.scanRange(command.Context(), store, query, queue.addKey); err == nil {
 		err = printChangedLeader()
 	}
 	if err != nil {
@@ -103,7 +142,7 @@ func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Cli
 	}
 	return followRange(command, store, query, func(events []*mvccpb.Event) (err error) {
 		for index, event := range events {
-			if updateContender(event.Kv); index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision {
+			if queue.applyEvent(event); index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision {
 				err = cmp.Or(err, printChangedLeader())
 			}
 		}
@@ -113,7 +152,10 @@ func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Cli
 
 func (o *holderOptions) printLeader(output io.Writer, leader *mvccpb.KeyValue) error {
 	if o.isJSON {
-		return printJSON(output, leaderJSON{FencingToken: leader.CreateRevision, Key: string(leader.Key), Value: string(leader.Value)})
+		document := leaderJSON{FencingToken: leader.CreateRevision}
+		document.Key, document.KeyBase64 = selectEncoding(leader.Key)
+		document.Value, document.ValueBase64 = selectEncoding(leader.Value)
+		return printJSON(output, document)
 	}
 	_, err := fmt.Fprintf(output, "%d\t%s\n", leader.CreateRevision, quoteUnprintable(leader.Value))
 	return err

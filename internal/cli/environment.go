@@ -25,6 +25,13 @@ func getVariableName(command *cobra.Command, flag *pflag.Flag) string {
 	return environmentPrefix + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 }
 
+// variableAnnotation names the variable that has set a flag.
+const variableAnnotation = "variable"
+
+func isFromEnvironment(flag *pflag.Flag) bool {
+	return flag != nil && flag.Annotations[variableAnnotation] != nil
+}
+
 // applyEnvironment sets each flag that the command line omits from its QUORATE_* variable, unless that is empty.
 func applyEnvironment(command *cobra.Command) error {
 	var errs []error
@@ -38,6 +45,9 @@ func applyEnvironment(command *cobra.Command) error {
 		}
 		if value == "" || flag.Changed {
 			return
+		}
+		if err := command.Flags().SetAnnotation(flag.Name, variableAnnotation, []string{variable}); err != nil {
+			errs = append(errs, err)
 		}
 		if err := command.Flags().Set(flag.Name, value); err != nil {
 			errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))

@@ -2,31 +2,18 @@ package cli
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"os/signal"
-	"strconv"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"quorate/client"
-	"quorate/internal/platform/clock"
 )
 
 // signalExitCodeBase plus a signal's number is the exit code of a process that the signal ended, as in a shell.
 const signalExitCodeBase = 128
-
-// scheduleInterval is how often the guard learns of renewals. It is well below the shortest TTL.
-const scheduleInterval = 100 * time.Millisecond
-
-// killTimeout bounds the wait for killed processes after the lock is lost. One of another user never ends.
-const killTimeout = 10 * time.Second
 
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -58,121 +45,38 @@ func newLockCommand() *cobra.Command {
 			return reportFailure(command, exitCommandNotFound, "%v", err)
 		}
 		return options.runAsHolder(command, arguments[0], (*client.Client).Lock, func(holder *client.Lock) error {
-			environment, err := buildHolderEnvironment(command.Context(), holder)
-			if err != nil {
-				return reportStartFailure(command, holder, err)
-			}
-			return runUnderGuard(command, holder, environment, arguments[1:])
+			return options.runUnderGuard(command, holder, arguments[1:])
 		})
 	}
 	return command
 }
 
-// reportStartFailure reports err, which has kept the command of holder from starting.
-func reportStartFailure(command *cobra.Command, holder *client.Lock, err error) error {
-	if holder.Context().Err() != nil {
-		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", context.Cause(holder.Context()))
-	}
-	return fmt.Errorf("command not started: %w", err)
-}
-
 // runUnderGuard runs commandLine as the child of a guard process. All its descendants end before the lock is released or can expire.
-func runUnderGuard(command *cobra.Command, holder *client.Lock, environment, commandLine []string) error {
-	ttl := holder.GetTTL()
+func (o *holderOptions) runUnderGuard(command *cobra.Command, holder *client.Lock, commandLine []string) error {
 	ctx, stopSignals := signal.NotifyContext(command.Context(), listTerminationSignals()...)
 	defer stopSignals()
 	// A second signal ends this process, and the guard then kills the command.
 	context.AfterFunc(ctx, stopSignals)
-	// A background process group cannot read the terminal.
-	group, err := unix.IoctlGetInt(syscall.Stdin, unix.TIOCGPGRP)
-	schedule := guardSchedule{GracePeriod: ttl / 5, IsForeground: err == nil && group == syscall.Getpgrp()}
-	if schedule.IsForeground {
-		defer restoreForegroundGroup()
+	environment, err := buildHolderEnvironment(ctx, holder)
+	if holder.Context().Err() != nil {
+		return reportFailure(command, exitLockLost, "lock lost, command not started: %v", context.Cause(holder.Context()))
+	} else if err != nil {
+		return fmt.Errorf("command not started: %w", err)
 	}
-	guardID, pipe, err := startGuard(environment, commandLine)
+	supervisor, err := startSupervisor(holder, environment, commandLine)
 	if err != nil {
 		return fmt.Errorf("start the command's guard: %w", err)
 	}
-	defer pipe.Close()
-
-	exitCodes, lossTime := reapChildren(guardID), time.Duration(0)
-	for interrupted, lost := ctx.Done(), holder.Context().Done(); ; {
-		// The last tenth of the TTL covers NTP's largest slew, 1/12.
-		if lost != nil {
-			schedule.KillTime = clock.ReadBootTime() + holder.GetRemainingTTL() - ttl/10
-		}
-		if schedule.TerminateTime = schedule.KillTime - schedule.GracePeriod; interrupted == nil {
-			schedule.TerminateTime = 0
-		}
-		// The write fails only if the guard has ended.
-		_ = binary.Write(pipe, binary.NativeEndian, schedule)
-		select {
-		case <-time.After(scheduleInterval):
-			if lost == nil && clock.ReadBootTime() > lossTime+schedule.GracePeriod+killTimeout {
-				return reportFailure(command, exitLockLost, "lock lost, but a process of the command cannot be killed: %v", context.Cause(holder.Context()))
-			}
-		case <-interrupted:
-			interrupted = nil
-		case <-lost:
-			lost, lossTime = nil, clock.ReadBootTime()
-			schedule.KillTime = min(schedule.KillTime, lossTime+schedule.GracePeriod)
-		case exitCode := <-exitCodes:
-			killOrphans(exitCodes)
-			// Err checks the deadline again, because this process may have been paused while the command ran.
-			if holder.Context().Err() != nil {
-				return reportFailure(command, exitLockLost, "lock lost, command stopped: %v", context.Cause(holder.Context()))
-			}
-			return exitCode
-		}
-	}
-}
-
-// startGuard returns the guard's process ID and the pipe for its schedules.
-func startGuard(environment, commandLine []string) (guardID int, pipe *os.File, err error) {
-	guardEnd, pipe, err := os.Pipe()
+	defer supervisor.schedulePipe.Close()
+	exitCode, err := supervisor.waitForCommand(ctx)
 	if err != nil {
-		return 0, nil, err
+		return reportFailure(command, exitLockLost, "lock lost, but %v", err)
 	}
-	defer guardEnd.Close()
-	// The copy is inherited. ExtraFiles would replace descriptor 3, which the caller may have opened for the command.
-	descriptor, err := syscall.Dup(int(guardEnd.Fd()))
-	if err != nil {
-		return 0, nil, errors.Join(err, pipe.Close())
+	if cause := supervisor.getLossCause(); cause != nil {
+		return reportFailure(command, exitLockLost, "lock lost, command stopped: %v", cause)
 	}
-	defer syscall.Close(descriptor)
-	guard := &exec.Cmd{
-		// An upgrade may have replaced the file of os.Executable.
-		Path: "/proc/self/exe", Args: append([]string{os.Args[0], guardCommandName, strconv.Itoa(descriptor)}, commandLine...),
-		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
-		Env: environment,
-		// A shell stops or kills the whole group of a job.
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	if err := o.confirmTenure(ctx, holder); err != nil {
+		return reportFailure(command, exitLockLost, "lock lost or not confirmed after the command exited with %d: %v", int(exitCode), err)
 	}
-	if err = adoptOrphans(); err == nil {
-		err = guard.Start()
-	}
-	if err != nil {
-		return 0, nil, errors.Join(err, pipe.Close())
-	}
-	return guard.Process.Pid, pipe, nil
-}
-
-// killOrphans ends the processes that a killed guard has left. exitCodes is the result of reapChildren.
-func killOrphans(exitCodes <-chan exitCodeError) {
-	for {
-		select {
-		case <-exitCodes: //nolint:errcheck // The only value was received, so this is the close.
-			return
-		case <-time.After(guardPollInterval):
-			if signalDescendants(syscall.SIGKILL) == 0 {
-				return
-			}
-		}
-	}
-}
-
-func restoreForegroundGroup() {
-	signal.Ignore(syscall.SIGTTOU)
-	// The call fails only if the terminal is gone.
-	_ = unix.IoctlSetPointerInt(syscall.Stdin, unix.TIOCSPGRP, syscall.Getpgrp())
+	return exitCode
 }

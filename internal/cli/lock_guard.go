@@ -13,9 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"quorate/internal/platform/clock"
@@ -24,137 +22,155 @@ import (
 const (
 	guardCommandName  = "lock-guard"
 	guardPollInterval = 20 * time.Millisecond
+	// groupBindInterval is how often the guard looks for new process groups of the command.
+	groupBindInterval = 200 * time.Millisecond
 )
 
 // guardSchedule is what `lock` sends its guard again and again. The times are those of clock.ReadBootTime.
 type guardSchedule struct {
+	// TerminateTime is 0 after a signal to `lock`.
 	TerminateTime, KillTime time.Duration
 	// GracePeriod is the time from SIGTERM to SIGKILL for the processes that outlive the command.
 	GracePeriod  time.Duration
 	IsForeground bool
 }
 
+// guardReport is what the guard sends `lock`. Each has one of the fields after CommandID set.
+type guardReport struct {
+	CommandID int32
+	// StopSignal has stopped the command.
+	StopSignal int32
+	// IsOverdue means that the guard signals the command because its schedule was not renewed in time.
+	IsOverdue bool
+	// IsFinished means that the command and all its descendants have ended.
+	IsFinished bool
+}
+
 // newLockGuardCommand returns the parent process of the command of `lock`. It ends all the command's
 // descendants on schedule even if `lock` is stopped, and at once if `lock` is killed.
 func newLockGuardCommand() *cobra.Command {
-	return &cobra.Command{Use: guardCommandName + " PIPE_DESCRIPTOR COMMAND...", Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(2), RunE: runGuard}
+	return &cobra.Command{
+		Use: guardCommandName + " SCHEDULE_DESCRIPTOR REPORT_DESCRIPTOR COMMAND...", Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(3), RunE: runGuard,
+	}
 }
 
 func runGuard(command *cobra.Command, arguments []string) error {
 	// `lock` decides what a signal means. A handler, unlike an ignored signal, is not inherited.
 	signal.Notify(make(chan os.Signal, 1), listTerminationSignals()...)
-	descriptor, err := strconv.Atoi(arguments[0])
-	if err != nil {
-		return fmt.Errorf("PIPE_DESCRIPTOR: %w", err)
-	}
-	syscall.CloseOnExec(descriptor)
-	pipe := os.NewFile(uintptr(descriptor), "schedule")
+	schedulePipe, scheduleErr := openInheritedPipe(arguments[0])
+	reportPipe, reportErr := openInheritedPipe(arguments[1])
 	var schedule guardSchedule
-	if err := errors.Join(binary.Read(pipe, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
+	if err := errors.Join(scheduleErr, reportErr, binary.Read(schedulePipe, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
-	child := exec.Command(arguments[1], arguments[2:]...)
+	child := exec.Command(arguments[2], arguments[3:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: schedule.IsForeground, Ctty: syscall.Stdin}
 	if err := child.Start(); err != nil {
 		return reportFailure(command, exitCommandNotFound, "%v", err)
 	}
-	if err := killGroupAtExit(child.Process.Pid); err != nil {
+	g := &guard{commandID: child.Process.Pid, reportPipe: reportPipe, descendants: newDescendantSet(os.Getpid(), 0), bindings: groupBindings{}}
+	g.descendants.groupIDs[g.commandID] = struct{}{}
+	if err := g.bindings.bindGroup(g.commandID); err != nil {
 		return fmt.Errorf("bind the command's process group to its guard: %w", err)
 	}
-	schedules := make(chan guardSchedule)
-	go func() {
-		var next guardSchedule
-		for binary.Read(pipe, binary.NativeEndian, &next) == nil {
-			schedules <- next
-		}
-		schedules <- guardSchedule{}
-	}()
+	return g.enforceSchedules(schedule, readMessages[guardSchedule](schedulePipe))
+}
 
-	var exitCode exitCodeError
-	// A process that survives the first attempts cannot be killed, and each attempt reads all of /proc.
-	killLimiter := rate.Sometimes{First: 100, Interval: time.Second}
-	isTerminated, graceEndTime := false, time.Duration(math.MaxInt64)
-	for exitCodes := reapChildren(child.Process.Pid); ; {
+type guard struct {
+	// commandID is also the ID of the command's process group.
+	commandID   int
+	reportPipe  *os.File
+	descendants *descendantSet
+	bindings    groupBindings
+}
+
+// enforceSchedules returns the command's exit code when it has no descendant left.
+func (g *guard) enforceSchedules(schedule guardSchedule, schedules <-chan guardSchedule) (exitCode exitCodeError) {
+	killLimiter := newKillLimiter()
+	isTerminated, graceEndTime, bindTime := false, time.Duration(math.MaxInt64), clock.ReadBootTime()+groupBindInterval
+	for statuses := reapChildren(g.commandID); ; {
 		select {
-		case schedule = <-schedules:
-		case code, isOpen := <-exitCodes:
+		case next, isOpen := <-schedules:
+			// The zero schedule follows the death of `lock`.
+			if schedule = next; !isOpen {
+				schedules = nil
+			}
+		case status, isOpen := <-statuses:
 			if !isOpen {
+				g.sendReport(guardReport{IsFinished: true})
 				return exitCode
 			}
-			exitCode, graceEndTime = code, clock.ReadBootTime()+schedule.GracePeriod
-			// Usually no process remains, and the search for descendants is not needed.
-			continue
+			if !status.Stopped() {
+				exitCode, graceEndTime = getExitCode(status), clock.ReadBootTime()+schedule.GracePeriod
+				// Usually no process remains, and the search for descendants is not needed.
+				continue
+			}
+			g.sendReport(guardReport{StopSignal: int32(status.StopSignal())})
 		case <-time.After(min(max(schedule.TerminateTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)):
 		}
-		if now := clock.ReadBootTime(); now >= min(schedule.KillTime, graceEndTime) {
-			killLimiter.Do(func() { signalDescendants(syscall.SIGKILL) })
-		} else if !isTerminated && (now >= schedule.TerminateTime || graceEndTime != math.MaxInt64) {
-			isTerminated = true
-			signalDescendants(syscall.SIGTERM)
+		now, hasExited := clock.ReadBootTime(), graceEndTime != math.MaxInt64
+		if !isTerminated && (now >= schedule.TerminateTime || hasExited) {
+			if isTerminated = true; !hasExited && schedule.TerminateTime != 0 {
+				g.sendReport(guardReport{IsOverdue: true})
+			}
+			if now < schedule.KillTime {
+				// A stopped process handles no signal.
+				g.descendants.sendSignals(syscall.SIGTERM, syscall.SIGCONT)
+			}
+		}
+		if now >= min(schedule.KillTime, graceEndTime) {
+			killLimiter.Do(func() { g.descendants.sendSignals(syscall.SIGKILL) })
+		} else if now >= bindTime {
+			g.bindings.bindDescendants(g.descendants)
+			bindTime = now + groupBindInterval
 		}
 	}
+}
+
+func (g *guard) sendReport(report guardReport) {
+	report.CommandID = int32(g.commandID)
+	writeMessage(g.reportPipe, report)
+}
+
+// newKillLimiter limits the attempts to kill a process that has survived the first ones, and so cannot be killed.
+func newKillLimiter() *rate.Sometimes { return &rate.Sometimes{First: 100, Interval: time.Second} }
+
+// openInheritedPipe returns a non-blocking file that the command does not inherit.
+func openInheritedPipe(argument string) (*os.File, error) {
+	descriptor, err := strconv.Atoi(argument)
+	if err != nil {
+		return nil, fmt.Errorf("pipe descriptor: %w", err)
+	}
+	syscall.CloseOnExec(descriptor)
+	if err := syscall.SetNonblock(descriptor, true); err != nil {
+		return nil, fmt.Errorf("pipe descriptor %d: %w", descriptor, err)
+	}
+	return os.NewFile(uintptr(descriptor), "pipe"), nil
+}
+
+// writeMessage drops message if the other process has ended or has long stopped reading, because each must keep the schedule without the other.
+func writeMessage(pipe *os.File, message any) {
+	if connection, err := pipe.SyscallConn(); err == nil {
+		encoded, _ := binary.Append(nil, binary.NativeEndian, message)
+		_ = connection.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), encoded) })
+	}
+}
+
+// readMessages returns a channel that is closed when the other process has ended.
+func readMessages[Message any](pipe *os.File) <-chan Message {
+	messages := make(chan Message)
+	go func() {
+		defer close(messages)
+		var message Message
+		for binary.Read(pipe, binary.NativeEndian, &message) == nil {
+			messages <- message
+		}
+	}()
+	return messages
 }
 
 // listTerminationSignals omits the signals that are ignored, as SIGHUP is under nohup.
 func listTerminationSignals() []os.Signal {
 	return slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM}, signal.Ignored)
-}
-
-// adoptOrphans keeps every descendant of this process a descendant when its parent exits.
-func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
-
-// reapChildren returns a channel that receives the exit code of childID, and is closed when this process has no descendant.
-func reapChildren(childID int) <-chan exitCodeError {
-	exitCodes := make(chan exitCodeError, 1)
-	go func() {
-		defer close(exitCodes)
-		for {
-			var waitStatus syscall.WaitStatus
-			switch processID, err := syscall.Wait4(-1, &waitStatus, 0, nil); {
-			case errors.Is(err, syscall.ECHILD):
-				return
-			case processID == childID && waitStatus.Signaled():
-				exitCodes <- exitCodeError(signalExitCodeBase + waitStatus.Signal())
-			case processID == childID:
-				exitCodes <- exitCodeError(waitStatus.ExitStatus())
-			}
-		}
-	}()
-	return exitCodes
-}
-
-// signalDescendants also reaches the processes that have left the command's group, as `timeout` does.
-// It ignores errors, because processes exit while it runs. It can miss one that starts meanwhile.
-// It spares this process's own group, which has the children that a shell started before its exec, as for `> >(gzip)`.
-func signalDescendants(signalNumber syscall.Signal) (processCount int) {
-	processes, _ := procfs.AllProcs()
-	childIDs := map[int][]int{}
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && stat.PGRP != syscall.Getpgrp() {
-			childIDs[stat.PPID] = append(childIDs[stat.PPID], stat.PID)
-		}
-	}
-	for pendingIDs := childIDs[os.Getpid()]; len(pendingIDs) > 0; pendingIDs = append(pendingIDs[1:], childIDs[pendingIDs[0]]...) {
-		_ = syscall.Kill(pendingIDs[0], signalNumber)
-		processCount++
-	}
-	return processCount
-}
-
-// killGroupAtExit makes the kernel send SIGKILL to a process group when this process ends, for the case that `lock`
-// and its guard are killed together. The exit closes both ends of a pipe, and closing one signals the owner of the other.
-func killGroupAtExit(groupID int) error {
-	var pipeEnds [2]int
-	if err := unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC); err != nil {
-		return err
-	}
-	for _, pipeEnd := range pipeEnds {
-		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
-			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

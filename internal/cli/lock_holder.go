@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,18 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	default:
 		return fmt.Errorf("acquire %q: %w", name, err)
 	}
+}
+
+// confirmTenure returns nil if holder has held its lock until now. The watch of its key can lag, so that takes a read.
+// It tries until the lock ends, or for --timeout after the end of signalCtx.
+func (o *holderOptions) confirmTenure(signalCtx context.Context, holder *client.Lock) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(signalCtx, func() { time.AfterFunc(o.timeout, cancel) })()
+	if _, err := confirmHolder(ctx, holder); err != nil {
+		return cmp.Or(context.Cause(holder.Context()), err)
+	}
+	return nil
 }
 
 func checkTTL(ttl time.Duration) error {

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"errors"
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/clock"
+)
+
+// maxScanAge is the time within which the kernel is assumed to reuse no process ID.
+const maxScanAge = time.Second
+
+// descendantSet follows the descendants of a subreaper, and the process groups that hold no other process.
+// Its methods ignore errors, because processes exit while they run.
+type descendantSet struct {
+	rootID int
+	// minStartTime, in clock ticks, excludes the children that a shell started before its exec, as for `> >(gzip)`.
+	minStartTime uint64
+	// processes holds the result of the latest scan, so that the next one reads only new processes.
+	processes map[int]processRecord
+	scanTime  time.Duration
+	// groupIDs outlast their known members: a scan can miss every process of a chain in which each starts the next and exits.
+	groupIDs map[int]struct{}
+}
+
+type processRecord struct {
+	isDescendant bool
+	groupID      int
+}
+
+func newDescendantSet(rootID int, minStartTime uint64) *descendantSet {
+	return &descendantSet{rootID: rootID, minStartTime: minStartTime, groupIDs: map[int]struct{}{}}
+}
+
+func (d *descendantSet) scanProcesses() {
+	if clock.ReadBootTime() > d.scanTime+maxScanAge {
+		d.processes = nil
+	}
+	d.scanTime = clock.ReadBootTime()
+	listed, _ := procfs.AllProcs()
+	records, newStats := map[int]processRecord{}, map[int]procfs.ProcStat{}
+	// The newest processes come first, because they are the likeliest to exit.
+	for index := range listed {
+		process := listed[len(listed)-1-index]
+		if record, isKnown := d.processes[process.PID]; isKnown {
+			records[process.PID] = record
+		} else if stat, err := process.Stat(); err == nil {
+			newStats[process.PID] = stat
+		}
+	}
+	// A process whose parent has just exited stays without a record until the next scan.
+	for previousCount := 0; len(newStats) != previousCount; {
+		previousCount = len(newStats)
+		for processID, stat := range newStats {
+			if parent, isKnown := records[stat.PPID]; isKnown || stat.PPID == 0 || stat.PPID == d.rootID {
+				isDescendant := (parent.isDescendant || stat.PPID == d.rootID) && stat.Starttime >= d.minStartTime
+				records[processID] = processRecord{isDescendant: isDescendant, groupID: stat.PGRP}
+				delete(newStats, processID)
+			}
+		}
+	}
+	d.processes = records
+	d.updateGroups()
+}
+
+func (d *descendantSet) updateGroups() {
+	for processID, record := range d.processes {
+		if !record.isDescendant {
+			continue
+		}
+		if groupID, err := syscall.Getpgid(processID); err == nil {
+			record.groupID = groupID
+			d.processes[processID] = record
+		}
+		// To kill, the group IDs 0 and 1 mean the caller's group and every process.
+		if record.groupID > 1 {
+			d.groupIDs[record.groupID] = struct{}{}
+		}
+	}
+	for _, record := range d.processes {
+		if !record.isDescendant {
+			delete(d.groupIDs, record.groupID)
+		}
+	}
+	delete(d.groupIDs, syscall.Getpgrp())
+	maps.DeleteFunc(d.groupIDs, func(groupID int, _ struct{}) bool { return isGroupEmpty(groupID) })
+}
+
+func isGroupEmpty(groupID int) bool { return errors.Is(syscall.Kill(-groupID, 0), syscall.ESRCH) }
+
+// sendSignals sends each of signalNumbers once to every descendant, and reports whether there was one.
+// A signal to a group is atomic with respect to fork.
+func (d *descendantSet) sendSignals(signalNumbers ...syscall.Signal) (hasDescendants bool) {
+	d.scanProcesses()
+	var targetIDs []int
+	for groupID := range d.groupIDs {
+		targetIDs = append(targetIDs, -groupID)
+	}
+	for processID, record := range d.processes {
+		if _, isInGroup := d.groupIDs[record.groupID]; record.isDescendant && !isInGroup && record.groupID != syscall.Getpgrp() {
+			targetIDs = append(targetIDs, processID)
+		}
+	}
+	for _, signalNumber := range signalNumbers {
+		for _, targetID := range targetIDs {
+			_ = syscall.Kill(targetID, signalNumber)
+		}
+	}
+	return len(targetIDs) > 0
+}
+
+// groupBindings holds a pipe for each process group that gets SIGKILL from the kernel when this process ends,
+// for the case that `lock` and its guard are killed together. Closing one end of a pipe signals the owner of the other.
+type groupBindings map[int][2]int
+
+func (b groupBindings) bindGroup(groupID int) error {
+	if _, isBound := b[groupID]; isBound {
+		return nil
+	}
+	var pipeEnds [2]int
+	if err := unix.Pipe2(pipeEnds[:], unix.O_CLOEXEC); err != nil {
+		return err
+	}
+	b[groupID] = pipeEnds
+	for _, pipeEnd := range pipeEnds {
+		for _, call := range [][2]int{{unix.F_SETOWN, -groupID}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+			if _, err := unix.FcntlInt(uintptr(pipeEnd), call[0], call[1]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// bindDescendants binds the groups that descendants have created, as `timeout` and `setsid` do, and forgets those that have ended.
+func (b groupBindings) bindDescendants(descendants *descendantSet) {
+	descendants.scanProcesses()
+	for groupID, pipeEnds := range b {
+		if isGroupEmpty(groupID) {
+			_, _ = syscall.Close(pipeEnds[0]), syscall.Close(pipeEnds[1])
+			delete(b, groupID)
+		}
+	}
+	for groupID := range descendants.groupIDs {
+		// The group may have ended.
+		_ = b.bindGroup(groupID)
+	}
+}
+
+// adoptOrphans keeps every descendant of this process a descendant when its parent exits.
+func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
+
+// reapChildren returns a channel that receives each stop and the end of childID, and is closed when this process has no descendant.
+func reapChildren(childID int) <-chan syscall.WaitStatus {
+	statuses := make(chan syscall.WaitStatus, 1)
+	go func() {
+		defer close(statuses)
+		for {
+			var waitStatus syscall.WaitStatus
+			switch processID, err := syscall.Wait4(-1, &waitStatus, syscall.WUNTRACED, nil); {
+			case errors.Is(err, syscall.ECHILD):
+				return
+			case processID == childID:
+				statuses <- waitStatus
+				if !waitStatus.Stopped() {
+					// A later process can have the same ID.
+					childID = 0
+				}
+			}
+		}
+	}()
+	return statuses
+}
+
+// getExitCode returns what a shell reports for a process that has ended with waitStatus.
+func getExitCode(waitStatus syscall.WaitStatus) exitCodeError {
+	if waitStatus.Signaled() {
+		return exitCodeError(signalExitCodeBase + waitStatus.Signal())
+	}
+	return exitCodeError(waitStatus.ExitStatus())
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"quorate/client"
+	"quorate/internal/platform/clock"
+)
+
+// scheduleInterval is how often the guard learns of renewals. It is well below the shortest TTL.
+const scheduleInterval = 100 * time.Millisecond
+
+// killTimeout bounds the wait for killed processes after the lock is lost. One of another user never ends.
+const killTimeout = 10 * time.Second
+
+var errUnkillable = errors.New("a process of the command cannot be killed")
+
+// supervisor is the side of `lock` in its exchange with the guard. It does the guard's work if that is stopped or killed.
+type supervisor struct {
+	holder   *client.Lock
+	job      *jobControl
+	schedule guardSchedule
+
+	guardID int
+	// guardStartTime is in clock ticks.
+	guardStartTime           uint64
+	schedulePipe, reportPipe *os.File
+
+	// isLost is true once the command must stop because of the lease or the lock. schedule.KillTime then no longer advances.
+	isLost        bool
+	lossTime      time.Duration
+	isInterrupted bool
+}
+
+// startSupervisor starts commandLine as the child of a guard process.
+func startSupervisor(holder *client.Lock, environment, commandLine []string) (*supervisor, error) {
+	s := &supervisor{holder: holder, job: openJobControl()}
+	s.schedule = guardSchedule{GracePeriod: holder.GetTTL() / 5, IsForeground: s.job.isLent}
+	scheduleEnd, schedulePipe, scheduleErr := os.Pipe()
+	reportPipe, reportEnd, reportErr := os.Pipe()
+	if err := errors.Join(scheduleErr, reportErr, adoptOrphans()); err != nil {
+		return nil, err
+	}
+	s.schedulePipe, s.reportPipe = schedulePipe, reportPipe
+	arguments := []string{os.Args[0], guardCommandName}
+	for _, guardEnd := range []*os.File{scheduleEnd, reportEnd} {
+		// The copy is inherited. ExtraFiles would replace descriptor 3, which the caller may have opened for the command.
+		descriptor, err := syscall.Dup(int(guardEnd.Fd()))
+		if err := errors.Join(err, guardEnd.Close()); err != nil {
+			return nil, err
+		}
+		defer syscall.Close(descriptor)
+		arguments = append(arguments, strconv.Itoa(descriptor))
+	}
+	guard := &exec.Cmd{
+		// An upgrade may have replaced the file of os.Executable.
+		Path: "/proc/self/exe", Args: append(arguments, commandLine...),
+		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Env: environment,
+		// A shell stops or kills the whole group of a job.
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if err := guard.Start(); err != nil {
+		return nil, err
+	}
+	s.guardID = guard.Process.Pid
+	process, err := procfs.NewProc(s.guardID)
+	if err != nil {
+		return nil, err
+	}
+	stat, err := process.Stat()
+	s.guardStartTime = stat.Starttime
+	return s, err
+}
+
+// waitForCommand returns when the command and all its descendants have ended. The end of ctx terminates them.
+func (s *supervisor) waitForCommand(ctx context.Context) (exitCode exitCodeError, err error) {
+	defer s.job.reclaimTerminal()
+	statuses, reports := reapChildren(s.guardID), readMessages[guardReport](s.reportPipe)
+	descendants, killLimiter := newDescendantSet(s.guardID, 0), newKillLimiter()
+	hasGuardEnded, isFinished := false, false
+	for interrupted, lost := ctx.Done(), s.holder.Context().Done(); !isFinished || !hasGuardEnded; {
+		s.sendSchedule()
+		pollInterval := min(max(s.schedule.KillTime-clock.ReadBootTime(), guardPollInterval), scheduleInterval)
+		select {
+		case <-time.After(pollInterval):
+			s.job.resumeCommand()
+		case <-interrupted:
+			interrupted, s.isInterrupted = nil, true
+		case <-lost:
+			lost = nil
+			s.markLost()
+		case report, isOpen := <-reports:
+			if isFinished = isFinished || report.IsFinished; !isOpen {
+				reports = nil
+			}
+			s.handleReport(report)
+		case status := <-statuses:
+			if status.Stopped() {
+				_ = syscall.Kill(s.guardID, syscall.SIGCONT)
+				continue
+			}
+			// The processes that a killed guard has left are now children of this one.
+			exitCode, hasGuardEnded, statuses = getExitCode(status), true, nil
+			descendants.rootID, descendants.minStartTime, descendants.processes = os.Getpid(), s.guardStartTime, nil
+		}
+		now := clock.ReadBootTime()
+		if isOrphaned := hasGuardEnded && reports == nil; !isFinished && (isOrphaned || s.isLost && now >= s.schedule.KillTime) {
+			killLimiter.Do(func() { isFinished = !descendants.sendSignals(syscall.SIGKILL) && isOrphaned })
+		}
+		if s.isLost && now > s.lossTime+s.schedule.GracePeriod+killTimeout {
+			return 0, fmt.Errorf("%w: %w", errUnkillable, s.getLossCause())
+		}
+	}
+	return exitCode, nil
+}
+
+func (s *supervisor) sendSchedule() {
+	// The last tenth of the TTL covers NTP's largest slew, 1/12.
+	if !s.isLost {
+		s.schedule.KillTime = clock.ReadBootTime() + s.holder.GetRemainingTTL() - s.holder.GetTTL()/10
+	}
+	if s.schedule.TerminateTime = s.schedule.KillTime - s.schedule.GracePeriod; s.isInterrupted {
+		s.schedule.TerminateTime = 0
+	}
+	writeMessage(s.schedulePipe, s.schedule)
+}
+
+func (s *supervisor) handleReport(report guardReport) {
+	switch {
+	case report.IsOverdue:
+		s.markLost()
+	case report.StopSignal != 0 && !s.isLost && !s.isInterrupted:
+		s.job.handleStop(int(report.CommandID), syscall.Signal(report.StopSignal))
+	}
+}
+
+func (s *supervisor) markLost() {
+	if !s.isLost {
+		s.isLost, s.lossTime = true, clock.ReadBootTime()
+		s.schedule.KillTime = min(s.schedule.KillTime, s.lossTime+s.schedule.GracePeriod)
+	}
+}
+
+// getLossCause returns why the command had to stop, or nil.
+func (s *supervisor) getLossCause() error {
+	// Err checks the deadline again, because this process may have been paused while the command ran.
+	if ctx := s.holder.Context(); ctx.Err() != nil || s.isLost {
+		// A renewal can arrive just after the guard has acted.
+		return cmp.Or(context.Cause(ctx), client.ErrLeaseUnconfirmed)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"os/signal"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// jobControl makes `lock` and its command, which have separate process groups, one job for the shell.
+// Its methods ignore errors, which mean that the terminal or the command is gone.
+type jobControl struct {
+	// terminal is the descriptor of the controlling terminal, or -1.
+	terminal int
+	// isLent is true while the command has the terminal instead of this process's group.
+	isLent bool
+	// stoppedGroupID is the group of a command that resumeCommand must continue, or 0.
+	stoppedGroupID int
+}
+
+// openJobControl lends the terminal from the start only if it is the standard input. Otherwise
+// this may be a background command of a script, and the command gets the terminal when it needs it.
+func openJobControl() *jobControl {
+	terminal, _ := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	return &jobControl{terminal: terminal, isLent: isInForeground(syscall.Stdin)}
+}
+
+func isInForeground(terminal int) bool {
+	groupID, err := unix.IoctlGetInt(terminal, unix.TIOCGPGRP)
+	return err == nil && groupID == syscall.Getpgrp()
+}
+
+// handleStop stops this process's job after its command was stopped from or by the terminal. The lease is then not renewed.
+func (j *jobControl) handleStop(commandID int, stopSignal syscall.Signal) {
+	if j.terminal < 0 || stopSignal == syscall.SIGSTOP && !j.isLent {
+		return
+	}
+	j.stoppedGroupID = commandID
+	if (stopSignal == syscall.SIGTTIN || stopSignal == syscall.SIGTTOU) && isInForeground(j.terminal) {
+		j.resumeCommand()
+		return
+	}
+	j.reclaimTerminal()
+	// The kernel discards the signal if no shell could continue the job.
+	_ = syscall.Kill(0, syscall.SIGTSTP)
+}
+
+// resumeCommand continues a command that handleStop has seen stopped. The signal of handleStop must have had time to take effect.
+func (j *jobControl) resumeCommand() {
+	if j.stoppedGroupID == 0 {
+		return
+	}
+	if isInForeground(j.terminal) {
+		j.isLent = unix.IoctlSetPointerInt(j.terminal, unix.TIOCSPGRP, j.stoppedGroupID) == nil
+	}
+	_ = syscall.Kill(-j.stoppedGroupID, syscall.SIGCONT)
+	j.stoppedGroupID = 0
+}
+
+func (j *jobControl) reclaimTerminal() {
+	if j.isLent {
+		signal.Ignore(syscall.SIGTTOU)
+		_ = unix.IoctlSetPointerInt(j.terminal, unix.TIOCSPGRP, syscall.Getpgrp())
+		j.isLent = false
+	}
+}

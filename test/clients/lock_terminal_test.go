@@ -1,0 +1,72 @@
+package clients
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/launcher"
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// testTerminal is a pseudoterminal on which a shell with job control runs.
+type testTerminal struct {
+	t       *testing.T
+	device  *os.File
+	logPath string
+}
+
+// startShell runs script, in which $0 is quorate, and "$1" is a file that collects text for waitForLog.
+func startShell(t *testing.T, c *cluster.Cluster, script string) testTerminal {
+	terminal := testTerminal{t: t, device: testutil.RequireResult(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))(t), logPath: t.TempDir() + "/log"}
+	t.Cleanup(func() { terminal.device.Close() })
+	testutil.RequireNoError(t, unix.IoctlSetPointerInt(int(terminal.device.Fd()), unix.TIOCSPTLCK, 0))
+	path := fmt.Sprint("/dev/pts/", testutil.RequireResult(unix.IoctlGetUint32(int(terminal.device.Fd()), unix.TIOCGPTN))(t))
+	shellEnd := testutil.RequireResult(os.OpenFile(path, os.O_RDWR|syscall.O_NOCTTY, 0))(t)
+	defer shellEnd.Close()
+	shell := cluster.BuildCommand(t.Context(), []string{"env", "--default-signal", "bash", "-mc", script}, terminal.logPath)
+	shell.Env = append(shell.Env, "QUORATE_ENDPOINTS="+c.GetEndpoints()[0], "QUORATE_TIMEOUT="+cluster.Timeout.String(), "QUORATE_TTL=10m")
+	shell.Stdin, shell.Stdout, shell.Stderr = shellEnd, shellEnd, shellEnd
+	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true, Pdeathsig: syscall.SIGKILL}
+	testutil.RequireNoError(t, shell.Start())
+	t.Cleanup(func() { _ = shell.Wait() })
+	return terminal
+}
+
+func (terminal testTerminal) writeInput(text string) {
+	testutil.RequireResult(terminal.device.WriteString(text))(terminal.t)
+}
+
+func (terminal testTerminal) waitForLog(expected string) {
+	terminal.t.Helper()
+	cluster.WaitUntil(terminal.t, fmt.Sprintf("the log has %q", expected), func() error {
+		if log := launcher.ReadLog(terminal.logPath); !strings.Contains(log, expected) {
+			return fmt.Errorf("the log is %q", log)
+		}
+		return nil
+	})
+}
+
+func TestLockCommandStopsAndContinuesWithItsCommand(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`"$0" lock job -- sh -c 'echo started; read line; echo "$line"' >> "$1"; echo "code $?" >> "$1"; fg; echo "code $?" >> "$1"`)
+	terminal.waitForLog("started")
+	terminal.writeInput("\x1a")
+	terminal.waitForLog(fmt.Sprintf("started\ncode %d", 128+syscall.SIGTSTP))
+	terminal.writeInput("input\n")
+	terminal.waitForLog("\ninput\ncode 0")
+}
+
+func TestLockCommandLendsTerminalToPrompt(t *testing.T) {
+	t.Parallel()
+	terminal := startShell(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}),
+		`"$0" lock job -- sh -c 'read line < /dev/tty; echo "$line"' < /dev/null >> "$1"; echo "code $?" >> "$1"`)
+	terminal.writeInput("input\n")
+	terminal.waitForLog("input\ncode 0")
+}
