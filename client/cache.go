@@ -14,8 +14,8 @@ import (
 
 const (
 	cachePageKeyCount = 1000
-	// maxProgressAge is how long a cache counts as current after its endpoint has said so.
-	maxProgressAge = 3 * progressInterval
+	// maxCacheLag is how long a cache counts as current after the start of a read whose revision it has reached.
+	maxCacheLag = 3 * progressInterval
 )
 
 // Cache is a local copy of the keys under a prefix. It is always their exact state at one revision, which never decreases within one cluster.
@@ -30,16 +30,25 @@ type Cache struct {
 	revision int64
 	// currentUntil is a readClock time.
 	currentUntil time.Duration
-	err          error
+	// samples are those whose revisions the cache has not reached, oldest first.
+	samples []revisionSample
+	err     error
 	// changed is closed and replaced when values changes.
 	changed chan struct{}
+}
+
+// revisionSample says that every change before sendTime, a readClock time, has at most revision.
+// A progress notice cannot say that: it may have waited behind events for any time.
+type revisionSample struct {
+	sendTime time.Duration
+	revision int64
 }
 
 // CacheStatus says how recent a Cache is.
 type CacheStatus struct {
 	// Revision is the revision of the store that the cache shows.
 	Revision int64
-	// IsCurrent is true if the endpoint confirmed within the last three seconds that it had sent every change.
+	// IsCurrent is true if a linearizable read has shown that the cache has every change that is older than three seconds.
 	IsCurrent bool
 	// Err says why the cache must list its keys again, which it keeps trying, or why it has stopped.
 	Err error
@@ -93,7 +102,7 @@ func (c *Cache) getStatusLocked() CacheStatus {
 	return CacheStatus{Revision: c.revision, IsCurrent: c.err == nil && readClock() < c.currentUntil, Err: c.err}
 }
 
-// followChanges is the only writer of the cache, so it reads without the mutex.
+// followChanges is the only writer of the values and the revision, so it reads them without the mutex.
 func (c *Cache) followChanges(ctx context.Context) {
 	ctx, cancel := joinContexts(ctx, c.client.connection.ctx)
 	defer cancel(nil)
@@ -104,12 +113,41 @@ func (c *Cache) followChanges(ctx context.Context) {
 				c.applyEvents(events, w.revision)
 				return false
 			}
-			err = c.client.connection.runWatcher(c.cluster.bindContext(ctx), w)
+			watchCtx, stopSampling := context.WithCancel(c.cluster.bindContext(ctx))
+			var sampler sync.WaitGroup
+			sampler.Go(func() { c.sampleRevisions(watchCtx) })
+			err = c.client.connection.runWatcher(watchCtx, w)
+			stopSampling()
+			sampler.Wait()
 		}
 		c.mutex.Lock()
 		c.err = err
 		c.mutex.Unlock()
 		if !sleepUnlessDone(ctx, maxRetryDelay) {
+			return
+		}
+	}
+}
+
+func (c *Cache) sampleRevisions(ctx context.Context) {
+	for sendTime := c.currentUntil - maxCacheLag; sleepUnlessDone(ctx, sendTime+progressInterval-readClock()); {
+		sendTime = readClock()
+		readCtx, cancel := context.WithTimeout(ctx, maxCacheLag)
+		response, err := c.client.Get(readCtx, c.key, clientv3.WithCountOnly())
+		if cancel(); err == nil {
+			c.mutex.Lock()
+			c.samples = append(c.samples, revisionSample{sendTime: sendTime, revision: response.Header.Revision})
+			c.consumeSamplesLocked()
+			c.mutex.Unlock()
+		}
+	}
+}
+
+func (c *Cache) consumeSamplesLocked() {
+	for now := readClock(); len(c.samples) > 0; c.samples = c.samples[1:] {
+		if oldest := c.samples[0]; oldest.revision <= c.revision {
+			c.currentUntil = oldest.sendTime + maxCacheLag
+		} else if now < oldest.sendTime+maxCacheLag {
 			return
 		}
 	}
@@ -139,7 +177,7 @@ func (c *Cache) listKeys(ctx context.Context) error {
 	if !maps.Equal(c.values, values) {
 		c.signalChangeLocked()
 	}
-	c.values, c.revision, c.currentUntil, c.err = values, revision, startTime+maxProgressAge, nil
+	c.values, c.revision, c.currentUntil, c.samples, c.err = values, revision, startTime+maxCacheLag, nil, nil
 	return nil
 }
 
@@ -147,8 +185,7 @@ func (c *Cache) applyEvents(events []*mvccpb.Event, revision int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.revision = revision
-	if len(events) == 0 {
-		c.currentUntil = readClock() + maxProgressAge
+	if c.consumeSamplesLocked(); len(events) == 0 {
 		return
 	}
 	for _, event := range events {

@@ -37,7 +37,7 @@ var (
 	ErrOutcomeUnknown = errors.New("the write may or may not have been applied")
 	// ErrClusterChanged means that another cluster, such as a restored one, has replaced the one that issued a lease, a token or a revision.
 	ErrClusterChanged = errors.New("the endpoints now belong to another cluster")
-	// ErrNoLeader means that an election has no candidate.
+	// ErrNoLeader means that no candidate leads an election.
 	ErrNoLeader = errors.New("the election has no leader")
 	// ErrClosed is the cause of a context that Close or Unlock ended.
 	ErrClosed = errors.New("closed by its owner")

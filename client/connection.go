@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -75,7 +76,16 @@ func newConnection(config Config) (*connection, error) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *connection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return c.sendRequest(ctx, isRepeatable(request), func(ctx context.Context, l *link) error { return l.Invoke(ctx, method, request, response) })
+	isRestarted := false
+	return c.sendRequest(ctx, isRepeatable(request), func(ctx context.Context, l *link) error {
+		if isRestarted {
+			l.restartedCallCount.Add(1)
+			defer l.restartedCallCount.Add(-1)
+		}
+		err := l.Invoke(ctx, method, request, response)
+		isRestarted = status.Code(err) == codes.Canceled
+		return err
+	})
 }
 
 // NewStream implements grpc.ClientConnInterface. A stream stays on the link on which it opens.
@@ -154,7 +164,13 @@ func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) er
 	if l.isBroken.Load() {
 		return newRefusalError(rpctypes.ErrorDesc(*c.selector.lastErr.Load()))
 	}
+	if clusterID := l.cluster.id.Load(); clusterID != 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, outcome.ClusterIDMetadataKey, strconv.FormatUint(clusterID, 16))
+	}
 	token, err := c.fetchToken(ctx, l)
+	if outcome.IsOtherCluster(err) {
+		l.isBroken.Store(true)
+	}
 	if !isDefinite(err) {
 		return newRefusalError(rpctypes.ErrorDesc(err))
 	} else if err != nil {
@@ -164,9 +180,17 @@ func (c *connection) sendAttempt(ctx context.Context, l *link, send sendFunc) er
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 	}
 	switch err = send(ctx, l); {
+	case outcome.IsOtherCluster(err):
+		l.isBroken.Store(true)
 	case c.login.Name != "" && hasStatus(err, tokenErrors...):
 		l.cluster.token.CompareAndSwap(token, nil)
 		return newRefusalError(rpctypes.ErrorDesc(err))
+	case c.login.Name != "" && *token == "" && hasStatus(err, rpctypes.ErrGRPCPermissionDenied):
+		// Auth has been enabled, and the server took the user from the client's certificate.
+		l.cluster.token.CompareAndSwap(token, nil)
+		if token, loginErr := c.fetchToken(ctx, l); loginErr != nil || *token != "" {
+			return newRefusalError(rpctypes.ErrorDesc(err))
+		}
 	case status.Code(err) == codes.Canceled && l.ctx.Err() != nil:
 		return status.Error(codes.Unavailable, "the endpoint stopped answering")
 	}

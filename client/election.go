@@ -26,7 +26,7 @@ func (l *Lock) Proclaim(ctx context.Context, value string) error {
 	return err
 }
 
-// GetLeader returns the first candidate of the election name, or ErrNoLeader.
+// GetLeader returns the first candidate of the election name, or ErrNoLeader if there is none or it still waits.
 func (c *Client) GetLeader(ctx context.Context, name string) (Leader, error) {
 	if name == "" {
 		return Leader{}, errEmptyName

@@ -25,6 +25,8 @@ const (
 	// pingInterval is the shortest that grpc-go allows.
 	pingInterval = 10 * time.Second
 	pingTimeout  = 5 * time.Second
+	// randomAddressConfig lets the spares of a host name reach all its servers, as those of a load balancer do.
+	randomAddressConfig = `{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}`
 )
 
 // link is one network connection, and so one server. It never reconnects, because the next
@@ -42,14 +44,18 @@ type link struct {
 	// isBroken is true once the link can start no further request.
 	isBroken  atomic.Bool
 	callCount atomic.Int64
+	// restartedCallCount counts the calls that the client has already canceled once by leaving a link. On a narrow network, probes
+	// wait behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
+	restartedCallCount atomic.Int64
 }
 
 func newLink(address string, security credentials.TransportCredentials) (*link, error) {
 	target := address
 	if !isUnixSocket(address) {
-		target = "passthrough:///" + address
+		target = "dns:///" + address
 	}
 	channel, err := grpc.NewClient(target, grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: security}),
+		grpc.WithDisableServiceConfig(), grpc.WithDefaultServiceConfig(randomAddressConfig),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingTimeout}),
 		grpc.WithIdleTimeout(0), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
@@ -155,6 +161,6 @@ func (l *link) drainAndClose(ctx context.Context, timeout time.Duration) {
 	defer l.channel.Close()
 	for isWorking := true; isWorking && l.callCount.Load() > 0; {
 		err := l.sendProbe(ctx, timeout)
-		isWorking = outcome.Classify(err) != outcome.Unknown && sleepUnlessDone(ctx, silenceTimeout/2)
+		isWorking = (outcome.Classify(err) != outcome.Unknown || l.restartedCallCount.Load() > 0) && sleepUnlessDone(ctx, silenceTimeout/2)
 	}
 }

@@ -39,8 +39,9 @@ func hasStatus(err error, expected ...error) bool {
 }
 
 // isTransient reports whether a further attempt may succeed. It does not say that one is safe.
+// gRPC reports Internal for a stream that is reset, or that a server's shutdown ends inside a message.
 func isTransient(err error) bool {
-	return status.Code(err) == codes.Unavailable || outcome.IsOverload(err)
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.Internal || outcome.IsOverload(err)
 }
 
 // isDefinite reports whether err is nil, or a rejection that a further attempt would get too.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -61,14 +62,34 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	if !w.needsProgress {
 		ctx = metadata.AppendToOutgoingContext(ctx, lowLatencyMetadataKey, "true")
 	}
+	isRestarted := false
 	return c.retryAttempts(ctx, true, func(ctx context.Context, l *link) error {
-		ctx, cancel := joinContexts(ctx, l.ctx)
+		ctx, cancel := joinContexts(ctx, l.cluster.ctx)
 		defer cancel(nil)
-		return w.followStream(ctx, l, c.selector)
+		// A restarted stream stays on a link that the client leaves until its first response, which may be large, has arrived.
+		l.restartedCallCount.Add(1)
+		stopFollowingLink := func() bool { return false }
+		followLink := sync.OnceFunc(func() {
+			l.restartedCallCount.Add(-1)
+			stopFollowingLink = context.AfterFunc(l.ctx, func() { cancel(nil) })
+		})
+		if !isRestarted {
+			followLink()
+		}
+		hasResponse := false
+		err := w.followStream(ctx, l, c.selector, func() {
+			hasResponse = true
+			followLink()
+		})
+		followLink()
+		stopFollowingLink()
+		// Without progress notices, a stream may rightly get no response.
+		isRestarted = w.needsProgress && !hasResponse && status.Code(err) == codes.Canceled
+		return err
 	})
 }
 
-func (w *watcher) followStream(ctx context.Context, l *link, links *selector) error {
+func (w *watcher) followStream(ctx context.Context, l *link, links *selector, recordResponse func()) error {
 	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
 	if err != nil {
 		return err
@@ -98,6 +119,7 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector) er
 			isCreated = response.Created
 			continue
 		}
+		recordResponse()
 		select {
 		case responseSignal <- struct{}{}:
 		default:

@@ -51,13 +51,12 @@ class Connection:
     def read_range(self, context: Context, request: pb.RangeRequest) -> pb.RangeResponse:
         return self.send_request(context, RANGE_METHOD, request, pb.RangeResponse)
 
-    def read_pages(self, context: Context, key: bytes, range_end: bytes, page_timeout: float) -> tuple[list[pb.KeyValue], int]:
+    def read_pages(self, context: Context, key: bytes, range_end: bytes) -> tuple[list[pb.KeyValue], int]:
         """Return the keys of a range at one revision, and that revision."""
         key_values: list[pb.KeyValue] = []
         request = pb.RangeRequest(key=key, range_end=range_end, limit=_PAGE_KEY_COUNT)
         while True:
-            with Context(context, timeout=page_timeout) as page_context:
-                page = self.read_range(page_context, request)
+            page = self.read_range(context, request)
             key_values += page.key_values
             request.revision = request.revision or page.header.revision
             if not page.has_more:
@@ -79,8 +78,19 @@ class Connection:
     def send_request(
         self, context: Context, method: str, request: Message, response_type: type[Response], is_repeatable: bool = True
     ) -> Response:
+        is_restarted, marker = False, object()
+
         def send_attempt(link: Link, metadata: Metadata) -> Response:
-            return link.call_method(context, method, request, response_type, metadata, self.selector.generate_delays())
+            nonlocal is_restarted
+            if is_restarted:
+                link.restarted_calls.add(marker)
+            try:
+                return link.call_method(context, method, request, response_type, metadata, self.selector.generate_delays())
+            except RequestError as error:
+                is_restarted = error.code == "CANCELLED"
+                raise
+            finally:
+                link.restarted_calls.discard(marker)
 
         return self.retry_attempts(context, send_attempt, is_repeatable)
 
@@ -114,12 +124,16 @@ class Connection:
             raise build_refusal(self.selector.last_failure)
         token = self._fetch_token(context, link) if self._login.name else ""
         try:
-            return send_attempt(link, [("token", token)] if token else [])
+            return send_attempt(link, link.cluster.build_metadata() + ([("token", token)] if token else []))
         except RequestError as error:
-            if not self._login.name or error.message not in TOKEN_MESSAGES:
+            # Without a token, the server has taken the user from the client's certificate since auth was enabled.
+            lacks_token = not token and error.message == "etcdserver: permission denied"
+            if not self._login.name or not (lacks_token or error.message in TOKEN_MESSAGES):
                 raise
             if link.cluster.token == token:
                 link.cluster.token = None
+            if lacks_token and not self._fetch_token(context, link):
+                raise
             raise build_refusal(error.message) from None
 
     def _fetch_token(self, context: Context, link: Link) -> str:
@@ -134,8 +148,8 @@ class Connection:
 
     def _send_login(self, context: Context, link: Link) -> str:
         try:
-            delays = self.selector.generate_delays()
-            return link.call_method(context, "/etcdserverpb.Auth/Authenticate", self._login, pb.LoginResponse, [], delays).token
+            delays, metadata = self.selector.generate_delays(), link.cluster.build_metadata()
+            return link.call_method(context, "/etcdserverpb.Auth/Authenticate", self._login, pb.LoginResponse, metadata, delays).token
         except RequestError as error:
             if error.message == "etcdserver: authentication is not enabled":
                 return ""

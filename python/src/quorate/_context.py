@@ -59,6 +59,11 @@ class Context:
     def __exit__(self, *_: object) -> None:
         self.cancel(ClosedError("the call has returned"))
 
+    def add_parent(self, parent: Context) -> None:
+        """Also end with parent, whose deadline does not count. Only the thread of the `with` block may call this."""
+        self._parents += (parent,)
+        parent.add_callback(self.cancel)
+
     def cancel(self, cause: QuorateError) -> None:
         with self._mutex:
             self._cause = self._cause or cause

@@ -13,7 +13,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13quorate/_etcd.proto\x12\x0cquorate.etcd\"\x07\n\x05\x45mpty\".\n\x06Header\x12\x12\n\ncluster_id\x18\x01 \x01(\x04\x12\x10\n\x08revision\x18\x03 \x01(\x03\"6\n\x0eHeaderResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\"\x87\x02\n\x08KeyValue\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x17\n\x0f\x63reate_revision\x18\x02 \x01(\x03\x12\x14\n\x0cmod_revision\x18\x03 \x01(\x03\x12\x0f\n\x07version\x18\x04 \x01(\x03\x12\r\n\x05value\x18\x05 \x01(\x0c\x12\x10\n\x08lease_id\x18\x06 \x01(\x03\x12\x42\n\x10\x63ontender_status\x18\xd3\xa2\x01 \x01(\x0e\x32&.quorate.etcd.KeyValue.ContenderStatus\"I\n\x0f\x43ontenderStatus\x12\x14\n\x10IMPLIED_BY_LEASE\x10\x00\x12\r\n\tCONTENDER\x10\x01\x12\x11\n\rNOT_CONTENDER\x10\x02\"\xae\x03\n\x0cRangeRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\r\n\x05limit\x18\x03 \x01(\x03\x12\x10\n\x08revision\x18\x04 \x01(\x03\x12\x38\n\nsort_order\x18\x05 \x01(\x0e\x32$.quorate.etcd.RangeRequest.SortOrder\x12:\n\x0bsort_target\x18\x06 \x01(\x0e\x32%.quorate.etcd.RangeRequest.SortTarget\x12\x1b\n\x13max_create_revision\x18\r \x01(\x03\x12\x39\n\tselection\x18\xd1\xa2\x01 \x01(\x0e\x32$.quorate.etcd.RangeRequest.Selection\"8\n\tSortOrder\x12\x0c\n\x08UNSORTED\x10\x00\x12\r\n\tASCENDING\x10\x01\x12\x0e\n\nDESCENDING\x10\x02\"*\n\nSortTarget\x12\x07\n\x03KEY\x10\x00\x12\x13\n\x0f\x43REATE_REVISION\x10\x02\")\n\tSelection\x12\x0c\n\x08\x41LL_KEYS\x10\x00\x12\x0e\n\nCONTENDERS\x10\x01\"s\n\rRangeResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12*\n\nkey_values\x18\x02 \x03(\x0b\x32\x16.quorate.etcd.KeyValue\x12\x10\n\x08has_more\x18\x03 \x01(\x08\":\n\nPutRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x10\n\x08lease_id\x18\x03 \x01(\x03\"/\n\rDeleteRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\"\xcc\x01\n\tOperation\x12+\n\x05range\x18\x01 \x01(\x0b\x32\x1a.quorate.etcd.RangeRequestH\x00\x12\'\n\x03put\x18\x02 \x01(\x0b\x32\x18.quorate.etcd.PutRequestH\x00\x12-\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x1b.quorate.etcd.DeleteRequestH\x00\x12/\n\x0btransaction\x18\x04 \x01(\x0b\x32\x18.quorate.etcd.TxnRequestH\x00\x42\t\n\x07request\"=\n\x0fOperationResult\x12*\n\x05range\x18\x01 \x01(\x0b\x32\x1b.quorate.etcd.RangeResponse\"\x8f\x02\n\x07\x43ompare\x12,\n\x06target\x18\x02 \x01(\x0e\x32\x1c.quorate.etcd.Compare.Target\x12\x0b\n\x03key\x18\x03 \x01(\x0c\x12\x19\n\x0f\x63reate_revision\x18\x05 \x01(\x03H\x00\x12\x16\n\x0cmod_revision\x18\x06 \x01(\x03H\x00\x12\x0f\n\x05value\x18\x07 \x01(\x0cH\x00\x12\x12\n\x08lease_id\x18\x08 \x01(\x03H\x00\x12\x11\n\trange_end\x18@ \x01(\x0c\"R\n\x06Target\x12\x0b\n\x07VERSION\x10\x00\x12\x13\n\x0f\x43REATE_REVISION\x10\x01\x12\x10\n\x0cMOD_REVISION\x10\x02\x12\t\n\x05VALUE\x10\x03\x12\t\n\x05LEASE\x10\x04\x42\n\n\x08\x65xpected\"\x96\x01\n\nTxnRequest\x12)\n\nconditions\x18\x01 \x03(\x0b\x32\x15.quorate.etcd.Compare\x12+\n\noperations\x18\x02 \x03(\x0b\x32\x17.quorate.etcd.Operation\x12\x30\n\x0f\x65lse_operations\x18\x03 \x03(\x0b\x32\x17.quorate.etcd.Operation\"v\n\x0bTxnResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x11\n\tsucceeded\x18\x02 \x01(\x08\x12.\n\x07results\x18\x03 \x03(\x0b\x32\x1d.quorate.etcd.OperationResult\"`\n\rWatchCreation\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\x16\n\x0estart_revision\x18\x03 \x01(\x03\x12\x17\n\x0fprogress_notify\x18\x04 \x01(\x08\"%\n\x11WatchCancellation\x12\x10\n\x08watch_id\x18\x01 \x01(\x03\"\xac\x01\n\x0cWatchRequest\x12/\n\x08\x63reation\x18\x01 \x01(\x0b\x32\x1b.quorate.etcd.WatchCreationH\x00\x12\x37\n\x0c\x63\x61ncellation\x18\x02 \x01(\x0b\x32\x1f.quorate.etcd.WatchCancellationH\x00\x12\'\n\x08progress\x18\x03 \x01(\x0b\x32\x13.quorate.etcd.EmptyH\x00\x42\t\n\x07request\"2\n\x05\x45vent\x12)\n\tkey_value\x18\x02 \x01(\x0b\x32\x16.quorate.etcd.KeyValue\"\xc0\x01\n\rWatchResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x10\n\x08watch_id\x18\x02 \x01(\x03\x12\x0f\n\x07\x63reated\x18\x03 \x01(\x08\x12\x10\n\x08\x63\x61nceled\x18\x04 \x01(\x08\x12\x18\n\x10\x63ompact_revision\x18\x05 \x01(\x03\x12\x15\n\rcancel_reason\x18\x06 \x01(\t\x12#\n\x06\x65vents\x18\x0b \x03(\x0b\x32\x13.quorate.etcd.Event\"\x1b\n\x0cGrantRequest\x12\x0b\n\x03ttl\x18\x01 \x01(\x03\" \n\x0cLeaseRequest\x12\x10\n\x08lease_id\x18\x01 \x01(\x03\"T\n\rLeaseResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x10\n\x08lease_id\x18\x02 \x01(\x03\x12\x0b\n\x03ttl\x18\x03 \x01(\x03\".\n\x0cLoginRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08password\x18\x02 \x01(\t\"D\n\rLoginResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\r\n\x05token\x18\x02 \x01(\tb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13quorate/_etcd.proto\x12\x0cquorate.etcd\"\x07\n\x05\x45mpty\".\n\x06Header\x12\x12\n\ncluster_id\x18\x01 \x01(\x04\x12\x10\n\x08revision\x18\x03 \x01(\x03\"6\n\x0eHeaderResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\"\x87\x02\n\x08KeyValue\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x17\n\x0f\x63reate_revision\x18\x02 \x01(\x03\x12\x14\n\x0cmod_revision\x18\x03 \x01(\x03\x12\x0f\n\x07version\x18\x04 \x01(\x03\x12\r\n\x05value\x18\x05 \x01(\x0c\x12\x10\n\x08lease_id\x18\x06 \x01(\x03\x12\x42\n\x10\x63ontender_status\x18\xd3\xa2\x01 \x01(\x0e\x32&.quorate.etcd.KeyValue.ContenderStatus\"I\n\x0f\x43ontenderStatus\x12\x14\n\x10IMPLIED_BY_LEASE\x10\x00\x12\r\n\tCONTENDER\x10\x01\x12\x11\n\rNOT_CONTENDER\x10\x02\"\xc2\x03\n\x0cRangeRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\r\n\x05limit\x18\x03 \x01(\x03\x12\x10\n\x08revision\x18\x04 \x01(\x03\x12\x38\n\nsort_order\x18\x05 \x01(\x0e\x32$.quorate.etcd.RangeRequest.SortOrder\x12:\n\x0bsort_target\x18\x06 \x01(\x0e\x32%.quorate.etcd.RangeRequest.SortTarget\x12\x12\n\ncount_only\x18\t \x01(\x08\x12\x1b\n\x13max_create_revision\x18\r \x01(\x03\x12\x39\n\tselection\x18\xd1\xa2\x01 \x01(\x0e\x32$.quorate.etcd.RangeRequest.Selection\"8\n\tSortOrder\x12\x0c\n\x08UNSORTED\x10\x00\x12\r\n\tASCENDING\x10\x01\x12\x0e\n\nDESCENDING\x10\x02\"*\n\nSortTarget\x12\x07\n\x03KEY\x10\x00\x12\x13\n\x0f\x43REATE_REVISION\x10\x02\")\n\tSelection\x12\x0c\n\x08\x41LL_KEYS\x10\x00\x12\x0e\n\nCONTENDERS\x10\x01\"s\n\rRangeResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12*\n\nkey_values\x18\x02 \x03(\x0b\x32\x16.quorate.etcd.KeyValue\x12\x10\n\x08has_more\x18\x03 \x01(\x08\":\n\nPutRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x10\n\x08lease_id\x18\x03 \x01(\x03\"/\n\rDeleteRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\"\xcc\x01\n\tOperation\x12+\n\x05range\x18\x01 \x01(\x0b\x32\x1a.quorate.etcd.RangeRequestH\x00\x12\'\n\x03put\x18\x02 \x01(\x0b\x32\x18.quorate.etcd.PutRequestH\x00\x12-\n\x06\x64\x65lete\x18\x03 \x01(\x0b\x32\x1b.quorate.etcd.DeleteRequestH\x00\x12/\n\x0btransaction\x18\x04 \x01(\x0b\x32\x18.quorate.etcd.TxnRequestH\x00\x42\t\n\x07request\"=\n\x0fOperationResult\x12*\n\x05range\x18\x01 \x01(\x0b\x32\x1b.quorate.etcd.RangeResponse\"\x8f\x02\n\x07\x43ompare\x12,\n\x06target\x18\x02 \x01(\x0e\x32\x1c.quorate.etcd.Compare.Target\x12\x0b\n\x03key\x18\x03 \x01(\x0c\x12\x19\n\x0f\x63reate_revision\x18\x05 \x01(\x03H\x00\x12\x16\n\x0cmod_revision\x18\x06 \x01(\x03H\x00\x12\x0f\n\x05value\x18\x07 \x01(\x0cH\x00\x12\x12\n\x08lease_id\x18\x08 \x01(\x03H\x00\x12\x11\n\trange_end\x18@ \x01(\x0c\"R\n\x06Target\x12\x0b\n\x07VERSION\x10\x00\x12\x13\n\x0f\x43REATE_REVISION\x10\x01\x12\x10\n\x0cMOD_REVISION\x10\x02\x12\t\n\x05VALUE\x10\x03\x12\t\n\x05LEASE\x10\x04\x42\n\n\x08\x65xpected\"\x96\x01\n\nTxnRequest\x12)\n\nconditions\x18\x01 \x03(\x0b\x32\x15.quorate.etcd.Compare\x12+\n\noperations\x18\x02 \x03(\x0b\x32\x17.quorate.etcd.Operation\x12\x30\n\x0f\x65lse_operations\x18\x03 \x03(\x0b\x32\x17.quorate.etcd.Operation\"v\n\x0bTxnResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x11\n\tsucceeded\x18\x02 \x01(\x08\x12.\n\x07results\x18\x03 \x03(\x0b\x32\x1d.quorate.etcd.OperationResult\"`\n\rWatchCreation\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x11\n\trange_end\x18\x02 \x01(\x0c\x12\x16\n\x0estart_revision\x18\x03 \x01(\x03\x12\x17\n\x0fprogress_notify\x18\x04 \x01(\x08\"%\n\x11WatchCancellation\x12\x10\n\x08watch_id\x18\x01 \x01(\x03\"\xac\x01\n\x0cWatchRequest\x12/\n\x08\x63reation\x18\x01 \x01(\x0b\x32\x1b.quorate.etcd.WatchCreationH\x00\x12\x37\n\x0c\x63\x61ncellation\x18\x02 \x01(\x0b\x32\x1f.quorate.etcd.WatchCancellationH\x00\x12\'\n\x08progress\x18\x03 \x01(\x0b\x32\x13.quorate.etcd.EmptyH\x00\x42\t\n\x07request\"2\n\x05\x45vent\x12)\n\tkey_value\x18\x02 \x01(\x0b\x32\x16.quorate.etcd.KeyValue\"\xc0\x01\n\rWatchResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x10\n\x08watch_id\x18\x02 \x01(\x03\x12\x0f\n\x07\x63reated\x18\x03 \x01(\x08\x12\x10\n\x08\x63\x61nceled\x18\x04 \x01(\x08\x12\x18\n\x10\x63ompact_revision\x18\x05 \x01(\x03\x12\x15\n\rcancel_reason\x18\x06 \x01(\t\x12#\n\x06\x65vents\x18\x0b \x03(\x0b\x32\x13.quorate.etcd.Event\"\x1b\n\x0cGrantRequest\x12\x0b\n\x03ttl\x18\x01 \x01(\x03\" \n\x0cLeaseRequest\x12\x10\n\x08lease_id\x18\x01 \x01(\x03\"T\n\rLeaseResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\x10\n\x08lease_id\x18\x02 \x01(\x03\x12\x0b\n\x03ttl\x18\x03 \x01(\x03\".\n\x0cLoginRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08password\x18\x02 \x01(\t\"D\n\rLoginResponse\x12$\n\x06header\x18\x01 \x01(\x0b\x32\x14.quorate.etcd.Header\x12\r\n\x05token\x18\x02 \x01(\tb\x06proto3')
 
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, globals())
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorate._etcd_pb2', globals())
@@ -31,49 +31,49 @@ if _descriptor._USE_C_DESCRIPTORS == False:
   _KEYVALUE_CONTENDERSTATUS._serialized_start=341
   _KEYVALUE_CONTENDERSTATUS._serialized_end=414
   _RANGEREQUEST._serialized_start=417
-  _RANGEREQUEST._serialized_end=847
-  _RANGEREQUEST_SORTORDER._serialized_start=704
-  _RANGEREQUEST_SORTORDER._serialized_end=760
-  _RANGEREQUEST_SORTTARGET._serialized_start=762
-  _RANGEREQUEST_SORTTARGET._serialized_end=804
-  _RANGEREQUEST_SELECTION._serialized_start=806
-  _RANGEREQUEST_SELECTION._serialized_end=847
-  _RANGERESPONSE._serialized_start=849
-  _RANGERESPONSE._serialized_end=964
-  _PUTREQUEST._serialized_start=966
-  _PUTREQUEST._serialized_end=1024
-  _DELETEREQUEST._serialized_start=1026
-  _DELETEREQUEST._serialized_end=1073
-  _OPERATION._serialized_start=1076
-  _OPERATION._serialized_end=1280
-  _OPERATIONRESULT._serialized_start=1282
-  _OPERATIONRESULT._serialized_end=1343
-  _COMPARE._serialized_start=1346
-  _COMPARE._serialized_end=1617
-  _COMPARE_TARGET._serialized_start=1523
-  _COMPARE_TARGET._serialized_end=1605
-  _TXNREQUEST._serialized_start=1620
-  _TXNREQUEST._serialized_end=1770
-  _TXNRESPONSE._serialized_start=1772
-  _TXNRESPONSE._serialized_end=1890
-  _WATCHCREATION._serialized_start=1892
-  _WATCHCREATION._serialized_end=1988
-  _WATCHCANCELLATION._serialized_start=1990
-  _WATCHCANCELLATION._serialized_end=2027
-  _WATCHREQUEST._serialized_start=2030
-  _WATCHREQUEST._serialized_end=2202
-  _EVENT._serialized_start=2204
-  _EVENT._serialized_end=2254
-  _WATCHRESPONSE._serialized_start=2257
-  _WATCHRESPONSE._serialized_end=2449
-  _GRANTREQUEST._serialized_start=2451
-  _GRANTREQUEST._serialized_end=2478
-  _LEASEREQUEST._serialized_start=2480
-  _LEASEREQUEST._serialized_end=2512
-  _LEASERESPONSE._serialized_start=2514
-  _LEASERESPONSE._serialized_end=2598
-  _LOGINREQUEST._serialized_start=2600
-  _LOGINREQUEST._serialized_end=2646
-  _LOGINRESPONSE._serialized_start=2648
-  _LOGINRESPONSE._serialized_end=2716
+  _RANGEREQUEST._serialized_end=867
+  _RANGEREQUEST_SORTORDER._serialized_start=724
+  _RANGEREQUEST_SORTORDER._serialized_end=780
+  _RANGEREQUEST_SORTTARGET._serialized_start=782
+  _RANGEREQUEST_SORTTARGET._serialized_end=824
+  _RANGEREQUEST_SELECTION._serialized_start=826
+  _RANGEREQUEST_SELECTION._serialized_end=867
+  _RANGERESPONSE._serialized_start=869
+  _RANGERESPONSE._serialized_end=984
+  _PUTREQUEST._serialized_start=986
+  _PUTREQUEST._serialized_end=1044
+  _DELETEREQUEST._serialized_start=1046
+  _DELETEREQUEST._serialized_end=1093
+  _OPERATION._serialized_start=1096
+  _OPERATION._serialized_end=1300
+  _OPERATIONRESULT._serialized_start=1302
+  _OPERATIONRESULT._serialized_end=1363
+  _COMPARE._serialized_start=1366
+  _COMPARE._serialized_end=1637
+  _COMPARE_TARGET._serialized_start=1543
+  _COMPARE_TARGET._serialized_end=1625
+  _TXNREQUEST._serialized_start=1640
+  _TXNREQUEST._serialized_end=1790
+  _TXNRESPONSE._serialized_start=1792
+  _TXNRESPONSE._serialized_end=1910
+  _WATCHCREATION._serialized_start=1912
+  _WATCHCREATION._serialized_end=2008
+  _WATCHCANCELLATION._serialized_start=2010
+  _WATCHCANCELLATION._serialized_end=2047
+  _WATCHREQUEST._serialized_start=2050
+  _WATCHREQUEST._serialized_end=2222
+  _EVENT._serialized_start=2224
+  _EVENT._serialized_end=2274
+  _WATCHRESPONSE._serialized_start=2277
+  _WATCHRESPONSE._serialized_end=2469
+  _GRANTREQUEST._serialized_start=2471
+  _GRANTREQUEST._serialized_end=2498
+  _LEASEREQUEST._serialized_start=2500
+  _LEASEREQUEST._serialized_end=2532
+  _LEASERESPONSE._serialized_start=2534
+  _LEASERESPONSE._serialized_end=2618
+  _LOGINREQUEST._serialized_start=2620
+  _LOGINREQUEST._serialized_end=2666
+  _LOGINRESPONSE._serialized_start=2668
+  _LOGINRESPONSE._serialized_end=2736
 # @@protoc_insertion_point(module_scope)

@@ -153,7 +153,7 @@ class PutRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., lease_id: _Optional[int] = ...) -> None: ...
 
 class RangeRequest(_message.Message):
-    __slots__ = ["key", "limit", "max_create_revision", "range_end", "revision", "selection", "sort_order", "sort_target"]
+    __slots__ = ["count_only", "key", "limit", "max_create_revision", "range_end", "revision", "selection", "sort_order", "sort_target"]
     class Selection(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class SortOrder(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -163,6 +163,7 @@ class RangeRequest(_message.Message):
     ALL_KEYS: RangeRequest.Selection
     ASCENDING: RangeRequest.SortOrder
     CONTENDERS: RangeRequest.Selection
+    COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
     CREATE_REVISION: RangeRequest.SortTarget
     DESCENDING: RangeRequest.SortOrder
     KEY: RangeRequest.SortTarget
@@ -175,6 +176,7 @@ class RangeRequest(_message.Message):
     SORT_ORDER_FIELD_NUMBER: _ClassVar[int]
     SORT_TARGET_FIELD_NUMBER: _ClassVar[int]
     UNSORTED: RangeRequest.SortOrder
+    count_only: bool
     key: bytes
     limit: int
     max_create_revision: int
@@ -183,7 +185,7 @@ class RangeRequest(_message.Message):
     selection: RangeRequest.Selection
     sort_order: RangeRequest.SortOrder
     sort_target: RangeRequest.SortTarget
-    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., sort_order: _Optional[_Union[RangeRequest.SortOrder, str]] = ..., sort_target: _Optional[_Union[RangeRequest.SortTarget, str]] = ..., max_create_revision: _Optional[int] = ..., selection: _Optional[_Union[RangeRequest.Selection, str]] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., range_end: _Optional[bytes] = ..., limit: _Optional[int] = ..., revision: _Optional[int] = ..., sort_order: _Optional[_Union[RangeRequest.SortOrder, str]] = ..., sort_target: _Optional[_Union[RangeRequest.SortTarget, str]] = ..., count_only: bool = ..., max_create_revision: _Optional[int] = ..., selection: _Optional[_Union[RangeRequest.Selection, str]] = ...) -> None: ...
 
 class RangeResponse(_message.Message):
     __slots__ = ["has_more", "header", "key_values"]

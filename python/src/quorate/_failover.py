@@ -172,6 +172,7 @@ class Selector:
         """Let the requests finish unless the server is silent, because a write that is canceled has an unknown outcome."""
         while link.calls:
             error = link.start_probe(max(_SILENCE_TIMEOUT, self._get_search_delay())).result()
-            if (error and may_be_executed(error)) or not self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
+            is_silent = error and may_be_executed(error) and not link.restarted_calls
+            if is_silent or not self._context.sleep_unless_ended(_SILENCE_TIMEOUT / 2):
                 break
         link.close()

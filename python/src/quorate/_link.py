@@ -13,7 +13,8 @@ from google.protobuf.message import Message
 
 from . import _etcd_pb2 as pb
 from ._context import Context
-from ._outcome import build_refusal, is_definite
+from ._outcome import build_refusal, is_definite, is_other_cluster
+from ._resolver import Resolver
 from .errors import RequestError
 
 RANGE_METHOD = "/etcdserverpb.KV/Range"
@@ -54,6 +55,10 @@ class Cluster:
         self.id = self.id or cluster_id
         return cluster_id in (0, self.id)
 
+    def build_metadata(self) -> list[tuple[str, str]]:
+        """Return what makes a server of another cluster refuse a call. grpcio can reconnect before a link notices that."""
+        return [("quorate-cluster-id", f"{self.id:x}")] if self.id else []
+
     def describe_mismatch(self, address: str, cluster_id: int) -> str:
         return f"{address} belongs to cluster {cluster_id:x}, expected cluster {self.id:x}"
 
@@ -61,7 +66,7 @@ class Cluster:
 class Link:
     """A link is not used after its connection has ended, because the next server at the address may belong to another cluster."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None, client_context: Context) -> None:
+    def __init__(self, address: str, resolver: Resolver, credentials: grpc.ChannelCredentials | None, client_context: Context) -> None:
         self.address = address
         #: What the server reported in its first answer.
         self.cluster_id: int | None = None
@@ -71,9 +76,12 @@ class Link:
         self.use_context = Context(client_context)
         self.is_broken = False
         self.calls: set[grpc.Future] = set()
+        #: A marker for each call that the client has already canceled once by leaving a link. On a narrow network, probes wait
+        #: behind such a call's own response, so it would restart for ever. Only gRPC's pings, for which any data counts, end it.
+        self.restarted_calls: set[object] = set()
         self._was_ready = False
         is_unix = address.startswith("unix:")
-        target = address if is_unix else "dns:///" + address
+        target = address if is_unix else "dns:///" + resolver.choose_address(address)
         options = (*_CHANNEL_OPTIONS, ("grpc.default_authority", "localhost" if is_unix else address))
         self._channel = grpc.secure_channel(target, credentials, options) if credentials else grpc.insecure_channel(target, options)
         self._channel.subscribe(self._record_state)
@@ -168,6 +176,8 @@ class Link:
         if error.code == "UNAVAILABLE" and error.message.startswith(_UNCONNECTED_PREFIX):
             self.is_broken = True
             return build_refusal(error.message)
+        if is_other_cluster(error):
+            self.is_broken = True
         return error
 
     def _check_cluster_id(self, header: pb.Header) -> None:

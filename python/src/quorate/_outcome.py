@@ -24,13 +24,17 @@ def may_be_executed(error: RequestError) -> bool:
     return error.code in _UNKNOWN_CODES or error.message.startswith(_UNKNOWN_PREFIXES) or not error.message.startswith(_SERVER_PREFIXES)
 
 
+def is_other_cluster(error: RequestError) -> bool:
+    return error.code == "UNAVAILABLE" and error.message.startswith(f"{_NOT_PROPOSED_TEXT}: the endpoint belongs to cluster ")
+
+
 def is_overload(error: RequestError) -> bool:
     return error.code == "RESOURCE_EXHAUSTED" and error.message.startswith("etcdserver: too many requests")
 
 
 def is_transient(error: RequestError) -> bool:
-    """Return whether a further attempt may succeed. That does not make one safe."""
-    return error.code in ("UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED") or is_overload(error)
+    """Return whether a further attempt may succeed. That does not make one safe. INTERNAL is the code of a stream that was cut."""
+    return error.code in ("UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "INTERNAL") or is_overload(error)
 
 
 def is_definite(error: RequestError) -> bool:

@@ -29,19 +29,42 @@ class Watcher:
     def follow_changes(self, context: Context, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> None:
         """Pass whole revisions, or no changes for a progress notice, to handle_changes until it returns True."""
 
+        is_restarted, marker = False, object()
+
         def follow_stream(link: Link, metadata: Metadata) -> None:
-            answered, is_created = threading.Event(), False
-            with Context(context, link.use_context) as stream_context:
-                requests = self._generate_requests(stream_context, answered)
-                for response in open_watch_stream(link, stream_context, requests, metadata, not self.needs_progress):
-                    raise_if_canceled(response)
-                    # A progress notice that precedes the creation says nothing about this watch.
-                    if not is_created:
-                        is_created = response.created
-                    else:
+            nonlocal is_restarted
+            answered, is_created, has_response = threading.Event(), False, False
+            with Context(context, link.cluster.context) as stream_context:
+
+                def follow_link() -> None:
+                    link.restarted_calls.discard(marker)
+                    stream_context.add_parent(link.use_context)
+
+                # A restarted stream stays on a link that the client leaves until its first response, which may be large, has arrived.
+                link.restarted_calls.add(marker)
+                if not is_restarted:
+                    follow_link()
+                is_restarted = False
+                try:
+                    requests = self._generate_requests(stream_context, answered)
+                    for response in open_watch_stream(link, stream_context, requests, metadata, not self.needs_progress):
+                        raise_if_canceled(response)
+                        # A progress notice that precedes the creation says nothing about this watch.
+                        if not is_created:
+                            is_created = response.created
+                            continue
+                        if marker in link.restarted_calls:
+                            follow_link()
+                        has_response = True
                         answered.set()
                         if self._handle_response(response, handle_changes):
                             return
+                except RequestError as error:
+                    # Without progress notices, a stream may rightly get no response.
+                    is_restarted = self.needs_progress and not has_response and error.code == "CANCELLED"
+                    raise
+                finally:
+                    link.restarted_calls.discard(marker)
             raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
 
         self.connection.retry_attempts(context, follow_stream)

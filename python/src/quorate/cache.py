@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import collections
+import contextlib
 import dataclasses
 import threading
 
@@ -12,15 +14,16 @@ from ._watch import PROGRESS_INTERVAL, Watcher
 from .errors import ClosedError, QuorateError
 from .transactions import decode_key, encode_key, encode_prefix
 
-# How long a cache counts as current after its endpoint has said so.
-_MAX_PROGRESS_AGE = 3 * PROGRESS_INTERVAL
+# How long a cache counts as current after the start of a read whose revision it has reached.
+# A progress notice proves nothing: it may have waited behind events for any time.
+_MAX_LAG = 3 * PROGRESS_INTERVAL
 
 
 @dataclasses.dataclass(frozen=True)
 class CacheStatus:
     #: The revision of the store that the cache shows.
     revision: int
-    #: Whether the endpoint confirmed within the last three seconds that it had sent every change.
+    #: Whether a linearizable read has shown that the cache has every change that is older than three seconds.
     is_current: bool
     #: Why the cache must list its keys again, which it keeps trying, or why it has stopped.
     error: QuorateError | None
@@ -41,15 +44,19 @@ class Cache:
 
     def __init__(self, connection: Connection, client_context: Context, prefix: str, request_timeout: float) -> None:
         """Use Client.open_cache."""
-        self._connection, self._request_timeout = connection, request_timeout
+        self._connection = connection
         self._key, self._range_end = encode_prefix(prefix)
         self._changed = threading.Condition()
         self._values: dict[bytes, bytes] = {}
         self._revision, self._change_count, self._current_until = 0, 0, 0.0
         self._error: QuorateError | None = None
-        self._watcher = self._list_keys(client_context)
+        # The send time and the revision of each read whose revision the cache has not reached, oldest first.
+        self._samples: collections.deque[tuple[float, int]] = collections.deque()
+        with Context(client_context, timeout=request_timeout) as context:
+            self._list_keys(context)
         self._context = Context(client_context)
         start_thread(self._follow_changes)
+        start_thread(self._sample_revisions)
 
     def __enter__(self) -> Cache:
         return self
@@ -91,7 +98,7 @@ class Cache:
         while not self._context.get_cause():
             try:
                 if self._error:
-                    self._watcher = self._list_keys(self._context)
+                    self._list_keys(self._context)
                 self._watcher.follow_changes(self._context, self._apply_changes)
             except QuorateError as error:
                 self._error = error
@@ -99,16 +106,38 @@ class Cache:
         with self._changed:
             self._changed.notify_all()
 
-    def _list_keys(self, context: Context) -> Watcher:
-        """Replace the values, and return the watcher of their later changes."""
+    def _sample_revisions(self) -> None:
+        send_time = self._current_until - _MAX_LAG
+        while self._context.sleep_unless_ended(send_time + PROGRESS_INTERVAL - read_clock()):
+            watcher, send_time = self._watcher, read_clock()
+            with contextlib.suppress(QuorateError), Context(self._context, timeout=_MAX_LAG) as context:
+                revision = watcher.connection.read_range(context, pb.RangeRequest(key=self._key, count_only=True)).header.revision
+                with self._changed:
+                    # A later listing may be of another cluster.
+                    if watcher is self._watcher:
+                        self._samples.append((send_time, revision))
+                        self._consume_samples()
+
+    def _consume_samples(self) -> None:
+        while self._samples:
+            send_time, revision = self._samples[0]
+            if revision <= self._revision:
+                self._current_until = send_time + _MAX_LAG
+            elif read_clock() < send_time + _MAX_LAG:
+                return
+            self._samples.popleft()
+
+    def _list_keys(self, context: Context) -> None:
+        """Replace the values, and the watcher of their later changes."""
         connection, start_time = self._connection.bind_cluster(self._connection.selector.current.cluster), read_clock()
-        key_values, revision = connection.read_pages(context, self._key, self._range_end, self._request_timeout)
+        key_values, revision = connection.read_pages(context, self._key, self._range_end)
         values = {stored.key: stored.value for stored in key_values}
         with self._changed:
             if values != self._values:
                 self._signal_change()
-            self._values, self._revision, self._current_until, self._error = values, revision, start_time + _MAX_PROGRESS_AGE, None
-        return Watcher(connection, self._key, revision, self._range_end, needs_progress=True)
+            self._values, self._revision, self._current_until, self._error = values, revision, start_time + _MAX_LAG, None
+            self._samples.clear()
+            self._watcher = Watcher(connection, self._key, revision, self._range_end, needs_progress=True)
 
     def _apply_changes(self, changes: list[pb.KeyValue]) -> bool:
         with self._changed:
@@ -120,8 +149,7 @@ class Cache:
                     self._values[change.key] = change.value
             if changes:
                 self._signal_change()
-            else:
-                self._current_until = read_clock() + _MAX_PROGRESS_AGE
+            self._consume_samples()
         return False
 
     def _signal_change(self) -> None:

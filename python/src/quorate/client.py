@@ -15,10 +15,11 @@ from ._context import Context, jitter, read_clock
 from ._failover import Selector
 from ._link import Link
 from ._registry import Registry
+from ._resolver import Resolver
 from ._settings import FilePath, TLSFiles, parse_endpoints
 from .cache import Cache
 from .errors import ClosedError, ClusterChangedError, DeadlineExceededError, LeaseUnconfirmedError, LockHeldError, QuorateError
-from .lock import Lock, TokenOvertakenError, find_contender, is_contender
+from .lock import Lock, TokenOvertakenError, find_holder, is_contender
 from .session import Session
 from .transactions import (
     Condition,
@@ -89,9 +90,9 @@ class Client:
             )
         self._request_timeout = request_timeout
         self._owner = owner or f"{socket.gethostname()} pid {os.getpid()}"
-        self._context = Context()
+        self._context, resolver = Context(), Resolver()
         selector = Selector(
-            self._context, addresses, lambda address: Link(address, tls_files and tls_files.load_credentials(), self._context)
+            self._context, addresses, lambda address: Link(address, resolver, tls_files and tls_files.load_credentials(), self._context)
         )
         self._connection = Connection(selector, login)
         self._registry = Registry(self._connection, math.ceil(ttl), request_timeout)
@@ -125,7 +126,8 @@ class Client:
     def list_keys(self, prefix: str) -> list[KeyValue]:
         """Read the keys that start with prefix, in order and at one revision."""
         connection = self._connection.bind_cluster(self._connection.selector.current.cluster)
-        key_values, _ = connection.read_pages(self._context, *encode_prefix(prefix), self._request_timeout)
+        with self._open_request_context() as context:
+            key_values, _ = connection.read_pages(context, *encode_prefix(prefix))
         return [decode_key_value(stored) for stored in key_values]
 
     def put_key(self, key: str, value: bytes | str, lease_id: int = 0) -> int:
@@ -177,10 +179,10 @@ class Client:
             raise DeadlineExceededError(f"{name!r} was not acquired within {timeout} s: {error}") from None
 
     def get_leader(self, name: str) -> KeyValue | None:
-        """Return the key of the election's first candidate. Its create_revision is the fencing token."""
+        """Return the key of the election's first candidate, unless that still waits. Its create_revision is the fencing token."""
         encode_key(name)
         with self._open_request_context() as context:
-            leader, _ = find_contender(self._connection, context, name)
+            leader = find_holder(self._connection, context, name)
         return decode_key_value(leader) if leader else None
 
     def _open_request_context(self) -> Context:

@@ -59,6 +59,18 @@ def find_contender(connection: Connection, context: Context, name: str, successo
         request.limit *= _PAGE_GROWTH_FACTOR
 
 
+def find_holder(connection: Connection, context: Context, name: str) -> pb.KeyValue | None:
+    """Return the oldest contender, unless it has a wait marker."""
+    while oldest := find_contender(connection, context, name)[0]:
+        key = decode_key(oldest.key)
+        reads = [encode_operation(Get(key)), encode_operation(Get(key + _WAIT_MARKER_SUFFIX))]
+        current, marker = map(_get_key_value, connection.send_transaction(context, [], reads).results)
+        # A contender that still exists is still the oldest.
+        if current.create_revision == oldest.create_revision:
+            return None if marker.value == oldest.key and key == f"{name}/{marker.lease_id:x}" else current
+    return None
+
+
 def _compare_create_revision(key: str, create_revision: int, range_end: bytes = b"") -> pb.Compare:
     return pb.Compare(target=pb.Compare.CREATE_REVISION, key=encode_key(key), create_revision=create_revision, range_end=range_end)
 
