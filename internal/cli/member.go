@@ -3,13 +3,17 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/transport/netaddr"
 )
 
 // memberAction is the body of a member command. The member list is printed after it.
@@ -59,7 +63,7 @@ func newMemberCommand() *cobra.Command {
 			return admin.moveLeader(ctx, member.ID)
 		}))
 	addSubcommand("update MEMBER HOST:PEERPORT", "Change the peer address of a member", bindMember(updateMember))
-	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member", bindMember(replaceMember))
+	addSubcommand("replace MEMBER HOST:PEERPORT", "Move a member's name to a new machine: add, promote, then remove the old member", replaceMember)
 	return root
 }
 
@@ -86,8 +90,19 @@ func updateMember(ctx context.Context, admin *memberAdmin, member *pb.Member, ar
 }
 
 // replaceMember removes the old member last, so that no step lowers the number of failures tolerated.
-func replaceMember(ctx context.Context, admin *memberAdmin, old *pb.Member, arguments []string) error {
-	added, err := admin.addLearner(ctx, describeMember(old), arguments[0], old.ID)
+func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) error {
+	reference, address := arguments[0], netaddr.StripScheme(arguments[1])
+	old, err := admin.findMember(ctx, reference)
+	// After the last step, the old member's name is that of the new one, and its ID and address are no member's.
+	if current, currentErr := admin.findMember(ctx, address); currentErr == nil && getFirstAddress(current.PeerURLs) == address &&
+		(current.ID == old.GetID() || (errors.Is(err, errNoSuchMember) && isIDOrAddress(reference) && !current.IsLearner)) {
+		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
+			describeMember(current), address)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	added, err := admin.addLearner(ctx, describeMember(old), address, old.ID)
 	if err == nil && !old.IsLearner {
 		err = admin.promoteWhenReady(ctx, added)
 	}
@@ -99,6 +114,13 @@ func replaceMember(ctx context.Context, admin *memberAdmin, old *pb.Member, argu
 		admin.waitForName(ctx, added.ID)
 	}
 	return err
+}
+
+func isIDOrAddress(reference string) bool {
+	// A short name can be hexadecimal too.
+	const minIDDigits = 8
+	_, err := strconv.ParseUint(reference, 16, 64)
+	return (err == nil && len(reference) >= minIDDigits) || netaddr.ValidateAddress(netaddr.StripScheme(reference)) == nil
 }
 
 func runMemberAction(command *cobra.Command, options *connectionOptions, action memberAction, arguments []string) error {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ func newUpgradeCommand() *cobra.Command {
 	options := addConnectionFlags(finalize)
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
+			if err := checkMemberReleases(command.Context(), &memberAdmin{options: options, client: client}); err != nil {
+				return err
+			}
 			info, err := requestVersion(command.Context(), options, client, api.FinalizeUpgradeMethod)
 			switch {
 			case err != nil:
@@ -40,6 +44,18 @@ func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "upgrade", Short: "Complete an upgrade of the cluster"}
 	command.AddCommand(finalize)
 	return command
+}
+
+// checkMemberReleases precedes the request, because a replica of an earlier release would raise the cluster to its own newest version.
+// It leaves the members whose client ports it cannot reach to the replica that serves the request.
+func checkMemberReleases(ctx context.Context, admin *memberAdmin) error {
+	statuses, err := collectStatuses(ctx, admin)
+	for _, row := range statuses {
+		if row.SupportedVersion != 0 && row.SupportedVersion < fsm.NewestVersion {
+			err = errors.Join(err, fmt.Errorf("%q runs a release that supports cluster version %d, expected %d: upgrade it", row.Name, row.SupportedVersion, fsm.NewestVersion))
+		}
+	}
+	return err
 }
 
 // requestVersion describes a release without the version service as one of version 1.

@@ -38,8 +38,9 @@ func SaveFile(ctx context.Context, client pb.MaintenanceClient, path string, rep
 
 // writeAtomically creates path only if writeContent succeeds.
 func writeAtomically(path string, writeContent func(*os.File) error) error {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return fmt.Errorf("%s is a directory, expected the path of a file", path)
+	// The rename would replace a pipe, a device or a link such as /dev/stdout, instead of writing to it.
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file, but has the mode %v: name a file, or pass - to `snapshot save` for the standard output", path, info.Mode())
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 // confirmed the membership with a quorum, or need only this replica for a unanimous election. These are also the
 // two ways in which an empty replica becomes verified, so waiting for them costs no availability.
 func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
+	o.omitOtherClusters(t.options.PeerAddress)
 	members := o.listMembers()
 	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
 	if len(loaded) == 0 {
@@ -55,6 +57,22 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 			cmp.Or(strings.Join(o.listSilentVoters(membership, t.options.PeerAddress), ", "), "an election"))
 	}
 	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
+}
+
+// omitOtherClusters keeps only the clusters that have a member at ownAddress, if there is one.
+// The address of a seed that was removed long ago may belong to another cluster by now.
+func (o *observations) omitOtherClusters(ownAddress string) {
+	hasOwnAddress := map[uint64]bool{}
+	for _, remote := range o.listMembers() {
+		if _, isMember := findMemberAt(slices.Concat(remote.Membership, remote.Log.Membership), ownAddress); isMember {
+			hasOwnAddress[remote.ClusterID] = true
+		}
+	}
+	isOther := func(remote hello) bool {
+		return len(hasOwnAddress) > 0 && remote.ClusterID != 0 && !hasOwnAddress[remote.ClusterID]
+	}
+	o.callers = slices.DeleteFunc(o.callers, isOther)
+	maps.DeleteFunc(o.responses, func(_ string, remote hello) bool { return isOther(remote) })
 }
 
 // findCommitBound returns a lower bound of what the peers know to be committed.

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"quorate/internal/platform/clock"
+)
+
+// failoverMaintenance repeats a Snapshot call that an endpoint refuses, for up to timeout. The connection sends each attempt to the next endpoint.
+type failoverMaintenance struct {
+	pb.MaintenanceClient
+	timeout time.Duration
+}
+
+// Snapshot returns once the first response has arrived.
+func (m failoverMaintenance) Snapshot(ctx context.Context, request *pb.SnapshotRequest, options ...grpc.CallOption) (pb.Maintenance_SnapshotClient, error) {
+	for deadline := clock.ReadMonotonic() + m.timeout; ; {
+		started := &startedSnapshot{}
+		var err error
+		if started.Maintenance_SnapshotClient, err = m.MaintenanceClient.Snapshot(ctx, request, options...); err == nil {
+			started.firstResponse, err = started.Maintenance_SnapshotClient.Recv()
+		}
+		if !isUnavailable(err) || clock.ReadMonotonic() > deadline || !clock.SleepUnlessDone(ctx, retryInterval) {
+			return started, err
+		}
+	}
+}
+
+// startedSnapshot is a stream whose first response has been received.
+type startedSnapshot struct {
+	pb.Maintenance_SnapshotClient
+	firstResponse *pb.SnapshotResponse
+}
+
+func (s *startedSnapshot) Recv() (*pb.SnapshotResponse, error) {
+	if response := s.firstResponse; response != nil {
+		s.firstResponse = nil
+		return response, nil
+	}
+	return s.Maintenance_SnapshotClient.Recv()
+}
