@@ -35,7 +35,7 @@ func TestBurstAtRackProxyLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 8)
 	rackProxy := h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01) })
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01 * h.quotaScale) })
 }
 
 func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
@@ -60,7 +60,7 @@ func TestBurstOfRackProxyClientsLosesNoLease(t *testing.T) {
 	rackProxy := h.StartProxy()
 	h.connectHostsTo(rackProxy.ClientAddress)
 	// A closed loop reaches about a third of the burst's rate.
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.035) })
+	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.035 * h.quotaScale) })
 }
 
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
@@ -95,7 +95,7 @@ func (h *harness) requireLinkOverloadIsSurvived(link *narrowLink, linkBytesPerSe
 func (h *harness) limitReplicas() (removeLimits func()) {
 	var removers []func()
 	for _, replica := range h.Replicas {
-		removers = append(removers, replica.LimitCPU(0.035))
+		removers = append(removers, replica.LimitCPU(0.035*h.quotaScale))
 	}
 	return func() {
 		for _, removeLimit := range removers {
@@ -130,6 +130,7 @@ func (h *harness) requireBurstIsSurvived(burstRate float64, setLimit func() (rem
 	defer stopLoad()
 	var progress []string
 	var removeLimit func()
+	var firstSample cpuSample
 	normalCount, duration := 0, workload.GetBurstEnd()+cluster.Timeout
 	options := driver.Options{
 		Endpoints: h.GetEndpoints(), Hosts: h.hosts, TLSConfig: h.BuildTLSConfig("root"), Client: driver.StockClient,
@@ -137,7 +138,11 @@ func (h *harness) requireBurstIsSurvived(burstRate float64, setLimit func() (rem
 		Progress: progressHook(func(line string) {
 			progress = append(progress, line)
 			elapsed := time.Duration(len(progress)) * time.Second
-			if elapsed == limitStart {
+			switch elapsed {
+			case time.Second:
+				firstSample = h.sampleCPU()
+			case limitStart:
+				h.quotaScale = h.computeQuotaScale(firstSample, h.sampleCPU())
 				removeLimit = setLimit()
 			}
 			if ctx.Err() != nil || elapsed <= workload.GetBurstEnd() {

@@ -19,6 +19,8 @@ type harness struct {
 	*cluster.Cluster
 	t     *testing.T
 	hosts []driver.Host
+	// quotaScale is set just before a burst's limit.
+	quotaScale float64
 }
 
 func formatUserName(hostIndex int) string { return fmt.Sprint("host", hostIndex) }
