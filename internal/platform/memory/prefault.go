@@ -48,7 +48,7 @@ func PrefaultHeap(ctx context.Context, reservation Reservation, getFutureBytes f
 			continue
 		}
 		metrics.Read(goal)
-		expectedBytes := min(int(goal[0].Value.Uint64())+int(futureBytes), len(reservation)*pieceBytes)
+		expectedBytes := int(goal[0].Value.Uint64()) + int(futureBytes)
 		for end := computePrefaultEnd(offset, heapBytes, growthBytes, expectedBytes); offset < end; offset += hugePageBytes {
 			if !reservation.populatePage(offset) {
 				return
@@ -84,8 +84,11 @@ func (r Reservation) StartPrefault(byteCount int64) {
 	}
 }
 
-// populatePage makes the huge page at offset resident, and changes no content. It fails on Linux before 5.14.
+// populatePage makes the huge page at offset resident, and changes no content. It fails past the reservation, and on Linux before 5.14.
 func (r Reservation) populatePage(offset int) (isResident bool) {
+	if offset >= len(r)*pieceBytes {
+		return false
+	}
 	address := r[offset/pieceBytes] + uintptr(offset%pieceBytes)
 	_, _, errno := unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE)
 	return errno == 0

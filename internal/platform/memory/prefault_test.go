@@ -11,6 +11,13 @@ import (
 	"quorate/internal/testutil"
 )
 
+// A heap that grows slowly keeps a lead, which can end past the reservation.
+func TestPagePastReservationIsNotPopulated(t *testing.T) {
+	if (Reservation{0}).populatePage(pieceBytes) {
+		t.Fatal("the page past the reservation was populated")
+	}
+}
+
 func TestStartPrefaultStaysWithinReservationAndKeepsContent(t *testing.T) {
 	mapping, err := unix.Mmap(-1, 0, 2*pieceBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	testutil.RequireNoError(t, err)
