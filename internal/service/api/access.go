@@ -42,7 +42,7 @@ func (b *Backend) sampleFreshness() freshness {
 
 // needsBarrier reports whether a command of the caller must wait for a barrier, whatever the local state says of its credentials.
 func (f freshness) needsBarrier(info rpc.CallInfo) bool {
-	return f == stateStale && (getToken(info) != "" || getConnectionCertificate(info) != nil)
+	return f == stateStale && (getToken(info) != "" || getConnection(info).GetCertificate() != nil)
 }
 
 // identifyCaller returns the caller's identity without a barrier. Its only error is
@@ -90,7 +90,7 @@ func (b *Backend) confirmCaller(info rpc.CallInfo) (auth.Identity, error) {
 // resolveCaller is confirmCaller with the user. A proxy's caller keeps the result until the auth state changes.
 func (b *Backend) resolveCaller(info rpc.CallInfo) (resolution auth.Resolution, err error) {
 	state := b.machine.GetAuthState()
-	if err := checkRevocation(state, getConnectionCertificate(info)); err != nil || !state.IsEnabled {
+	if err := b.checkConnection(state, getConnection(info)); err != nil || !state.IsEnabled {
 		return resolution, err
 	}
 	caller, isBatched := info.(*batchrpc.Caller)
@@ -123,22 +123,6 @@ func getCertificateIdentity(info rpc.CallInfo) auth.Identity {
 		return auth.Identity{Name: certificate.Name, Certificate: certificate}
 	}
 	return auth.Identity{}
-}
-
-// getConnectionCertificate returns the certificate of the connection on which a request arrived, which may be a proxy's, or nil.
-func getConnectionCertificate(info rpc.CallInfo) *auth.Certificate {
-	if caller, isBatched := info.(*batchrpc.Caller); isBatched {
-		return caller.ConnectionCertificate
-	}
-	return info.GetCertificate()
-}
-
-// checkRevocation applies with or without auth or a token, because the listener closes a connection only some time after its revocation.
-func checkRevocation(state *auth.State, certificate *auth.Certificate) error {
-	if certificate == nil || !state.IsRevoked(certificate.Fingerprint) {
-		return nil
-	}
-	return certificate.CheckValidity(true, 0)
 }
 
 func getToken(info rpc.CallInfo) string {

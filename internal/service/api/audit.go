@@ -66,11 +66,20 @@ func (b *Backend) newCallerLogger(info rpc.CallInfo, connectionHost, action stri
 	return b.options.Logger.With("action", action, "user", caller.User, "host", caller.Host, "via", connectionHost)
 }
 
+// auditHandler writes lines of any level, because a log that has only the failed actions looks complete.
+type auditHandler struct{ slog.Handler }
+
+func (auditHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (b *Backend) newAuditLogger(info rpc.CallInfo, connectionHost, action string) *slog.Logger {
+	return slog.New(auditHandler{b.newCallerLogger(info, connectionHost, action).Handler()})
+}
+
 // beginAudit identifies the caller before the action can change its credentials, and returns the function that logs the outcome.
 // Any client can cause failures, so only those of the root role are exempt from the rate limit.
 func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog.Attr) (logOutcome func(err error)) {
 	info := rpc.GetCallInfo(ctx)
-	logger, isRoot := b.newCallerLogger(info, info.GetRemoteHost(), action), b.replica.IsVerified() && b.CheckRootAccess(info) == nil
+	logger, isRoot := b.newAuditLogger(info, info.GetRemoteHost(), action), b.replica.IsVerified() && b.CheckRootAccess(info) == nil
 	return func(err error) {
 		switch {
 		case err == nil:
@@ -85,7 +94,7 @@ func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog
 func (b *Backend) logLargeDelete(info rpc.CallInfo, connectionHost string, result *fsm.Result) {
 	summary := result.LargeDelete
 	result.LargeDelete = nil
-	b.newCallerLogger(info, connectionHost, "kv.delete").Info("audit",
+	b.newAuditLogger(info, connectionHost, "kv.delete").Info("audit",
 		"key", truncateText(summary.Key), "rangeEnd", truncateText(summary.End), "deleted", summary.KeyCount, "revision", result.Revision)
 }
 

@@ -104,7 +104,7 @@ func (s *keepAliveStream) StartRenewalLocked(flushQueue *rpc.FlushQueue, leaseID
 	isStale := ordinal >= s.confirmedCount && s.backend.sampleFreshness().needsBarrier(s.Transport)
 	if state := s.backend.machine.GetAuthState(); state.Version != s.authVersion {
 		_, err := state.ResolveUser(s.identity)
-		s.authVersion, s.isIdentified = state.Version, err == nil && checkRevocation(state, s.Transport.GetCertificate()) == nil
+		s.authVersion, s.isIdentified = state.Version, err == nil && s.backend.checkConnection(state, s.Transport) == nil
 	}
 	if isStale || !s.isIdentified {
 		s.requestBarrierLocked(flushQueue, max(ordinal+1, s.CountRequestsLocked()))

@@ -82,22 +82,21 @@ func (*watchService) RefreshRevision(flushQueue *rpc.FlushQueue, done func(*rpc.
 }
 
 func (s *watchService) OpenSession(info rpc.CallInfo) watch.Session {
-	return &watchSession{backend: s.backend, info: info, certificate: getConnectionCertificate(info)}
+	return &watchSession{backend: s.backend, info: info, connection: getConnection(info)}
 }
 
 // OpenTokenSession gives the subscriber no identity from the certificate of feed, because a proxy does not lend it.
 func (s *watchService) OpenTokenSession(feed rpc.CallInfo, token string) watch.Session {
-	return s.OpenSession(&batchrpc.Caller{Token: token, ConnectionCertificate: feed.GetCertificate()})
+	return s.OpenSession(&batchrpc.Caller{Token: token, Connection: feed})
 }
 
 // watchSession is a watch.Session, and the watch.Grant of all its watches.
 type watchSession struct {
 	backend *Backend
 	// identity replaces info once it is determined, so an open stream outlives its token's expiry. Revocation still ends it.
-	info     rpc.CallInfo
-	identity auth.Identity
-	// certificate is that of the connection, or nil.
-	certificate *auth.Certificate
+	info       rpc.CallInfo
+	identity   auth.Identity
+	connection rpc.CallInfo
 }
 
 // RequestGrant takes the barrier unless neither the start revision nor the authorization depends on it.
@@ -125,7 +124,7 @@ func (p pendingGrant) runAfterBarrier(flushQueue *rpc.FlushQueue, err error) {
 }
 
 func (s *watchSession) CheckAccess(selector *watch.Selector) error {
-	if err := checkRevocation(s.backend.machine.GetAuthState(), s.certificate); err != nil {
+	if err := s.backend.checkConnection(s.backend.machine.GetAuthState(), s.connection); err != nil {
 		return watch.RefusalError(err.Error())
 	}
 	if s.info != nil {

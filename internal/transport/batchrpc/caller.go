@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/transport/rpc"
 )
 
 // Caller is the origin of a request. A stream carries it once, and then names it by a handle. It is an rpc.CallInfo.
@@ -21,8 +22,8 @@ type Caller struct {
 	RequiresLeader bool
 	// RequiresBarrier makes serializable reads linearizable.
 	RequiresBarrier bool
-	// ConnectionCertificate is set by the receiver, and is the sender's or nil. It gives the caller no identity, but can be revoked.
-	ConnectionCertificate *auth.Certificate
+	// Connection is the stream on which the caller arrived, which the receiver sets. Its certificate gives the caller no identity.
+	Connection rpc.CallInfo
 	// resolution is a *auth.Resolution. An atomic.Pointer could not be copied, as senders do with a Caller.
 	resolution unsafe.Pointer
 }

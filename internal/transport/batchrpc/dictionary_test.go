@@ -10,7 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"quorate/internal/state/auth"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
@@ -109,11 +108,10 @@ type recordingStream struct {
 	lastMessage []byte
 }
 
-func (s *recordingStream) GetMetadata(string) string       { return s.version }
-func (*recordingStream) GetConnectionID() uint64           { return 1 }
-func (*recordingStream) GetRemoteHost() string             { return "" }
-func (*recordingStream) GetCertificate() *auth.Certificate { return nil }
-func (*recordingStream) IsWritable() bool                  { return true }
+func (s *recordingStream) GetMetadata(string) string { return s.version }
+func (*recordingStream) GetConnectionID() uint64     { return 1 }
+func (*recordingStream) GetRemoteHost() string       { return "" }
+func (*recordingStream) IsWritable() bool            { return true }
 func (s *recordingStream) Send(_ *rpc.FlushQueue, parts ...[]byte) {
 	s.lastMessage = slices.Concat(parts...)
 }

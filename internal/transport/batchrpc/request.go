@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"quorate/internal/platform/cacheline"
-	"quorate/internal/state/auth"
+	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
 
@@ -152,7 +152,7 @@ func (e *requestEncoder) defineCaller(caller *Caller) (handle uint64) {
 type requestDecoder struct {
 	connectionID uint64
 	senderHost   string
-	certificate  *auth.Certificate
+	connection   rpc.CallInfo
 	callers      []*Caller
 	tableBytes   int
 }
@@ -196,7 +196,7 @@ func (d *requestDecoder) defineCaller(handle uint64, scanner *wire.Scanner) erro
 	if handle == 0 {
 		d.callers, d.tableBytes = nil, 0
 	}
-	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes()), ConnectionCertificate: d.certificate}
+	caller := &Caller{Token: string(scanner.ReadBytes()), Host: string(scanner.ReadBytes()), Connection: d.connection}
 	caller.ClientID = d.connectionID<<32 | scanner.ReadVarint()&math.MaxUint32
 	caller.RequiresLeader, caller.RequiresBarrier = scanner.ReadVarint() != 0, scanner.ReadVarint() != 0
 	if handle != uint64(len(d.callers)) {

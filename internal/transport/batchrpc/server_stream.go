@@ -48,7 +48,7 @@ type ServerStream struct {
 func NewStreamHandler(meter *LoadMeter, newHandler func(*ServerStream) Handler) rpc.StreamHandler {
 	return func(_ *rpc.FlushQueue, transport rpc.ServerStream) rpc.Receiver {
 		s := &ServerStream{Transport: transport, meter: meter}
-		s.decoder = requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost(), certificate: transport.GetCertificate()}
+		s.decoder = requestDecoder{connectionID: transport.GetConnectionID(), senderHost: transport.GetRemoteHost(), connection: transport}
 		s.Version = readStreamVersion(transport)
 		if s.Version >= Version2 {
 			s.encoder.isCompact = true
