@@ -24,7 +24,8 @@ func newRecoverCommand() *cobra.Command {
 			if err := server.TrustDisk(dataDirectory, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s is trusted until the next reboot\n", dataDirectory)
+			fmt.Fprintf(command.OutOrStdout(), "%s is trusted until the next reboot\n"+
+				"If this member has moved here from another machine, erase its data directory there, or reboot that machine, before it starts again\n", dataDirectory)
 			return nil
 		},
 	}

@@ -23,9 +23,7 @@ func (n *Node) findLatestGeneration() generation {
 func (n *Node) handleOwnVerification(hasCountIncreased bool) {
 	latest := n.findLatestGeneration()
 	if n.isVerified && (n.reliesOnWitness || latest.isAfter(n.verifiedGeneration)) {
-		n.isVerified, n.reliesOnWitness, n.storage.isWitnessStale = false, false, true
-		n.follower.reads = overlappedReads{}
-		n.becomeFollower()
+		n.revokeVerification()
 	}
 	// No leader of an earlier term can verify this process any more.
 	if latest.term > n.term {
@@ -35,6 +33,16 @@ func (n *Node) handleOwnVerification(hasCountIncreased bool) {
 	if hasCountIncreased && !n.isVerified && n.reads.confirmedSequence > 0 {
 		n.isReplaced = true
 	}
+	// The operator's verification has no generation, so it may be later or earlier than that of this process.
+	if hasCountIncreased && n.isVerified {
+		n.revokeVerification()
+	}
+}
+
+func (n *Node) revokeVerification() {
+	n.isVerified, n.reliesOnWitness, n.storage.isWitnessStale = false, false, true
+	n.follower.reads, n.follower.verificationIndex = overlappedReads{}, 0
+	n.becomeFollower()
 }
 
 // IsReplaced reports whether another process has been verified as this member since this one was. The node

@@ -70,14 +70,19 @@ var consensusMutations = []mutation{
 		selectSchedule("FormerProcessCountsTowardNoMajority"),
 	},
 	{
-		"former process stays verified in random runs", "internal/raft/replacement.go",
-		" || latest.isAfter(n.verifiedGeneration)", "",
+		"former process stays verified in random runs", "internal/raft/verification.go",
+		"if verification.ID == n.config.ID {", "if verification.ID == n.config.ID && n.reliesOnWitness {",
 		selectSchedule("SeedsWithTwoProcessesOfOneMember"),
 	},
 	{
 		"former process is verified again", "internal/raft/replacement.go",
 		"n.isReplaced = true", "",
 		selectSchedule("FormerProcessIsNotVerifiedAgain"),
+	},
+	{
+		"former process ignores a trusted copy", "internal/raft/replacement.go",
+		"hasCountIncreased && n.isVerified", "false",
+		selectSchedule("ProcessThatHearsOfTrustedCopyStopsCounting"),
 	},
 	{
 		"superseded verification is accepted", "internal/raft/node.go",

@@ -55,6 +55,10 @@ func (k *checker) observeHistory(n *node) {
 	if lastRevision < n.observedRevision {
 		reportViolation(checkerRevisions, "n%d went back from revision %d to %d", n.id, n.observedRevision, lastRevision)
 	}
+	// One step can install a snapshot, apply later entries before any other replica, and compact them. Another replica must supply those revisions.
+	if compactRevision > k.history.getLastRevision()+1 {
+		return
+	}
 	firstRevision := max(n.observedRevision+1, 2)
 	if firstRevision < compactRevision {
 		k.cluster.counters["compacted watch"]++

@@ -75,3 +75,20 @@ func TestFormerProcessIsNotVerifiedAgain(t *testing.T) {
 		s.retireFormerMachines()
 	})
 }
+
+// No peer records the operator's verification of the copy, so only the member's own count reveals it.
+func TestProcessThatHearsOfTrustedCopyStopsCounting(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, former := nodes[0], nodes[2]
+		former.pausedUntil = s.now + 3*time.Second
+		replacement := s.startReplacement(former, former.disk.Clone())
+		replacement.trustDisk()
+		replacement.startProcess()
+		s.commitWrites(replacement, 1)
+		s.runFor(time.Second)
+		s.network.isolateNodes(actionDrop, nodes[1])
+		replacement.formerShares[leader.id-1] = 1
+		s.waitUntil("the end of the verification", func() bool { return !former.isRunning() || !former.replica.IsVerified() })
+		s.retireFormerMachines()
+	})
+}

@@ -49,6 +49,8 @@ const (
 	kindSnapshotReceived
 	// kindCompressedData holds the S2 block of a replica's frame. It exists from cluster version 3.
 	kindCompressedData
+	// kindSnapshotOffer asks a peer with SupportsSnapshotFetch to dial with purposeSnapshotFetch.
+	kindSnapshotOffer
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

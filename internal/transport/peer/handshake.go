@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"quorate/internal/raft"
@@ -30,6 +31,8 @@ const (
 	purposeDiscovery purpose = "discovery"
 	// purposeControl carries the frames of SendControl.
 	purposeControl purpose = "control"
+	// purposeSnapshotFetch is purposeSnapshot, dialed by the receiver.
+	purposeSnapshotFetch purpose = "snapshotFetch"
 	// purposeConfirmation is a discovery whose response follows a read barrier.
 	purposeConfirmation purpose = "confirmation"
 	// purposeReport is a discovery whose response has a Report.
@@ -60,6 +63,7 @@ type hello struct {
 	SupportedVersion uint32 `json:"supportedVersion,omitempty"`
 	// SupportsLengthChecksum selects the frame header after the hellos, if both set it.
 	SupportsLengthChecksum bool `json:"supportsLengthChecksum,omitempty"`
+	SupportsSnapshotFetch  bool `json:"supportsSnapshotFetch,omitempty"`
 
 	// Purpose and Target are set by the side that dials.
 	Purpose purpose       `json:"purpose,omitempty"`
@@ -108,7 +112,7 @@ func (t *Transport) buildHello() hello {
 	t.mutex.Unlock()
 	message := hello{Identity: identity, ProcessID: t.processID, Seeds: t.options.Seeds, ClientAddress: t.options.ClientAddress, HasData: t.options.HasData}
 	message.Name, message.IsLoading = t.options.Name, handler == nil && t.options.Identity.ClusterID != 0
-	message.SupportedVersion, message.SupportsLengthChecksum = t.options.SupportedVersion, true
+	message.SupportedVersion, message.SupportsLengthChecksum, message.SupportsSnapshotFetch = t.options.SupportedVersion, true, true
 	if handler != nil {
 		message.Membership, message.AppliedIndex = handler.GetMembership()
 		message.Log = handler.SummarizeLog()
@@ -237,7 +241,7 @@ func (t *Transport) checkRequest(remote hello) error {
 		return fmt.Errorf("%q dialed member %x, but reached member %x", remote.Name, remote.Target, t.identity.MemberID)
 	case remote.MemberID == 0 || remote.MemberID == t.identity.MemberID:
 		return fmt.Errorf("%q has the invalid member ID %x", remote.Name, remote.MemberID)
-	case remote.Purpose != purposeFrames && remote.Purpose != purposeControl && remote.Purpose != purposeSnapshot:
+	case !slices.Contains([]purpose{purposeFrames, purposeControl, purposeSnapshot, purposeSnapshotFetch}, remote.Purpose):
 		return fmt.Errorf("unknown connection purpose %q", remote.Purpose)
 	case t.handler == nil:
 		return errNotStarted

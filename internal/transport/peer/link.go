@@ -48,6 +48,8 @@ type link struct {
 	active atomic.Pointer[connection]
 	// disconnected is signaled when active becomes nil.
 	disconnected chan struct{}
+	// snapshotFetches passes the connections that the peer has dialed for a snapshot to the transfer that waits for one.
+	snapshotFetches chan *connection
 
 	mutex       sync.Mutex
 	connections [2]*connection
@@ -60,11 +62,12 @@ type link struct {
 // newLink requires the transport's mutex.
 func newLink(t *Transport, id raft.MemberID, purpose purpose) *link {
 	l := &link{
-		transport:    t,
-		id:           id,
-		purpose:      purpose,
-		logger:       t.options.Logger.With("member", fmt.Sprintf("%x", id)),
-		disconnected: make(chan struct{}, 1),
+		transport:       t,
+		id:              id,
+		purpose:         purpose,
+		logger:          t.options.Logger.With("member", fmt.Sprintf("%x", id)),
+		disconnected:    make(chan struct{}, 1),
+		snapshotFetches: make(chan *connection),
 	}
 	if t.identity.MemberID < id {
 		l.preferred = directionOutgoing

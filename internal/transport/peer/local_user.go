@@ -37,17 +37,6 @@ type socketResponse struct {
 	UserID, Inode uint32
 }
 
-// verifyOwnerLookup keeps a replica usable on a kernel without sock_diag, such as that of a sandbox.
-func (o *Options) verifyOwnerLookup(listener net.Listener) {
-	if !o.RequiresSameUser {
-		return
-	}
-	if _, err := findSocketOwner(listener.Addr().(*net.TCPAddr), &net.TCPAddr{}); err != nil {
-		o.RequiresSameUser = false
-		o.Logger.Error("the kernel does not report the owners of sockets, so only peer TLS can keep local users from the peer port", "error", err)
-	}
-}
-
 // checkDialingUser applies Options.RequiresSameUser to an accepted connection.
 func (t *Transport) checkDialingUser(conn net.Conn) error {
 	if !t.options.RequiresSameUser {
@@ -69,7 +58,7 @@ func (t *Transport) checkListeningUser(conn net.Conn) error {
 func checkSocketOwner(local, remote *net.TCPAddr) error {
 	switch userID, err := findSocketOwner(local, remote); {
 	case err != nil:
-		return fmt.Errorf("find the user of %s: %w", local, err)
+		return fmt.Errorf("find the user of %s: %w; on a kernel without sock_diag(7), replicas need peer TLS, or --insecure", local, err)
 	case userID != 0 && userID != os.Geteuid():
 		return fmt.Errorf("%s belongs to user ID %d, expected %d: replicas of different users need peer TLS, or --insecure", local, userID, os.Geteuid())
 	}

@@ -98,6 +98,8 @@ func (t *Transport) readFrames(r *receiver) {
 				err = t.checkRemovalNotice(evidence)
 			}
 			c.cancel(err)
+		case kind == kindSnapshotOffer:
+			t.startSnapshotFetch(r.from)
 		case kind != kindPing:
 			c.cancel(fmt.Errorf("unexpected frame kind %d", kind))
 		}

@@ -70,7 +70,7 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 	if l == nil {
 		return fmt.Errorf("member %x is unknown", to)
 	}
-	c, err := t.dialPeer(l.getAddress(), purposeSnapshot, to)
+	c, err := l.connectForSnapshot()
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,53 @@ func (t *Transport) transferSnapshot(to raft.MemberID, headerFrame []byte, s *sn
 		_, err = readFrameOfKind(stream, kindSnapshotReceived, 0)
 	}
 	return stream.finishTransfer(err)
+}
+
+// connectForSnapshot lets a peer that accepts no connection dial, as either side may for frames.
+func (l *link) connectForSnapshot() (*connection, error) {
+	t := l.transport
+	c, err := t.dialPeer(l.getAddress(), purposeSnapshot, l.id)
+	active := l.active.Load()
+	if err == nil || active == nil || !active.remote.SupportsSnapshotFetch {
+		return c, err
+	}
+	active.sendFrame(kindSnapshotOffer, nil)
+	select {
+	case c := <-l.snapshotFetches:
+		return c, nil
+	case <-active.ctx.Done():
+	case <-time.After(snapshotTimeoutFactor * t.options.Timeout):
+	}
+	return nil, err
+}
+
+// serveSnapshotFetch returns when the transfer on c has ended.
+func (t *Transport) serveSnapshotFetch(c *connection) {
+	if l := (*t.links.Load())[c.remote.MemberID]; l != nil {
+		select {
+		case l.snapshotFetches <- c:
+			<-c.ctx.Done()
+		case <-c.ctx.Done():
+		case <-time.After(t.options.Timeout):
+		}
+	}
+}
+
+// startSnapshotFetch answers a kindSnapshotOffer. It does not block.
+func (t *Transport) startSnapshotFetch(from raft.MemberID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	l := (*t.links.Load())[from]
+	if l == nil || t.ctx.Err() != nil {
+		return
+	}
+	t.goroutines.Go(func() {
+		if c, err := t.dialPeer(l.getAddress(), purposeSnapshotFetch, from); err != nil {
+			l.logger.Warn("cannot fetch snapshot", "error", err)
+		} else {
+			t.receiveSnapshot(c)
+		}
+	})
 }
 
 // receiveSnapshot cancels an earlier transfer, so that at most one snapshot is being buffered.

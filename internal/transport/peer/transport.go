@@ -109,7 +109,6 @@ type Transport struct {
 
 // NewTransport takes ownership of listener. Until Start, it only answers discovery.
 func NewTransport(listener net.Listener, options Options) (*Transport, error) {
-	options.verifyOwnerLookup(listener)
 	epoll, err := eventloop.NewEpoll()
 	if err != nil {
 		return nil, err
@@ -278,6 +277,8 @@ func (t *Transport) serveIncoming(conn net.Conn) {
 		l.serveConnection(c, directionIncoming)
 	case purposeSnapshot:
 		t.receiveSnapshot(c)
+	case purposeSnapshotFetch:
+		t.serveSnapshotFetch(c)
 	case purposeDiscovery, purposeConfirmation:
 	}
 }
