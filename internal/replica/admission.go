@@ -51,7 +51,24 @@ type priorityCosts [priorityCount]int64
 var capacities = priorityCosts{PriorityNormal: 96 << 20, PriorityHigh: 96 << 20, prioritySubstitute: 192 << 20}
 
 func (c *groupCommand) getCost() int64 {
-	return max(int64(c.encodedBytes), minCommandCost, int64(c.applyCost-smallApplyCost)*bytesPerApplyCost)
+	return max(int64(c.encodedBytes)*(1+int64(c.extraByteCost)), minCommandCost, int64(c.applyCost-smallApplyCost)*bytesPerApplyCost)
+}
+
+// computeExtraByteCost makes bytes so costly that a capacity holds about maxPendingBytes of large commands, and no fewer small ones.
+func computeExtraByteCost(maxPendingBytes int64) uint8 {
+	// One client's quarter of the capacity still admits five commands of the maximum size.
+	const maxByteCost = 3
+	return uint8(min(max(capacities[PriorityNormal]/maxPendingBytes, 1), maxByteCost) - 1)
+}
+
+func (g *ProposalGroup) setExtraByteCost(extraByteCost uint8) {
+	for index := range g.commands {
+		if c := &g.commands[index]; !c.isDropped() {
+			g.costs[c.priority] -= c.getCost()
+			c.extraByteCost = extraByteCost
+			g.costs[c.priority] += c.getCost()
+		}
+	}
 }
 
 // admissionQueue bounds the commands that are not yet applied, and passes them to the consensus stage.
@@ -66,12 +83,17 @@ type admissionQueue struct {
 	isClosed bool
 	_        cacheline.Padding
 
+	// extraByteCost is that of each command. It is constant.
+	extraByteCost uint8
 	// appliedLongGroups belongs to the apply stage.
 	appliedLongGroups []*ProposalGroup
 }
 
 // admitGroup queues the commands of g that are neither canceled nor refused, and reports whether there are any.
 func (q *admissionQueue) admitGroup(g *ProposalGroup) (isPending bool) {
+	if q.extraByteCost != 0 {
+		g.setExtraByteCost(q.extraByteCost)
+	}
 	for hasFailed := g.markCanceledCommands(); ; hasFailed = true {
 		if hasFailed {
 			g.dropFailedCommands(g.refuseCommand)

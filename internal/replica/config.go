@@ -18,6 +18,7 @@ import (
 const (
 	DefaultHistoryBytes     = 1 << 30
 	DefaultSnapshotLogBytes = 128 << 20
+	DefaultMaxInflightBytes = 8 << 20
 	DefaultRetainedLogBytes = 32 << 20
 )
 
@@ -68,8 +69,10 @@ type Config struct {
 	// RetainedLogBytes and MaxInflightBytes are described in raft.Config.
 	RetainedLogBytes int64
 	MaxInflightBytes int64
-	WAL              wal.Options
-	Snapshots        snapshot.Options
+	// MaxPendingBytes bounds the commands of this replica that are not yet applied. It is limited to between 32 and 96 MiB.
+	MaxPendingBytes int64
+	WAL             wal.Options
+	Snapshots       snapshot.Options
 
 	// ObserveSync, if set, receives the duration of every WAL write.
 	ObserveSync func(time.Duration)
@@ -92,7 +95,8 @@ func (c *Config) applyDefaults() {
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, DefaultRetainedLogBytes)
-	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 8<<20)
+	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, DefaultMaxInflightBytes)
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, capacities[PriorityNormal])
 }
 
 // getRequestTimeout leaves room for two elections.

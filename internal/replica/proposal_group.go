@@ -63,6 +63,8 @@ type groupCommand struct {
 	priority  Priority
 	// isCharged means that the cost counts against client, or only against its sender.
 	isCharged, isChargedToSender bool
+	// Each byte of the command costs 1+extraByteCost.
+	extraByteCost uint8
 	// encodedBytes is the command's length in the payload, or 0 once it is dropped.
 	encodedBytes int32
 	// applyCost is an fsm.Cost.

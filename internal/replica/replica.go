@@ -48,6 +48,7 @@ type Replica struct {
 // newReplica connects the stages. The caller restores their state.
 func newReplica(config Config, log *wal.Log, snapshots *snapshot.Store) *Replica {
 	p := newPipeline(config)
+	p.admission.extraByteCost = computeExtraByteCost(config.MaxPendingBytes)
 	p.periodicSave.getWALBytes, p.periodicSave.wakeStorage = log.GetAppendedBytes, p.signals[StageStorage].Notify
 	r := &Replica{pipeline: p, consensus: &consensusStage{pipeline: p, log: log, proposer: newProposer(&p.admission)}, apply: newApplyStage(p)}
 	r.storage = &storageStage{pipeline: p, log: log, snapshots: snapshots, reportSaved: r.consensus.reportSaved}

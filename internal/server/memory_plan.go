@@ -29,6 +29,14 @@ func (c *Config) getRetainedLogBytes() int64 {
 	return min(replica.DefaultRetainedLogBytes, c.MemoryLimitBytes/32)
 }
 
+// getMaxInflightBytes keeps a follower's backlog, which is eight times as large, within a sixteenth of the limit.
+func (c *Config) getMaxInflightBytes() int64 {
+	return min(replica.DefaultMaxInflightBytes, c.MemoryLimitBytes/128)
+}
+
+// getMaxPendingBytes also bounds the puts with which each replica can exceed the quota.
+func (c *Config) getMaxPendingBytes() int64 { return c.MemoryLimitBytes / 32 }
+
 // fitMemoryLimit gives the sizes that are zero their defaults, which MemoryLimitBytes can hold at their peak.
 // docs/configuration.md has the formula.
 func (c *Config) fitMemoryLimit() error {

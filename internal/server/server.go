@@ -172,6 +172,8 @@ func (s *server) openReplica(identity raft.Identity) error {
 		UseLeaderLease:     s.config.UseLeaderLease,
 		HistoryBytes:       s.config.HistoryBytes,
 		RetainedLogBytes:   s.config.getRetainedLogBytes(),
+		MaxInflightBytes:   s.config.getMaxInflightBytes(),
+		MaxPendingBytes:    s.config.getMaxPendingBytes(),
 		SnapshotLogBytes:   s.config.SnapshotLogBytes,
 		WAL:                wal.Options{RetainedBytes: replica.ComputeRetainedWALBytes(s.config.SnapshotLogBytes)},
 		Snapshots:          snapshot.Options{ObserveLoad: s.prefaultForLoad},

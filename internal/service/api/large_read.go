@@ -170,11 +170,13 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 			_ = query.PadResponse(writePart)
 		}
 	})
-	remainingBytes := totalBytes
+	remainingBytes, monitor := totalBytes, startRevocationMonitor(query)
 	call.ReplyInParts(rpc.PartialResponse{
 		TotalBytes: totalBytes,
 		Timeout:    baseTransferTimeout + time.Duration(totalBytes/minTransferBytesPerSecond)*time.Second,
 		WritePart: func(write func([]byte)) error {
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
 			part, hasPart := getNextPart()
 			if !hasPart {
 				return cmp.Or(err, errors.New("the response is shorter than its measured length"))
@@ -186,6 +188,7 @@ func (r *largeRead) sendParts(call rpc.Call, query *fsm.Query, evaluate fsm.Eval
 			return nil
 		},
 	})
+	monitor.stopMonitor()
 	// The call is complete, and its memory may be in use for another.
 	r.isAbandoned = func() bool { return true }
 	stop()

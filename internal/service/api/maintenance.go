@@ -35,13 +35,17 @@ func RegisterMaintenance(router *rpc.Router, backend *Backend) {
 	SetQuotaMethod.RegisterHandler(router, backend.setQuota)
 	ListQuotasMethod.RegisterHandler(router, backend.listQuotas)
 	MeasureStorageMethod.RegisterHandler(router, backend.measureStorage)
-	pb.RegisterMaintenanceServer(router, &maintenanceService{backend: backend, backupSlots: make(chan struct{}, maxConcurrentBackups)})
+	pb.RegisterMaintenanceServer(router, &maintenanceService{
+		backend: backend, backupSlots: make(chan struct{}, maxConcurrentBackups),
+		backupMemory: backupMemory{limitBytes: backend.options.QuotaBytes, stallTimeout: backupStallTimeout, backups: map[*activeBackup]struct{}{}},
+	})
 }
 
 type maintenanceService struct {
 	pb.UnsafeMaintenanceServer
-	backend     *Backend
-	backupSlots chan struct{}
+	backend      *Backend
+	backupSlots  chan struct{}
+	backupMemory backupMemory
 }
 
 // authorizeDiagnosticCall is authorizeUser, except that an unverified
@@ -214,12 +218,22 @@ func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenan
 	if err != nil {
 		return convertError(err)
 	}
-	return snapshot.Write(&snapshotSender{stream: stream, header: s.backend.newHeader(0), remainingBytes: snapshot.GetStreamSize(captured)}, captured)
+	backup, err := s.backupMemory.admitBackup(stream.Context(), snapshot.GetStreamSize(captured))
+	if err != nil {
+		return err
+	}
+	defer s.backupMemory.releaseBackup(backup)
+	err = snapshot.Write(&snapshotSender{stream: stream, backup: backup, header: s.backend.newHeader(0), remainingBytes: backup.imageBytes}, captured)
+	if errors.Is(err, errBackupStalled) {
+		return errBackupStalled
+	}
+	return err
 }
 
 // snapshotSender turns writes into the messages of a Snapshot call.
 type snapshotSender struct {
 	stream         pb.Maintenance_SnapshotServer
+	backup         *activeBackup
 	header         *pb.ResponseHeader
 	remainingBytes int64
 }
@@ -227,7 +241,9 @@ type snapshotSender struct {
 func (s *snapshotSender) Write(data []byte) (int, error) {
 	for blob := range slices.Chunk(data, snapshotMessageBytes) {
 		s.remainingBytes -= int64(len(blob))
-		if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, RemainingBytes: uint64(s.remainingBytes), Blob: blob, Version: version.EtcdAPI}); err != nil {
+		response := &pb.SnapshotResponse{Header: s.header, RemainingBytes: uint64(s.remainingBytes), Blob: blob, Version: version.EtcdAPI}
+		stream := s.stream
+		if err := s.backup.sendMessage(func() error { return stream.Send(response) }); err != nil {
 			return 0, err
 		}
 	}

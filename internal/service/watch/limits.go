@@ -34,7 +34,7 @@ func GetDefaultLimits(budgetBytes int) Limits {
 		PageBytes: 256 << 10, FragmentBytes: 3 << 19,
 		BufferBytes: 256 << 10, RoundBytes: budgetBytes / 64, HeldBytes: budgetBytes / 32,
 		OverrunBytes: 2 << 10, QuantumCost: 512, MatchCount: 64, FeedOverlapCount: 8,
-		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: 1 << 21,
+		WatchesPerConnection: 1 << 16, WatchesPerProxy: 1 << 18, WatchesPerProcess: min(max(watchBudgetFactor*budgetBytes/watchUnitBytes, 1<<16), 1<<21),
 	}
 }
 
@@ -44,6 +44,8 @@ const (
 	eventsPerCostUnit = 8
 	// watchUnitBytes is about the memory of a watch with a short range.
 	watchUnitBytes = 512
+	// All watches of a process may take watchBudgetFactor times its output budget, which follows its memory limit.
+	watchBudgetFactor = 2
 )
 
 func getWatchWeight(selector *Selector, token string) int {

@@ -96,6 +96,8 @@ func (e *executor) ChargeSlots(slotCount int) bool {
 func (e *executor) checkSource(source keySource) bool {
 	if view, isView := source.(*mvcc.View); isView && view.HasFailed() {
 		e.stopEvaluation(ErrViewRevoked)
+	} else if isView && e.stream != nil {
+		e.stream.lastView = view
 	}
 	return e.chargeCost(0)
 }

@@ -121,6 +121,9 @@ func (e *executor) appendCandidates() {
 	if len(scan.candidates) == 0 {
 		return
 	}
+	if e.stream != nil {
+		e.stream.hasSorted = true
+	}
 	sortInTimeSlices(e, scan.candidates, func(left, right kv.KeyValue) int { return e.compareCandidates(&left, &right) })
 	for index := 0; index < len(scan.candidates) && e.chargeCost(0); index++ {
 		e.appendRangeKey(&scan.request, &scan.candidates[index])

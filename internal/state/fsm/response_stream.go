@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/state/mvcc"
 	"quorate/internal/wire"
 )
 
@@ -26,6 +27,10 @@ type responseStream struct {
 	// writtenBytes and messageSpans, in preorder, are the progress of the second pass.
 	writtenBytes int
 	messageSpans []byteSpan
+	// lastView is the view of the latest read, to whose memory the candidates of a sort and the keys of a lease refer.
+	lastView *mvcc.View
+	// hasSorted means that the first pass had such candidates. isRevoked is set by ReleaseRevokedKeys.
+	hasSorted, isRevoked bool
 }
 
 type byteSpan struct{ start, end int }
@@ -44,12 +49,35 @@ func (q *Query) MeasureResponse(evaluate Evaluation, budget Budget, partBytes in
 
 // StreamResponse passes the measured response to writePart, which may block and must not keep the part.
 func (q *Query) StreamResponse(evaluate Evaluation, budget Budget, writePart func(part []byte) error) error {
+	if q.executor.stream.isRevoked {
+		return ErrViewRevoked
+	}
 	q.executor.stream.writePart = writePart
 	lastPart, err := evaluate(q, budget)
 	if err != nil || len(lastPart) == 0 {
 		return err
 	}
 	return writePart(lastPart)
+}
+
+// MayRetainKeys reports whether the measured response refers to the store's memory between its parts, which no budget counts once the view is revoked.
+func (q *Query) MayRetainKeys() bool {
+	return q.executor.stream.hasSorted || len(q.leases.keys) > 0 || len(q.leases.keyValues) > 0
+}
+
+// ReleaseRevokedKeys reports whether it has dropped those references, after which StreamResponse
+// fails with ErrViewRevoked. It may run before StreamResponse, or while that is blocked in writePart.
+func (q *Query) ReleaseRevokedKeys() bool {
+	e := &q.executor
+	if view := e.stream.lastView; view == nil || !view.IsRevoked() {
+		return false
+	}
+	clear(e.scan.candidates)
+	clear(q.leases.keys)
+	clear(q.leases.keyValues)
+	e.stream.isRevoked = true
+	e.stopEvaluation(ErrViewRevoked)
+	return true
 }
 
 // PadResponse completes a response whose StreamResponse failed, with fields that no message defines.

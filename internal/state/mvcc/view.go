@@ -108,6 +108,9 @@ func (v *View) MakeRevocable() {
 // HasFailed reports whether a read of v returned no keys because v was revoked.
 func (v *View) HasFailed() bool { return v.hasFailed }
 
+// IsRevoked reports whether the next read of v would fail.
+func (v *View) IsRevoked() bool { return v.isRevocable && v.epoch.isRevoked.Load() }
+
 // chargeViews reserves the growth of the history since compaction passed the oldest revocable views, or revokes them.
 func (s *Store) chargeViews() {
 	current, budget := s.state.Load(), s.viewBudget.Load()

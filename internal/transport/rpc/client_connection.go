@@ -132,7 +132,7 @@ func (s *stream) deliverStatus(flushQueue *FlushQueue, err error) {
 	}
 	var response []byte
 	if err == nil && s.hasCompleteInput() {
-		response, err = s.decodeMessage(flushQueue, s.input.GetBytes())
+		response, err = s.decodeMessage(flushQueue, s.input.GetBytes(), s.connection.limits.maxMessageBytes)
 	} else if err == nil {
 		err = errMissingResponse
 	}

@@ -20,13 +20,15 @@ type readerState struct {
 	keepalivePingTime   time.Duration
 	// remainingInputBytes counts from the start of the current frame.
 	remainingInputBytes int
-	callWindow          callWindow
+	// inflatedBytes were decompressed from the current input.
+	inflatedBytes int
+	callWindow    callWindow
 	refusalState
 }
 
 // HandleInput implements reactor.Handler.
 func (c *connection) HandleInput(flushQueue *FlushQueue, input []byte) (rest []byte, err error) {
-	c.lastInputTime = c.socket.GetPollTime()
+	c.lastInputTime, c.inflatedBytes = c.socket.GetPollTime(), 0
 	headers := reactor.GetQueueState[http2.HeaderList](flushQueue)
 	defer c.finishRefusals(flushQueue)
 	remainingBytes := len(input)

@@ -24,6 +24,8 @@ type serverConnection struct {
 	connection
 	// httpHandler, if not nil, serves the requests that are no gRPC calls.
 	httpHandler http.Handler
+	// compressedCalls wait for the decompression of their requests. Only the poller uses it.
+	compressedCalls []*stream
 }
 
 func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32, headers *http2.HeaderList, endsStream bool) error {
@@ -178,7 +180,17 @@ func (c *serverConnection) handleEndOfData(flushQueue *FlushQueue, s *stream, me
 		s.abortStream(flushQueue, ErrMissingRequest)
 		return
 	}
-	request, err := s.decodeMessage(flushQueue, message)
+	c.dispatchRequest(flushQueue, s, message, c.getUnaryInflationLimit())
+}
+
+// dispatchRequest calls the handler of a unary call, later if the request inflates to more than maxInflatedBytes.
+func (c *serverConnection) dispatchRequest(flushQueue *FlushQueue, s *stream, message []byte, maxInflatedBytes int) {
+	request, err := s.decodeMessage(flushQueue, message, maxInflatedBytes)
+	if errors.Is(err, errInflationLimit) {
+		if err = c.deferInflation(flushQueue, s, message); err == nil {
+			return
+		}
+	}
 	if err != nil {
 		s.abortStream(flushQueue, err)
 		return

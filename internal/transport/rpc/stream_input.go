@@ -1,18 +1,14 @@
 package rpc
 
 import (
-	"bytes"
 	"encoding/binary"
-	"io"
 
-	"github.com/klauspost/compress/gzip"
 	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/transport/http2"
-	"quorate/internal/transport/reactor"
 )
 
 // maxInputPreallocationBytes bounds the memory that a length prefix alone can allocate.
@@ -72,7 +68,7 @@ func (s *stream) receiveData(flushQueue *FlushQueue, data []byte, endsStream boo
 		if s.isUnary && (message != nil || s.hasCompleteInput()) {
 			err = s.connection.getExtraMessageError()
 		} else if message, data, err = s.readMessage(flushQueue, data); message != nil && !s.isUnary {
-			if message, err = s.decodeMessage(flushQueue, message); err == nil {
+			if message, err = s.decodeStreamMessage(flushQueue, message); err == nil {
 				s.receiver.HandleMessage(flushQueue, message)
 			}
 			message = nil
@@ -191,8 +187,8 @@ func (c *connection) releaseInputBytes(byteCount int) {
 	}
 }
 
-// decodeMessage removes the prefix and decompresses. The result is valid until the poller's next message.
-func (s *stream) decodeMessage(flushQueue *FlushQueue, message []byte) ([]byte, error) {
+// decodeMessage removes the prefix and decompresses, as inflateMessage does. The result is valid until the poller's next message.
+func (s *stream) decodeMessage(flushQueue *FlushQueue, message []byte, maxInflatedBytes int) ([]byte, error) {
 	switch format, body := message[0], message[messageHeaderBytes:]; {
 	case format == 0:
 		return body, nil
@@ -201,32 +197,6 @@ func (s *stream) decodeMessage(flushQueue *FlushQueue, message []byte) ([]byte, 
 	case s.encoding != "gzip":
 		return nil, status.Error(codes.Internal, "grpc: compressed flag set with identity or empty encoding")
 	default:
-		return reactor.GetQueueState[decompressor](flushQueue).decompressMessage(body, s.connection.limits.maxMessageBytes)
+		return s.connection.inflateMessage(flushQueue, body, maxInflatedBytes)
 	}
-}
-
-// decompressor holds the gzip state that a poller's connections share.
-type decompressor struct {
-	source bytes.Reader
-	reader gzip.Reader
-	output bytes.Buffer
-}
-
-func (d *decompressor) decompressMessage(compressed []byte, maxBytes int) ([]byte, error) {
-	if d.output.Reset(); d.output.Cap() > maxInputPreallocationBytes {
-		d.output = bytes.Buffer{}
-	}
-	d.source.Reset(compressed)
-	defer d.source.Reset(nil)
-	err := d.reader.Reset(&d.source)
-	if err == nil {
-		_, err = d.output.ReadFrom(io.LimitReader(&d.reader, int64(maxBytes)+1))
-	}
-	if err != nil {
-		return nil, status.Errorf(codes.Internal, "grpc: failed to decompress the message: %v", err)
-	}
-	if d.output.Len() > maxBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", maxBytes)
-	}
-	return d.output.Bytes(), nil
 }
