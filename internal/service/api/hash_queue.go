@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/platform/budget"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
 )
@@ -22,13 +23,13 @@ const (
 
 // attemptSource identifies the origin of password attempts by exactly one of its fields.
 type attemptSource struct {
-	connectionID uint64
-	host         string
-	userDigest   [sha256.Size]byte
+	clients    budget.ClientGroup
+	host       string
+	userDigest [sha256.Size]byte
 }
 
-// hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connection,
-// host and user name have the fewest failed or waiting attempts, so that wrong passwords do not delay correct ones.
+// hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connections (to this
+// process and to each proxy), host and user name have the fewest failed or waiting attempts, so that wrong passwords do not delay correct ones.
 type hashQueue struct {
 	mutex         sync.Mutex
 	freeSlotCount int
@@ -40,7 +41,7 @@ type hashQueue struct {
 }
 
 type hashWaiter struct {
-	attemptCounts [3]*int
+	attemptCounts [budget.PathLength + 2]*int
 	// outcome receives nil with a slot, or the reason for an eviction.
 	outcome chan error
 }
@@ -58,13 +59,16 @@ func compareHashWaiters(first, second *hashWaiter) (difference int) {
 	return difference
 }
 
-// runQueued returns the result of work, or an error without running it. Any error counts as a failed attempt.
+// runQueued returns the result of work, or an error without running it. An error of work or an eviction counts as a failed attempt.
 func (q *hashQueue) runQueued(ctx context.Context, user string, work func() error) (err error) {
 	waiter := q.enqueueWaiter(rpc.GetCallInfo(ctx), user)
 	defer context.AfterFunc(ctx, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.removeWaiterLocked(waiter, ctx.Err())
+		if slices.Contains(q.waiters, waiter) {
+			waiter.addAttempts(-1)
+			q.removeWaiterLocked(waiter, ctx.Err())
+		}
 	})()
 	if err := <-waiter.outcome; err != nil {
 		return err
@@ -97,7 +101,10 @@ func (q *hashQueue) selectWaiterLocked() *hashWaiter {
 }
 
 func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {
-	sources := []attemptSource{{connectionID: info.GetConnectionID()}, {host: info.GetRemoteHost()}, {userDigest: sha256.Sum256([]byte(user))}}
+	sources := []attemptSource{{host: info.GetRemoteHost()}, {userDigest: sha256.Sum256([]byte(user))}}
+	for level, path := 0, rpc.GetClientPath(info); level < len(path); level++ {
+		sources = append(sources, attemptSource{clients: path.GetGroup(level)})
+	}
 	waiter := &hashWaiter{outcome: make(chan error, 1)}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -3,13 +3,16 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
@@ -67,6 +70,30 @@ func TestCorrectLoginOvertakesWrongPasswords(t *testing.T) {
 				t.Fatalf("%d of %d wrong attempts preceded the correct one and %d slots are free, expected 1 of %d and 1", precedingCount, hashCount, queue.freeSlotCount, wrongCount)
 			}
 		})
+	}
+}
+
+func TestWrongPasswordsBehindProxyDelayNoOtherHost(t *testing.T) {
+	queue, rackProxy := &hashQueue{}, rpc.NewPeer(nil, nil)
+	describeWorker := func(hostID, workerID int) rpc.CallInfo {
+		return &rpc.CallDescription{Peer: rackProxy, Metadata: metadata.Pairs(rpc.ClientMetadataKey, fmt.Sprint(hostID, "/", workerID))}
+	}
+	// These logins time out in the queue, which says nothing about their passwords.
+	canceled, cancel := context.WithCancel(rpc.WithCallInfo(t.Context(), describeWorker(2, 0)))
+	cancel()
+	for range 100 {
+		if err := queue.runQueued(canceled, "worker", nil); !errors.Is(err, context.Canceled) {
+			t.Fatalf("error of a canceled login is %v", err)
+		}
+	}
+	var correct []*hashWaiter
+	for index := range 16 {
+		if queue.enqueueWaiter(describeWorker(1, index), strconv.Itoa(index)); index < 4 {
+			correct = append(correct, queue.enqueueWaiter(describeWorker(2, index), "worker"))
+		}
+	}
+	if !slices.Contains(correct, queue.selectWaiterLocked()) {
+		t.Fatal("a guess of another host precedes the logins of one user")
 	}
 }
 
