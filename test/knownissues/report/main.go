@@ -54,7 +54,7 @@ func printReport(input io.Reader, output io.Writer) error {
 		case e.Test == "":
 		case e.Action == "run" && !isSubtest:
 			messages[name] = nil
-		case e.Action == "output" && messagePattern.MatchString(e.Output) && len(messages[name]) < maxPrintedMessageCount:
+		case e.Action == "output" && messagePattern.MatchString(e.Output) && !strings.Contains(e.Output, "end of the log") && len(messages[name]) < maxPrintedMessageCount:
 			messages[name] = append(messages[name], fmt.Sprintf("    %.200s\n", strings.TrimSpace(e.Output)))
 		case labels[e.Action] != "" && !isSubtest:
 			fmt.Fprintf(output, "%s: %s (%.0f s)\n%s", labels[e.Action], name, e.Elapsed, strings.Join(messages[name], ""))
