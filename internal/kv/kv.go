@@ -13,7 +13,7 @@ type KeyValue struct {
 	// Version is 1 at creation, and 0 if the key does not exist.
 	Version int64
 	Lease   int64
-	// ContenderStatus is in the store and in the responses of reads, but not in those of watches.
+	// ContenderStatus is set by the store. Only the reads of locks send it to clients.
 	ContenderStatus ContenderStatus
 }
 

@@ -60,7 +60,8 @@ const (
 // then has the receipt for WithdrawKeyMethod in a field of the same number.
 const ReceiptField = 20818
 
-// ContenderStatusField extends a KeyValue with a kv.ContenderStatus other than kv.ContenderByLease. Watch events lack it.
+// ContenderStatusField extends a KeyValue with a kv.ContenderStatus other than kv.ContenderByLease.
+// Only a range with a KeySelection and ListLeasedKeysMethod return it.
 const ContenderStatusField = 20819
 
 // DecodeContenderStatus returns the ContenderStatusField among the fields of a KeyValue.

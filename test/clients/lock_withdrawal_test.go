@@ -71,8 +71,12 @@ func TestLockThatLosesAccessAfterAdoptionLeavesQueue(t *testing.T) {
 	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
 	leaseID := grantLease(t, client)
 	testutil.RequireResult(client.Put(t.Context(), fmt.Sprintf("job/%x", leaseID), "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+	// The second write adopts the key.
+	var writeCount atomic.Int64
 	requireFailedLockIsWithdrawn(t, client, "job", leaseID, func(method string, invoke func() error) error {
-		if method == pb.KV_Range_FullMethodName {
+		if method == pb.KV_Txn_FullMethodName {
+			writeCount.Add(1)
+		} else if writeCount.Load() >= 2 {
 			return rpctypes.ErrGRPCPermissionDenied
 		}
 		return invoke()

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -114,10 +115,10 @@ func (s *Service) contendForLock(ctx context.Context, c *contender) error {
 	isHolder, err := s.createKey(ctx, c)
 	if errors.Is(err, errKeyRewritten) {
 		isHolder, err = s.adoptKey(ctx, c)
-		if errors.Is(err, errKeyDeleted) && c.header == nil {
-			// The earlier call withdrew the key between the two writes.
-			return s.contendForLock(ctx, c)
-		}
+	}
+	if errors.Is(err, errKeyDeleted) && c.header == nil {
+		// The earlier call may have withdrawn the key between the two writes.
+		return s.contendForLock(ctx, c)
 	}
 	for err == nil && !isHolder {
 		if err = s.waitUntilHolder(ctx, c); !errors.Is(err, errKeyRewritten) {
@@ -159,7 +160,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		Compare: compareCreateRevision(c.key, 0),
 		Success: []*etcdserverpb.RequestOp{s.newContenderPut(c)},
 		// Permissions are checked for both branches, so the count proves that the caller may read the queue that a shared tracker follows.
-		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key}), newRangeOperation(countRequest)},
+		Failure: []*etcdserverpb.RequestOp{newRangeOperation(&etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true}), newRangeOperation(countRequest)},
 	}
 	// Counting the keys saves an uncontended call its watch. With a tracker, the lock is contended.
 	if !s.hasTracker(c.name) {
@@ -170,18 +171,26 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 		return false, err
 	}
 	if !response.Succeeded {
-		return false, cmp.Or(c.shareKey(getFirstKey(response.Responses[0])), errKeyRewritten)
+		return false, cmp.Or(s.shareKey(ctx, c, getFirstKey(response.Responses[0]).GetCreateRevision(), response.Header.Revision), errKeyRewritten)
 	}
 	c.createRevision = response.Header.Revision
 	return len(response.Responses) > 1 && response.Responses[1].GetResponseRange().Count == 1, nil
 }
 
-// shareKey takes the position of an existing key, if that is a contender.
-func (c *contender) shareKey(existing *mvccpb.KeyValue) error {
-	if !c.name.IsContender(existing) {
+// shareKey takes the position of the key that existed at revision, if that was a contender.
+func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, revision int64) error {
+	request := c.name.NewContenderRequest(wire.SelectContenderKeys)
+	request.Revision, request.MinCreateRevision, request.MaxCreateRevision = revision, createRevision, createRevision
+	response, err := s.kv.Range(ctx, request)
+	switch {
+	case layout.IsCompacted(err):
+		return errKeyDeleted
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return bytes.Equal(other.Key, c.key) && c.name.IsContender(other) }):
 		return newForeignKeyError(c.key)
 	}
-	c.createRevision = existing.CreateRevision
+	c.createRevision = createRevision
 	return nil
 }
 

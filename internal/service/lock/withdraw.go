@@ -55,11 +55,11 @@ func isOutcomeLost(err error) bool {
 
 // recoverKey adopts the key that a write without an outcome may have created. Another call of the lease may have created it instead.
 func (s *Service) recoverKey(ctx context.Context, c *contender) error {
-	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key})
+	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
 	if err != nil || len(response.Kvs) == 0 {
 		return err
 	}
-	if err = c.shareKey(response.Kvs[0]); err == nil {
+	if err = s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision); err == nil {
 		_, err = s.adoptKey(ctx, c)
 	}
 	return err

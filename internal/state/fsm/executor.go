@@ -123,15 +123,20 @@ func (e *executor) reserveResponse(byteCount int) bool {
 }
 
 func (e *executor) appendKeyValue(number byte, keyValue *kv.KeyValue) {
-	if keyValue.ContenderStatus != kv.ContenderByLease {
-		if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {
-			e.response = wire.AppendKeyValueWithStatus(e.response, number, keyValue)
-		}
-	} else if reference := e.valueReference; reference != nil && len(keyValue.Value) >= minReferencedValueBytes {
+	if reference := e.valueReference; reference != nil && len(keyValue.Value) >= minReferencedValueBytes {
 		e.response, reference.Offset = wire.AppendKeyValueWithoutValue(e.response, number, keyValue)
 		reference.Value = keyValue.Value
 	} else if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {
 		e.response = wire.AppendKeyValue(e.response, number, keyValue)
+	}
+}
+
+// appendLockKey appends a key of a range with its contender status, which etcd's own requests do not return.
+func (e *executor) appendLockKey(keyValue *kv.KeyValue) {
+	if keyValue.ContenderStatus == kv.ContenderByLease {
+		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
+	} else if e.reserveResponse(len(keyValue.Key) + len(keyValue.Value)) {
+		e.response = wire.AppendKeyValueWithStatus(e.response, wire.RangeKeyValuesField, keyValue)
 	}
 }
 

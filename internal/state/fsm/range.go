@@ -112,7 +112,11 @@ func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyVa
 			keyValue.Lease = 0
 		}
 	}
-	e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
+	if request.Selection == wire.SelectAllKeys {
+		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
+	} else {
+		e.appendLockKey(keyValue)
+	}
 }
 
 // appendCandidates appends the result of a sorted range and releases the candidates.

@@ -42,7 +42,8 @@ func (n Name) NewContenderRequest(selection wire.KeySelection) *etcdserverpb.Ran
 	return request
 }
 
-// IsContender reports whether keyValue, which a read has returned, is in the lock's queue.
+// IsContender reports whether keyValue is in the lock's queue. For a key that has changed
+// its lease, it is right only in the response of NewContenderRequest or wire.ListLeasedKeysMethod.
 func (n Name) IsContender(keyValue *mvccpb.KeyValue) bool {
 	stored := kv.KeyValue{Key: keyValue.Key, Lease: keyValue.Lease, ContenderStatus: wire.DecodeContenderStatus(keyValue.ProtoReflect().GetUnknown())}
 	return stored.IsContender([]byte(n + "/"))
