@@ -75,7 +75,7 @@ type forwardedCall struct {
 	dedicatedClient                    budget.ClientPath
 	streamCount, tokenReplacementCount int
 	isWrite, isSerializable            bool
-	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt did skip one.
+	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
 }
 
@@ -192,7 +192,7 @@ func (c *forwardedCall) reserveDedicatedCall(flushQueue *rpc.FlushQueue) bool {
 }
 
 // startAttempt orders the call among the proxy's writes. A write gets the next number. Any other call
-// waits for the canceled writes, so that a client that gave up on one learns its outcome from the next response.
+// waits for the earlier writes, so that a client that gave up on one learns its outcome from the next response.
 func (c *forwardedCall) startAttempt(flushQueue *rpc.FlushQueue) {
 	session := c.proxy.session
 	c.caller.Token = c.proxy.getToken(c.client)
@@ -202,7 +202,7 @@ func (c *forwardedCall) startAttempt(flushQueue *rpc.FlushQueue) {
 	case c.isWrite:
 		session.StartWrite(flushQueue, c.GetRequest(), c)
 	case c.skipsCanceledWrites:
-		c.followsCanceledWrite = session.HasCanceledWrite()
+		c.followsCanceledWrite = session.HasUnsettledWrite()
 		c.sendAttempt(flushQueue)
 	case !session.DeferRead(c):
 		c.sendAttempt(flushQueue)
@@ -293,8 +293,7 @@ func (c *forwardedCall) releaseCall(flushQueue *rpc.FlushQueue) {
 	if c.returnCredit(flushQueue); c.dedicatedCost != 0 {
 		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
 	}
-	if c.stream != nil {
-		c.retainedOutcome.Release()
+	if c.retainedOutcome.Release(); c.stream != nil {
 		c.stream.releaseStream(flushQueue)
 	} else {
 		c.recycleCall()

@@ -17,7 +17,7 @@ type method struct {
 	kind batchrpc.Kind
 	// isRepeatable means that a second execution is harmless, so a call is sent again if its connection fails.
 	isRepeatable bool
-	// isIndependent means that the calls do not wait for canceled writes.
+	// isIndependent means that the calls do not wait for earlier writes.
 	isIndependent bool
 	// convertError, if not nil, returns the client's error for a failed call.
 	convertError func(error) error

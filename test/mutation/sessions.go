@@ -26,7 +26,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"read passes a canceled write", "internal/transport/batchrpc/session.go",
-		"if !s.HasCanceledWrite() {", "if true {",
+		"if !s.HasUnsettledWrite() {", "if true {",
 		proxySeeds,
 	},
 	{

@@ -44,9 +44,11 @@ type SessionEnvironment struct {
 type Session struct {
 	environment SessionEnvironment
 
-	// Writes have consecutive ordinals, across registrations. settledCount is the ordinal of the first
-	// element of writes, and canceledCount is one above the highest ordinal of a canceled write.
-	settledCount, canceledCount atomic.Uint64
+	// Writes have consecutive ordinals, across registrations. startedCount is the next one, and settledCount that of the first
+	// element of writes. No write below decidedCount can take effect any more. It lags behind settledCount while copies are lost.
+	startedCount, settledCount, decidedCount atomic.Uint64
+	// canceledCount is one above the highest ordinal of a canceled write.
+	canceledCount atomic.Uint64
 	writeRevision
 
 	mutex sync.Mutex
@@ -132,13 +134,13 @@ func (s *Session) StartWrite(flushQueue *rpc.FlushQueue, request Request, handle
 	write.request.Caller = &write.caller
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	write.ordinal = s.settledCount.Load() + uint64(len(s.writes.getItems()))
+	write.ordinal = s.startedCount.Add(1) - 1
 	s.writes.pushItem(write)
 	handler.NotifyAbandoned(write)
 	s.sendWritesLocked(flushQueue)
 }
 
-// Cancel makes all further copies no-ops, and makes DeferRead wait for the write. It takes no lock.
+// Cancel makes all further copies no-ops. It takes no lock.
 func (w *Write) Cancel() {
 	w.isCanceled.Store(true)
 	for counter := &w.session.canceledCount; ; {
@@ -148,30 +150,22 @@ func (w *Write) Cancel() {
 	}
 }
 
-// HasCanceledWrite reports whether a canceled write can still take effect.
-func (s *Session) HasCanceledWrite() bool {
-	canceledCount := s.canceledCount.Load()
-	return canceledCount != 0 && s.settledCount.Load() < canceledCount
-}
-
 // HasUnsettledWrite reports whether any write can still take effect.
 func (s *Session) HasUnsettledWrite() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.writes.getItems()) > 0 || s.lostCopyCount > 0
+	startedCount := s.startedCount.Load()
+	return s.decidedCount.Load() < startedCount
 }
 
-// DeferRead is HasCanceledWrite. If it returns true, task runs once that write has settled.
-// A client that gave up on a write thus learns its outcome from the next read.
+// DeferRead is HasUnsettledWrite. If it returns true, task runs once no earlier write can take effect. A client
+// that gave up on a write thus learns its outcome from the next read, however late its cancellation is noticed.
 func (s *Session) DeferRead(task DeferredRead) (isDeferred bool) {
-	if !s.HasCanceledWrite() {
+	if !s.HasUnsettledWrite() {
 		return false
 	}
-	requiredCount := s.canceledCount.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isDeferred = s.settledCount.Load() < requiredCount; isDeferred {
-		s.deferredReads.pushItem(deferredRead{task, requiredCount})
+	if isDeferred = s.HasUnsettledWrite(); isDeferred {
+		s.deferredReads.pushItem(deferredRead{task, s.startedCount.Load()})
 	}
 	return isDeferred
 }
@@ -205,7 +199,7 @@ func (s *Session) hasAbandonedCopyLocked() bool {
 	isAbandoned := func(write *Write) bool {
 		return write.copyCount > 0 && write.sessionID == 0 && !write.isSettled && write.isCanceled.Load()
 	}
-	return s.lostCopyCount > 0 || (s.id == 0 && s.HasCanceledWrite() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
+	return s.lostCopyCount > 0 || (s.id == 0 && s.settledCount.Load() < s.canceledCount.Load() && slices.ContainsFunc(s.writes.getItems(), isAbandoned))
 }
 
 func (s *Session) recordLostCopyLocked(flushQueue *rpc.FlushQueue) {
@@ -327,13 +321,16 @@ func (s *Session) finishUpdate(flushQueue *rpc.FlushQueue, handlers []WriteHandl
 		}
 		return write.isSettled
 	})
-	settledCount := s.settledCount.Add(uint64(removedCount))
+	if settledCount := s.settledCount.Add(uint64(removedCount)); s.lostCopyCount == 0 {
+		s.decidedCount.Store(settledCount)
+	}
+	decidedCount := s.decidedCount.Load()
 	s.sentCount = max(s.sentCount-removedCount, 0)
 	s.deferredReads.removePrefix(func(read deferredRead) bool {
-		if read.requiredCount <= settledCount {
+		if read.requiredCount <= decidedCount {
 			flushQueue.Defer(read.task)
 		}
-		return read.requiredCount <= settledCount
+		return read.requiredCount <= decidedCount
 	})
 	s.sendWritesLocked(flushQueue)
 	s.mutex.Unlock()

@@ -75,3 +75,27 @@ func TestLateReplyDoesNotEndNextSessionWithSameID(t *testing.T) {
 		t.Fatalf("%d requests were sent, expected a registration and two puts for each of two sessions", len(sent))
 	}
 }
+
+type recordingRead struct {
+	Exchange
+	hasRun bool
+}
+
+func (r *recordingRead) RunFlush(*rpc.FlushQueue) { r.hasRun = true }
+
+func TestReadWaitsForLostUnnumberedWrite(t *testing.T) {
+	var sent Exchange
+	var expireCopy func(*rpc.FlushQueue)
+	simulation := reactor.Simulation{ReadClock: func() time.Duration { return 0 }, PostTask: func(_ time.Duration, task rpc.Flusher) { expireCopy = task.RunFlush }}
+	session := NewSession(SessionEnvironment{Send: func(_ *rpc.FlushQueue, next Exchange) { sent = next }, GenerateSecret: func() uint64 { return 1 }})
+	session.isUnnumbered = true
+	flushQueue, read := simulation.NewFlushQueue(), new(recordingRead)
+	session.StartWrite(flushQueue, Request{Kind: KindPut, Caller: &Caller{}}, &ignoringHandler{})
+	if sent.HandleResponse(flushQueue, &Response{Form: FormRetry}); !session.DeferRead(read) {
+		t.Fatal("a read may be sent while the lost put can take effect")
+	}
+	expireCopy(flushQueue)
+	if flushQueue.Flush(); !read.hasRun || session.DeferRead(read) {
+		t.Fatal("reads still wait after the lifetime of the lost put")
+	}
+}
