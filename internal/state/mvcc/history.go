@@ -293,7 +293,7 @@ func (s *state) readHistory(pinned *epoch, fromRevision, toRevision int64, filte
 		if !scan.visitEvents(sequence, d.firstSequence, visit) {
 			return nil
 		}
-		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !s.visitDeletionEvents(d, &scan.decoded, visit) {
+		if (filter == nil || filter(d.bounds.start, d.bounds.formatEnd())) && !scan.visitDeletion(d, visit) {
 			return nil
 		}
 		sequence = d.endSequence
@@ -313,6 +313,14 @@ type eventScan struct {
 	selectKeys KeySelector
 	decoded    Event
 	groupKeys  [cacheline.GroupLength][]byte
+}
+
+// visitDeletion derives the events of d only while it is pending, because that passes every key that was created in its range since.
+func (s *eventScan) visitDeletion(d *rangeDeletion, visit func(*Event) bool) bool {
+	if s.getPendingDeletions().findOverlap(d.firstSequence, d.endSequence) != nil {
+		return s.visitDeletionEvents(d, &s.decoded, visit)
+	}
+	return s.visitEvents(d.firstSequence, d.endSequence, visit)
 }
 
 // visitEvents visits the events [sequence, endSequence) through toRevision, and reports whether it reached endSequence.
