@@ -32,7 +32,7 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 	// A refusal is an entry too, so this index exists by the second attempt.
 	change.MinMatchIndex = r.appliedIndex.Load() + 1
 	retryInterval := r.config.ElectionTimeout / maxQuorumChecks
-	for quorumCheckCount := 1; ; {
+	for quorumCheckCount, isPromoted := 1, false; ; {
 		_, err := r.waitForProposal(ctx, newChangeCommand(change, nil))
 		switch {
 		case errors.Is(err, raft.ErrChangeInProgress):
@@ -42,6 +42,10 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 		case err == nil && change.Kind == raft.ChangePromote:
 			// A majority saves this empty update together with the fact that the promotion committed, so the new voter counts after any crash.
 			change.Kind, change.Member = raft.ChangeUpdate, raft.Member{ID: change.Member.ID}
+			isPromoted = true
+		case err != nil && isPromoted:
+			// A refusal of the update would say that the promotion changed nothing.
+			return nil, ErrOutcomeUnknown
 		default:
 			return *r.appliedMembership.Load(), err
 		}

@@ -24,3 +24,12 @@ func TestSettingsWithoutMemoryForKeysAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuesFollowMemoryLimit(t *testing.T) {
+	for _, expected := range []struct{ limitMiB, inflightMiB, pendingMiB int64 }{{128, 1, 4}, {1 << 10, 8, 32}, {8 << 10, 8, 256}} {
+		config := Config{MemoryLimitBytes: expected.limitMiB << 20}
+		if inflightMiB, pendingMiB := config.getMaxInflightBytes()>>20, config.getMaxPendingBytes()>>20; inflightMiB != expected.inflightMiB || pendingMiB != expected.pendingMiB {
+			t.Errorf("MaxInflightBytes is %d MiB and MaxPendingBytes %d MiB, expected %+v", inflightMiB, pendingMiB, expected)
+		}
+	}
+}
