@@ -126,7 +126,8 @@ func (e *executor) finishRead(err error) ([]byte, error) {
 // ReadRange returns an encoded RangeResponse.
 func (q *Query) ReadRange(options *QueryOptions, request *wire.RangeRequest) ([]byte, error) {
 	e := &q.executor
-	if len(request.End) == 0 && request.Revision <= 0 {
+	// A streamed response is evaluated twice, which needs a view.
+	if len(request.End) == 0 && request.Revision <= 0 && e.stream == nil {
 		var keyValue kv.KeyValue
 		revision := q.latest.GetRevision()
 		if revision != 0 {
