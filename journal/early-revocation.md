@@ -9,8 +9,9 @@ With `lock --ttl 100ms`, 23 of 30 commands overlapped the next holder after a pa
 `lock` derived its margin from the flag, although the cluster had granted 2 s. No check noticed: the fault suite counted a holder's interval only until its context ended.
 
 **Fix.** A session has a separate release signal. Only the owner's `Unlock`, `Close` or end of `with`, a failed acquisition and a deleted key give it. Otherwise the lease is revoked at 100% of the TTL. `lock` uses the granted TTL.
+`elect` exits at 70% without a release, because its work is outside the process.
 
 **Cost.** After such a fault, a lock whose owner does not release it is free up to 30% of the TTL later.
 
-**Tests.** `TestWorkOfLibraryHoldersDoesNotOverlap`, `TestWorkOfLockCommandsDoesNotOverlap`, `TestSessionKeepsItsKeysWhileItsWorkStops`, `TestLockCommandUsesGrantedTTL` and `test_work_of_holders_does_not_overlap`.
+**Tests.** `TestWorkOfLibraryHoldersDoesNotOverlap`, `TestWorkOfLockCommandsDoesNotOverlap`, `TestSessionKeepsItsKeysWhileItsWorkStops`, `TestLockCommandUsesGrantedTTL`, `TestElectCommandLeavesUnconfirmedLeaseToExpire` and `test_work_of_holders_does_not_overlap`.
 In every fault scenario, three holders with a TTL of 2 s now work until their lease can expire, and `lock-exclusion` compares those intervals.

@@ -16,3 +16,4 @@ After a loss the next holder starts whether or not `lock` waits, so it still giv
 **Cost.** The guard lists `/proc` five times a second, and reads only the entries that are new.
 
 **Tests.** `TestLockCommandKillsRespawningDescendant`, `TestLockCommandKeepsScheduleWithStoppedGuard`, `TestOtherProcessGroupEndsWithLockCommandAndGuard`, `TestLockCommandSparesEarlierChildren`.
+`TestKnownIssueNewProcessGroupSurvivesLockCommandAndGuard` and `TestKnownIssueDescendantOfOtherUserSurvivesLostLock` show what remains.

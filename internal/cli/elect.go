@@ -10,10 +10,12 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"quorate/client"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/wire"
 )
 
 type leaderJSON struct {
@@ -35,6 +37,7 @@ func newElectCommand() *cobra.Command {
 		Args:    requireArguments(1, 2),
 	}
 	options := addHolderFlags(command)
+	options.hasExternalWork = true
 	isObserver := command.Flags().Bool("observe", false, "print each leader and proclaimed value until interrupted")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) == 2 {
@@ -89,13 +92,28 @@ type electionQueue struct {
 	contenders, waitMarkers map[string]*mvccpb.KeyValue
 }
 
-// addKey takes a key that a read has returned.
-func (q electionQueue) addKey(keyValue *mvccpb.KeyValue) {
-	if q.name.IsContender(keyValue) {
-		q.contenders[string(keyValue.Key)] = keyValue
-	} else if layout.IsWaitMarker(keyValue) {
-		q.waitMarkers[string(keyValue.Key)] = keyValue
+// readQueue returns the keys of the election name, and their revision.
+func (o *holderOptions) readQueue(ctx context.Context, store *client.Client, name layout.Name) (queue electionQueue, revision int64, err error) {
+	queue = electionQueue{name: name, contenders: map[string]*mvccpb.KeyValue{}, waitMarkers: map[string]*mvccpb.KeyValue{}}
+	// Only this form of a read reports a contender that has moved to another lease.
+	request := name.NewContenderRequest(wire.SelectContenders)
+	requestCtx, cancel := o.newRequestContext(ctx)
+	defer cancel()
+	response, err := etcdserverpb.NewKVClient(store.GetConnection()).Range(requestCtx, request)
+	if err != nil {
+		return queue, 0, err
 	}
+	for _, keyValue := range response.Kvs {
+		if name.IsContender(keyValue) {
+			queue.contenders[string(keyValue.Key)] = keyValue
+		}
+	}
+	revision, err = o.scanRange(ctx, store, rangeQuery{key: string(request.Key), isPrefix: true, revision: response.Header.Revision}, func(keyValue *mvccpb.KeyValue) {
+		if layout.IsWaitMarker(keyValue) {
+			queue.waitMarkers[string(keyValue.Key)] = keyValue
+		}
+	})
+	return queue, revision, err
 }
 
 func (q electionQueue) applyEvent(event *mvccpb.Event) {
@@ -123,8 +141,11 @@ func (q electionQueue) findLeader() *mvccpb.KeyValue {
 }
 
 // observeLeaders follows the queue itself, because a call of Observe cannot resume after a failover.
-func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Client, name layout.Name) (err error) {
-	queue := electionQueue{name: name, contenders: map[string]*mvccpb.KeyValue{}, waitMarkers: map[string]*mvccpb.KeyValue{}}
+func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Client, name layout.Name) error {
+	queue, revision, err := o.readQueue(command.Context(), store, name)
+	if err != nil {
+		return err
+	}
 	var printed *mvccpb.KeyValue
 	printChangedLeader := func() error {
 		if leader := queue.findLeader(); leader != nil && leader != printed {
@@ -133,13 +154,10 @@ func (o *holderOptions) observeLeaders(command *cobra.Command, store *client.Cli
 		}
 		return nil
 	}
-	query := rangeQuery{key: string(name) + "/", isPrefix: true}
-	if query.revision, err = o.scanRange(command.Context(), store, query, queue.addKey); err == nil {
-		err = printChangedLeader()
-	}
-	if err != nil {
+	if err := printChangedLeader(); err != nil {
 		return err
 	}
+	query := rangeQuery{key: string(name) + "/", isPrefix: true, revision: revision}
 	return followRange(command, store, query, func(events []*mvccpb.Event) (err error) {
 		for index, event := range events {
 			if queue.applyEvent(event); index+1 == len(events) || events[index+1].Kv.ModRevision != event.Kv.ModRevision {

@@ -19,6 +19,8 @@ type holderOptions struct {
 	*connectionOptions
 	ttl         time.Duration
 	waitTimeout time.Duration
+	// hasExternalWork means that the protected work stops only after this process has exited.
+	hasExternalWork bool
 }
 
 func addHolderFlags(command *cobra.Command) *holderOptions {
@@ -42,8 +44,13 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	}
 	var lock *client.Lock
 	defer func() {
+		isUnconfirmed := lock != nil && errors.Is(context.Cause(lock.Context()), client.ErrLeaseUnconfirmed)
+		if isUnconfirmed && o.hasExternalWork {
+			// The rest of the TTL is for that work to stop.
+			return
+		}
 		// After ErrLeaseUnconfirmed, the command has already reported that the cluster is unreachable.
-		if err := locks.Close(); err != nil && (lock == nil || !errors.Is(context.Cause(lock.Context()), client.ErrLeaseUnconfirmed)) {
+		if err := locks.Close(); err != nil && !isUnconfirmed {
 			fmt.Fprintln(command.ErrOrStderr(), "quorate:", err)
 		}
 	}()

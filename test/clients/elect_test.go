@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -36,4 +38,19 @@ func TestElectPrintsBinaryValueInBase64(t *testing.T) {
 	leader.WaitForLog("}")
 	leader.SendSignal(syscall.SIGINT)
 	expectExit(t, leader, 0, `\{"fencing_token":2,"key":"scheduler/\w+","value_base64":"//4="\}`)
+}
+
+// etcd's ResumeElection moves a leader's key to a new lease.
+func TestClientsKeepLeaderThatMovedToAnotherLease(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	f := newLibraryFixture(t, c.GetEndpoints()...)
+	key := string(testutil.RequireResult(callLock(f.ctx, f.stock, f.name, grantLease(t, f.stock)))(t).Key)
+	testutil.RequireResult(f.stock.Put(f.ctx, key, "moved", clientv3.WithLease(clientv3.LeaseID(grantLease(t, f.stock)))))(t)
+	observer := startCommand(t, c, "elect", f.name, "--observe")
+	observer.WaitForLog("moved")
+	f.requireLocked()
+	testutil.RequireResult(f.stock.Put(f.ctx, key, "without a lease"))(t)
+	observer.WaitForLog("without a lease")
+	f.requireLocked()
 }

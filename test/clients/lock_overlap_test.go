@@ -93,3 +93,20 @@ func TestLockCommandUsesGrantedTTL(t *testing.T) {
 		t.Fatalf("the remaining process was killed after %v, expected at least %v", gracePeriod, expectedGracePeriod)
 	}
 }
+
+// The work of an `elect` leader is outside that process, and starts to stop only at its exit.
+func TestElectCommandLeavesUnconfirmedLeaseToExpire(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	stock, earliestExpiry := c.NewClient(), time.Now().Add(5*time.Second)
+	leader := startCommand(t, c, "elect", "scheduler", "first", "--ttl", "5s")
+	leader.WaitForLog("first")
+	c.Replicas[0].Pause()
+	leader.WaitForLog("leadership lost")
+	c.Replicas[0].Resume()
+	expectExit(t, leader, 76, "2\tfirst\nquorate: leadership lost: no lease renewal.*")
+	cluster.WaitForKeyCount(t, stock, "scheduler", 0)
+	if remaining := time.Until(earliestExpiry); remaining > 0 {
+		t.Fatalf("the leader's keys were deleted %v before the end of its TTL", remaining)
+	}
+}
