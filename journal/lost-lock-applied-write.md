@@ -8,8 +8,8 @@ and `put` and `del` said so only after a timeout or `Unavailable`, not after `In
 **Cause.** `ErrOutcomeUnknown` wrapped the cause of the call's context, and the cause of a lock's context is `ErrLockLost`. The commands used etcd's client, with a classification of their own.
 
 **Fix.** The error wraps only `ctx.Err()`, and quotes the cause. It does not wrap the status `Canceled` either, because etcd's `KV` replaces such an error by that of an ended context.
-`put`, `del`, `locks` and `lock --break` use package `client`, so they also leave a replica that is cut off. A write whose result cannot be printed says that it was applied.
+`put`, `del`, `locks` and `lock --break` use package `client`, so they also leave a replica that is cut off. Both packages take the error that release `0f4185e` sends after the compaction of a write's response for an unknown outcome. A write whose result cannot be printed says that it was applied.
 
 **Cost.** Those four commands send one probe before their request, as `get` does.
 
-**Tests.** `TestInterruptedWriteDoesNotMatchCauseOfItsContext`, `TestWriteCommandsReportUnknownOutcome`, `TestPutReportsAppliedWriteIfOutputFails`.
+**Tests.** `TestInterruptedWriteDoesNotMatchCauseOfItsContext`, `TestWriteCommandsReportUnknownOutcome`, `TestPutReportsAppliedWriteIfOutputFails`, `TestLibraryRepeatsOnlyRefusedWrites`.

@@ -78,6 +78,7 @@ func Serve(ctx context.Context, config Config) error {
 	router := rpc.NewRouter()
 	p := New(proxyCtx, router, config.Options)
 	router.SetOutputBudget(p.options.OutputBudget)
+	router.SetClusterID(func() uint64 { return p.status.Load().Header.ClusterID })
 	gateway.RegisterHealth(router, p.CheckReady)
 	// Most proxies never see an HTTP request, so they do not pay for the routes.
 	getMux := sync.OnceValue(func() *http.ServeMux { return p.buildMux(router, config.EnablePprof) })

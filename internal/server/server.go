@@ -226,6 +226,8 @@ func (s *server) serveClients(ctx context.Context) error {
 		return errors.Join(err, s.replica.Close())
 	}
 	router, mux := rpc.NewRouter(), http.NewServeMux()
+	clusterID := s.replica.GetStatus().ClusterID
+	router.SetClusterID(func() uint64 { return clusterID })
 	closeServices := s.registerServices(router, mux)
 	defer closeServices()
 	clientServer := s.newClientServer(router, mux, s.checkRemoteAccess, func() listener.Revocations { return s.replica.GetMachine().GetAuthState() })

@@ -50,6 +50,7 @@ class FakeServer:
         ("RESOURCE_EXHAUSTED", "etcdserver: too many requests", True),
         ("UNAVAILABLE", "there is no connection available", True),
         ("UNAVAILABLE", "etcdserver: request timed out", False),
+        ("RESOURCE_EXHAUSTED", "quorate: the revision of the response was compacted, and retaining it exceeds the output memory", False),
         ("RESOURCE_EXHAUSTED", "quorate: the request was applied, but its response was dropped: etcdserver: too many requests", False),
     ],
 )

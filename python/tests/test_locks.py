@@ -163,3 +163,32 @@ def test_forked_child_gets_no_stale_answer(client: quorate.Client, monkeypatch: 
                 call()
         lock.__exit__(None)
     assert lock.commit_operations().succeeded
+
+
+def test_lock_waits_for_holder_that_moved_to_another_lease(deployment: Deployment) -> None:
+    deployment.start_replica()
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        first_lease_id = client.open_session().lease_id
+        key = f"job/{first_lease_id:x}"
+        client.put_key(key, "", first_lease_id)
+        for lease_id in (client.open_session().lease_id, 0):
+            client.put_key(key, "moved", lease_id)
+            assert client.get_leader("job") == client.get_key(key)
+            with pytest.raises(quorate.LockHeldError):
+                client.try_lock("job")
+
+
+def test_write_after_reconnection_does_not_reach_other_cluster(deployment: Deployment) -> None:
+    replica = deployment.start_replica()
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        link = client._connection.selector.current
+        bound = client._connection.bind_cluster(link.cluster)
+        # In a process that was paused, a call can precede the notice that the connection has ended.
+        link._channel.unsubscribe(link._record_state)
+        replica.kill()
+        replica.wait()
+        deployment.start_replica()
+        with quorate.Client(deployment.address, request_timeout=TIMEOUT) as other:
+            with pytest.raises(quorate.ClusterChangedError):
+                bound.send_transaction(Context(timeout=TIMEOUT), [], [pb.Operation(put=pb.PutRequest(key=b"result"))])
+            assert other.list_keys("") == []

@@ -27,7 +27,9 @@ const (
 	appliedPrefix = "quorate: the request was applied, but its "
 	// NotProposedText is the one text after which etcd's Go client also repeats a write, on another endpoint.
 	NotProposedText = "there is no connection available"
-	overloadText    = "etcdserver: too many requests"
+	// revokedViewPrefix starts an error of reads, which release 0f4185e also sends for the response of an applied write.
+	revokedViewPrefix = "quorate: the revision of the response was compacted"
+	overloadText      = "etcdserver: too many requests"
 )
 
 // These are all errors of applied requests. They quote no cause, whose text could be that of a refusal. A client
@@ -55,7 +57,7 @@ func Classify(err error) Outcome {
 		return Applied
 	case code == codes.Unavailable && hasPrefix(NotProposedText):
 		return NotExecuted
-	case slices.ContainsFunc(transportPrefixes, hasPrefix):
+	case slices.ContainsFunc(transportPrefixes, hasPrefix) || hasPrefix(revokedViewPrefix):
 		return Unknown
 	}
 	switch code {

@@ -53,6 +53,9 @@ func serveStream(shutdownCtx context.Context, router *rpc.Router, stream grpc.Se
 	ctx := stream.Context()
 	description, transport := rpc.CopyCallInfo(rpc.GetCallInfo(ctx)), ctx.Value(transportKey{}).(*httpTransport)
 	description.Metadata, _ = metadata.FromIncomingContext(ctx)
+	if err := router.CheckCluster(description); err != nil {
+		return err
+	}
 	transport.bindStream(stream, target.IsUnary, rpc.GetClientPath(description))
 	return router.RunChargedCall(transport.client, func(memory *budget.Reservation) error {
 		if memory.GetBytes() > 0 {

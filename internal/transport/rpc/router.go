@@ -34,6 +34,7 @@ type CallLimit interface {
 // All registrations must precede the first call.
 type Router struct {
 	routes             map[string]Route
+	getClusterID       func() uint64
 	findUnknownHandler func(method string) StreamHandler
 	generatedMemory    generatedMemory
 	// callLimit may be nil.

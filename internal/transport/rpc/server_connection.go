@@ -163,6 +163,9 @@ func (c *serverConnection) parseRequestHeaders(s *stream, headers *http2.HeaderL
 		return Route{StreamHandler: exchange.startHandler}, "", nil
 	}
 	s.carriesRenewals, s.isLogin = path == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, path == etcdserverpb.Auth_Authenticate_FullMethodName
+	if err := c.server.router.CheckCluster(s); err != nil {
+		return Route{}, "", err
+	}
 	target, err = c.server.router.FindRoute(path)
 	return target, "", err
 }

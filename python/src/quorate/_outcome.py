@@ -5,7 +5,12 @@ from .errors import RequestError
 _NOT_PROPOSED_TEXT = "there is no connection available"
 _UNKNOWN_CODES = {"UNAVAILABLE", "CANCELLED", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL", "DATA_LOSS"}
 # These errors of an executed request have other codes, in earlier releases of the server or in gRPC itself.
-_UNKNOWN_PREFIXES = ("quorate: the request was applied", "quorate: the request was executed", "rpc: call was executed")
+_UNKNOWN_PREFIXES = (
+    "quorate: the request was applied",
+    "quorate: the request was executed",
+    "rpc: call was executed",
+    "quorate: the revision of the response was compacted",
+)
 _SERVER_PREFIXES = ("etcdserver: ", "quorate", "rpc: ", "grpc: received message")
 
 #: The messages of refusals that a new token may cure.
