@@ -6,8 +6,8 @@
 
 **Cause.** The request names no version, so a replica finalizes to its own newest. The command tested that replica's release only in the response.
 
-**Fix.** The command first asks every member for its release, and sends nothing if one is earlier.
+**Fix.** If the cluster is more than one version behind, the command first asks every member for its release, and sends nothing if one is earlier or does not answer.
 
-**Cost.** A member whose client port drops the command's packets delays it by `--timeout`. Such a member is not checked, so the bug remains if the command reaches only a proxy, and that selects a replica of an earlier release.
+**Cost.** To finalize a cluster of version 1 or 2, the command must reach every member's client address, as `status` does.
 
 **Test.** upgrade: `TestFinalizeThroughEarlierReleaseChangesNothing`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,11 +48,17 @@ func newUpgradeCommand() *cobra.Command {
 }
 
 // checkMemberReleases precedes the request, because a replica of an earlier release would raise the cluster to its own newest version.
-// It leaves the members whose client ports it cannot reach to the replica that serves the request.
 func checkMemberReleases(ctx context.Context, admin *memberAdmin) error {
+	endpointInfo, err := requestVersion(ctx, admin.options, admin.client, api.DescribeVersionMethod)
+	// One version below the newest, such a replica has nothing to raise.
+	if err != nil || endpointInfo.ClusterVersion >= fsm.NewestVersion-1 {
+		return err
+	}
 	statuses, err := collectStatuses(ctx, admin)
 	for _, row := range statuses {
-		if row.SupportedVersion != 0 && row.SupportedVersion < fsm.NewestVersion {
+		if row.SupportedVersion == 0 {
+			err = errors.Join(err, fmt.Errorf("member %q does not answer on its client address %s: %s", row.Name, row.ClientAddress, strings.Join(row.Problems, "; ")))
+		} else if row.SupportedVersion < fsm.NewestVersion {
 			err = errors.Join(err, fmt.Errorf("%q runs a release that supports cluster version %d, expected %d: upgrade it", row.Name, row.SupportedVersion, fsm.NewestVersion))
 		}
 	}
@@ -71,13 +78,16 @@ func requestVersion(ctx context.Context, options *connectionOptions, client *cli
 
 // describeClusterVersion returns "" if no member has answered.
 func describeClusterVersion(statuses []memberStatus) string {
-	clusterVersion, supportedVersion := fsm.Version(0), ^fsm.Version(0)
+	clusterVersion, promisedVersion, supportedVersion := fsm.Version(0), fsm.Version(0), ^fsm.Version(0)
 	for _, row := range statuses {
 		clusterVersion, supportedVersion = max(clusterVersion, row.ClusterVersion), min(supportedVersion, row.SupportedVersion)
+		promisedVersion = max(promisedVersion, row.PromisedVersion)
 	}
 	switch {
 	case clusterVersion == 0:
 		return ""
+	case clusterVersion < promisedVersion:
+		return fmt.Sprintf("cluster version %d; members have promised %d, so no rollback is possible: complete `quorate upgrade finalize`\n", clusterVersion, promisedVersion)
 	case clusterVersion < supportedVersion:
 		return fmt.Sprintf("cluster version %d; `quorate upgrade finalize` raises it to %d\n", clusterVersion, supportedVersion)
 	}

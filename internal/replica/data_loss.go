@@ -22,8 +22,10 @@ func (d *diskState) findDataLoss(earlier raft.DataLoss, witness wal.Witness) raf
 	case d.damage != nil:
 		loss.Reason = d.damage.Error()
 	case earlier.Reason != "":
-	case !d.hasData() || d.recovered.HardState.Term == 0:
+	case !d.hasData():
 		loss.Reason = "it holds no log, or has not caught up since it held none"
+	case d.recovered.HardState.Term == 0:
+		loss.Reason = "it had a snapshot without a log, which is normal only between a restore and the first election"
 	case witness != nil:
 		if sequence := witness.FindHighestSequence(d.log.GetDiskID()); sequence > d.log.GetSequence() {
 			loss.Reason = fmt.Sprintf("its WAL ended at batch %d, but this machine had synced batch %d", d.log.GetSequence(), sequence)

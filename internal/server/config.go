@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"quorate/internal/raft"
-	"quorate/internal/service/health"
 	"quorate/internal/transport/certs"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/netaddr"
@@ -95,20 +93,6 @@ func (c *Config) requiresAuth() bool {
 	return c.Security.TLS.IsEnabled() && errors.Is(c.Security.CheckExposure(c.ListenClient), listener.ErrExposed)
 }
 
-// listCertificates reads the TLS files, as the next handshake will.
-func (c *Config) listCertificates() (described []health.Certificate) {
-	client, clientCA := c.Security.TLS.ReadExpiringCertificates()
-	ownPeer, peerCA := c.PeerTLS.ReadExpiringCertificates()
-	flags := []string{"--cert-file", "--trusted-ca-file", "--peer-cert-file", "--peer-trusted-ca-file"}
-	now := time.Now() //nolint:forbidigo // TLS compares a certificate's validity with the wall time.
-	for index, certificate := range []*x509.Certificate{client, clientCA, ownPeer, peerCA} {
-		if certificate != nil {
-			described = append(described, health.DescribeCertificate(flags[index], certificate.NotBefore, certificate.NotAfter, now))
-		}
-	}
-	return described
-}
-
 func isInsideDirectory(path, directory string) bool {
 	path, pathErr := filepath.Abs(path)
 	directory, directoryErr := filepath.Abs(directory)
@@ -116,7 +100,7 @@ func isInsideDirectory(path, directory string) bool {
 	return errors.Join(pathErr, directoryErr, err) == nil && filepath.IsLocal(relativePath)
 }
 
-// buildPeerOptions returns the transport's options without an identity.
+// buildPeerOptions returns the transport's options without an identity or TLS.
 func (c *Config) buildPeerOptions() (peer.Options, error) {
 	options := peer.Options{Name: c.Name, Timeout: max(c.ElectionTimeout, time.Second), Logger: c.Logger}
 	options.RequiresSameUser = !c.PeerTLS.IsEnabled() && !c.Security.IsInsecure
@@ -136,13 +120,6 @@ func (c *Config) buildPeerOptions() (peer.Options, error) {
 	options.ClientAddress = cmp.Or(netaddr.StripScheme(c.AdvertiseClient), replaceUnspecifiedHost(c.ListenClient, options.PeerAddress))
 	if err := netaddr.ValidateAddress(options.ClientAddress); err != nil {
 		return options, fmt.Errorf("--advertise-client or --listen-client: %w", err)
-	}
-	if c.PeerTLS.IsEnabled() {
-		store, err := certs.Open(c.PeerTLS, c.Logger)
-		if err != nil {
-			return options, fmt.Errorf("peer TLS: %w", err)
-		}
-		options.ServerTLS, options.BuildClientTLS = store.BuildPeerServerConfig(), store.BuildClientConfig
 	}
 	return options, nil
 }

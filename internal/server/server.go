@@ -43,6 +43,7 @@ type server struct {
 	config       Config
 	peerOptions  peer.Options
 	clientTLS    *tls.Config
+	tlsFiles     []tlsFiles
 	coreCount    int
 	outputBudget *budget.Budget
 	threads      *eventloop.Threads
@@ -83,8 +84,8 @@ func runMember(ctx context.Context, config Config, coreCount int) (err error) {
 	if s.peerOptions, err = config.buildPeerOptions(); err != nil {
 		return err
 	}
-	if s.clientTLS, err = config.Security.BuildTLSConfig(config.Logger); err != nil {
-		return fmt.Errorf("client TLS: %w", err)
+	if err := s.loadTLS(); err != nil {
+		return err
 	}
 	directory, err := datadir.Create(config.DataDirectory)
 	if err != nil {

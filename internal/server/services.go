@@ -8,11 +8,9 @@ import (
 
 	"quorate/internal/service/api"
 	"quorate/internal/service/gateway"
-	"quorate/internal/service/health"
 	"quorate/internal/service/lock"
 	"quorate/internal/service/monitor"
 	"quorate/internal/service/watch"
-	"quorate/internal/transport/certs"
 	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/transport/listener"
 	"quorate/internal/transport/rpc"
@@ -29,7 +27,6 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 		CoreCount:       s.coreCount,
 		OutputBudget:    s.outputBudget,
 	})
-	listCertificates := certs.NewReloader(nil, func([]health.Certificate) []health.Certificate { return s.config.listCertificates() })
 	localConn := grpcbridge.NewLocalConn(router)
 	checkReady := func(ctx context.Context) error { return s.checkReady(ctx, backend) }
 
@@ -43,7 +40,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	})
 	api.RegisterAuth(router, backend)
 	api.RegisterMaintenance(router, backend)
-	api.RegisterVersion(router, backend, s.transport.CollectPromises, listCertificates)
+	api.RegisterVersion(router, backend, s.transport, s.listCertificates)
 	api.RegisterCluster(router, backend, api.ClusterOptions{HasClientTLS: s.clientTLS != nil, HasPeerTLS: s.config.PeerTLS.IsEnabled()})
 	router.SetOutputBudget(s.outputBudget)
 	s.locks = lock.Register(router, localConn, s.outputBudget, backend.IssueRootToken)
@@ -55,7 +52,7 @@ func (s *server) registerServices(router *rpc.Router, mux *http.ServeMux) (close
 	gateway.Register(mux, localConn, s.outputBudget, s.coreCount, checkReady)
 	monitor.Register(router, mux, monitor.Sources{
 		Replica: s.replica, Backend: backend, WatchHub: watchHub, SyncLatency: &s.syncLatency,
-		Peers: s.transport, LocalConn: localConn, ListCertificates: listCertificates, QuotaBytes: s.config.QuotaBytes,
+		Peers: s.transport, LocalConn: localConn, ListCertificates: s.listCertificates, QuotaBytes: s.config.QuotaBytes,
 	})
 	if s.config.EnablePprof {
 		mux.Handle(listener.PprofPath, requireRoot(backend, listener.NewPprofHandler()))

@@ -28,6 +28,8 @@ type VersionInfo struct {
 	Release          string      `json:"release,omitempty"`
 	ClusterVersion   fsm.Version `json:"cluster_version,omitempty"`
 	SupportedVersion fsm.Version `json:"supported_version,omitempty"`
+	// PromisedVersion exceeds ClusterVersion while a finalization is incomplete.
+	PromisedVersion fsm.Version `json:"promised_version,omitempty"`
 
 	Certificates []health.Certificate `json:"certificates,omitempty"`
 	health.Placement
@@ -39,33 +41,38 @@ func (b *Backend) GetPlacement() health.Placement {
 	return health.Placement{Zone: b.replica.GetZone(), IsSlow: replicaStatus.IsSlow, QuorumDelaySeconds: replicaStatus.QuorumDelay.Seconds()}
 }
 
-// PromiseCollector returns nil once every member has durably promised to support version.
-type PromiseCollector func(membership raft.Membership, version uint32) error
+// PromiseCollector holds the members' promises to support a cluster version.
+type PromiseCollector interface {
+	// CollectPromises returns nil once every member has durably promised to support version.
+	CollectPromises(ctx context.Context, membership raft.Membership, version uint32) error
+	GetPromisedVersion() uint32
+}
 
 // RegisterVersion adds the version service to router.
-func RegisterVersion(router *rpc.Router, backend *Backend, collectPromises PromiseCollector, listCertificates func() []health.Certificate) {
+func RegisterVersion(router *rpc.Router, backend *Backend, promises PromiseCollector, listCertificates func() []health.Certificate) {
 	describeVersion := func(err error) (VersionInfo, error) {
 		if err != nil {
 			return VersionInfo{}, err
 		}
-		return VersionInfo{version.GetRelease(), backend.machine.GetVersion(), fsm.NewestVersion, listCertificates(), backend.GetPlacement()}, nil
+		promisedVersion := fsm.Version(promises.GetPromisedVersion())
+		return VersionInfo{version.GetRelease(), backend.machine.GetVersion(), fsm.NewestVersion, promisedVersion, listCertificates(), backend.GetPlacement()}, nil
 	}
 	DescribeVersionMethod.RegisterHandler(router, func(ctx context.Context, _ struct{}) (VersionInfo, error) {
 		return describeVersion(backend.authorizeDiagnosticCall(ctx))
 	})
 	FinalizeUpgradeMethod.RegisterHandler(router, func(ctx context.Context, _ struct{}) (VersionInfo, error) {
-		return describeVersion(backend.finalizeUpgrade(ctx, collectPromises))
+		return describeVersion(backend.finalizeUpgrade(ctx, promises))
 	})
 }
 
 // finalizeUpgrade may overlap a membership change: a new member adopts the promise before it receives any entry.
-func (b *Backend) finalizeUpgrade(ctx context.Context, collectPromises PromiseCollector) (err error) {
+func (b *Backend) finalizeUpgrade(ctx context.Context, promises PromiseCollector) (err error) {
 	logOutcome := b.beginAudit(ctx, "upgrade.finalize")
 	defer func() { logOutcome(err) }()
 	if _, err := b.confirmRoot(ctx); err != nil || b.machine.GetVersion() == fsm.NewestVersion {
 		return err
 	}
-	if err := collectPromises(b.replica.GetStatus().Membership, uint32(fsm.NewestVersion)); err != nil {
+	if err := promises.CollectPromises(ctx, b.replica.GetStatus().Membership, uint32(fsm.NewestVersion)); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	_, err = b.replica.ProposeAndWait(ctx, fsm.BuildVersionCommand(fsm.NewestVersion))

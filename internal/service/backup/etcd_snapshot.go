@@ -82,6 +82,10 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
 		revision = max(revision, decodeRevision(revisionKey))
 		// `etcdutl snapshot restore --bump-revision` marks its revision with a record that has no key.
 		if len(stored.Key) > 0 && !isVisited[string(stored.Key)] && len(revisionKey) == revisionKeyBytes {
+			// etcd keeps such a key forever, but a replica would refuse to load it.
+			if stored.Lease != 0 && readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(stored.Lease)))) == nil {
+				return fmt.Errorf("%q has the lease %x, which etcd has lost: delete that key or write it again, and repeat the import", stored.Key, stored.Lease)
+			}
 			store.Import(mvcc.KeyValue{
 				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,

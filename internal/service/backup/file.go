@@ -144,6 +144,8 @@ func LoadFile(path string, reportProgress ProgressFunc) (*snapshot.Snapshot, *fs
 	return saved, machine, machine.Restore(saved.Image)
 }
 
+const dataLossAdvice = "use another member's directory or a backup, or pass --accept-data-loss to read it anyway"
+
 // LoadDataDirectory is LoadFile for a stopped replica. The result includes log entries that may not have committed.
 func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *fsm.Machine, error) {
 	directory, err := datadir.Open(path)
@@ -151,9 +153,12 @@ func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *
 		return nil, nil, err
 	}
 	defer directory.Close()
+	if _, err := os.Stat(filepath.Join(path, datadir.DivergenceMarkerName)); err == nil && !acceptsDataLoss {
+		return nil, nil, fmt.Errorf("the state in %s differed from the majority's; %s", path, dataLossAdvice)
+	}
 	saved, err := replica.ReadDataDirectory(vfs.OS, path, acceptsDataLoss)
 	if errors.Is(err, replica.ErrDataLoss) {
-		return nil, nil, fmt.Errorf("%w; use another member's directory or a backup, or pass --accept-data-loss to read what is left", err)
+		return nil, nil, fmt.Errorf("%w; %s", err, dataLossAdvice)
 	} else if err != nil {
 		return nil, nil, err
 	}

@@ -35,12 +35,17 @@ type Certificate struct {
 	NotAfter     time.Time `json:"not_after"`
 	IsNearExpiry bool      `json:"near_expiry"`
 	IsExpired    bool      `json:"expired"`
+	// ReloadError says why the replica still uses this certificate instead of the file's.
+	ReloadError string `json:"reload_error,omitempty"`
 }
 
 // DescribeCertificate takes the wall time of the replica that uses the certificate.
 func DescribeCertificate(flag string, notBefore, notAfter, now time.Time) Certificate {
 	remaining := notAfter.Sub(now)
-	return Certificate{flag, notAfter.UTC(), remaining < min(maxExpiryWarning, notAfter.Sub(notBefore)/expiryWarningDivisor), remaining < 0}
+	return Certificate{
+		Flag: flag, NotAfter: notAfter.UTC(),
+		IsNearExpiry: remaining < min(maxExpiryWarning, notAfter.Sub(notBefore)/expiryWarningDivisor), IsExpired: remaining < 0,
+	}
 }
 
 // Report is what a replica says about itself.
@@ -159,6 +164,7 @@ const (
 	findingOverQuota
 	findingExpired
 	findingRefusesConnections
+	findingInvalidTLSFiles
 	findingNearQuota
 	findingNearExpiry
 )
@@ -198,6 +204,9 @@ func inspectMember(member Member) (findings []finding) {
 		addFinding(findingNearQuota, fmt.Sprintf("above %.0f%% of the quota", 100*quotaWarningRatio), quotaAction)
 	}
 	for _, certificate := range member.Certificates {
+		if certificate.ReloadError != "" {
+			addFinding(findingInvalidTLSFiles, "still uses its previous TLS files: "+certificate.ReloadError, "install the certificate together with its key, before the replica restarts")
+		}
 		expiry := certificate.NotAfter.Format("2006-01-02 15:04 MST")
 		if certificate.IsExpired {
 			addFinding(findingExpired, certificate.Flag+" expired at "+expiry, renewalAction)

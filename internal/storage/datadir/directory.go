@@ -17,6 +17,10 @@ import (
 	"quorate/internal/storage/vfs"
 )
 
+// DivergenceMarkerName is a file in the data directory of a diverged replica. Kubernetes restarts a process
+// whatever its exit code, and the replica would then serve its wrong state until the next hash comparison.
+const DivergenceMarkerName = "diverged"
+
 const (
 	identityFileName = "identity.json"
 	// restoreMarkerName exists while a restore writes to the directory.

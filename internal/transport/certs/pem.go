@@ -34,7 +34,7 @@ func (f Files) readContents() (contents [][]byte, err error) {
 func (f Files) parseContents(contents [][]byte) (parsed credentials, err error) {
 	if f.Certificate != "" {
 		parsed.certificates = make([]tls.Certificate, 1)
-		if _, err = parseCertificates(contents[0]); err == nil {
+		if parsed.chain, err = parseCertificates(contents[0]); err == nil {
 			parsed.certificates[0], err = tls.X509KeyPair(normalizePEM(contents[0]), normalizePEM(contents[1]))
 		}
 		if err != nil {
@@ -42,12 +42,11 @@ func (f Files) parseContents(contents [][]byte) (parsed credentials, err error) 
 		}
 	}
 	if f.TrustedCA != "" {
-		authorities, err := parseCertificates(contents[2])
-		if err != nil {
+		if parsed.authorities, err = parseCertificates(contents[2]); err != nil {
 			return parsed, fmt.Errorf("load %s: %w", f.TrustedCA, err)
 		}
 		parsed.trustedCAs = x509.NewCertPool()
-		for _, authority := range authorities {
+		for _, authority := range parsed.authorities {
 			parsed.trustedCAs.AddCert(authority)
 		}
 	}

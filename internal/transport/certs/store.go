@@ -32,6 +32,8 @@ type credentials struct {
 	// certificates and trustedCAs are the last valid ones.
 	certificates []tls.Certificate
 	trustedCAs   *x509.CertPool
+	// chain and authorities are their parsed forms.
+	chain, authorities []*x509.Certificate
 	// contents is what the files held at the last read, and err why that is invalid.
 	contents [][]byte
 	err      error

@@ -1,31 +1,41 @@
 package certs
 
 import (
+	"bytes"
 	"crypto/x509"
 	"errors"
 	"os"
 	"slices"
 )
 
-// ReadExpiringCertificates returns the certificate of the chain that expires first, and the trusted CA that expires
-// last, because a bundle keeps an old CA during a rotation. Either is nil if its file holds no certificate.
-func (f Files) ReadExpiringCertificates() (own, trustedCA *x509.Certificate) {
-	if chain := readCertificatesByExpiry(f.Certificate); len(chain) > 0 {
-		own = chain[0]
+// FindExpiringCertificates describes the credentials that the next handshake will use. own is the certificate of the chain that expires first.
+// trustedCA is nil if there is none. reloadErr is the reason why the files hold other credentials, which the next start would refuse.
+func (s *Store) FindExpiringCertificates() (own, trustedCA *x509.Certificate, reloadErr error) {
+	loaded := s.loadCredentials()
+	// A bundle holds two CAs during a rotation. The one that signed this chain is in use, and otherwise the later one is assumed to be.
+	authorities := slices.DeleteFunc(slices.Clone(loaded.authorities), func(authority *x509.Certificate) bool {
+		return !slices.ContainsFunc(loaded.chain, func(signed *x509.Certificate) bool {
+			return bytes.Equal(signed.RawIssuer, authority.RawSubject) && signed.CheckSignatureFrom(authority) == nil
+		})
+	})
+	if len(authorities) == 0 {
+		authorities = loaded.authorities
 	}
-	if authorities := readCertificatesByExpiry(f.TrustedCA); len(authorities) > 0 {
-		trustedCA = authorities[len(authorities)-1]
+	if len(authorities) > 0 {
+		trustedCA = slices.MaxFunc(authorities, compareExpiry)
 	}
-	return own, trustedCA
+	return slices.MinFunc(loaded.chain, compareExpiry), trustedCA, loaded.err
 }
 
 func readCertificatesByExpiry(path string) (certificates []*x509.Certificate) {
-	// A Store logs a file that is unreadable or invalid.
+	// A file that is unreadable or invalid holds none.
 	content, _ := os.ReadFile(path)
 	certificates, _ = parseCertificates(content)
-	slices.SortFunc(certificates, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+	slices.SortFunc(certificates, compareExpiry)
 	return certificates
 }
+
+func compareExpiry(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }
 
 // ReadClientCertificate returns the first certificate of a PEM file, or an error if no client can use it.
 func ReadClientCertificate(path string) (*x509.Certificate, error) {

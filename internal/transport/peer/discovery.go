@@ -99,6 +99,10 @@ func (t *Transport) queryPeers() *observations {
 }
 
 func (t *Transport) queryMembers(o *observations, members raft.Membership) {
+	t.queryAddresses(o, t.listUnqueriedAddresses(o, members), purposeDiscovery)
+}
+
+func (t *Transport) listUnqueriedAddresses(o *observations, members raft.Membership) []string {
 	addresses := map[string]bool{}
 	for _, member := range members {
 		address := netaddr.StripScheme(member.PeerAddress)
@@ -106,7 +110,7 @@ func (t *Transport) queryMembers(o *observations, members raft.Membership) {
 			addresses[address] = true
 		}
 	}
-	t.queryAddresses(o, slices.Collect(maps.Keys(addresses)), purposeDiscovery)
+	return slices.Collect(maps.Keys(addresses))
 }
 
 func (t *Transport) queryAddresses(o *observations, addresses []string, purpose purpose) {

@@ -37,10 +37,12 @@ const (
 	purposeConfirmation purpose = "confirmation"
 	// purposeReport is a discovery whose response has a Report.
 	purposeReport purpose = "report"
+	// purposeDiskCheck is a discovery whose response follows a synced write, or has a Refusal.
+	purposeDiskCheck purpose = "diskCheck"
 )
 
 func (p purpose) isQuery() bool {
-	return p == purposeDiscovery || p == purposeConfirmation || p == purposeReport
+	return p == purposeDiscovery || p == purposeConfirmation || p == purposeReport || p == purposeDiskCheck
 }
 
 // hello describes its sender.
@@ -203,6 +205,9 @@ func (t *Transport) acceptPeer(c *connection) (err error) {
 	}
 	isConfirmed := c.remote.Purpose == purposeConfirmation && t.passReadBarrier()
 	refusal := t.adoptPromise(c.remote)
+	if c.remote.Purpose == purposeDiskCheck {
+		refusal = errors.Join(refusal, t.checkDisk())
+	}
 	local := t.buildHello()
 	local.IsConfirmed = isConfirmed
 	if buildReport := t.buildReport.Load(); buildReport != nil && c.remote.Purpose == purposeReport {

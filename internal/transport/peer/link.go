@@ -124,7 +124,7 @@ func (l *link) maintainConnection() {
 func (l *link) maintainControlConnection() {
 	for t := l.transport; (*t.links.Load())[l.id] == l; {
 		member, isMember := t.findMember(l.id)
-		if isMember && l.active.Load() != nil && l.control.active.Load() == nil && t.getPromisedVersion() >= controlVersion {
+		if isMember && l.active.Load() != nil && l.control.active.Load() == nil && t.GetPromisedVersion() >= controlVersion {
 			if err := l.control.connectPeer(member.PeerAddress); err != nil {
 				l.logger.Debug("cannot open the control connection", "error", err)
 			}

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -9,27 +11,52 @@ import (
 )
 
 // CollectPromises returns nil once every member has durably promised to support version.
-// No member promises anything unless all of them answer and support it.
-func (t *Transport) CollectPromises(membership raft.Membership, version uint32) error {
-	err := t.checkMembers(membership, func(remote hello) error { return checkSupport(remote, version) })
+// No member promises anything unless all of them answer, support it and have just written to their disks.
+func (t *Transport) CollectPromises(ctx context.Context, membership raft.Membership, version uint32) error {
+	err := t.checkMembers(membership, purposeDiscovery, func(remote hello) error { return checkSupport(remote, version) })
 	if err == nil {
+		err = errors.Join(t.checkDisk(), t.checkMembers(membership, purposeDiskCheck, func(remote hello) error {
+			if remote.Refusal != "" {
+				return fmt.Errorf("%q cannot save a promise: %s", remote.Name, remote.Refusal)
+			}
+			return nil
+		}))
+	}
+	// A caller that has given up expects that a rollback is still possible.
+	if err = cmp.Or(err, ctx.Err()); err == nil {
 		err = t.savePromise(version)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = t.checkMembers(membership, purposeDiscovery, func(remote hello) error {
+			if remote.PromisedVersion < version {
+				return fmt.Errorf("%q did not promise to support cluster version %d: %s", remote.Name, version, remote.Refusal)
+			}
+			return nil
+		})
 	}
-	return t.checkMembers(membership, func(remote hello) error {
-		if remote.PromisedVersion < version {
-			return fmt.Errorf("%q did not promise to support cluster version %d: %s", remote.Name, version, remote.Refusal)
-		}
-		return nil
-	})
+	if err != nil && t.GetPromisedVersion() >= version {
+		return fmt.Errorf("%w; members have already promised cluster version %d, so no rollback is possible: repair the member and run the command again", err, version)
+	}
+	return err
+}
+
+// checkDisk makes the write of savePromise, without a change.
+func (t *Transport) checkDisk() error {
+	t.promiseMutex.Lock()
+	defer t.promiseMutex.Unlock()
+	t.mutex.Lock()
+	identity := t.identity
+	t.mutex.Unlock()
+	if identity.ClusterID == 0 {
+		return errNotStarted
+	}
+	return t.options.SaveIdentity(identity)
 }
 
 // checkMembers exchanges hellos with every other member, and returns the errors of the exchanges and of check.
-func (t *Transport) checkMembers(membership raft.Membership, check func(remote hello) error) error {
+func (t *Transport) checkMembers(membership raft.Membership, purpose purpose, check func(remote hello) error) error {
 	local, o := t.buildHello(), newObservations()
-	t.queryMembers(o, membership)
+	t.queryAddresses(o, t.listUnqueriedAddresses(o, membership), purpose)
 	var errs []error
 	for _, member := range membership {
 		address := netaddr.StripScheme(member.PeerAddress)
@@ -46,7 +73,8 @@ func (t *Transport) checkMembers(membership raft.Membership, check func(remote h
 	return errors.Join(errs...)
 }
 
-func (t *Transport) getPromisedVersion() uint32 {
+// GetPromisedVersion returns the cluster version that a release needs to open this member's data directory.
+func (t *Transport) GetPromisedVersion() uint32 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.identity.PromisedVersion
