@@ -64,7 +64,7 @@ func TestKeyCommands(t *testing.T) {
 		{"put a 1 --lease=", 1, `.*--lease "" is not a hexadecimal lease ID`},
 		{"get a --revision=-1", 1, ".*--revision is -1.*"},
 		{"get a --cert a.crt", 1, ".*must be given together"},
-		{"snapshot save .", 1, `.*\. is a directory.*`},
+		{"snapshot save .", 1, `.*\. is not a regular file.*`},
 		{"member move-leader http://" + c.Replicas[0].PeerAddress, 0, "NAME.*"},
 		{"put a 1 --ttl 0s", 1, ".*expected a positive duration.*"},
 		{"put expiring 1 --ttl 1500ms --json", 0, `\{"revision":6,"lease":"\w+"\}`},
