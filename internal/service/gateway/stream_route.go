@@ -81,6 +81,10 @@ func (a *jsonAPI) serveStream(writer http.ResponseWriter, request *http.Request,
 		return
 	}
 	if output.releaseChunk(); !output.hasWritten {
+		if route.method == etcdserverpb.Lease_LeaseKeepAlive_FullMethodName && status.Code(err) == codes.Unavailable && request.ProtoMajor == 1 {
+			// Patroni 3.0 takes any response for the loss of its lock. Like other clients, it tries another endpoint after a connection error.
+			panic(http.ErrAbortHandler)
+		}
 		writer.WriteHeader(runtime.HTTPStatusFromCode(status.Code(err)))
 	}
 	// A write error means that the client has gone.
