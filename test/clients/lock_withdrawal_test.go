@@ -1,124 +1,94 @@
 package clients
 
 import (
-	"context"
 	"fmt"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
-	"google.golang.org/grpc"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/emptypb"
 
-	"quorate/internal/platform/budget"
-	"quorate/internal/service/lock"
 	"quorate/internal/testutil"
+	"quorate/internal/wire"
 	"quorate/test/cluster"
 )
 
-// faultyConn replaces the result of a unary call by that of injectFault, which sends the call by running invoke.
-type faultyConn struct {
-	grpc.ClientConnInterface
-	injectFault func(method string, invoke func() error) error
-}
-
-func (c faultyConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	return c.injectFault(method, func() error { return c.ClientConnInterface.Invoke(ctx, method, request, response, options...) })
-}
-
-// requireFailedLockIsWithdrawn calls a Lock service of this process, whose calls to the cluster pass through injectFault.
-func requireFailedLockIsWithdrawn(t *testing.T, client *clientv3.Client, name string, leaseID int64, injectFault func(method string, invoke func() error) error) {
-	t.Helper()
-	service := lock.Register(grpc.NewServer(), faultyConn{client.ActiveConnection(), injectFault}, budget.New(1<<20), func() string { return "" })
-	if response, err := service.Lock(testutil.NewContext(t), &v3lockpb.LockRequest{Name: []byte(name), Lease: leaseID}); err == nil {
-		t.Fatalf("Lock returned %v, expected the injected error", response)
-	}
-	// Shutdown waits for the withdrawal.
-	service.Shutdown()
-	requireKeyCount(t, t.Context(), client, fmt.Sprintf("%s/%x", name, leaseID), 0)
-}
-
-// loseFirstOutcome returns an injectFault that executes the first call, and reports that a snapshot has replaced it.
-func loseFirstOutcome() func(string, func() error) error {
-	var callCount atomic.Int64
-	return func(_ string, invoke func() error) error {
-		if err := invoke(); callCount.Add(1) > 1 {
-			return err
-		}
-		return rpctypes.ErrGRPCTimeoutDueToLeaderFail
-	}
-}
-
-func TestLockWithLostOutcomeLeavesQueue(t *testing.T) {
-	t.Parallel()
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	holderLease := grantLease(t, client)
-	holder := testutil.RequireResult(callLock(t.Context(), client, "job", holderLease))(t)
-	requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
-
-	service := lock.Register(grpc.NewServer(), faultyConn{client.ActiveConnection(), loseFirstOutcome()}, budget.New(1<<20), nil)
-	_, err := service.Lock(t.Context(), &v3lockpb.LockRequest{Name: []byte("job"), Lease: holderLease})
-	if service.Shutdown(); !isLockHeld(t, client, holder) {
-		t.Errorf("a repeated call that returned %v released the lock of the first", err)
-	}
-}
-
-func TestLockThatLosesAccessAfterAdoptionLeavesQueue(t *testing.T) {
-	t.Parallel()
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
-	leaseID := grantLease(t, client)
-	testutil.RequireResult(client.Put(t.Context(), fmt.Sprintf("job/%x", leaseID), "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
-	// The second write adopts the key.
-	var writeCount atomic.Int64
-	requireFailedLockIsWithdrawn(t, client, "job", leaseID, func(method string, invoke func() error) error {
-		if method == pb.KV_Txn_FullMethodName {
-			writeCount.Add(1)
-		} else if writeCount.Load() >= 2 {
-			return rpctypes.ErrGRPCPermissionDenied
-		}
-		return invoke()
-	})
-}
-
-func TestShutdownKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
+func TestProxyWithdrawsWaiterWhoseAccessEnds(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	client, proxy := c.NewClient(), c.StartProxy()
-	holder, leaseID := testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t), grantLease(t, client)
-	remaining := startWaiter(t, t.Context(), client, "job", leaseID)
-	startWaiter(t, t.Context(), proxy.NewClient(), "job", leaseID)
-	// The proxy's call now owns the key.
-	waitForKeyVersion(t, client, fmt.Sprintf("job/%x", leaseID), 2)
-	proxy.Stop()
-	testutil.RequireResult(callUnlock(t.Context(), client, holder.Key))(t)
-	requireGrant(t, remaining)
+	enableAuth(t, c.NewClient())
+	host := c.StartProxyTo([]string{c.StartProxy().ClientAddress})
+	root, worker := logInUser(t, c, "root"), logInUser(t, c, "worker", host.ClientAddress)
+	holder := testutil.RequireResult(callLock(t.Context(), root, "jobs/a", grantLease(t, root)))(t)
+	revoked := startWaiter(t, t.Context(), worker, "jobs/a", grantLease(t, worker))
+	testutil.RequireResult(root.UserRevokeRole(t.Context(), "worker", "worker"))(t)
+	testutil.RequireResult(callUnlock(t.Context(), root, holder.Key))(t)
+	if err := (<-revoked).err; status.Code(err) != codes.PermissionDenied {
+		t.Errorf("error after the role was revoked is %v, expected PermissionDenied", err)
+	}
+	cluster.WaitForKeyCount(t, root, "jobs/a/", 0)
 }
 
-// A key without a predecessor may have been granted to another call of its lease, so the failed call leaves it.
-func TestKnownIssueFreeLockWithLostOutcomeStaysHeld(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestReceiptDeletesOnlyItsOwnWrite(t *testing.T) {
 	t.Parallel()
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	anonymous := c.NewClient()
+	enableAuth(t, anonymous)
+	worker := logInUser(t, c, "worker")
+	leaseID := grantLease(t, worker)
+	putKey := func(key []byte) *mvccpb.KeyValue {
+		request := &pb.PutRequest{Key: key, Lease: leaseID}
+		request.ProtoReflect().SetUnknown(append(protowire.AppendTag(nil, wire.ReceiptField, protowire.VarintType), 1))
+		response := testutil.RequireResult(pb.NewKVClient(worker.ActiveConnection()).Put(t.Context(), request))(t)
+		reader := wire.NewReader(response.ProtoReflect().GetUnknown())
+		reader.Next()
+		return &mvccpb.KeyValue{Key: key, ModRevision: response.Header.Revision, Value: reader.Bytes}
+	}
+	outdated, other, data := putKey(fmt.Appendf(nil, "jobs/a/%x", leaseID)), putKey(fmt.Appendf(nil, "jobs/b/%x", leaseID)), putKey([]byte("jobs/data"))
+	current := putKey(outdated.Key)
+	for _, step := range []struct {
+		name             string
+		request          *mvccpb.KeyValue
+		expectedCode     codes.Code
+		expectedKeyCount int64
+	}{
+		{"outdated write", outdated, codes.OK, 3},
+		{"no contender", data, codes.PermissionDenied, 3},
+		{"other revision", &mvccpb.KeyValue{Key: current.Key, ModRevision: current.ModRevision, Value: outdated.Value}, codes.PermissionDenied, 3},
+		{"other key", &mvccpb.KeyValue{Key: other.Key, ModRevision: current.ModRevision, Value: current.Value}, codes.PermissionDenied, 3},
+		{"current write", current, codes.OK, 2},
+	} {
+		if err := anonymous.ActiveConnection().Invoke(t.Context(), wire.WithdrawKeyMethod, step.request, &emptypb.Empty{}); status.Code(err) != step.expectedCode {
+			t.Fatalf("%s: error is %v, expected %v", step.name, err, step.expectedCode)
+		}
+		cluster.WaitForKeyCount(t, worker, "jobs/", step.expectedKeyCount)
+	}
 }
 
-// A removed replica cannot commit the withdrawals of its waiting calls.
-func TestKnownIssueRemovedReplicaLeavesKeysOfWaitingCalls(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWaiterBehindAnotherUserEndsWithItsAccess(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{})
-	leader := c.WaitForLeader()
-	client, removed := leader.NewClient(), c.ListReplicasExcept(leader)[0]
-	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
-	waiter := startWaiter(t, t.Context(), removed.NewClient(), "job", grantLease(t, client))
-	cluster.WaitUntil(t, "the member is removed", func() error {
-		_, err := cluster.RunQuorate(append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(leader.ClientAddress)...)...)
-		return err
-	})
-	<-waiter
-	removed.WaitForExit()
-	requireKeyCount(t, t.Context(), client, "job/", 1)
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	enableAuth(t, c.NewClient())
+	for index, address := range []string{c.Replicas[0].ClientAddress, c.StartProxy().ClientAddress} {
+		root, worker, name := logInUser(t, c, "root", address), logInUser(t, c, "worker", address), fmt.Sprint("jobs/", index)
+		testutil.RequireResult(root.UserGrantRole(ctx, "worker", "worker"))(t)
+		testutil.RequireResult(callLock(ctx, root, name, grantLease(t, root)))(t)
+		startWaiter(t, ctx, root, name, grantLease(t, root))
+		revoked := startWaiter(t, ctx, worker, name, grantLease(t, worker))
+		// A revocation before the call's first token renewal would end it by that renewal.
+		time.Sleep(time.Second / 2)
+		if index == 0 {
+			testutil.RequireResult(root.UserRevokeRole(ctx, "worker", "worker"))(t)
+		} else {
+			testutil.RequireResult(root.UserDelete(ctx, "worker"))(t)
+		}
+		if err := (<-revoked).err; err == nil || ctx.Err() != nil {
+			t.Fatalf("error at %s is %v, expected a refusal before the deadline", address, err)
+		}
+		cluster.WaitForKeyCount(t, root, name+"/", 2)
+	}
 }
