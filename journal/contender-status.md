@@ -11,6 +11,8 @@ A put without a lease did the same. In the other direction, old data that was at
 Snapshots, backups, reads of earlier revisions and the state hash therefore need nothing new. The reads of locks select by the status, and report it in an extra field of the key-value.
 Whoever follows a queue by events adds a contender only at a creation and removes it only at a deletion. That also protects the calls that already wait on a cluster of version 3.
 
+**Limit.** A key that was moved before version 4 has no status, and nothing tells it from leased data.
+
 **Rejected.**
 
 - Counting every leased `NAME/<hex digits>`: the guard of the lock `jobs/a` would block `jobs`.

@@ -24,6 +24,9 @@ A token renewal reserves 4 KiB.
 
 Each row is one run under a CPU quota, on a busy machine.
 
+The first version released a watch's slot only at its first response. A tester found that an `Observe` that was refused for its memory before that kept the slot for ever.
+The end of the stream's context now releases it too (`TestUnreadStreamReleasesItsSlot`).
+
 **Rejected.** Refusing above a fixed backlog would refuse a large group of waiters that arrives at once. Treating the calls as KV calls would let waiters fill their connection's call window.
 
 **Cost.** Two mutex operations per request. A process completes at most its slots' number of requests per round trip. The pollers' refusals are not counted in the metrics.

@@ -2,7 +2,6 @@ package lock
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -58,7 +57,7 @@ func (c limitedConn) Invoke(ctx context.Context, method string, request, respons
 	return err
 }
 
-// NewStream returns a stream on which the caller must call RecvMsg.
+// NewStream returns a stream that holds its slot until the first RecvMsg returns or ctx ends.
 func (c limitedConn) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	if err := c.takeSlot(ctx); err != nil {
 		return nil, err
@@ -68,17 +67,20 @@ func (c limitedConn) NewStream(ctx context.Context, description *grpc.StreamDesc
 		c.finishRequest(err)
 		return nil, err
 	}
-	return &limitedStream{ClientStream: stream, conn: c}, nil
+	return &limitedStream{ClientStream: stream, conn: c, takeOverSlot: context.AfterFunc(ctx, func() { c.limiter.releaseSlot(false) })}, nil
 }
 
 type limitedStream struct {
 	grpc.ClientStream
-	conn        limitedConn
-	releaseOnce sync.Once
+	conn limitedConn
+	// takeOverSlot returns true once, unless the end of the context has released the slot.
+	takeOverSlot func() bool
 }
 
 func (s *limitedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
-	s.releaseOnce.Do(func() { s.conn.finishRequest(err) })
+	if s.takeOverSlot() {
+		s.conn.finishRequest(err)
+	}
 	return err
 }

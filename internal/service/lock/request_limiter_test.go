@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc"
+
 	"quorate/internal/kv/outcome"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
@@ -70,4 +72,20 @@ func TestOnlyBacklogWithTimeoutsRefusesWithoutWait(t *testing.T) {
 		limiter.releaseSlot(true)
 	}
 	testutil.WaitUntil(t, "the overload ends", func() bool { return !limiter.IsOverloaded() })
+}
+
+// idleConn opens streams that nobody reads.
+type idleConn struct{ grpc.ClientConnInterface }
+
+func (idleConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, nil
+}
+
+func TestUnreadStreamReleasesItsSlot(t *testing.T) {
+	conn := limitedConn{idleConn{}, newRequestLimiter(1)}
+	for range 2 {
+		ctx, cancel := context.WithCancel(testutil.NewContext(t))
+		testutil.RequireResult(conn.NewStream(ctx, nil, ""))(t)
+		cancel()
+	}
 }
