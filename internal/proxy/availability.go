@@ -36,6 +36,8 @@ type upstreamState struct {
 	outage, probeTime atomic.Int64
 	// clockOffset is route.Router.ClockOffset.
 	clockOffset atomic.Int64
+	// formerClusterID is route.Router.FormerClusterID.
+	formerClusterID atomic.Uint64
 	// failureTime is that of the latest failCalls. Only the routing uses it.
 	failureTime time.Duration
 	// unavailableError means that the call was not sent. It names the last failure.
@@ -90,6 +92,7 @@ func (p *Proxy) getRefusal(requiresLeader bool) error {
 // recordAvailability publishes the results of a step of router.
 func (p *Proxy) recordAvailability(flushQueue *rpc.FlushQueue, router *route.Router) {
 	p.outage.Store(int64(router.Outage))
+	p.formerClusterID.Store(router.FormerClusterID)
 	p.probeTime.Store(int64(router.Active.GetPendingProbeTime()))
 	if p.clockOffset.Swap(int64(router.ClockOffset)) != int64(router.ClockOffset) {
 		for _, l := range p.listLanes() {
@@ -122,6 +125,12 @@ func (p *Proxy) failCalls(flushQueue *rpc.FlushQueue) {
 		l.failWaiting(flushQueue)
 	}
 	p.renewals.FailWaiting(flushQueue)
+	// A frozen upstream would keep the dedicated streams until its connection ends. They fail after maxAttempts.
+	if links, probeTime := p.routing.active.Load(), time.Duration(p.probeTime.Load()); links != nil && probeTime != 0 && flushQueue.GetPollTime()-probeTime >= unavailableTimeout {
+		for _, l := range links.data {
+			l.moveCalls()
+		}
+	}
 	p.keepAlives.failAll(flushQueue, p.getUnavailableError)
 	p.watches.Hub.CheckAvailability()
 }
@@ -166,6 +175,7 @@ func (p *Proxy) handleProbe(flushQueue *rpc.FlushQueue, call rpc.Call, request [
 	default:
 		now := flushQueue.ReadClock()
 		own.Tier, own.Zone, own.ProxyID, own.Clock = own.Tier+1, p.options.Zone, p.id, now+time.Duration(p.clockOffset.Load())
+		own.FormerClusterID = p.formerClusterID.Load()
 		own.Load, own.ReadLatency = p.load.MeasureLoad(now)
 		// During an election no read completes, and the downstream proxy must not take this one for a faster alternative.
 		own.ReadLatency = max(own.ReadLatency, now-cmp.Or(time.Duration(p.probeTime.Load()), now))

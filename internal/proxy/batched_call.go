@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/cacheline"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -55,6 +56,11 @@ func (c *forwardedCall) NotifyAbandoned(canceler rpc.Canceler) {
 // AwaitsOutcome implements batchrpc.WriteHandler.
 func (c *forwardedCall) AwaitsOutcome() bool {
 	return c.client.GetMetadata(wire.AwaitOutcomeMetadataKey) != ""
+}
+
+// CheckCluster implements batchrpc.WriteHandler.
+func (c *forwardedCall) CheckCluster(clusterID uint64) error {
+	return outcome.CheckClusterID(c.client.GetMetadata(outcome.ClusterIDMetadataKey), clusterID)
 }
 
 // HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.

@@ -252,7 +252,7 @@ func (c *forwardedCall) retryCall(flushQueue *rpc.FlushQueue) {
 func (c *forwardedCall) failAttempt(flushQueue *rpc.FlushQueue, err error) {
 	switch {
 	case c.proxy.renewToken(flushQueue, c.client, c.caller.Token, err, &c.tokenReplacementCount, c.startAttempt):
-	case c.stream != nil && errors.Is(err, rpc.ErrTooManyCalls):
+	case c.stream != nil && (errors.Is(err, rpc.ErrTooManyCalls) || (c.method.isRepeatable && batchrpc.IsReplicaFailure(err))):
 		c.streamCount--
 		c.retryCall(flushQueue)
 	case c.canReplaceTicket(err):

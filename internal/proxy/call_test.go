@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/reactor/reactortest"
 	"quorate/internal/transport/rpc"
 )
@@ -29,5 +31,13 @@ func TestRefusedLoginEndsNoWatch(t *testing.T) {
 	_, err := pb.NewAuthClient(p.localConn).Authenticate(t.Context(), &pb.AuthenticateRequest{})
 	if status.Code(rpctypes.Error(err)) != codes.Unavailable || !strings.Contains(err.Error(), "too many requests") {
 		t.Errorf("the login returned %v, expected a refusal that etcd's client keeps as Unavailable", err)
+	}
+}
+
+func TestCallWithoutStreamReleasesItsOutcome(t *testing.T) {
+	retained, released := new(batchrpc.RetainedOutcome), new(batchrpc.RetainedOutcome)
+	released.Release()
+	if (&forwardedCall{retainedOutcome: retained}).releaseCall(nil); !reflect.DeepEqual(retained, released) {
+		t.Error("the outcome of a write whose fetch was refused stays retained")
 	}
 }

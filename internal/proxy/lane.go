@@ -112,7 +112,7 @@ func (l *lane) startCallsAndUnlock(flushQueue *rpc.FlushQueue) {
 	l.started, l.isStarting = l.started[:0], false
 }
 
-// failWaiting ends the requests that have not been sent.
+// failWaiting ends the requests that have not been sent, and the unanswered reads.
 func (l *lane) failWaiting(flushQueue *rpc.FlushQueue) {
 	l.mutex.Lock()
 	waiting := l.queue.TakeAll()

@@ -115,9 +115,9 @@ func convertCallError(err error) error {
 	return err
 }
 
-// isLinkFailure reports whether err comes from a connection or a proxy, and is not a replica's answer.
+// isLinkFailure reports whether err comes from a connection, a proxy or a failing replica, so that another upstream may answer.
 func isLinkFailure(err error) bool {
-	return status.Code(err) == codes.Unavailable && !strings.HasPrefix(status.Convert(err).Message(), "etcdserver: ")
+	return status.Code(err) == codes.Unavailable && (!strings.HasPrefix(status.Convert(err).Message(), "etcdserver: ") || batchrpc.IsReplicaFailure(err))
 }
 
 func (l *link) isDone() bool {

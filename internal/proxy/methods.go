@@ -59,8 +59,8 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 	)
 	for _, m := range methods {
 		router.HandleUnary(m.path, p.newUnaryHandler(m))
-		// As on a replica, a saturated poller refuses KV calls to make room for those of leases.
-		if m.isBatched() && m.kind != batchrpc.KindGrant && m.kind != batchrpc.KindRevoke {
+		// As on a replica, a saturated poller refuses KV calls and logins to make room for those of leases.
+		if (m.isBatched() && m.kind != batchrpc.KindGrant && m.kind != batchrpc.KindRevoke) || m.path == pb.Auth_Authenticate_FullMethodName {
 			router.RefuseUnderOverload(m.path, func(_ rpc.CallInfo, callCount int) { p.refusalCount.Add(uint64(callCount)) })
 		}
 	}

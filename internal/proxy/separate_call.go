@@ -60,7 +60,7 @@ func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
 	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(c.getReservedBytes()); !c.hasMemory {
 		c.retryCall(flushQueue)
 	} else if l, headers := c.prepareStream(flushQueue); l != nil {
-		c.openResponse(flushQueue, l, headers, c.request, c)
+		c.openResponse(flushQueue, l, headers, c.getRequestFor(l), c)
 	}
 }
 

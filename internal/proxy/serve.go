@@ -129,6 +129,8 @@ func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, liste
 	case <-ctx.Done():
 	}
 	p.locks.Shutdown()
+	// A proxy can start as soon as the client listener is closed, and then needs the control socket too.
+	closeListeners(listeners.control)
 	// The timeout covers a failover.
 	server.Drain(unavailableTimeout)
 }

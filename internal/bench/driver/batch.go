@@ -220,3 +220,6 @@ func (s *renewalStream) HandleResponse(flushQueue *rpc.FlushQueue, response []by
 		s.receiver.HandleMessage(flushQueue, response)
 	}
 }
+
+// CheckCluster implements batchrpc.WriteHandler.
+func (*batchCall) CheckCluster(uint64) error { return nil }

@@ -96,7 +96,7 @@ func (r *Router) isClusterReplaced(status *batchrpc.Status) bool {
 			replacedCount++
 		}
 	}
-	// A proxy upstream has applied this rule itself, so one of two suffices.
-	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.Tier != batchrpc.ReplicaTier)
+	// One of two suffices if it is a proxy that has left the same cluster by this rule.
+	hasMajority := 2*replacedCount > configuredCount || (2*replacedCount == configuredCount && status.FormerClusterID == r.ClusterID)
 	return hasMajority && successorCount > survivorCount && (successorCount == len(r.endpoints) || r.Outage >= replacementOutage)
 }

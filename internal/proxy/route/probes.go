@@ -197,7 +197,7 @@ func (r *Router) checkStatus(u *Upstream, status *batchrpc.Status) error {
 			r.removeUpstream(former, true)
 		}
 	}
-	r.ClusterID = u.clusterID
+	r.FormerClusterID, r.ClusterID = r.ClusterID, u.clusterID
 	return nil
 }
 

@@ -70,6 +70,8 @@ type Router struct {
 	Routes
 	// ClusterID is 0 until the first successful probe. Every upstream in Routes belongs to that cluster.
 	ClusterID uint64
+	// FormerClusterID is the previous value of ClusterID.
+	FormerClusterID uint64
 	// Status is the newest that an upstream of the cluster has reported, or nil.
 	Status *batchrpc.Status
 	// Outage is how long no upstream has worked.

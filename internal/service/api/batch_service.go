@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ func (s *batchStream) observeFailure(flushQueue *rpc.FlushQueue, request *batche
 // failRequest answers with err, or with FormRetry if another attempt or another replica may succeed.
 func (s *batchStream) failRequest(flushQueue *rpc.FlushQueue, request *batchedRequest, err error) {
 	s.observeFailure(flushQueue, request, err)
-	if slices.Contains([]error{ErrUnverified, rpctypes.ErrGRPCTimeout, rpctypes.ErrGRPCTimeoutDueToLeaderFail, rpctypes.ErrGRPCStopped}, err) {
+	if errors.Is(err, ErrUnverified) || batchrpc.IsReplicaFailure(err) {
 		s.stream.Respond(flushQueue, request.id, batchrpc.Response{Form: batchrpc.FormRetry})
 	} else {
 		s.stream.Respond(flushQueue, request.id, batchrpc.NewErrorResponse(err))

@@ -41,7 +41,8 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 	number := c.number
 	var outcome Result
 	switch owner := m.sessions.FindSession(number); {
-	case owner == nil:
+	case owner == nil || number.FirstUnanswered > owner.GetNextSequence():
+		// In the second case the proxy has an outcome that this log lacks, as after trust-disk, so no copy will ever fill the gap.
 		outcome.Err = ErrUnknownSession
 	case number.Sequence > owner.GetNextSequence():
 		outcome.Err = ErrSequenceGap

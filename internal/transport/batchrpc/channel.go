@@ -172,11 +172,13 @@ func (c *Channel) takeWaitingWritesLocked(writes []Exchange) []Exchange {
 	return writes
 }
 
-// FailWaiting gives FormRetry to the requests that have not been sent.
+// FailWaiting gives FormRetry to the requests that have not been sent, and to the unanswered reads and renewals.
 func (c *Channel) FailWaiting(flushQueue *rpc.FlushQueue) {
 	c.mutex.Lock()
 	failed := c.waiting
-	c.waiting = nil
+	if c.waiting = nil; c.current != nil {
+		failed = append(failed, c.current.takeExchangesLocked(func(request Request) bool { return !request.Kind.IsWrite() })...)
+	}
 	c.mutex.Unlock()
 	failExchanges(flushQueue, failed)
 }

@@ -2,7 +2,9 @@ package batchrpc
 
 import (
 	"encoding/binary"
+	"errors"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -53,6 +55,11 @@ func NewRangeResponse(header wire.Header, message []byte, isSingleKey bool) Resp
 		return Response{Form: FormKeyValue, Header: header, Body: keyValue.Remaining}
 	}
 	return Response{Form: FormMessage, Header: header, Body: message}
+}
+
+// IsReplicaFailure reports whether err describes only the replica that returned it, so that another attempt or another replica may succeed.
+func IsReplicaFailure(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCStopped)
 }
 
 // NewErrorResponse returns the FormError of err.

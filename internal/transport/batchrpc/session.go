@@ -54,6 +54,8 @@ type Session struct {
 	mutex sync.Mutex
 	// id is 0 without a registration.
 	id, secret, nextSequence uint64
+	// clusterID is that of the latest registration. Only that cluster executes a numbered write.
+	clusterID uint64
 	// firstID is the FirstSessionID of further registrations. If lacksRuns, the cluster has just rejected that field.
 	firstID   uint64
 	lacksRuns bool
@@ -95,6 +97,8 @@ type WriteHandler interface {
 	RetainOutcome(retained *RetainedOutcome)
 	// AwaitsOutcome exempts the write from FailCalls.
 	AwaitsOutcome() bool
+	// CheckCluster returns the refusal of a write that clusterID must not execute.
+	CheckCluster(clusterID uint64) error
 }
 
 // Write is a write of a Session. It is settled once no copy of it can take effect, or, if it is unnumbered, once it is answered.
@@ -113,6 +117,8 @@ type Write struct {
 	isSettled                   bool
 	retainedOutcome             *RetainedOutcome
 	firstCopy                   writeCopy
+	// refusal is the result of CheckCluster when the write got its number.
+	refusal error
 }
 
 // writeCopy is one transmission of a Write. It is immutable.
@@ -120,6 +126,8 @@ type writeCopy struct {
 	write      *Write
 	number     wire.WriteNumber
 	generation uint64
+	// isRefused makes the copy a no-op. It is still sent, because the write starts over if the session has ended with its cluster.
+	isRefused bool
 }
 
 // NewSession returns a Session that registers with its first write.
@@ -241,11 +249,14 @@ func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
 		write.sessionID, write.secret, write.sequence = s.id, s.secret, s.nextSequence
 		s.nextSequence++
 	}
+	if write.copyCount == 1 && write.handler != nil {
+		write.refusal = write.handler.CheckCluster(s.clusterID)
+	}
 	transmission := &write.firstCopy
 	if transmission.write != nil {
 		transmission = new(writeCopy)
 	}
-	*transmission = writeCopy{write: write, generation: s.generation}
+	*transmission = writeCopy{write: write, generation: s.generation, isRefused: write.refusal != nil}
 	if write.sessionID != 0 {
 		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
 		transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
@@ -255,7 +266,7 @@ func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
 
 func (c *writeCopy) GetRequest() Request {
 	request := c.write.request
-	if request.Number = c.number; c.write.isCanceled.Load() {
+	if request.Number = c.number; c.write.isCanceled.Load() || c.isRefused {
 		request.Kind, request.Body = KindNoOp, nil
 	}
 	return request
@@ -282,6 +293,8 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 		}
 	case response.Form == FormUnknownSession:
 		s.endRegistrationLocked(write)
+	case c.isRefused:
+		handlers, response = write.settleLocked(handlers, response), new(NewErrorResponse(write.refusal))
 	default:
 		if response.Form == FormSeparate && write.sessionID != 0 && write.handler != nil {
 			write.retainedOutcome = &RetainedOutcome{Number: c.number}
@@ -385,6 +398,7 @@ func (r *registration) HandleResponse(flushQueue *rpc.FlushQueue, response *Resp
 	case response.Form == FormMessage:
 		clear(s.refusedClients)
 		s.id, _ = binary.Uvarint(response.Body)
+		s.clusterID = response.Header.ClusterID
 		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
 			flushQueue.RunAfter(registrationInterval, func(flushQueue *rpc.FlushQueue) {
 				s.mutex.Lock()

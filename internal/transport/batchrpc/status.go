@@ -36,6 +36,8 @@ type Status struct {
 	ProxyID int64
 	// Clock is the monotonic time of a replica. It only aligns the phases of the proxies' flow control.
 	Clock time.Duration
+	// FormerClusterID is the cluster that a proxy has left for its current one, or 0.
+	FormerClusterID uint64
 }
 
 const (
@@ -50,6 +52,7 @@ const (
 	statusZoneField
 	statusProxyIDField
 	statusClockField
+	statusFormerClusterField
 )
 
 // Fields of the response of IssueTokenMethod. The TTL is in nanoseconds.
@@ -68,6 +71,7 @@ func (s *Status) Encode() []byte {
 		message = wire.AppendBytes(message, statusMemberField, []byte(address))
 	}
 	message = wire.AppendInt(wire.AppendInt(message, statusReadLatencyField, int64(s.ReadLatency)), statusClockField, int64(s.Clock))
+	message = wire.AppendInt(message, statusFormerClusterField, int64(s.FormerClusterID))
 	return wire.AppendInt(wire.AppendBytes(message, statusZoneField, []byte(s.Zone)), statusProxyIDField, s.ProxyID)
 }
 
@@ -99,6 +103,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 			s.ReadLatency = time.Duration(min(reader.Varint, uint64(time.Hour)))
 		case statusClockField<<3 | wire.VarintType:
 			s.Clock = time.Duration(reader.Varint)
+		case statusFormerClusterField<<3 | wire.VarintType:
+			s.FormerClusterID = reader.Varint
 		case statusZoneField<<3 | wire.BytesType:
 			s.Zone = string(reader.Bytes)
 		case statusProxyIDField<<3 | wire.VarintType:

@@ -1,0 +1,13 @@
+# A proxy took its clients to another cluster
+
+**Found by** a tester (a model) that wrote none of the code.
+
+**Symptom.** A host proxy with two rack proxies moved for good to an unrelated cluster, when one rack was restarted with the wrong endpoints and the other was down for 4 s. A write that was waiting in a proxy when that changed clusters was executed by the new one, although it named the former.
+
+**Cause.** Half of the endpoints sufficed if they were proxies, which were assumed to have applied the rule for a change themselves. A restarted proxy has applied none. The [expected cluster](expected-cluster.md) was checked only when a call arrived.
+
+**Fix.** A proxy reports the cluster that it has left, and half suffices only if that is the cluster of the host. The expected cluster of a write is compared with that of its session whenever it gets a number. A mismatch is sent as a no-op instead of being refused at once, because the session may be the outdated side, and the write then starts over in a new one.
+
+**Cost.** One optional field in a probe response. If one of two racks is down after a restore, and the other was restarted or has an earlier release, its hosts stay out until both work or they are restarted. A write without a session is compared with the latest attempt to register, which can be 5 s old.
+
+**Tests.** `TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster`, `TestWaitingWriteDoesNotFollowProxyToOtherCluster`.
