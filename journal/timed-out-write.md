@@ -11,15 +11,18 @@ the first one overwrote it. At cluster version 1 the same reordered a proxy's wr
 | The replica reported the timeout without telling Raft, so a proposal made just before it was still sent afterwards | The timeout withdraws it first |
 | The kernel went on retransmitting from a closed peer socket | Peer sockets have `SO_LINGER` 0 from their start, which also covers a process that dies. Only a removal notice closes in order |
 
+A second tester broke that fix with a partition that ended briefly just before the timeout: the first copy waited in a connection that was still open. The simulator's schedule had dropped it, which TCP does not.
+The timeout of a proposal that was sent and not accepted now also resets the connection to the leader.
+
 Withdrawal always covers the whole queue. Withdrawing one proposal would execute the later ones twice, because an empty entry makes the proposer repeat all that follow it.
 
 A write that reached the leader's machine may still commit, as after any timeout.
 
 ## Cost
 
-One timestamp per unaccepted proposal. No format changes.
+One timestamp per unaccepted proposal, and a new connection to the leader after such a timeout. No format changes.
 
 ## Tests
 
 `TestWriteThatTimedOutBehindAcceptedWriteNeverCommits`, `TestIsolatedFollowerWithdrawsWriteAfterElectionTimeout` and `TestWriteThatTimedOutJustAfterItsProposalNeverCommits` in `test/sim`,
-and `TestClosedConnectionDiscardsUnsentFrames`. Each cause has a mutation.
+`TestWriteThatTimedOutInOpenConnectionNeverCommits` and `TestClosedConnectionDiscardsUnsentFrames`. Each cause has a mutation.

@@ -32,7 +32,10 @@ a majority without the member verifies it, and it is then the replacement.
 ## Cost
 
 No format changes; the hello has one optional field. A peer that reconnects while its former connection looks alive waits for one more handshake.
-The protection needs the former process to run this release.
+
+The protection needs the former process to run this release, and a tester lost writes with one of `0f4185e`. Such a process stores the later verification and goes on claiming to be verified. Once it has
+caught up, its messages are those of the replacement after a rollback and a restart with its witness, which must count. A peer could notice the gap in its log before that, but not after its own restart.
+That partial check was not built. `TestKnownIssueFormerProcessOfEarlierReleaseCounts` shows the case.
 
 ## Tests
 

@@ -1,6 +1,10 @@
 package raft
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // A member answers from memory, so its responses do not show that its disk has stalled. It says so, and then counts as down.
 
@@ -23,17 +27,28 @@ func (n *Node) isWriteOlderThan(age time.Duration) bool {
 
 func (n *Node) isDiskStalled() bool { return n.isWriteOlderThan(n.storage.writeTimeout) }
 
-// isBlockingHealthyMajority reports whether this leader can commit nothing, while it keeps a follower from
-// joining a majority that could. Otherwise stalled disks are no reason to resign: reads do not need them.
+// hasSavingMajority reports whether this member could lead a majority that saves entries.
+func (n *Node) hasSavingMajority() bool {
+	return n.isVerified && !n.isDiskStalled() && n.hasQuorumWhere(func(id MemberID) bool {
+		link := n.probes.findLink(id)
+		return id == n.config.ID || (link != nil && link.isVerified && !link.probe.IsDiskStalled && !n.isOverdue(n.getSilence(link)))
+	})
+}
+
+// isBlockingHealthyMajority reports whether this leader can commit nothing, while a follower that supports it
+// could. Otherwise stalled disks are no reason to resign: reads do not need them, and a slow write may still complete.
 func (n *Node) isBlockingHealthyMajority() bool {
-	isStalled := func(id MemberID) bool {
-		return id != n.config.ID && n.isInContact(id) && n.leader.findPeer(id).isDiskStalled
+	isSaving := func(id MemberID) bool {
+		return id == n.config.ID || (n.isInContact(id) && !n.leader.findPeer(id).isDiskStalled)
 	}
-	membership := n.log.getMembership()
-	if membership.countVotersWhere(isStalled) == 0 {
+	couldLead := func(link peerLink) bool {
+		return link.probe.HasSavingMajority && n.log.getMembership().IsVoter(link.id) && !n.isOverdue(n.getSilence(&link))
+	}
+	if n.hasQuorumWhere(isSaving) || !slices.ContainsFunc(n.probes.links, couldLead) {
+		n.leader.blockingDeadline = 0
 		return false
 	}
-	isSaving := func(id MemberID) bool { return n.isInContact(id) && !isStalled(id) }
-	return !n.hasQuorumWhere(isSaving) && membership.hasQuorumWhere(func(id MemberID) bool { return !isStalled(id) }) &&
-		membership.countVotersWhere(func(id MemberID) bool { return id != n.config.ID && isSaving(id) }) > 0
+	// The follower may not have heard of the stall yet.
+	n.leader.blockingDeadline = cmp.Or(n.leader.blockingDeadline, n.now.Boot+n.getTimeScale()/4)
+	return n.now.Boot >= n.leader.blockingDeadline
 }

@@ -28,6 +28,8 @@ type leaderState struct {
 
 	// applyProgressTime is when the apply stage was last seen not to be stalled.
 	applyProgressTime time.Duration
+	// blockingDeadline, if not zero, is when this leader makes way for a majority without stalled disks.
+	blockingDeadline time.Duration
 
 	transferTarget   MemberID
 	transferDeadline time.Duration

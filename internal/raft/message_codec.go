@@ -34,6 +34,10 @@ func (m *Message) listFlags() [8]*bool {
 	return [...]*bool{&m.IsVerified, &m.IsRejected, &m.IsBacklogged, &m.IsUnanimous, &m.IsTransfer, isEmptyOrStalled, &m.IsApplyStalled, &m.NeedsThrottling}
 }
 
+func (p *Probe) listFlags() []*bool {
+	return []*bool{&p.IsRecipientSlow, &p.IsPreferredLeader, &p.IsDiskStalled, &p.HasSavingMajority}
+}
+
 func packFlags(flags ...*bool) (packed byte) {
 	for bit, flag := range flags {
 		if *flag {
@@ -95,7 +99,7 @@ func (m *Message) appendFields(buffer []byte, appendData func(buffer, data []byt
 	buffer = appendEntries(appendEntries(buffer, m.Entries, appendData), proposals, appendData)
 	if p := &m.Probe; m.Type == MessageProbe {
 		for _, number := range [...]uint64{
-			uint64(p.EchoTime), uint64(p.HoldDuration), uint64(p.Delay), p.AbandonedTerm, uint64(packFlags(&p.IsRecipientSlow, &p.IsPreferredLeader)),
+			uint64(p.EchoTime), uint64(p.HoldDuration), uint64(p.Delay), p.AbandonedTerm, uint64(packFlags(p.listFlags()...)),
 		} {
 			buffer = binary.AppendUvarint(buffer, number)
 		}
@@ -154,7 +158,7 @@ func (m *Message) Decode(encoded []byte) error {
 			*duration = time.Duration(decoder.readNumber())
 		}
 		p.AbandonedTerm = decoder.readNumber()
-		unpackFlags(byte(decoder.readNumber()), &p.IsRecipientSlow, &p.IsPreferredLeader)
+		unpackFlags(byte(decoder.readNumber()), p.listFlags()...)
 	}
 	if len(decoder.remaining) > 0 {
 		m.OfferedSequence, m.OfferedIndex = decoder.readNumber(), decoder.readNumber()

@@ -19,6 +19,8 @@ type Probe struct {
 	IsRecipientSlow bool
 	// IsPreferredLeader asks for the leadership: see shouldLead.
 	IsPreferredLeader bool
+	// IsDiskStalled and HasSavingMajority describe the sender. Earlier releases ignore them.
+	IsDiskStalled, HasSavingMajority bool
 }
 
 // The delay of a pair is the largest of its round trip time and two penalties. Their sum would exceed getSlowMargin on a merely busy machine.
@@ -202,6 +204,7 @@ func (n *Node) flushProbes() {
 		n.queueMessage(Message{Type: MessageProbe, To: link.id, Target: target, SendTime: n.now.Boot, Probe: Probe{
 			EchoTime: link.sendTime, HoldDuration: n.now.Boot - link.receiveTime, Delay: n.getOwnEstimate(link),
 			AbandonedTerm: n.getAbandonedTerm(), IsRecipientSlow: link.isSlow, IsPreferredLeader: n.shouldLead(),
+			IsDiskStalled: n.isDiskStalled(), HasSavingMajority: n.hasSavingMajority(),
 		}})
 	}
 }

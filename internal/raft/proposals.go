@@ -34,6 +34,8 @@ type proposalState struct {
 	progressTime time.Duration
 	// withdrawnSequence is lastSequence at the latest call of withdrawProposals.
 	withdrawnSequence uint64
+	// queuedSequence is the highest proposal whose payload the connection to the leader may still hold.
+	queuedSequence uint64
 }
 
 // DecodeProposal splits an entry of type EntryCommands or EntryMembership.
@@ -85,10 +87,17 @@ func (p *proposalState) withdrawProposals() {
 }
 
 // WithdrawProposal keeps the payload of id from being sent again, unless the leader has accepted it. It must precede the report of a timeout.
-func (n *Node) WithdrawProposal(id ProposalID) {
-	if p := &n.proposals; id.Term == n.term && len(p.unaccepted) > 0 && id.Sequence >= p.unaccepted[0].Index {
-		p.withdrawProposals()
+// If the result is not zero, the driver must discard what its connection to that member has not delivered.
+func (n *Node) WithdrawProposal(id ProposalID) (leaderID MemberID) {
+	p := &n.proposals
+	if id.Term != n.term || len(p.unaccepted) == 0 || id.Sequence < p.unaccepted[0].Index {
+		return 0
 	}
+	if p.withdrawProposals(); id.Sequence > p.queuedSequence {
+		return 0
+	}
+	p.queuedSequence = 0
+	return n.follower.leaderID
 }
 
 // withdrawOldProposals must precede every use of the payloads.
@@ -123,6 +132,9 @@ func (n *Node) takeProposalsToForward() []Entry {
 	for index := 0; index < len(p.unaccepted) && byteCount < n.config.MaxInflightBytes; index++ {
 		byteCount += int64(len(p.unaccepted[index].Data) - proposalHeaderBytes)
 		p.forwardedCount = max(p.forwardedCount, index+1)
+	}
+	if lastSequence := p.unaccepted[p.forwardedCount-1].Index; lastSequence > p.withdrawnSequence {
+		p.queuedSequence = max(p.queuedSequence, lastSequence)
 	}
 	return p.unaccepted[start:p.forwardedCount]
 }

@@ -32,6 +32,8 @@ type Transport interface {
 	SendInBackground(to raft.MemberID, byteCount int, mayCompress bool, encodeParts func(buffer []byte) [][]byte)
 	// SendSnapshot transfers s in the background and then calls done.
 	SendSnapshot(to raft.MemberID, header []byte, s *snapshot.Snapshot, done func(error))
+	// ResetConnection discards the frames of Send and SendInBackground that have not reached the member. It must not block.
+	ResetConnection(to raft.MemberID)
 	// SetMembership names the members to connect to.
 	SetMembership(membership raft.Membership)
 }

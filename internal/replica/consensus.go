@@ -220,7 +220,7 @@ func (c *consensusStage) runHousekeeping(now time.Duration) {
 	}
 	c.expireReads(now)
 	c.logSlowness()
-	c.proposer.failTimedOut(c.node, now)
+	c.proposer.failTimedOut(c.node, c.config.Transport, now)
 	c.enqueueApplyTask(applyTask{})
 	c.signalStage(StageSnapshot)
 }

@@ -190,7 +190,7 @@ func (p *proposer) abandonThrough(term uint64) {
 }
 
 // failTimedOut fails the groups whose deadline has passed.
-func (p *proposer) failTimedOut(node *raft.Node, now time.Duration) {
+func (p *proposer) failTimedOut(node *raft.Node, transport Transport, now time.Duration) {
 	remaining := p.proposed
 	p.proposed = p.proposed[:0]
 	for index := range p.proposals {
@@ -201,7 +201,9 @@ func (p *proposer) failTimedOut(node *raft.Node, now time.Duration) {
 			p.proposed = append(p.proposed, groups...)
 			continue
 		}
-		node.WithdrawProposal(pending.id)
+		if leaderID := node.WithdrawProposal(pending.id); leaderID != 0 {
+			transport.ResetConnection(leaderID)
+		}
 		pending.groupCount = 0
 		for _, g := range groups {
 			for priority, cost := range g.costs {

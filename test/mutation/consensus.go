@@ -22,7 +22,7 @@ var consensusMutations = []mutation{
 	{
 		"candidate below the commit bound receives a vote", "internal/raft/election.go",
 		"isLogCurrent = isLogCurrent && !n.commitBound.IsAbove(m.Index, m.LogTerm)", "",
-		selectSchedule("WipedVotersRefuseCandidateOfEarlierMembership"),
+		suite{packagePath: "./internal/raft", testPattern: "^TestPreVoteNeedsLaterTermAndCommitBound$"},
 	},
 	{
 		"trusted disk is not announced", "internal/raft/verification.go",
@@ -36,8 +36,13 @@ var consensusMutations = []mutation{
 	},
 	{
 		"write that has timed out is not withdrawn", "internal/replica/proposer.go",
-		"node.WithdrawProposal(pending.id)", "",
+		"node.WithdrawProposal(pending.id)", "raft.MemberID(0)",
 		selectSchedule("WriteThatTimedOutJustAfterItsProposalNeverCommits"),
+	},
+	{
+		"write that has timed out stays in its connection", "internal/replica/proposer.go",
+		"transport.ResetConnection(leaderID)", "",
+		selectSchedule("WriteThatTimedOutInOpenConnectionNeverCommits"),
 	},
 	{
 		"large proposal is sent again and again", "internal/raft/proposals.go",

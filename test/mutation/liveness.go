@@ -23,6 +23,11 @@ var livenessMutations = []mutation{
 		selectSchedule("LeaderThatNeedsStalledDiskResigns"),
 	},
 	{
+		"leader resigns for a majority that is down", "internal/raft/disk_stall.go",
+		"link.probe.HasSavingMajority && ", "",
+		selectSchedule("LeaderWithoutOtherMajorityOutlastsSlowDisk"),
+	},
+	{
 		"stalled disk is not reported", "internal/raft/leader.go",
 		" && !peer.isDiskStalled", "",
 		selectSchedule("StalledDisksAreReportedAndKeepOnlyPossibleLeader"),

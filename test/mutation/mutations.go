@@ -129,7 +129,7 @@ var replicaMutations = []mutation{
 	{
 		"pre-vote is granted for the voter's own term", "internal/raft/election.go",
 		"|| m.Term <= n.term", "|| m.Term < n.term",
-		selectSchedule("RolledBackLeaderCannotWinSameTermAgain"),
+		suite{packagePath: "./internal/raft", testPattern: "^TestPreVoteNeedsLaterTermAndCommitBound$"},
 	},
 	{
 		"voter is verified before it has the log", "internal/raft/follower.go",

@@ -76,8 +76,16 @@ func TestIsolatedFollowerWithdrawsWriteAfterElectionTimeout(t *testing.T) {
 	})
 }
 
-// The write waits for a leader until shortly before its timeout, and the partition ends right after it.
 func TestWriteThatTimedOutJustAfterItsProposalNeverCommits(t *testing.T) {
+	checkWriteProposedLate(t, actionDrop)
+}
+
+func TestWriteThatTimedOutInOpenConnectionNeverCommits(t *testing.T) {
+	checkWriteProposedLate(t, actionHold)
+}
+
+// The write waits for a leader until shortly before its timeout. action applies to the copies that are sent until then.
+func checkWriteProposedLate(t *testing.T, action linkAction) {
 	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
 		const requestTimeout = 7 * time.Second
 		follower, late := nodes[1], &write{key: "late"}
@@ -85,10 +93,11 @@ func TestWriteThatTimedOutJustAfterItsProposalNeverCommits(t *testing.T) {
 		s.runFor(2 * s.config.electionTimeout)
 		submitted := follower.submitWrite(late)
 		s.runFor(requestTimeout - s.config.electionTimeout/2)
-		s.setFilter(actionDrop, func(m *raft.Message) bool { return len(m.Proposals) > 0 })
+		s.setFilter(action, func(m *raft.Message) bool { return len(m.Proposals) > 0 })
 		s.network.healLinks()
 		s.waitUntil("the timeout", func() bool { return submitted.isDone })
 		s.filter = nil
+		s.network.releaseHeld()
 		s.commitWrites(follower, 1)
 		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
 	})

@@ -68,6 +68,13 @@ type transport struct{ node *node }
 
 func (t transport) SetMembership(raft.Membership) {}
 
+func (t transport) ResetConnection(to raft.MemberID) {
+	w := &t.node.cluster.network
+	w.held = slices.DeleteFunc(w.held, func(e *envelope) bool {
+		return e.from == t.node && e.to.id == to && e.lane == laneEntries && e.stream == nil
+	})
+}
+
 func (t transport) Send(to raft.MemberID, frame []byte) { t.sendFrame(laneEntries, to, frame) }
 
 func (t transport) SendControl(to raft.MemberID, frame []byte) { t.sendFrame(laneControl, to, frame) }

@@ -26,6 +26,16 @@ func TestLeaderThatNeedsStalledDiskResigns(t *testing.T) {
 	})
 }
 
+func TestLeaderWithoutOtherMajorityOutlastsSlowDisk(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		nodes[3].killProcess()
+		nodes[4].killProcess()
+		nodes[2].minSyncDelay = 1500 * time.Millisecond
+		s.requireLeaderChanges(0, 0, func() { s.commitWrites(nodes[1], 5) })
+		nodes[2].minSyncDelay = 0
+	})
+}
+
 func TestStalledDisksAreReportedAndKeepOnlyPossibleLeader(t *testing.T) {
 	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
 		leader, followers := nodes[0], nodes[1:]

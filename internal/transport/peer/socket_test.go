@@ -29,3 +29,13 @@ func TestClosedConnectionDiscardsUnsentFrames(t *testing.T) {
 		t.Fatalf("receiver read %d bytes with error %v, expected a reset instead of the rest of the sender's buffer", byteCount, err)
 	}
 }
+
+func TestResetConnectionIsReplaced(t *testing.T) {
+	t.Parallel()
+	first, second := startPair(t, false, nil)
+	previous := first.findActiveConnection(2)
+	if first.ResetConnection(2); previous.ctx.Err() == nil {
+		t.Fatal("the connection is still open after ResetConnection")
+	}
+	first.waitForDelivery(t, second, "after the reset")
+}

@@ -168,6 +168,15 @@ func (t *Transport) SendControl(to raft.MemberID, frame []byte) {
 	}
 }
 
+// ResetConnection closes the connections of Send to the member, with their unsent frames. The link then dials again.
+func (t *Transport) ResetConnection(to raft.MemberID) {
+	if l := (*t.links.Load())[to]; l != nil {
+		for _, c := range l.listConnections() {
+			c.cancel(errors.New("a write has timed out before the peer accepted it"))
+		}
+	}
+}
+
 // findActiveConnection returns nil if there is no live connection to the member.
 func (t *Transport) findActiveConnection(id raft.MemberID) *connection {
 	if l := (*t.links.Load())[id]; l != nil {
