@@ -74,6 +74,7 @@ func (l *Lock) runAttempt(ctx context.Context, value string, shouldWait bool) er
 	if err != nil {
 		return err
 	}
+	l.session.lock.Store(l)
 	go l.watchOwnKey()
 	if guard.GetLease() != l.session.leaseID {
 		if guard, revision, err = l.waitInQueue(ctx, cancel, shouldWait); err != nil {
@@ -151,7 +152,7 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 		case !shouldWait:
 			return nil, 0, ErrLocked
 		}
-		if err := c.waitForRelease(ctx, blocker, revision); err != nil {
+		if _, err := c.waitForRelease(ctx, blocker, revision); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -177,12 +178,16 @@ func (l *Lock) watchTryLocks(ctx context.Context, checkedRevisions chan int64) e
 	return errTokenOvertaken
 }
 
-// watchOwnKey detects a key that was deleted while its lease lives.
+// watchOwnKey detects a key that was deleted, or has left its lease, while that lease lives.
 func (l *Lock) watchOwnKey() {
 	key := &mvccpb.KeyValue{Key: []byte(l.Key), CreateRevision: l.Token, Lease: l.session.leaseID}
 	for sleepUnlessDone(l.ctx, keyWatchDelay) {
-		if l.session.client.waitForRelease(l.ctx, key, l.Token) == nil {
+		switch isDeleted, err := l.session.client.waitForRelease(l.ctx, key, l.Token); {
+		case err != nil:
+		case isDeleted:
 			_ = l.markLost(ErrLockLost)
+		default:
+			l.stopWork(lossError("the lock key was written with another lease or none"))
 		}
 	}
 }

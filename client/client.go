@@ -27,7 +27,7 @@ const DefaultTTL = 10 * time.Second
 var (
 	// ErrLocked means that every requested lock has another holder.
 	ErrLocked = errors.New("the lock is held")
-	// ErrLockLost means that the lock's key was deleted, or that it no longer excludes try-locks. A transaction that returns it wrote nothing.
+	// ErrLockLost means that the lock's key was deleted or has left its lease, or that the lock no longer excludes try-locks. A transaction that returns it wrote nothing.
 	ErrLockLost = errors.New("the lock key was deleted")
 	// ErrLeaseUnconfirmed means that a lease may expire soon, so whatever depends on it must stop.
 	ErrLeaseUnconfirmed = errors.New("no lease renewal was acknowledged in time")

@@ -17,14 +17,10 @@ import (
 // can be granted and released before the holder reacts. So Commit compares the key's create revision, and accepts
 // another one only once the history has shown that no try-lock was granted in between.
 
-// guardError is an ErrLockLost that follows a deletion of the key Name.
-type guardError string
-
-func (e guardError) Error() string {
-	return "the key with the lock's name was deleted, and " + string(e)
+// newGuardError returns an ErrLockLost that follows a deletion of the key Name.
+func newGuardError(consequence string) error {
+	return lossError("the key with the lock's name was deleted, and " + consequence)
 }
-
-func (guardError) Unwrap() error { return ErrLockLost }
 
 // compareKeys returns the conditions that Key exists and that the create revision of Name is guardRevision.
 func (l *Lock) compareKeys(guardRevision int64) []clientv3.Cmp {
@@ -55,18 +51,14 @@ func (l *Lock) maintainGuard(grantRevision int64) {
 		case err != nil:
 			delay, err = keyWatchDelay, nil
 		case isOvertaken:
-			_ = l.markLost(guardError("a try-lock was granted"))
+			_ = l.markLost(newGuardError("a try-lock was granted"))
 		case createRevision == 0:
 			_, _, err = l.writeKeys(l.ctx, l.compareKeys(0))
 		default:
 			err = l.acceptGuard(createRevision)
 		}
-		if err == nil || l.ctx.Err() != nil {
-			continue
-		}
-		// No other holder is known, so the work gets the rest of the TTL to stop.
-		if l.forbidLeaseReuse(); l.leaseState.Load() != leaseReused {
-			l.session.cancel(fmt.Errorf("%q: %w", l.Key, guardError("try-locks cannot be excluded: "+rpctypes.ErrorDesc(err))))
+		if err != nil && l.ctx.Err() == nil {
+			l.stopWork(newGuardError("try-locks cannot be excluded: " + rpctypes.ErrorDesc(err)))
 		}
 	}
 }
@@ -95,7 +87,7 @@ func (l *Lock) acceptGuard(createRevision int64) error {
 func (l *Lock) waitForNextGuard(ctx context.Context, previousRevision int64) error {
 	for l.guardRevision.Load() == previousRevision {
 		if l.ctx.Err() != nil {
-			return fmt.Errorf("%q: %w", l.Key, guardError("the lock has ended"))
+			return fmt.Errorf("%q: %w", l.Key, newGuardError("the lock has ended"))
 		}
 		if !sleepUnlessDone(ctx, minRetryDelay) {
 			return context.Cause(ctx)

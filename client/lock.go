@@ -161,6 +161,7 @@ func (l *Lock) Unlock() error {
 	l.cancel(ErrClosed)
 	l.releaseOnce.Do(func() {
 		if l.leaseState.Load() == leaseReusable && l.deleteKeys() && l.leaseState.CompareAndSwap(leaseReusable, leaseReused) {
+			l.session.lock.Store(nil)
 			l.session.client.addIdleSession(l.session)
 		} else {
 			l.releaseErr = l.session.Close()
@@ -186,6 +187,30 @@ func (l *Lock) deleteKeys() bool {
 // newDeletion returns an operation that deletes key if its create revision is Token and conditions hold.
 func (l *Lock) newDeletion(key string, conditions ...clientv3.Cmp) clientv3.Op {
 	return clientv3.OpTxn(append(conditions, compareCreateRevision(key, l.Token)), []clientv3.Op{clientv3.OpDelete(key)}, nil)
+}
+
+// deletePermanentKey follows the end of the lease. A put without a lease has made Key permanent if it still exists without one.
+func (l *Lock) deletePermanentKey(ctx context.Context) error {
+	isPermanent := clientv3.Compare(clientv3.LeaseValue(l.Key), "=", clientv3.NoLease)
+	response, err := l.session.client.Txn(ctx).If(compareCreateRevision(l.Key, l.Token), isPermanent).Commit()
+	if err == nil && response.Succeeded {
+		_, _, err = l.session.client.repeatTransaction(ctx, l.newDeletion(l.Key, isPermanent))
+	}
+	return err
+}
+
+// lossError is an ErrLockLost with another reason.
+type lossError string
+
+func (e lossError) Error() string { return string(e) }
+
+func (lossError) Unwrap() error { return ErrLockLost }
+
+// stopWork ends a lock that has no other known holder, so its work gets the rest of the TTL to stop.
+func (l *Lock) stopWork(cause error) {
+	if l.forbidLeaseReuse(); l.leaseState.Load() != leaseReused {
+		l.session.cancel(fmt.Errorf("%q: %w", l.Key, cause))
+	}
 }
 
 // markLost ends a lock that no longer excludes other holders, and so releases it at once. cause wraps ErrLockLost.

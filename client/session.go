@@ -45,6 +45,8 @@ type Session struct {
 	release    context.CancelFunc
 	// renewalStream is nil or open, and belongs to the goroutine of maintainLease.
 	renewalStream etcdserverpb.Lease_LeaseKeepAliveClient
+	// lock is nil, or the lock whose key was created with the lease.
+	lock atomic.Pointer[Lock]
 	// finished is closed after revokeErr is set.
 	finished  chan struct{}
 	revokeErr error
@@ -147,12 +149,9 @@ func (s *Session) maintainLease() {
 			_ = c.connection.sendRequest(s.ctx, true, s.sendRenewal)
 		}
 	}
-	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
-		sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
-		// In another cluster, the same ID may be another client's lease.
-		if err := c.connection.sendRequest(s.cluster.ctx, true, s.sendRevocation); !errors.Is(err, ErrClusterChanged) {
-			s.revokeErr = err
-		}
+	// In another cluster, the same ID may be another client's lease.
+	if err := s.releaseKeys(s.cluster.ctx); !errors.Is(err, ErrClusterChanged) {
+		s.revokeErr = err
 	}
 	s.release()
 	c.mutex.Lock()
@@ -160,6 +159,17 @@ func (s *Session) maintainLease() {
 	delete(c.idleSessions, s)
 	c.mutex.Unlock()
 	close(s.finished)
+}
+
+func (s *Session) releaseKeys(ctx context.Context) (err error) {
+	if !errors.Is(context.Cause(s.ctx), ErrLeaseEnded) {
+		sleepUnlessDone(s.releaseCtx, s.GetRemainingTTL())
+		err = s.client.connection.sendRequest(ctx, true, s.sendRevocation)
+	}
+	if lock := s.lock.Load(); lock != nil && err == nil {
+		return lock.deletePermanentKey(ctx)
+	}
+	return err
 }
 
 // sendRenewal keeps its stream open. At a server's limit of streams per connection, a new one would wait behind all other calls.

@@ -175,21 +175,25 @@ func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient,
 	}
 }
 
-// waitForRelease returns nil once a key that existed at revision is deleted or has another lease.
-func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64) error {
+// waitForRelease returns once a key that existed at revision is deleted or has another lease.
+func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64) (isDeleted bool, err error) {
 	isReleased := func(current *mvccpb.KeyValue) bool {
-		return current.CreateRevision != held.CreateRevision || current.Lease != held.Lease
+		isDeleted = current.CreateRevision != held.CreateRevision
+		return isDeleted || current.Lease != held.Lease
 	}
 	w := &watcher{key: held.Key, revision: revision, handleEvents: func(events []*mvccpb.Event) bool {
 		return slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return isReleased(event.Kv) })
 	}}
 	for {
 		if err := c.connection.runWatcher(ctx, w); !errors.Is(err, rpctypes.ErrCompacted) {
-			return err
+			return isDeleted, err
 		}
 		response, err := c.Get(ctx, string(held.Key))
-		if err != nil || len(response.Kvs) == 0 || isReleased(response.Kvs[0]) {
-			return err
+		if err != nil || len(response.Kvs) == 0 {
+			return err == nil, err
+		}
+		if isReleased(response.Kvs[0]) {
+			return isDeleted, nil
 		}
 		w.revision = response.Header.Revision
 	}

@@ -13,6 +13,8 @@ A fenced `put` is another process. It gets the revision up to which the holder h
 
 **Rejected.** Ending the lock at any deletion of `NAME` would fail `quorate lock jobs/a -- quorate del jobs/a`. A check of the history by `put` itself would fail once that is compacted.
 
+**A failed attempt.** The Python package at first checked the history from the grant instead of from the deletion, so a compaction cost it the lock. A second tester found that (`test_guard_is_restored_after_compaction`).
+
 **Cost.** A second watch for a lock that is held for over 100 ms, one more compare in each fenced write, and one read before `lock` starts its command. A fenced write after a deletion of `NAME` waits for the new guard.
 A write that is fenced only by `--lock-key` and `--fencing-token`, or by a transaction of the user's own, fails only once the holder has noticed the try-lock and deleted its key.
 

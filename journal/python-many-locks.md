@@ -10,6 +10,9 @@
 **Fix.** A client has one stream for all renewals and one for the keys of all held locks. A lease whose renewal is rejected moves to a stream of its own, because a rejection ends the stream.
 `close` refuses later sessions and has one deadline. A timeout above 10^9 s means none.
 
+**A failed attempt.** At first each creation of a watch waited for the previous answer. After a reconnection with a round trip of 30 ms, the last of 300 locks noticed its loss 17 s late.
+A second tester found that. The creations are now sent at once, and matched to their answers by order (`test_watches_of_locks_are_created_without_round_trips`).
+
 **Cost.** Renewals are sent in batches, at 18 to 20% of the TTL.
 
 **Tests.** `test_held_locks_share_threads_and_end_separately`, `test_rejected_renewal_ends_only_its_session`, `test_close_releases_locks_that_are_being_acquired`, `test_close_waits_once_for_all_locks`, `test_huge_timeouts_mean_no_limit`.

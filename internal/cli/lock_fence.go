@@ -65,8 +65,6 @@ func buildHolderEnvironment(ctx context.Context, holder *client.Lock) ([]string,
 	if err != nil {
 		return nil, err
 	}
-	// A transaction cannot compare the keys of another cluster.
-	fences = slices.DeleteFunc(fences, func(outer fence) bool { return outer.ClusterID != response.Header.ClusterId })
 	fences = append(fences, fence{Key: []byte(holder.Key), Token: holder.Token, ClusterID: response.Header.ClusterId, CheckedRevision: response.Header.Revision})
 	encodedFences, err := json.Marshal(fences)
 	return append(os.Environ(),
@@ -94,7 +92,9 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 	}
 	fences, err := readInheritedFences()
 	if index := slices.IndexFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }); index >= 0 {
-		return fences[:index+1], nil
+		// A transaction cannot compare the keys of another cluster.
+		clusterID := fences[index].ClusterID
+		return slices.DeleteFunc(fences[:index+1], func(outer fence) bool { return outer.ClusterID != clusterID }), nil
 	}
 	return []fence{{Key: []byte(lockKey), Token: token}}, err
 }

@@ -192,3 +192,23 @@ def test_write_after_reconnection_does_not_reach_other_cluster(deployment: Deplo
             with pytest.raises(quorate.ClusterChangedError):
                 bound.send_transaction(Context(timeout=TIMEOUT), [], [pb.Operation(put=pb.PutRequest(key=b"result"))])
             assert other.list_keys("") == []
+
+
+def test_release_deletes_key_that_left_its_lease(client: quorate.Client) -> None:
+    lock = client.acquire_lock("jobs/a")
+    lock.commit_operations(Put(lock.key, "step 2"))
+    assert lock.wait_until_ended(TIMEOUT)
+    # The work has not stopped yet.
+    with pytest.raises(quorate.DeadlineExceededError):
+        client.acquire_lock("jobs/a", 0.2)
+    lock.close()
+    wait_until(lambda: not client.list_keys("jobs/"))
+
+
+def test_guard_is_restored_after_compaction(deployment: Deployment) -> None:
+    deployment.start_replica()
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client, client.acquire_lock("job") as lock:
+        wait_until(lambda: (stream := lock._grant.key_watcher._stream) and len(stream.watches) == 2)
+        revision = max(client.put_key("other", "") for _ in range(3))
+        deployment.run_program(f"etcdctl --endpoints {deployment.address} --command-timeout {TIMEOUT}s compaction {revision}")
+        lock.commit_operations(Delete("job"))

@@ -13,6 +13,7 @@ from conftest import HOST, TIMEOUT, Deployment, wait_until
 
 import quorate
 from quorate import _etcd_pb2 as pb
+from quorate._key_watcher import KeyWatch, KeyWatcher
 
 
 class StreamServer:
@@ -21,6 +22,7 @@ class StreamServer:
     def __init__(self, deployment: Deployment) -> None:
         self.store_revision, self.watch_revision, self.range_count = 1, 1, 0
         self.has_more = self.truncates_stream = False
+        self.answers_watches, self.watch_request_count = True, 0
         methods = {
             "Range": grpc.unary_unary_rpc_method_handler(self._answer_read, pb.RangeRequest.FromString),
             "AuthStatus": grpc.unary_unary_rpc_method_handler(lambda *_: b""),
@@ -41,6 +43,9 @@ class StreamServer:
 
     def _answer_watch(self, requests: Iterator[pb.WatchRequest], context: grpc.ServicerContext) -> Iterator[bytes]:
         for request in requests:
+            self.watch_request_count += 1
+            if not self.answers_watches:
+                continue
             if self.truncates_stream:
                 self.truncates_stream = False
                 context.abort(grpc.StatusCode.INTERNAL, "unexpected EOF")
@@ -145,3 +150,13 @@ def test_client_reaches_every_address_of_host_name(deployment: Deployment, monke
         monkeypatch.delenv(variable, raising=False)
     with quorate.Client(f"localhost:{port}", request_timeout=TIMEOUT / 4) as client:
         assert client.get_key("key") is None
+
+
+def test_watches_of_locks_are_created_without_round_trips(deployment: Deployment) -> None:
+    server = StreamServer(deployment)
+    server.answers_watches = False
+    with quorate.Client(server.address, request_timeout=TIMEOUT) as client:
+        watcher = KeyWatcher(client._connection, client._context)
+        for index in range(10):
+            watcher.add_watch(KeyWatch(client._context, b"%d" % index, 1, bool, lambda *_: None))
+        wait_until(lambda: server.watch_request_count >= 10)

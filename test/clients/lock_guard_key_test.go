@@ -84,7 +84,9 @@ func TestPutIsFencedByEnclosingLock(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	stock, quorate, gate := c.NewClient(), testutil.RequireResult(os.Executable())(t), t.TempDir()+"/gate"
-	outer := startCommand(t, c, "lock", "outer", "--ttl", "10m", "--", quorate, "lock", "inner", "--ttl", "10m", "--", "sh", "-c",
+	otherEndpoint := cluster.Start(t, cluster.Options{ReplicaCount: 1}).GetEndpoints()[0]
+	outer := startCommand(t, c, "lock", "outer", "--ttl", "10m", "--",
+		quorate, "lock", "middle", "--ttl", "10m", "--endpoints", otherEndpoint, "--", quorate, "lock", "inner", "--ttl", "10m", "--", "sh", "-c",
 		`"$0" put held 1; echo started; until [ -e "$1" ]; do sleep 0.02; done; "$0" put stale 1; echo "code $?"`, quorate, gate)
 	outer.WaitForLog("started")
 	requireKeyCount(t, t.Context(), stock, "held", 1)
@@ -124,4 +126,21 @@ func TestLibraryDoesNotShareLeaseOfEndedLock(t *testing.T) {
 		testutil.RequireResult(later.Commit(f.ctx))(t)
 		testutil.RequireNoError(t, later.Unlock())
 	}
+}
+
+// A put without a lease makes the holder's key permanent, so a revocation does not release the lock.
+func TestReleaseDeletesKeyThatLeftItsLease(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	f := newLibraryFixture(t, c.GetEndpoints()...)
+	lock := f.acquireLock(f.name)
+	testutil.RequireResult(lock.Commit(f.ctx, clientv3.OpPut(lock.Key, "step 2")))(t)
+	f.waitForCause(lock.Context(), client.ErrLockLost)
+	// The work has not stopped yet.
+	f.requireLocked()
+	testutil.RequireNoError(t, lock.Unlock())
+	requireKeyCount(t, f.ctx, f.stock, f.name, 0)
+
+	startCommand(t, c, "lock", "job", "--ttl", "10m", "--", "sh", "-c", `"$0" put "$QUORATE_LOCK_KEY" "step 2"`, testutil.RequireResult(os.Executable())(t)).WaitForExit()
+	requireKeyCount(t, f.ctx, f.stock, "job", 0)
 }

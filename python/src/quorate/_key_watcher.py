@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import dataclasses
 import queue
@@ -40,13 +41,11 @@ class _Stream:
         self.context = context
         #: The watches to create, the IDs to cancel, and None at the end.
         self.requests: queue.SimpleQueue[KeyWatch | int | None] = queue.SimpleQueue()
-        #: Only one creation is unanswered at a time, because a refusal does not say which watch it is for.
-        self.requested_watch: KeyWatch | None = None
-        self.creation_slot = threading.Semaphore()
+        #: The watches whose creations are unanswered. A server answers them in order.
+        self.requested_watches: collections.deque[KeyWatch] = collections.deque()
         self.watches: dict[int, KeyWatch] = {}
         self.watch_ids: dict[KeyWatch, int] = {}
         context.add_callback(lambda _: self.requests.put(None))
-        context.add_callback(lambda _: self.creation_slot.release())
 
 
 class KeyWatcher:
@@ -118,22 +117,21 @@ class KeyWatcher:
             if isinstance(item, int):
                 yield pb.WatchRequest(cancellation=pb.WatchCancellation(watch_id=item))
             elif item.context.sleep_unless_ended(item.start_time - read_clock()):
-                stream.creation_slot.acquire()
-                if stream.context.get_cause():
-                    return
-                stream.requested_watch = item
+                stream.requested_watches.append(item)
                 yield pb.WatchRequest(creation=pb.WatchCreation(key=item.key, start_revision=item.revision + 1, progress_notify=True))
 
     def _handle_response(self, stream: _Stream, response: pb.WatchResponse) -> None:
         with self._mutex:
-            watch = stream.requested_watch if response.created else stream.watches.get(response.watch_id)
+            watch = (
+                stream.requested_watches.popleft()
+                if response.created and stream.requested_watches
+                else stream.watches.get(response.watch_id)
+            )
             if response.created and not response.canceled:
                 if watch and watch in self._watches:
                     stream.watches[response.watch_id], stream.watch_ids[watch] = watch, response.watch_id
                 else:
                     stream.requests.put(response.watch_id)
-        if response.created:
-            stream.creation_slot.release()
         if not watch:
             return
         if response.canceled or response.compact_revision:
@@ -141,7 +139,8 @@ class KeyWatcher:
             if not response.compact_revision:
                 # A new stream may have a new auth token.
                 raise_if_canceled(response)
-        elif any(watch.is_relevant(event.key_value) for event in response.events):
+        elif change := next((event.key_value for event in response.events if watch.is_relevant(event.key_value)), None):
+            watch.revision = change.mod_revision - 1
             self._end_watch(watch, has_changed=True)
         elif not response.created:
             watch.revision = max(

@@ -26,6 +26,8 @@ class Grant:
         # It ends when no work depends on the lease any more. The end of the lease's context only tells the work to stop.
         self._release_context = Context(cluster.context)
         self._revoked = threading.Event()
+        #: It deletes what the revocation has left, and may raise a QuorateError.
+        self.delete_remaining_keys: Callable[[], None] = lambda: None
 
     def release_lease(self, cause: QuorateError) -> None:
         """End the lease's context, and start the revocation at once."""
@@ -45,6 +47,8 @@ class Grant:
         with contextlib.suppress(QuorateError):
             request = pb.LeaseRequest(lease_id=self.lease.id)
             self.connection.send_request(self.cluster.context, LEASE_SERVICE + "LeaseRevoke", request, pb.HeaderResponse)
+        with contextlib.suppress(QuorateError):
+            self.delete_remaining_keys()
         unregister(self)
         self._revoked.set()
 

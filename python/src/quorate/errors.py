@@ -39,7 +39,7 @@ class SessionEndedError(QuorateError):
 
 
 class LockLostError(SessionEndedError):
-    """The lock's key was deleted, or it no longer excludes try-locks. A transaction that raises it wrote nothing."""
+    """The lock's key was deleted or has left its lease, or try-locks are no longer excluded. A transaction that raises it wrote nothing."""
 
 
 class LeaseUnconfirmedError(SessionEndedError):

@@ -149,6 +149,7 @@ class Lock(Session):
     def _acquire_key(self, wait_context: Context, value: bytes, should_wait: bool) -> None:
         with Context(wait_context, self._context) as context:
             guard, revision = self._enqueue_key(context, value)
+            self._grant.delete_remaining_keys = self._delete_permanent_key
             self._watch_own_key(self.token)
             if guard.lease_id != self.lease_id:
                 guard, revision = self._wait_in_queue(context, should_wait)
@@ -234,21 +235,34 @@ class Lock(Session):
 
         watcher.follow_changes(context, check_changes)
 
+    def _delete_permanent_key(self) -> None:
+        """After the end of the lease, delete the key if a put without a lease has made it permanent."""
+        has_no_lease = pb.Compare(target=pb.Compare.LEASE, key=encode_key(self.key), lease_id=0)
+        is_permanent, context = [_compare_create_revision(self.key, self.token), has_no_lease], self._grant.cluster.context
+        if self._connection.send_transaction(context, is_permanent, []).succeeded:
+            self._connection.send_transaction(context, is_permanent, [encode_operation(Delete(self.key))], is_idempotent=True)
+
     def _watch_own_key(self, revision: int) -> None:
-        """Detect a key that is deleted after revision while its lease lives."""
+        """Detect a key that is deleted after revision, or leaves its lease, while that lease lives."""
+        is_deleted = True
 
         def is_released(stored: pb.KeyValue) -> bool:
-            return (stored.create_revision, stored.lease_id) != (self.token, self.lease_id)
+            nonlocal is_deleted
+            is_deleted = stored.create_revision != self.token
+            return is_deleted or stored.lease_id != self.lease_id
 
         def handle_end(revision: int, has_changed: bool) -> None:
             if not has_changed:
                 with contextlib.suppress(QuorateError):
                     response = self._connection.read_range(self._context, pb.RangeRequest(key=encode_key(self.key)))
-                    revision, has_changed = response.header.revision, all(map(is_released, response.key_values))
-            if has_changed:
+                    revision, has_changed = response.header.revision, is_released(next(iter(response.key_values), pb.KeyValue()))
+            if not has_changed:
+                self._watch_own_key(revision)
+            elif is_deleted:
                 self._mark_lost()
             else:
-                self._watch_own_key(revision)
+                # No other holder is known, so the work gets the rest of the TTL to stop.
+                self._context.cancel(LockLostError(f"the lock key {self.key!r} was written with another lease or none"))
 
         self._grant.key_watcher.add_watch(KeyWatch(self._context, encode_key(self.key), revision, is_released, handle_end))
 
