@@ -147,6 +147,7 @@ func (a *applyStage) applyEntry(entry *raft.Entry) error {
 		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, previous.Index+1))
 	}
 	a.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
+	a.machine.IsReplaying = entry.Index <= a.minSnapshotIndex
 	a.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
 	if entry.LogTime/checkpointInterval != previous.LogTime/checkpointInterval {
 		a.recordCheckpoint()

@@ -94,8 +94,17 @@ func (b *Backend) beginAudit(ctx context.Context, action string, details ...slog
 func (b *Backend) logLargeDelete(info rpc.CallInfo, connectionHost string, result *fsm.Result) {
 	summary := result.LargeDelete
 	result.LargeDelete = nil
-	b.newAuditLogger(info, connectionHost, "kv.delete").Info("audit",
-		"key", truncateText(summary.Key), "rangeEnd", truncateText(summary.End), "deleted", summary.KeyCount, "revision", result.Revision)
+	logDeleteSummary(b.newAuditLogger(info, connectionHost, "kv.delete"), result.Revision, summary)
+}
+
+// logAppliedDelete logs a delete that another replica serves, or whose call has failed. The serving replica may never learn that it committed.
+func (b *Backend) logAppliedDelete(userName string, revision int64, summary *fsm.DeleteSummary) {
+	logger := b.options.Logger.With("action", "kv.delete", "user", truncateText(userName))
+	logDeleteSummary(slog.New(auditHandler{logger.Handler()}), revision, summary)
+}
+
+func logDeleteSummary(logger *slog.Logger, revision int64, summary *fsm.DeleteSummary) {
+	logger.Info("audit", "key", truncateText(summary.Key), "rangeEnd", truncateText(summary.End), "deleted", summary.KeyCount, "revision", revision)
 }
 
 func (b *Backend) countRefusals(refusal *status.Status, count int) uint64 {

@@ -105,6 +105,7 @@ func NewBackend(r *replica.Replica, options Options) *Backend {
 		readCores:   coreQueue{freeCoreCount: max(options.CoreCount*3/4, 1)},
 	}
 	backend.sampler = &usage.Sampler{IdentifyCaller: backend.describeCaller}
+	backend.machine.ObserveLargeDeletes(backend.logAppliedDelete)
 	backend.queries.New = func() any { return backend.machine.NewQuery() }
 	return backend
 }

@@ -39,7 +39,9 @@ func (m *Machine) expireLeases(previousTime, logTime time.Duration) {
 			expired = m.leases.FindExpired(logTime, true)
 		}
 		m.costBuckets.expiry += time.Duration(expiryCost+m.removeLease(expired)) * timePerCost
-		m.expiredCount.Add(1)
+		if !m.IsReplaying {
+			m.expiredCount.Add(1)
+		}
 	}
 }
 

@@ -70,7 +70,9 @@ func (m *Machine) applyLeaseRevoke(c *command) error {
 	if target == nil {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	m.removeLease(target)
+	if m.removeLease(target); len(m.keyIDs) >= minLargeDeleteKeyCount {
+		m.executor.deletions.addRange(m.store.GetKey(m.keyIDs[0]), nil, int64(len(m.keyIDs)))
+	}
 	m.executor.appendHeader(m.store.GetRevision())
 	return nil
 }
@@ -97,7 +99,7 @@ func (m *Machine) removeLease(target *lease.Lease) Cost {
 	return cost
 }
 
-// GetLeaseCounts returns the number of leases, and of the expiries that this process applied.
+// GetLeaseCounts returns the number of leases, and of the expiries that this process applied without replaying them.
 // Any goroutine may call it.
 func (m *Machine) GetLeaseCounts() (liveCount int, expiredCount uint64) {
 	return int(m.leaseCount.Load()), m.expiredCount.Load()

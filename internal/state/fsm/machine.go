@@ -87,6 +87,10 @@ type Machine struct {
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
 
+	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
+	IsReplaying         bool
+	largeDeleteObserver LargeDeleteObserver
+
 	// replayTime is the part of GetReplayTime that does not follow from totalCost.
 	replayTime time.Duration
 	// totalCost is that of all puts, transactions and removed leases.
@@ -205,10 +209,14 @@ func (m *Machine) ApplyDecoded(count int, receiveResult func(*Result)) {
 		m.leaseMutex.Lock()
 		for endCost := m.totalCost + maxLockedCost; count > 0 && m.totalCost < endCost; count-- {
 			c := &m.decoded[0]
+			m.executor.deletions.KeyCount = 0
 			if m.decoded = m.decoded[1:]; c.number.SessionID != 0 {
 				m.applyNumberedWrite(c, result)
 			} else {
 				m.applyCommand(c, result)
+			}
+			if receiveResult == nil && m.executor.deletions.isLarge() {
+				m.reportLargeDelete(c)
 			}
 			if c.hasUnchargedWork() {
 				endCost = 0

@@ -1,4 +1,4 @@
-package knownissues
+package e2e
 
 import (
 	"fmt"
@@ -11,16 +11,14 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueLargeDeleteIsMissingFromAuditLog(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestEveryLargeDeleteIsInAuditLog(t *testing.T) {
 	t.Parallel()
 	for name, deleteKeys := range map[string]func(*testing.T, *cluster.Cluster, *clientv3.Client, clientv3.LeaseID){
 		"revocation": func(t *testing.T, _ *cluster.Cluster, client *clientv3.Client, leaseID clientv3.LeaseID) {
 			testutil.RequireResult(client.Revoke(t.Context(), leaseID))(t)
 		},
 		"commit after a timeout": func(t *testing.T, c *cluster.Cluster, client *clientv3.Client, _ clientv3.LeaseID) {
-			followers := c.ListReplicasExcept(c.WaitForLeader())
-			for _, follower := range followers {
+			for _, follower := range c.Replicas[1:] {
 				follower.Pause()
 				defer follower.Resume()
 			}
@@ -32,16 +30,18 @@ func TestKnownIssueLargeDeleteIsMissingFromAuditLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{})
-			client := c.WaitForLeader().NewClient()
+			if leader := c.WaitForLeader(); leader != c.Replicas[0] {
+				c.Replicas = append([]*cluster.Replica{leader}, c.ListReplicasExcept(leader)...)
+			}
+			client := c.Replicas[0].NewClient()
 			leaseID := testutil.RequireResult(client.Grant(t.Context(), 600))(t).ID
 			for index := range 120 {
 				testutil.RequireResult(client.Put(t.Context(), fmt.Sprint("jobs/", index), "", clientv3.WithLease(leaseID)))(t)
 			}
 			deleteKeys(t, c, client, leaseID)
 			c.WaitUntilReady()
-			if testutil.RequireResult(client.Get(t.Context(), "jobs/0"))(t).Count != 0 {
-				t.Skip("the delete did not commit")
-			}
+			// An election can discard the delete that timed out. Otherwise this one deletes nothing.
+			testutil.RequireResult(client.Delete(t.Context(), "jobs/", clientv3.WithPrefix()))(t)
 			var logs strings.Builder
 			for _, replica := range c.Replicas {
 				replica.Stop()
