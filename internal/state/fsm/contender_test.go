@@ -44,3 +44,15 @@ func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
 		m.restoreCopy().requireContenders(expected...)
 	}
 }
+
+func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
+	testutil.ExpectFailure(t)
+	m := newTestMachine(t)
+	m.RaiseVersion(Version3)
+	for _, leaseID := range []int64{1, 2} {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
+		m.applyRequest(buildPut("n/1", leaseID))
+	}
+	m.RaiseVersion(Version4)
+	m.requireContenders("n/1")
+}
