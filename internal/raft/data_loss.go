@@ -20,7 +20,18 @@ func (n *Node) clearDataLoss() (isSaved bool) {
 		n.dataLoss, n.storage.isCommitBoundDirty = DataLoss{}, true
 		n.storage.markDirty()
 	}
-	return n.storage.savedDataLoss == DataLoss{}
+	return n.storage.savedDataLoss == DataLoss{} && n.storage.writeDataLoss == DataLoss{}
+}
+
+// getAnnouncedVerifications holds back an unsaved VerificationCount of a new leader. After a power loss, it would pass for evidence of a run on another disk.
+func (n *Node) getAnnouncedVerifications() []Verification {
+	own, position := findVerification(n.verifications, n.config.ID)
+	saved, _ := findVerification(n.storage.savedVerifications, n.config.ID)
+	if own.VerificationCount == saved.VerificationCount {
+		return n.verifications
+	}
+	own.VerificationCount = saved.VerificationCount
+	return replaceVerification(n.verifications, position, own)
 }
 
 // appendDataLoss completes the reason of a wait, whose advice may not apply to this member.

@@ -269,7 +269,10 @@ func (n *Node) addSender(m Message) Message {
 		// An unsaved verification backs no vote or acknowledgement, and after a power loss would exist only in this message.
 		m.Verifications = n.storage.savedVerifications
 	case MessageVote, MessageVoteResponse, MessageSnapshot:
-		m.Verifications = n.verifications
+		// Votes wait for the write that saves these.
+		if m.Verifications = n.verifications; m.Type == MessageSnapshot {
+			m.Verifications = n.getAnnouncedVerifications()
+		}
 	default:
 	}
 	if m.Term == 0 && m.Type != MessageCommitBound {

@@ -37,6 +37,10 @@ func (n *Node) handleOwnVerification(hasCountIncreased bool) {
 	if hasCountIncreased && n.isVerified {
 		n.revokeVerification()
 	}
+	// Only the member raises its count, and it announces none that it has not saved. recordVerification has requested the write.
+	if hasCountIncreased && n.dataLoss.Reason == "" {
+		n.dataLoss.Reason = "the peers know that this member was verified on another disk since"
+	}
 }
 
 func (n *Node) revokeVerification() {

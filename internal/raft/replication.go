@@ -185,7 +185,7 @@ func (n *Node) buildHeartbeat(peer *progress) Message {
 	offer := n.findReadOffer(peer)
 	m.OfferedSequence, m.OfferedIndex = offer.sequence, offer.index
 	if !peer.isVerified || peer.matchIndex < max(n.leader.termStartIndex, n.leader.lastVerificationIndex) {
-		m.Verifications = n.verifications
+		m.Verifications = n.getAnnouncedVerifications()
 	}
 	if !peer.isVerified {
 		m.VerificationIndex, m.IsUnanimous = peer.verificationIndex, peer.isUnanimous

@@ -40,7 +40,7 @@ func TestProposalsAreCompressedFromVersion2(t *testing.T) {
 		testutil.RequireNoError(t, r.Close())
 
 		offline := fsm.New()
-		testutil.RequireNoError(t, offline.Restore(testutil.RequireResult(ReadDataDirectory(config.FS, config.DataDirectory, false))(t).Image))
+		testutil.RequireNoError(t, offline.Restore(testutil.RequireResult(ReadDataDirectory(config.FS, config.DataDirectory, nil, false))(t).Image))
 		for _, machine := range []*fsm.Machine{offline, startReplica(t, config).GetMachine()} {
 			if hash, keyCount := machine.GetHash(), machine.GetStore().GetSizes().KeyCount; hash != expectedHash || keyCount != groupCount*maxGroupCommands/2 {
 				t.Fatalf("replay at version %d gives hash %x and %d keys, expected %x and the keys without a lease", version, hash, keyCount, expectedHash)

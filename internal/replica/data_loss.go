@@ -25,9 +25,11 @@ func (d *diskState) findDataLoss(earlier raft.DataLoss, witness wal.Witness) raf
 	case !d.hasData():
 		loss.Reason = "it holds no log, or has not caught up since it held none"
 	case d.recovered.HardState.Term == 0:
-		loss.Reason = "it had a snapshot without a log, which is normal only between a restore and the first election"
+		loss.Reason = "it holds a snapshot but no log, or has not caught up since it did"
 	case witness != nil:
-		if sequence := witness.FindHighestSequence(d.log.GetDiskID()); sequence > d.log.GetSequence() {
+		if sequence, hasOtherLog := witness.FindHighestSequence(d.log.GetDiskID()); hasOtherLog {
+			loss.Reason = "this machine had synced another log of this member"
+		} else if sequence > d.log.GetSequence() {
 			loss.Reason = fmt.Sprintf("its WAL ended at batch %d, but this machine had synced batch %d", d.log.GetSequence(), sequence)
 		}
 	}

@@ -48,7 +48,7 @@ func (w *valueWriter) putValue(key string, valueBytes int) {
 func (w *valueWriter) checkValuesAfterPowerLoss() {
 	disk, machine := w.disk.Clone(), fsm.New()
 	disk.Crash()
-	testutil.RequireNoError(w.t, machine.Restore(testutil.RequireResult(ReadDataDirectory(disk, w.config.DataDirectory, false))(w.t).Image))
+	testutil.RequireNoError(w.t, machine.Restore(testutil.RequireResult(ReadDataDirectory(disk, w.config.DataDirectory, nil, false))(w.t).Image))
 	for key, expected := range w.expected {
 		if actual, _, _ := machine.GetStore().GetLatest([]byte(key)); !bytes.Equal(actual.Value, expected) {
 			w.t.Fatalf("key %s has another value of %d bytes, expected the acknowledged one of %d", key, len(actual.Value), len(expected))
@@ -171,7 +171,7 @@ func TestDamagedSourceIsReportedAsDamagedSnapshot(t *testing.T) {
 	} {
 		disk := w.disk.Clone()
 		testutil.RequireNoError(t, damage(disk))
-		if _, err := ReadDataDirectory(disk, w.config.DataDirectory, false); !errors.Is(err, snapshot.ErrDamaged) || !strings.Contains(err.Error(), sourcePath) {
+		if _, err := ReadDataDirectory(disk, w.config.DataDirectory, nil, false); !errors.Is(err, snapshot.ErrDamaged) || !strings.Contains(err.Error(), sourcePath) {
 			t.Errorf("%s: error is %v, expected ErrDamaged with the path %s", name, err, sourcePath)
 		}
 	}

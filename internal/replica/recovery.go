@@ -180,8 +180,8 @@ func TrustDisk(fileSystem vfs.FS, dataDirectory string, identity raft.Identity, 
 
 // ReadDataDirectory returns the state that a stopped replica would reach if its whole log were
 // committed. It serves to restore a cluster that has lost a majority of its disks.
-// With acceptsDataLoss it returns what is left of a directory that would otherwise give ErrDataLoss.
-func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, acceptsDataLoss bool) (_ *snapshot.Snapshot, err error) {
+// With acceptsDataLoss it returns what is left of a directory that would otherwise give ErrDataLoss. witness may be nil.
+func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, witness wal.Witness, acceptsDataLoss bool) (_ *snapshot.Snapshot, err error) {
 	disk, err := readDisk(&Config{FS: fileSystem, DataDirectory: dataDirectory})
 	if err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, acceptsDataLoss 
 	if !disk.hasData() {
 		return nil, errors.Join(fmt.Errorf("data directory %s holds no data", dataDirectory), disk.damage)
 	}
-	if err := disk.checkDataLoss(dataDirectory, disk.record.DataLoss, nil); err != nil && !acceptsDataLoss {
+	if err := disk.checkDataLoss(dataDirectory, disk.record.DataLoss, witness); err != nil && !acceptsDataLoss {
 		return nil, err
 	}
 	machine, result := fsm.New(), &snapshot.Snapshot{Membership: disk.findMembership()}

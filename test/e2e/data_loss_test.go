@@ -15,6 +15,14 @@ import (
 	"quorate/test/cluster"
 )
 
+// killAfterVerifiedWrite waits for replica's witness. A new leader can be ready before it has saved anything, because its followers are a majority.
+func killAfterVerifiedWrite(t *testing.T, replica *cluster.Replica) {
+	testutil.WaitUntil(t, replica.Name+" has a witness", func() bool {
+		return len(testutil.RequireResult(filepath.Glob(filepath.Join(replica.WitnessDirectory, "*.witness")))(t)) > 0
+	})
+	replica.Kill()
+}
+
 // damageValue changes the first byte of value in replica's WAL.
 func damageValue(t *testing.T, replica *cluster.Replica, value string) {
 	for _, path := range testutil.RequireResult(filepath.Glob(filepath.Join(replica.DataDirectory, "wal", "*.wal")))(t) {
@@ -41,7 +49,7 @@ func TestDiskThatLostDataStaysRefusedAfterRestarts(t *testing.T) {
 			t.Parallel()
 			c := cluster.Start(t, cluster.Options{})
 			target, lagging, missing := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-			target.Kill()
+			killAfterVerifiedWrite(t, target)
 			oldDisk := target.CopyDisk()
 			target.Start()
 			c.WaitUntilReady()
@@ -70,7 +78,7 @@ func TestDiskThatLostDataStaysRefusedAfterRestarts(t *testing.T) {
 			missing.Start()
 			c.WaitUntilReady()
 			requireValue(t, target.NewClient(), "9", "value of key 9")
-			target.Kill()
+			killAfterVerifiedWrite(t, target)
 			target.RemoveWitness()
 			requireOutput(t, "is trusted", cluster.RunQuorate, trustArguments...)
 		})
@@ -92,6 +100,7 @@ func TestDiskOfFormerClusterWithoutIdentityIsNotServed(t *testing.T) {
 			c := cluster.Start(t, cluster.Options{})
 			returning := c.Replicas[2]
 			putValue(t, returning.NewClient(), "former", "value")
+			killAfterVerifiedWrite(t, returning)
 			killAll(c)
 			formerDisk := returning.CopyDisk()
 			for _, replica := range c.Replicas {
@@ -123,7 +132,7 @@ func TestInspectRanksSurvivorsByTheirWholeLogs(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	leader := c.WaitForLeader()
 	older, newer := c.ListReplicasExcept(leader)[0], c.ListReplicasExcept(leader)[1]
-	older.Kill()
+	killAfterVerifiedWrite(t, older)
 	revision := putValue(t, newer.NewClient(), "key", "value")
 	leader.Kill()
 	newer.Kill()

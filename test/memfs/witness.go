@@ -11,11 +11,11 @@ type Witness struct {
 func (w *Witness) Load() ([16]byte, uint64, bool) { return w.diskID, w.sequence, w.isStored }
 
 // FindHighestSequence implements wal.Witness. The first half of a disk ID identifies its log.
-func (w *Witness) FindHighestSequence(diskID [16]byte) uint64 {
+func (w *Witness) FindHighestSequence(diskID [16]byte) (_ uint64, hasOtherLog bool) {
 	if [8]byte(w.diskID[:]) != [8]byte(diskID[:]) {
-		return 0
+		return 0, w.isStored
 	}
-	return w.sequence
+	return w.sequence, false
 }
 
 // Store implements wal.Witness.

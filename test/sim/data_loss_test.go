@@ -60,7 +60,7 @@ func TestEvidenceOfDataLossOutlastsCrashesUntilVerification(t *testing.T) {
 				target.interceptIO = nil
 				s.runFor(200 * time.Millisecond)
 				target.rebootMachine()
-				_, readErr := replica.ReadDataDirectory(target.disk, dataDirectory, false)
+				_, readErr := replica.ReadDataDirectory(target.disk, dataDirectory, nil, false)
 				if err := target.tryTrustDisk(); !errors.Is(err, replica.ErrDataLoss) || !errors.Is(readErr, replica.ErrDataLoss) {
 					reportViolation("schedule", "TrustDisk returned %v and ReadDataDirectory %v, expected ErrDataLoss", err, readErr)
 				}

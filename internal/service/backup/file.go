@@ -21,6 +21,7 @@ import (
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 )
 
 // ProgressFunc receives the amount of work done, and its total.
@@ -156,7 +157,11 @@ func LoadDataDirectory(path string, acceptsDataLoss bool) (*snapshot.Snapshot, *
 	if _, err := os.Stat(filepath.Join(path, datadir.DivergenceMarkerName)); err == nil && !acceptsDataLoss {
 		return nil, nil, fmt.Errorf("the state in %s differed from the majority's; %s", path, dataLossAdvice)
 	}
-	saved, err := replica.ReadDataDirectory(vfs.OS, path, acceptsDataLoss)
+	witness, err := wal.InspectWitness(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	saved, err := replica.ReadDataDirectory(vfs.OS, path, witness, acceptsDataLoss)
 	if errors.Is(err, replica.ErrDataLoss) {
 		return nil, nil, fmt.Errorf("%w; %s", err, dataLossAdvice)
 	} else if err != nil {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/snapshot"
 	"quorate/internal/storage/vfs"
+	"quorate/internal/storage/wal"
 	"quorate/internal/transport/peer"
 )
 
@@ -97,6 +99,21 @@ func RestoreState(ctx context.Context, machine *fsm.Machine, revision int64, tar
 		if err := snapshots.Save(ctx, restored); err != nil {
 			return err
 		}
+		if err := createLog(directory.Path, restored.Position); err != nil {
+			return err
+		}
 		return directory.SaveIdentity(identity)
 	})
+}
+
+// createLog starts an empty WAL at position, because a snapshot without a log is evidence of data loss.
+func createLog(dataDirectory string, position raft.Position) error {
+	log, _, err := wal.Open(vfs.OS, filepath.Join(dataDirectory, replica.WALDirectoryName), wal.Options{}, position)
+	if err != nil {
+		return err
+	}
+	if err = log.Prepare(); err == nil {
+		err = log.Append(raft.HardState{Term: position.Term, Commit: position.Index}, nil)
+	}
+	return errors.Join(err, log.Close())
 }

@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/raft"
 )
 
 // Witness records how far a log has advanced, outside the data directory. It survives the
@@ -22,7 +24,8 @@ type Witness interface {
 	Load() (diskID [16]byte, sequence uint64, ok bool)
 	// FindHighestSequence returns a sequence that the log of diskID has reached, or 0. Unlike Load, it also uses
 	// a witness that missed a run: that cannot show that a disk is current, but still that one is behind.
-	FindHighestSequence(diskID [16]byte) uint64
+	// hasOtherLog means that the member was last verified here with another log.
+	FindHighestSequence(diskID [16]byte) (sequence uint64, hasOtherLog bool)
 	// Store is atomic with respect to the death of the process.
 	Store(diskID [16]byte, sequence uint64) error
 	// Remove deletes the stored values, if there are any.
@@ -38,12 +41,15 @@ const (
 	bootIDPath         = "/proc/sys/kernel/random/boot_id"
 	// invalidSuffix marks a witness that may have missed a run.
 	invalidSuffix = ".invalid"
+	// ownerSuffix marks the file that names the member and the log of the witness. Another cluster may have used the path before.
+	ownerSuffix = ".owner"
 )
 
 // FileWitness maps its file, so that a Store with an unchanged disk ID is one atomic memory write.
 type FileWitness struct {
-	path    string
-	trailer []byte
+	path     string
+	memberID raft.MemberID
+	trailer  []byte
 	// mapping is nil until the first Store.
 	mapping []byte
 }
@@ -52,13 +58,21 @@ type FileWitness struct {
 func (w *FileWitness) Load() (diskID [16]byte, sequence uint64, ok bool) { return w.loadFile(w.path) }
 
 // FindHighestSequence implements Witness.
-func (w *FileWitness) FindHighestSequence(diskID [16]byte) (highestSequence uint64) {
-	for _, path := range []string{w.path, w.path + invalidSuffix} {
-		if storedID, sequence, _ := w.loadFile(path); logID(storedID[:]) == logID(diskID[:]) {
-			highestSequence = max(highestSequence, sequence)
+func (w *FileWitness) FindHighestSequence(diskID [16]byte) (highestSequence uint64, hasOtherLog bool) {
+	for _, path := range []string{w.path + invalidSuffix, w.path} {
+		storedID, sequence, ok := w.loadFile(path)
+		if logID(storedID[:]) == logID(diskID[:]) {
+			highestSequence, hasOtherLog = max(highestSequence, sequence), false
+		} else if ok {
+			owner, _ := os.ReadFile(w.path + ownerSuffix) // Earlier releases write none.
+			hasOtherLog = bytes.Equal(owner, encodeOwner(w.memberID, storedID))
 		}
 	}
-	return highestSequence
+	return highestSequence, hasOtherLog
+}
+
+func encodeOwner(memberID raft.MemberID, diskID [16]byte) []byte {
+	return fmt.Appendf(nil, "%x %x\n", memberID, logID(diskID[:]))
 }
 
 func (w *FileWitness) loadFile(path string) (diskID [16]byte, sequence uint64, ok bool) {
@@ -84,6 +98,9 @@ func (w *FileWitness) Store(diskID [16]byte, sequence uint64) error {
 // replaceFile writes the content before mapping it, so that a full tmpfs is an error and not a SIGBUS.
 func (w *FileWitness) replaceFile(diskID [16]byte, sequence uint64) (err error) {
 	if err := errors.Join(w.unmapFile(), makeWitnessDirectory(filepath.Dir(w.path))); err != nil {
+		return err
+	}
+	if err := os.WriteFile(w.path+ownerSuffix, encodeOwner(w.memberID, diskID), 0o600); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(w.path+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)

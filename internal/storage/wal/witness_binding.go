@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"quorate/internal/raft"
 	"quorate/internal/storage/datadir"
 	"quorate/internal/storage/vfs"
 )
@@ -72,15 +73,35 @@ func FindWitnessPath(dataDirectory string) (string, error) {
 
 func getDefaultWitnessDirectory() string { return fmt.Sprintf("/dev/shm/quorate-%d", os.Geteuid()) }
 
-func openWitnessAt(path, dataDirectory string) (*FileWitness, error) {
+// InspectWitness returns the witness of the last run on dataDirectory, which may have been renamed since, and changes nothing.
+// The result is nil if no replica has run there. Only its FindHighestSequence may be used.
+func InspectWitness(dataDirectory string) (Witness, error) {
+	pointer, err := readPointerFile(dataDirectory)
+	if err != nil || pointer.witnessPath == "" {
+		return nil, err
+	}
+	// Without an identity, only the witness of the same log is evidence.
+	identity, _ := (&datadir.Directory{Path: dataDirectory}).LoadIdentity()
+	return newFileWitness(pointer.witnessPath, identity.MemberID)
+}
+
+func newFileWitness(path string, memberID raft.MemberID) (*FileWitness, error) {
 	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return nil, fmt.Errorf("open witness: %w", err)
+	}
+	return &FileWitness{path: path, memberID: memberID, trailer: append([]byte(witnessMagic), bootID...)}, nil
+}
+
+func openWitnessAt(path, dataDirectory string) (*FileWitness, error) {
+	identity, err := (&datadir.Directory{Path: dataDirectory}).LoadIdentity()
 	if err = errors.Join(err, makeWitnessDirectory(filepath.Dir(path))); err == nil {
-		err = bindWitness(path, dataDirectory)
+		err = bindWitness(path, dataDirectory, identity.MemberID)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open witness: %w", err)
 	}
-	return &FileWitness{path: path, trailer: append([]byte(witnessMagic), bootID...)}, nil
+	return newFileWitness(path, identity.MemberID)
 }
 
 // makeWitnessDirectory refuses a directory in which another user, or the rollback of a volume, could replace a witness.
@@ -125,12 +146,8 @@ func (p *pointerFile) encodeBinding() []byte {
 }
 
 // bindWitness makes path the member's only valid witness. A crash at any step leaves no valid witness.
-func bindWitness(path, dataDirectory string) error {
-	identity, err := (&datadir.Directory{Path: dataDirectory}).LoadIdentity()
-	if err != nil {
-		return err
-	}
-	bindingName := fmt.Sprintf("%x.binding", identity.MemberID)
+func bindWitness(path, dataDirectory string, memberID raft.MemberID) error {
+	bindingName := fmt.Sprintf("%x.binding", memberID)
 	bindingPath := filepath.Join(filepath.Dir(path), bindingName)
 	pointer, pointerErr := readPointerFile(dataDirectory)
 	binding, err := readOptionalFile(bindingPath)
