@@ -10,13 +10,17 @@
 | A full replica catches up under writes; 128 MiB | A follower's backlog was 64 MiB under any limit | The bytes in flight are at most 1/128 of the limit | Killed; not killed in four runs |
 | Two stalled backups of a full replica; 8 GiB | Each retains an image, and the formula has room for one | A second needs both to fit in the quota. It ends a first that has stalled for 10 s, and is refused otherwise | 8,301 MiB; 6,227 |
 
+A test for this entry then showed 350 MiB under a limit of 128, with plain overwrites and one idle watch. The watch engine kept compacted history until the store had grown by 128 MiB, under any limit,
+and measured that growth from a size that included the previous retention. It now counts the history that was written since, against the output budget.
+A larger budget for the store's cleaner was tried first, and changed nothing.
+
 [Compressed puts](compressed-requests.md) have their own entry.
 
 **Failed attempt.** A byte cost of up to eight, for 12 MiB of pending puts, refused four concurrent puts of 1 MiB from one client.
 
-**What remains.** At 128 MiB there is no margin: the resident size, with the program's shared pages, reached 135 MiB. Pending puts still exceed a small quota (139 MiB of keys under 62).
-The formula for the default quota has no term for watches, so a full replica that saves a snapshot while it has the most watches can exceed its limit.
+**What remains.** At 128 MiB there is no margin: the resident size, with the program's shared pages, reached 135 MiB, and 148 under fast overwrites of 100 KiB without a cgroup. Pending puts still exceed a small quota (139 MiB of keys under 62).
+The formula for the default quota has no term for watches, so a full replica with the most watches can exceed its limit: 175 to 183 MiB of 128.
 
-**Cost.** Below 3 GiB a replica refuses concurrent large puts sooner: at 1 GiB, one client can have about 8 MiB pending. Below 1 GiB less of the log is in flight to each follower. Below 8 GiB a process accepts fewer watches.
+**Cost.** Below 3 GiB a replica refuses concurrent large puts sooner: at 1 GiB, one client can have about 8 MiB pending. Below 1 GiB less of the log is in flight to each follower. Below 8 GiB a process accepts fewer watches. Below 2 GiB, heavy writes shorten the time for which a watcher can lag behind a compaction.
 
-**Tests.** `TestRevokedViewEndsResponsesThatCollectTheirKeysFirst`, `TestWatchLimitFollowsMemoryLimit`, `TestMaxPendingBytesLimitsLargeCommandsOnly`, `TestQueuesFollowMemoryLimit` and `TestSecondBackupNeedsMemoryOrStalledPredecessor`.
+**Tests.** `TestReaderRetainsCompactedHistoryWithinBudget`, `TestRevokedViewEndsResponsesThatCollectTheirKeysFirst`, `TestWatchLimitFollowsMemoryLimit`, `TestMaxPendingBytesLimitsLargeCommandsOnly`, `TestQueuesFollowMemoryLimit` and `TestSecondBackupNeedsMemoryOrStalledPredecessor`.

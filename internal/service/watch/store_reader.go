@@ -14,7 +14,7 @@ import (
 
 const (
 	// Compacted history stays readable for one to two retentionIntervals, so that a compaction at the current
-	// revision cuts off no watcher that keeps up. It is released earlier if the store has grown by maxRetentionBytes.
+	// revision cuts off no watcher that keeps up. It is released earlier if the history has grown by maxRetentionBytes, or by a smaller output budget.
 	retentionInterval = time.Second
 	maxRetentionBytes = 128 << 20
 	// A page is cached if it fills 1/minCachedPageDivisor of Limits.PageBytes or costs minCachedPageCost.
@@ -29,6 +29,7 @@ type storeReader struct {
 	// All reads use view. nextView replaces it at rotationTime.
 	view, nextView retainedView
 	rotationTime   time.Duration
+	retentionBytes int64
 
 	history mvcc.HistoryReader
 	cache   *PageCache
@@ -37,13 +38,13 @@ type storeReader struct {
 
 type retainedView struct {
 	*mvcc.View
-	// compactRevision and allocatedBytes are the store's at the time of opening.
-	compactRevision, allocatedBytes int64
+	// compactRevision and totalHistoryBytes are the store's at the time of opening.
+	compactRevision, totalHistoryBytes int64
 }
 
 // OpenStoreReader implements Backend.OpenReader for a replica.
 func (h *Hub) OpenStoreReader(store *mvcc.Store) Reader {
-	r := &storeReader{store: store, limits: &h.options.Limits, cache: h.storePages}
+	r := &storeReader{store: store, limits: &h.options.Limits, cache: h.storePages, retentionBytes: int64(min(maxRetentionBytes, h.options.Budget.GetLimitBytes()))}
 	r.view, _ = r.openView(0)
 	r.nextView, _ = r.openView(0)
 	return r
@@ -51,7 +52,7 @@ func (h *Hub) OpenStoreReader(store *mvcc.Store) Reader {
 
 // openView cannot fail for revision 0, the current one.
 func (r *storeReader) openView(revision int64) (opened retainedView, err error) {
-	opened = retainedView{compactRevision: r.store.GetCompactRevision(), allocatedBytes: r.store.GetSizes().AllocatedBytes}
+	opened = retainedView{compactRevision: r.store.GetCompactRevision(), totalHistoryBytes: r.store.GetTotalHistoryBytes()}
 	opened.View, err = r.store.OpenView(revision)
 	return opened, err
 }
@@ -90,12 +91,14 @@ func (r *storeReader) ScanEvents(fromRevision, toRevision int64, visitor Visitor
 }
 
 func (r *storeReader) ReleaseHistory(now time.Duration, revision int64) (nextTime time.Duration) {
-	compactRevision := r.store.GetCompactRevision()
-	if r.view.compactRevision != compactRevision && r.store.GetSizes().AllocatedBytes > r.view.allocatedBytes+maxRetentionBytes {
-		r.resetViews()
-	} else if now >= r.rotationTime {
+	compactRevision, totalBytes := r.store.GetCompactRevision(), r.store.GetTotalHistoryBytes()
+	// Under heavy writes the views rotate early, so that a shard that keeps up needs no reset.
+	if now >= r.rotationTime || totalBytes-r.nextView.totalHistoryBytes > r.retentionBytes/2 {
 		r.rotationTime = now + retentionInterval
 		r.rotateViews(revision)
+	}
+	if r.view.compactRevision != compactRevision && totalBytes-r.view.totalHistoryBytes > r.retentionBytes*3/2 {
+		r.resetViews()
 	}
 	if r.view.compactRevision == compactRevision {
 		return 0

@@ -85,10 +85,10 @@ type state struct {
 	committedEndSequence atomic.Uint64
 	revision             atomic.Int64
 
-	_                                 cacheline.Padding
-	liveBytes, historyBytes, keyCount atomic.Int64
-	allocatedBytes                    atomic.Int64
-	_                                 cacheline.Padding
+	_                                                    cacheline.Padding
+	liveBytes, historyBytes, totalHistoryBytes, keyCount atomic.Int64
+	allocatedBytes                                       atomic.Int64
+	_                                                    cacheline.Padding
 
 	// Only the writer accesses the remaining fields.
 	totals    totals
@@ -207,6 +207,7 @@ func (s *state) publishSizes() {
 	s.liveBytes.Store(s.totals.liveBytes)
 	s.keyCount.Store(s.totals.keyCount)
 	s.historyBytes.Store(s.history.totalBytes - s.history.compactedBytes)
+	s.totalHistoryBytes.Store(s.history.totalBytes)
 }
 
 // Compact makes the revisions below revision unreadable; ReclaimMemory releases their memory later.
@@ -266,3 +267,6 @@ func (s *Store) GetSizes() Sizes {
 		KeyCount:       current.keyCount.Load(),
 	}
 }
+
+// GetTotalHistoryBytes is Sizes.HistoryBytes without any compaction. Its growth since a view was opened bounds the later history that the view retains.
+func (s *Store) GetTotalHistoryBytes() int64 { return s.state.Load().totalHistoryBytes.Load() }
