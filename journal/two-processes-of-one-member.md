@@ -23,6 +23,10 @@ One that peers had verified was assumed to be the latest run. No simulation ran 
 One seed in 9,000 showed a side effect: late responses of a process that had ended made the leader start verifications, each of which cost the live process its own.
 The leader now ignores another incarnation's response to a message that is older than the latest answered one.
 
+In 2 of 34 runs of the DNS case the replacement was gone, and in the one whose log was kept the former process had won. By reading, a peer's dial to the paused process completed when that resumed, and displaced the replacement's connection.
+The former process had also been paused before it announced its count of verifications, so both had the same count. Dialed connections are now checked too, a count is at least the index of its
+verification, and the leader records it as soon as the replacement counts.
+
 Rejected: comparing addresses in the hello misses the shared DNS name. A process that checks its own address finds itself in a Kubernetes pod, whose `/etc/hosts` holds its name.
 Exiting at any later generation would end a healthy replica after a failed campaign that had seen it unverified.
 
@@ -41,4 +45,4 @@ That partial check was not built. `TestKnownIssueFormerProcessOfEarlierReleaseCo
 
 `TestFormerProcessCountsTowardNoMajority` (3 and 5 replicas, with and without a witness), `TestFormerProcessIsNotVerifiedAgain` and `TestSeedsWithTwoProcessesOfOneMember` in `test/sim`;
 four roots of `TestExhaustiveSearch`; `TestVoterGrantsOneProcessOfMemberPerTerm`; `TestProcessAtMemberAddressDisplacesAnother` and `TestEmptyReplicaDoesNotAdoptIDOfRunningMember`.
-Seven mutations cover them. The search, the schedule and the random runs each fail with the former rule.
+Mutations cover them. The search and the schedule fail with the former rule. The 300 random runs did so for two of three versions of the code, so no mutation relies on them.

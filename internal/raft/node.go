@@ -227,7 +227,7 @@ func (n *Node) becomeFollower() {
 func (n *Node) markVerified(verified generation) {
 	if !n.isVerified && !n.findLatestGeneration().isAfter(verified) {
 		n.isVerified, n.verifiedGeneration = true, verified
-		n.verifications, n.storage.isCommitBoundDirty = CountVerification(n.verifications, n.config.ID), true
+		n.countOwnVerification()
 		n.clearDataLoss()
 		// The forced write creates the witness.
 		n.storage.markDirty()

@@ -89,6 +89,10 @@ func (n *Node) handleAppendResponse(m *Message) {
 	}
 	// A response that was sent while unverified carries no promise or confirmation, however late it arrives.
 	if m.IsVerified && m.Round >= peer.minVerifiedRound {
+		if !peer.isVerified && !peer.isUnanimous {
+			// From the moment at which this process counts, a former one must learn that it was replaced.
+			n.recordVerification(Verification{ID: peer.id, VerificationCount: min(peer.verificationIndex, m.Commit)})
+		}
 		peer.isVerified = true
 		peer.round = max(peer.round, m.Round)
 		peer.leaseEndTime = max(peer.leaseEndTime, m.SendTime+getLeaseDuration(m.Promise))

@@ -18,8 +18,8 @@ type Verification struct {
 	Index uint64 `json:"index"`
 	// CampaignTerm is that of an election that may have been unanimous.
 	CampaignTerm uint64 `json:"campaignTerm"`
-	// VerificationCount is incremented by the member itself. It covers the verifications that no peer
-	// records: by the operator, and by a leader of the first release.
+	// VerificationCount grows with each completed verification. It covers those that no peer records: by the operator, and by a leader
+	// of the first release. A catch-up raises it to at least its Index, and so above the count of an earlier process that no peer has heard.
 	VerificationCount uint64 `json:"verificationCount"`
 }
 
@@ -55,6 +55,13 @@ func CountVerification(verifications []Verification, id MemberID) []Verification
 	verification, position := findVerification(verifications, id)
 	verification.VerificationCount++
 	return replaceVerification(verifications, position, verification)
+}
+
+// countOwnVerification keeps the count at least as high as the leader will record it.
+func (n *Node) countOwnVerification() {
+	verification, position := findVerification(n.verifications, n.config.ID)
+	verification.VerificationCount = max(verification.VerificationCount+1, n.commitIndex)
+	n.verifications, n.storage.isCommitBoundDirty = replaceVerification(n.verifications, position, verification), true
 }
 
 func replaceVerification(verifications []Verification, position int, verification Verification) []Verification {

@@ -75,14 +75,14 @@ var consensusMutations = []mutation{
 		selectSchedule("FormerProcessCountsTowardNoMajority"),
 	},
 	{
-		"former process stays verified in random runs", "internal/raft/verification.go",
-		"if verification.ID == n.config.ID {", "if verification.ID == n.config.ID && n.reliesOnWitness {",
-		selectSchedule("SeedsWithTwoProcessesOfOneMember"),
-	},
-	{
 		"former process is verified again", "internal/raft/replacement.go",
 		"n.isReplaced = true", "",
 		selectSchedule("FormerProcessIsNotVerifiedAgain"),
+	},
+	{
+		"leader does not record a completed verification", "internal/raft/replication.go",
+		"min(peer.verificationIndex, m.Commit)", "0",
+		selectSchedule("FormerProcessIsNotVerifiedAgainRightAfterItsReplacement"),
 	},
 	{
 		"former process ignores a trusted copy", "internal/raft/replacement.go",

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quorate/internal/raft"
 )
 
 func TestSeedsWithTwoProcessesOfOneMember(t *testing.T) {
@@ -89,6 +91,25 @@ func TestProcessThatHearsOfTrustedCopyStopsCounting(t *testing.T) {
 		s.network.isolateNodes(actionDrop, nodes[1])
 		replacement.formerShares[leader.id-1] = 1
 		s.waitUntil("the end of the verification", func() bool { return !former.isRunning() || !former.replica.IsVerified() })
+		s.retireFormerMachines()
+	})
+}
+
+// No peer hears the periodic message with either process's own count.
+func TestFormerProcessIsNotVerifiedAgainRightAfterItsReplacement(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		former := nodes[2]
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.Type == raft.MessageCommitBound && m.From == former.id })
+		former.rebootMachine()
+		former.startProcess()
+		s.waitUntil("a read", former.submitRead("key").hasSucceeded)
+		replacement := s.startReplacement(former, s.newEmptyDisk())
+		former.pausedUntil = s.now + 500*time.Millisecond
+		replacement.startProcess()
+		s.waitUntil("a read of the replacement", replacement.submitRead("key").hasSucceeded)
+		replacement.killProcess()
+		replacement.formerShares = [maxNodeCount]float64{1, 1}
+		s.waitUntil("the end of the former process", func() bool { return !former.isRunning() })
 		s.retireFormerMachines()
 	})
 }

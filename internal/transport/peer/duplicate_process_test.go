@@ -27,6 +27,9 @@ func TestProcessAtMemberAddressDisplacesAnother(t *testing.T) {
 	if _, err := duplicate.dialPeer(peer.member.PeerAddress, purposeFrames, 1); err == nil || !strings.Contains(err.Error(), "another process runs as") {
 		t.Fatalf("dial of the process that is not at the address: error is %v, expected a refusal that names the cause", err)
 	}
+	if err := (*peer.links.Load())[2].connectPeer(duplicate.listener.Addr().String()); err == nil {
+		t.Fatal("a dial to the member's former address replaced the connection to the current one")
+	}
 }
 
 func TestEmptyReplicaDoesNotAdoptIDOfRunningMember(t *testing.T) {

@@ -143,6 +143,11 @@ func (l *link) connectPeer(address string) error {
 		}
 		return err
 	}
+	// A paused process answers late, when its address may already name another.
+	if err := l.transport.checkSoleProcess(l.transport.buildHello(), c.remote); err != nil {
+		c.cancel(err)
+		return err
+	}
 	l.attachConnection(c, directionOutgoing)
 	l.transport.goroutines.Go(func() { l.readUntilClosed(c, directionOutgoing) })
 	return nil
