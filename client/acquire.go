@@ -152,7 +152,8 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 		case !shouldWait:
 			return nil, 0, ErrLocked
 		}
-		if _, err := c.waitForRelease(ctx, blocker, revision); err != nil {
+		// A contender keeps its position under another lease, which an earlier cluster version and etcd would not report.
+		if _, err := c.waitForRelease(ctx, blocker, revision, !isFirst); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -182,7 +183,7 @@ func (l *Lock) watchTryLocks(ctx context.Context, checkedRevisions chan int64) e
 func (l *Lock) watchOwnKey() {
 	key := &mvccpb.KeyValue{Key: []byte(l.Key), CreateRevision: l.Token, Lease: l.session.leaseID}
 	for sleepUnlessDone(l.ctx, keyWatchDelay) {
-		switch isDeleted, err := l.session.client.waitForRelease(l.ctx, key, l.Token); {
+		switch isDeleted, err := l.session.client.waitForRelease(l.ctx, key, l.Token, false); {
 		case err != nil:
 		case isDeleted:
 			_ = l.markLost(ErrLockLost)

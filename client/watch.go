@@ -175,11 +175,11 @@ func requestProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient,
 	}
 }
 
-// waitForRelease returns once a key that existed at revision is deleted or has another lease.
-func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64) (isDeleted bool, err error) {
+// waitForRelease returns once a key that existed at revision is deleted or, unless ignoresLease, has another lease.
+func (c *Client) waitForRelease(ctx context.Context, held *mvccpb.KeyValue, revision int64, ignoresLease bool) (isDeleted bool, err error) {
 	isReleased := func(current *mvccpb.KeyValue) bool {
 		isDeleted = current.CreateRevision != held.CreateRevision
-		return isDeleted || current.Lease != held.Lease
+		return isDeleted || !ignoresLease && current.Lease != held.Lease
 	}
 	w := &watcher{key: held.Key, revision: revision, handleEvents: func(events []*mvccpb.Event) bool {
 		return slices.ContainsFunc(events, func(event *mvccpb.Event) bool { return isReleased(event.Kv) })

@@ -14,4 +14,4 @@ With `lock --ttl 100ms`, 23 of 30 commands overlapped the next holder after a pa
 **Cost.** After such a fault, a lock whose owner does not release it is free up to 30% of the TTL later.
 
 **Tests.** `TestWorkOfLibraryHoldersDoesNotOverlap`, `TestWorkOfLockCommandsDoesNotOverlap`, `TestSessionKeepsItsKeysWhileItsWorkStops`, `TestLockCommandUsesGrantedTTL`, `TestElectCommandLeavesUnconfirmedLeaseToExpire` and `test_work_of_holders_does_not_overlap`.
-In every fault scenario, three holders with a TTL of 2 s now work until their lease can expire, and `lock-exclusion` compares those intervals.
+In every fault scenario, three holders with a TTL of 2 s now work until their lease can expire, and `lock-exclusion` compares those intervals. With the early revocation restored, two of six scenario runs reported an overlap.

@@ -9,6 +9,9 @@
 **Fix.** After the revocation they read the key, and delete it if it has their token and no lease. A key that has moved to another lease ends with that one.
 A holder whose key leaves its lease is told to stop, as before, but now keeps the lock until its release or the end of the TTL.
 
+The tester also found that a waiter of the packages took the lock when its predecessor moved to another lease, before version 4 and on etcd. It now waits for the deletion.
+There, a caller that reads the queue after the move still cannot tell the key from data.
+
 **Cost.** One read in each release that revokes the lease. If the holder dies first, the key stays until somebody deletes it.
 
-**Tests.** `TestReleaseDeletesKeyThatLeftItsLease`, `test_release_deletes_key_that_left_its_lease`.
+**Tests.** `TestReleaseDeletesKeyThatLeftItsLease`, `test_release_deletes_key_that_left_its_lease`, `TestWaiterKeepsWaitingForPredecessorThatMoved` and its Python twin.

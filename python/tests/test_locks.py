@@ -14,7 +14,9 @@ from conftest import LONG_TTL, TIMEOUT, Deployment, OpenClient, wait_until
 import quorate
 from quorate import Delete, HasRevision, Put
 from quorate import _etcd_pb2 as pb
+from quorate._connection import Connection
 from quorate._context import Context
+from quorate._watch import wait_for_release
 
 
 def revoke_lease(client: quorate.Client, lease_id: int) -> None:
@@ -212,3 +214,21 @@ def test_guard_is_restored_after_compaction(deployment: Deployment) -> None:
         revision = max(client.put_key("other", "") for _ in range(3))
         deployment.run_program(f"etcdctl --endpoints {deployment.address} --command-timeout {TIMEOUT}s compaction {revision}")
         lock.commit_operations(Delete("job"))
+
+
+def test_waiter_keeps_waiting_for_predecessor_that_moved(client: quorate.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    lease_id, is_waiting = client.open_session().lease_id, threading.Event()
+    key = f"jobs/a/{lease_id:x}"
+    client.put_key(key, "", lease_id)
+
+    def record_wait(connection: Connection, context: Context, held: pb.KeyValue, revision: int, **options: bool) -> None:
+        is_waiting.set()
+        wait_for_release(connection, context, held, revision, **options)
+
+    monkeypatch.setattr("quorate.lock.wait_for_release", record_wait)
+    waiter = futures.ThreadPoolExecutor(1).submit(client.acquire_lock, "jobs/a", TIMEOUT)
+    assert is_waiting.wait(TIMEOUT)
+    client.put_key(key, "moved", client.open_session().lease_id)
+    assert not futures.wait([waiter], 0.3).done
+    client.delete_key(key)
+    assert waiter.result().is_valid()

@@ -1,8 +1,13 @@
 package clients
 
 import (
+	"bytes"
+	"io"
+	"net/http"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -53,4 +58,27 @@ func TestClientsKeepLeaderThatMovedToAnotherLease(t *testing.T) {
 	testutil.RequireResult(f.stock.Put(f.ctx, key, "without a lease"))(t)
 	observer.WaitForLog("without a lease")
 	f.requireLocked()
+}
+
+// etcd, like an earlier cluster version, does not report a moved key as a contender.
+func TestWaiterKeepsWaitingForPredecessorThatMoved(t *testing.T) {
+	t.Parallel()
+	endpoint := cluster.StartEtcd(t)
+	f := newLibraryFixture(t, endpoint)
+	key := string(testutil.RequireResult(callLock(f.ctx, f.stock, f.name, grantLease(t, f.stock)))(t).Key)
+	waitForLock := f.startLock(2)
+	// One watch follows the predecessor, one the waiter's own key, and one the key with the lock's name.
+	testutil.WaitUntil(t, "the waiter has found its predecessor", func() bool {
+		response, err := http.Get("http://" + strings.TrimPrefix(endpoint, "http://") + "/metrics")
+		testutil.RequireNoError(t, err)
+		defer response.Body.Close()
+		return bytes.Contains(testutil.RequireResult(io.ReadAll(response.Body))(t), []byte("etcd_debugging_mvcc_watcher_total 3"))
+	})
+	testutil.RequireResult(f.stock.Put(f.ctx, key, "moved", clientv3.WithLease(clientv3.LeaseID(grantLease(t, f.stock)))))(t)
+	time.Sleep(300 * time.Millisecond)
+	if guards := testutil.RequireResult(f.stock.Get(f.ctx, f.name))(t).Kvs; len(guards) > 0 {
+		t.Fatalf("the waiter has taken the lock beside the moved holder: %v", guards)
+	}
+	testutil.RequireResult(f.stock.Delete(f.ctx, key))(t)
+	waitForLock()
 }

@@ -115,11 +115,11 @@ def raise_if_canceled(response: pb.WatchResponse) -> None:
         raise refusal if is_overload(refusal) else RequestError("PERMISSION_DENIED", message)
 
 
-def wait_for_release(connection: Connection, context: Context, held: pb.KeyValue, revision: int) -> None:
-    """Return once a key that existed at revision is deleted or has another lease."""
+def wait_for_release(connection: Connection, context: Context, held: pb.KeyValue, revision: int, ignores_lease: bool) -> None:
+    """Return once a key that existed at revision is deleted or, unless ignores_lease, has another lease."""
 
     def is_released(current: pb.KeyValue) -> bool:
-        return (current.create_revision, current.lease_id) != (held.create_revision, held.lease_id)
+        return current.create_revision != held.create_revision or (not ignores_lease and current.lease_id != held.lease_id)
 
     while True:
         try:

@@ -220,7 +220,8 @@ class Lock(Session):
                 return blocker, revision
             if not should_wait:
                 raise LockHeldError(f"the lock {self.name!r} is held")
-            wait_for_release(self._connection, context, blocker, revision)
+            # A contender keeps its position under another lease, which an earlier cluster version and etcd would not report.
+            wait_for_release(self._connection, context, blocker, revision, ignores_lease=not is_first)
 
     def _check_history(self, context: Context, revision: int, is_done: Callable[[int], bool]) -> None:
         """Follow the key NAME after revision until is_done accepts a checked revision. Raise TokenOvertakenError at a try-lock."""
