@@ -47,7 +47,7 @@ type dedicatedStream interface {
 
 // forwardedCall is one request on its way through the proxy. Every request passes the same stages:
 //
-//	acceptCall → admitCall → startAttempt → sendAttempt → a response, or failAttempt → releaseCall
+//	acceptCall → admitCall → startAttempt → startInOrder → sendAttempt → a response, or failAttempt → releaseCall
 //
 // One goroutine at a time owns it.
 type forwardedCall struct {
@@ -62,8 +62,6 @@ type forwardedCall struct {
 	key []byte
 	// retainedOutcome is set while a numbered write fetches its response.
 	retainedOutcome *batchrpc.RetainedOutcome
-	// holdTime belongs to the pollerBarrier.
-	holdTime time.Duration
 	// lane is set while the call waits for credit or holds it. responseBytes is that of lane.finishCall.
 	lane          *lane
 	queued        flow.Request[queuedCall]
@@ -74,6 +72,7 @@ type forwardedCall struct {
 	dedicatedCost                      int
 	dedicatedClient                    budget.ClientPath
 	streamCount, tokenReplacementCount int
+	isInChangeQueue                    bool
 	isWrite, isSerializable            bool
 	// skipsCanceledWrites starts as method.isIndependent. followsCanceledWrite means that the latest attempt skipped a write, which may be canceled.
 	skipsCanceledWrites, followsCanceledWrite bool
@@ -86,18 +85,11 @@ func (p *Proxy) newUnaryHandler(m *method) rpc.UnaryHandler {
 }
 
 // acceptCall copies request, and returns a call that starts no earlier than the flush of flushQueue.
-//
-// A call that can change anything also waits until its connection's input has been read. After a pause of this
-// process, that input can hold its cancellation, and another connection a write that its client sent later.
 func (p *Proxy) acceptCall(flushQueue *rpc.FlushQueue, client callClient, m *method, request []byte) *forwardedCall {
 	c := callPool.Get().(*forwardedCall)
 	c.proxy, c.client, c.method, c.skipsCanceledWrites = p, client, m, m.isIndependent
 	c.request = append(c.request, request...)
-	if m.isRepeatable {
-		flushQueue.Defer((*acceptedCall)(c))
-	} else {
-		flushQueue.DeferUntilDrained((*acceptedCall)(c))
-	}
+	flushQueue.Defer((*acceptedCall)(c))
 	return c
 }
 
@@ -109,7 +101,7 @@ func (a *acceptedCall) RunFlush(flushQueue *rpc.FlushQueue) {
 	c.caller = batchrpc.Caller{Host: c.client.GetRemoteHost(), ClientID: c.client.GetConnectionID(), RequiresLeader: rpc.RequiresLeader(c.client)}
 	if err := c.classifyRequest(); err != nil {
 		c.failCall(flushQueue, err)
-	} else if c.method.isIndependent || !c.proxy.barrier.holdCall(flushQueue, c) {
+	} else {
 		c.admitCall(flushQueue)
 	}
 }
@@ -191,19 +183,34 @@ func (c *forwardedCall) reserveDedicatedCall(flushQueue *rpc.FlushQueue) bool {
 	return true
 }
 
-// startAttempt orders the call among the proxy's writes. A write gets the next number. Any other call
-// waits for the earlier writes, so that a client that gave up on one learns its outcome from the next response.
+// startAttempt orders the call among the proxy's writes, unless it skips them.
 func (c *forwardedCall) startAttempt(flushQueue *rpc.FlushQueue) {
-	session := c.proxy.session
-	c.caller.Token = c.proxy.getToken(c.client)
+	p := c.proxy
+	c.caller.Token = p.getToken(c.client)
 	switch err := c.checkAttempt(); {
+	case err != nil:
+		c.failCall(flushQueue, err)
+	case c.skipsCanceledWrites:
+		c.followsCanceledWrite = p.order.hasCalls() || p.session.HasUnsettledWrite()
+		c.sendAttempt(flushQueue)
+	default:
+		p.order.addCall(flushQueue, c)
+	}
+}
+
+// startInOrder gives a write the next number. Any other call waits for the earlier writes,
+// so that a client that gave up on one learns its outcome from the next response.
+func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
+	var err error
+	if !c.method.isRepeatable {
+		err = c.checkAttempt()
+	}
+	switch session := c.proxy.session; {
 	case err != nil:
 		c.failCall(flushQueue, err)
 	case c.isWrite:
 		session.StartWrite(flushQueue, c.GetRequest(), c)
-	case c.skipsCanceledWrites:
-		c.followsCanceledWrite = session.HasUnsettledWrite()
-		c.sendAttempt(flushQueue)
+	case c.proxy.changes.holdCall(c):
 	case !session.DeferRead(c):
 		c.sendAttempt(flushQueue)
 	}
@@ -292,6 +299,9 @@ func (c *forwardedCall) failCall(flushQueue *rpc.FlushQueue, err error) {
 func (c *forwardedCall) releaseCall(flushQueue *rpc.FlushQueue) {
 	if c.returnCredit(flushQueue); c.dedicatedCost != 0 {
 		c.proxy.dedicatedCalls.releaseCost(c.dedicatedClient, c.dedicatedCost)
+	}
+	if c.isInChangeQueue {
+		c.proxy.changes.finishCall(flushQueue)
 	}
 	if c.retainedOutcome.Release(); c.stream != nil {
 		c.stream.releaseStream(flushQueue)

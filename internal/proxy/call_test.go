@@ -41,3 +41,11 @@ func TestCallWithoutStreamReleasesItsOutcome(t *testing.T) {
 		t.Error("the outcome of a write whose fetch was refused stays retained")
 	}
 }
+
+func TestReadWaitsForUnconfirmedWrite(t *testing.T) {
+	order := &callOrder{positions: []*position{{}}}
+	order.callCount.Store(1)
+	if order.addCall(nil, &forwardedCall{method: rangeMethod}); len(order.positions) != 2 {
+		t.Errorf("%d calls have a position, expected the write and the read", len(order.positions))
+	}
+}

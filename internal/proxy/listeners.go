@@ -22,9 +22,10 @@ import (
 //  1. The predecessor sends handoverVersion with the descriptors of the client, control and optional health listeners, and goes on serving.
 //  2. Once it is ready, the successor sends 1 if it uses that health listener, and otherwise 0.
 //  3. The predecessor stops accepting, lets its writes settle, and closes the connection. The successor then starts to accept.
+//     Each byte before that extends its wait.
 const (
 	handoverVersion = 1
-	// handoverTimeout bounds each wait for a predecessor, which itself waits up to unavailableTimeout for its writes.
+	// handoverTimeout bounds each wait for a predecessor, which is silent for up to unavailableTimeout.
 	handoverTimeout = unavailableTimeout + time.Second
 )
 
@@ -164,9 +165,13 @@ func (l *listenerSet) takeOver(config *Config) {
 	if l.isHealthInherited {
 		message[0] = 1
 	}
-	defer l.limitWait()()
-	_, _ = l.predecessor.Write(message)
-	if _, readErr := l.predecessor.Read(message); os.IsTimeout(readErr) {
+	_, readErr := l.predecessor.Write(message)
+	for readErr == nil {
+		stop := l.limitWait()
+		_, readErr = l.predecessor.Read(message)
+		stop()
+	}
+	if os.IsTimeout(readErr) {
 		err = errors.Join(err, readErr)
 	}
 	if err != nil {

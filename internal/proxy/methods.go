@@ -19,6 +19,8 @@ type method struct {
 	isRepeatable bool
 	// isIndependent means that the calls do not wait for earlier writes.
 	isIndependent bool
+	// isSerial selects the changeQueue.
+	isSerial bool
 	// convertError, if not nil, returns the client's error for a failed call.
 	convertError func(error) error
 	// convertResponse, if not nil, replaces the response of a separate call, which must fit in one chunk.
@@ -40,7 +42,7 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 	methods := []*method{{path: wire.BreakLockMethod}, {path: wire.WithdrawKeyMethod}}
 	for _, service := range []*grpc.ServiceDesc{&pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc} {
 		for _, description := range service.Methods {
-			methods = append(methods, &method{path: "/" + service.ServiceName + "/" + description.MethodName})
+			methods = append(methods, &method{path: "/" + service.ServiceName + "/" + description.MethodName, isSerial: service != &pb.Maintenance_ServiceDesc})
 		}
 	}
 	for _, kind := range []batchrpc.Kind{batchrpc.KindPut, batchrpc.KindDelete, batchrpc.KindTxn, batchrpc.KindCompact, batchrpc.KindGrant, batchrpc.KindRevoke} {

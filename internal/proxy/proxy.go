@@ -73,7 +73,8 @@ type Proxy struct {
 	// id is batchrpc.Status.ProxyID.
 	id                 int64
 	routing            *routing
-	barrier            pollerBarrier
+	order              callOrder
+	changes            changeQueue
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
@@ -117,7 +118,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.initializeState()
 	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(drawRandom()>>1), map[string][]string{}, rpc.NewWakeSignal()
-	p.barrier.executors, p.barrier.held = executors, make([][]*forwardedCall, len(executors))
+	p.order.executor, p.order.suspended = executors[0], map[uint64][]*position{}
 	p.routing = p.newRouting(ctx, executors[0], now, drawRandom())
 	// Waiting reads, waiting writes and the requests of dedicated streams may each take as much memory as the output budget.
 	budgetCost := flow.ComputeCost(options.OutputBudget.GetLimitBytes())

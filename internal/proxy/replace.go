@@ -16,6 +16,9 @@ import (
 // readinessTimeout is how long a successor tries to reach the cluster before it leaves the predecessor in place.
 const readinessTimeout = 2 * unavailableTimeout
 
+// maxHandoverDuration outlasts a silent upstream connection, after which its writes are sent again.
+const maxHandoverDuration = keepaliveInterval + keepaliveTimeout + unavailableTimeout
+
 func (p *Proxy) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
@@ -44,16 +47,27 @@ func (p *Proxy) hasUnsettledWrites() bool {
 	_, waitingCost := p.writes.queue.GetSizes()
 	isQueued := waitingCost > 0 || p.writes.isStarting
 	p.writes.mutex.Unlock()
-	return isQueued || p.session.HasUnsettledWrite()
+	return isQueued || p.order.hasChanges() || p.changes.hasCalls() || p.session.HasUnsettledWrite()
+}
+
+// waitForWrites orders the calls of successor, which has another session, after this proxy's writes. Beyond
+// unavailableTimeout it waits only while an upstream works, and tells successor each second that it is still waiting.
+func (p *Proxy) waitForWrites(startTime time.Duration, successor net.Conn) {
+	for noticeTime := startTime + unavailableTimeout; p.hasUnsettledWrites(); time.Sleep(time.Millisecond) {
+		if now := clock.ReadMonotonic(); now >= noticeTime {
+			if _, err := successor.Write([]byte{0}); err != nil || !p.isAvailable() || now-startTime >= maxHandoverDuration {
+				return
+			}
+			noticeTime = now + time.Second
+		}
+	}
 }
 
 // handOver passes the clients to successor, and serves the calls that cannot move until they or ctx end. See journal/proxy-replacement.md.
 func (p *Proxy) handOver(ctx context.Context, server *listener.Server, successor net.Conn, lingerDuration time.Duration) {
+	startTime := clock.ReadMonotonic()
 	server.HandOver()
-	// The successor has another session, so only this wait orders its writes after the earlier ones.
-	for deadline := clock.ReadMonotonic() + unavailableTimeout; p.hasUnsettledWrites() && clock.ReadMonotonic() < deadline; {
-		time.Sleep(time.Millisecond)
-	}
+	p.waitForWrites(startTime, successor)
 	_ = successor.Close()
 	p.options.Logger.Info("replaced by another proxy; finishing the open calls")
 	p.watches.Hub.HandOverStreams(resumesStreams)

@@ -36,8 +36,9 @@ func (c *forwardedCall) sendSeparately(flushQueue *rpc.FlushQueue) {
 		return
 	}
 	separate := &separateCall{forwardedCall: c, clientPath: rpc.GetClientPath(c.client)}
-	c.stream = separate
-	c.NotifyAbandoned(separate)
+	if c.stream = separate; !c.isInChangeQueue {
+		c.NotifyAbandoned(separate)
+	}
 	c.proxy.separateCalls.requestSlot(flushQueue, separate.clientPath, c)
 }
 

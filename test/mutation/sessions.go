@@ -60,9 +60,9 @@ var sessionMutations = []mutation{
 		proxySeeds,
 	},
 	{
-		"write is numbered before its cancellation is read", "internal/proxy/call.go",
-		"flushQueue.DeferUntilDrained((*acceptedCall)(c))", "(*acceptedCall)(c).RunFlush(flushQueue)",
-		proxySeeds,
+		"write is numbered before its client is confirmed", "internal/proxy/call_order.go",
+		"c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p)", "true",
+		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{
 		"unbatched read passes a canceled write", "internal/proxy/call.go",
@@ -75,9 +75,9 @@ var sessionMutations = []mutation{
 		proxySeeds,
 	},
 	{
-		"call passes a cancellation on another poller", "internal/proxy/poller_barrier.go",
-		"if len(b.executors) == 1 && !flushQueue.HasStaleInput() && b.heldCount.Load() == 0 {", "if true {",
-		proxySeeds,
+		"read passes a write that waits for its confirmation", "internal/proxy/call_order.go",
+		"if c.method.isRepeatable && !o.hasCalls() {", "if c.method.isRepeatable {",
+		suite{packagePath: "./internal/proxy", testPattern: "ReadWaitsForUnconfirmedWrite"},
 	},
 	{
 		"restarted proxy does not fence its previous run", "internal/state/session/group.go",

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/kv/outcome"
-	"quorate/internal/proxy"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/session"
 	"quorate/internal/testutil"
@@ -101,12 +100,7 @@ func (w *world) recordCancellation(c *call) {
 		return
 	}
 	c.conn.canceledPuts.puts = append(c.conn.canceledPuts.puts, c)
-	orderOtherConnections := func() { c.firstLaterIndex, c.run.canceledPuts.puts = len(w.calls), append(c.run.canceledPuts.puts, c) }
-	if c.worker.host.options.CoreCount == 1 {
-		orderOtherConnections()
-	} else {
-		w.runAfter(proxy.MaxCancellationDelay, orderOtherConnections)
-	}
+	c.firstLaterIndex, c.run.canceledPuts.puts = len(w.calls), append(c.run.canceledPuts.puts, c)
 }
 
 func (w *world) recordResult(c *call, response []byte, err error) {

@@ -48,6 +48,8 @@ type socket struct {
 	sendEndTime, arrivalTime time.Duration
 	// canceledPuts is used on a worker's connection.
 	canceledPuts cancellationLog
+	// confirmations holds the tasks of ConfirmClient that wait for the peer.
+	confirmations []rpc.Flusher
 }
 
 func (p *poller) newSocket(connectionID uint64) *socket {
@@ -124,6 +126,9 @@ func (s *socket) Close() {
 	s.sendFrame(0, func(*rpc.FlushQueue) { s.peer.Close() })
 	for _, id := range slices.Sorted(maps.Keys(s.streams)) {
 		s.streams[id].endStream(errConnectionClosed)
+	}
+	for _, task := range s.confirmations {
+		s.postTask(task.RunFlush)
 	}
 	s.streams, s.sockets = nil, slices.DeleteFunc(s.sockets, func(other *socket) bool { return other == s })
 	if close(s.closed); s.onClose != nil {
@@ -307,6 +312,22 @@ func (s *stream) NotifyAbandoned(canceler rpc.Canceler) {
 func (s *stream) IsAbandoned() bool {
 	s.requireIncomplete()
 	return s.hasEnded
+}
+
+// ConfirmClient makes one round trip, because a simulated client sends its frames in order.
+func (s *stream) ConfirmClient(_ *rpc.FlushQueue, task rpc.Flusher) bool {
+	if s.IsAbandoned() {
+		return false
+	}
+	server := s.socket
+	server.confirmations = append(server.confirmations, task)
+	server.sendFrame(0, func(*rpc.FlushQueue) {
+		server.peer.sendFrame(0, func(flushQueue *rpc.FlushQueue) {
+			flushQueue.Defer(server.confirmations[0])
+			server.confirmations = server.confirmations[1:]
+		})
+	})
+	return true
 }
 
 func (s *stream) GetRemainingTime() (time.Duration, bool) {

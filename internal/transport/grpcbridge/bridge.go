@@ -219,6 +219,12 @@ func (c *bridgedCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 
 func (c *bridgedCall) IsAbandoned() bool { return isContextAbandoned(c.ctx) }
 
+// ConfirmClient implements rpc.Confirmer. An HTTP/1.1 request has only the check of IsAbandoned.
+func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
+	confirmer := rpc.GetConfirmer(c.ctx)
+	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task)
+}
+
 func (c *bridgedCall) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)
 	c.resumeSignal.NotifyWaiter()

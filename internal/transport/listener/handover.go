@@ -2,28 +2,46 @@ package listener
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"time"
 
 	"quorate/internal/platform/clock"
 )
 
-// handoverGracePeriod is the time in which the requests that clients sent before they learned of a handover arrive.
-const handoverGracePeriod = 20 * time.Millisecond
+const (
+	// handoverStepTimeout bounds each wait for a client that is frozen or slow.
+	handoverStepTimeout = time.Second
+	// handoverGracePeriod is the time in which the handlers receive the last requests.
+	handoverGracePeriod = 20 * time.Millisecond
+)
 
 // HandOver directs the clients' further calls to the process that now accepts connections. Open calls continue. It needs the native transport.
 func (s *Server) HandOver() {
 	s.isHandingOver.Store(true)
-	s.rpcServer.AnnounceHandover()
-	time.Sleep(handoverGracePeriod)
+	waitForStep(s.rpcServer.AnnounceHandover())
 	s.rpcServer.RefuseNewCalls()
+	waitForStep(func() bool { return !s.rpcServer.HasIncompleteRequest() })
+	time.Sleep(handoverGracePeriod)
 }
 
-// closeAfterHandover ends an HTTP connection after a response, because closing an idle one fails a request that is on its way.
+func waitForStep(isDone func() bool) {
+	for deadline := clock.ReadMonotonic() + handoverStepTimeout; !isDone() && clock.ReadMonotonic() < deadline; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// closeAfterHandover ends an HTTP/1.1 connection after a response, because closing an idle one fails a request that is on
+// its way. It redirects a call of the API to a new connection, because nothing would order it among the calls of the other process.
 func (s *Server) closeAfterHandover(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if s.isHandingOver.Load() {
-			writer.Header().Set("Connection", "close")
+		if request.ProtoMajor == 1 && s.isHandingOver.Load() {
+			if writer.Header().Set("Connection", "close"); request.Method == http.MethodPost {
+				// A connection that closes with unread input is reset, which can discard the response.
+				_, _ = io.CopyN(io.Discard, request.Body, request.ContentLength)
+				http.Redirect(writer, request, request.URL.RequestURI(), http.StatusTemporaryRedirect)
+				return
+			}
 		}
 		next.ServeHTTP(writer, request)
 	})

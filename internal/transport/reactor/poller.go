@@ -163,7 +163,6 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 			p.markReady(event.Fd, event.Events)
 		}
 	}
-	p.markStaleSockets()
 	p.iterationStartTime = p.now
 	p.mutex.Lock()
 	tasks := p.tasks
@@ -185,7 +184,7 @@ func (p *Poller) handleEvents(flushQueue *FlushQueue, events []unix.EpollEvent) 
 	hasMoreWork = (p.timerScanIndex > 0 || p.now >= p.getNextScanTime()) && p.runTimers(flushQueue)
 	p.handleNotifications(flushQueue)
 	flushQueue.Flush()
-	return hasMoreWork || len(p.readySlots) > 0 || p.mayLackEvents
+	return hasMoreWork || len(p.readySlots) > 0
 }
 
 func (p *Poller) runTasks(flushQueue *FlushQueue, tasks []postedTask, isLowPriority bool) {

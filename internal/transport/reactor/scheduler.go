@@ -46,11 +46,6 @@ type scheduler struct {
 	meanQuantumBytes int
 	// exemptBytes is the sum of FlushQueue.ExemptInput during the current read.
 	exemptBytes int
-	// staleCount is the number of slots with isStale. mayLackEvents is set during the first iteration after a pause.
-	staleCount    int
-	mayLackEvents bool
-	// Epoll has reported all input that arrived before completeTime.
-	completeTime time.Duration
 	// allowsOvertaking is the result of hasBurst after the latest quantum.
 	allowsOvertaking bool
 	// inputDelay is how long the input that is being handled has waited, and 0 between quanta.
@@ -64,10 +59,6 @@ type readyState struct {
 	quantumTime, drainTime time.Duration
 	// readyEvents is non-zero exactly while the slot is in readySlots or has its quantum.
 	readyEvents uint32
-	// isStale means that the socket became ready during what may have been a pause, and has had no quantum since.
-	isStale bool
-	// staleTime precedes that pause.
-	staleTime time.Duration
 	// readyTime is when the socket last had no unread input, as far as the poller knows.
 	readyTime time.Duration
 	// markedBytes is the unread part of the input that the kernel held at markTime.
@@ -94,50 +85,6 @@ func (p *Poller) markReady(slotIndex int32, events uint32) {
 		p.virtualTime += max(quantumCostBytes/int64(len(p.readySlots)), 1)
 	}
 	slot.readyEvents |= events
-}
-
-// markStaleSockets follows each wait. Two waits follow a pause, because it may have interrupted the first.
-func (p *Poller) markStaleSockets() {
-	followsPause := p.now-p.iterationStartTime >= minPauseDuration
-	if !p.mayLackEvents {
-		p.completeTime = p.iterationStartTime
-	}
-	if followsPause || p.mayLackEvents {
-		for _, ready := range p.readySlots {
-			if slot := &p.slots[ready.value]; !slot.isStale {
-				slot.isStale, slot.staleTime, p.staleCount = true, p.completeTime, p.staleCount+1
-			}
-		}
-	}
-	p.mayLackEvents, p.completeTime = followsPause, p.iterationStartTime
-}
-
-func (p *Poller) clearStaleMark(slot *pollerSlot) {
-	if slot.isStale {
-		slot.isStale, p.staleCount = false, p.staleCount-1
-	}
-}
-
-// GetStaleInputTime returns a time before the earliest pause whose input b's poller may have yet to read.
-// It advances with the reads even if the process is paused again and again, as under a CPU quota.
-func (b *FlushQueue) GetStaleInputTime() time.Duration {
-	p := b.poller
-	if !b.HasStaleInput() {
-		return NoDeadline
-	}
-	staleTime := p.completeTime
-	for _, ready := range p.readySlots {
-		if slot := &p.slots[ready.value]; slot.isStale && slot.socket != nil {
-			staleTime = min(staleTime, slot.staleTime)
-		}
-	}
-	return staleTime
-}
-
-// HasStaleInput reports whether b's poller may have yet to read sockets that became ready during a pause of the process.
-func (b *FlushQueue) HasStaleInput() bool {
-	p := b.poller
-	return p != nil && (p.staleCount > 0 || p.mayLackEvents || clock.ReadMonotonic()-p.iterationStartTime >= minPauseDuration)
 }
 
 func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
@@ -175,7 +122,6 @@ func (p *Poller) serveReadySockets(flushQueue *FlushQueue) {
 			slot.markedBytes -= int32(byteCount)
 		}
 		if slot.socket == nil {
-			p.clearStaleMark(slot)
 			slot.readyEvents = 0
 			p.releaseSlot(next.value)
 		} else if slot.readyEvents != 0 {
@@ -204,7 +150,6 @@ func (s *Socket) getQuantumCost(byteCount, otherReadyCount int) int64 {
 }
 
 func (p *Poller) runQuantum(flushQueue *FlushQueue, slot *pollerSlot) (byteCount int, remainingEvents uint32) {
-	p.clearStaleMark(slot)
 	mayHaveWaited := slot.drainTime != 0 && p.now-slot.drainTime >= minPauseDuration
 	p.openLoopDetector.recordInput(p.now - time.Duration(slot.socket.lastWriteTime.Load()))
 	p.inputDelay = max(slot.peakDelay, p.now-slot.markTime, (p.now-slot.readyTime)/backlogAgeDivisor)

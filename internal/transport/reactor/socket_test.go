@@ -2,7 +2,6 @@ package reactor
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -172,32 +171,4 @@ func TestPriorityQueueAgreesWithSorting(t *testing.T) {
 		}
 		expected = expected[1:]
 	}
-}
-
-func TestStaleInputTimeAdvancesAcrossRepeatedPauses(t *testing.T) {
-	const pollsPerRound = 4
-	poller := newTestPoller(t)
-	var handlers []*recordingHandler
-	for range pollsPerRound * maxQuantaPerPoll {
-		handlers = append(handlers, connectHandler(t, poller))
-	}
-	var flushQueue FlushQueue
-	var firstPollTime time.Duration
-	sentBytes := make([]int, len(handlers))
-	testutil.WaitUntil(t, "the first pause no longer counts", func() bool {
-		for index, handler := range handlers {
-			if handler.byteCount == sentBytes[index] {
-				handler.sendInput(handler.byteCount, 10)
-				sentBytes[index] += 10
-			}
-		}
-		time.Sleep(minPauseDuration)
-		poller.Poll(&flushQueue, 0)
-		firstPollTime = cmp.Or(firstPollTime, poller.iterationStartTime)
-		hasAdvanced := flushQueue.GetStaleInputTime() >= firstPollTime
-		if hasAdvanced && slices.ContainsFunc(handlers, func(handler *recordingHandler) bool { return handler.byteCount == 0 }) {
-			t.Fatal("GetStaleInputTime has passed a pause whose input is unread")
-		}
-		return hasAdvanced
-	})
 }

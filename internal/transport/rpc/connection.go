@@ -75,7 +75,8 @@ type connection struct {
 	isNotified          bool
 	isClosed            bool
 	// endedStreams await their last callback.
-	endedStreams []*stream
+	endedStreams  []*stream
+	confirmations confirmations
 
 	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer
@@ -152,6 +153,7 @@ func (c *connection) HandleError(flushQueue *FlushQueue, err error) {
 	for s := range c.streams.IterateStreams() {
 		c.removeStreamLocked(flushQueue, s, streamError)
 	}
+	c.confirmations.releaseTasks(flushQueue, true)
 	c.output.ClearBytes()
 	c.chargeOutputLocked()
 	c.writableWaiters, c.blockedStreamIDs = nil, nil

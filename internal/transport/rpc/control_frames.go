@@ -32,6 +32,9 @@ func (c *connection) countControlFrame() error {
 }
 
 func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) error {
+	if c.handleConfirmation(flushQueue, f) {
+		return nil
+	}
 	if f.Kind != h2.FrameWindowUpdate || f.GetUint31() < minUsefulWindowIncrement {
 		if err := c.countControlFrame(); err != nil {
 			return err

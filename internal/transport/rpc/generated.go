@@ -33,6 +33,7 @@ func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHa
 		adapter := &generatedStream{stream: stream, requests: NewMessageQueue(stream.SetReceivePaused), writableSignal: NewWakeSignal()}
 		adapter.acceptsManyRequests = acceptsManyRequests
 		adapter.ctx, adapter.cancel = newCallContext(stream)
+		adapter.enableConfirmation()
 		client := GetClientPath(stream)
 		go func() {
 			err := m.runCall(client, func(memory *budget.Reservation) error {
@@ -46,6 +47,17 @@ func (m *generatedMemory) adaptHandler(implementation any, handler grpc.StreamHa
 		return adapter
 	}
 }
+
+// enableConfirmation lets GetConfirmer find a native stream, whose end must then cancel the context without waiting for HandleClose.
+func (g *generatedStream) enableConfirmation() {
+	if s, isNative := g.stream.(*stream); isNative {
+		g.ctx = context.WithValue(g.ctx, confirmerKey{}, s)
+		s.NotifyAbandoned(g)
+	}
+}
+
+// Cancel implements Canceler.
+func (g *generatedStream) Cancel() { g.cancel() }
 
 func convertUnaryToStream(handler grpc.MethodHandler) grpc.StreamHandler {
 	return func(implementation any, stream grpc.ServerStream) error {

@@ -71,7 +71,7 @@ func (c *serverConnection) prepareHTTPExchange(s *stream, headers *http2.HeaderL
 		request.ContentLength = int64(s.missingContentBytes)
 	}
 	e := &httpExchange{stream: s, handler: c.httpHandler, bodySignal: NewWakeSignal()}
-	e.ctx, e.cancel = context.WithCancel(WithCallInfo(context.Background(), &CallDescription{Peer: c.Peer}))
+	e.ctx, e.cancel = context.WithCancel(WithCallInfo(context.WithValue(context.Background(), confirmerKey{}, s), &CallDescription{Peer: c.Peer}))
 	request.Body = e
 	e.request = request.WithContext(e.ctx)
 	// The handler interprets grpc-timeout.

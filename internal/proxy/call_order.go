@@ -1,0 +1,190 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/transport/rpc"
+)
+
+// A callOrder counts ticks of its poller instead of reading the clock, so that no client is blamed for a pause of this process.
+const (
+	orderTickInterval = 10 * time.Millisecond
+	// An unconfirmed change delays the calls of other connections for minBlockingTicks, or at its next positions for up to maxBlockingTicks.
+	minBlockingTicks, maxBlockingTicks = 3, 100
+	// After maxUnconfirmedTicks it is refused, because it holds memory and credit.
+	maxUnconfirmedTicks = 300
+)
+
+var errUnconfirmed = status.Error(codes.Unavailable, outcome.NotProposedText)
+
+// callOrder keeps a change whose client has given up from following that client's later calls, however late its
+// cancellation is noticed. A change takes its position first, and is sent only if its client is confirmed to have
+// been waiting afterwards. Each later call of that client then has a later position. See journal/write-order.md.
+type callOrder struct {
+	executor rpc.Executor
+	// callCount is the number of calls that have a position, including one that is being started.
+	callCount atomic.Int64
+
+	mutex     sync.Mutex
+	positions []*position
+	// suspended holds the changes that have lost their positions, by connection. A connection
+	// that is present takes no position for a change until it has answered.
+	suspended           map[uint64][]*position
+	tickCount           int
+	isStarting, hasTick bool
+}
+
+// position is one wait of a call. The mutex of order guards its fields.
+type position struct {
+	order    *callOrder
+	call     *forwardedCall
+	clientID uint64
+	// firstTick is the startTick of the call's first position.
+	firstTick, startTick, blockingTicks int
+	isConfirmed                         bool
+}
+
+// hasCalls reports whether any call has a position.
+func (o *callOrder) hasCalls() bool { return o.callCount.Load() > 0 }
+
+// hasChanges is hasCalls, but includes the changes without a position.
+func (o *callOrder) hasChanges() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.hasChangesLocked()
+}
+
+func (o *callOrder) hasChangesLocked() bool {
+	for _, suspended := range o.suspended {
+		if len(suspended) > 0 {
+			return true
+		}
+	}
+	return o.hasCalls()
+}
+
+// addCall leads to c.startInOrder, or refuses c.
+func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
+	if c.method.isRepeatable && !o.hasCalls() {
+		c.startInOrder(flushQueue)
+		return
+	}
+	o.mutex.Lock()
+	o.takePositionLocked(flushQueue, c, o.tickCount, minBlockingTicks)
+	o.startCallsAndUnlock(flushQueue)
+}
+
+func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, c *forwardedCall, firstTick, blockingTicks int) {
+	p := &position{order: o, call: c, clientID: c.caller.ClientID, firstTick: firstTick, startTick: o.tickCount, blockingTicks: blockingTicks}
+	// The count must precede the confirmation, which any goroutine can transmit.
+	o.callCount.Add(1)
+	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p)
+	if suspended, isSuspended := o.suspended[p.clientID]; isSuspended && !p.isConfirmed {
+		o.callCount.Add(-1)
+		o.suspended[p.clientID] = append(suspended, p)
+	} else {
+		o.positions = append(o.positions, p)
+	}
+	if !p.isConfirmed {
+		o.scheduleTickLocked(flushQueue)
+	}
+}
+
+// RunFlush receives the confirmation. If the connection was too late, its changes take new positions, and get twice the time that it needed.
+func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
+	o := p.order
+	o.mutex.Lock()
+	p.isConfirmed = true
+	if suspended, isSuspended := o.suspended[p.clientID]; isSuspended {
+		delete(o.suspended, p.clientID)
+		for _, lost := range suspended {
+			o.takePositionLocked(flushQueue, lost.call, lost.firstTick, min(2*max(o.tickCount-p.startTick, lost.blockingTicks), maxBlockingTicks))
+		}
+	}
+	o.startCallsAndUnlock(flushQueue)
+}
+
+// startCallsAndUnlock lets one goroutine at a time start calls, which keeps their order.
+func (o *callOrder) startCallsAndUnlock(flushQueue *rpc.FlushQueue) {
+	defer o.mutex.Unlock()
+	if o.isStarting {
+		return
+	}
+	o.isStarting = true
+	for len(o.positions) > 0 && o.positions[0].isConfirmed {
+		c := o.positions[0].call
+		o.positions[0], o.positions = nil, o.positions[1:]
+		o.mutex.Unlock()
+		c.startInOrder(flushQueue)
+		o.callCount.Add(-1)
+		o.mutex.Lock()
+	}
+	o.isStarting = false
+}
+
+func (o *callOrder) scheduleTickLocked(flushQueue *rpc.FlushQueue) {
+	if !o.hasTick {
+		o.hasTick = true
+		o.executor.PostAt(flushQueue.ReadClock()+orderTickInterval, o)
+	}
+}
+
+// RunFlush is a tick.
+func (o *callOrder) RunFlush(flushQueue *rpc.FlushQueue) {
+	o.mutex.Lock()
+	o.tickCount, o.hasTick = o.tickCount+1, false
+	o.suspendLateClientsLocked()
+	refused := o.takeExpiredLocked()
+	if o.hasChangesLocked() {
+		o.scheduleTickLocked(flushQueue)
+	}
+	o.startCallsAndUnlock(flushQueue)
+	for _, p := range refused {
+		p.call.failCall(flushQueue, errUnconfirmed)
+	}
+}
+
+// suspendLateClientsLocked takes the positions of all unconfirmed changes of each connection whose oldest one is late, which keeps their order.
+func (o *callOrder) suspendLateClientsLocked() {
+	isShared := slices.ContainsFunc(o.positions, func(p *position) bool { return p.isConfirmed || p.clientID != o.positions[0].clientID })
+	isLateByClient := map[uint64]bool{}
+	o.positions = slices.DeleteFunc(o.positions, func(p *position) bool {
+		if p.isConfirmed {
+			return false
+		}
+		isLate, isKnown := isLateByClient[p.clientID]
+		if !isKnown {
+			isLate = (isShared && o.tickCount-p.startTick > p.blockingTicks) || o.hasExpiredLocked(p)
+			isLateByClient[p.clientID] = isLate
+		}
+		if isLate {
+			o.callCount.Add(-1)
+			o.suspended[p.clientID] = append(o.suspended[p.clientID], p)
+		}
+		return isLate
+	})
+}
+
+func (o *callOrder) hasExpiredLocked(p *position) bool {
+	return o.tickCount-p.firstTick > maxUnconfirmedTicks
+}
+
+func (o *callOrder) takeExpiredLocked() (expired []*position) {
+	for clientID, suspended := range o.suspended {
+		for len(suspended) > 0 && o.hasExpiredLocked(suspended[0]) {
+			expired, suspended = append(expired, suspended[0]), suspended[1:]
+		}
+		o.suspended[clientID] = suspended
+	}
+	// A simulation must not depend on the order of a map.
+	slices.SortStableFunc(expired, func(left, right *position) int { return cmp.Compare(left.clientID, right.clientID) })
+	return expired
+}

@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+
+	h2 "golang.org/x/net/http2"
+
+	"quorate/internal/transport/http2"
+)
+
+const (
+	confirmationPayload = "quorate\x01"
+	// confirmationPingCount is 2 because a client may send an ACK ahead of a RST_STREAM that it had queued earlier.
+	confirmationPingCount = 2
+	// maxPendingConfirmations bounds the memory of a client that sends calls but no ACK.
+	maxPendingConfirmations = 1 << 16
+)
+
+// Confirmer is a call whose transport can find out whether its client still waits for it.
+type Confirmer interface {
+	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
+	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
+	ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool)
+}
+
+// ConfirmClient calls that of info, if it is a Confirmer.
+func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher) (isStarted bool) {
+	confirmer, canConfirm := info.(Confirmer)
+	return canConfirm && confirmer.ConfirmClient(flushQueue, task)
+}
+
+type confirmerKey struct{}
+
+// GetConfirmer returns the call whose abandonment ends ctx before any later input is handled, or nil.
+func GetConfirmer(ctx context.Context) Confirmer {
+	if confirmer, exists := ctx.Value(confirmerKey{}).(Confirmer); exists && ctx.Done() != nil {
+		return confirmer
+	}
+	return nil
+}
+
+// confirmations shares one outstanding PING among the calls of a connection. The connection's mutex guards it.
+type confirmations struct {
+	pending []confirmation
+	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
+	ackCount uint64
+}
+
+type confirmation struct {
+	task             Flusher
+	requiredAckCount uint64
+}
+
+// ConfirmClient implements Confirmer.
+func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isRemoved {
+		return false
+	}
+	c.addConfirmationLocked(flushQueue, task)
+	return true
+}
+
+func (c *connection) addConfirmationLocked(flushQueue *FlushQueue, task Flusher) {
+	if len(c.confirmations.pending) >= maxPendingConfirmations {
+		c.requestCloseLocked(errKeepaliveTimeout)
+	}
+	requiredAckCount := c.confirmations.ackCount + confirmationPingCount
+	if len(c.confirmations.pending) > 0 {
+		requiredAckCount++
+	} else {
+		c.sendConfirmationPingLocked(flushQueue)
+	}
+	c.confirmations.pending = append(c.confirmations.pending, confirmation{task, requiredAckCount})
+}
+
+func (c *connection) sendConfirmationPingLocked(flushQueue *FlushQueue) {
+	c.output.AppendPing(0, confirmationPayload)
+	c.scheduleFlushLocked(flushQueue)
+}
+
+// handleConfirmation reports whether f is the ACK of the outstanding PING.
+func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) bool {
+	if f.Kind != h2.FramePing || !f.Flags.Has(h2.FlagPingAck) || string(f.Payload) != confirmationPayload {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.confirmations.pending) == 0 {
+		return false
+	}
+	c.confirmations.ackCount++
+	// Without a stream, every call has ended, and the socket may be shut down.
+	if c.confirmations.releaseTasks(flushQueue, c.streams.Count == 0); len(c.confirmations.pending) > 0 {
+		c.sendConfirmationPingLocked(flushQueue)
+	}
+	return true
+}
+
+// releaseTasks defers those that are due, or all of them if haveCallsEnded.
+func (c *confirmations) releaseTasks(flushQueue *FlushQueue, haveCallsEnded bool) {
+	count := 0
+	for ; count < len(c.pending) && (haveCallsEnded || c.pending[count].requiredAckCount <= c.ackCount); count++ {
+		flushQueue.Defer(c.pending[count].task)
+	}
+	c.pending = slices.Delete(c.pending, 0, count)
+}
