@@ -6,8 +6,11 @@
 
 **Cause.** Replicas keep their `--cluster`, so discovery still asked that address, and any second cluster ID was an error.
 
-**Fix.** If some cluster has a member at the replica's own peer address, discovery ignores those that have none. Two clusters that both name the address are still an error.
+**Fix.** If a cluster answers at a seed under that seed's name, and has a member with the replica's own name and address, discovery ignores the others. Two such clusters are still an error.
+
+**Failed attempt.** The first fix required only the own address. A further tester (a model) showed that a machine that was moved to another cluster, and started before `member add`,
+then rejoined its former cluster, which had dialed in, although no seed named it.
 
 **Cost.** None.
 
-**Test.** e2e: `TestCompletedReplaceCanBeRepeatedAndItsAddressReused`.
+**Test.** e2e: `TestCompletedReplaceCanBeRepeatedAndItsAddressReused`. peer: `TestOnlySeedsClusterOfThisMemberOutweighsAnother`.

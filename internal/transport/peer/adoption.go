@@ -17,7 +17,7 @@ import (
 // confirmed the membership with a quorum, or need only this replica for a unanimous election. These are also the
 // two ways in which an empty replica becomes verified, so waiting for them costs no availability.
 func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
-	o.omitOtherClusters(t.options.PeerAddress)
+	o.omitOtherClusters(&t.options)
 	members := o.listMembers()
 	loaded := slices.DeleteFunc(slices.Clone(members), func(remote hello) bool { return remote.IsLoading })
 	if len(loaded) == 0 {
@@ -59,17 +59,20 @@ func (t *Transport) adoptIdentity(o *observations) (raft.Identity, error) {
 	return raft.Identity{ClusterID: source.ClusterID, MemberID: member.ID, Name: t.options.Name, Membership: source.Membership, CommitBound: commitBound}, nil
 }
 
-// omitOtherClusters keeps only the clusters that have a member at ownAddress, if there is one.
-// The address of a seed that was removed long ago may belong to another cluster by now.
-func (o *observations) omitOtherClusters(ownAddress string) {
-	hasOwnAddress := map[uint64]bool{}
-	for _, remote := range o.listMembers() {
-		if _, isMember := findMemberAt(slices.Concat(remote.Membership, remote.Log.Membership), ownAddress); isMember {
-			hasOwnAddress[remote.ClusterID] = true
+// omitOtherClusters keeps only the clusters that match the flags, if there is one: they answer at a seed under that seed's name, and have
+// a member with this replica's name and address. The address of a seed that was removed long ago may belong to another cluster by now.
+// The address alone would also match a cluster that this machine has left, while the intended one has not added it yet.
+func (o *observations) omitOtherClusters(options *Options) {
+	matchesFlags := map[uint64]bool{}
+	for _, seed := range options.Seeds {
+		remote := o.responses[seed.PeerAddress]
+		own, _ := findMemberAt(slices.Concat(remote.Log.Membership, remote.Membership), options.PeerAddress)
+		if remote.ClusterID != 0 && remote.Name == seed.Name && own.Name == options.Name {
+			matchesFlags[remote.ClusterID] = true
 		}
 	}
 	isOther := func(remote hello) bool {
-		return len(hasOwnAddress) > 0 && remote.ClusterID != 0 && !hasOwnAddress[remote.ClusterID]
+		return len(matchesFlags) > 0 && remote.ClusterID != 0 && !matchesFlags[remote.ClusterID]
 	}
 	o.callers = slices.DeleteFunc(o.callers, isOther)
 	maps.DeleteFunc(o.responses, func(_ string, remote hello) bool { return isOther(remote) })

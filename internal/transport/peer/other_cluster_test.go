@@ -1,0 +1,37 @@
+package peer
+
+import (
+	"strings"
+	"testing"
+
+	"quorate/internal/raft"
+)
+
+func TestOnlySeedsClusterOfThisMemberOutweighsAnother(t *testing.T) {
+	const ownAddress, knownAddress, otherAddress = "own:1", "known:1", "other:1"
+	// The cluster at knownAddress has a member n2 at ownAddress, and that at otherAddress has none.
+	known := hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 1, MemberID: 1, Name: "n1", Membership: raft.Membership{
+		{ID: 1, Name: "n1", PeerAddress: knownAddress}, {ID: 2, Name: "n2", PeerAddress: ownAddress},
+	}}}
+	other := hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 2, MemberID: 3, Name: "n3", Membership: raft.Membership{
+		{ID: 3, Name: "n3", PeerAddress: otherAddress},
+	}}}
+	for _, test := range []struct {
+		ownName, seeds string
+		isAdopted      bool
+	}{
+		{"n2", "n1=known:1,n2=own:1,n3=other:1", true},
+		{"n2", "n2=own:1,n3=other:1", false},
+		{"n2", "n5=known:1,n2=own:1,n3=other:1", false},
+		{"n4", "n1=known:1,n4=own:1,n3=other:1", false},
+	} {
+		seeds, _ := ParseSeeds([]string{test.seeds})
+		transport := &Transport{options: Options{Name: test.ownName, PeerAddress: ownAddress, Seeds: seeds}}
+		o := newObservations()
+		o.responses[knownAddress], o.responses[otherAddress] = known, other
+		identity, err := transport.adoptIdentity(o)
+		if isRefused := err != nil && strings.Contains(err.Error(), "wrong cluster"); isRefused == test.isAdopted || (identity.MemberID == 2) != test.isAdopted {
+			t.Errorf("%s with --cluster %s got member ID %d and %v, expected adoption: %t", test.ownName, test.seeds, identity.MemberID, err, test.isAdopted)
+		}
+	}
+}
