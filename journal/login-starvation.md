@@ -8,10 +8,14 @@
 A login that timed out in the queue counted as failed, so each retry ranked lower.
 
 **Fix.** Attempts also count for each prefix of the client's path: its host proxy's connection and its own. A sender can invent only the later IDs, which cannot lower the counts of the earlier ones.
-A login that is canceled before its hash does not count. The reported origin is not used, because a guesser could name another host.
+They count for the reported origin too, but only among the clients of one connection, because a guesser could name another host. A login that is canceled before its hash does not count,
+and a user counts only its failures.
 
-**What remains.** A guesser that opens a connection for each guess differs in nothing from a new client of the same user on the same host. Those logins alternate between the oldest and the newest.
+**A first attempt** used the path alone. A second tester (a model) showed that a guesser with a new connection for each guess still blocked the direct clients of its proxy.
 
-**Cost.** Two more counters per login.
+**What remains.** A guesser with a new connection and name for each guess differs in nothing from a new client on the same host. Those logins alternate between the oldest and the newest,
+but there a user with a recent wrong password ranks below every guess.
 
-**Test.** api: `WrongPasswordsBehindProxyDelayNoOtherHost`.
+**Cost.** Three more counters per login.
+
+**Tests.** api: `WrongPasswordsBehindProxyDelayNoOtherHost`, `ReconnectingGuesserBehindProxyStarvesNoLogin`.

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/clock"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 const (
@@ -21,15 +22,15 @@ const (
 	maxAttemptCounts     = 1 << 16
 )
 
-// attemptSource identifies the origin of password attempts by exactly one of its fields.
+// attemptSource identifies the origin of password attempts by one of its fields, or by a connection and the host that it reports.
 type attemptSource struct {
 	clients    budget.ClientGroup
 	host       string
 	userDigest [sha256.Size]byte
 }
 
-// hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connections (to this
-// process and to each proxy), host and user name have the fewest failed or waiting attempts, so that wrong passwords do not delay correct ones.
+// hashQueue runs bcrypt on a bounded number of cores. The next core goes to the caller whose connections and hosts, also behind proxies, have the
+// fewest failed or waiting attempts, and whose user has the fewest failed ones. So wrong passwords do not delay correct ones.
 type hashQueue struct {
 	mutex         sync.Mutex
 	freeSlotCount int
@@ -42,6 +43,8 @@ type hashQueue struct {
 
 type hashWaiter struct {
 	attemptCounts [budget.PathLength + 2]*int
+	// userFailureCount omits waiting attempts, or the workers of one user would rank below each invented name.
+	userFailureCount *int
 	// outcome receives nil with a slot, or the reason for an eviction.
 	outcome chan error
 }
@@ -56,7 +59,7 @@ func compareHashWaiters(first, second *hashWaiter) (difference int) {
 	for index, count := range first.attemptCounts {
 		difference += *count - *second.attemptCounts[index]
 	}
-	return difference
+	return difference + *first.userFailureCount - *second.userFailureCount
 }
 
 // runQueued returns the result of work, or an error without running it. An error of work or an eviction counts as a failed attempt.
@@ -78,6 +81,8 @@ func (q *hashQueue) runQueued(ctx context.Context, user string, work func() erro
 	defer q.mutex.Unlock()
 	if err == nil {
 		waiter.addAttempts(-1)
+	} else {
+		*waiter.userFailureCount++
 	}
 	if len(q.waiters) == 0 {
 		q.freeSlotCount++
@@ -101,8 +106,10 @@ func (q *hashQueue) selectWaiterLocked() *hashWaiter {
 }
 
 func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {
-	sources := []attemptSource{{host: info.GetRemoteHost()}, {userDigest: sha256.Sum256([]byte(user))}}
-	for level, path := 0, rpc.GetClientPath(info); level < len(path); level++ {
+	path, userDigest := rpc.GetClientPath(info), sha256.Sum256([]byte(user))
+	// A sender can report any origin, so that counts only among its own clients.
+	sources := []attemptSource{{host: info.GetRemoteHost()}, {clients: path.GetGroup(0), host: "origin " + wire.GetOriginHost(info)}}
+	for level := range path {
 		sources = append(sources, attemptSource{clients: path.GetGroup(level)})
 	}
 	waiter := &hashWaiter{outcome: make(chan error, 1)}
@@ -111,12 +118,16 @@ func (q *hashQueue) enqueueWaiter(info rpc.CallInfo, user string) *hashWaiter {
 	if now := clock.ReadMonotonic(); now >= q.clearTime || len(q.attemptCounts) >= maxAttemptCounts {
 		q.attemptCounts, q.clearTime = map[attemptSource]*int{}, now+attemptCountLifetime
 	}
-	for index, source := range sources {
+	findCount := func(source attemptSource) *int {
 		if q.attemptCounts[source] == nil {
 			q.attemptCounts[source] = new(int)
 		}
-		waiter.attemptCounts[index] = q.attemptCounts[source]
+		return q.attemptCounts[source]
 	}
+	for index, source := range sources {
+		waiter.attemptCounts[index] = findCount(source)
+	}
+	waiter.userFailureCount = findCount(attemptSource{userDigest: userDigest})
 	waiter.addAttempts(1)
 	if q.waiters = append(q.waiters, waiter); q.freeSlotCount > 0 {
 		q.freeSlotCount--

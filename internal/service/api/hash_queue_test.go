@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/rpc"
+	"quorate/internal/wire"
 )
 
 func newAttemptContext(ctx context.Context, hostIndex int) context.Context {
@@ -95,6 +96,43 @@ func TestWrongPasswordsBehindProxyDelayNoOtherHost(t *testing.T) {
 	if !slices.Contains(correct, queue.selectWaiterLocked()) {
 		t.Fatal("a guess of another host precedes the logins of one user")
 	}
+}
+
+func TestReconnectingGuesserBehindProxyStarvesNoLogin(t *testing.T) {
+	// A login from the guesser's own host differs in nothing from a guess, so it has a turn when it is the newest.
+	for host, maxPrecedingCount := range map[string]int{"other": 0, "guesser": 1} {
+		queue, proxy, connectionCount := &hashQueue{}, rpc.NewPeer(nil, nil), 0
+		enqueueLogin := func(host, user string) *hashWaiter {
+			connectionCount++
+			pairs := metadata.Pairs(rpc.ClientMetadataKey, strconv.Itoa(connectionCount), wire.OriginMetadataKey, host)
+			return queue.enqueueWaiter(&rpc.CallDescription{Peer: proxy, Metadata: pairs}, user)
+		}
+		for index := range 8 {
+			enqueueLogin("guesser", strconv.Itoa(index))
+		}
+		correct := []*hashWaiter{enqueueLogin(host, "worker"), enqueueLogin(host, "worker")}
+		for precedingCount := 0; !slices.Contains(correct, queue.selectWaiterLocked()); precedingCount++ {
+			if precedingCount == maxPrecedingCount {
+				t.Fatalf("more than %d guesses precede the logins from the host %q", maxPrecedingCount, host)
+			}
+		}
+	}
+}
+
+func TestKnownIssueGuesserOnSameHostStarvesUserAfterOneWrongPassword(t *testing.T) {
+	testutil.ExpectFailure(t)
+	queue := &hashQueue{freeSlotCount: 1}
+	_ = queue.runQueued(newAttemptContext(t.Context(), 1), "worker", func() error { return rpctypes.ErrGRPCAuthFailed })
+	queue.freeSlotCount = 0
+	correct := queue.enqueueWaiter(rpc.GetCallInfo(newAttemptContext(t.Context(), 1)), "worker")
+	for index := range 100 {
+		guess := queue.enqueueWaiter(rpc.GetCallInfo(newAttemptContext(t.Context(), 1)), strconv.Itoa(index))
+		if queue.selectWaiterLocked() == correct {
+			return
+		}
+		queue.removeWaiterLocked(guess, nil)
+	}
+	t.Error("100 later guesses, each with a new connection and user name, preceded the login")
 }
 
 func TestRepeatedWrongPasswordNeedsNoHash(t *testing.T) {
