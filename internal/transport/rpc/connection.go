@@ -61,7 +61,7 @@ type connection struct {
 	// abandonedCallCount counts removed streams whose unary handler has not completed.
 	abandonedCallCount int
 	peerMaxStreamCount int
-	// chargedStreamCount streams are covered by the input budget.
+	// chargedStreamCount streams are covered by Server.streamBytes.
 	chargedStreamCount int
 	// earliestDeadline is a lower bound of the streams' deadlines.
 	earliestDeadline time.Duration

@@ -79,6 +79,8 @@ type Server struct {
 	isReclaiming       atomic.Bool
 	_                  cacheline.Padding
 	bufferedInputBytes atomic.Int64
+	// streamBytes is the sum of the connections' charged streams.
+	streamBytes atomic.Int64
 
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}

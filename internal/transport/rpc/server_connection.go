@@ -54,7 +54,7 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 	}
 	c.lastAcceptedStreamID = streamID
 	if c.addStreamLocked(s); err == nil {
-		if err = c.reserveStreamLocked(); err != nil && s.isPlainHTTP {
+		if err = c.reserveStreamLocked(s); err != nil && s.isPlainHTTP {
 			httpStatus = "429"
 		}
 	}

@@ -1,21 +1,28 @@
 package rpc_test
 
 import (
+	"net"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	h2 "golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/testutil"
 	"quorate/internal/transport/listener"
 	. "quorate/internal/transport/rpc"
 )
 
-func TestIdleStreamsDrawOnInputBudget(t *testing.T) {
+func TestIdleStreamsAreLimitedToTheirShare(t *testing.T) {
 	t.Parallel()
 	// One connection's share covers 512 streams.
 	const streamCount, limitBytes = 600, 1 << 20
-	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxBufferedRequestBytes: limitBytes}})
+	service := newTestService()
+	service.router.HandleStream(etcdserverpb.Lease_LeaseKeepAlive_FullMethodName, NewRefusingHandler(status.Error(codes.Aborted, "the handler has run")))
+	socket := testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t)
+	server := serveTestService(t, service, socket, listener.Options{ServerOptions: ServerOptions{MaxBufferedRequestBytes: limitBytes}})
 	peer := server.dialRaw(t)
 	var frames, resets [][]byte
 	for index := range uint32(streamCount) {
@@ -24,9 +31,29 @@ func TestIdleStreamsDrawOnInputBudget(t *testing.T) {
 	peer.writeFrames(append(frames, encodeCall(2*streamCount+1, "/test/Fail", nil))...)
 	peer.requireStatus(codes.ResourceExhausted)
 	testutil.RequireNoError(t, receiveValue(t, startCall(server.dialNative(t, ClientOptions{}), NewMethod("/test/Echo"), makePayload(100<<10))).err)
-	peer.writeFrames(resets...)
-	peer.waitForProcessing()
-	testutil.WaitUntil(t, "the streams' memory is released", func() bool { return server.server.GetRPCServer().GetBufferedInputBytes() == 0 })
+	peer.writeFrames(encodeHeadersFrame(2*streamCount+3, etcdserverpb.Lease_LeaseKeepAlive_FullMethodName))
+	for peer.readStatus() != codes.Aborted {
+		continue
+	}
+	peer.writeFrames(append(resets, encodeCall(2*streamCount+5, "/test/Fail", nil))...)
+	peer.requireStatus(codes.NotFound)
+}
+
+func TestIncompleteRequestsOfOthersGetNoStreamRefused(t *testing.T) {
+	t.Parallel()
+	const limitBytes, requestBytes, uploadCount, streamCount = 1 << 20, 100 << 10, 10, 100
+	server := startTestServer(t, listener.Options{ServerOptions: ServerOptions{MaxBufferedRequestBytes: limitBytes}})
+	for range uploadCount {
+		uploader := server.dialRaw(t)
+		uploader.writeFrames(encodeHeadersFrame(1, "/test/Echo"), encodeFrame(h2.FrameData, 0, 1, encodeMessage(make([]byte, requestBytes))[:1000]))
+		uploader.waitForProcessing()
+	}
+	peer := server.dialRaw(t)
+	for index := range uint32(streamCount) {
+		peer.writeFrames(encodeHeadersFrame(1+2*index, "/test/Stream"))
+	}
+	peer.writeFrames(encodeCall(2*streamCount+1, "/test/Fail", nil))
+	peer.requireStatus(codes.NotFound)
 }
 
 func TestLongErrorFailsOnlyItsCall(t *testing.T) {
