@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test (e2e) |
 |---|---|---|---|
-| 6 of 40 backups failed while one endpoint waited to join | etcd's client repeats only unary calls | `snapshot save` repeats a refused call until the first response, for up to `--timeout` | `TestBackupSkipsEndpointThatWaitsToJoin` |
+| 6 of 40 backups failed while one endpoint waited to join | etcd's client repeats only unary calls | `snapshot save` repeats a refused call until the first response, for `--timeout` and until each endpoint has been tried. The first fix lacked the latter, and a cut-off replica refuses only after 7 s | `TestBackupSkipsEndpointThatWaitsToJoin`; cli: `TestBackupTriesEveryEndpointAfterTimeout` |
 | `snapshot save` replaced a pipe or a link such as `/dev/stdout` with a file, and exited with 0 | It renames its result into place | It refuses a path that exists and is no regular file | `TestBackupReplacesOnlyRegularFile` |
 | A second `member replace` failed if the first was interrupted after the removal | The name then belongs to the new member | It reports that nothing is left to replace, and exits with 0 | `TestCompletedReplaceCanBeRepeatedAndItsAddressReused` |
 | The restore steps failed for the service's user | Root owns the parent of the renamed directory | The manual has the step that creates it | |

@@ -40,7 +40,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 	options := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return options.runWithClient(command.Context(), func(client *clientv3.Client) error {
-			maintenance := failoverMaintenance{pb.NewMaintenanceClient(client.ActiveConnection()), options.timeout}
+			maintenance := failoverMaintenance{pb.NewMaintenanceClient(client.ActiveConnection()), options.timeout, len(client.Endpoints())}
 			reportProgress := newProgressPrinter(command, "saving", formatBytes)
 			if arguments[0] == "-" {
 				if options.isJSON || term.IsTerminal(int(os.Stdout.Fd())) {

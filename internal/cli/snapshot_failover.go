@@ -10,21 +10,24 @@ import (
 	"quorate/internal/platform/clock"
 )
 
-// failoverMaintenance repeats a Snapshot call that an endpoint refuses, for up to timeout. The connection sends each attempt to the next endpoint.
+// failoverMaintenance repeats a Snapshot call that an endpoint refuses, for timeout and until each endpoint has been tried. The connection sends each attempt to the next endpoint.
 type failoverMaintenance struct {
 	pb.MaintenanceClient
-	timeout time.Duration
+	timeout       time.Duration
+	endpointCount int
 }
 
 // Snapshot returns once the first response has arrived.
 func (m failoverMaintenance) Snapshot(ctx context.Context, request *pb.SnapshotRequest, options ...grpc.CallOption) (pb.Maintenance_SnapshotClient, error) {
-	for deadline := clock.ReadMonotonic() + m.timeout; ; {
+	// One refusal can take longer than timeout. The order of the endpoints starts anew while connections come up, so it takes two rounds to try each.
+	minAttemptCount := 2*m.endpointCount - 1
+	for attemptCount, deadline := 1, clock.ReadMonotonic()+m.timeout; ; attemptCount++ {
 		started := &startedSnapshot{}
 		var err error
 		if started.Maintenance_SnapshotClient, err = m.MaintenanceClient.Snapshot(ctx, request, options...); err == nil {
 			started.firstResponse, err = started.Maintenance_SnapshotClient.Recv()
 		}
-		if !isUnavailable(err) || clock.ReadMonotonic() > deadline || !clock.SleepUnlessDone(ctx, retryInterval) {
+		if !isUnavailable(err) || (attemptCount >= minAttemptCount && clock.ReadMonotonic() > deadline) || !clock.SleepUnlessDone(ctx, retryInterval) {
 			return started, err
 		}
 	}
