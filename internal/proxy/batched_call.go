@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -58,9 +59,9 @@ func (c *forwardedCall) AwaitsOutcome() bool {
 	return c.client.GetMetadata(wire.AwaitOutcomeMetadataKey) != ""
 }
 
-// CheckCluster implements batchrpc.WriteHandler.
+// CheckCluster implements batchrpc.WriteHandler. clusterID is 0 if cluster version 1 has answered the registration.
 func (c *forwardedCall) CheckCluster(clusterID uint64) error {
-	return outcome.CheckClusterID(c.client.GetMetadata(outcome.ClusterIDMetadataKey), clusterID)
+	return outcome.CheckClusterID(c.client.GetMetadata(outcome.ClusterIDMetadataKey), cmp.Or(clusterID, c.proxy.status.Load().Header.ClusterID))
 }
 
 // HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.

@@ -122,7 +122,11 @@ func (r *routing) connectLanes(flushQueue *rpc.FlushQueue) {
 		l.channel.SetStandby(flushQueue, convertLink(standby.getDataLink(index)), routes.LateThreshold)
 		l.channel.Connect(flushQueue, convertLink(active.getDataLink(index)))
 	}
-	p.renewals.SetStandby(flushQueue, nil, routes.LateThreshold)
+	var renewalStandby *link
+	if standby != nil && routes.Standby.Status.Tier != batchrpc.ReplicaTier {
+		renewalStandby = standby.control
+	}
+	p.renewals.SetStandby(flushQueue, convertLink(renewalStandby), routes.LateThreshold)
 	p.renewals.Connect(flushQueue, convertLink(writes.getControlLink()))
 	p.writes.channel.SetStandby(flushQueue, nil, routes.LateThreshold)
 	p.writes.channel.Connect(flushQueue, convertLink(p.getWriteLink(writes)))

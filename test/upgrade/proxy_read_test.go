@@ -3,11 +3,15 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -44,4 +48,41 @@ func TestLargeSerializableReadOfEarlierReplicaSeesOwnWrite(t *testing.T) {
 		})
 	}
 	testutil.RequireNoError(t, workers.Wait())
+}
+
+func TestKnownIssueWriteWithoutSessionFollowsProxyToOtherCluster(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	former, putKey := startSessionlessProxy(t)
+	former.Kill()
+	time.Sleep(100 * time.Millisecond)
+	result := make(chan error)
+	go func() { result <- putKey() }()
+	other := cluster.New(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--listen-client", former.ClientAddress}})
+	other.Replicas[0].ClientAddress = former.ClientAddress
+	other.StartAll()
+	if err := <-result; testutil.RequireResult(other.NewClient().Get(testutil.NewContext(t), "key"))(t).Count != 0 {
+		t.Errorf("the other cluster has executed the put, which returned %v", err)
+	}
+}
+
+// startSessionlessProxy runs this release on the data of cluster version 1. putKey names that cluster.
+func startSessionlessProxy(t *testing.T) (replica *cluster.Replica, putKey func() error) {
+	c, ctx := releases[0].startCluster(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
+	replica = c.Replicas[0]
+	replica.Kill()
+	replica.CommandPrefix, c.ProxyCommandPrefix = nil, nil
+	c.StartAll()
+	kv := pb.NewKVClient(c.StartProxy().NewClient().ActiveConnection())
+	clusterID := testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t).Header.ClusterId
+	return replica, func() error {
+		_, err := kv.Put(metadata.AppendToOutgoingContext(ctx, outcome.ClusterIDMetadataKey, strconv.FormatUint(clusterID, 16)), &pb.PutRequest{Key: []byte("key")})
+		return err
+	}
+}
+
+func TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster(t *testing.T) {
+	t.Parallel()
+	_, putKey := startSessionlessProxy(t)
+	testutil.RequireNoError(t, putKey())
 }

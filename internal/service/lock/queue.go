@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -195,7 +196,9 @@ func (s *Service) startWatch(ctx context.Context, name layout.Name, request *etc
 func (s *Service) watchQueue(ctx context.Context, current *queue, reader *contenderReader, follower queueFollower) error {
 	ctx, cancel := context.WithCancel(grpcbridge.WithResponseParts(ctx))
 	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx, watch.LowLatencyMetadataKey, "true")
+	// The empty value hides the caller's key, with which a proxy that is being replaced would end this watch.
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	ctx = metadata.NewOutgoingContext(ctx, metadata.Join(outgoing, metadata.MD{watch.LowLatencyMetadataKey: {"true"}, rpctypes.MetadataClientAPIVersionKey: nil}))
 	stream, err := s.startWatch(ctx, current.name, &etcdserverpb.WatchCreateRequest{StartRevision: current.header.Revision + 1})
 	if err != nil {
 		return err

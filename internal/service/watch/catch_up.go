@@ -89,7 +89,7 @@ func (r *pageRead) endRead() {
 	if s.backlog.readCount--; s.backlog.readCount > 0 {
 		return
 	}
-	if s.backlog = nil; s.needsProgress {
+	if s.backlog = nil; !s.continueHandover() && s.needsProgress {
 		s.postTask(s.shard.flushQueue, s.answerProgress)
 	}
 }
@@ -190,6 +190,9 @@ func (s *stream) advanceBacklog() bool {
 	b, maxLoadCount := s.backlog, maxLoadsPerStream
 	if b.transfer != nil {
 		return b.transfer.advanceTransfer()
+	}
+	if s.continueHandover() {
+		return false
 	}
 	if s.feed != nil {
 		if maxLoadCount = maxLoadsPerFeed; !s.feed.flushFeed() {

@@ -19,7 +19,9 @@ const (
 	maxGapBytes = 1 << 10
 	// fullShardStallTimeout replaces the stall timeout for feeds while their shard holds Limits.HeldBytes.
 	fullShardStallTimeout = time.Second
-	congestionDuration    = time.Minute
+	// largeEventBytesPerSecond is the least rate at which a feed of such a shard must accept a single large event.
+	largeEventBytesPerSecond = 256 << 10
+	congestionDuration       = time.Minute
 )
 
 // errFeedStalled makes the proxy resume on a new feed, so its watchers miss nothing that the history still has.
@@ -209,6 +211,14 @@ func (f *feed) updateSuspension(g *group, allowsGaps bool) {
 	}
 }
 
+// getLargeEventDuration is the time for the part of the incomplete message that exceeds a page. A new feed would have to start it again.
+func (f *feed) getLargeEventDuration() time.Duration {
+	if f.unsentPage == nil {
+		return 0
+	}
+	return time.Second * time.Duration(max(len(f.unsentPage.Events)-f.stream.shard.limits.PageBytes, 0)) / largeEventBytesPerSecond
+}
+
 func (f *feed) checkDelay(report *lagReport) {
 	if f.blockTime == 0 {
 		return
@@ -216,7 +226,7 @@ func (f *feed) checkDelay(report *lagReport) {
 	owner := f.stream.shard
 	delay, timeout := owner.now-f.blockTime, owner.hub.options.StallTimeout
 	if owner.heldBytes >= owner.limits.HeldBytes {
-		timeout = min(timeout, fullShardStallTimeout)
+		timeout = min(timeout, fullShardStallTimeout+f.getLargeEventDuration())
 	}
 	if report.maxDelay = max(report.maxDelay, delay); delay >= timeout {
 		owner.hub.options.Logger.Warn("ending a stalled feed", "connection", f.stream.transport.GetConnectionID(), "delay", delay)

@@ -111,9 +111,7 @@ func (h *Hub) HandOverStreams(isSelected func(rpc.CallInfo) bool) {
 		s.postTask(nil, func() {
 			for _, open := range slices.Clone(s.streams) {
 				if open.feed == nil && isSelected(open.transport) {
-					open.needsProgress = true
-					open.answerProgress()
-					open.finishStream(rpc.ErrShuttingDown)
+					open.handOverStream()
 				}
 			}
 		})

@@ -74,6 +74,28 @@ func (s *stream) answerProgress() {
 	}
 }
 
+// handOverStream ends s after a notice for each watch that has caught up, so that none resumes
+// at a compacted revision. No notice fits inside a response, so an open one is completed first.
+func (s *stream) handOverStream() {
+	if s.isHandingOver = true; s.isClosed || s.getTransfer() != nil {
+		return
+	}
+	for _, w := range s.watchers {
+		if w.sendPendingEvents(); w.catchUp == nil && w.getCursor() == s.shard.position {
+			s.sendControl(s.shard.position-1, wire.WatchResponse{WatchID: w.id})
+		}
+	}
+	s.finishStream(rpc.ErrShuttingDown)
+}
+
+// continueHandover follows the end of a transfer. It reports whether s is about to end.
+func (s *stream) continueHandover() bool {
+	if s.isHandingOver {
+		s.shard.postTask(s.shard.flushQueue, s.handOverStream)
+	}
+	return s.isHandingOver
+}
+
 // sendProgressNotices periodically refreshes the resume revision of idle watchers that asked for it.
 func (s *shard) sendProgressNotices() {
 	switch {

@@ -62,6 +62,7 @@ type stream struct {
 	isDelayTracked  bool
 	hasLateWatchers bool
 	needsProgress   bool
+	isHandingOver   bool
 	wasAuthorized   bool
 	// isVersion1Proxy marks the upstream stream of a proxy that predates feeds; see wire.Version1ProxyMetadataKey.
 	isVersion1Proxy bool

@@ -20,7 +20,9 @@ type channelStream struct {
 	firstID         uint64
 	unansweredCount int
 	// uncheckedID is the first request that has not been found late.
-	uncheckedID      uint64
+	uncheckedID uint64
+	// unhedgedID is the first request that has not been found older than renewalHedgeDelay.
+	unhedgedID       uint64
 	responseTime     time.Duration
 	pacer            pacer
 	isFlushScheduled bool

@@ -61,3 +61,18 @@ func TestSharedRenewalDoesNotWaitForFormerStream(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledRenewalIsRepeatedOnStandby(t *testing.T) {
+	f, standby := newChannelFixture(t), &fakeUpstream{t: t}
+	stalled := f.connectUpstream()
+	f.SetStandby(f.flushQueue, standby, 10*time.Millisecond)
+	f.sendRequests(KindRenew, 1)
+	for range 2 * renewalHedgeDelay / time.Millisecond {
+		if f.advanceClock(time.Millisecond); standby.stream != nil {
+			standby.answerRequests(f.flushQueue)
+		}
+	}
+	f.requireCounts(stalled, 1, 1, 0)
+	stalled.answerRequests(f.flushQueue)
+	f.requireCounts(stalled, 0, 1, 0)
+}

@@ -16,6 +16,8 @@ const (
 	latenessResolution = 4
 	// lateReportInterval is the time between calls of OnLateRequests without a stall.
 	lateReportInterval = 200 * time.Millisecond
+	// renewalHedgeDelay exceeds the latency of a busy upstream, and leaves time within the shortest TTL.
+	renewalHedgeDelay = 500 * time.Millisecond
 )
 
 // standbyRoute finds the late requests of a Channel. It sends copies of late reads to a standby, and new reads while that is much faster.
@@ -33,7 +35,7 @@ type standbyRoute struct {
 	checkTime, resumeTime time.Duration
 }
 
-// SetStandby sets the latency from which requests are late, and the second upstream for reads, which may be nil.
+// SetStandby sets the latency from which requests are late, and the second upstream for reads and renewals, which may be nil.
 func (c *Channel) SetStandby(flushQueue *rpc.FlushQueue, standby Upstream, lateThreshold time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -121,6 +123,7 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 			c.hedgeRequestLocked(flushQueue, request.exchange.GetRequest())
 		}
 	}
+	c.hedgeRenewalsLocked(flushQueue)
 	if c.statistics.OldestAge = 0; s.unansweredCount > 0 {
 		c.statistics.OldestAge = now - s.findRequestLocked(s.firstID).sendTime
 	}
@@ -133,7 +136,21 @@ func (check *latenessCheck) RunFlush(flushQueue *rpc.FlushQueue) {
 	c.scheduleLatenessCheckLocked(flushQueue)
 }
 
-// hedgeRequestLocked copies only reads. A copy of a write could be executed twice, and a renewal has seconds to spare.
+// hedgeRenewalsLocked copies the renewals that have waited for renewalHedgeDelay. A proxy that is cut off from its upstreams still passes probes for a while.
+func (c *Channel) hedgeRenewalsLocked(flushQueue *rpc.FlushQueue) {
+	s := c.current
+	for s.unhedgedID = max(s.unhedgedID, s.firstID); c.standby != nil; s.unhedgedID++ {
+		request := s.findRequestLocked(s.unhedgedID)
+		if request == nil || flushQueue.GetPollTime()-request.sendTime < renewalHedgeDelay {
+			return
+		}
+		if request.exchange != nil && request.exchange.GetRequest().Kind == KindRenew {
+			c.useStandbyStreamLocked(flushQueue).appendRequestLocked(flushQueue, request.exchange.GetRequest(), pendingRequest{origin: s, originID: s.unhedgedID})
+		}
+	}
+}
+
+// hedgeRequestLocked copies only reads. A copy of a write could be executed twice, and a renewal has more time.
 func (c *Channel) hedgeRequestLocked(flushQueue *rpc.FlushQueue, request Request) {
 	unspentCount := min(c.statistics.StartedCount-c.spentCount, maxHedgeBurst*requestsPerHedge)
 	if c.standby == nil || !request.Kind.IsRead() || unspentCount < requestsPerHedge {
