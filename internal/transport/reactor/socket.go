@@ -49,9 +49,10 @@ type Socket struct {
 	handler       Handler
 	handlerRegion memoryRegion
 	poller        *Poller
-	// Only the poller uses unconsumed, held and lastDrainTime.
+	// Only the poller uses unconsumed, held, inputWaiters and lastDrainTime.
 	unconsumed    ByteQueue
 	held          *heldTasks
+	inputWaiters  []inputWaiter
 	lastDrainTime time.Duration
 	// interest holds the epoll events that the handler has asked for.
 	interest      atomic.Uint32
@@ -121,6 +122,7 @@ func (s *Socket) Unregister() {
 	defer s.mutex.Unlock()
 	s.hasEnded = true
 	s.postHeldTasks()
+	s.postInputWaiters()
 	if !s.isRegistered {
 		return
 	}
@@ -161,7 +163,9 @@ func (s *Socket) handleEvents(p *Poller, flushQueue *FlushQueue, events uint32) 
 	}
 	// When reading resumes, epoll_ctl reports the waiting input again.
 	if events&(s.interest.Load()&readEvents|unix.EPOLLHUP|unix.EPOLLERR) == 0 {
-		s.releaseTasks(flushQueue, 0, true)
+		if s.releaseTasks(flushQueue, 0, true); len(s.inputWaiters) > 0 {
+			s.releaseInputWaiters(flushQueue, 0, s.getUnreadBytes() == 0)
+		}
 		return byteCount, remainingEvents
 	}
 	s.prefetchReadState()
@@ -182,6 +186,9 @@ func (s *Socket) handleEvents(p *Poller, flushQueue *FlushQueue, events uint32) 
 	} else if !isDrained || events&hangUpEvents != 0 {
 		// After a short read only an end of file can remain, and epoll reported it if it preceded the event.
 		remainingEvents |= events &^ unix.EPOLLOUT
+	}
+	if len(s.inputWaiters) > 0 {
+		s.releaseInputWaiters(flushQueue, readBytes, isDrained)
 	}
 	return byteCount + readBytes, remainingEvents
 }

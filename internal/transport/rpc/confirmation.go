@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"net"
 	"slices"
 
 	h2 "golang.org/x/net/http2"
@@ -21,6 +22,7 @@ const (
 type Confirmer interface {
 	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
 	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
+	// Across a network it covers only the input that has arrived, because a caller cannot wait for a congested link.
 	ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool)
 }
 
@@ -43,6 +45,8 @@ func GetConfirmer(ctx context.Context) Confirmer {
 // confirmations shares one outstanding PING among the calls of a connection. The connection's mutex guards it.
 type confirmations struct {
 	pending []confirmation
+	// unread holds the tasks that wait for the poller instead of a PING.
+	unread []Flusher
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
 	ackCount uint64
 }
@@ -60,7 +64,12 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted 
 	if s.isRemoved {
 		return false
 	}
-	c.addConfirmationLocked(flushQueue, task)
+	if address, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
+		c.confirmations.unread = append(c.confirmations.unread, task)
+		c.notifyPollerLocked()
+	} else {
+		c.addConfirmationLocked(flushQueue, task)
+	}
 	return true
 }
 

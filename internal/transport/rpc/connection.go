@@ -124,9 +124,13 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	c.isNotified = false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams
-	c.endedStreams = nil
+	unreadConfirmations := c.confirmations.unread
+	c.endedStreams, c.confirmations.unread = nil, nil
 	c.mutex.Unlock()
 
+	if len(unreadConfirmations) > 0 {
+		c.socket.DeferUntilRead(flushQueue, unreadConfirmations)
+	}
 	for _, s := range endedStreams {
 		s.deliverClose(flushQueue)
 	}
