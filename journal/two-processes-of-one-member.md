@@ -24,7 +24,7 @@ One seed in 9,000 showed a side effect: late responses of a process that had end
 The leader now ignores another incarnation's response to a message that is older than the latest answered one.
 
 In 2 of 34 runs of the DNS case the replacement was gone, and in the one whose log was kept the former process had won. By reading, a peer's dial to the paused process completed when that resumed, and displaced the replacement's connection.
-The former process had also been paused before it announced its count of verifications, so both had the same count. Dialed connections are now checked too, a count is at least the index of its
+The former process had also been paused before it announced its count of verifications, so both had the same count. Dialed connections are now checked too, a count grows with the index of its
 verification, and the leader records it as soon as the replacement counts.
 
 Rejected: comparing addresses in the hello misses the shared DNS name. A process that checks its own address finds itself in a Kubernetes pod, whose `/etc/hosts` holds its name.

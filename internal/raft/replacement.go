@@ -20,8 +20,8 @@ func (n *Node) findLatestGeneration() generation {
 }
 
 // handleOwnVerification follows each change of this member's Verification.
-func (n *Node) handleOwnVerification(hasCountIncreased bool) {
-	latest := n.findLatestGeneration()
+func (n *Node) handleOwnVerification(previous, current Verification) {
+	latest, hasCountIncreased := n.findLatestGeneration(), current.VerificationCount > previous.VerificationCount
 	if n.isVerified && (n.reliesOnWitness || latest.isAfter(n.verifiedGeneration)) {
 		n.revokeVerification()
 	}
@@ -37,8 +37,9 @@ func (n *Node) handleOwnVerification(hasCountIncreased bool) {
 	if hasCountIncreased && n.isVerified {
 		n.revokeVerification()
 	}
-	// Only the member raises its count, and it announces none that it has not saved. recordVerification has requested the write.
-	if hasCountIncreased && n.dataLoss.Reason == "" {
+	// A member announces no count that it has not saved, but a leader may have counted this disk's own catch-up just before a power loss.
+	// recordVerification has requested the write.
+	if hasCountIncreased && current.VerificationCount != getLeaderCount(previous.Index) && n.dataLoss.Reason == "" {
 		n.dataLoss.Reason = "the peers know that this member was verified on another disk since"
 	}
 }

@@ -80,3 +80,15 @@ func TestKnownIssueFormerProcessOfEarlierReleaseCounts(t *testing.T) {
 		t.Fatal("leader committed a write with the former process alone")
 	}
 }
+
+// A power loss has discarded the member's own count, after the leader recorded the catch-up.
+func TestLeaderCountOfOwnCatchUpIsNoDataLoss(t *testing.T) {
+	follower := newTestCluster(t, 3, false).listFollowers()[0]
+	saved := Verification{ID: follower.config.ID, Term: 1, Index: 5}
+	for count, expectsLoss := range map[uint64]bool{getLeaderCount(saved.Index): false, getLeaderCount(saved.Index + 1): true} {
+		n := NewNode(follower.config, RecoveredState{Membership: follower.log.getMembership(), Verifications: []Verification{saved}}, Time{})
+		if n.recordVerification(Verification{ID: saved.ID, VerificationCount: count}); (n.dataLoss.Reason != "") != expectsLoss {
+			t.Errorf("count %d: data loss is %q, expected one: %t", count, n.dataLoss.Reason, expectsLoss)
+		}
+	}
+}

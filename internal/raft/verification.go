@@ -19,7 +19,7 @@ type Verification struct {
 	// CampaignTerm is that of an election that may have been unanimous.
 	CampaignTerm uint64 `json:"campaignTerm"`
 	// VerificationCount grows with each completed verification. It covers those that no peer records: by the operator, and by a leader
-	// of the first release. A catch-up raises it to at least its Index, and so above the count of an earlier process that no peer has heard.
+	// of the first release. A catch-up raises it above the count of an earlier process that no peer has heard: see getLeaderCount.
 	VerificationCount uint64 `json:"verificationCount"`
 }
 
@@ -46,7 +46,7 @@ func (n *Node) recordVerification(verification Verification) {
 	n.storage.isCommitBoundDirty = true
 	n.storage.markDirty()
 	if verification.ID == n.config.ID {
-		n.handleOwnVerification(verification.VerificationCount > known.VerificationCount)
+		n.handleOwnVerification(known, verification)
 	}
 }
 
@@ -57,10 +57,13 @@ func CountVerification(verifications []Verification, id MemberID) []Verification
 	return replaceVerification(verifications, position, verification)
 }
 
-// countOwnVerification keeps the count at least as high as the leader will record it.
+// getLeaderCount returns the VerificationCount that a leader records once the catch-up to index has verified a member.
+// It is above the counts of all earlier catch-ups, and below the one that the member itself saves and announces.
+func getLeaderCount(index uint64) uint64 { return 2 * index }
+
 func (n *Node) countOwnVerification() {
 	verification, position := findVerification(n.verifications, n.config.ID)
-	verification.VerificationCount = max(verification.VerificationCount+1, n.commitIndex)
+	verification.VerificationCount = max(verification.VerificationCount+1, getLeaderCount(n.commitIndex)+1)
 	n.verifications, n.storage.isCommitBoundDirty = replaceVerification(n.verifications, position, verification), true
 }
 
