@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
@@ -60,8 +60,15 @@ func (c *heldConn) getHeldBytes() int {
 	return c.output.Len()
 }
 
-func dialHeldConn(t *testing.T, address string) *heldConn {
-	conn := testutil.RequireResult(new(net.Dialer).DialContext(t.Context(), "tcp", address))(t)
+// startUnixProxy starts a second process with the flags of proxy, and returns the path of its socket.
+func startUnixProxy(t *testing.T, proxy *cluster.Endpoint) (socketPath string) {
+	socketPath = filepath.Join(testutil.MakeMemoryDirectory(t), "socket")
+	startSuccessor(t, proxy.Process, "--listen", "unix:"+socketPath).WaitForLog("serving clients")
+	return socketPath
+}
+
+func dialHeldConn(t *testing.T, network, address string) *heldConn {
+	conn := testutil.RequireResult(new(net.Dialer).DialContext(t.Context(), network, address))(t)
 	t.Cleanup(func() { conn.Close() })
 	return &heldConn{Conn: conn}
 }
@@ -102,7 +109,7 @@ func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, UseTLS: true})
 	proxy := c.StartProxy("--cores", "2")
-	other := proxy.NewClient()
+	other, socketPath := proxy.NewClient(), startUnixProxy(t, proxy)
 	buildTLSConfig := func(protocols ...string) *tls.Config {
 		config := c.BuildTLSConfig("root")
 		config.ServerName, config.NextProtos = proxy.Host, protocols
@@ -136,7 +143,8 @@ func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx, socket := newContext(t), dialHeldConn(t, proxy.ClientAddress)
+			ctx, socket := newContext(t), dialHeldConn(t, "unix", socketPath)
+			kv := pb.NewKVClient(newGRPCConn(t, dialHeldConn(t, "unix", socketPath), buildTLSConfig("h2")))
 			leaseID := testutil.RequireResult(other.Grant(ctx, 600))(t).ID
 			campaign := func(name string) *v3electionpb.LeaderKey {
 				return testutil.RequireResult(v3electionpb.NewElectionClient(other.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte(name), Lease: int64(leaseID)}))(t).Leader
@@ -153,11 +161,11 @@ func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 			requestBytes := socket.getHeldBytes()
 			cancelChange()
 			t.Log("the change returned", <-result)
-			revision := testutil.RequireResult(other.Put(ctx, string(leader.Key), "later", clientv3.WithLease(leaseID)))(t).Header.Revision
+			revision := testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: leader.Key, Lease: int64(leaseID)}))(t).Header.Revision
 			socket.sendOutput(requestBytes, true)
 			waitForTransmission()
 			// The unanswered connection delays other calls only briefly.
-			testutil.RequireResult(other.Put(ctx, "unrelated", ""))(t)
+			testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("unrelated")}))(t)
 			socket.sendOutput(socket.getHeldBytes(), false)
 			testutil.RequireNoError(t, sendChange(ctx, campaign("last-"+name)))
 			if kvs := testutil.RequireResult(other.Get(ctx, string(leader.Key)))(t).Kvs; len(kvs) != 1 || kvs[0].ModRevision != revision {
@@ -170,8 +178,8 @@ func TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite(t *testing.T) {
 func TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
-	proxy := c.StartProxy()
-	socket, other := dialHeldConn(t, proxy.ClientAddress), proxy.NewClient()
+	socketPath := startUnixProxy(t, c.StartProxy())
+	socket, other := dialHeldConn(t, "unix", socketPath), pb.NewKVClient(dialWithoutRetries(t, "unix:"+socketPath))
 	conn := newGRPCConn(t, socket, nil)
 	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
 	const valueBytes = 1 << 10
@@ -187,7 +195,7 @@ func TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder(t *testing.T) {
 		return streams
 	}
 	streams := sendPuts()
-	revision := testutil.RequireResult(other.Put(ctx, "other", ""))(t).Header.Revision
+	revision := testutil.RequireResult(other.Put(ctx, &pb.PutRequest{Key: []byte("other")}))(t).Header.Revision
 	socket.sendOutput(socket.getHeldBytes(), false)
 	for index, stream := range streams {
 		var response pb.PutResponse
@@ -255,7 +263,7 @@ func TestReplacementWaitsForLargePutOfDistantClient(t *testing.T) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
 	proxy := c.StartProxy()
-	socket := dialHeldConn(t, proxy.ClientAddress)
+	socket := dialHeldConn(t, "tcp", proxy.ClientAddress)
 	conn := newGRPCConn(t, socket, nil)
 	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
 	socket.sendOutput(0, true)

@@ -22,7 +22,7 @@ const (
 type Confirmer interface {
 	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
 	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
-	// Across a network it covers only the input that has arrived, because a caller cannot wait for a congested link.
+	// Over TCP it covers only the input that has arrived, because a caller cannot wait for a congested link, to which even loopback can lead.
 	ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool)
 }
 
@@ -64,7 +64,7 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted 
 	if s.isRemoved {
 		return false
 	}
-	if address, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
+	if _, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP {
 		c.confirmations.unread = append(c.confirmations.unread, task)
 		c.notifyPollerLocked()
 	} else {
