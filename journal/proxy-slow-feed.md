@@ -10,4 +10,4 @@
 
 **Cost.** A stalled feed can hold a large event for up to 6 s. A link below about 2 Mbit/s still fails in the same way.
 
-**Tests.** `TestSmallRackProxyDeliversLargeEventOnNarrowLink`.
+**Tests.** `TestFullShardGivesFeedTimeForOneLargeEvent`. A process test behind a slow relay on loopback passed without the fix, and was dropped.

@@ -26,4 +26,4 @@
 **Cost.** In three alternating runs on a busy machine, with PINGs over loopback, the median put of one client took 1.4, 1.6 and 2.0 ms instead of 1.2, 1.2 and 1.6 ms. A read on an idle proxy stayed at 0.5 to 0.7 ms. Beside a client that always writes it took 1.7 to 1.9 ms instead of 0.5 to 0.7 ms, together with [the wait of reads](read-after-timed-out-write.md). Throughput was not measured.
 Each write on a Unix socket needs two or three round trips, one over TCP a further read, and all later reads and writes of the proxy wait for that. So a slow client that writes delays the others, by up to 1 s. Renewals and the batches of downstream proxies do not wait. A proxy runs one call on users, roles or members at a time.
 
-**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`. The proxy simulator no longer allows 50 ms for a cancellation.
+**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`, `TestConfirmationOverTCPFollowsInputThatHasArrived`. The proxy simulator no longer allows 50 ms for a cancellation.

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -88,6 +90,42 @@ func TestKnownIssueCompactionDuringFailoverEndsIdleWatch(t *testing.T) {
 	testutil.RequireNoError(t, response.Err())
 }
 
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// startObservedRelay forwards connections to target. It drops the responses for which isForwarded returns false.
+func startObservedRelay(t *testing.T, target string, isForwarded func(connectionIndex, byteCount int) bool) (address string) {
+	listener := testutil.RequireResult(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	forward := func(index int, client net.Conn) {
+		defer client.Close()
+		server, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		go func() { _, _ = io.Copy(server, client) }()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if !isForwarded(index, len(data)) {
+				return len(data), nil
+			}
+			return client.Write(data)
+		}), server)
+	}
+	go func() {
+		for index := 0; ; index++ {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go forward(index, client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
 func TestKnownIssueSmallProxyFetchesLargeEventRepeatedly(t *testing.T) {
 	testutil.ExpectFailure(t)
 	t.Parallel()
@@ -96,7 +134,10 @@ func TestKnownIssueSmallProxyFetchesLargeEventRepeatedly(t *testing.T) {
 	var receivedBytes atomic.Int64
 	address := startObservedRelay(t, c.StartProxy().ClientAddress, func(_, byteCount int) bool { return receivedBytes.Add(int64(byteCount)) > 0 })
 	host := c.StartProxyTo([]string{address}, "--compression", "none")
-	restartWithLeastMemory(host)
+	host.Kill()
+	host.Environment = append(host.Environment, "GOMEMLIMIT=200MiB")
+	host.Start()
+	host.WaitUntilReady()
 	events := host.NewClient().Watch(ctx, "key", clientv3.WithCreatedNotify())
 	<-events
 	testutil.RequireResult(c.NewClient().Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)

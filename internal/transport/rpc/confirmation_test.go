@@ -1,0 +1,41 @@
+package rpc_test
+
+import (
+	"net"
+	"testing"
+
+	"quorate/internal/testutil"
+	"quorate/internal/transport/listener"
+	. "quorate/internal/transport/rpc"
+)
+
+// The handler blocks its poller while the client gives up, as a pause of the process would.
+func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
+	t.Parallel()
+	for name, actions := range map[string]struct {
+		abandonCall func(*rawPeer)
+		isAbandoned bool
+	}{
+		"waiting": {func(*rawPeer) {}, false},
+		"reset":   {func(peer *rawPeer) { peer.writeFrames(encodeResetFrame(1)) }, true},
+		"closed":  {func(peer *rawPeer) { _ = peer.socket.Close() }, true},
+	} {
+		service, peers, results := newTestService(), make(chan *rawPeer), make(chan bool, 1)
+		service.router.HandleUnary("/test/Confirm", func(flushQueue *FlushQueue, call Call, _ []byte) {
+			actions.abandonCall(<-peers)
+			finishCall := FlusherFunc(func(flushQueue *FlushQueue) {
+				results <- call.IsAbandoned()
+				call.Reply(flushQueue, nil)
+			})
+			if !ConfirmClient(flushQueue, call, finishCall) {
+				finishCall(flushQueue)
+			}
+		})
+		peer := serveTestService(t, service, testutil.RequireResult(net.Listen("tcp", "127.0.0.1:0"))(t), listener.Options{}).dialRaw(t)
+		peer.writeFrames(encodeCall(1, "/test/Confirm", nil))
+		peers <- peer
+		if isAbandoned := receiveValue(t, results); isAbandoned != actions.isAbandoned {
+			t.Errorf("%s: isAbandoned is %t, expected %t", name, isAbandoned, actions.isAbandoned)
+		}
+	}
+}
