@@ -132,6 +132,10 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	}
 	writer := &undoWriter{undoPlan: plan, isForced: o.isForced}
 	err = writer.applySteps(command.Context(), newProgressPrinter(command, "writing", func(count int64) string { return strconv.FormatInt(count, 10) }))
+	var uncertainKeys []string
+	if err == nil {
+		uncertainKeys, err = writer.findUncertainKeys(command.Context())
+	}
 	writtenCount, directoryPath := writer.writtenCount.Load(), plan.directory.lock.Name()
 	switch {
 	case err != nil:
@@ -142,6 +146,9 @@ func (o *undoOptions) runPlan(command *cobra.Command, plan *undoPlan) error {
 	case len(writer.oversizedKeys) > 0:
 		return fmt.Errorf("wrote %d keys, but %d are too large for a conditional write, such as %.200s. Stop their writers and add --force to write them, from the values in %s",
 			writtenCount, len(writer.oversizedKeys), quoteUnprintable(writer.oversizedKeys[0]), directoryPath)
+	case len(uncertainKeys) > 0:
+		return errors.Join(fmt.Errorf("the undo is complete, but a write with an unknown outcome may have restored %d keys that another client had deleted. "+
+			"Delete those that must not exist:\n\t%s", len(uncertainKeys), strings.Join(uncertainKeys, "\n\t")), plan.directory.removeSteps())
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "wrote %d keys; %d had been written since the preview\n", writtenCount, plan.stepCount-writtenCount)
 	return plan.directory.removeSteps()

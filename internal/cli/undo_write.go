@@ -36,6 +36,8 @@ type undoWriter struct {
 	writtenCount atomic.Int64
 	// uncheckedCount is the number of absent keys that were left out because of undoPlan.hasHistoryGap.
 	uncheckedCount int64
+	// hasUnknownOutcome means that a write of this run or of an interrupted one may have missed checkWrites.
+	hasUnknownOutcome atomic.Bool
 
 	mutex sync.Mutex
 	// oversizedKeys were left out because a compare does not fit into the request beside their values.
@@ -43,6 +45,7 @@ type undoWriter struct {
 }
 
 func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.ProgressFunc) error {
+	w.hasUnknownOutcome.Store(w.directory.hasSteps)
 	if err := w.directory.keepSteps(w.file); err != nil {
 		return err
 	}
@@ -67,8 +70,12 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 		batch, batchBytes = nil, 0
 	}
 	err := w.visitSteps(ctx, func(step *mvccpb.KeyValue) {
+		action := w.getStepAction(step)
+		if action == actionKeepChanged {
+			return
+		}
 		visitedCount++
-		if w.hasHistoryGap && !w.isForced && w.getStepAction(step) == actionRestore {
+		if w.hasHistoryGap && !w.isForced && action == actionRestore {
 			w.uncheckedCount++
 			return
 		}
@@ -99,6 +106,7 @@ func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) e
 		case !shouldRepeatWrite(ctx, err):
 			return err
 		}
+		w.hasUnknownOutcome.Store(true)
 		if err := w.updateHistory(ctx); err != nil {
 			return err
 		}

@@ -188,3 +188,28 @@ func TestUndoRestoresValueAtRequestLimit(t *testing.T) {
 	expectExit(t, f.startUndo(f.address, fmt.Sprint(revision, " --force")), 0, ".*wrote 1 keys.*")
 	requireValues(t, f.client, map[string]string{"jobs/a": largeValue, "jobs/b": "small"})
 }
+
+func TestUndoReportsKeyThatWriteWithUnknownOutcomeMayHaveRestored(t *testing.T) {
+	t.Parallel()
+	for name, isKilled := range map[string]bool{"Disconnected": false, "Killed": true} {
+		t.Run(name, func(t *testing.T) {
+			f, put := newUndoFixture(t), clientv3.OpPut
+			restores := []clientv3.Op{put("jobs/a", "former value"), put("jobs/b", "former value")}
+			commitOperations(t, f.client, append(restores, put("jobs/c", "former value"))...)
+			revision := fmt.Sprint(commitOperations(t, f.client, clientv3.OpDelete("jobs/", clientv3.WithPrefix())))
+			undo, release := f.startHeldUndo("former value", revision)
+			commitOperations(t, f.client, put("jobs/b", "later"), put("jobs/c", "later"))
+			commitOperations(t, f.client, clientv3.OpDelete("jobs/", clientv3.WithPrefix()))
+			commitOperations(t, f.client, put("jobs/c", "latest"))
+			// This has the effect of the held write, had it committed without a response.
+			commitOperations(t, f.client, restores...)
+			if isKilled {
+				undo.Kill()
+				undo = f.startUndo(f.address, revision)
+			}
+			release(false)
+			expectExit(t, undo, 1, ".*may have restored 1 keys that another client had deleted.*\n\tjobs/b\n?")
+			requireValues(t, f.client, map[string]string{"jobs/a": "former value", "jobs/b": "former value", "jobs/c": "latest"})
+		})
+	}
+}
