@@ -10,6 +10,7 @@ which splits at any white space, never saw the other lines. `--allowed-hosts` an
 
 **Fix.** All of them are a `netaddr.ListFlag`, which splits at commas and white space. It ignores double quotes, because the CSV parser removed them.
 A value of only separators is an error, since an empty `--cluster` means a cluster of one.
+That at first included `""`, so `QUORATE_ALLOWED_HOSTS=""` in Docker's environment file stopped the server, as a second tester found. It is one empty element again (`TestQuotedEmptyListIsAccepted`).
 
 **Cost.** None. Clusters that were started this way stay separate, because `--cluster` is used only while the data directory is empty.
 

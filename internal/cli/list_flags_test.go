@@ -48,3 +48,9 @@ func TestNoFlagIsStringSlice(t *testing.T) {
 		})
 	}
 }
+
+// Docker's environment files keep the quotes of NAME="".
+func TestQuotedEmptyListIsAccepted(t *testing.T) {
+	t.Setenv("QUORATE_ALLOWED_HOSTS", `""`)
+	testutil.RequireNoError(t, applyEnvironment(newServeCommand()))
+}

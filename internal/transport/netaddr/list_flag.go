@@ -23,7 +23,10 @@ func (f *ListFlag) String() string { return strings.Join(*f.elements, ",") }
 // Set implements pflag.Value. It ignores double quotes, which Docker's environment files leave in a value.
 func (f *ListFlag) Set(text string) error {
 	elements := SplitList(strings.ReplaceAll(text, `"`, ""))
-	if len(elements) == 0 && text != "" {
+	if text == `""` {
+		// As in CSV, this is one empty element. It names no host, and --cluster refuses it.
+		elements = []string{""}
+	} else if len(elements) == 0 && text != "" {
 		return errors.New("the list has only separators, expected at least one element")
 	}
 	if !f.isSet {
