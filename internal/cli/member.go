@@ -3,10 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -93,14 +91,14 @@ func updateMember(ctx context.Context, admin *memberAdmin, member *pb.Member, ar
 func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) error {
 	reference, address := arguments[0], netaddr.StripScheme(arguments[1])
 	old, err := admin.findMember(ctx, reference)
-	// After the last step, the old member's name is that of the new one, and its ID and address are no member's.
-	if current, currentErr := admin.findMember(ctx, address); currentErr == nil && getFirstAddress(current.PeerURLs) == address &&
-		(current.ID == old.GetID() || (errors.Is(err, errNoSuchMember) && isIDOrAddress(reference) && !current.IsLearner)) {
-		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
-			describeMember(current), address)
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
+	}
+	// After the last step, the old member's name is that of the new one.
+	if getFirstAddress(old.PeerURLs) == address {
+		fmt.Fprintf(admin.progress, "nothing to replace: member %s has the peer address %s, and a replica that starts there with an empty data directory becomes that member\n",
+			describeMember(old), address)
+		return nil
 	}
 	added, err := admin.addLearner(ctx, describeMember(old), address, old.ID)
 	if err == nil && !old.IsLearner {
@@ -114,13 +112,6 @@ func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) 
 		admin.waitForName(ctx, added.ID)
 	}
 	return err
-}
-
-func isIDOrAddress(reference string) bool {
-	// A short name can be hexadecimal too.
-	const minIDDigits = 8
-	_, err := strconv.ParseUint(reference, 16, 64)
-	return (err == nil && len(reference) >= minIDDigits) || netaddr.ValidateAddress(netaddr.StripScheme(reference)) == nil
 }
 
 func runMemberAction(command *cobra.Command, options *connectionOptions, action memberAction, arguments []string) error {

@@ -26,8 +26,6 @@ const (
 	maxRemoveRetries   = 3
 )
 
-var errNoSuchMember = errors.New("no member has the name, ID or peer address")
-
 // memberAdmin performs the steps of the member commands.
 type memberAdmin struct {
 	options *connectionOptions
@@ -85,7 +83,7 @@ func (a *memberAdmin) findMember(ctx context.Context, reference string) (*pb.Mem
 		}
 		descriptions = append(descriptions, describeMember(member))
 	}
-	return nil, fmt.Errorf("%w %q; the members are %s", errNoSuchMember, reference, strings.Join(descriptions, ", "))
+	return nil, fmt.Errorf("no member has the name, ID or peer address %q; the members are %s", reference, strings.Join(descriptions, ", "))
 }
 
 // buildPeerURLs adds the scheme that the API requires. The replicas' flags decide about TLS.

@@ -42,10 +42,13 @@ func TestCompletedReplaceCanBeRepeatedAndItsAddressReused(t *testing.T) {
 	old.Kill()
 	replacement := c.AddReplica(old.Name)
 	replacement.Start()
-	for _, reference := range []string{old.Name, old.Name, old.PeerAddress} {
-		requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", reference, replacement.PeerAddress)
+	for range 2 {
+		requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
 	}
-	requireFailure(t, "no member has", c.RunQuorate, "member", "replace", "misspelled", replacement.PeerAddress)
+	// The address of a removed member cannot be told from a mistyped one.
+	for _, reference := range []string{"misspelled", "0123456789abcdef", old.PeerAddress} {
+		requireFailure(t, "no member has", c.RunQuorate, "member", "replace", reference, replacement.PeerAddress)
+	}
 
 	// The --cluster of erased still names the old machine, which now runs a cluster of its own.
 	old.WipeDisk()
