@@ -114,6 +114,8 @@ func (r *requestReader) readBody(contentLength int64) (body []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// A body of unknown length was reserved at maxBodyBytes, and its call may wait for long. Shrinking cannot fail.
+	_ = r.memory.SetBytes(min(r.memory.GetBytes(), len(body)*memoryPerBodyByte))
 	return body, r.reserveObjects(body)
 }
 

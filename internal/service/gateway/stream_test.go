@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/protobuf/proto"
 
 	"quorate/internal/platform/budget"
@@ -89,6 +90,8 @@ func startStreamFixture(t *testing.T, responseCount, valueBytes int) *streamFixt
 	for _, method := range []string{etcdserverpb.KV_Put_FullMethodName, etcdserverpb.KV_Txn_FullMethodName} {
 		router.HandleUnary(method, func(flushQueue *rpc.FlushQueue, call rpc.Call, _ []byte) { call.Reply(flushQueue, nil) })
 	}
+	// A Lock call waits until its client leaves.
+	router.HandleUnary(v3lockpb.Lock_Lock_FullMethodName, func(*rpc.FlushQueue, rpc.Call, []byte) { f.requestCount.Add(1) })
 	Register(mux, grpcbridge.NewLocalConn(router), f.budget, 2, nil)
 	server := httptest.NewUnstartedServer(mux)
 	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -192,5 +195,19 @@ func TestLargestValueIsOneChunkUnderSmallBudget(t *testing.T) {
 	chunk := make([]byte, testutil.RequireResult(strconv.ParseInt(sizeLine, 16, 32))(t))
 	if testutil.RequireResult(io.ReadFull(reader, chunk))(t); !strings.HasSuffix(string(chunk), "}\n") {
 		t.Errorf("the first chunk has %d bytes, and is not the whole document", len(chunk))
+	}
+}
+
+func TestWaitingChunkedCallHoldsMemoryOfItsOwnLength(t *testing.T) {
+	t.Parallel()
+	body := "{}" + strings.Repeat(" ", maxSmallBodyBytes)
+	for path, maxBytes := range map[string]int{"/v3/lock/lock": len(body) * memoryPerBodyByte, "/v3/election/observe": 0} {
+		f := startStreamFixture(t, 0, 0)
+		conn := testutil.RequireResult(new(net.Dialer).DialContext(t.Context(), "tcp", f.address))(t)
+		t.Cleanup(func() { _ = conn.Close() })
+		testutil.RequireResult(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", path, len(body), body))(t)
+		testutil.WaitUntil(t, fmt.Sprintf("%s waits, and holds at most %d bytes", path, maxBytes), func() bool {
+			return f.requestCount.Load() == 1 && f.budget.GetReservedBytes() <= maxBytes
+		})
 	}
 }
