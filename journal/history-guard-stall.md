@@ -8,7 +8,10 @@
 
 **Fix.** Once a delete is complete, its written events are read. They are the same events, so costs and outcomes are unchanged and no cluster version is needed. Watches take the same path.
 
-**Limit.** A delete that is still pending needs the scan, which passes the keys that were created in its range before it completes.
+**Still open.** While a delete is pending, every such guard at or before its revision runs the scan, even if its own range is unrelated. The scan has no charge, and reads every slot of each leaf
+that has changed since, including the tombstones of earlier deletes. A second tester made it read 1,000,000 slots per guard with 8,192 creations: three transactions of 140 guards delayed an unrelated put by 3.5 to 5.3 s.
+That took two deletes of a million keys, and timing within about 0.3 s. The estimator sees only the guard's own range. It could refuse many such guards while a delete is pending, which would change no entry's outcome; that was not tried.
+`TestKnownIssueGuardsDoNotScanUnrelatedPendingDeletion` shows it.
 
 **Cost.** None.
 
