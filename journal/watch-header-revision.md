@@ -11,7 +11,7 @@ so its header is rarely ahead. npm's etcd3 and grpc-proxy take `header.revision 
 
 - A response with events: the revision before the watcher's cursor. A fragment has its events' revision, because the Go client keeps the first fragment's header.
 - `created`: the start revision minus 1. npm resumes from this header too. The current revision would skip the backlog after a second disconnection, and that of a lagging replica would repeat events.
-- `canceled`, on request: at most the revision before the cursor.
+- `canceled`, on request: the revision before the cursor.
 
 A proxy of `237f258` keeps its headers: it takes `created` for the current revision.
 

@@ -204,7 +204,8 @@ func (c *client) checkCancellation(w *clientWatch, response *pb.WatchResponse) {
 	switch w.end = response; {
 	case strings.Contains(response.CancelReason, "replaced"):
 	case response.CompactRevision == 0:
-		if response.Header.Revision >= w.nextRevision {
+		// The header of a watch that starts in the future precedes its start revision, like that of its creation.
+		if response.Header.Revision != w.nextRevision-1 {
 			c.checkEvents(w, nil, response.Header.Revision)
 		}
 	case response.CancelReason == watch.CompactedReason:

@@ -432,7 +432,7 @@ func (s *stream) answerCancel(watchID int64) {
 	}
 	w := s.watchers[index]
 	w.sendPendingEvents()
-	s.sendControl(min(s.shard.position, w.getCursor())-1, wire.WatchResponse{WatchID: watchID, IsCanceled: true})
+	s.sendControl(w.getCursor()-1, wire.WatchResponse{WatchID: watchID, IsCanceled: true})
 	w.removeWatcher()
 }
 
