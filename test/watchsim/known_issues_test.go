@@ -1,0 +1,55 @@
+package watchsim
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"quorate/internal/service/watch"
+	"quorate/internal/testutil"
+)
+
+// The fetches of the deleted keys wait for the deletion, and occupy all loads that the replica allows the proxy's feed.
+func TestKnownIssueLargeDeleteDelaysUnrelatedWatchOfProxy(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	// Only an unrelated watch whose fetch is queued behind those is delayed, so the test has several.
+	const keyCount, watchedKeyCount, unrelatedKeyCount = 20_000, 1000, 20
+	w := newWorld(t, 1, watch.Limits{})
+	r := w.addReplica()
+	p, keys := w.addProxy(0, r.node), listKeys("jobs/", keyCount)
+	watchKey := func(target *node, key string) *clientWatch {
+		return w.openClient(target, "", defaultWindowBytes).createWatch(&pb.WatchCreateRequest{Key: []byte(key)})
+	}
+	w.putKeys(1, keys...)
+	w.settleWork()
+	for _, key := range keys[:watchedKeyCount] {
+		watchKey(p.node, key)
+	}
+	unrelatedKeys := listKeys("config/", unrelatedKeyCount)
+	direct, proxied := watchKey(r.node, unrelatedKeys[0]), []*clientWatch{}
+	for _, key := range unrelatedKeys {
+		proxied = append(proxied, watchKey(p.node, key))
+	}
+	w.settleWork()
+	r.defersMaintenance = true
+	w.deleteRange("jobs/", "jobs0")
+	w.settleWork()
+	w.putKeys(1, unrelatedKeys...)
+	w.settleWork()
+	direct.expectOpen(t, 1)
+	delayedCount := 0
+	for _, open := range proxied {
+		if open.eventCount == 0 {
+			delayedCount++
+		}
+	}
+	if delayedCount > 0 {
+		t.Errorf("%d of the proxy's %d unrelated watches have no event while the deletion of %d watched keys is pending, expected none", delayedCount, unrelatedKeyCount, watchedKeyCount)
+	}
+	r.defersMaintenance = false
+	w.settleWork()
+	for _, open := range proxied {
+		open.expectOpen(t, 1)
+	}
+}
