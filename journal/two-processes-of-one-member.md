@@ -27,6 +27,9 @@ In 2 of 34 runs of the DNS case the replacement was gone, and in the one whose l
 The former process had also been paused before it announced its count of verifications, so both had the same count. Dialed connections are now checked too, a count grows with the index of its
 verification, and the leader records it as soon as the replacement counts.
 
+A tester found that this count harmed members that had not saved it: `trust-disk` refused a current disk, and a follower of `0f4185e` lost its witness at its upgrade.
+A member now recognizes the leader's count of its own catch-up, and the leader records none for an earlier release.
+
 Rejected: comparing addresses in the hello misses the shared DNS name. A process that checks its own address finds itself in a Kubernetes pod, whose `/etc/hosts` holds its name.
 Exiting at any later generation would end a healthy replica after a failed campaign that had seen it unverified.
 

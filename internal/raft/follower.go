@@ -176,6 +176,7 @@ func (n *Node) flushFollower() {
 	response.Type, response.To = MessageAppendResponse, n.leaderID
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
 	response.Commit, response.IsApplyStalled, response.IsDiskStalled = n.commitIndex, summary.isApplyStalled, summary.isDiskStalled
+	response.VerificationIndex = f.verificationIndex
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, f.promise
 	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
 	if response.MayOvertake = n.hasProposalQueue(); response.MayOvertake {

@@ -92,3 +92,23 @@ func TestLeaderCountOfOwnCatchUpIsNoDataLoss(t *testing.T) {
 		}
 	}
 }
+
+// The filter models a follower of an earlier release. A count that it has not saved would cost it its witness at its next start.
+func TestLeaderRecordsNoCountForEarlierRelease(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	leader, member := c.getLeader(), c.listFollowers()[0]
+	config := member.config
+	config.Incarnation = Incarnation{'b'}
+	member.Node = NewNode(config, RecoveredState{Membership: leader.log.getMembership()}, leader.now)
+	previous, _ := findVerification(leader.verifications, config.ID)
+	c.isDropped = func(m *Message) bool {
+		if m.From == config.ID {
+			m.VerificationIndex, m.Verifications = 0, nil
+		}
+		return false
+	}
+	c.advanceTime(testElectionTimeout)
+	if current, _ := findVerification(leader.verifications, config.ID); !member.isVerified || current.VerificationCount != previous.VerificationCount {
+		t.Fatalf("leader recorded %+v for a member with isVerified %t, expected a verified one with the count %d", current, member.isVerified, previous.VerificationCount)
+	}
+}

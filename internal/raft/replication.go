@@ -91,7 +91,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 	if m.IsVerified && m.Round >= peer.minVerifiedRound {
 		if !peer.isVerified && !peer.isUnanimous {
 			// From the moment at which this process counts, a former one must learn that it was replaced.
-			n.recordVerification(Verification{ID: peer.id, VerificationCount: getLeaderCount(min(peer.verificationIndex, m.Commit))})
+			n.recordVerification(Verification{ID: peer.id, VerificationCount: getLeaderCount(min(m.VerificationIndex, m.Commit))})
 		}
 		peer.isVerified = true
 		peer.round = max(peer.round, m.Round)

@@ -81,8 +81,13 @@ var consensusMutations = []mutation{
 	},
 	{
 		"leader does not record a completed verification", "internal/raft/replication.go",
-		"min(peer.verificationIndex, m.Commit)", "0",
+		"min(m.VerificationIndex, m.Commit)", "0",
 		selectSchedule("FormerProcessIsNotVerifiedAgainRightAfterItsReplacement"),
+	},
+	{
+		"leader counts an earlier release's verification", "internal/raft/replication.go",
+		"min(m.VerificationIndex, m.Commit)", "min(peer.verificationIndex, m.Commit)",
+		suite{packagePath: "./internal/raft", testPattern: "^TestLeaderRecordsNoCountForEarlierRelease$"},
 	},
 	{
 		"former process ignores a trusted copy", "internal/raft/replacement.go",
