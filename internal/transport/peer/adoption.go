@@ -66,8 +66,9 @@ func (o *observations) omitOtherClusters(options *Options) {
 	matchesFlags := map[uint64]bool{}
 	for _, seed := range options.Seeds {
 		remote := o.responses[seed.PeerAddress]
-		own, _ := findMemberAt(slices.Concat(remote.Log.Membership, remote.Membership), options.PeerAddress)
-		if remote.ClusterID != 0 && remote.Name == seed.Name && own.Name == options.Name {
+		own, isMember := findMemberAt(slices.Concat(remote.Log.Membership, remote.Membership), options.PeerAddress)
+		// An added member has no name until it has joined.
+		if remote.ClusterID != 0 && remote.Name == seed.Name && isMember && (own.Name == options.Name || own.Name == "") {
 			matchesFlags[remote.ClusterID] = true
 		}
 	}

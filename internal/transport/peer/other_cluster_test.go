@@ -35,3 +35,13 @@ func TestOnlySeedsClusterOfThisMemberOutweighsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedMemberWithoutNameIgnoresOtherCluster(t *testing.T) {
+	seeds, _ := ParseSeeds([]string{"n1=known:1,n2=own:1,n3=other:1"})
+	transport, o := &Transport{options: Options{Name: "n2", PeerAddress: "own:1", Seeds: seeds}}, newObservations()
+	o.responses["known:1"] = hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 1, MemberID: 1, Name: "n1", Membership: raft.Membership{{ID: 2, PeerAddress: "own:1"}}}}
+	o.responses["other:1"] = hello{IsConfirmed: true, Identity: raft.Identity{ClusterID: 2, MemberID: 3, Name: "n3"}}
+	if identity, err := transport.adoptIdentity(o); identity.MemberID != 2 {
+		t.Errorf("member ID is %d with error %v, expected 2", identity.MemberID, err)
+	}
+}
