@@ -6,12 +6,11 @@
 
 **Cause.** Its quota of 3.5% of a core and its rates were fixed. On a slow machine that quota barely served the normal 100 requests/s, and the burst was far beyond the promised three times the capacity.
 
-**Fix.** The burst tests measure the replicas' CPU use before the limit, and multiply their quotas by its ratio to 0.09 cores if that is above 1. Rates, durations, seed and assertions are unchanged.
-0.09 is the median of three runs on a machine where the fixed quota passed all six runs, and served 5,200 to 5,800 of the 9,000 offered requests/s.
+**Fix.** The burst tests measure the CPU time of a short sleep and a message through a pipe, and multiply their quotas by its ratio to 44 µs, but by at least 1 and at most 2.
+44 µs is the median of twelve measurements on a machine where the fixed quota passed every run, and served 4,200 to 5,800 of the 9,000 offered requests/s.
+Rates, durations and the seed are unchanged, and each test now also requires that its burst overloads the server.
 
-| A slow machine, imitated by `-gcflags='all=-N -l'`; one run each | Quota | Served of 9,000/s | Normal after |
-|---|---|---|---|
-| Fixed quota | 3.5% | 509 | 18 s |
-| Calibrated | 5.0% | 1,224 | 5 s |
+**A first attempt** scaled by the replicas' own CPU use before the limit, without a bound. A reviewer (a model) rejected it: a regression of the product would have bought a larger quota.
+It did show that the scale matters. With the product built by `-gcflags='all=-N -l'`, a quota of 3.5% served 509 requests/s and was normal 18 s after the burst; 5.0% served 1,224 and took 5 s (one run each).
 
-Neither run lost a session, so the failure itself was not reproduced. Direct clients can still lose leases under other overloads: the README's known issues have the tests.
+The failure itself was not reproduced, and no slow machine was at hand. Direct clients can still lose leases under other overloads: the README's known issues have the tests.

@@ -41,7 +41,10 @@ func TestEveryLargeDeleteIsInAuditLog(t *testing.T) {
 			deleteKeys(t, c, client, leaseID)
 			c.WaitUntilReady()
 			// An election can discard the delete that timed out. Otherwise this one deletes nothing.
-			testutil.RequireResult(client.Delete(t.Context(), "jobs/", clientv3.WithPrefix()))(t)
+			cluster.WaitUntil(t, "a delete succeeds", func() error {
+				_, err := client.Delete(t.Context(), "jobs/", clientv3.WithPrefix())
+				return err
+			})
 			var logs strings.Builder
 			for _, replica := range c.Replicas {
 				replica.Stop()

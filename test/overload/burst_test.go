@@ -21,8 +21,10 @@ import (
 // normalRate is the requests per second before and after a burst, which every bottleneck can serve.
 const normalRate = 100
 
+const maxCPUBurstRate = 9000
+
 // getCPUBurstRate exceeds the capacity of a server with a CPU limit, or on a small machine is as much as etcd's client can send.
-func getCPUBurstRate() float64 { return min(9000, 1000*float64(runtime.GOMAXPROCS(0))) }
+func getCPUBurstRate() float64 { return min(maxCPUBurstRate, 1000*float64(runtime.GOMAXPROCS(0))) }
 
 func skipWithoutRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
@@ -35,7 +37,7 @@ func TestBurstAtRackProxyLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 8)
 	rackProxy := h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.01 * h.quotaScale) })
+	h.requireCPUOverloadIsSurvived(func() func() { return rackProxy.LimitCPU(0.01 * h.quotaScale) })
 }
 
 func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
@@ -43,14 +45,14 @@ func TestBurstAtReplicasBehindProxiesLosesNoLease(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, 4)
 	h.startBothTiers()
-	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
+	h.requireCPUOverloadIsSurvived(h.limitReplicas)
 }
 
 // It does not run in parallel, because the other tests' clients would stall these for seconds.
 func TestBurstOfDirectClientsLosesNoLease(t *testing.T) {
 	skipWithoutRoot(t)
 	h := startHarness(t, 8)
-	h.requireBurstIsSurvived(getCPUBurstRate(), h.limitReplicas)
+	h.requireCPUOverloadIsSurvived(h.limitReplicas)
 }
 
 func TestBurstOfRackProxyClientsLosesNoLease(t *testing.T) {
@@ -60,7 +62,7 @@ func TestBurstOfRackProxyClientsLosesNoLease(t *testing.T) {
 	rackProxy := h.StartProxy()
 	h.connectHostsTo(rackProxy.ClientAddress)
 	// A closed loop reaches about a third of the burst's rate.
-	h.requireBurstIsSurvived(getCPUBurstRate(), func() func() { return rackProxy.LimitCPU(0.035 * h.quotaScale) })
+	h.requireCPUOverloadIsSurvived(func() func() { return rackProxy.LimitCPU(0.035 * h.quotaScale) })
 }
 
 func TestBurstOnNarrowLinkLosesNoLease(t *testing.T) {
@@ -80,6 +82,12 @@ func TestBurstOfDirectClientsOnNarrowLinkLosesNoLease(t *testing.T) {
 	link := startNarrowLink(t, h.StartProxy())
 	h.connectHostsTo(link.address)
 	h.requireLinkOverloadIsSurvived(link, linkBytesPerSecond, burstRate)
+}
+
+func (h *harness) requireCPUOverloadIsSurvived(setLimit func() (removeLimit func())) {
+	if burst := h.requireBurstIsSurvived(getCPUBurstRate(), setLimit); burst.FailureCount == 0 && getCPUBurstRate() == maxCPUBurstRate {
+		h.t.Errorf("the burst %+v has no failed request, expected an overload", burst)
+	}
 }
 
 func (h *harness) requireLinkOverloadIsSurvived(link *narrowLink, linkBytesPerSecond rate.Limit, burstRate float64) {
@@ -130,7 +138,6 @@ func (h *harness) requireBurstIsSurvived(burstRate float64, setLimit func() (rem
 	defer stopLoad()
 	var progress []string
 	var removeLimit func()
-	var firstSample cpuSample
 	normalCount, duration := 0, workload.GetBurstEnd()+cluster.Timeout
 	options := driver.Options{
 		Endpoints: h.GetEndpoints(), Hosts: h.hosts, TLSConfig: h.BuildTLSConfig("root"), Client: driver.StockClient,
@@ -138,11 +145,7 @@ func (h *harness) requireBurstIsSurvived(burstRate float64, setLimit func() (rem
 		Progress: progressHook(func(line string) {
 			progress = append(progress, line)
 			elapsed := time.Duration(len(progress)) * time.Second
-			switch elapsed {
-			case time.Second:
-				firstSample = h.sampleCPU()
-			case limitStart:
-				h.quotaScale = h.computeQuotaScale(firstSample, h.sampleCPU())
+			if elapsed == limitStart {
 				removeLimit = setLimit()
 			}
 			if ctx.Err() != nil || elapsed <= workload.GetBurstEnd() {

@@ -1,34 +1,47 @@
 package overload
 
 import (
+	"runtime"
+	"testing"
 	"time"
 
-	"quorate/internal/bench/procfs"
+	"golang.org/x/sys/unix"
+
+	"quorate/internal/platform/clock"
 	"quorate/internal/testutil"
 )
 
-// referenceCores is the mean CPU use of a replica without a limit, at twice normalRate from direct clients, on the machine for which the quotas were chosen.
-const referenceCores = 0.09
+const (
+	// referenceWakeupCost is the result of measureWakeupCost on a machine where the unscaled quotas serve normalRate.
+	referenceWakeupCost = 44 * time.Microsecond
+	maxQuotaScale       = 2
+)
 
-// cpuSample is the CPU time of all replicas at one time.
-type cpuSample struct {
-	time    time.Time
-	cpuTime time.Duration
-}
-
-func (h *harness) sampleCPU() cpuSample {
-	sample := cpuSample{time: time.Now()}
-	for _, replica := range h.Replicas {
-		sample.cpuTime += testutil.RequireResult(procfs.ReadUsage(replica.GetPID()))(h.t).CPUTime
+// measureWakeupCost returns the CPU time of a short sleep and a message through a pipe, which dominate that of a
+// lightly loaded server. It runs none of the product's code, so that a regression there cannot raise a quota.
+func measureWakeupCost(t *testing.T) time.Duration {
+	const wakeupCount = 2000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	descriptors, message := make([]int, 2), make([]byte, 256)
+	testutil.RequireNoError(t, unix.Pipe2(descriptors, unix.O_CLOEXEC))
+	defer unix.Close(descriptors[0])
+	defer unix.Close(descriptors[1])
+	startTime := clock.ReadThreadCPUTime()
+	for range wakeupCount {
+		// A signal only shortens the sleep.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(100_000)), nil)
+		testutil.RequireResult(unix.Write(descriptors[1], message))(t)
+		testutil.RequireResult(unix.Read(descriptors[0], message))(t)
 	}
-	return sample
+	return (clock.ReadThreadCPUTime() - startTime) / wakeupCount
 }
 
-// computeQuotaScale returns the factor by which a quota must grow on this machine for the same capacity. A fixed quota on a
-// slow or busy machine does not serve even normalRate, and the burst would be a larger multiple of its capacity than is promised.
-func (h *harness) computeQuotaScale(first, last cpuSample) float64 {
-	cores := (last.cpuTime - first.cpuTime).Seconds() / last.time.Sub(first.time).Seconds() / float64(len(h.Replicas))
-	scale := max(cores/referenceCores, 1)
-	h.t.Logf("a replica used %.3f cores without a limit, so quotas are multiplied by %.2f", cores, scale)
+// measureQuotaScale returns the factor by which a quota must grow on this machine for the same capacity. A fixed quota on a
+// slow machine does not serve even normalRate, and the burst would be a larger multiple of its capacity than is promised.
+func measureQuotaScale(t *testing.T) float64 {
+	cost := measureWakeupCost(t)
+	scale := min(max(float64(cost)/float64(referenceWakeupCost), 1), maxQuotaScale)
+	t.Logf("a wakeup costs %v, so quotas are multiplied by %.2f", cost, scale)
 	return scale
 }

@@ -19,14 +19,14 @@ type harness struct {
 	*cluster.Cluster
 	t     *testing.T
 	hosts []driver.Host
-	// quotaScale is set just before a burst's limit.
+	// quotaScale multiplies each CPU quota.
 	quotaScale float64
 }
 
 func formatUserName(hostIndex int) string { return fmt.Sprint("host", hostIndex) }
 
 func startHarness(t *testing.T, hostCount int) *harness {
-	h := &harness{t: t, Cluster: cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})}
+	h := &harness{t: t, quotaScale: measureQuotaScale(t), Cluster: cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})}
 	root, ctx := h.NewClient(), t.Context()
 	const role = "worker"
 	testutil.RequireResult(root.RoleAdd(ctx, role))(t)

@@ -12,7 +12,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -148,11 +147,16 @@ func TestLaggingFollowerNeitherAcceptsNorExtendsExpiredToken(t *testing.T) {
 	kv, tokenCtx := pb.NewKVClient(conn), metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
 	// The lease is granted after the token, so the token has expired when the lease has. The follower stops in the token's second half.
 	leaseID := testutil.RequireResult(c.root.Grant(ctx, int64(tokenTTL.Seconds())))(t).ID
-	testutil.RequireResult(c.root.Put(ctx, "timer", "", clientv3.WithLease(leaseID)))(t)
 	time.Sleep(tokenTTL * 2 / 3)
 	follower.Pause()
 	c.writeBacklog()
-	cluster.WaitForKeyCount(t, c.root, "timer", 0)
+	waitForError(t, "lease has expired", func() error {
+		response, err := c.root.TimeToLive(ctx, leaseID)
+		if err == nil && response.TTL == -1 {
+			return errors.New("lease has expired")
+		}
+		return err
+	})
 	time.Sleep(revocationDelay)
 
 	results := callDuringPause(follower.Process, map[string]func() error{
