@@ -7,9 +7,10 @@
 **Cause.** While its probe is overdue, a server [closes the call window](direct-clients.md) of a connection, which it did with a stream limit of 0. Its kernel then aborted the connection without a reset.
 A client whose session had ended could open no stream, so it sent nothing and never noticed.
 
-**Fix.** The closed window leaves one stream beside the client's other open ones. A limit of 1 would not do, because a keepalive or watch stream can stay open without traffic.
+**Failed attempt.** The closed window left one stream beside the client's other open ones. A limit of 1 would not do, because a keepalive or watch stream can stay open without traffic.
+That unblocked the clients, but calls that expire just after they are sent passed through that stream and kept the link full. On a busy machine `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` then lost
+3 to 40 of 80 leases in seven of eight runs, with a goodput of 64 to 189 calls a second. Eight simultaneous runs with a limit of 0 lost none, at 228 to 251. Lost leases are worse, so it was undone.
 
-**Cost.** Calls that expire just after they are sent pass that stream. On the tester's lossy link at 2.5 times its capacity, goodput fell from 263 and 281 calls a second to 170 and 158, and the lost sessions from 36 and 45 of 80 to 33 and 35.
-`TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` had 4% more timeouts in three runs, and the same recovery time.
+**Open.** gRPC keepalives in the client end the block. Not tried: keeping the server's kernel from aborting a connection whose window is closed.
 
-**Test.** `TestSlowConnectionWithRenewalsGetsTemporaryStreamLimit` in `rpc`, which used to require the limit of 0.
+**Test.** rpc: `KnownIssueClosedCallWindowCanBlockClient`.

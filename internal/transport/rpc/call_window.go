@@ -18,14 +18,12 @@ const (
 	probeInterval                          = 300 * time.Millisecond
 	// Above targetRoundTripTime the window shrinks to the calls that arrive in that time.
 	targetRoundTripTime = 300 * time.Millisecond
-	// The window is closed while a probe is overdue. Calls that expire just after they are sent would pass a larger one.
+	// The window is closed while a probe is overdue. Calls that expire just after they are sent would pass any other.
 	maxRoundTripTime = 400 * time.Millisecond
 	// maxBaseRoundTripTime covers a satellite link. A connection that opens during an overload measures a queue instead.
 	maxBaseRoundTripTime = 600 * time.Millisecond
 	// minCallWindow keeps one slow call from blocking a connection.
 	minCallWindow = 2
-	// closedCallWindow calls remain possible while the window is closed.
-	closedCallWindow = 1
 	// A limit outlasts the last slow round trip by minLimitDuration.
 	minLimitDuration = 2 * time.Second
 )
@@ -109,9 +107,7 @@ func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
 	} else {
 		w.dueTime = 0
 		c.server.slowProbeTime.Store(int64(c.socket.GetPollTime()))
-		// Without a free stream a client sends nothing, and so would never learn that the connection has failed meanwhile.
-		otherCount, _ := c.countOtherStreamsLocked()
-		c.sendStreamLimitLocked(flushQueue, min(otherCount+closedCallWindow, c.server.maxStreamCount))
+		c.sendStreamLimitLocked(flushQueue, 0)
 	}
 }
 
