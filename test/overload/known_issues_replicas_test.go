@@ -40,7 +40,7 @@ func TestKnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions(t *testing.T) 
 	testutil.ExpectFailure(t)
 	skipWithoutRoot(t)
 	t.Parallel()
-	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.012, 30
+	const clientCount, ttlSeconds, quotaCores, overloadFactor = 300, 10, 0.012, 50
 	c := cluster.Start(t, cluster.Options{UseTLS: true, Environment: []string{"GOMAXPROCS=2"}})
 	var clients []*clientv3.Client
 	var sessions []*concurrency.Session
@@ -70,6 +70,6 @@ func TestKnownIssueBurstFarAboveReplicaCapacityEndsDirectSessions(t *testing.T) 
 		}
 	}
 	if lostCount > 0 {
-		t.Errorf("%d of %d sessions ended at %v times the replicas' capacity, expected none", lostCount, clientCount, overloadFactor)
+		t.Errorf("%d of %d sessions ended at %v times the rate of a closed loop, expected none", lostCount, clientCount, overloadFactor)
 	}
 }
