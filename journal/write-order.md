@@ -10,12 +10,14 @@
 
 **Fix.** A change first takes a position among all calls of the proxy. Then the proxy confirms that its client is still waiting, and only then sends it. So the client was waiting after the position was taken, and whatever it sends after giving up has a later one.
 
-- Over HTTP/2 on a Unix socket, the confirmation is a stream that is still open after two consecutive PINGs, because a library may put an ACK ahead of a queued RST_STREAM. The calls of a connection share the PINGs. JSON, `Unlock`, `Proclaim` and `Resign` confirm their outer call. Over HTTP/1.1, the kernel must not have the end of the connection.
+- Over HTTP/2 on a Unix socket, the confirmation is a stream that is still open after two consecutive PINGs, because a library may put an ACK ahead of a queued RST_STREAM. The calls of a connection share the PINGs. JSON and the Lock and Election services confirm their outer call. Over HTTP/1.1, the kernel must not have the end of the connection.
 - Over HTTP/2 on TCP, the stream must still be open once the proxy has read the input that its kernel held.
-- Later calls wait for an unconfirmed change. After 30 to 40 ms it loses its position. When its connection answers, it takes a new one and gets twice the time that the answer took, up to 1 s. After 3 s it is refused as not executed. The times are counted in ticks of the poller, so a pause of the proxy refuses nothing.
+- Later calls wait for an unconfirmed change. After 30 to 40 ms it loses its position. When its connection answers, it takes a new one and gets twice the time that the answer took, up to 1 s. After 100 ms it returns its credit, and after 3 s of silence it is refused as not executed. The times are counted in ticks of the poller, so a pause of the proxy refuses nothing.
 - The calls on users, roles and members go upstream one at a time, and are not canceled there.
 
 **A failed first version** sent PINGs over TCP too. `TestSlowRackProxy` then lost a lease: on a link of 256 kbit/s the PINGs waited behind watch events, and a light client waited behind the unconfirmed writes for 13 s. Keeping them for loopback failed too: behind a relay with a narrow link, one of three runs of `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` had no write for 26 s. Over TCP, a cancellation that is still in the client or the network therefore stays unordered, although a proxy could order it at that price.
+
+**Another tester** then found four more defects. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.
 
 **Rejected.** A PING before the position proves nothing: its ACK can be delayed. Refusing a change when it loses its position would turn every short pause of a worker into an error.
 
@@ -26,4 +28,4 @@
 **Cost.** In three alternating runs on a busy machine, with PINGs over loopback, the median put of one client took 1.4, 1.6 and 2.0 ms instead of 1.2, 1.2 and 1.6 ms. A read on an idle proxy stayed at 0.5 to 0.7 ms. Beside a client that always writes it took 1.7 to 1.9 ms instead of 0.5 to 0.7 ms, together with [the wait of reads](read-after-timed-out-write.md). Throughput was not measured.
 Each write on a Unix socket needs two or three round trips, one over TCP a further read, and all later reads and writes of the proxy wait for that. So a slow client that writes delays the others, by up to 1 s. Renewals and the batches of downstream proxies do not wait. A proxy runs one call on users, roles or members at a time.
 
-**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`, `TestConfirmationOverTCPFollowsInputThatHasArrived`. The proxy simulator no longer allows 50 ms for a cancellation.
+**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`, `TestConfirmationOverTCPFollowsInputThatHasArrived`, `TestLockCallWhoseCancellationIsDelayedWritesNoKey`, `TestPausedWorkerHoldsNoCredit`, `TestWritesOfPausedWorkerAreRefusedTogether`, `TestAuthStatusLeavesFrozenUpstream`. The proxy simulator no longer allows 50 ms for a cancellation.

@@ -174,9 +174,16 @@ func (c *forwardedCall) returnCredit(flushQueue *rpc.FlushQueue) {
 
 // reserveDedicatedCall returns false if it has refused the call.
 func (c *forwardedCall) reserveDedicatedCall(flushQueue *rpc.FlushQueue) bool {
+	isReserved := c.tryReserveDedicatedCall()
+	if !isReserved {
+		c.refuseCall(flushQueue)
+	}
+	return isReserved
+}
+
+func (c *forwardedCall) tryReserveDedicatedCall() bool {
 	cost := flow.ComputeCost(len(c.request))
 	if c.dedicatedClient = rpc.GetClientPath(c.client); !c.proxy.dedicatedCalls.reserveCost(c.dedicatedClient, cost) {
-		c.refuseCall(flushQueue)
 		return false
 	}
 	c.dedicatedCost = cost
@@ -219,7 +226,7 @@ func (c *forwardedCall) startInOrder(flushQueue *rpc.FlushQueue) {
 // checkAttempt returns the reason not to send the call.
 func (c *forwardedCall) checkAttempt() error {
 	switch {
-	case c.client.IsAbandoned():
+	case c.client.IsAbandoned() || (c.isWrite && rpc.IsOriginAbandoned(c.client)):
 		return context.Canceled
 	case !c.method.isRepeatable && rpc.HasExpired(c.client):
 		return context.DeadlineExceeded

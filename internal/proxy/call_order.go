@@ -1,7 +1,7 @@
 package proxy
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +19,8 @@ const (
 	orderTickInterval = 10 * time.Millisecond
 	// An unconfirmed change delays the calls of other connections for minBlockingTicks, or at its next positions for up to maxBlockingTicks.
 	minBlockingTicks, maxBlockingTicks = 3, 100
-	// After maxUnconfirmedTicks it is refused, because it holds memory and credit.
-	maxUnconfirmedTicks = 300
+	// After creditTicks it returns its credit, which other clients need. After maxUnconfirmedTicks it is refused, because it holds memory.
+	creditTicks, maxUnconfirmedTicks = 10, 300
 )
 
 var errUnconfirmed = status.Error(codes.Unavailable, outcome.NotProposedText)
@@ -37,9 +37,23 @@ type callOrder struct {
 	positions []*position
 	// suspended holds the changes that have lost their positions, by connection. A connection
 	// that is present takes no position for a change until it has answered.
-	suspended           map[uint64][]*position
+	suspended           map[uint64]*silentClient
 	tickCount           int
 	isStarting, hasTick bool
+	// isClosing refuses the changes after maxBlockingTicks, because the clients of a successor wait for them.
+	isClosing bool
+}
+
+// silentClient is a connection that has not answered since startTick.
+type silentClient struct {
+	startTick int
+	changes   []*position
+}
+
+func (o *callOrder) startClosing() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isClosing = true
 }
 
 // position is one wait of a call. The mutex of order guards its fields.
@@ -63,8 +77,8 @@ func (o *callOrder) hasChanges() bool {
 }
 
 func (o *callOrder) hasChangesLocked() bool {
-	for _, suspended := range o.suspended {
-		if len(suspended) > 0 {
+	for _, client := range o.suspended {
+		if len(client.changes) > 0 {
 			return true
 		}
 	}
@@ -87,9 +101,8 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, c *forwardedC
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
 	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p)
-	if suspended, isSuspended := o.suspended[p.clientID]; isSuspended && !p.isConfirmed {
-		o.callCount.Add(-1)
-		o.suspended[p.clientID] = append(suspended, p)
+	if o.suspended[p.clientID] != nil && !p.isConfirmed {
+		o.suspendLocked(p)
 	} else {
 		o.positions = append(o.positions, p)
 	}
@@ -103,9 +116,9 @@ func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 	o := p.order
 	o.mutex.Lock()
 	p.isConfirmed = true
-	if suspended, isSuspended := o.suspended[p.clientID]; isSuspended {
+	if client := o.suspended[p.clientID]; client != nil {
 		delete(o.suspended, p.clientID)
-		for _, lost := range suspended {
+		for _, lost := range client.changes {
 			o.takePositionLocked(flushQueue, lost.call, lost.firstTick, min(2*max(o.tickCount-p.startTick, lost.blockingTicks), maxBlockingTicks))
 		}
 	}
@@ -142,7 +155,7 @@ func (o *callOrder) RunFlush(flushQueue *rpc.FlushQueue) {
 	o.mutex.Lock()
 	o.tickCount, o.hasTick = o.tickCount+1, false
 	o.suspendLateClientsLocked()
-	refused := o.takeExpiredLocked()
+	refused := o.takeExpiredLocked(flushQueue)
 	if o.hasChangesLocked() {
 		o.scheduleTickLocked(flushQueue)
 	}
@@ -162,29 +175,46 @@ func (o *callOrder) suspendLateClientsLocked() {
 		}
 		isLate, isKnown := isLateByClient[p.clientID]
 		if !isKnown {
-			isLate = (isShared && o.tickCount-p.startTick > p.blockingTicks) || o.hasExpiredLocked(p)
+			// A client alone loses its position too, because others may be waiting for its credit.
+			isLate = ((isShared || p.blockingTicks < maxBlockingTicks) && o.tickCount-p.startTick > p.blockingTicks) || o.hasExpiredLocked(p)
 			isLateByClient[p.clientID] = isLate
 		}
 		if isLate {
-			o.callCount.Add(-1)
-			o.suspended[p.clientID] = append(o.suspended[p.clientID], p)
+			o.suspendLocked(p)
 		}
 		return isLate
 	})
 }
 
-func (o *callOrder) hasExpiredLocked(p *position) bool {
-	return o.tickCount-p.firstTick > maxUnconfirmedTicks
+// suspendLocked counts the wait of p from the start of its connection's silence, so that a backlog of changes does not wait in turns.
+func (o *callOrder) suspendLocked(p *position) {
+	client := o.suspended[p.clientID]
+	if client == nil {
+		client = &silentClient{startTick: p.startTick}
+		o.suspended[p.clientID] = client
+	}
+	p.firstTick, client.changes = min(p.firstTick, client.startTick), append(client.changes, p)
+	o.callCount.Add(-1)
 }
 
-func (o *callOrder) takeExpiredLocked() (expired []*position) {
-	for clientID, suspended := range o.suspended {
-		for len(suspended) > 0 && o.hasExpiredLocked(suspended[0]) {
-			expired, suspended = append(expired, suspended[0]), suspended[1:]
+// hasExpiredLocked leaves time for the answer of a client that has just continued.
+func (o *callOrder) hasExpiredLocked(p *position) bool {
+	tickCount := o.tickCount - p.firstTick
+	return (tickCount > maxUnconfirmedTicks || (o.isClosing && tickCount > maxBlockingTicks)) && o.tickCount-p.startTick > minBlockingTicks
+}
+
+// takeExpiredLocked also returns the credit of the changes that stay. It sorts the clients, because a simulation must not depend on the order of a map.
+func (o *callOrder) takeExpiredLocked(flushQueue *rpc.FlushQueue) (expired []*position) {
+	for _, clientID := range slices.Sorted(maps.Keys(o.suspended)) {
+		client := o.suspended[clientID]
+		for len(client.changes) > 0 && o.hasExpiredLocked(client.changes[0]) {
+			expired, client.changes = append(expired, client.changes[0]), client.changes[1:]
 		}
-		o.suspended[clientID] = suspended
+		for _, p := range client.changes {
+			if p.call.lane != nil && o.tickCount-client.startTick > creditTicks && p.call.tryReserveDedicatedCall() {
+				p.call.returnCredit(flushQueue)
+			}
+		}
 	}
-	// A simulation must not depend on the order of a map.
-	slices.SortStableFunc(expired, func(left, right *position) int { return cmp.Compare(left.clientID, right.clientID) })
 	return expired
 }

@@ -48,6 +48,9 @@ func (p *Proxy) registerForwardedMethods(router *rpc.Router) {
 	for _, kind := range []batchrpc.Kind{batchrpc.KindPut, batchrpc.KindDelete, batchrpc.KindTxn, batchrpc.KindCompact, batchrpc.KindGrant, batchrpc.KindRevoke} {
 		methods = append(methods, &method{path: kind.GetMethod(), kind: kind})
 	}
+	for _, path := range []string{pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName, pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName} {
+		methods = append(methods, &method{path: path, isRepeatable: true, isSerial: true})
+	}
 	// A later registration of a path replaces the earlier one.
 	methods = append(methods, rangeMethod, fetchMethod,
 		&method{path: wire.ListLeasedKeysMethod, isRepeatable: true},

@@ -118,7 +118,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	p.separateCalls = newStreamSlots(options.OutputBudget.GetLimitBytes()/separateCallBytes, maxSeparateCallsPerWorker)
 	p.initializeState()
 	p.id, p.resolver.addressesByName, p.resolutionRequests = int64(drawRandom()>>1), map[string][]string{}, rpc.NewWakeSignal()
-	p.order.executor, p.order.suspended = executors[0], map[uint64][]*position{}
+	p.order.executor, p.order.suspended = executors[0], map[uint64]*silentClient{}
 	p.routing = p.newRouting(ctx, executors[0], now, drawRandom())
 	// Waiting reads, waiting writes and the requests of dedicated streams may each take as much memory as the output budget.
 	budgetCost := flow.ComputeCost(options.OutputBudget.GetLimitBytes())

@@ -47,13 +47,15 @@ func (p *Proxy) hasUnsettledWrites() bool {
 	_, waitingCost := p.writes.queue.GetSizes()
 	isQueued := waitingCost > 0 || p.writes.isStarting
 	p.writes.mutex.Unlock()
-	return isQueued || p.order.hasChanges() || p.changes.hasCalls() || p.session.HasUnsettledWrite()
+	return isQueued || p.order.hasChanges() || p.session.HasUnsettledWrite()
 }
 
 // waitForWrites orders the calls of successor, which has another session, after this proxy's writes. Beyond
 // unavailableTimeout it waits only while an upstream works, and tells successor each second that it is still waiting.
 func (p *Proxy) waitForWrites(startTime time.Duration, successor net.Conn) {
-	for noticeTime := startTime + unavailableTimeout; p.hasUnsettledWrites(); time.Sleep(time.Millisecond) {
+	p.order.startClosing()
+	hasChanges := func() bool { return p.changes.hasCalls() && clock.ReadMonotonic()-startTime < unavailableTimeout }
+	for noticeTime := startTime + unavailableTimeout; p.hasUnsettledWrites() || hasChanges(); time.Sleep(time.Millisecond) {
 		if now := clock.ReadMonotonic(); now >= noticeTime {
 			if _, err := successor.Write([]byte{0}); err != nil || !p.isAvailable() || now-startTime >= maxHandoverDuration {
 				return

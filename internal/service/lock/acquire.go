@@ -18,6 +18,7 @@ import (
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
+	"quorate/internal/transport/grpcbridge"
 	"quorate/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func (s *Service) writeKey(ctx context.Context, c *contender, request *etcdserve
 		return nil, ctx.Err()
 	}
 	defer time.AfterFunc(writeTimeout, func() { c.failCall(rpctypes.ErrGRPCTimeout) }).Stop()
-	response, err := s.kv.Txn(metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), wire.AwaitOutcomeMetadataKey, "true"), request)
+	response, err := s.kv.Txn(metadata.AppendToOutgoingContext(grpcbridge.WithoutCancelOnceSent(ctx), wire.AwaitOutcomeMetadataKey, "true"), request)
 	if c.isOutcomeLost = isOutcomeLost(err); c.isOutcomeLost {
 		c.hasWrittenValue = true
 	} else if err == nil && response.Succeeded {

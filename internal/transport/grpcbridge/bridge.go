@@ -221,9 +221,12 @@ func (c *bridgedCall) IsAbandoned() bool { return isContextAbandoned(c.ctx) }
 
 // ConfirmClient implements rpc.Confirmer. An HTTP/1.1 request has only the check of IsAbandoned.
 func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
-	confirmer := rpc.GetConfirmer(c.ctx)
+	confirmer := rpc.GetConfirmer(getOrigin(c.ctx))
 	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task)
 }
+
+// IsOriginAbandoned implements rpc.IsOriginAbandoned.
+func (c *bridgedCall) IsOriginAbandoned() bool { return isContextAbandoned(getOrigin(c.ctx)) }
 
 func (c *bridgedCall) SetReceivePaused(_ *rpc.FlushQueue, isPaused bool) {
 	c.isReceivePaused.Store(isPaused)

@@ -30,3 +30,18 @@ func isContextAbandoned(ctx context.Context) bool {
 	}
 	return ctx.Err() != nil
 }
+
+type originKey struct{}
+
+// WithoutCancelOnceSent is context.WithoutCancel for a write, except that a proxy refuses the write if ctx ends before that has its number.
+func WithoutCancelOnceSent(ctx context.Context) context.Context {
+	return context.WithValue(context.WithoutCancel(ctx), originKey{}, ctx)
+}
+
+// getOrigin returns the argument of WithoutCancelOnceSent, or else ctx.
+func getOrigin(ctx context.Context) context.Context {
+	if origin, hasOrigin := ctx.Value(originKey{}).(context.Context); hasOrigin {
+		return origin
+	}
+	return ctx
+}

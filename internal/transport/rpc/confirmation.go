@@ -32,6 +32,12 @@ func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher) (isStart
 	return canConfirm && confirmer.ConfirmClient(flushQueue, task)
 }
 
+// IsOriginAbandoned reports whether info is a call that outlives its cancellation, and has been canceled. It need not be started.
+func IsOriginAbandoned(info CallInfo) bool {
+	call, hasOrigin := info.(interface{ IsOriginAbandoned() bool })
+	return hasOrigin && call.IsOriginAbandoned()
+}
+
 type confirmerKey struct{}
 
 // GetConfirmer returns the call whose abandonment ends ctx before any later input is handled, or nil.
