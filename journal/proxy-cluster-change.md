@@ -6,10 +6,10 @@
 
 **Cause.** Half of the endpoints sufficed if they were proxies, which were assumed to have applied the rule for a change themselves. A restarted proxy has applied none. The [expected cluster](expected-cluster.md) was checked only when a call arrived.
 
-**Fix.** A proxy reports the cluster that it has left, and half suffices only if that is the cluster of the host. The expected cluster of a write is compared with that of its session whenever it gets a number. A mismatch is sent as a no-op instead of being refused at once, because the session may be the outdated side, and the write then starts over in a new one.
+**Fix.** A proxy reports the cluster that it has left, and half suffices only if that is the cluster of the host. The expected cluster of a write is compared with that of its session whenever it gets a number. A mismatch is sent as a no-op instead of being refused at once, because the session may be the outdated side, and the write then starts over in a new one. The JSON gateway, which lacked the check on a replica, has it too.
 
 **Failed attempt.** The first version refused every such write at cluster version 1, whose answer to a registration has no header.
 
 **Cost.** One optional field in a probe response. If one of two racks is down after a restore, and the other was restarted or has an earlier release, its hosts stay out until both work or they are restarted. A write without a session is checked only when it is queued for an upstream, so it can still follow the proxy.
 
-**Tests.** `TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster`, `TestWaitingWriteDoesNotFollowProxyToOtherCluster`, `TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster`.
+**Tests.** `TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster`, `TestWaitingWriteDoesNotFollowProxyToOtherCluster`, `TestReplicaRefusesJSONWriteForOtherCluster`, `TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster`.

@@ -10,10 +10,12 @@
 
 **Fix.** After the handover, a POST over HTTP/1.1 gets 307 with `Connection: close`, and is not executed. The final GOAWAY waits until each client has answered a PING behind the first, and the predecessor then waits for the requests that are still arriving; each step ends after 1 s. While an upstream works, it waits up to 20 s for its writes, which outlasts a silent connection, and tells the successor so each second.
 
+**Failed attempt.** The first version redirected at once, also the first request of a connection that had just been accepted, and `curl -f` takes a 307 for a success. The predecessor now serves those first.
+
 **Rejected.** Relaying a late request to the successor delays its cancellation again. Closing idle connections fails the requests that are on their way.
 
 **Still open.** A write is not ordered against the successor's reads if the predecessor is frozen or has no upstream, nor against its writes if the request finishes arriving after those waits. Over HTTP/1.1 it has only 20 ms for that.
 
 **Cost.** An HTTP client that follows no redirect sees one refusal per idle connection. A frozen client delays a replacement by up to 2 s. A successor of an earlier release still waits only 5 s.
 
-**Tests.** `TestReplacedProxyRedirectsJSONWrite`, `TestReplacementWaitsForLargePutOfDistantClient`, `TestSuccessorWaitsForWriteOnSlowConnection`.
+**Tests.** `TestReplacedProxyRedirectsJSONWrite`, `TestReplacedProxyServesFirstRequestOfAcceptedConnection`, `TestReplacementWaitsForLargePutOfDistantClient`, `TestSuccessorWaitsForWriteOnSlowConnection`.

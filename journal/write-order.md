@@ -17,7 +17,7 @@
 
 **A failed first version** sent PINGs over TCP too. `TestSlowRackProxy` then lost a lease: on a link of 256 kbit/s the PINGs waited behind watch events, and a light client waited behind the unconfirmed writes for 13 s. Keeping them for loopback failed too: behind a relay with a narrow link, one of three runs of `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` had no write for 26 s. Over TCP, a cancellation that is still in the client or the network therefore stays unordered, although a proxy could order it at that price.
 
-**Another tester** then found four more defects. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.
+**Another tester** then found five more defects. A client whose event loop ran only every 600 ms could never answer in time, and so never write; after two such answers it is now checked as over TCP. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.
 
 **Rejected.** A PING before the position proves nothing: its ACK can be delayed. Refusing a change when it loses its position would turn every short pause of a worker into an error.
 
@@ -28,4 +28,4 @@
 **Cost.** In three alternating runs on a busy machine, with PINGs over loopback, the median put of one client took 1.4, 1.6 and 2.0 ms instead of 1.2, 1.2 and 1.6 ms. A read on an idle proxy stayed at 0.5 to 0.7 ms. Beside a client that always writes it took 1.7 to 1.9 ms instead of 0.5 to 0.7 ms, together with [the wait of reads](read-after-timed-out-write.md). Throughput was not measured.
 Each write on a Unix socket needs two or three round trips, one over TCP a further read, and all later reads and writes of the proxy wait for that. So a slow client that writes delays the others, by up to 1 s. Renewals and the batches of downstream proxies do not wait. A proxy runs one call on users, roles or members at a time.
 
-**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`, `TestConfirmationOverTCPFollowsInputThatHasArrived`, `TestLockCallWhoseCancellationIsDelayedWritesNoKey`, `TestPausedWorkerHoldsNoCredit`, `TestWritesOfPausedWorkerAreRefusedTogether`, `TestAuthStatusLeavesFrozenUpstream`. The proxy simulator no longer allows 50 ms for a cancellation.
+**Tests.** `TestChangeWhoseCancellationIsDelayedDoesNotFollowLaterWrite`, `TestWritesOfSilentClientDelayNoOtherAndKeepTheirOrder`, `TestTimedOutRoleChangeDoesNotFollowLaterOne`, `TestConfirmationOverTCPFollowsInputThatHasArrived`, `TestLockCallWhoseCancellationIsDelayedWritesNoKey`, `TestClientThatAnswersSlowlyCanWriteBesideOthers`, `TestPausedWorkerHoldsNoCredit`, `TestWritesOfPausedWorkerAreRefusedTogether`, `TestAuthStatusLeavesFrozenUpstream`. The proxy simulator no longer allows 50 ms for a cancellation.

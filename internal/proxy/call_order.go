@@ -61,9 +61,11 @@ type position struct {
 	order    *callOrder
 	call     *forwardedCall
 	clientID uint64
-	// firstTick is the startTick of the call's first position.
+	// The call expires by its age since firstTick.
 	firstTick, startTick, blockingTicks int
-	isConfirmed                         bool
+	// lostCount is the number of the call's earlier positions.
+	lostCount              int
+	isConfirmed, skipsPing bool
 }
 
 // hasCalls reports whether any call has a position.
@@ -92,15 +94,16 @@ func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
 		return
 	}
 	o.mutex.Lock()
-	o.takePositionLocked(flushQueue, c, o.tickCount, minBlockingTicks)
+	o.takePositionLocked(flushQueue, &position{call: c, firstTick: o.tickCount, blockingTicks: minBlockingTicks})
 	o.startCallsAndUnlock(flushQueue)
 }
 
-func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, c *forwardedCall, firstTick, blockingTicks int) {
-	p := &position{order: o, call: c, clientID: c.caller.ClientID, firstTick: firstTick, startTick: o.tickCount, blockingTicks: blockingTicks}
+func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, p *position) {
+	c := p.call
+	p.order, p.clientID, p.startTick = o, c.caller.ClientID, o.tickCount
 	// The count must precede the confirmation, which any goroutine can transmit.
 	o.callCount.Add(1)
-	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p)
+	p.isConfirmed = c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)
 	if o.suspended[p.clientID] != nil && !p.isConfirmed {
 		o.suspendLocked(p)
 	} else {
@@ -111,7 +114,7 @@ func (o *callOrder) takePositionLocked(flushQueue *rpc.FlushQueue, c *forwardedC
 	}
 }
 
-// RunFlush receives the confirmation. If the connection was too late, its changes take new positions, and get twice the time that it needed.
+// RunFlush receives the confirmation. If the connection was too late, its changes take new positions.
 func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 	o := p.order
 	o.mutex.Lock()
@@ -119,10 +122,23 @@ func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 	if client := o.suspended[p.clientID]; client != nil {
 		delete(o.suspended, p.clientID)
 		for _, lost := range client.changes {
-			o.takePositionLocked(flushQueue, lost.call, lost.firstTick, min(2*max(o.tickCount-p.startTick, lost.blockingTicks), maxBlockingTicks))
+			o.takePositionLocked(flushQueue, lost.newSuccessor(o.tickCount-p.startTick))
 		}
 	}
 	o.startCallsAndUnlock(flushQueue)
+}
+
+// newSuccessor returns the next position of a change whose connection has answered after answerTicks. It gets twice that time. If that
+// is too long, the client may have been paused, and gets a short time. One that is as slow again could never write with PINGs.
+func (p *position) newSuccessor(answerTicks int) *position {
+	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, skipsPing: p.skipsPing}
+	next.blockingTicks = min(2*max(answerTicks, p.blockingTicks), maxBlockingTicks)
+	if isSlow := 2*answerTicks > maxBlockingTicks; isSlow && p.lostCount == 0 {
+		next.blockingTicks, next.firstTick = creditTicks, p.order.tickCount
+	} else if isSlow && !p.skipsPing {
+		next.skipsPing, next.firstTick = true, p.order.tickCount
+	}
+	return next
 }
 
 // startCallsAndUnlock lets one goroutine at a time start calls, which keeps their order.

@@ -61,7 +61,7 @@ var sessionMutations = []mutation{
 	},
 	{
 		"write is numbered before its client is confirmed", "internal/proxy/call_order.go",
-		"c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p)", "true",
+		"c.method.isRepeatable || !rpc.ConfirmClient(flushQueue, c.client, p, p.skipsPing)", "true",
 		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{

@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"net/http"
 	"strconv"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,4 +37,17 @@ func TestWaitingWriteDoesNotFollowProxyToOtherCluster(t *testing.T) {
 		t.Fatalf("the put returned %v, and the other cluster has %d keys; expected an error and 0", err, response.Count)
 	}
 	testutil.WaitUntil(t, "a put for the other cluster succeeds", func() bool { return putKey("other", response.Header.ClusterId) == nil })
+}
+
+func TestReplicaRefusesJSONWriteForOtherCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	request := testutil.RequireResult(http.NewRequestWithContext(newContext(t), http.MethodPost, c.Replicas[0].GetURL("/v3/kv/put"), strings.NewReader(`{"key":"a2V5"}`)))(t)
+	request.Header.Set("Grpc-Metadata-"+outcome.ClusterIDMetadataKey, "1234")
+	response, err := c.NewHTTPClient().Do(request)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the status is %d, expected 503", response.StatusCode)
+	}
 }

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,8 +11,10 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"quorate/internal/kv/outcome"
+	"quorate/internal/platform/clock"
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
@@ -94,4 +98,39 @@ func TestAuthStatusLeavesFrozenUpstream(t *testing.T) {
 	testutil.RequireResult(client.AuthStatus(newContext(t), &pb.AuthStatusRequest{}))(t)
 	findUpstream(host, racks).Pause()
 	testutil.RequireResult(client.AuthStatus(newContext(t), &pb.AuthStatusRequest{}))(t)
+}
+
+// A single-threaded client answers a PING only between its other tasks.
+func TestClientThatAnswersSlowlyCanWriteBesideOthers(t *testing.T) {
+	t.Parallel()
+	socketPath, ctx := startUnixProxy(t, cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy()), newContext(t)
+	socket, other := dialHeldConn(t, "unix", socketPath), pb.NewKVClient(dialWithoutRetries(t, "unix:"+socketPath))
+	kv, put := pb.NewKVClient(newGRPCConn(t, socket, nil)), &pb.PutRequest{Key: []byte("key")}
+	testutil.RequireResult(kv.Put(ctx, put))(t)
+	socket.sendOutput(0, true)
+	go func() {
+		for clock.SleepUnlessDone(ctx, 600*time.Millisecond) {
+			socket.sendOutput(socket.getHeldBytes(), true)
+		}
+	}()
+	go func() {
+		for clock.SleepUnlessDone(ctx, 20*time.Millisecond) {
+			_, _ = other.Range(ctx, &pb.RangeRequest{Key: put.Key})
+		}
+	}()
+	testutil.RequireResult(kv.Put(ctx, put))(t)
+}
+
+func TestReplacedProxyServesFirstRequestOfAcceptedConnection(t *testing.T) {
+	t.Parallel()
+	proxy := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy()
+	socket, observer := dialHeldConn(t, "tcp", proxy.ClientAddress), dialWithoutRetries(t, proxy.ClientAddress)
+	testutil.RequireResult(pb.NewKVClient(observer).Put(newContext(t), &pb.PutRequest{Key: []byte("key")}))(t)
+	startSuccessor(t, proxy.Process)
+	observer.WaitForStateChange(newContext(t), connectivity.Ready)
+	waitForTransmission()
+	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil }}}
+	if isRedirected := testutil.RequireResult(postPut(newContext(t), client, proxy.GetURL("/v3/kv/put"), "key", ""))(t); isRedirected {
+		t.Error("the first request of a connection was redirected")
+	}
 }

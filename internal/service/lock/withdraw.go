@@ -121,7 +121,7 @@ func (s *Service) retryUntilStopped(send func() error) error {
 }
 
 func isTransient(err error) bool {
-	return isUnavailable(err) || status.Code(err) == codes.ResourceExhausted
+	return (isUnavailable(err) && !outcome.IsOtherCluster(err)) || status.Code(err) == codes.ResourceExhausted
 }
 
 // keepTokenAlive uses the caller's auth token until ctx ends, so that it does not expire while the call waits.

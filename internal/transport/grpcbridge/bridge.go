@@ -220,9 +220,9 @@ func (c *bridgedCall) Fail(flushQueue *rpc.FlushQueue, err error) {
 func (c *bridgedCall) IsAbandoned() bool { return isContextAbandoned(c.ctx) }
 
 // ConfirmClient implements rpc.Confirmer. An HTTP/1.1 request has only the check of IsAbandoned.
-func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher) bool {
+func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher, skipsPing bool) bool {
 	confirmer := rpc.GetConfirmer(getOrigin(c.ctx))
-	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task)
+	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task, skipsPing)
 }
 
 // IsOriginAbandoned implements rpc.IsOriginAbandoned.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv/outcome"
 	"quorate/internal/transport/rpc"
 )
 
@@ -34,7 +35,9 @@ func (l localConn) prepareCall(ctx context.Context, method string) (rpc.Route, *
 	description, isImmutable := info.(*rpc.CallDescription)
 	if outgoing, _ := metadata.FromOutgoingContext(ctx); !isImmutable || len(outgoing) > 0 {
 		description = rpc.CopyCallInfo(info)
-		maps.Copy(description.Metadata, outgoing)
+		if maps.Copy(description.Metadata, outgoing); err == nil && len(outgoing[outcome.ClusterIDMetadataKey]) > 0 {
+			err = l.router.CheckCluster(description)
+		}
 	}
 	return target, description, err
 }

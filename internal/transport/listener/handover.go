@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -21,8 +22,26 @@ func (s *Server) HandOver() {
 	s.isHandingOver.Store(true)
 	waitForStep(s.rpcServer.AnnounceHandover())
 	s.rpcServer.RefuseNewCalls()
-	waitForStep(func() bool { return !s.rpcServer.HasIncompleteRequest() })
+	waitForStep(func() bool { return !s.rpcServer.HasIncompleteRequest() && !s.hasUnusedConnection() })
 	time.Sleep(handoverGracePeriod)
+	s.isRedirecting.Store(true)
+	time.Sleep(handoverGracePeriod)
+}
+
+func (s *Server) recordConnectionState(conn net.Conn, state http.ConnState) {
+	if state == http.StateNew {
+		s.unusedConnections.Store(conn, nil)
+	} else {
+		s.unusedConnections.Delete(conn)
+	}
+}
+
+// hasUnusedConnection reports whether an accepted connection has yet to send its first request.
+func (s *Server) hasUnusedConnection() bool {
+	for range s.unusedConnections.Range {
+		return true
+	}
+	return !s.handshakes.isEmpty()
 }
 
 func waitForStep(isDone func() bool) {
@@ -36,7 +55,7 @@ func waitForStep(isDone func() bool) {
 func (s *Server) closeAfterHandover(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ProtoMajor == 1 && s.isHandingOver.Load() {
-			if writer.Header().Set("Connection", "close"); request.Method == http.MethodPost {
+			if writer.Header().Set("Connection", "close"); request.Method == http.MethodPost && s.isRedirecting.Load() {
 				// A connection that closes with unread input is reset, which can discard the response.
 				_, _ = io.CopyN(io.Discard, request.Body, request.ContentLength)
 				http.Redirect(writer, request, request.URL.RequestURI(), http.StatusTemporaryRedirect)

@@ -55,14 +55,16 @@ type Options struct {
 type Server struct {
 	options Options
 	// rpcServer serves HTTP/2, unless UseGRPCGo makes it nil. httpServer serves all other connections, and those that are refused.
-	rpcServer       *rpc.Server
-	httpServer      *http.Server
-	httpListener    *channelListener
-	handshakes      *handshakeQueue
-	descriptorLimit reactor.DescriptorLimit
-	limitLog        rate.Sometimes
-	certificates    certificateMonitor
-	isHandingOver   atomic.Bool
+	rpcServer                    *rpc.Server
+	httpServer                   *http.Server
+	httpListener                 *channelListener
+	handshakes                   *handshakeQueue
+	descriptorLimit              reactor.DescriptorLimit
+	limitLog                     rate.Sometimes
+	certificates                 certificateMonitor
+	isHandingOver, isRedirecting atomic.Bool
+	// unusedConnections has the connections of httpServer that have sent no request.
+	unusedConnections sync.Map
 	// shutdownCtx ends when Shutdown starts.
 	shutdownCtx   context.Context
 	beginShutdown context.CancelFunc
@@ -96,6 +98,7 @@ func NewServer(router *rpc.Router, options Options) *Server {
 	s.httpServer = &http.Server{
 		Protocols:         protocols,
 		Handler:           limitBodyWait(s.closeAfterHandover(applyRefusal(handler)), options.HandshakeTimeout),
+		ConnState:         s.recordConnectionState,
 		ConnContext:       s.describeConnection,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: options.MaxConcurrentStreams, SendPingTimeout: options.KeepaliveInterval, PingTimeout: options.KeepaliveTimeout},
 		ReadHeaderTimeout: options.HandshakeTimeout,

@@ -23,13 +23,14 @@ type Confirmer interface {
 	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
 	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
 	// Over TCP it covers only the input that has arrived, because a caller cannot wait for a congested link, to which even loopback can lead.
-	ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool)
+	// So it does if skipsPing.
+	ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool)
 }
 
 // ConfirmClient calls that of info, if it is a Confirmer.
-func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher) (isStarted bool) {
+func ConfirmClient(flushQueue *FlushQueue, info CallInfo, task Flusher, skipsPing bool) (isStarted bool) {
 	confirmer, canConfirm := info.(Confirmer)
-	return canConfirm && confirmer.ConfirmClient(flushQueue, task)
+	return canConfirm && confirmer.ConfirmClient(flushQueue, task, skipsPing)
 }
 
 // IsOriginAbandoned reports whether info is a call that outlives its cancellation, and has been canceled. It need not be started.
@@ -63,14 +64,14 @@ type confirmation struct {
 }
 
 // ConfirmClient implements Confirmer.
-func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher) (isStarted bool) {
+func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.isRemoved {
 		return false
 	}
-	if _, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP {
+	if _, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP || skipsPing {
 		c.confirmations.unread = append(c.confirmations.unread, task)
 		c.notifyPollerLocked()
 	} else {
