@@ -15,7 +15,7 @@
 - Later calls wait for an unconfirmed change. After 30 to 40 ms it loses its position. When its connection answers, it takes a new one and gets twice the time that the answer took, up to 1 s. After 100 ms it returns its credit, and after 3 s of silence it is refused as not executed. The times are counted in ticks of the poller, so a pause of the proxy refuses nothing.
 - The calls on users, roles and members go upstream one at a time, and are not canceled there.
 
-**A failed first version** sent PINGs over TCP too. `TestSlowRackProxy` then lost a lease: on a link of 256 kbit/s the PINGs waited behind watch events, and a light client waited behind the unconfirmed writes for 13 s. Keeping them for loopback failed too: behind a relay with a narrow link, one of three runs of `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` had no write for 26 s. Over TCP, a cancellation that is still in the client or the network therefore stays unordered, although a proxy could order it at that price.
+**A failed first version** sent PINGs over TCP too. `TestSlowRackProxy` then lost a lease: on a link of 256 kbit/s the PINGs waited behind watch events, and a light client waited behind the unconfirmed writes for 13 s. They were dropped for loopback too, which can lead to such a link through a relay. The failure of `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` that prompted this later proved to have another cause. Over TCP, a cancellation that is still in the client or the network therefore stays unordered, although a proxy could order it at that price.
 
 **Another tester** then found five more defects. A client whose event loop ran only every 600 ms could never answer in time, and so never write; after two such answers it is now checked as over TCP. `Lock` and `Campaign` were not confirmed, because their write must outlive its cancellation once it is sent; it is now refused before that. A paused worker's unconfirmed writes kept their credit, which stopped other workers' large writes for 3 s. They also waited their 3 s in turns, which held a replacement for 20 s. And an `AuthStatus` on a frozen replica blocked all changes of users, so such reads now move to another upstream.
 

@@ -65,6 +65,11 @@ var sessionMutations = []mutation{
 		suite{packagePath: "./test/proxy", testPattern: "CancellationIsDelayed"},
 	},
 	{
+		"confirmation over TCP precedes the input", "internal/transport/reactor/awaited_input.go",
+		"if !s.isRegistered {", "if true {",
+		suite{packagePath: "./internal/transport/rpc", testPattern: "ConfirmationOverTCP"},
+	},
+	{
 		"unbatched read passes a canceled write", "internal/proxy/call.go",
 		"case c.skipsCanceledWrites:", "case c.skipsCanceledWrites || !c.method.isBatched():",
 		proxySeeds,

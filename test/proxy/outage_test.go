@@ -1,12 +1,11 @@
 package proxy
 
 import (
-	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -21,11 +20,10 @@ import (
 func TestReadsFailBeforeConnectionToFrozenReplicaEnds(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
-	conn, read := dialWithoutRetries(t, c.StartProxy().ClientAddress), &pb.RangeRequest{Key: []byte("key")}
+	proxy, ctx := c.StartProxy(), newContext(t)
+	conn, read := dialWithoutRetries(t, proxy.ClientAddress), &pb.RangeRequest{Key: []byte("key")}
 	testutil.RequireResult(pb.NewKVClient(conn).Range(newContext(t), read))(t)
 	c.Replicas[0].Pause()
-	ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
-	defer cancel()
 	var calls sync.WaitGroup
 	for method, request := range map[string]any{pb.KV_Range_FullMethodName: read, pb.Lease_LeaseTimeToLive_FullMethodName: &pb.LeaseTimeToLiveRequest{ID: 1}} {
 		calls.Go(func() {
@@ -34,7 +32,9 @@ func TestReadsFailBeforeConnectionToFrozenReplicaEnds(t *testing.T) {
 			}
 		})
 	}
-	calls.Wait()
+	if calls.Wait(); strings.Contains(proxy.ReadLog(), "connection to the upstream ended") {
+		t.Error("the reads have failed only with their connection")
+	}
 }
 
 func TestRemovalOfUpstreamFailsNoUnbatchedRead(t *testing.T) {
