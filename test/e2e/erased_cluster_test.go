@@ -50,9 +50,36 @@ func TestReplicasErasedInTurnFormNewCluster(t *testing.T) {
 
 	eraseAndRestart(last)
 	c.WaitUntilReady()
+	requireNewCluster(t, c, former.Header.ClusterId)
+}
+
+// The last replica may still lead when the others return, and then copies its log to them. The cluster must wait either way.
+func TestMajorityErasedUnderLiveLeaderWaits(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 5})
+	former, err := c.NewClient().Put(newTestContext(t), "key", "former")
+	testutil.RequireNoError(t, err)
+	last := c.Replicas[4]
+	requireValue(t, last.NewClient(), "key", "former")
+	eraseAndRestart(c.Replicas[:4]...)
+	waitForStatusText(t, c, "restore")
+	for _, arguments := range [][]string{{"get", "key"}, {"put", "key", "later"}} {
+		if output, err := c.RunQuorate(append(arguments, "--timeout", "1s")...); err == nil {
+			t.Fatalf("%s succeeded with %q, expected the cluster to wait", arguments[0], output)
+		}
+	}
+	waitForStatusText(t, c, "restore")
+
+	eraseAndRestart(c.Replicas...)
+	c.WaitUntilReady()
+	requireNewCluster(t, c, former.Header.ClusterId)
+}
+
+func requireNewCluster(t *testing.T, c *cluster.Cluster, formerID uint64) {
+	t.Helper()
 	current, err := c.NewClient().Get(newTestContext(t), "key")
-	if err != nil || current.Count != 0 || current.Header.ClusterId == former.Header.ClusterId {
-		t.Fatalf("read gave %v, %v; expected no key, and a cluster ID other than %x", current, err, former.Header.ClusterId)
+	if err != nil || current.Count != 0 || current.Header.ClusterId == formerID {
+		t.Fatalf("read gave %v, %v; expected no key, and a cluster ID other than %x", current, err, formerID)
 	}
 }
 
