@@ -87,3 +87,108 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix with its cost and failed attempts, and the test.
+
+| Entry | Bug |
+|---|---|
+| [abandoned-leader](abandoned-leader.md) | A follower abandoned a leader that it could not replace |
+| [applied-write-rejected](applied-write-rejected.md) | An applied write was reported as rejected |
+| [audit-log-level](audit-log-level.md) | `--log-level warn` hid the audit lines of successful actions |
+| [audit-of-large-deletes](audit-of-large-deletes.md) | Large deletes were missing from the audit log |
+| [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
+| [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
+| [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
+| [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
+| [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
+| [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
+| [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
+| [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
+| [contender-status](contender-status.md) | A put changed who was in a lock's queue |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes after `0f4185e` cost |
+| [data-loss-evidence](data-loss-evidence.md) | One start erased the evidence that a disk had lost data |
+| [deleted-guard](deleted-guard.md) | A try-lock was granted beside a holder |
+| [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
+| [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
+| [erased-under-live-leader](erased-under-live-leader.md) | A test that raced with the surviving leader |
+| [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
+| [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
+| [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
+| [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
+| [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
+| [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
+| [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
+| [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
+| [import-moved-contender](import-moved-contender.md) | `import` drops a contender whose lease changed in etcd (open) |
+| [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
+| [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
+| [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |
+| [leader-zone-loop](leader-zone-loop.md) | A preferred member that could not win |
+| [leaked-signing-key](leaked-signing-key.md) | A leaked signing key survived `revoke tokens` |
+| [lease-expiry-alert](lease-expiry-alert.md) | A restart fired the alert for mass lease expiry |
+| [lease-reuse](lease-reuse.md) | The Go package reused the lease of a lost lock |
+| [lock-adopts-data-key](lock-adopts-data-key.md) | Lock took over a data key, and granted a held lock |
+| [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
+| [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
+| [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
+| [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
+| [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
+| [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
+| [lost-lock-applied-write](lost-lock-applied-write.md) | The clients reported applied writes as rejected |
+| [memory-of-valid-requests](memory-of-valid-requests.md) | Valid requests took a process past its memory limit |
+| [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
+| [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
+| [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
+| [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
+| [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |
+| [orphan-snapshot-files](orphan-snapshot-files.md) | Interrupted snapshot saves filled the disk |
+| [patroni-demotion](patroni-demotion.md) | One cut-off replica made Patroni demote its primary |
+| [pause-with-short-timeout](pause-with-short-timeout.md) | A pause of all replicas caused an election |
+| [peer-user-check](peer-user-check.md) | The user check of a plaintext peer port failed open |
+| [point-read-in-parts](point-read-in-parts.md) | A point read that was sent in parts mixed two versions |
+| [predecessor-disk](predecessor-disk.md) | A disk of the former cluster joined the new one |
+| [prefault-past-reservation](prefault-past-reservation.md) | Plain writes crashed replicas when the heap outgrew its reservation |
+| [proposal-retransmission](proposal-retransmission.md) | A large proposal was sent five times |
+| [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
+| [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
+| [proxy-earlier-replica-read](proxy-earlier-replica-read.md) | A large serializable read missed its own write on an earlier release |
+| [proxy-failing-replica-reads](proxy-failing-replica-reads.md) | Removing a member failed large reads behind a proxy |
+| [proxy-isolated-rack-renewals](proxy-isolated-rack-renewals.md) | Leases expired behind a rack proxy that was cut off |
+| [proxy-late-outage-errors](proxy-late-outage-errors.md) | With frozen replicas, reads failed after 14 s instead of 5 s |
+| [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
+| [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
+| [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
+| [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
+| [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |
+| [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
+| [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
+| [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |
+| [read-after-timed-out-write](read-after-timed-out-write.md) | A timed-out write took effect after a read had shown it absent |
+| [remote-access-after-auth-disable](remote-access-after-auth-disable.md) | Open connections of other machines had full access after `auth disable` |
+| [requests-without-credentials](requests-without-credentials.md) | Requests without credentials killed a replica or a proxy |
+| [restore-revision](restore-revision.md) | A second restore lowered the revision |
+| [role-change-pacing](role-change-pacing.md) | Changes of a widely held role made other clients time out |
+| [seed-in-other-cluster](seed-in-other-cluster.md) | An erased replica could not rejoin because a former seed ran another cluster |
+| [silent-json-watchers](silent-json-watchers.md) | JSON watchers went silent |
+| [slow-sync-elections](slow-sync-elections.md) | Elections with slow syncs preempted each other |
+| [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
+| [split-vote-after-rejection](split-vote-after-rejection.md) | A voter that had rejected a PreVote split the next election |
+| [stale-credentials](stale-credentials.md) | A replica that was behind accepted revoked certificates and expired tokens |
+| [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
+| [state-hash-gaps](state-hash-gaps.md) | The state hash omits part of the state (open) |
+| [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |
+| [timed-out-write](timed-out-write.md) | A write that timed out committed later |
+| [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
+| [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
+| [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
+| [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
+| [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
+| [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |
+| [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
+| [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |
+| [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
+| [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
+| [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
+| [write-order](write-order.md) | A timed-out write overwrote a later one |

@@ -1,0 +1,16 @@
+# What the fixes after `0f4185e` cost
+
+`0f4185e` and `48552e0` ran alternately, three times each, on an otherwise idle machine with 32 AMD EPYC cores. Each run is `quorate-bench run-local` for 5 s, and none had a violation.
+The fixes were measured together, so no row belongs to one of them.
+
+| Arguments | Figure | `0f4185e` | `48552e0` | Change of the median |
+|---|---|---|---|---|
+| `--tls --auth -- put --value-size 16` | Thousand requests/s | 379, 447, 443 | 407, 418, 397 | -8%, within the earlier range |
+| `--tls --auth -- get --hot-keys` | Thousand requests/s | 905, 971, 945 | 938, 936, 922 | -1%, within the earlier range |
+| `--tls --auth -- lock` | Acquisitions/s | 684, 752, 748 | 776, 726, 759 | None |
+| `--topology deployed -- put --value-size 16` | Thousand requests/s | 239, 252, 256 | 201, 202, 206 | **-20%** |
+| `--topology deployed -- fleet --scale 0.05` | Read p99 in ms | 3.6, 3.4, 3.6 | 3.4, 3.7, 3.8 | +0.2 ms |
+| | Lock p99 in ms | 4.7, 4.4, 4.5 | 4.7, 4.9, 4.8 | +0.3 ms |
+
+The likely cause of the loss through proxies is [the confirmation of each write](write-order.md). Direct writes also [read the clock](stale-credentials.md).
+An earlier comparison, on a host that withheld about a fifth of the CPU time, varied by a factor of two and showed nothing.
