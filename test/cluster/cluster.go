@@ -184,11 +184,13 @@ func (c *Cluster) newReplica(name string) *Replica {
 	if c.options.UseTLS {
 		member.PeerFiles = c.requireFiles(c.Certificates.IssuePeer(c.getCertificateName(name, host), []string{host}))
 	}
+	// Cleanups run in reverse order, so this directory is removed after the process that writes to it is killed.
+	witnessDirectory := testutil.MakeMemoryDirectory(c.t)
 	r := &Replica{
 		Endpoint:         c.newEndpoint(name, host, member.BuildServeArguments()...),
 		PeerAddress:      member.PeerAddress,
 		DataDirectory:    member.DataDirectory,
-		WitnessDirectory: testutil.MakeMemoryDirectory(c.t),
+		WitnessDirectory: witnessDirectory,
 	}
 	r.Arguments = slices.Concat(r.Arguments, []string{"--witness-dir", r.WitnessDirectory}, c.options.Flags)
 	r.Environment = slices.Clone(c.options.Environment)
