@@ -22,14 +22,22 @@ func TestHealthPortLeavesDescriptorsForFiles(t *testing.T) {
 	address := replica.Host + ":12381"
 	replica.Arguments = append(replica.Arguments, "--listen-health", address)
 	c.StartAll()
-	var last net.Conn
-	for range descriptorLimit {
-		last = testutil.RequireResult(net.Dial("tcp", address))(t)
-		defer last.Close()
+	openConnection := func() net.Conn {
+		conn := testutil.RequireResult(net.Dial("tcp", address))(t)
+		t.Cleanup(func() { conn.Close() })
+		return conn
 	}
-	// The server closes it at once, or accepts it only after the others have timed out.
-	_, _ = last.Write([]byte("GET /livez HTTP/1.0\r\n\r\n"))
-	byteCount, _ := last.Read(make([]byte, 1))
+	for range descriptorLimit {
+		openConnection()
+	}
+	// The server closes a further one at once, or accepts it only after the others have timed out.
+	// A few can take descriptors that the process has closed meanwhile, and keep them.
+	byteCount := 1
+	for attemptCount := 0; byteCount > 0 && attemptCount < 16; attemptCount++ {
+		last := openConnection()
+		_, _ = last.Write([]byte("GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+		byteCount, _ = last.Read(make([]byte, 1))
+	}
 	openCount := testutil.RequireResult(testutil.RequireResult(procfs.NewProc(replica.GetPID()))(t).FileDescriptorsLen())(t)
 	if byteCount > 0 || openCount > maxOpenCount {
 		t.Errorf("the last connection got %d bytes, and %d descriptors are open, expected 0 and at most %d", byteCount, openCount, maxOpenCount)
