@@ -133,6 +133,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [lock-burst](lock-burst.md) | A burst of Lock calls stopped the cluster |
 | [lock-descendants](lock-descendants.md) | The command of `lock` survived beside the next holder |
 | [lock-job-control](lock-job-control.md) | Ctrl-Z or a password prompt hung `lock` |
+| [lock-starts-after-loss](lock-starts-after-loss.md) | The command of `lock` started under the next holder |
 | [lock-withdrawal](lock-withdrawal.md) | Failed Lock calls that left their key, and waiters that hung or lost their position |
 | [login-starvation](login-starvation.md) | One password guesser behind a proxy blocked the logins of other hosts |
 | [long-leader-stalls](long-leader-stalls.md) | A leader with long stalls was never replaced |
@@ -141,6 +142,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [moved-holder-key](moved-holder-key.md) | A release left a key that the holder had made permanent |
 | [multiline-cluster](multiline-cluster.md) | A line break in `--cluster` started separate clusters |
 | [narrow-link-restarts](narrow-link-restarts.md) | Large reads restarted for ever on a narrow link |
+| [nested-lock-other-cluster](nested-lock-other-cluster.md) | A write to the cluster of an outer lock was refused as fenced |
 | [observed-waiter](observed-waiter.md) | `elect --observe` and `get_leader` named a waiter |
 | [operator-command-failures](operator-command-failures.md) | Documented operations that failed as written |
 | [orphan-snapshot-files](orphan-snapshot-files.md) | Interrupted snapshot saves filled the disk |
@@ -176,6 +178,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [snapshot-without-inbound-connection](snapshot-without-inbound-connection.md) | A follower that accepts no connection got no snapshot |
 | [split-vote-after-rejection](split-vote-after-rejection.md) | A voter that had rejected a PreVote split the next election |
 | [stale-credentials](stale-credentials.md) | A replica that was behind accepted revoked certificates and expired tokens |
+| [stalled-echo](stalled-echo.md) | `quorate-bench` reported a slow run as meeting its objective |
 | [stalled-follower-disk](stalled-follower-disk.md) | A follower with a stalled disk counted as healthy |
 | [state-hash-gaps](state-hash-gaps.md) | The state hash omits part of the state (open) |
 | [survivor-revision](survivor-revision.md) | The manual's rule chose the survivor with the shorter log |

@@ -13,9 +13,9 @@ and a user counts only its failures.
 
 **A first attempt** used the path alone. A second tester (a model) showed that a guesser with a new connection for each guess still blocked the direct clients of its proxy.
 
-**What remains.** A guesser with a new connection and name for each guess differs in nothing from a new client on the same host. Those logins alternate between the oldest and the newest,
-but there a user with a recent wrong password ranks below every guess.
+**On the same host.** A guesser with a new connection and name for each guess differs in nothing from a new client on the same host. Those logins alternate between the oldest and the newest,
+but there a user with a recent wrong password ranks below every guess. So every eighth hash goes to the oldest waiter, whatever its rank.
 
-**Cost.** Three more counters per login.
+**Cost.** Three more counters per login. A guesser can take an eighth of the hashes from correct logins.
 
-**Tests.** api: `WrongPasswordsBehindProxyDelayNoOtherHost`, `ReconnectingGuesserBehindProxyStarvesNoLogin`.
+**Tests.** api: `WrongPasswordsBehindProxyDelayNoOtherHost`, `ReconnectingGuesserBehindProxyStarvesNoLogin`, `GuesserOnSameHostDoesNotStarveUserAfterOneWrongPassword`.

@@ -92,17 +92,26 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 	}
 	fences, err := readInheritedFences()
 	if index := slices.IndexFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }); index >= 0 {
-		// A transaction cannot compare the keys of another cluster.
-		clusterID := fences[index].ClusterID
-		return slices.DeleteFunc(fences[:index+1], func(outer fence) bool { return outer.ClusterID != clusterID }), nil
+		return fences[:index+1], nil
 	}
 	return []fence{{Key: []byte(lockKey), Token: token}}, err
 }
 
-// commitFenced applies operation if fences and comparisons hold. If only comparisons fail, the response starts with the results of reads.
+// selectFences returns the fences of one cluster, because a transaction cannot compare the keys of another.
+func selectFences(fences []fence, clusterID uint64) []fence {
+	return slices.DeleteFunc(slices.Clone(fences), func(held fence) bool { return held.ClusterID != clusterID })
+}
+
+// commitFenced applies operation if comparisons hold, and those of allFences that belong to the cluster of store.
+// If only comparisons fail, the response starts with the results of reads.
 func commitFenced(
-	ctx context.Context, store *client.Client, fences []fence, comparisons []clientv3.Cmp, operation clientv3.Op, reads []clientv3.Op,
+	ctx context.Context, store *client.Client, allFences []fence, comparisons []clientv3.Cmp, operation clientv3.Op, reads []clientv3.Op,
 ) (*clientv3.TxnResponse, error) {
+	var fences []fence
+	if len(allFences) > 0 {
+		// Until a response names the cluster, it is taken to be that of the innermost lock.
+		fences = selectFences(allFences, allFences[len(allFences)-1].ClusterID)
+	}
 	for {
 		allComparisons, allReads := slices.Clone(comparisons), slices.Clone(reads)
 		for _, held := range fences {
@@ -112,6 +121,10 @@ func commitFenced(
 		response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
 		if err != nil || response.Succeeded {
 			return response, err
+		}
+		if selected := selectFences(allFences, response.Header.ClusterId); len(selected) > 0 && selected[0].ClusterID != fences[0].ClusterID {
+			fences = selected
+			continue
 		}
 		unguarded, err := updateFences(fences, response.Responses[len(reads):])
 		if err != nil || unguarded == nil {

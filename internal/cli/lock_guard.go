@@ -63,6 +63,12 @@ func runGuard(command *cobra.Command, arguments []string) error {
 	if err := errors.Join(scheduleErr, reportErr, binary.Read(schedulePipe, binary.NativeEndian, &schedule), adoptOrphans()); err != nil {
 		return fmt.Errorf("start the guard of `quorate lock`: %w", err)
 	}
+	// Either process may have been paused since `lock` confirmed the lock.
+	if clock.ReadBootTime() >= schedule.TerminateTime {
+		writeMessage(reportPipe, guardReport{IsOverdue: schedule.TerminateTime != 0})
+		writeMessage(reportPipe, guardReport{IsFinished: true})
+		return exitCodeError(signalExitCodeBase + syscall.SIGTERM)
+	}
 	child := exec.Command(arguments[2], arguments[3:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: schedule.IsForeground, Ctty: syscall.Stdin}

@@ -12,8 +12,10 @@ const p999Limit, globalWatchP99Limit = 100, 500
 
 // getAllowance returns the milliseconds that are added to each limit.
 func (r *Result) getAllowance() float64 {
-	const idleEchoCount = 3
-	return r.AllowanceMilliseconds + idleEchoCount*r.GetLatency(IdleEcho).P99
+	// An idle echo's p99 is about 3.5 times its median. One stall can raise it tenfold.
+	const idleEchoCount, maxEchoTailFactor = 3, 5
+	echo := r.GetLatency(IdleEcho)
+	return r.AllowanceMilliseconds + idleEchoCount*min(echo.P99, maxEchoTailFactor*echo.P50)
 }
 
 // findObjectiveMisses describes each way in which the run missed the objective.

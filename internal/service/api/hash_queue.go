@@ -17,6 +17,8 @@ import (
 
 const (
 	maxQueuedHashes = 4096
+	// One slot of every oldestWaiterInterval goes to the oldest waiter, whatever its attempt counts.
+	oldestWaiterInterval = 8
 	// The attempt counts are cleared after attemptCountLifetime, or when there are maxAttemptCounts.
 	attemptCountLifetime = 10 * time.Minute
 	maxAttemptCounts     = 1 << 16
@@ -35,10 +37,10 @@ type hashQueue struct {
 	mutex         sync.Mutex
 	freeSlotCount int
 	// waiters is in arrival order.
-	waiters       []*hashWaiter
-	attemptCounts map[attemptSource]*int
-	clearTime     time.Duration
-	prefersNewest bool
+	waiters        []*hashWaiter
+	attemptCounts  map[attemptSource]*int
+	clearTime      time.Duration
+	selectionCount int
 }
 
 type hashWaiter struct {
@@ -95,10 +97,13 @@ func (q *hashQueue) runQueued(ctx context.Context, user string, work func() erro
 // selectWaiterLocked alternates between the oldest and the newest of equal waiters. A
 // new caller therefore does not wait for a burst of others that have yet to fail, and none starves.
 func (q *hashQueue) selectWaiterLocked() *hashWaiter {
-	q.prefersNewest = !q.prefersNewest
-	selected := q.waiters[0]
+	q.selectionCount++
+	selected, prefersNewest := q.waiters[0], q.selectionCount%2 == 1
+	if q.selectionCount%oldestWaiterInterval == 0 {
+		return selected
+	}
 	for _, waiter := range q.waiters {
-		if difference := compareHashWaiters(waiter, selected); difference < 0 || (difference == 0 && q.prefersNewest) {
+		if difference := compareHashWaiters(waiter, selected); difference < 0 || (difference == 0 && prefersNewest) {
 			selected = waiter
 		}
 	}

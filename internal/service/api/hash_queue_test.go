@@ -119,8 +119,7 @@ func TestReconnectingGuesserBehindProxyStarvesNoLogin(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGuesserOnSameHostStarvesUserAfterOneWrongPassword(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestGuesserOnSameHostDoesNotStarveUserAfterOneWrongPassword(t *testing.T) {
 	queue := &hashQueue{freeSlotCount: 1}
 	_ = queue.runQueued(newAttemptContext(t.Context(), 1), "worker", func() error { return rpctypes.ErrGRPCAuthFailed })
 	queue.freeSlotCount = 0

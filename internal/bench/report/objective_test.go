@@ -8,9 +8,7 @@ import (
 	"quorate/internal/testutil"
 )
 
-// A stall during the idle echo raises its p99, and each limit of the objective by three times as much.
-func TestKnownIssueStalledEchoMakesSlowRunMeetObjective(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestSlowRunMissesObjectiveAfterStalledEcho(t *testing.T) {
 	t.Parallel()
 	const echoLatency, stalledEchoLatency, requestLatency = 2 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond
 	recorder := NewRecorder()
