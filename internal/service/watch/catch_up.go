@@ -118,7 +118,12 @@ func (r *pageRead) resumeRead(page *Page) {
 	}
 	b := r.stream.backlog
 	r.isWaiting, r.page = false, page
-	if b.waitCount--; b.transfer == nil || b.transfer.read != r {
+	switch b.waitCount--; {
+	case b.transfer != nil && b.transfer.read == r:
+	case page == nil:
+		// Reads that wait for a large deletion would otherwise keep all loads of the stream.
+		b.queuedReads.pushBack(r)
+	default:
 		b.loadedReads.pushBack(r)
 	}
 	r.stream.scheduleBacklog()

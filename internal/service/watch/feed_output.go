@@ -1,10 +1,8 @@
 package watch
 
 import (
-	"bytes"
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,9 +12,8 @@ import (
 )
 
 const (
-	// An update with more than maxGapCount gaps, or with one of more than maxGapBytes, reports all keys instead.
-	maxGapCount = 16
-	maxGapBytes = 1 << 10
+	// idleFeedDelay bounds how long the revision of a feed without events stays behind its shard's.
+	idleFeedDelay = 500 * time.Millisecond
 	// fullShardStallTimeout replaces the stall timeout for feeds while their shard holds Limits.HeldBytes.
 	fullShardStallTimeout = time.Second
 	// largeEventBytesPerSecond is the least rate at which a feed of such a shard must accept a single large event.
@@ -42,6 +39,9 @@ type feedState struct {
 	uncompressed, compressed []byte
 	// message and deltas are the buffers of the update that is being sent.
 	message, deltas []byte
+	// idleReportTime is when advanceIdleFeeds is due, or 0. It last ran at idleReportPosition.
+	idleReportTime     time.Duration
+	idleReportPosition int64
 }
 
 // feedOutput is the sending half of a feed.
@@ -57,6 +57,8 @@ type feedOutput struct {
 	hasUpdate, isDirty bool
 	// update collects the content of the next message.
 	update wire.FeedResponse
+	// sentRevision is that of the previous update.
+	sentRevision int64
 	// unsent is the remainder of an incomplete message. It lies in unsentPage, which the shard holds.
 	unsent     []byte
 	unsentPage *Page
@@ -79,25 +81,28 @@ func (f *feed) scheduleFlush() {
 	}
 }
 
-func (f *feed) hasGap(key, end []byte) bool {
-	return slices.ContainsFunc(f.update.Gaps, func(gap wire.FeedGap) bool { return bytes.Equal(gap.Key, key) && bytes.Equal(gap.End, end) })
-}
-
-func (f *feed) addGap(key, end []byte) {
-	switch f.markDirty(); {
-	case f.hasGap(wire.AllKeysGap.Key, wire.AllKeysGap.End) || f.hasGap(key, end):
-	case len(f.update.Gaps) == maxGapCount || len(key)+len(end) > maxGapBytes:
-		f.update.Gaps = []wire.FeedGap{wire.AllKeysGap}
-	default:
-		f.update.Gaps = append(f.update.Gaps, wire.FeedGap{Key: bytes.Clone(key), End: bytes.Clone(end)})
-	}
-}
-
 // reportCompaction moves the revision of idle feeds past the compaction, so that they can still resume elsewhere.
 func (s *shard) reportCompaction() {
 	for _, open := range s.streams {
 		if open.feed != nil {
 			open.feed.markDirty()
+		}
+	}
+}
+
+// advanceIdleFeeds protects them from a compaction during a failover, which reportCompaction cannot reach.
+func (s *shard) advanceIdleFeeds() {
+	switch {
+	case s.idleReportTime == 0:
+		if s.idleReportPosition != s.position && s.feedCount.Load() > 0 {
+			s.idleReportTime = s.now + idleFeedDelay
+		}
+	case s.now >= s.idleReportTime:
+		s.idleReportTime, s.idleReportPosition = 0, s.position
+		for _, open := range s.streams {
+			if f := open.feed; f != nil && f.isLive() && f.sentRevision < s.position-1 {
+				f.markDirty()
+			}
 		}
 	}
 }
@@ -146,6 +151,7 @@ func (f *feed) flushFeed() bool {
 	}
 	f.update.Header, f.update.CompactRevision = owner.header, owner.compactRevision
 	f.update.Header.Revision = cmp.Or(f.replayRevision, owner.position) - 1
+	f.sentRevision = f.update.Header.Revision
 	owner.message = append(f.update.AppendPrefix(owner.message[:0]), f.encodeEvents()...)
 	owner.statistics.eventCount.Add(uint64(f.eventCount))
 	f.dropEvents()

@@ -60,6 +60,8 @@ type Hub struct {
 
 	// storePages is shared by the readers of OpenStoreReader.
 	storePages *PageCache
+	// oversizedPool limits the oversized pages of all shards; see holdTransferPage.
+	oversizedPool *budget.Budget
 
 	// shards is copied on write, under shardMutex.
 	shards     atomic.Pointer[[]*shard]
@@ -72,6 +74,7 @@ func NewHub(backend Backend, options Options) *Hub {
 	h := &Hub{backend: backend, options: options}
 	h.limiter.limits, h.limiter.countByConnection = &h.options.Limits, map[uint64]int{}
 	h.storePages = NewPageCache(options.Limits.HeldBytes, &h.options)
+	h.oversizedPool = budget.New(oversizedPoolFactor * options.Limits.HeldBytes)
 	h.shards.Store(&[]*shard{})
 	return h
 }
@@ -148,7 +151,7 @@ func (h *Hub) findShard(executor Executor, isPaced bool) *shard {
 			return s
 		}
 	}
-	created := &shard{hub: h, limits: &h.options.Limits, executor: executor, isPaced: isPaced}
+	created := &shard{hub: h, limits: &h.options.Limits, executor: executor, isPaced: isPaced, oversizedPages: map[*Page]int{}}
 	shards = append(slices.Clone(shards), created)
 	h.shards.Store(&shards)
 	return created

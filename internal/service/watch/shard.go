@@ -81,6 +81,8 @@ type shard struct {
 	heldBytes     int
 	heldPages     map[*Page]int
 	reservedBytes int
+	// oversizedPages counts the references to the pages that Hub.oversizedPool is charged with.
+	oversizedPages map[*Page]int
 }
 
 // postTask schedules a quantum that runs task, if it is not nil, after the tasks posted earlier. flushQueue may be nil.
@@ -177,6 +179,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 	s.sendDeliveries()
 	serveQueue(s, &s.closedStreams, s.removeWatches)
 	s.answerWaitingStreams()
+	s.advanceIdleFeeds()
 	s.flushFeeds()
 	s.advanceLaggingStreams()
 	s.checkDelays()
@@ -193,7 +196,7 @@ func (s *shard) serveStreams() (hasMoreWork bool) {
 		return true
 	}
 	var wakeTime time.Duration
-	for _, dueTime := range [...]time.Duration{s.nextRoundTime, s.releaseTime, s.retryTime, s.delayCheckTime, s.noticeTime, flushTime} {
+	for _, dueTime := range [...]time.Duration{s.nextRoundTime, s.releaseTime, s.retryTime, s.delayCheckTime, s.noticeTime, s.idleReportTime, flushTime} {
 		if dueTime > s.now {
 			wakeTime = min(cmp.Or(wakeTime, dueTime), dueTime)
 		}

@@ -204,7 +204,7 @@ func (s *stream) removeStream() {
 	s.isClosed, s.requests, s.startedCount = true, nil, 0
 	s.addQueuedBytes(-s.queuedBytes)
 	if t := s.getTransfer(); t != nil {
-		owner.releasePage(t.page)
+		owner.releaseTransferPage(t.page)
 	}
 	closed := closedStream{stream: s}
 	if s.feed != nil {

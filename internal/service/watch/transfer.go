@@ -99,12 +99,12 @@ func (t *transfer) sendPage(page *Page) {
 	t.skippedBytes, response.byteCount = t.skippedBytes+sentBytes, response.byteCount-sentBytes
 	owner := s.shard
 	if sentBytes < len(data) {
-		if t.page == nil && owner.canHoldPage(page) {
-			t.page = owner.holdPage(page)
+		if t.page == nil {
+			t.page = owner.holdTransferPage(page)
 		}
 		return
 	}
-	owner.releasePage(t.page)
+	owner.releaseTransferPage(t.page)
 	switch t.page = nil; {
 	case response.byteCount > 0:
 		t.position, t.skippedBytes = page.Next, t.skippedBytes-len(page.Events)

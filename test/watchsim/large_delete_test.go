@@ -6,18 +6,26 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/service/watch"
-	"quorate/internal/testutil"
+	"quorate/internal/wire"
 )
 
-// The fetches of the deleted keys wait for the deletion, and occupy all loads that the replica allows the proxy's feed.
-func TestKnownIssueLargeDeleteDelaysUnrelatedWatchOfProxy(t *testing.T) {
-	testutil.ExpectFailure(t)
+// The fetches of the deleted keys wait for the deletion, and must not occupy all loads that the replica allows the proxy's feed.
+func TestLargeDeleteDelaysNoUnrelatedWatchOfProxy(t *testing.T) {
 	t.Parallel()
+	t.Run("one proxy", func(t *testing.T) { checkUnrelatedWatches(t, 1, 1000, 1) })
+	t.Run("more fetches than a feed allows", func(t *testing.T) { checkUnrelatedWatches(t, 2, wire.MaxFeedFetchCount+500, 1) })
+	t.Run("unrelated events that are fetched", func(t *testing.T) { checkUnrelatedWatches(t, 1, 1000, 300<<10) })
+}
+
+func checkUnrelatedWatches(t *testing.T, tierCount, watchedKeyCount, valueBytes int) {
 	// Only an unrelated watch whose fetch is queued behind those is delayed, so the test has several.
-	const keyCount, watchedKeyCount, unrelatedKeyCount = 20_000, 1000, 20
+	const keyCount, unrelatedKeyCount = 20_000, 20
 	w := newWorld(t, 1, watch.Limits{})
 	r := w.addReplica()
 	p, keys := w.addProxy(0, r.node), listKeys("jobs/", keyCount)
+	for range tierCount - 1 {
+		p = w.addProxy(0, p.node)
+	}
 	watchKey := func(target *node, key string) *clientWatch {
 		return w.openClient(target, "", defaultWindowBytes).createWatch(&pb.WatchCreateRequest{Key: []byte(key)})
 	}
@@ -35,7 +43,7 @@ func TestKnownIssueLargeDeleteDelaysUnrelatedWatchOfProxy(t *testing.T) {
 	r.defersMaintenance = true
 	w.deleteRange("jobs/", "jobs0")
 	w.settleWork()
-	w.putKeys(1, unrelatedKeys...)
+	w.putKeys(valueBytes, unrelatedKeys...)
 	w.settleWork()
 	direct.expectOpen(t, 1)
 	delayedCount := 0
