@@ -38,6 +38,9 @@ type upstreamLinks struct {
 	data []*link
 	// movedProbeTime is the start of the latest probe during which the routing moved the calls.
 	movedProbeTime time.Duration
+	// monitors has one for each data link with a connection of its own. checkTime is that of their latest check.
+	monitors  []*linkMonitor
+	checkTime time.Duration
 }
 
 // getDataLink returns nil for a nil receiver.
@@ -89,6 +92,8 @@ func (p *Proxy) connectLinks(ctx context.Context, target route.Endpoint) (*upstr
 			// The probes must describe the process that has the requests.
 			l = control
 			l.referenceCount.Add(1)
+		} else {
+			links.monitors = append(links.monitors, &linkMonitor{conn: l.conn.(*rpc.ClientConn), executor: control.executor})
 		}
 		links.data, attemptCount = append(links.data, l), 0
 	}

@@ -31,7 +31,8 @@ type routing struct {
 	// startConnection calls done on executor.
 	startConnection func(target route.Endpoint, done func(*rpc.FlushQueue, *upstreamLinks, time.Duration, error))
 	// stepTime is that of the earliest pending timer.
-	stepTime time.Duration
+	stepTime       time.Duration
+	silenceBackoff silenceBackoff
 }
 
 func (p *Proxy) newRouting(ctx context.Context, executor rpc.Executor, now time.Duration, seed uint64) *routing {
@@ -192,6 +193,8 @@ func (p *probe) HandleResponse(flushQueue *rpc.FlushQueue, response []byte, err 
 func (r *routing) handleProbe(flushQueue *rpc.FlushQueue, u *route.Upstream, status *batchrpc.Status, latency time.Duration, err error) {
 	if err = r.router.HandleProbe(flushQueue.ReadClock(), u, status, latency, err); err != nil {
 		r.proxy.recordFailure(u.Address, err)
+	} else {
+		r.checkDataLinks(flushQueue, u, latency)
 	}
 }
 

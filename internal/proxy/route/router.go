@@ -251,6 +251,12 @@ func (r *Router) HandleClose(now time.Duration, u *Upstream) {
 	}
 }
 
+// HandleSilence reports that a connection of u delivers nothing, although u has just answered a probe.
+func (r *Router) HandleSilence(now time.Duration, u *Upstream) {
+	r.now = now
+	r.removeUpstream(u, true)
+}
+
 func (r *Router) removeUpstream(u *Upstream, hasFailed bool) {
 	r.upstreams = slices.DeleteFunc(r.upstreams, func(other *Upstream) bool { return other == u })
 	for _, role := range []**Upstream{&r.Active, &r.Standby, &r.Writes, &r.candidate} {
