@@ -156,14 +156,19 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [protocol-details](protocol-details.md) | Small gaps in the protocol and its guards |
 | [proxy-cluster-change](proxy-cluster-change.md) | A proxy took its clients to another cluster |
 | [proxy-earlier-replica-read](proxy-earlier-replica-read.md) | A large serializable read missed its own write on an earlier release |
+| [proxy-exit-delay](proxy-exit-delay.md) | Watchers delayed a proxy's exit by 5 s |
 | [proxy-failing-replica-reads](proxy-failing-replica-reads.md) | Removing a member failed large reads behind a proxy |
+| [proxy-idle-feed](proxy-idle-feed.md) | A compaction during a failover ended an idle watch |
 | [proxy-isolated-rack-renewals](proxy-isolated-rack-renewals.md) | Leases expired behind a rack proxy that was cut off |
+| [proxy-large-delete](proxy-large-delete.md) | A large delete delayed a proxy's unrelated watches |
 | [proxy-late-outage-errors](proxy-late-outage-errors.md) | With frozen replicas, reads failed after 14 s instead of 5 s |
+| [proxy-repeated-fetch](proxy-repeated-fetch.md) | A small proxy fetched a large event many times |
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
 | [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |
+| [proxy-silent-connection](proxy-silent-connection.md) | A silent data connection stalled a proxy for 15 s |
 | [proxy-slow-feed](proxy-slow-feed.md) | A small rack proxy never delivered a large value on a narrow link |
 | [proxy-start-during-drain](proxy-start-during-drain.md) | A proxy that started while another drained could not be replaced |
 | [python-many-locks](python-many-locks.md) | A Python client lost most of its 500 locks |

@@ -10,8 +10,12 @@
 
 Silence during an outage would have taken from other clients their signal to move to another replica. So the open stream gets `{"result":{},"error":...}` every 5 s, which both kinds of client accept.
 
-**What remains.** python3-etcd3gw still stops silently when its watch is cut off or its server stops, and at a response that is split because its memory is not available. Nothing that a server sends makes it raise an error.
+**A response without memory was still split.** Go's HTTP server needs a whole chunk in memory. For `python-requests`, the gateway now writes the chunked encoding itself: it announces an upper bound of the document's length, streams it, and pads it with spaces.
+Such a response takes up to 8 times its gRPC size on the wire, and the connection is not reused. Several smaller documents were rejected, because a client that resumes after part of a revision skips the rest. So was a temporary file, because a proxy may have no disk.
+
+**What no server can fix.** In python3-etcd3gw 2.0, `_watch` runs in a future that nobody reads, and passes only events to the iterator's queue. Only the caller's own `cancel` ends the iterator, and nothing reconnects.
+So `canceled`, an error, a malformed document and a closed connection all leave it blocked. The one signal left is an invented event, which would be a wrong answer. `TestKnownIssueEtcd3gwIgnoresEndOfWatch` shows it.
 
 **Cost.** A program that waits for the end of the response, instead of reading `error`, must now send `Grpc-Metadata-Hasleader: true` to leave a cut-off replica.
 
-**Tests.** `TestJSONWatchResponseEndsWithItsLastWatch` and `TestJSONWatchReportsAndOutlastsLossOfQuorum` in `test/proxy`.
+**Tests.** `TestJSONWatchResponseEndsWithItsLastWatch` and `TestJSONWatchReportsAndOutlastsLossOfQuorum` in `test/proxy`; `TestWatchResponseWithoutMemoryIsOneChunkForPython` in `gateway`.

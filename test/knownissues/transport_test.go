@@ -1,54 +1,18 @@
 package knownissues
 
 import (
-	"bufio"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
-
-// python3-etcd3gw parses each chunk as a document, and stops silently at one that is incomplete.
-func TestKnownIssueLargeJSONWatchResponseIsSplit(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c := cluster.Start(t, cluster.Options{ReplicaCount: 1, Flags: []string{"--memory-limit=256MiB"}})
-	client := c.NewClient()
-	for index := range 4 {
-		testutil.RequireResult(client.Put(t.Context(), fmt.Sprint("a", index), strings.Repeat("v", 1<<20)))(t)
-	}
-	conn := testutil.RequireResult(net.Dial("tcp", c.Replicas[0].ClientAddress))(t)
-	defer conn.Close()
-	const body = `{"create_request":{"key":"YQ==","range_end":"Yg==","prev_kv":true}}`
-	testutil.RequireResult(fmt.Fprintf(conn, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body))(t)
-	reader := bufio.NewReader(conn)
-	for testutil.RequireResult(reader.ReadString('\n'))(t) != "\r\n" {
-		continue
-	}
-	readChunk := func() string {
-		sizeLine := strings.TrimSpace(testutil.RequireResult(reader.ReadString('\n'))(t))
-		chunk := make([]byte, testutil.RequireResult(strconv.ParseInt(sizeLine, 16, 32))(t)+int64(len("\r\n")))
-		testutil.RequireResult(io.ReadFull(reader, chunk))(t)
-		return strings.TrimSuffix(string(chunk), "\r\n")
-	}
-	readChunk()
-	testutil.RequireResult(client.Delete(t.Context(), "a", clientv3.WithPrefix()))(t)
-	if chunk := readChunk(); !strings.HasSuffix(chunk, "}\n") {
-		t.Errorf("the first chunk of the delete has %d bytes, and is not the whole document", len(chunk))
-	}
-}
 
 func TestKnownIssueFullReplicaWithMostWatchesExceedsMemoryLimit(t *testing.T) {
 	testutil.ExpectFailure(t)

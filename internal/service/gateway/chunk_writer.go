@@ -26,10 +26,13 @@ const (
 )
 
 // chunkWriter makes each document of a stream one HTTP chunk, because libraries such as etcd3gw parse every chunk
-// as one. It splits a document for which it finds no memory. A client must read what is reserved for it at a minimum rate.
+// as one. It splits a document for which it finds no memory, unless it has a framer. A client must read what is reserved for it at a minimum rate.
 type chunkWriter struct {
 	slots  coreSlots
 	writer http.ResponseWriter
+	// framer is nil, or the same as writer. It requires getMaxRemainingBytes, which bounds the part of the document that Write has not accepted.
+	framer               *chunkFramer
+	getMaxRemainingBytes func() int
 	// pool is charged with all that memory holds.
 	pool   *budget.Budget
 	memory *budget.Reservation
@@ -76,7 +79,7 @@ func (w *chunkWriter) chargeSource(byteCount int) {
 func (w *chunkWriter) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0 && w.err == nil; {
 		if len(w.segment) == segmentBytes {
-			if w.tryReserve(memoryPerChunkByte * segmentBytes) {
+			if !w.framer.hasOpenChunk() && w.tryReserve(memoryPerChunkByte*segmentBytes) {
 				w.fullSegments, w.segment = append(w.fullSegments, w.segment), make([]byte, 0, segmentBytes)
 			} else {
 				w.writeChunk(true)
@@ -90,8 +93,16 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 
 func (w *chunkWriter) writeString(text string) { _, _ = w.Write([]byte(text)) }
 
-func (w *chunkWriter) finishDocument() {
-	if w.err == nil {
+// finishDocument ends the document with suffix.
+func (w *chunkWriter) finishDocument(suffix string) {
+	if w.err == nil && w.framer.hasOpenChunk() {
+		if w.writeChunk(true); w.err == nil {
+			w.releaseChunk()
+			w.err = w.slots.runWithoutSlot(func() error { return w.framer.padChunk(len(suffix)) })
+		}
+	}
+	// Write could open a chunk, which nothing would pad.
+	if w.segment = append(w.segment, suffix...); w.err == nil {
 		w.writeChunk(false)
 	}
 	w.releaseChunk()
@@ -111,6 +122,9 @@ func (w *chunkWriter) writeChunk(isInsideDocument bool) {
 	}
 	if w.hasUnreservedSource {
 		deadline = deadline.Add(unreservedWriteTimeout - grpcbridge.BaseTransferTimeout)
+	}
+	if isInsideDocument && w.framer != nil && !w.framer.hasOpenChunk() {
+		w.framer.openChunk(len(chunk) + w.getMaxRemainingBytes())
 	}
 	w.err = writeAndFlush(w.writer, chunk, deadline)
 	w.hasWritten, w.isInsideDocument = true, isInsideDocument || w.err != nil

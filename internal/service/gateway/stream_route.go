@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,7 +18,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"quorate/internal/transport/grpcbridge"
+	"quorate/internal/transport/rpc"
 )
+
+// shutdownWriteTimeout is the time that a client has to read the end of its stream from a server that shuts down.
+const shutdownWriteTimeout = 500 * time.Millisecond
 
 // streamRoute is a streaming method. The generated handlers hold three copies of each response for a client that
 // does not read, read requests without a limit, and leave the sender of an invalid one without an answer.
@@ -56,12 +61,22 @@ func (a *jsonAPI) serveStream(writer http.ResponseWriter, request *http.Request,
 	defer requests.detachWriter()
 	ctx, cancel := context.WithCancelCause(grpcbridge.WithOutageNotices(grpcbridge.WithResponseParts(request.Context())))
 	defer cancel(nil)
+	var framer *chunkFramer
+	if route.method == etcdserverpb.Watch_Watch_FullMethodName && requiresWholeChunks(request) {
+		framer = newChunkFramer(writer)
+		writer = framer
+	}
+	defer grpcbridge.NotifyStreamShutdown(ctx, func() {
+		cancel(rpc.ErrShuttingDown)
+		// An error means that the client has gone.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(shutdownWriteTimeout)) //nolint:forbidigo // The deadline has a monotonic reading.
+	})()
 	s := &jsonStream{route: route, cancel: cancel}
 	callCtx, err := runtime.AnnotateContext(ctx, a.mux, request, route.method)
 	if err == nil {
 		s.stream, err = a.conn.NewStream(callCtx, nil, route.method)
 	}
-	output := &chunkWriter{writer: writer, slots: a.conn.slots, pool: a.chunkPool, memory: newReservation(request.Context(), a.conn.outputBudget)}
+	output := &chunkWriter{writer: writer, framer: framer, slots: a.conn.slots, pool: a.chunkPool, memory: newReservation(request.Context(), a.conn.outputBudget)}
 	defer output.releaseChunk()
 	writer.Header().Set("Content-Type", marshaler.ContentType(nil))
 	if err == nil {
@@ -77,6 +92,7 @@ func (a *jsonAPI) serveStream(writer http.ResponseWriter, request *http.Request,
 		// A truncated document must not look like the end of the response.
 		panic(http.ErrAbortHandler)
 	}
+	defer framer.finishBody()
 	if errors.Is(err, io.EOF) || errors.Is(err, errWatchesCanceled) {
 		return
 	}
@@ -159,6 +175,7 @@ func (s *jsonStream) forwardResponses(output *chunkWriter) error {
 		},
 		observeTrueField: func(field protoreflect.FieldDescriptor) { isCanceled = isCanceled || field == canceledField },
 	}
+	output.getMaxRemainingBytes = converter.getMaxRemainingWatchBytes
 	for output.err == nil && converter.fillPart() {
 		if outage := grpcbridge.DecodeOutageNotice(converter.part); outage != nil {
 			// python3-etcd3gw stops silently at a document without `result`, and at the end of the response.
@@ -170,8 +187,7 @@ func (s *jsonStream) forwardResponses(output *chunkWriter) error {
 				break
 			}
 		}
-		output.writeString("}\n")
-		if output.finishDocument(); isCanceled {
+		if output.finishDocument("}\n"); isCanceled {
 			isCanceled = false
 			s.countWatches(0, 1, false)
 		}

@@ -23,6 +23,8 @@ type transcoder struct {
 	// part is the unread remainder of the last part, and offset counts the bytes that were read.
 	part   []byte
 	offset int
+	// responseEndOffset and base64EndOffset are the ends of the latest response and of its latest long bytes field.
+	responseEndOffset, base64EndOffset int
 	// err is the first error of receivePart. Reads return zeros afterwards.
 	err     error
 	scratch []byte
@@ -40,6 +42,7 @@ func (t *transcoder) copyBytes(target io.Writer, byteCount int) {
 func (t *transcoder) copyAsBase64(byteCount int) {
 	const maxScratchInputBytes = 1 << 10
 	if byteCount > min(len(t.part), maxScratchInputBytes) {
+		t.base64EndOffset = t.offset + byteCount
 		encoder := base64.NewEncoder(base64.StdEncoding, t.output)
 		defer encoder.Close()
 		t.copyBytes(encoder, byteCount)
@@ -88,7 +91,17 @@ func (t *transcoder) convertResponse(descriptor protoreflect.MessageDescriptor) 
 	for index := range prefix {
 		prefix[index], _ = t.ReadByte()
 	}
-	t.convertMessage(descriptor, int(binary.BigEndian.Uint32(prefix[1:])))
+	byteCount := int(binary.BigEndian.Uint32(prefix[1:]))
+	t.responseEndOffset = t.offset + byteCount
+	t.convertMessage(descriptor, byteCount)
+}
+
+// getMaxRemainingWatchBytes bounds the output that remains of a WatchResponse, including that of a write in progress.
+func (t *transcoder) getMaxRemainingWatchBytes() int {
+	// The JSON of an event is longest in proportion with a previous key, and keys and numbers of one byte.
+	const maxExpansionFactor, marginBytes = 8, 2 << 10
+	base64Bytes := max(t.base64EndOffset-t.offset, 0)
+	return base64.StdEncoding.EncodedLen(base64Bytes) + maxExpansionFactor*(t.responseEndOffset-t.offset-base64Bytes) + marginBytes
 }
 
 func (t *transcoder) convertMessage(descriptor protoreflect.MessageDescriptor, byteCount int) {

@@ -34,7 +34,7 @@ type Options struct {
 	rpc.ServerOptions
 	// TLSConfig enables TLS. The server sets NextProtos on a copy.
 	TLSConfig *tls.Config
-	// HTTPHandler serves the requests that are not gRPC. The default answers 404.
+	// HTTPHandler serves the requests that are not gRPC. The default answers 404, or 415 over HTTP/2 without TLS.
 	HTTPHandler http.Handler
 	// AllowedHosts is the argument of guardHTTP.
 	AllowedHosts []string
@@ -68,15 +68,14 @@ type Server struct {
 	// shutdownCtx ends when Shutdown starts.
 	shutdownCtx   context.Context
 	beginShutdown context.CancelFunc
+	// endHTTPStreams ends the streams of the JSON API.
+	endHTTPStreams context.CancelFunc
 }
 
 // NewServer returns a server for router's methods. Drain or Shutdown releases its resources.
 func NewServer(router *rpc.Router, options Options) *Server {
 	options.ServerOptions = options.ApplyDefaults()
 	options.HandshakeTimeout = cmp.Or(options.HandshakeTimeout, 20*time.Second)
-	if options.HTTPHandler == nil {
-		options.HTTPHandler = http.NotFoundHandler()
-	}
 	s := &Server{
 		options:         options,
 		httpListener:    newChannelListener(),
@@ -85,7 +84,9 @@ func NewServer(router *rpc.Router, options Options) *Server {
 		limitLog:        rate.Sometimes{Interval: limitLogInterval},
 	}
 	s.shutdownCtx, s.beginShutdown = context.WithCancel(context.Background())
-	handler := guardHTTP(options.HTTPHandler, options.AllowedHosts)
+	var streamCtx context.Context
+	streamCtx, s.endHTTPStreams = context.WithCancel(context.Background())
+	handler := guardHTTP(grpcbridge.WithStreamShutdown(streamCtx, cmp.Or(options.HTTPHandler, http.NotFoundHandler())), options.AllowedHosts)
 	if options.UseGRPCGo {
 		handler = grpcbridge.NewHTTPHandler(s.shutdownCtx, router, options.ServerOptions, handler)
 	} else {
@@ -190,8 +191,8 @@ func (s *Server) dispatchSocket(pending *handshake) error {
 		socket, isHTTP2 = conn.Conn, err == nil && conn.TLSState.NegotiatedProtocol == h2.NextProtoTLS
 	} else {
 		prefix, err = readPreface(ctx, socket)
-		socket, isGRPCOnly = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
-		isHTTP2 = isGRPCOnly
+		socket, isHTTP2 = &prefixedConn{socket, prefix}, isCompletePreface(prefix)
+		isGRPCOnly = s.options.HTTPHandler == nil
 	}
 	pending.stopWaiting()
 	certificate := rpc.DescribeCertificate(conn.TLSState)
@@ -222,10 +223,17 @@ func (s *Server) Drain(timeout time.Duration) {
 
 // Shutdown stops accepting, sends GOAWAY and ends streaming calls with Unavailable. It waits for
 // unary calls and HTTP requests until ctx ends, then closes all connections and returns ctx's error.
+// A watcher that does not read delays it by about a second.
 func (s *Server) Shutdown(ctx context.Context) error {
+	// A renewal over JSON is a stream, and completes within httpStreamDelay.
+	const httpStreamDelay, stallTimeout = 500 * time.Millisecond, time.Second
 	s.beginShutdown()
+	defer time.AfterFunc(httpStreamDelay, s.endHTTPStreams).Stop()
 	var waitGroup sync.WaitGroup
 	if s.rpcServer != nil {
+		stallCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go s.rpcServer.CloseStalledConnections(stallCtx, stallTimeout)
 		waitGroup.Go(func() { s.rpcServer.Shutdown(ctx) })
 	}
 	if s.httpServer.Shutdown(ctx) != nil {
