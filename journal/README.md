@@ -165,6 +165,9 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-repeated-fetch](proxy-repeated-fetch.md) | A small proxy fetched a large event many times |
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
+| [proxy-restart-order](proxy-restart-order.md) | A write of a proxy's former process followed the calls of the next |
+| [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
+| [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
 | [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |

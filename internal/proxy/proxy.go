@@ -91,6 +91,8 @@ type Proxy struct {
 	watches     *feed.Client
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
+	// successorCount is positive while the listeners are offered or closed. A proxy whose socket file was deleted and created again keeps its clients.
+	successorCount atomic.Int32
 
 	dedicatedCalls, renewalCalls  callLimit
 	separateCalls, relays         *streamSlots

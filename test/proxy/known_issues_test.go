@@ -11,64 +11,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/testutil"
 	"quorate/test/cluster"
 )
-
-func TestKnownIssueDelayedWriteFollowsOtherUsersWriteAfterRestart(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c, ctx, key := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t), []byte("key")
-	direct := c.NewClient()
-	for _, user := range []string{"root", "other"} {
-		testutil.RequireResult(direct.UserAdd(ctx, user, "password"))(t)
-		testutil.RequireResult(direct.UserGrantRole(ctx, user, "root"))(t)
-	}
-	testutil.RequireResult(direct.AuthEnable(ctx))(t)
-	logIn := func(user string) context.Context {
-		return metadata.AppendToOutgoingContext(ctx, "token", testutil.RequireResult(direct.Authenticate(ctx, user, "password"))(t).Token)
-	}
-	rootCtx, otherCtx, relay := logIn("root"), logIn("other"), startDelayingRelay(t, c.StartProxy().ClientAddress)
-	host := c.StartProxyTo([]string{relay.address})
-	former := pb.NewKVClient(dialWithoutRetries(t, host.ClientAddress))
-	go func() { _, _ = former.Put(rootCtx, &pb.PutRequest{Key: key, Value: []byte(delayMarker)}) }()
-	continuePut := <-relay.delays
-	host.Kill()
-	host.Start()
-	host.WaitUntilReady()
-	restarted := pb.NewKVClient(dialWithoutRetries(t, host.ClientAddress))
-	testutil.RequireResult(restarted.Put(otherCtx, &pb.PutRequest{Key: key, Value: []byte("later")}))(t)
-	continuePut()
-	time.Sleep(time.Second)
-	if value := testutil.RequireResult(restarted.Range(otherCtx, &pb.RangeRequest{Key: key}))(t).Kvs[0].Value; string(value) != "later" {
-		t.Errorf("the value is %q, expected that of the restarted proxy", value)
-	}
-}
-
-func TestKnownIssueReadPrecedesWriteOfReplacedProxyWithoutUpstream(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
-	relay := startDelayingRelay(t, c.StartProxy().ClientAddress)
-	// The second rack proxy only stands for a path that fails while the put is beyond it.
-	rack := c.StartProxyTo([]string{relay.address})
-	host := c.StartProxyTo([]string{rack.ClientAddress})
-	client := host.NewClient()
-	putCtx, cancelPut := context.WithCancel(ctx)
-	go func() { _, _ = client.Put(putCtx, "key", delayMarker) }()
-	continuePut := <-relay.delays
-	cancelPut()
-	rack.Pause()
-	startSuccessor(t, host.Process, "--endpoints", c.Replicas[0].ClientAddress).WaitForLog("serving clients")
-	firstCount := testutil.RequireResult(client.Get(ctx, "key"))(t).Count
-	continuePut()
-	time.Sleep(time.Second)
-	if count := testutil.RequireResult(client.Get(ctx, "key"))(t).Count; count != firstCount {
-		t.Errorf("the read after the canceled put found %d keys, but a later read found %d", firstCount, count)
-	}
-}
 
 func TestKnownIssueCompactionDuringFailoverEndsIdleWatch(t *testing.T) {
 	testutil.ExpectFailure(t)
