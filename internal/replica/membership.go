@@ -64,7 +64,11 @@ func (a *applyStage) applyMembership(entry *raft.Entry) error {
 	_, wasMember := a.appliedMembership.Load().FindMember(a.config.MemberID)
 	var result fsm.Result
 	if outcome.Membership != nil {
-		a.appliedMembership.Store(&outcome.Membership)
+		for _, member := range *a.appliedMembership.Swap(&outcome.Membership) {
+			if _, isMember := outcome.Membership.FindMember(member.ID); !isMember {
+				a.machine.WithdrawWaiters(uint64(member.ID))
+			}
+		}
 		applyInitialVersion(a.machine, outcome.Membership)
 	} else {
 		result.Err = outcome.Error

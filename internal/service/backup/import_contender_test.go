@@ -46,8 +46,7 @@ func TestImportKeepsContender(t *testing.T) {
 }
 
 // Proclaim after concurrency.ResumeElection moves the leader's key to another lease.
-func TestKnownIssueImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
 	t.Parallel()
 	requireImportedContender(t, 0xa, 0xb)
 }
