@@ -89,7 +89,15 @@ func TestSmallProxyFetchesLargeEventOnce(t *testing.T) {
 	}
 }
 
-func TestProxyLeavesSilentDataConnection(t *testing.T) {
+func TestProxyLeavesSilentDataConnection(t *testing.T) { checkPutOnSilentConnection(t, 0) }
+
+// The proxy cannot tell silence from a relay that is still forwarding the value.
+func TestKnownIssueSilentConnectionStallsLargeWrite(t *testing.T) {
+	testutil.ExpectFailure(t)
+	checkPutOnSilentConnection(t, 1<<20)
+}
+
+func checkPutOnSilentConnection(t *testing.T, valueBytes int) {
 	t.Parallel()
 	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
 	var addresses []string
@@ -107,5 +115,5 @@ func TestProxyLeavesSilentDataConnection(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	testutil.RequireResult(client.Put(ctx, "key", ""))(t)
+	testutil.RequireResult(client.Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)
 }
