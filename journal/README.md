@@ -104,6 +104,8 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
+| [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
+| [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
 | [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
