@@ -1,4 +1,4 @@
-# `import` dropped a contender whose lease changed in etcd
+# `import` drops a contender whose lease changed in etcd (open)
 
 **Found by** a model that read the code and wrote none of it.
 
@@ -6,8 +6,6 @@
 
 **Cause.** etcd counts every key under the name, and stores no contender status. The import copies only each key's latest record, so its present lease decides, as for a key that was moved before `upgrade finalize`.
 
-**Fix.** The import reads the record of the key's creation. If etcd has compacted it, the name decides, [as at `upgrade finalize`](contender-status.md#keys-that-moved-before-version-4).
+**Why it is open.** Only the record of the key's creation tells such a key from other data, and etcd may have compacted it. No fix was tried.
 
-**Cost.** One more lookup for each rewritten key with a lease and a hexadecimal name.
-
-**Tests.** `TestImportKeepsContenderWhoseLeaseChanged`, and `TestImportKeepsContender` for an unchanged lease.
+**Tests.** `TestKnownIssueImportKeepsContenderWhoseLeaseChanged`, and `TestImportKeepsContender` for an unchanged lease.

@@ -132,9 +132,3 @@ func (h *undoHistory) hadLease(key []byte) bool {
 	defer h.mutex.Unlock()
 	return h.leasedKeys[string(key)]
 }
-
-func (h *undoHistory) getWatchedRevision() int64 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.watchedRevision
-}

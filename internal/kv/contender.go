@@ -33,18 +33,17 @@ func (k *KeyValue) IsContender(prefix []byte) bool {
 	if k.ContenderStatus == ContenderByLease {
 		return IsContenderKey(prefix, k.Key, k.Lease)
 	}
-	return k.ContenderStatus == ContenderRetained && bytes.Equal(prefix, GetQueuePrefix(k.Key))
+	return k.ContenderStatus == ContenderRetained && bytes.Equal(prefix, getQueuePrefix(k.Key))
 }
 
-// GetQueuePrefix returns the prefix of the only lock for which key can be a contender.
-func GetQueuePrefix(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
+func getQueuePrefix(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
 
 // GetContenderStatusAfterPut returns the status with which k stays a contender, or stays other data, when its lease becomes leaseID.
 func (k *KeyValue) GetContenderStatusAfterPut(leaseID int64) ContenderStatus {
 	if leaseID == k.Lease {
 		return k.ContenderStatus
 	}
-	prefix := GetQueuePrefix(k.Key)
+	prefix := getQueuePrefix(k.Key)
 	switch isContender := k.IsContender(prefix); {
 	case len(prefix) == 0 || isContender == IsContenderKey(prefix, k.Key, leaseID):
 		return ContenderByLease
@@ -52,26 +51,4 @@ func (k *KeyValue) GetContenderStatusAfterPut(leaseID int64) ContenderStatus {
 		return ContenderRetained
 	}
 	return ContenderExcluded
-}
-
-// minGeneratedLeaseID is below all but one in 8 million of the lease IDs that Quorate and etcd generate.
-const minGeneratedLeaseID = 1 << 40
-
-// IsMovedContender reports whether k, for which no status was recorded, is a contender that a put has moved to another lease.
-// findCreationLease, which may be nil, returns the lease that the key had at its CreateRevision. If that is unknown, a name that
-// has the form of a generated lease ID counts: ignoring a holder is worse than waiting for data, which ends with its lease.
-// The result determines how the entry that raises the cluster version to 4 applies.
-func (k *KeyValue) IsMovedContender(findCreationLease func(KeyValue) (leaseID int64, isKnown bool)) bool {
-	prefix := GetQueuePrefix(k.Key)
-	suffix := k.Key[len(prefix):]
-	if k.Version < 2 || k.Lease == 0 || len(prefix) == 0 || len(bytes.TrimLeft(suffix, "-0123456789abcdef")) > 0 || k.IsContender(prefix) {
-		return false
-	}
-	if findCreationLease != nil {
-		if leaseID, isKnown := findCreationLease(*k); isKnown {
-			return IsContenderKey(prefix, k.Key, leaseID)
-		}
-	}
-	leaseID, err := strconv.ParseInt(string(suffix), 16, 64)
-	return err == nil && leaseID >= minGeneratedLeaseID && IsContenderKey(prefix, k.Key, leaseID)
 }

@@ -64,11 +64,7 @@ func (a *applyStage) applyMembership(entry *raft.Entry) error {
 	_, wasMember := a.appliedMembership.Load().FindMember(a.config.MemberID)
 	var result fsm.Result
 	if outcome.Membership != nil {
-		for _, member := range *a.appliedMembership.Swap(&outcome.Membership) {
-			if _, isMember := outcome.Membership.FindMember(member.ID); !isMember {
-				a.machine.WithdrawWaiters(uint64(member.ID))
-			}
-		}
+		a.appliedMembership.Store(&outcome.Membership)
 		applyInitialVersion(a.machine, outcome.Membership)
 	} else {
 		result.Err = outcome.Error

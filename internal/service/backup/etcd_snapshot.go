@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"google.golang.org/protobuf/proto"
 
-	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
@@ -87,32 +86,16 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
 			if stored.Lease != 0 && readValue(transaction, "lease", string(binary.BigEndian.AppendUint64(nil, uint64(stored.Lease)))) == nil {
 				return fmt.Errorf("%q has the lease %x, which etcd has lost: delete that key or write it again, and repeat the import", stored.Key, stored.Lease)
 			}
-			imported := mvcc.KeyValue{
+			store.Import(mvcc.KeyValue{
 				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
-			}
-			if imported.IsMovedContender(func(latest kv.KeyValue) (int64, bool) { return findCreationLease(transaction, latest) }) {
-				imported.ContenderStatus = kv.ContenderRetained
-			}
-			store.Import(imported)
+			})
 		}
 		isVisited[string(stored.Key)] = true
 		return nil
 	})
 	store.AdvanceRevision(revision)
 	return err
-}
-
-// findCreationLease returns the lease with which latest was created, unless etcd has compacted that record.
-func findCreationLease(transaction *bbolt.Tx, latest kv.KeyValue) (leaseID int64, isKnown bool) {
-	prefix, cursor := binary.BigEndian.AppendUint64(nil, uint64(latest.CreateRevision)), transaction.Bucket([]byte("key")).Cursor()
-	for revisionKey, value := cursor.Seek(prefix); bytes.HasPrefix(revisionKey, prefix); revisionKey, value = cursor.Next() {
-		// importKeys reports a malformed record when it reaches it.
-		if stored := (&mvccpb.KeyValue{}); proto.Unmarshal(value, stored) == nil && bytes.Equal(stored.Key, latest.Key) {
-			return stored.Lease, true
-		}
-	}
-	return 0, false
 }
 
 // importLeases grants each lease its full TTL, so that none ends early.

@@ -51,10 +51,6 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 		return wire.ErrMalformed
 	}
 	previous := m.GetVersion()
-	if previous < Version4 && Version(version) >= Version4 {
-		// Readers rely on the status as soon as they see the version.
-		m.retainContenders(m.findMovedContenders())
-	}
 	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
 	}

@@ -20,8 +20,6 @@ type (
 	KeyValue = kv.KeyValue
 	// ContenderStatus is kv.ContenderStatus.
 	ContenderStatus = kv.ContenderStatus
-	// CreatorID is kv.CreatorID.
-	CreatorID = kv.CreatorID
 	// Event is kv.Event.
 	Event = kv.Event
 )
