@@ -77,8 +77,6 @@ type LogSummary struct {
 	// Membership is the latest one, whose voters a candidate needs.
 	Membership  Membership  `json:"membership"`
 	CommitBound CommitBound `json:"floor,omitzero"`
-	// Verifications is immutable, and is not sent to peers.
-	Verifications []Verification `json:"-"`
 }
 
 // IsBehind reports whether a candidate with the log s is refused by a voter with the log other.
@@ -88,9 +86,7 @@ func (s LogSummary) IsBehind(other LogSummary) bool {
 
 // SummarizeLog includes entries that are not yet saved.
 func (n *Node) SummarizeLog() LogSummary {
-	return LogSummary{
-		LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), CommitBound: n.commitBound, Verifications: n.verifications,
-	}
+	return LogSummary{LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), CommitBound: n.commitBound}
 }
 
 // GetMemberships returns the committed membership and the latest one, which is already in effect.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"quorate/internal/testutil"
 )
 
 const (
@@ -173,14 +171,7 @@ func requireService(t *testing.T, name string, r *results, minRate float64, maxP
 	}
 }
 
-func TestOverloadKeepsGoodputAndEnds(t *testing.T) { requireOverloadKeepsGoodput(t, deadline) }
-
-func TestKnownIssueSmallExcessWaitsUntilItsDeadline(t *testing.T) {
-	testutil.ExpectFailure(t)
-	requireOverloadKeepsGoodput(t, 250*time.Millisecond)
-}
-
-func requireOverloadKeepsGoodput(t *testing.T, maxSmallExcessP99 time.Duration) {
+func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 	for _, capacity := range []float64{1500, 10_000} {
 		for _, factor := range []float64{1.2, 3, 10} {
 			for _, class := range []Class{ClassOrdered, ClassUnordered} {
@@ -191,7 +182,7 @@ func requireOverloadKeepsGoodput(t *testing.T, maxSmallExcessP99 time.Duration) 
 				maxP99 := 250 * time.Millisecond
 				if factor < 2 {
 					// The queue of a host whose small excess comes and goes is tolerated like that of a stall.
-					maxP99 = maxSmallExcessP99
+					maxP99 = deadline
 				}
 				requireService(t, "during the overload", heavy, 0.95*capacity, maxP99, true)
 				requireService(t, "afterwards", light, 5, 20*time.Millisecond, false)

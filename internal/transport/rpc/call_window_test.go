@@ -13,14 +13,10 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
-// readStreamLimit acknowledges only the SETTINGS frames without a stream limit.
 func (p *rawPeer) readStreamLimit() uint32 {
 	for {
-		settings := readFrameOfType[*h2.SettingsFrame](p)
-		if limit, hasLimit := settings.Value(h2.SettingMaxConcurrentStreams); hasLimit {
+		if limit, hasLimit := readFrameOfType[*h2.SettingsFrame](p).Value(h2.SettingMaxConcurrentStreams); hasLimit {
 			return limit
-		} else if !settings.IsAck() {
-			_ = p.framer.WriteSettingsAck()
 		}
 	}
 }

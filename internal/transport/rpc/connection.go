@@ -77,9 +77,6 @@ type connection struct {
 	// endedStreams await their last callback.
 	endedStreams  []*stream
 	confirmations confirmations
-	byteWindow    byteWindow
-	// isLimitRequested makes the poller start the limit of byteWindow.
-	isLimitRequested bool
 
 	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer
@@ -124,11 +121,7 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	} else if c.server != nil && c.server.isRefusingCalls.Load() {
 		c.startDrainingLocked(flushQueue)
 	}
-	if c.isLimitRequested {
-		c.startByteLimitLocked(flushQueue)
-		c.startTentativeCallLimitLocked(flushQueue)
-	}
-	c.isNotified, c.isLimitRequested = false, false
+	c.isNotified = false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams
 	unreadConfirmations := c.confirmations.unread

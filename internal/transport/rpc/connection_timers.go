@@ -73,7 +73,7 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	if c.lingerDeadline != 0 {
 		wakeTime = min(wakeTime, c.lingerDeadline)
 	}
-	return c.byteWindow.getWakeTime(wakeTime)
+	return wakeTime
 }
 
 func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
@@ -96,7 +96,6 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 	if c.callWindow.dueTime != 0 && now >= c.callWindow.dueTime {
 		c.handleWindowTimerLocked(flushQueue)
 	}
-	c.handleByteWindowTimerLocked(flushQueue, now)
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = reactor.NoDeadline
 		for s := range c.streams.IterateStreams() {
