@@ -83,7 +83,8 @@ Figures are those of the code at the time. [docs/performance.md](../docs/perform
 | | [deployment-checks](deployment-checks.md) | One-time checks of the unit, the container and arm64 |
 | Review | [code-review](code-review.md) | What a first reader of the tree and the manual found |
 | | [audit](audit.md) | Recorded histories against each promise, and what the fault suite could not see |
-| | [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
+| | [power-loss-and-wall-clock-tests](power-loss-and-wall-clock-tests.md) | The fault suite lacked two faults |
+| [test-reliability](test-reliability.md) | The tests that depended on the machine's speed |
 | | [unique-writes](unique-writes.md) | The search for a put that no request explained |
 
 [experiments/](experiments) holds the designs that lost, as modules of their own or as patches that name their base commit.
@@ -104,6 +105,8 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [certificate-in-use](certificate-in-use.md) | `status` called a certificate healthy until it expired |
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
+| [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
+| [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
 | [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |
 | [contender-status](contender-status.md) | A put changed who was in a lock's queue |
@@ -165,6 +168,10 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [proxy-repeated-fetch](proxy-repeated-fetch.md) | A small proxy fetched a large event many times |
 | [proxy-replacement-order](proxy-replacement-order.md) | Replacing a proxy reordered writes and failed large puts |
 | [proxy-replacement-watches](proxy-replacement-watches.md) | Replacing a proxy ended watches as compacted |
+| [proxy-restart-order](proxy-restart-order.md) | A write of a proxy's former process followed the calls of the next |
+| [answered-outcomes](answered-outcomes.md) | Answered outcomes filled the limit of stored outcomes |
+| [large-packets-dropped](large-packets-dropped.md) | A link that dropped large packets stopped the commits |
+| [stored-response-owner](stored-response-owner.md) | A stored response was repeated without credentials |
 | [proxy-retained-outcome](proxy-retained-outcome.md) | A refused fetch kept its outcome retained |
 | [proxy-revocation-list](proxy-revocation-list.md) | A proxy served revoked certificates |
 | [proxy-session-rollback](proxy-session-rollback.md) | A proxy hung after trust-disk |

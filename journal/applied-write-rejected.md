@@ -15,4 +15,4 @@ A proxy passed on an error in the middle of a fetched response without the conve
 
 **Test.** `TestRevokedViewReportsWriteAsApplied` in `test/proxy`: gRPC and JSON, directly and through both proxy tiers.
 
-Reading the code showed one more path, which no test reaches: a promotion is followed by a second entry, whose refusal was reported for the whole call. That is now an unknown outcome.
+Reading the code showed one more path: a promotion is followed by a second entry, whose refusal was reported for the whole call. That is now an unknown outcome: `TestAppliedPromotionIsNotReportedAsRefused`.

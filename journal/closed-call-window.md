@@ -11,6 +11,6 @@ A client whose session had ended could open no stream, so it sent nothing and ne
 That unblocked the clients, but calls that expire just after they are sent passed through that stream and kept the link full. On a busy machine `TestBurstOfDirectClientsOnNarrowLinkLosesNoLease` then lost
 3 to 40 of 80 leases in seven of eight runs, with a goodput of 64 to 189 calls a second. Eight simultaneous runs with a limit of 0 lost none, at 228 to 251. Lost leases are worse, so it was undone.
 
-**Open.** gRPC keepalives in the client end the block. Not tried: keeping the server's kernel from aborting a connection whose window is closed.
+**Open.** gRPC keepalives in the client end the block. With [the byte window](direct-clients-on-full-link.md) the original case blocked no client, but the limit of 0 remains. Not tried: keeping the server's kernel from aborting a connection whose window is closed.
 
 **Test.** rpc: `KnownIssueClosedCallWindowCanBlockClient`.

@@ -18,7 +18,7 @@ runs all of them, and sees only what clients see. Its author had written none of
   before it resumes; otherwise its successor's messages can arrive before it handles the waiting reads.
 - **Each replica's monotonic clocks have their own origin** (a time namespace). On one machine, a comparison of two replicas'
   readings would otherwise work by accident.
-- **No fake wall clock.** The server reads none, so there is nothing to fake, and a lint rule keeps it so. A ten-minute random run
+- **No fake wall clock, [at first](power-loss-and-wall-clock-tests.md).** The server reads none, so there is nothing to fake, and a lint rule keeps it so. A ten-minute random run
   on a disposable VM had 60 real jumps of +5, -9 and +4 hours in its first seven minutes, with no violation in that time.
 
 ## Bugs found

@@ -24,3 +24,6 @@ A saturated poller now refuses logins too, with `Unavailable`, after which etcd'
 **Cost.** The rate of handshakes is at most that of half the pollers' cores, and lower under a quota. Established connections pay nothing.
 
 **Tests.** `TestHandshakesRunOnBoundedCoresNewestFirst`, `TestThrottledHandshakeLeavesItsCoreIdle` and `TestSlowClientsDoNotBlockHandshakes` in `listener`; `TestDelayedLoginsAreRefusedAsUnavailable` in `rpc`.
+
+**The peer port** had no bound either, which was found by reading. A dialer needs no certificate to make a replica compute. That port now has a queue of its own, with two cores and 1,024 pending handshakes.
+`TestIncomingTLSHandshakesRunOnBoundedCores` shows the bound; no burst was run against that port.

@@ -10,6 +10,8 @@
 
 **Failed attempt.** The first version refused every such write at cluster version 1, whose answer to a registration has no header.
 
-**Cost.** One optional field in a probe response. If one of two racks is down after a restore, and the other was restarted or has an earlier release, its hosts stay out until both work or they are restarted. A write without a session is checked only when it is queued for an upstream, so it can still follow the proxy.
+**Cost.** One optional field in a probe response. If one of two racks is down after a restore, and the other was restarted or has an earlier release, its hosts stay out until both work or they are restarted.
 
-**Tests.** `TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster`, `TestWaitingWriteDoesNotFollowProxyToOtherCluster`, `TestReplicaRefusesJSONWriteForOtherCluster`, `TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster`.
+**Writes without a session** were checked only when they were queued for an upstream, and still followed. Such a copy is now encoded as a no-op if the cluster has changed since its check, and is then checked again. A rack proxy does the same if its cluster differs from the one that the host's connection first probed, and ends that stream, so that the host learns the new one. The host's other unnumbered writes in flight then have an unknown outcome.
+
+**Tests.** `TestHostFollowsOneOfTwoRacksOnlyIfThatRackHasLeftItsCluster`, `TestWaitingWriteDoesNotFollowProxyToOtherCluster`, `TestReplicaRefusesJSONWriteForOtherCluster`, `TestWriteWithoutSessionDoesNotFollowProxyToOtherCluster`, `TestWriteWithoutSessionDoesNotFollowRackProxyToOtherCluster`, `TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster`.

@@ -14,7 +14,7 @@
 
 **Rejected.** Relaying a late request to the successor delays its cancellation again. Closing idle connections fails the requests that are on their way.
 
-**Still open.** A write is not ordered against the successor's reads if the predecessor is frozen or has no upstream, nor against its writes if the request finishes arriving after those waits. Over HTTP/1.1 it has only 20 ms for that.
+A write that outlasts these waits stayed unordered until [the successor learned its number](proxy-restart-order.md).
 
 **Cost.** An HTTP client that follows no redirect sees one refusal per idle connection. A frozen client delays a replacement by up to 2 s. A successor of an earlier release still waits only 5 s.
 

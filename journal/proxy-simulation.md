@@ -34,4 +34,18 @@ own link loses packets, since no route avoids that: 2 of 3,000 seeds took 3.0 an
 Nor does it hold while restores follow each other faster than a proxy accepts a new cluster (3 seeds, up to 3.4 s).
 
 Open: separate responses use no window, and share a connection with the writes of a one-core proxy. On a link of 100 KB/s, one seed executed no write for seconds.
-About one seed in 1,000 still fails the latency check, with 3.0 to 3.2 s. Each has 50 ms of delay on the leader, which the model never replaces.
+
+## The remaining late calls
+
+Of 1,500 seeds from 4100000, none needed the allowance for a displaced outcome, so it was removed. One each needs the allowances for packet loss (3.6 s) and for restores (3.1 s).
+They stay, and `TestKnownIssueCallExceedsLatencyBoundUnderLossOrRestores` is their strict form.
+
+Three fail with 3.1 to 3.2 s (`TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults`). Their round trip has risen to over 100 ms, which the window takes for a queue until a drain, up to 6.5 s later.
+Meanwhile it holds only the former rate, so a burst or a stall leaves a backlog that never shrinks. No attempt was kept:
+
+| Attempt, while nothing is refused | Result |
+|---|---|
+| The usual rate fits up to 400 ms | Two seeds still fail, and the backlog of an outage is refused |
+| No reduction below 200 ms | Two seeds still fail |
+| A target latency of 200 ms | All three pass, but an outage's backlog is refused, and heavy clients delay light ones |
+| Six times the usual rate, up to 64, below 200 ms | One still fails, and so does 4100451 |

@@ -63,7 +63,14 @@ Wrong guess: that every change should lengthen the successor's probation. Four r
 A second one: that short stalls predict the next leader's. After several slow leaders, a freeze took 580-790 ms. The tolerance now ends once the stalled member is slow as a follower too,
 or its successor has passed its probation. The same sequence then gave 175 and 202 ms.
 
-The costs: a leader that is stalled for under 45% of the time stays. So does, for 96 s, one whose own fault begins within 3 s of replacing a slow one; that looks exactly like overload.
+These remedies had two costs, which were later reduced. Both changes were tested in the simulator only.
+
+| Cost | Change | Test |
+|---|---|---|
+| A leader that was stalled for under 45% of the time stayed | 20% suffices if it lasts for 5 s, and a majority is within 3 ms and stalls for under 4%. A leader that alone has that much steal or load now costs an election | `TestLeaderThatStallsAQuarterOfTheTimeIsReplaced`, `TestSlightlyBusyMachineKeepsLeaderWithSustainedStalls` |
+| A leader whose own fault began within 3 s of replacing a slow one stayed for 96 s | Overload leaves a former leader. If that one is still slow after 5 s, the probation ends | `TestSlowSuccessorOfSlowLeaderIsReplaced` |
+
+A failed probation now doubles the next one instead of itself. `TestOverloadMovesLeadershipOnlyOnce` therefore has its original pause of 3 s again, and two other scenarios run in their original form too.
 
 ## Cost without a fault
 

@@ -40,12 +40,30 @@ a majority without the member verifies it, and it is then the replacement.
 
 No format changes; the hello has one optional field. A peer that reconnects while its former connection looks alive waits for one more handshake.
 
-The protection needs the former process to run this release, and a tester lost writes with one of `0f4185e`. Such a process stores the later verification and goes on claiming to be verified. Once it has
-caught up, its messages are those of the replacement after a rollback and a restart with its witness, which must count. A peer could notice the gap in its log before that, but not after its own restart.
-That partial check was not built. `TestKnownIssueFormerProcessOfEarlierReleaseCounts` shows the case.
-
 ## Tests
 
 `TestFormerProcessCountsTowardNoMajority` (3 and 5 replicas, with and without a witness), `TestFormerProcessIsNotVerifiedAgain` and `TestSeedsWithTwoProcessesOfOneMember` in `test/sim`;
 four roots of `TestExhaustiveSearch`; `TestVoterGrantsOneProcessOfMemberPerTerm`; `TestProcessAtMemberAddressDisplacesAnother` and `TestEmptyReplicaDoesNotAdoptIDOfRunningMember`.
 Mutations cover them. The search and the schedule fail with the former rule. The 300 random runs did so for two of three versions of the code, so no mutation relies on them.
+
+## A former process of an earlier release
+
+The fix above needs the former process to run this release, and a tester lost writes with one of `0f4185e`. Such a process stores the later verification and goes on claiming to be verified.
+Once it has caught up, its messages are those of the replacement after a rollback, which must count. Its peers now make two checks.
+
+| Check | Covers |
+|---|---|
+| Peers record the incarnation of each process of an earlier release. Whoever starts a verification marks the member's other incarnations as superseded, and their messages are ignored | Every process that an upgraded peer has seen, from the moment at which the replacement counts, and across restarts of the peers |
+| A peer refuses the hello of an earlier release whose log ends before the member's latest completed catch-up | A process that hung before the upgrade. It also never saves the later verification, so its witness does not count after a restart |
+
+The records have the form of verifications, so `5c152d4` and `0f4185e` save and share them, and no format changes. This release's incarnations end with four fixed bytes.
+Rejected: accepting only the verified incarnation refuses a rollback. Withholding the later verification inside the core races with a change of the connection.
+
+**Cost.** In a mixed cluster, an earlier release on an old or damaged disk cannot catch up until it is upgraded or its data directory is emptied; its log says so. If a replacement
+is abandoned halfway, the former process must be restarted. Up to 64 records per member stay for ever, and later processes get none.
+
+**Limits.** A peer of an earlier release checks nothing. While the member's latest verification is incomplete, or if a unanimous election verified the replacement, the hello is accepted. The process is
+then ignored, but counts after a restart without a reboot: `TestKnownIssueLegacyProcessCountsAfterRestartOnFormerMachine`. Refusing then too would refuse a replica that reconnects during its own catch-up.
+
+**Tests.** `TestReplacedProcessOfEarlierReleaseCountsTowardNoMajority` runs the binaries of all three releases; without the checks, each of its six cases committed a write.
+Also `TestSupersededLegacyProcessCountsTowardNoMajority`, `TestLegacyProcessCountsAfterRollbackOfReplacement` and `TestEarlierReleaseOnSupersededDiskIsRefused`.

@@ -17,3 +17,10 @@ One election timeout and two empty entries, in that case only.
 ## Tests
 
 `TestLeaderOfFirstReleaseVerifiesAgain`, with a mutation.
+
+## The lost witness
+
+The replica still gave up its witness, so with another replica down the cluster waited for `trust-disk`. A disk that has a witness and no verification of its own now accepts every verification up to
+the end of its log, because it ran as the member after those. A later one, or any count, still revokes the witness. That costs nothing.
+
+`TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade` failed with `237f258` before. `TestWitnessOfFirstReleaseHoldsOnlyIfLogCoversVerification` also covers an old disk.

@@ -23,7 +23,7 @@
 
 **What no proxy can do.** In one run, W1 is delayed, its client gives up and completes W2 on another connection, and W1 arrives while its cancellation stays delayed. In another, W2 completes, and a waiting client then sends W1. If the proxy cannot ask the client, it sees the same input, and must execute W1 only in the second run. That applies to HTTP/1.1 over TCP, to an intermediary that answers PINGs itself, and to a library that reports a timeout long before it queues the RST_STREAM.
 
-**Still open.** A restart fences the former process only for users who write through the new one, because anybody can forge a proxy's name. A fix needs the former session's secret, and a command that ends a session by it. An unnumbered change whose upstream connection ends can still arrive later.
+**Still open.** An unnumbered change whose upstream connection ends can still arrive later.
 
 **Cost.** In three alternating runs on a busy machine, with PINGs over loopback, the median put of one client took 1.4, 1.6 and 2.0 ms instead of 1.2, 1.2 and 1.6 ms. A read on an idle proxy stayed at 0.5 to 0.7 ms. Beside a client that always writes it took 1.7 to 1.9 ms instead of 0.5 to 0.7 ms, together with [the wait of reads](read-after-timed-out-write.md). Throughput was not measured.
 Each write on a Unix socket needs two or three round trips, one over TCP a further read, and all later reads and writes of the proxy wait for that. So a slow client that writes delays the others, by up to 1 s. Renewals and the batches of downstream proxies do not wait. A proxy runs one call on users, roles or members at a time.

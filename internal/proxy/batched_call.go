@@ -59,9 +59,17 @@ func (c *forwardedCall) AwaitsOutcome() bool {
 	return c.client.GetMetadata(wire.AwaitOutcomeMetadataKey) != ""
 }
 
-// CheckCluster implements batchrpc.WriteHandler. clusterID is 0 if cluster version 1 has answered the registration.
+// CheckCluster implements batchrpc.WriteHandler.
 func (c *forwardedCall) CheckCluster(clusterID uint64) error {
 	return outcome.CheckClusterID(c.client.GetMetadata(outcome.ClusterIDMetadataKey), cmp.Or(clusterID, c.proxy.status.Load().Header.ClusterID))
+}
+
+// CheckAfterTakeover implements batchrpc.WriteHandler. The waiting Lock and Campaign calls must still write and withdraw their keys.
+func (c *forwardedCall) CheckAfterTakeover() error {
+	if c.proxy.successorCount.Load() == 0 || rpc.IgnoresCancellation(c.client) {
+		return nil
+	}
+	return errUnconfirmed
 }
 
 // HandleResponse implements batchrpc.Exchange and batchrpc.WriteHandler.

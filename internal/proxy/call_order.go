@@ -40,20 +40,12 @@ type callOrder struct {
 	suspended           map[uint64]*silentClient
 	tickCount           int
 	isStarting, hasTick bool
-	// isClosing refuses the changes after maxBlockingTicks, because the clients of a successor wait for them.
-	isClosing bool
 }
 
 // silentClient is a connection that has not answered since startTick.
 type silentClient struct {
 	startTick int
 	changes   []*position
-}
-
-func (o *callOrder) startClosing() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.isClosing = true
 }
 
 // position is one wait of a call. The mutex of order guards its fields.
@@ -215,8 +207,7 @@ func (o *callOrder) suspendLocked(p *position) {
 
 // hasExpiredLocked leaves time for the answer of a client that has just continued.
 func (o *callOrder) hasExpiredLocked(p *position) bool {
-	tickCount := o.tickCount - p.firstTick
-	return (tickCount > maxUnconfirmedTicks || (o.isClosing && tickCount > maxBlockingTicks)) && o.tickCount-p.startTick > minBlockingTicks
+	return o.tickCount-p.firstTick > maxUnconfirmedTicks && o.tickCount-p.startTick > minBlockingTicks
 }
 
 // takeExpiredLocked also returns the credit of the changes that stay. It sorts the clients, because a simulation must not depend on the order of a map.

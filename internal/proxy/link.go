@@ -148,6 +148,9 @@ func (r linkReceiver) HandleClose(flushQueue *rpc.FlushQueue, err error) {
 // GetVersion implements batchrpc.Upstream.
 func (l *link) GetVersion() batchrpc.Version { return l.status.Version }
 
+// GetProbedClusterID implements batchrpc.Upstream.
+func (l *link) GetProbedClusterID() uint64 { return l.status.Header.ClusterID }
+
 // OpenStream implements batchrpc.Upstream.
 func (l *link) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	call := &batchCall{Receiver: receiver, link: l}

@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,12 +23,14 @@ import (
 //
 //  1. The predecessor sends handoverVersion with the descriptors of the client, control and optional health listeners, and goes on serving.
 //  2. Once it is ready, the successor sends 1 if it uses that health listener, and otherwise 0.
-//  3. The predecessor stops accepting, lets its writes settle, and closes the connection. The successor then starts to accept.
-//     Each byte before that extends its wait.
+//  3. The predecessor stops accepting, lets its writes settle, and closes the connection. The successor then starts its reads and writes.
+//     Each byte before that extends its wait. It accepts connections after maxAcceptDelay at the latest.
 const (
 	handoverVersion = 1
 	// handoverTimeout bounds each wait for a predecessor, which is silent for up to unavailableTimeout.
 	handoverTimeout = unavailableTimeout + time.Second
+	// maxAcceptDelay exceeds an ordinary handover, and leaves the renewal of a new connection time within the shortest TTL.
+	maxAcceptDelay = 250 * time.Millisecond
 )
 
 // listenerSet holds the listeners of a proxy. health and control may be nil.
@@ -35,6 +39,8 @@ type listenerSet struct {
 	// predecessor is nil unless the listeners belong to a proxy that is being replaced.
 	predecessor       net.Conn
 	isHealthInherited bool
+	// handoverDone is closed after step 3.
+	handoverDone chan struct{}
 }
 
 // openListeners returns a set that the caller must close even after an error.
@@ -154,7 +160,7 @@ func (l *listenerSet) receiveListeners(controlPath string) (err error) {
 	return err
 }
 
-// takeOver runs the successor's steps 2 and 3. It cannot fail: the listeners also work if the predecessor has died or is frozen.
+// takeOver runs the successor's step 2, and starts step 3. It cannot fail: the listeners also work if the predecessor has died or is frozen.
 func (l *listenerSet) takeOver(config *Config) {
 	// Otherwise systemd would take the predecessor's exit for the end of the service.
 	_, err := daemon.SdNotify(false, fmt.Sprint("MAINPID=", os.Getpid()))
@@ -166,31 +172,51 @@ func (l *listenerSet) takeOver(config *Config) {
 		message[0] = 1
 	}
 	_, readErr := l.predecessor.Write(message)
-	for readErr == nil {
-		stop := l.limitWait()
-		_, readErr = l.predecessor.Read(message)
-		stop()
+	l.handoverDone = make(chan struct{})
+	go func() {
+		defer close(l.handoverDone)
+		for readErr == nil {
+			stop := l.limitWait()
+			_, readErr = l.predecessor.Read(message)
+			stop()
+		}
+		if os.IsTimeout(readErr) {
+			err = errors.Join(err, readErr)
+		}
+		if err != nil {
+			config.Logger.Warn("a step of the replacement failed", "error", err)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), maxAcceptDelay)
+	defer cancel()
+	l.waitForPredecessor(ctx)
+}
+
+// waitForPredecessor reports whether step 3, if there is one, has ended before ctx.
+func (l *listenerSet) waitForPredecessor(ctx context.Context) bool {
+	if l.predecessor != nil {
+		select {
+		case <-l.handoverDone:
+		case <-ctx.Done():
+		}
 	}
-	if os.IsTimeout(readErr) {
-		err = errors.Join(err, readErr)
-	}
-	if err != nil {
-		config.Logger.Warn("a step of the replacement failed", "error", err)
-	}
+	return ctx.Err() == nil
 }
 
 // waitForSuccessor runs the predecessor's steps 1 and 2, and closes the listeners that were taken.
-// It returns the connection for step 3, or nil once the control listener is closed.
-func (l *listenerSet) waitForSuccessor(config *Config) net.Conn {
+// It returns the connection for step 3, or nil once the control listener is closed. successorCount counts an attempt until it fails.
+func (l *listenerSet) waitForSuccessor(config *Config, successorCount *atomic.Int32) net.Conn {
 	for l.control != nil {
 		conn, err := l.control.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			break
 		}
 		if err == nil {
+			successorCount.Add(1)
 			if err = l.offerListeners(conn.(*net.UnixConn)); err == nil {
 				return conn
 			}
+			successorCount.Add(-1)
 			_ = conn.Close()
 		}
 		config.Logger.Warn("an attempt to replace this proxy failed", "error", err)

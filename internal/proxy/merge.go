@@ -1,10 +1,13 @@
 package proxy
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quorate/internal/platform/budget"
 	"quorate/internal/platform/cacheline"
@@ -25,12 +28,16 @@ const unchargedCallerBytes = 512
 // workers, so that the queue of an overload forms here, where it is fair among the hosts, and not in a replica.
 const downstreamWeight = 4
 
+var errClusterLeft = status.Error(codes.Unavailable, "quorate proxy: this proxy has changed to another cluster")
+
 // downstreamProxy merges the batches of another proxy into this one's. It decodes no request or response.
 type downstreamProxy struct {
 	proxy  *Proxy
 	stream *batchrpc.ServerStream
 	// clientID makes all workers of that proxy one client.
 	clientID uint64
+	// clusterID is the only cluster that may execute its unnumbered writes, because it may not know that this proxy has left it.
+	clusterID uint64
 }
 
 // mergedRequest is never duplicated if it is a write: only the first proxy decides to send one again.
@@ -47,7 +54,8 @@ type mergedRequest struct {
 var mergedRequestPool = sync.Pool{New: func() any { return new(mergedRequest) }}
 
 func (p *Proxy) acceptDownstreamProxy(stream *batchrpc.ServerStream) batchrpc.Handler {
-	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID()}
+	clusterID := cmp.Or(stream.GetProbedClusterID(), p.status.Load().Header.ClusterID)
+	return &downstreamProxy{proxy: p, stream: stream, clientID: stream.Transport.GetConnectionID(), clusterID: clusterID}
 }
 
 func (d *downstreamProxy) HandleRequests(flushQueue *rpc.FlushQueue, firstID uint64, requests []batchrpc.Request) {
@@ -131,7 +139,17 @@ func (m *mergedRequest) refuseCall(flushQueue *rpc.FlushQueue) {
 // PrefetchState implements rpc.Prefetcher.
 func (m *mergedRequest) PrefetchState() { cacheline.PrefetchValue(m) }
 
-func (m *mergedRequest) GetRequest() batchrpc.Request { return m.request }
+func (m *mergedRequest) GetRequest() batchrpc.Request {
+	if m.isForFormerCluster() {
+		return batchrpc.Request{Kind: batchrpc.KindNoOp, Caller: &m.caller}
+	}
+	return m.request
+}
+
+func (m *mergedRequest) isForFormerCluster() bool {
+	d := m.downstream
+	return m.request.Kind.IsWrite() && m.request.Number.SessionID == 0 && d.clusterID != 0 && d.clusterID != d.proxy.status.Load().Header.ClusterID
+}
 
 func (m *mergedRequest) HandleResponse(flushQueue *rpc.FlushQueue, response *batchrpc.Response) {
 	switch {
@@ -150,6 +168,11 @@ func (m *mergedRequest) passResponse(flushQueue *rpc.FlushQueue, response *batch
 		m.downstream.stream.RespondToRead(flushQueue, m.id, *response)
 	} else {
 		m.downstream.stream.Respond(flushQueue, m.id, *response)
+	}
+	if m.isForFormerCluster() {
+		// The sender then connects again, and so learns the cluster.
+		transport := m.downstream.stream.Transport
+		flushQueue.RunAfter(retryDelay, func(flushQueue *rpc.FlushQueue) { transport.Finish(flushQueue, errClusterLeft) })
 	}
 	if body := m.request.Body; cap(body) <= maxBatchedReadBytes {
 		*m = mergedRequest{request: batchrpc.Request{Body: body[:0]}}

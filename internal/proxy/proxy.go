@@ -78,19 +78,23 @@ type Proxy struct {
 	resolver           resolver
 	resolutionRequests rpc.WakeSignal
 	// reads has a lane for each poller. One lane carries all writes, in order.
-	reads       []*lane
-	writes      *lane
-	renewals    batchrpc.Channel
-	tickets     ticketSources
-	session     *batchrpc.Session
-	identity    *lentIdentity
-	revocations revocationCopy
-	methods     methodCache
-	keepAlives  keepAliveStreams
-	locks       *lock.Service
-	watches     *feed.Client
+	reads []*lane
+	// separateReads limits the reads that travel in calls of their own. Its channel is unused.
+	separateReads *lane
+	writes        *lane
+	renewals      batchrpc.Channel
+	tickets       ticketSources
+	session       *batchrpc.Session
+	identity      *lentIdentity
+	revocations   revocationCopy
+	methods       methodCache
+	keepAlives    keepAliveStreams
+	locks         *lock.Service
+	watches       *feed.Client
 	// localConn makes calls that take the same path as those of clients.
 	localConn grpc.ClientConnInterface
+	// successorCount is positive while the listeners are offered or closed. A proxy whose socket file was deleted and created again keeps its clients.
+	successorCount atomic.Int32
 
 	dedicatedCalls, renewalCalls  callLimit
 	separateCalls, relays         *streamSlots
@@ -125,6 +129,7 @@ func newProxy(ctx context.Context, router *rpc.Router, options Options, executor
 	waitingCost := min(maxWaitingCost*options.CoreCount, budgetCost)
 	p.writes, p.renewals.OnLateRequests = newLane(waitingCost, p.routing), p.routing
 	p.writes.channel.Renewals = &p.renewals
+	p.separateReads = newLane(waitingCost, p.routing)
 	p.createReadLanes(executors, waitingCost/options.CoreCount)
 	p.dedicatedCalls.limit, p.renewalCalls.limit = min(maxUnqueuedCost*options.CoreCount, budgetCost), maxUnqueuedCost*options.CoreCount
 	p.writes.channel.OnTicket = p.tickets.recordTicket

@@ -53,7 +53,6 @@ func (p *Proxy) hasUnsettledWrites() bool {
 // waitForWrites orders the calls of successor, which has another session, after this proxy's writes. Beyond
 // unavailableTimeout it waits only while an upstream works, and tells successor each second that it is still waiting.
 func (p *Proxy) waitForWrites(startTime time.Duration, successor net.Conn) {
-	p.order.startClosing()
 	hasChanges := func() bool { return p.changes.hasCalls() && clock.ReadMonotonic()-startTime < unavailableTimeout }
 	for noticeTime := startTime + unavailableTimeout; p.hasUnsettledWrites() || hasChanges(); time.Sleep(time.Millisecond) {
 		if now := clock.ReadMonotonic(); now >= noticeTime {

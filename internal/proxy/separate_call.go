@@ -2,9 +2,11 @@ package proxy
 
 import (
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/budget"
+	"quorate/internal/platform/flow"
 	"quorate/internal/transport/rpc"
 	"quorate/internal/wire"
 )
@@ -16,14 +18,17 @@ const (
 	tokenRenewalBytes = 4 << 10
 	// maxSeparateCallsPerWorker leaves slots for the other workers of its host. Further calls wait.
 	maxSeparateCallsPerWorker = 48
+	// A read that is canceled after minCanceledLatency counts as a slow response, so that the window also shrinks if all reads time out.
+	minCanceledLatency = 500 * time.Millisecond
 )
 
 // separateCall is the dedicatedStream of a unary call. Only a response of over one chunk needs a goroutine.
 type separateCall struct {
 	*forwardedCall
 	// clientPath outlives the client's call.
-	clientPath budget.ClientPath
-	hasMemory  bool
+	clientPath  budget.ClientPath
+	hasMemory   bool
+	attemptTime time.Duration
 
 	// response is that of the latest attempt.
 	response   atomic.Pointer[upstreamResponse]
@@ -58,6 +63,13 @@ func (c *separateCall) getReservedBytes() int {
 }
 
 func (c *separateCall) sendAttempt(flushQueue *rpc.FlushQueue) {
+	if (c.method == rangeMethod || c.method == readTxnMethod) && c.lane == nil {
+		// The credit follows the slot, for which a call can wait as long as a client likes.
+		c.queued.Class = flow.ClassUnordered
+		c.enterLane(flushQueue, c.proxy.separateReads)
+		return
+	}
+	c.attemptTime = flushQueue.GetPollTime()
 	if c.hasMemory = c.hasMemory || c.proxy.options.OutputBudget.TryReserve(c.getReservedBytes()); !c.hasMemory {
 		c.retryCall(flushQueue)
 	} else if l, headers := c.prepareStream(flushQueue); l != nil {
@@ -96,6 +108,9 @@ func (c *forwardedCall) prepareStream(flushQueue *rpc.FlushQueue) (l *link, head
 
 // handleResult ends an attempt that has passed nothing on to the client.
 func (c *separateCall) handleResult(flushQueue *rpc.FlushQueue, message []byte, err error) {
+	if err == nil || (c.isCanceled.Load() && flushQueue.GetPollTime()-c.attemptTime >= minCanceledLatency) {
+		c.responseBytes = len(message)
+	}
 	if err == nil && c.method.convertResponse != nil {
 		message, err = c.method.convertResponse(c.client, message)
 	}

@@ -77,6 +77,7 @@ func Serve(ctx context.Context, config Config) error {
 	defer stopProxy()
 	router := rpc.NewRouter()
 	p := New(proxyCtx, router, config.Options)
+	p.session.AwaitPredecessor()
 	router.SetOutputBudget(p.options.OutputBudget)
 	router.SetClusterID(func() uint64 { return p.status.Load().Header.ClusterID })
 	gateway.RegisterHealth(router, p.CheckReady)
@@ -103,7 +104,6 @@ func Serve(ctx context.Context, config Config) error {
 			return err
 		}
 		listeners.takeOver(&config)
-		p.session.InheritWrites()
 	}
 	getHealthServer().SetHandler(handler, allowedHosts)
 	if p.revocations.waitForList(ctx) {
@@ -113,21 +113,25 @@ func Serve(ctx context.Context, config Config) error {
 }
 
 func (p *Proxy) serveClients(ctx context.Context, server *listener.Server, listeners *listenerSet, config *Config) {
-	successors := make(chan net.Conn, 1)
-	go func() {
-		if successor := listeners.waitForSuccessor(config); successor != nil {
-			successors <- successor
-		}
-	}()
 	// Serve fails only when its listener is closed for a successor.
 	go func() { _ = server.Serve(listeners.client) }()
 	config.Logger.Info("serving clients", "address", config.Listen)
 	go memory.CollapsePages()
+	successors := make(chan net.Conn, 1)
+	if listeners.waitForPredecessor(ctx) {
+		p.inheritWrites(listeners.predecessor != nil)
+		go func() {
+			if successor := listeners.waitForSuccessor(config, &p.successorCount); successor != nil {
+				successors <- successor
+			}
+		}()
+	}
 	select {
 	case successor := <-successors:
 		p.handOver(ctx, server, successor, config.LingerDuration)
 	case <-ctx.Done():
 	}
+	p.successorCount.Add(1)
 	p.locks.Shutdown()
 	// A proxy can start as soon as the client listener is closed, and then needs the control socket too.
 	closeListeners(listeners.control)

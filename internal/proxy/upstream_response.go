@@ -107,6 +107,9 @@ func (r *upstreamResponse) addChunkLocked(flushQueue *rpc.FlushQueue) {
 	chunk.ReserveBytes(min(r.missingBytes, responseChunkBytes))
 	switch r.chunks = append(r.chunks, chunk); {
 	case len(r.chunks) == 2 && r.owner != nil:
+		// From here on, the client sets the rate.
+		r.owner.responseBytes = r.totalBytes
+		r.owner.returnCredit(flushQueue)
 		go r.owner.streamResponse(r)
 		r.owner = nil
 	case len(r.chunks) == 2:

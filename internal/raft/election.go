@@ -183,6 +183,7 @@ func (n *Node) startCampaign(isTransfer bool) {
 	for _, member := range n.log.getMembership() {
 		if preVote, hasResponded := preVotes[member.ID]; hasResponded && !preVote.isVerified && !isTransfer {
 			n.recordVerification(Verification{ID: member.ID, CampaignTerm: n.term})
+			n.supersedeLegacyProcesses(member.ID, preVote.incarnation, 0)
 		}
 	}
 	for _, member := range n.log.getMembership() {

@@ -138,7 +138,7 @@ func (n *Node) acceptEntry(entry Entry) {
 // driver must restore the state machine from the snapshot, and a later Write names it.
 func (n *Node) HandleSnapshot(header *Message, position Position, membership Membership) (isAccepted bool) {
 	n.learnFromPeer(header)
-	if n.isReplaced || !n.acceptTerm(header) || !n.followLeader(header) {
+	if n.isReplaced || n.IsSenderSuperseded(header) || !n.acceptTerm(header) || !n.followLeader(header) {
 		return false
 	}
 	n.follower.matchIndex = max(n.follower.matchIndex, position.Index)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Incarnation identifies one run of a replica's process. It is drawn at random.
+// Incarnation identifies one run of a replica's process. It is drawn at random, and NewNode ends it with incarnationMarker.
 type Incarnation [16]byte
 
 // MessageType selects the meaning of a Message.

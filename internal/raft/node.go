@@ -73,7 +73,7 @@ type Node struct {
 	role       role
 	leaderID   MemberID
 	isVerified bool
-	// reliesOnWitness means that nothing but the witness has verified this incarnation.
+	// reliesOnWitness means that nothing but the witness has verified this incarnation, and any change of its saved Verification revokes that.
 	reliesOnWitness bool
 	dataLoss        DataLoss
 	// Invariant: while isVerified, findLatestGeneration is not after verifiedGeneration.
@@ -110,6 +110,7 @@ type Node struct {
 
 // NewNode returns a follower.
 func NewNode(config Config, state RecoveredState, now Time) *Node {
+	copy(config.Incarnation[incarnationMarkerOffset:], incarnationMarker)
 	n := &Node{config: config, now: now, term: state.HardState.Term, vote: state.HardState.Vote, isVerified: state.IsVerified}
 	n.log.resetLog(state.Base, state.Membership)
 	for _, entry := range state.Entries {
@@ -117,6 +118,10 @@ func NewNode(config Config, state RecoveredState, now Time) *Node {
 	}
 	n.commitBound, n.verifications, n.reliesOnWitness, n.lastEntryTime = state.CommitBound, state.Verifications, state.IsVerified, now.Raw
 	n.verifiedGeneration = n.findLatestGeneration()
+	if _, position := findVerification(n.verifications, config.ID); state.IsVerified && position == len(n.verifications) {
+		// The first release saves no Verification. Those up to the end of the log preceded the last run on this disk.
+		n.reliesOnWitness, n.verifiedGeneration = false, generation{term: n.log.getLastEntry().Term, index: n.log.lastIndex}
+	}
 	// A snapshot, a commit bound or a verification can be saved before the WAL has recorded its term.
 	if lastTerm := max(n.log.getLastEntry().Term, n.commitBound.Term, n.verifiedGeneration.term); lastTerm > n.term {
 		n.term, n.vote = lastTerm, 0
@@ -152,7 +157,7 @@ func (n *Node) SetTime(now Time) {
 
 // HandleMessage processes m. The node keeps the data of its entries, but not m or its slices.
 func (n *Node) HandleMessage(m *Message) {
-	if n.learnFromPeer(m); n.isReplaced {
+	if n.learnFromPeer(m); n.isReplaced || n.IsSenderSuperseded(m) {
 		return
 	}
 	switch m.Type {

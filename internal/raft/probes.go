@@ -32,6 +32,10 @@ const (
 	stallPenalty = 75 * time.Millisecond
 )
 
+// A process that is stalled for minSustainedStallShare of the time during sustainedStallFactor times getTimeScale gets a penalty just above
+// getSlowMargin. It is then slow only to a majority that hardly stalls, so a machine on which every process lacks CPU keeps its leader.
+const minSustainedStallShare, sustainedStallFactor = 0.2, 5
+
 // These factors of noiseDelay take effect once this process is stalled for about 5% of the time.
 const slowNoiseFactor, silenceNoiseFactor = 8, 56
 
@@ -67,6 +71,8 @@ type probeState struct {
 	stalledDuration, stallSampleTime, stallDelay time.Duration
 	// longStallDelay weights each sample by its duration, so that it stays high between stalls that are longer than a probe interval.
 	longStallDelay time.Duration
+	// sustainedStallDuration is the time since longStallDelay was last below that of minSustainedStallShare.
+	sustainedStallDuration time.Duration
 	// noiseDelay is the average of stallDelay over seconds. Where every process lacks CPU, the leader stalls
 	// several times as much as a follower because it has more work, and so would its successor.
 	noiseDelay time.Duration
@@ -94,7 +100,11 @@ func (p *probeState) findLink(id MemberID) *peerLink {
 }
 
 func (n *Node) getOwnEstimate(l *peerLink) time.Duration {
-	return max(l.roundTripTime, l.lossDelay, n.probes.stallDelay, n.probes.longStallDelay)
+	estimate := max(l.roundTripTime, l.lossDelay, n.probes.stallDelay, n.probes.longStallDelay)
+	if n.probes.sustainedStallDuration >= sustainedStallFactor*n.getTimeScale() {
+		return max(estimate, n.getSlowMargin()*5/4)
+	}
+	return estimate
 }
 
 func (n *Node) getDelay(l *peerLink) time.Duration { return max(n.getOwnEstimate(l), l.probe.Delay) }
@@ -217,6 +227,9 @@ func (n *Node) updateOwnAverages() {
 	sampleDuration := min(n.now.Boot-p.stallSampleTime, n.getTimeScale())
 	weight := float64(sampleDuration) / float64(sampleDuration+n.getTimeScale())
 	p.longStallDelay += time.Duration(weight * (stalledShare*float64(stallPenalty) - float64(p.longStallDelay)))
+	if p.sustainedStallDuration += sampleDuration; float64(p.longStallDelay) < minSustainedStallShare*float64(stallPenalty) {
+		p.sustainedStallDuration = 0
+	}
 	p.noiseDelay += (p.stallDelay - p.noiseDelay) / 64
 	p.stalledDuration, p.stallSampleTime = 0, n.now.Boot
 	p.recentBytes += (p.receivedBytes - p.recentBytes) / 4

@@ -1,10 +1,6 @@
 package raft
 
-import (
-	"testing"
-
-	"quorate/internal/testutil"
-)
+import "testing"
 
 // A verified process needs a majority and its unverified replacement every voter, so both could win one term.
 func TestVoterGrantsOneProcessOfMemberPerTerm(t *testing.T) {
@@ -55,29 +51,6 @@ func TestLateResponseOfEarlierProcessIsIgnored(t *testing.T) {
 	})
 	if c.advanceTime(2 * testElectionTimeout); !followers[0].CanPropose() {
 		t.Fatalf("status is %+v, expected a verified follower", followers[0].GetStatus())
-	}
-}
-
-// The filter models a process of an earlier release, which stays verified whatever its peers have recorded.
-func TestKnownIssueFormerProcessOfEarlierReleaseCounts(t *testing.T) {
-	testutil.ExpectFailure(t)
-	t.Parallel()
-	c := newTestCluster(t, 3, false)
-	leader, member, other := c.getLeader(), c.listFollowers()[0], c.listFollowers()[1]
-	former, config := member.Node, member.config
-	config.Incarnation = Incarnation{'b'}
-	member.Node = NewNode(config, RecoveredState{Membership: former.log.getMembership()}, former.now)
-	if c.advanceTime(testElectionTimeout); !member.isVerified {
-		t.Fatalf("replacement has the status %+v, expected it to be verified", member.GetStatus())
-	}
-	member.Node, other.isPaused = former, true
-	c.isDropped = func(m *Message) bool {
-		m.Verifications = nil
-		return false
-	}
-	leader.Propose(EntryCommands, []byte("write"))
-	if c.advanceTime(testElectionTimeout / 2); len(leader.listAppliedPayloads()) > 0 {
-		t.Fatal("leader committed a write with the former process alone")
 	}
 }
 

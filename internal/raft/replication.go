@@ -92,6 +92,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		if !peer.isVerified && !peer.isUnanimous {
 			// From the moment at which this process counts, a former one must learn that it was replaced.
 			n.recordVerification(Verification{ID: peer.id, VerificationCount: getLeaderCount(min(m.VerificationIndex, m.Commit))})
+			n.recordLegacyCatchUp(peer)
 		}
 		peer.isVerified = true
 		peer.round = max(peer.round, m.Round)
@@ -106,6 +107,7 @@ func (n *Node) handleAppendResponse(m *Message) {
 		peer.isVerified, peer.isUnanimous = false, false
 		peer.verificationIndex, n.leader.lastVerificationIndex = n.log.lastIndex, n.log.lastIndex
 		n.recordVerification(Verification{ID: peer.id, Term: n.term, Index: n.log.lastIndex})
+		n.supersedeLegacyProcesses(peer.id, peer.incarnation, n.log.lastIndex)
 	}
 	if m.SendTime > peer.contactTime {
 		peer.contactTime, peer.responseTime = m.SendTime, n.now.Boot

@@ -77,6 +77,8 @@ type LogSummary struct {
 	// Membership is the latest one, whose voters a candidate needs.
 	Membership  Membership  `json:"membership"`
 	CommitBound CommitBound `json:"floor,omitzero"`
+	// Verifications is immutable, and is not sent to peers.
+	Verifications []Verification `json:"-"`
 }
 
 // IsBehind reports whether a candidate with the log s is refused by a voter with the log other.
@@ -86,7 +88,9 @@ func (s LogSummary) IsBehind(other LogSummary) bool {
 
 // SummarizeLog includes entries that are not yet saved.
 func (n *Node) SummarizeLog() LogSummary {
-	return LogSummary{LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), CommitBound: n.commitBound}
+	return LogSummary{
+		LastTerm: n.log.getLastEntry().Term, LastIndex: n.log.lastIndex, Membership: n.log.getMembership(), CommitBound: n.commitBound, Verifications: n.verifications,
+	}
 }
 
 // GetMemberships returns the committed membership and the latest one, which is already in effect.

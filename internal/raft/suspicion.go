@@ -19,6 +19,8 @@ const (
 	minProbationFactor, maxProbationFactor = 3, 48
 	// probationLimitFactor times its length ends a probation that the leader has not passed. The fault may be the leader's own.
 	probationLimitFactor = 32
+	// overloadRecoveryFactor times getTimeScale suffices for the load to leave a former leader.
+	overloadRecoveryFactor = 5
 	// abandonmentIntervalFactor times getTimeScale separates the attempts to replace one leader.
 	abandonmentIntervalFactor = 16
 	// backoffDecayDivisor halves the raised thresholds in about 700 probe intervals.
@@ -35,8 +37,11 @@ type backoffState struct {
 	// Overload moves with the leadership. So the successor of a slow leader is on
 	// probation, in which it is not replaced for being slow, until it has been fast for probationLength.
 	probationLength, probationRemainder, probationDeadline time.Duration
-	// hasFailedProbation means that the latest change did not help, which has doubled probationLength.
+	// hasFailedProbation means that the latest change did not help, which doubles the next probationLength.
 	hasFailedProbation bool
+	// If predecessorID is still slow as a follower at predecessorDeadline, its fault was no overload, and the probation ends.
+	predecessorID       MemberID
+	predecessorDeadline time.Duration
 	// transferTarget is the preferred member that this node last handed over to, until the next leader is known.
 	transferTarget MemberID
 }
@@ -61,6 +66,11 @@ func (n *Node) advanceBackoff() {
 		// The stalls of a member that is slow as a follower too say nothing about another leader.
 		s.toleratedSilence = 0
 	}
+	if predecessor := n.probes.findLink(s.predecessorID); predecessor == nil || predecessor.excessDuration == 0 {
+		s.predecessorID = 0
+	} else if n.now.Boot >= s.predecessorDeadline && predecessor.id != n.follower.leaderID {
+		s.predecessorID, s.probationRemainder, s.hasFailedProbation = 0, 0, false
+	}
 	switch link := n.probes.findLink(n.follower.leaderID); {
 	case s.probationRemainder <= 0 || n.now.Boot >= s.probationDeadline:
 		s.probationRemainder = 0
@@ -71,15 +81,16 @@ func (n *Node) advanceBackoff() {
 			s.toleratedSilence = 0
 		}
 	case link.excessDuration > n.getTimeScale()/2:
-		if !s.hasFailedProbation {
-			s.hasFailedProbation, s.probationLength = true, min(2*s.probationLength, maxProbationFactor*n.getTimeScale())
-		}
-		s.probationRemainder = s.probationLength
+		s.hasFailedProbation, s.probationRemainder = true, s.probationLength
 	}
 }
 
-func (n *Node) startProbation() {
+func (n *Node) startProbation(predecessorID MemberID) {
 	s := &n.backoff
+	s.predecessorID, s.predecessorDeadline = predecessorID, n.now.Boot+overloadRecoveryFactor*n.getTimeScale()
+	if s.hasFailedProbation {
+		s.probationLength = min(2*s.probationLength, maxProbationFactor*n.getTimeScale())
+	}
 	s.hasFailedProbation, s.probationLength = false, max(s.probationLength, minProbationFactor*n.getTimeScale())
 	s.probationRemainder, s.probationDeadline = s.probationLength, n.now.Boot+probationLimitFactor*s.probationLength
 }
@@ -144,7 +155,7 @@ func (n *Node) recordReplacement() {
 	}
 	n.backoff.formerLeaderID = leader.id
 	if leader.excessDuration > 0 {
-		n.startProbation()
+		n.startProbation(leader.id)
 		n.delayReturn(leader)
 	}
 }

@@ -107,6 +107,7 @@ func (n *Node) learnFromPeer(m *Message) {
 	for _, verification := range m.Verifications {
 		n.recordVerification(verification)
 	}
+	n.recordLegacySender(m)
 }
 
 // encodeVerifications returns entries for the position of the proposals, which the first release reads only in an append response.

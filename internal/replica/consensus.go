@@ -53,6 +53,8 @@ type consensusStage struct {
 	// committedEntries and ownGroups are empty buffers between steps.
 	committedEntries []raft.Entry
 	ownGroups        []*ProposalGroup
+	// supersededIncarnations holds the ignored processes that were logged.
+	supersededIncarnations map[raft.MemberID]raft.Incarnation
 }
 
 func (c *consensusStage) advanceConsensus() {
@@ -132,6 +134,13 @@ func (c *consensusStage) handleFrame(frame *receivedFrame) {
 		return
 	}
 	c.message.From, c.message.To = frame.from, c.config.MemberID
+	if c.node.IsSenderSuperseded(&c.message) && c.supersededIncarnations[frame.from] != c.message.Incarnation {
+		if c.supersededIncarnations == nil {
+			c.supersededIncarnations = map[raft.MemberID]raft.Incarnation{}
+		}
+		c.supersededIncarnations[frame.from] = c.message.Incarnation
+		c.config.Logger.Warn("ignoring a replaced process of an earlier release; stop it and delete its data directory", "member", formatID(frame.from))
+	}
 	if frame.snapshot == nil {
 		c.node.HandleMessage(&c.message)
 	} else if c.node.HandleSnapshot(&c.message, frame.snapshot.Position, frame.snapshot.Membership) {

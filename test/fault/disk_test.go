@@ -22,18 +22,24 @@ const (
 	ext4ShutdownRequest = 0x8004587d
 	ext4NoLogFlush      = 2
 	fillerName          = "filler"
+	imageName           = "image"
 )
 
 // disk is an ext4 file system in a sparse file, used by one replica only.
 type disk struct {
 	t                    testing.TB
 	imagePath, mountPath string
+	// sendPowerCommand does nothing without a write cache.
+	sendPowerCommand func(powerCommand)
 }
 
-func createDisk(t testing.TB, replica *cluster.Replica) *disk {
-	d := &disk{t: t, imagePath: filepath.Join(t.TempDir(), "image"), mountPath: filepath.Join(filepath.Dir(replica.DataDirectory), "disk")}
+func createDisk(t testing.TB, replica *cluster.Replica, useWriteCache bool) *disk {
+	d := &disk{t: t, imagePath: filepath.Join(t.TempDir(), imageName), mountPath: filepath.Join(filepath.Dir(replica.DataDirectory), "disk")}
 	runCommand(t, "", "mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init,lazy_journal_init", "-T", "largefile", d.imagePath, "16G")
 	testutil.RequireNoError(t, os.Mkdir(d.mountPath, 0o700))
+	if d.sendPowerCommand = func(powerCommand) {}; useWriteCache {
+		d.sendPowerCommand = startWriteCache(t, d.imagePath)
+	}
 	d.mountImage()
 	t.Cleanup(func() {
 		replica.Kill()
@@ -71,6 +77,7 @@ func (d *disk) stallWrites() (resumeWrites func()) {
 
 // failIO discards all unsynced data, and makes every access fail with EIO until remountImage.
 func (d *disk) failIO() {
+	d.sendPowerCommand(powerOff)
 	root, err := os.Open(d.mountPath)
 	testutil.RequireNoError(d.t, err)
 	defer root.Close()
@@ -79,6 +86,7 @@ func (d *disk) failIO() {
 
 func (d *disk) remountImage() {
 	d.unmountImage()
+	d.sendPowerCommand(powerOn)
 	d.mountImage()
 }
 

@@ -65,6 +65,8 @@ func runScenario(t *testing.T, injectFaults func(*harness)) {
 type scenarioOptions struct {
 	flags           []string
 	useTLS, useAuth bool
+	// useWriteCache makes cutPower also drop the writes that reached a disk after its last flush.
+	useWriteCache bool
 }
 
 func runScenarioWithOptions(t *testing.T, options scenarioOptions, injectFaults func(*harness)) {
@@ -91,7 +93,7 @@ func startHarness(t testing.TB, readMode string, options scenarioOptions) *harne
 		Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", *processorCount)},
 	})
 	for _, replica := range h.Replicas {
-		h.disks[replica] = createDisk(t, replica)
+		h.disks[replica] = createDisk(t, replica, options.useWriteCache)
 		if *pathDelay > 0 {
 			t.Cleanup(h.network.delayOutput(replica.Host, *pathDelay))
 		}

@@ -16,8 +16,9 @@ import (
 
 const (
 	// These variables select the role of a child process of the test binary.
-	runSuiteVariable = "RUN_FAULT_SUITE"
-	runBenchVariable = "RUN_QUORATE_BENCH"
+	runSuiteVariable      = "RUN_FAULT_SUITE"
+	runBenchVariable      = "RUN_QUORATE_BENCH"
+	runWriteCacheVariable = "RUN_WRITE_CACHE"
 	// namespaceDirectory is where iproute2 keeps named network namespaces.
 	namespaceDirectory = "/run/netns"
 )
@@ -45,6 +46,11 @@ func TestMain(m *testing.M) {
 	switch {
 	case os.Getenv(runBenchVariable) != "":
 		os.Exit(benchcommand.Execute(os.Args[1:]))
+	case os.Getenv(runWriteCacheVariable) != "":
+		if err := serveWriteCache(os.Args[1]); err != nil {
+			fmt.Fprintln(os.Stderr, "write cache:", err)
+			os.Exit(1)
+		}
 	case os.Getenv(runSuiteVariable) != "":
 		setup := fmt.Sprintf("ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward && mkdir -p %[1]s && mount -t tmpfs none %[1]s", namespaceDirectory)
 		if output, err := exec.Command("sh", "-c", setup).CombinedOutput(); err != nil {

@@ -224,4 +224,24 @@ var consensusMutations = []mutation{
 		"c.proposer.version >= fsm.Version2", "c.proposer.version >= fsm.Version1",
 		randomSeeds,
 	},
+	{
+		"superseded legacy process counts", "internal/raft/node.go",
+		" || n.IsSenderSuperseded(m)", "",
+		suite{packagePath: "./internal/raft", testPattern: "^TestSupersededLegacyProcessCountsTowardNoMajority$"},
+	},
+	{
+		"upgrade from the first release costs the witness", "internal/raft/node.go",
+		"state.IsVerified && position == len(n.verifications)", "position < 0",
+		suite{packagePath: "./internal/raft", testPattern: "^TestWitnessOfFirstReleaseHoldsOnlyIfLogCoversVerification$"},
+	},
+	{
+		"applied promotion is reported as refused", "internal/replica/membership.go",
+		"isPromoted = true", "isPromoted = false",
+		suite{packagePath: "./internal/replica", testPattern: "^TestAppliedPromotionIsNotReportedAsRefused$"},
+	},
+	{
+		"peer handshakes are unbounded", "internal/transport/peer/transport.go",
+		"Limiter(handshakeCoreCount)", "Limiter(1000)",
+		suite{packagePath: "./internal/transport/peer", testPattern: "^TestIncomingTLSHandshakesRunOnBoundedCores$"},
+	},
 }

@@ -106,7 +106,7 @@ var slowMachineMutations = []mutation{
 	},
 	{
 		"successor of a slow leader has no probation", "internal/raft/suspicion.go",
-		"		n.startProbation()\n", "",
+		"		n.startProbation(leader.id)\n", "",
 		selectSchedule("OverloadMovesLeadershipOnlyOnce"),
 	},
 	{

@@ -23,8 +23,7 @@ func (c slowReadConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func TestKnownIssueReplaceRefusesWriteOfSlowClient(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestReplacementWaitsForWriteOfSlowClient(t *testing.T) {
 	ctx, c := newContext(t), cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	directory := testutil.RequireResult(os.MkdirTemp("", "socket"))(t)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })

@@ -11,7 +11,6 @@ import (
 
 	"quorate/internal/kv/outcome"
 	"quorate/internal/state/fsm"
-	"quorate/internal/state/session"
 	"quorate/internal/testutil"
 	"quorate/internal/transport/batchrpc"
 	"quorate/internal/transport/rpc"
@@ -23,8 +22,6 @@ const (
 	streamKind       = "range stream"
 	// minOutageTimeout is below the 5 s without an upstream after which a proxy fails its calls.
 	minOutageTimeout = 4 * time.Second
-	// maxStoredOutcomeBytes is the limit per proxy in docs/proxy.md.
-	maxStoredOutcomeBytes = 1 << 20
 	// maxLatency covers an election, a failover in each tier, and two pauses of the host proxy.
 	maxLatency = 3 * time.Second
 )
@@ -39,6 +36,11 @@ type history struct {
 	sessionEndTime, outageExcuseTime time.Duration
 	// Until latencyExcuseTime, a host may have no healthy path with spare capacity.
 	latencyExcuseTime time.Duration
+	// A late call that was sent before knownDelayEndTime is a known issue, with knownDelayCause.
+	knownDelayCause   string
+	knownDelayEndTime time.Duration
+	// knownIssuesByCause has the latest violation of each cause that only a known-issue test reports.
+	knownIssuesByCause map[string]string
 }
 
 // call is a worker's put or read.
@@ -58,8 +60,6 @@ type call struct {
 	revision int64
 	// previousIndex is that of the value that the put replaced, or -1.
 	previousIndex int
-	// outcomeOffset is proxyMachine.outcomeBytes before the execution.
-	outcomeOffset int
 	// exclusion says how a worker has learned that the put will never take effect.
 	exclusion string
 	// The counts are those of run.canceledPuts and of conn.canceledPuts when a read was sent.
@@ -123,11 +123,14 @@ func (w *world) recordResult(c *call, response []byte, err error) {
 		w.excludePut(c, 0, fmt.Sprint("it returned ", err))
 	}
 	if latency := w.now - c.sendTime; latency > maxLatency && c.sendTime >= w.latencyExcuseTime {
-		w.reportViolation("latency", "%v took %v, although a working path had capacity", c, latency)
+		if c.sendTime >= w.knownDelayEndTime {
+			w.reportViolation("latency", "%v took %v, although a working path had capacity", c, latency)
+		}
+		w.knownIssuesByCause[w.knownDelayCause] = fmt.Sprintf("%v took %v", c, latency)
 	}
 	isExcused := c.conn.isClosed() || c.sendTime < w.outageExcuseTime || (c.kind == "put" && c.sendTime < w.sessionEndTime)
 	if result == outcome.Applied {
-		isExcused = isExcused || w.cluster.state.GetVersion() < fsm.Version3 || c.worker.host.outcomeBytes-c.outcomeOffset > maxStoredOutcomeBytes
+		isExcused = isExcused || w.cluster.state.GetVersion() < fsm.Version3
 	}
 	if err != nil && !outcome.IsOverload(err) && !isExcused {
 		w.reportViolation("availability", "%v returned %v", c, err)
@@ -201,10 +204,6 @@ func (w *world) checkExecution() {
 		if current, _, _ := store.GetLatest([]byte(host.address)); current.ModRevision == store.GetRevision() {
 			put := w.calls[decodeCallIndex(current.Value)]
 			w.checkExecutedPut(host, put, current.ModRevision)
-			const outcomeOverheadBytes = 64
-			if put.outcomeOffset, host.outcomeBytes = host.outcomeBytes, host.outcomeBytes+outcomeOverheadBytes; len(current.Value) < session.MaxOutcomeBytes {
-				host.outcomeBytes += len(current.Value)
-			}
 		}
 	}
 }

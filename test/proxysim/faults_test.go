@@ -30,7 +30,7 @@ var longFaults = []fault{
 	{"loss", 8 * time.Second, func(w *world, duration time.Duration) func() {
 		target := w.pickMachine()
 		if target == w.hosts[0].machine {
-			w.latencyExcuseTime = w.now + duration
+			w.knownDelayCause, w.knownDelayEndTime = "packet loss at a host", w.now+duration
 		}
 		return replaceValue(&target.lossPercent, 3)
 	}},
@@ -63,7 +63,7 @@ var longFaults = []fault{
 	}},
 	{"restores", 8 * time.Second, func(w *world, duration time.Duration) func() {
 		// A proxy may wait 2 s before it accepts another cluster, which by then has been replaced again.
-		w.latencyExcuseTime = w.now + duration
+		w.knownDelayCause, w.knownDelayEndTime = "repeated restores", w.now+duration
 		for delay := time.Duration(0); delay <= duration; delay += 300*time.Millisecond + w.drawDuration(time.Second) {
 			w.runAfter(delay, w.restoreCluster)
 		}

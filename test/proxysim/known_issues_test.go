@@ -13,3 +13,13 @@ func TestKnownIssueCallExceedsLatencyBoundUnderSeveralFaults(t *testing.T) {
 		runSeed(t, seed)
 	}
 }
+
+func TestKnownIssueCallExceedsLatencyBoundUnderLossOrRestores(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	for _, seed := range []uint64{4101184, 4100832} {
+		for cause, violation := range runSeed(t, seed).knownIssuesByCause {
+			t.Errorf("seed %d, %s: %s, expected at most %v", seed, cause, violation, maxLatency)
+		}
+	}
+}

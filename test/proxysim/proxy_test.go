@@ -30,8 +30,6 @@ type proxyMachine struct {
 	run       *proxyRun
 	// valueIndex is that of the put whose value the host's key has, or -1.
 	valueIndex, maxExecutedIndex int
-	// outcomeBytes estimates the total size of the stored outcomes of its puts so far.
-	outcomeBytes int
 }
 
 func (w *world) addProxy(address string, upstreams []*machine) *proxyMachine {

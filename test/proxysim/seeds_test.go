@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second}
-	w.renewalTimesByLease = map[int64]time.Duration{}
+	w.renewalTimesByLease, w.knownIssuesByCause = map[int64]time.Duration{}, map[string]string{}
 	w.cluster = newCluster(w, pickRandom(w, fsm.Version2, fsm.NewestVersion, fsm.NewestVersion))
 	w.firstBackup = w.cluster.saveImage()
 	upstreams := w.listUpstreams()
@@ -97,7 +97,7 @@ func TestRandomSeeds(t *testing.T) {
 					successCount++
 				}
 			}
-			if t.Logf("%d calls, %d successful puts", len(w.calls), successCount); successCount < 100 {
+			if t.Logf("%d calls, %d successful puts, known issues: %v", len(w.calls), successCount, w.knownIssuesByCause); successCount < 100 {
 				t.Error("the faults leave too few puts to check")
 			}
 		})

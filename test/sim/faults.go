@@ -130,8 +130,8 @@ func (f *faultInjector) injectFault(target *node) {
 func (f *faultInjector) stopFaults() {
 	w := &f.network
 	w.lossRate, w.duplicationRate, w.longDelayRate, w.minDelay, w.intercept = 0, 0, 0, 0, nil
-	// With the smallest flow-control window, a slow disk or reordering leaves less capacity than the load needs.
-	w.isOrdered, f.config.maxSyncDelay = true, min(f.config.maxSyncDelay, f.config.electionTimeout/50)
+	// Syncs of up to an election timeout are a fault. The slowest disk of drawConfig and reordering are not, and continue.
+	f.config.maxSyncDelay = min(f.config.maxSyncDelay, f.config.electionTimeout/10)
 	f.retireFormerMachines()
 	w.healLinks()
 	w.releaseHeld()

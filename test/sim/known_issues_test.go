@@ -43,21 +43,3 @@ func TestKnownIssueAllVotersOfEarlierMembershipReturnAlone(t *testing.T) {
 		s.requireNoElection(formerVoters...)
 	})
 }
-
-func TestKnownIssueLeaderThatStallsAQuarterOfTheTimeStays(t *testing.T) {
-	testutil.ExpectFailure(t)
-	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
-		nodes[0].setSlowdown(slowdown{throttledDuration: defaultQuotaPeriod / 4, quotaPeriod: defaultQuotaPeriod})
-		s.requireLeaderChanges(1, 1, func() { s.runFor(10 * time.Second) })
-	})
-}
-
-func TestKnownIssueSlowSuccessorOfSlowLeaderStays(t *testing.T) {
-	testutil.ExpectFailure(t)
-	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
-		nodes[0].setSlowdown(slowdowns["delay"])
-		s.waitUntil("an election", func() bool { return s.findLeader() != nil && s.findLeader() != nodes[0] })
-		s.findLeader().setSlowdown(slowdowns["delay"])
-		s.requireLeaderChanges(1, 1, func() { s.runFor(10 * time.Second) })
-	})
-}

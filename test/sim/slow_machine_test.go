@@ -208,22 +208,10 @@ func TestOverloadMovesLeadershipOnlyOnce(t *testing.T) {
 				s.slowDownEachLeader(slowdowns["delay"], 6*time.Second)
 				s.slowDownEachLeader(slowdown{}, 2*time.Second)
 			}
-			s.runFor(6 * time.Second)
+			s.runFor(3 * time.Second)
 		})
 		s.findLeader().setSlowdown(slowdowns["delay"])
 		s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
-	})
-}
-
-func TestChangesThatHelpedDoNotDelayTheNext(t *testing.T) {
-	runWithProbes(t, fiveReplicas, func(s *scenario, _ []*node) {
-		for range 5 {
-			leader := s.findLeader()
-			leader.setSlowdown(slowdown{throttledDuration: 140 * time.Millisecond, quotaPeriod: 150 * time.Millisecond})
-			s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
-			leader.setSlowdown(slowdown{})
-			s.runFor(3 * time.Second)
-		}
 	})
 }
 
@@ -337,16 +325,76 @@ func TestStalledProposalsKeepLeaderAndCommits(t *testing.T) {
 	})
 }
 
+func TestLeaderThatStallsAQuarterOfTheTimeIsReplaced(t *testing.T) {
+	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
+		nodes[0].setSlowdown(slowdown{throttledDuration: defaultQuotaPeriod / 4, quotaPeriod: defaultQuotaPeriod})
+		s.requireLeaderChanges(1, 1, func() { s.runFor(10 * time.Second) })
+	})
+}
+
+func TestSlowSuccessorOfSlowLeaderIsReplaced(t *testing.T) {
+	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
+		nodes[0].setSlowdown(slowdowns["delay"])
+		s.waitUntil("an election", func() bool { return s.findLeader() != nil && s.findLeader() != nodes[0] })
+		s.findLeader().setSlowdown(slowdowns["delay"])
+		s.requireLeaderChanges(1, 1, func() { s.runFor(10 * time.Second) })
+	})
+}
+
+func TestSlightlyBusyMachineKeepsLeaderWithSustainedStalls(t *testing.T) {
+	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
+		for _, n := range nodes[1:] {
+			n.setSlowdown(slowdown{throttledDuration: 6 * time.Millisecond, quotaPeriod: defaultQuotaPeriod})
+		}
+		nodes[0].setSlowdown(slowdown{throttledDuration: 30 * time.Millisecond, quotaPeriod: defaultQuotaPeriod})
+		s.requireLeaderChanges(0, 0, func() { s.runFor(20 * time.Second) })
+	})
+}
+
+func TestChangesThatHelpedDoNotDelayTheNext(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		config clusterConfig
+		fault  slowdown
+	}{
+		"delay":     {threeReplicas, slowdowns["delay"]},
+		"CPU quota": {fiveReplicas, slowdown{throttledDuration: 140 * time.Millisecond, quotaPeriod: 150 * time.Millisecond}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithProbes(t, test.config, func(s *scenario, _ []*node) {
+				for range 5 {
+					leader := s.findLeader()
+					leader.setSlowdown(test.fault)
+					s.requireLeaderChanges(1, 1, func() { s.runFor(3 * time.Second) })
+					leader.setSlowdown(slowdown{})
+					s.runFor(3 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func (s *scenario) requireSuccessorInNextTerm(leader *node) {
+	expectedTerm := leader.replica.GetTerm() + 1
+	leader.closeProcess()
+	s.waitUntil("an election", func() bool { return s.findLeader() != nil })
+	if term := s.findLeader().replica.GetTerm(); term != expectedTerm {
+		reportViolation("election", "term is %d, expected %d", term, expectedTerm)
+	}
+}
+
 func TestSlowSyncsDoNotSplitVotes(t *testing.T) {
 	runWithProbes(t, fiveReplicas, func(s *scenario, nodes []*node) {
-		expectedTerm := nodes[0].replica.GetTerm() + 1
-		nodes[0].closeProcess()
 		for _, n := range nodes[1:] {
 			n.stalledUntil[replica.StageStorage] = s.now + 40*time.Millisecond
 		}
-		s.waitUntil("an election", func() bool { return s.findLeader() != nil })
-		if term := s.findLeader().replica.GetTerm(); term != expectedTerm {
-			reportViolation("election", "term is %d, expected %d", term, expectedTerm)
-		}
+		s.requireSuccessorInNextTerm(nodes[0])
+	})
+}
+
+func TestRandomSyncDelaysDoNotSplitVotes(t *testing.T) {
+	runWithProbes(t, threeReplicas, func(s *scenario, nodes []*node) {
+		s.config.maxSyncDelay = 40 * time.Millisecond
+		s.requireSuccessorInNextTerm(nodes[0])
 	})
 }

@@ -50,10 +50,18 @@ func TestLargeSerializableReadOfEarlierReplicaSeesOwnWrite(t *testing.T) {
 	testutil.RequireNoError(t, workers.Wait())
 }
 
-func TestKnownIssueWriteWithoutSessionFollowsProxyToOtherCluster(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestWriteWithoutSessionDoesNotFollowProxyToOtherCluster(t *testing.T) {
 	t.Parallel()
-	former, putKey := startSessionlessProxy(t)
+	checkWriteStaysInItsCluster(t, false)
+}
+
+func TestWriteWithoutSessionDoesNotFollowRackProxyToOtherCluster(t *testing.T) {
+	t.Parallel()
+	checkWriteStaysInItsCluster(t, true)
+}
+
+func checkWriteStaysInItsCluster(t *testing.T, hasRack bool) {
+	former, putKey := startSessionlessProxy(t, hasRack)
 	former.Kill()
 	time.Sleep(100 * time.Millisecond)
 	result := make(chan error)
@@ -67,13 +75,17 @@ func TestKnownIssueWriteWithoutSessionFollowsProxyToOtherCluster(t *testing.T) {
 }
 
 // startSessionlessProxy runs this release on the data of cluster version 1. putKey names that cluster.
-func startSessionlessProxy(t *testing.T) (replica *cluster.Replica, putKey func() error) {
+func startSessionlessProxy(t *testing.T, hasRack bool) (replica *cluster.Replica, putKey func() error) {
 	c, ctx := releases[0].startCluster(t, cluster.Options{ReplicaCount: 1}), testutil.NewContext(t)
 	replica = c.Replicas[0]
 	replica.Kill()
 	replica.CommandPrefix, c.ProxyCommandPrefix = nil, nil
 	c.StartAll()
-	kv := pb.NewKVClient(c.StartProxy().NewClient().ActiveConnection())
+	proxy := c.StartProxy()
+	if hasRack {
+		proxy = c.StartProxyTo([]string{proxy.ClientAddress})
+	}
+	kv := pb.NewKVClient(proxy.NewClient().ActiveConnection())
 	clusterID := testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t).Header.ClusterId
 	return replica, func() error {
 		_, err := kv.Put(metadata.AppendToOutgoingContext(ctx, outcome.ClusterIDMetadataKey, strconv.FormatUint(clusterID, 16)), &pb.PutRequest{Key: []byte("key")})
@@ -83,6 +95,6 @@ func startSessionlessProxy(t *testing.T) (replica *cluster.Replica, putKey func(
 
 func TestProxyWithoutSessionAcceptsWriteThatNamesItsCluster(t *testing.T) {
 	t.Parallel()
-	_, putKey := startSessionlessProxy(t)
+	_, putKey := startSessionlessProxy(t, false)
 	testutil.RequireNoError(t, putKey())
 }

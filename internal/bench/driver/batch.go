@@ -97,6 +97,8 @@ func (c *batchConnection) isDone() bool {
 // GetVersion implements batchrpc.Upstream. The generator sends only what every release knows.
 func (*batchConnection) GetVersion() batchrpc.Version { return batchrpc.Version1 }
 
+func (*batchConnection) GetProbedClusterID() uint64 { return 0 }
+
 // OpenStream implements batchrpc.Upstream.
 func (c *batchConnection) OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream {
 	return c.ClientConn.OpenStream(flushQueue, method, channelReceiver{receiver, c})
@@ -223,3 +225,5 @@ func (s *renewalStream) HandleResponse(flushQueue *rpc.FlushQueue, response []by
 
 // CheckCluster implements batchrpc.WriteHandler.
 func (*batchCall) CheckCluster(uint64) error { return nil }
+
+func (*batchCall) CheckAfterTakeover() error { return nil }

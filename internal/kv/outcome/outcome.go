@@ -39,6 +39,8 @@ var (
 	ErrResponseDropped = status.Error(codes.Unavailable, appliedPrefix+"response was dropped: it exceeds the output memory limit or the response size limit")
 	// ErrResponseLost means that the response was too large to be stored, and its first transmission failed.
 	ErrResponseLost = status.Error(codes.Unavailable, appliedPrefix+"large response was lost")
+	// ErrResponseWithheld means that the first transmission of a response with keys or values failed, and its repetition lacked the writer's credentials.
+	ErrResponseWithheld = status.Error(codes.Unavailable, appliedPrefix+"response was lost, and its credentials are no longer valid")
 )
 
 var (

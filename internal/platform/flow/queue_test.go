@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quorate/internal/testutil"
 )
 
 const (
@@ -171,7 +173,14 @@ func requireService(t *testing.T, name string, r *results, minRate float64, maxP
 	}
 }
 
-func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
+func TestOverloadKeepsGoodputAndEnds(t *testing.T) { requireOverloadKeepsGoodput(t, deadline) }
+
+func TestKnownIssueSmallExcessWaitsUntilItsDeadline(t *testing.T) {
+	testutil.ExpectFailure(t)
+	requireOverloadKeepsGoodput(t, 250*time.Millisecond)
+}
+
+func requireOverloadKeepsGoodput(t *testing.T, maxSmallExcessP99 time.Duration) {
 	for _, capacity := range []float64{1500, 10_000} {
 		for _, factor := range []float64{1.2, 3, 10} {
 			for _, class := range []Class{ClassOrdered, ClassUnordered} {
@@ -182,7 +191,7 @@ func TestOverloadKeepsGoodputAndEnds(t *testing.T) {
 				maxP99 := 250 * time.Millisecond
 				if factor < 2 {
 					// The queue of a host whose small excess comes and goes is tolerated like that of a stall.
-					maxP99 = deadline
+					maxP99 = maxSmallExcessP99
 				}
 				requireService(t, "during the overload", heavy, 0.95*capacity, maxP99, true)
 				requireService(t, "afterwards", light, 5, 20*time.Millisecond, false)

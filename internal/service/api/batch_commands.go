@@ -44,6 +44,8 @@ type batchedCommand struct {
 	batchedRequest
 	owner     *batchStream
 	startTime time.Duration
+	// writer is the caller of a refusal. It is anonymous before cluster version 4.
+	writer auth.Identity
 }
 
 type heldCommand struct {
@@ -134,6 +136,9 @@ func (c *batchedCommand) tryPropose(flushQueue *rpc.FlushQueue, current freshnes
 		// That one is the same for all callers, and takes no space in a packed command.
 		identity.CredentialVersion = max(identity.CredentialVersion, resolution.StateVersion)
 	}
+	if b.machine.GetVersion() >= fsm.Version4 {
+		c.writer = identity
+	}
 	lacksSessions := (c.isNumbered() || c.Kind == batchrpc.KindRegister) && b.machine.GetVersion() < fsm.Version2
 	// Without a session or a valid caller, nothing reaches the log.
 	isUnknown := lacksSessions || (err != nil && c.isNumbered() && !b.machine.GetSessions().HasSession(c.Number))
@@ -173,6 +178,15 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 	if err == nil && c.Kind.IsWrite() {
 		err = b.admitCall(c.Caller)
 	}
+	if err != nil && c.isNumbered() && b.machine.GetVersion() >= fsm.Version4 {
+		// An earlier copy may have been executed, and only its user gets the stored response.
+		switch writer, writerErr := b.identifyWriter(c.Caller, current); writerErr {
+		case nil:
+			identity = writer
+		case errAuthStateBehind: //nolint:errorlint // It is never wrapped.
+			err = writerErr
+		}
+	}
 	if err != nil {
 		return identity, write, err
 	}
@@ -181,12 +195,14 @@ func (c *batchedCommand) checkRequest(current freshness) (identity auth.Identity
 			return identity, write, nil
 		}
 	}
-	identity, err = b.identifyWriter(c.Caller, current)
-	return identity, write, err
+	if identity, err = b.identifyWriter(c.Caller, current); err != nil {
+		return auth.Identity{}, write, err
+	}
+	return identity, write, nil
 }
 
 func (c *batchedCommand) buildRefusal(err error) []byte {
-	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, auth.Identity{}, nil), err)
+	return wire.AppendStatus(fsm.AppendCommand(fsm.AppendWriteNumber(nil, c.Number), fsm.KindRefusal, c.writer, nil), err)
 }
 
 func (c *batchedCommand) isCanceled() bool {

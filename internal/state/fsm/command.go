@@ -33,7 +33,7 @@ const (
 	KindRaiseVersion                     // the cluster version as a varint, without a caller
 	KindEstimatedWrite                   // KindPut or KindTxn (1 byte), the proposer's estimate of its Cost (varint), and its request
 	KindRegisterSession                  // wire.Registration; the response is the session's ID as a varint, or 0 at a limit
-	KindRefusal                          // wire.AppendStatus, without a caller; it makes that error the outcome of a numbered write
+	KindRefusal                          // wire.AppendStatus; it makes that error the outcome of a numbered write. Only repeatOutcome uses its caller
 	KindExtendToken                      // the signed expiry of the caller's token and its new lifetime, in nanoseconds (8 bytes each)
 	KindConditionalWrite                 // a condition, and the request of its put or delete
 	KindNumberedWrite                    // instead of the caller and the request: a wire.WriteNumber and a command of another kind

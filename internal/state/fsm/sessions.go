@@ -47,14 +47,14 @@ func (m *Machine) applyNumberedWrite(c *command, result *Result) {
 	case number.Sequence > owner.GetNextSequence():
 		outcome.Err = ErrSequenceGap
 	case number.Sequence < owner.GetNextSequence():
-		outcome = m.decodeOutcome(owner.FindOutcome(number.Sequence))
+		outcome = m.repeatOutcome(c, owner.FindOutcome(number.Sequence))
 	case c.kind != KindRefusal && !m.sessions.AdmitWriter(owner, c.name):
 		outcome.Err = ErrUnknownSession
 	default:
 		m.executor.omitsHeader = true
 		m.applyCommand(c, &outcome)
 		m.executor.omitsHeader = false
-		m.outcome = m.appendOutcome(m.outcome[:0], &outcome)
+		m.outcome = m.appendOutcome(m.appendOutcomeOwner(m.outcome[:0], c, &outcome), &outcome)
 		m.sessions.RecordOutcome(owner, number, m.outcome, m.GetLogTime())
 	}
 	if result == nil {
@@ -72,7 +72,7 @@ func (d *DeferredResponse) AppendHeader(header wire.Header) {
 // deferredOutcomeMarker is no gRPC code.
 const deferredOutcomeMarker = 0xff
 
-// appendOutcome appends one of these to an empty buffer. The last needs cluster version 3.
+// appendOutcome appends one of these to the result of appendOutcomeOwner. The last needs cluster version 3.
 //
 //	the encoding of wire.AppendStatus
 //	0 | revision (varint) | response
@@ -120,7 +120,7 @@ func (m *Machine) applyRegistration(userName string, request []byte) error {
 	case m.GetVersion() < Version3:
 		id = m.sessions.Register(decoded.SocketName, decoded.Secret, userName, m.GetLogTime())
 	default:
-		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID}
+		run := session.Run{Name: decoded.AddressName, FormerName: decoded.SocketName, FirstID: decoded.FirstSessionID, KeepsFormerName: m.GetVersion() >= Version4}
 		id = m.sessions.RegisterRun(run, decoded.Secret, userName, m.GetLogTime())
 	}
 	m.executor.response = binary.AppendUvarint(m.executor.response, id)

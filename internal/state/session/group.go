@@ -59,6 +59,8 @@ type Run struct {
 	FormerName Name
 	// FirstID is the ID of the run's first session, or 0 if it has had none.
 	FirstID uint64
+	// KeepsFormerName makes every writer fence the sessions of FormerName, and not only the one who registers. It needs cluster version 4.
+	KeepsFormerName bool
 }
 
 // RegisterRun is Register from cluster version 3. It ends no session, but fences those that precede run against the writes of userName.
@@ -72,7 +74,10 @@ func (t *Table) RegisterRun(run Run, secret uint64, userName string, logTime tim
 	}
 	// A higher FirstID is from a cluster that has been replaced.
 	firstID := min(cmp.Or(run.FirstID, id), id)
-	t.findByID(id).firstID = firstID
+	s := t.findByID(id)
+	if s.firstID = firstID; run.KeepsFormerName && run.FormerName != run.Name && t.groups[run.FormerName] != nil {
+		s.formerName = &run.FormerName
+	}
 	for _, g := range earlierGroups {
 		if g != nil {
 			t.raiseFence(g, userName, firstID)
@@ -84,6 +89,9 @@ func (t *Table) RegisterRun(run Run, secret uint64, userName string, logTime tim
 // AdmitWriter precedes the execution of a write of userName in s. If that user has used
 // a later run of the same proxy, it ends s and returns false. A living proxy then registers again.
 func (t *Table) AdmitWriter(s *Session, userName []byte) bool {
+	if s.formerName != nil && t.groups[*s.formerName] != nil {
+		t.raiseFence(t.groups[*s.formerName], string(userName), s.firstID)
+	}
 	if !s.hasFences {
 		return true
 	}
@@ -101,12 +109,16 @@ func (t *Table) AdmitWriter(s *Session, userName []byte) bool {
 //
 //	session ID | first ID of its run
 //	0 | length, name | length, user name | fence
+//	0 | 0 | session ID | length, former name (from cluster version 4)
 //
 // Numbers are varints.
 func (t *Table) EncodeRuns() (data []byte) {
 	for _, s := range t.sortSessions() {
 		if s.firstID != 0 {
 			data = binary.AppendUvarint(binary.AppendUvarint(data, s.id), s.firstID)
+		}
+		if s.formerName != nil {
+			data = protowire.AppendBytes(binary.AppendUvarint(append(data, 0, 0), s.id), s.formerName[:])
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(t.groups), func(left, right Name) int { return bytes.Compare(left[:], right[:]) }) {
@@ -138,7 +150,13 @@ func (t *Table) restoreRecord(scanner *wire.Scanner) (isKnown bool) {
 		return s != nil
 	}
 	var name Name
-	copy(name[:], scanner.ReadBytes())
+	if copy(name[:], scanner.ReadBytes()) == 0 {
+		s := t.findByID(scanner.ReadVarint())
+		if copy(name[:], scanner.ReadBytes()); s != nil {
+			s.formerName = &name
+		}
+		return s != nil
+	}
 	g := t.groups[name]
 	if g != nil {
 		t.raiseFence(g, string(scanner.ReadBytes()), scanner.ReadVarint())

@@ -53,6 +53,16 @@ func TestRunStopsSessionOfClusterVersion2(t *testing.T) {
 	requireAdmission(t, table, former, "user", false)
 }
 
+func TestEveryWriterOfRunStopsSessionOfFormerName(t *testing.T) {
+	table := NewTable()
+	former := table.Register(Name{1}, 1, "first", 0)
+	later := table.RegisterRun(Run{Name: Name{2}, FormerName: Name{1}, KeepsFormerName: true}, 2, "second", 0)
+	table = copyTable(t, table)
+	requireAdmission(t, table, former, "first", true)
+	requireAdmission(t, table, later, "first", true)
+	requireAdmission(t, table, former, "first", false)
+}
+
 func FuzzRestoreRuns(f *testing.F) {
 	table := NewTable()
 	table.RegisterRun(Run{}, 1, "first", 0)

@@ -18,6 +18,8 @@ const (
 	maxSessionBytes        = 2 << 20
 	maxUserBytes           = 32 << 20
 	maxTableBytes          = 64 << 20
+	// Above 1/shrinkDivisor of a limit, a buffer shrinks as soon as its outcomes are acknowledged. Its session may stay idle afterwards.
+	shrinkDivisor = 8
 )
 
 // outcomeLog holds the outcomes of a session's last sequences.
@@ -53,6 +55,10 @@ func (l *outcomeLog) prefetchEnd(burst *cacheline.Burst) {
 	}
 }
 
+func (l *outcomeLog) isOversized(usedBytes int) bool {
+	return cap(l.data) > max(16*usedBytes, guaranteedSessionBytes)
+}
+
 // reserveBytes makes room at the end of data. If it returns false, no outcome is left. It leaves
 // data at most half full, so that moving outcomes costs a constant per byte.
 func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int) bool {
@@ -61,7 +67,7 @@ func (l *outcomeLog) reserveBytes(requiredBytes, maxBytes int) bool {
 	}
 	retained, data, offsets := l.getRetainedData(), l.data[:0], l.offsets[:0]
 	usedBytes := len(retained) + requiredBytes
-	if targetBytes := min(max(4*usedBytes, guaranteedSessionBytes), maxBytes); cap(data) < min(2*usedBytes, targetBytes) || cap(data) > 8*targetBytes {
+	if targetBytes := min(max(4*usedBytes, guaranteedSessionBytes), maxBytes); cap(data) < min(2*usedBytes, targetBytes) || l.isOversized(usedBytes) {
 		data, offsets = make([]byte, 0, targetBytes), nil
 	}
 	for _, offset := range l.offsets[l.firstIndex:] {
@@ -77,7 +83,8 @@ func (t *Table) RecordOutcome(s *Session, number wire.WriteNumber, outcome []byt
 	log.firstIndex = len(log.offsets) - int(min(log.getCount(), number.Sequence-number.FirstUnanswered))
 	requiredBytes, previousBytes := protowire.SizeBytes(len(outcome)), cap(log.data)
 	hasRoom := len(log.data)+requiredBytes <= previousBytes
-	if !hasRoom {
+	isNearLimit := s.account.outcomeBytes >= maxUserBytes/shrinkDivisor || t.outcomeBytes >= maxTableBytes/shrinkDivisor
+	if !hasRoom || (isNearLimit && log.isOversized(len(log.getRetainedData())+requiredBytes)) {
 		maxBytes := maxSessionBytes
 		if s.account.outcomeBytes >= maxUserBytes || t.outcomeBytes >= maxTableBytes {
 			maxBytes = max(previousBytes, guaranteedSessionBytes)

@@ -51,6 +51,8 @@ type Session struct {
 	name      Name
 	// firstID is that of the session's Run, or 0 before cluster version 3.
 	firstID uint64
+	// formerName is the Run.FormerName of a run that KeepsFormerName, if it had sessions at the registration.
+	formerName *Name
 }
 
 // Table holds all sessions. Its methods run on the apply goroutine, unless they say otherwise.

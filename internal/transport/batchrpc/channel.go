@@ -24,6 +24,8 @@ type Exchange interface {
 type Upstream interface {
 	OpenStream(flushQueue *rpc.FlushQueue, method *rpc.Method, receiver rpc.Receiver) rpc.ClientStream
 	GetVersion() Version
+	// GetProbedClusterID returns the cluster in the connection's first probe response.
+	GetProbedClusterID() uint64
 }
 
 // Channel sends requests to one upstream at a time. If a stream ends, its unanswered writes get FormRetry,

@@ -47,7 +47,7 @@ type pendingRequest struct {
 
 func (c *Channel) openStreamLocked(flushQueue *rpc.FlushQueue, upstream Upstream) *channelStream {
 	s := &channelStream{channel: c, upstream: upstream}
-	s.transport = upstream.OpenStream(flushQueue, exchangeMethod, s)
+	s.transport = upstream.OpenStream(flushQueue, newExchangeMethod(upstream), s)
 	return s
 }
 

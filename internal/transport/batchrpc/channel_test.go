@@ -63,6 +63,8 @@ func (e countingExchange) HandleResponse(_ *rpc.FlushQueue, response *Response) 
 	e.countsByForm[response.Form]++
 }
 
+func (*fakeUpstream) GetProbedClusterID() uint64 { return 1 }
+
 func (*fakeUpstream) GetVersion() Version { return CurrentVersion }
 
 // channelFixture runs a Channel on a simulated clock.

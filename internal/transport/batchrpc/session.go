@@ -49,12 +49,16 @@ type Session struct {
 	startedCount, settledCount, decidedCount atomic.Uint64
 	// canceledCount is one above the highest ordinal of a canceled write.
 	canceledCount atomic.Uint64
+	// upstreamClusterID is the argument of SetUpstreamCluster.
+	upstreamClusterID atomic.Uint64
 	writeRevision
 
 	mutex sync.Mutex
+	// record is private memory until InheritWrites.
+	record *WriteRecord
 	// id is 0 without a registration.
 	id, secret, nextSequence uint64
-	// clusterID is that of the latest registration. Only that cluster executes a numbered write.
+	// clusterID is that of the latest registration, or 0 if that got no session. Only that cluster executes a numbered write.
 	clusterID uint64
 	// firstID is the FirstSessionID of further registrations. If lacksRuns, the cluster has just rejected that field.
 	firstID   uint64
@@ -71,6 +75,7 @@ type Session struct {
 	// refusedClients holds each ClientID whose credentials failed the current attempts to register.
 	refusedClients map[uint64]bool
 	// lostCopyCount counts the unnumbered writes that failed with an unknown outcome within unnumberedWriteLifetime.
+	// The writes of the former process count as one.
 	lostCopyCount int
 	// isUnnumbered is set while the cluster grants no session. Each write is then sent once.
 	isUnnumbered, isRegistering, isResendScheduled bool
@@ -97,8 +102,10 @@ type WriteHandler interface {
 	RetainOutcome(retained *RetainedOutcome)
 	// AwaitsOutcome exempts the write from FailCalls.
 	AwaitsOutcome() bool
-	// CheckCluster returns the refusal of a write that clusterID must not execute.
+	// CheckCluster returns the refusal of a write that clusterID must not execute. 0 selects the cluster of the upstream.
 	CheckCluster(clusterID uint64) error
+	// CheckAfterTakeover returns the refusal of a write that the calls of the proxy's next process would not wait for.
+	CheckAfterTakeover() error
 }
 
 // Write is a write of a Session. It is settled once no copy of it can take effect, or, if it is unnumbered, once it is answered.
@@ -117,7 +124,7 @@ type Write struct {
 	isSettled                   bool
 	retainedOutcome             *RetainedOutcome
 	firstCopy                   writeCopy
-	// refusal is the result of CheckCluster when the write got its number.
+	// refusal is the result of checkWriteLocked when the write got its number.
 	refusal error
 }
 
@@ -128,12 +135,17 @@ type writeCopy struct {
 	generation uint64
 	// isRefused makes the copy a no-op. It is still sent, because the write starts over if the session has ended with its cluster.
 	isRefused bool
+	// clusterID is the upstreamClusterID before CheckCluster. An unnumbered copy is a no-op for any other cluster.
+	clusterID uint64
 }
 
 // NewSession returns a Session that registers with its first write.
 func NewSession(environment SessionEnvironment) *Session {
-	return &Session{environment: environment, secret: environment.GenerateSecret(), refusedClients: map[uint64]bool{}}
+	return &Session{environment: environment, record: new(WriteRecord), secret: environment.GenerateSecret(), refusedClients: map[uint64]bool{}}
 }
+
+// SetUpstreamCluster must follow each change of the cluster that CheckCluster(0) compares, and precede the first request to that cluster.
+func (s *Session) SetUpstreamCluster(clusterID uint64) { s.upstreamClusterID.Store(clusterID) }
 
 // StartWrite sends request, whose body must not change afterwards. It never calls HandleResponse itself.
 // A write that is abandoned before it gets its position among the others is sent only as a no-op.
@@ -212,11 +224,13 @@ func (s *Session) hasAbandonedCopyLocked() bool {
 
 func (s *Session) recordLostCopyLocked(flushQueue *rpc.FlushQueue) {
 	s.lostCopyCount++
-	flushQueue.RunAfter(unnumberedWriteLifetime, func(flushQueue *rpc.FlushQueue) {
-		s.mutex.Lock()
-		s.lostCopyCount--
-		s.finishUpdate(flushQueue, nil, nil)
-	})
+	flushQueue.RunAfter(unnumberedWriteLifetime, s.releaseLostCopy)
+}
+
+func (s *Session) releaseLostCopy(flushQueue *rpc.FlushQueue) {
+	s.mutex.Lock()
+	s.lostCopyCount--
+	s.finishUpdate(flushQueue, nil, nil)
 }
 
 func (s *Session) sendWritesLocked(flushQueue *rpc.FlushQueue) {
@@ -249,14 +263,15 @@ func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
 		write.sessionID, write.secret, write.sequence = s.id, s.secret, s.nextSequence
 		s.nextSequence++
 	}
-	if write.copyCount == 1 && write.handler != nil {
-		write.refusal = write.handler.CheckCluster(s.clusterID)
+	clusterID := s.upstreamClusterID.Load()
+	if write.copyCount == 1 {
+		write.refusal = s.checkWriteLocked(write)
 	}
 	transmission := &write.firstCopy
 	if transmission.write != nil {
 		transmission = new(writeCopy)
 	}
-	*transmission = writeCopy{write: write, generation: s.generation, isRefused: write.refusal != nil}
+	*transmission = writeCopy{write: write, generation: s.generation, isRefused: write.refusal != nil, clusterID: clusterID}
 	if write.sessionID != 0 {
 		transmission.number = wire.WriteNumber{SessionID: write.sessionID, Secret: write.secret, Sequence: write.sequence}
 		transmission.number.FirstUnanswered = s.findFirstUnansweredLocked(write)
@@ -264,12 +279,36 @@ func (s *Session) sendCopyLocked(flushQueue *rpc.FlushQueue, write *Write) {
 	s.environment.Send(flushQueue, transmission)
 }
 
+// checkWriteLocked precedes the first copy of write, and returns its refusal.
+func (s *Session) checkWriteLocked(write *Write) error {
+	isKnown := s.recordSentLocked(write)
+	if write.handler == nil {
+		return nil
+	}
+	if err := write.handler.CheckCluster(s.clusterID); err != nil || isKnown {
+		return err
+	}
+	return write.handler.CheckAfterTakeover()
+}
+
 func (c *writeCopy) GetRequest() Request {
 	request := c.write.request
-	if request.Number = c.number; c.write.isCanceled.Load() || c.isRefused {
+	if request.Number = c.number; c.write.isCanceled.Load() || c.isRefused || c.hasLeftCluster() {
 		request.Kind, request.Body = KindNoOp, nil
 	}
 	return request
+}
+
+func (c *writeCopy) hasLeftCluster() bool {
+	return c.number.SessionID == 0 && c.clusterID != c.write.session.upstreamClusterID.Load()
+}
+
+// resendUnnumberedLocked replaces c, which has not been executed. The cluster or the owner of the record may have changed since its check.
+func (c *writeCopy) resendUnnumberedLocked(flushQueue *rpc.FlushQueue) {
+	s := c.write.session
+	clusterID := s.upstreamClusterID.Load()
+	c.write.refusal = s.checkWriteLocked(c.write)
+	s.environment.Send(flushQueue, &writeCopy{write: c.write, isRefused: c.write.refusal != nil, clusterID: clusterID})
 }
 
 var outcomeUnknown = NewErrorResponse(rpctypes.ErrGRPCTimeoutDueToConnectionLost)
@@ -280,8 +319,9 @@ func (c *writeCopy) HandleResponse(flushQueue *rpc.FlushQueue, response *Respons
 	s.mutex.Lock()
 	switch {
 	case write.isSettled || c.number.SessionID != write.sessionID || c.number.Secret != write.secret:
-	case response.Form == FormUnknownSession && write.sessionID == 0:
-		s.environment.Send(flushQueue, c)
+	case response.Form == FormUnknownSession && write.sessionID == 0,
+		response.Form == FormError && c.hasLeftCluster() && errors.Is(response.GetError(), rpctypes.ErrGRPCRequestTooManyRequests):
+		c.resendUnnumberedLocked(flushQueue)
 	case response.Form == FormRetry && write.sessionID == 0:
 		s.recordLostCopyLocked(flushQueue)
 		fallthrough
@@ -337,6 +377,7 @@ func (s *Session) finishUpdate(flushQueue *rpc.FlushQueue, handlers []WriteHandl
 	if settledCount := s.settledCount.Add(uint64(removedCount)); s.lostCopyCount == 0 {
 		s.decidedCount.Store(settledCount)
 	}
+	s.recordSettledLocked()
 	decidedCount := s.decidedCount.Load()
 	s.sentCount = max(s.sentCount-removedCount, 0)
 	s.deferredReads.removePrefix(func(read deferredRead) bool {
@@ -398,7 +439,10 @@ func (r *registration) HandleResponse(flushQueue *rpc.FlushQueue, response *Resp
 	case response.Form == FormMessage:
 		clear(s.refusedClients)
 		s.id, _ = binary.Uvarint(response.Body)
-		s.clusterID = response.Header.ClusterID
+		if s.clusterID = 0; s.id != 0 {
+			s.clusterID = response.Header.ClusterID
+		}
+		s.record.StoreWrites(PendingWrites{SessionID: s.id, Secret: s.secret})
 		if s.nextSequence, s.isUnnumbered = 0, s.id == 0; s.isUnnumbered {
 			flushQueue.RunAfter(registrationInterval, func(flushQueue *rpc.FlushQueue) {
 				s.mutex.Lock()

@@ -15,6 +15,7 @@ type ignoringHandler struct{ canceler rpc.Canceler }
 func (*ignoringHandler) HandleResponse(*rpc.FlushQueue, *Response) {}
 func (*ignoringHandler) RetainOutcome(*RetainedOutcome)            {}
 func (*ignoringHandler) CheckCluster(uint64) error                 { return nil }
+func (*ignoringHandler) CheckAfterTakeover() error                 { return nil }
 func (*ignoringHandler) AwaitsOutcome() bool                       { return false }
 func (h *ignoringHandler) NotifyAbandoned(canceler rpc.Canceler)   { h.canceler = canceler }
 

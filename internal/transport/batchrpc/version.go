@@ -21,7 +21,18 @@ const (
 
 const versionMetadataKey = "quorate-batch-version"
 
-var exchangeMethod = rpc.NewMethod(ExchangeMethod, versionMetadataKey, strconv.Itoa(int(CurrentVersion)))
+// probedClusterMetadataKey has the cluster that the upstream reported first on a stream's connection, in hexadecimal.
+const probedClusterMetadataKey = "quorate-probed-cluster-id"
+
+func newExchangeMethod(upstream Upstream) *rpc.Method {
+	return rpc.NewMethod(ExchangeMethod, versionMetadataKey, strconv.Itoa(int(CurrentVersion)), probedClusterMetadataKey, strconv.FormatUint(upstream.GetProbedClusterID(), 16))
+}
+
+// GetProbedClusterID returns the sender's Upstream.GetProbedClusterID, or 0 if it has an earlier release.
+func (s *ServerStream) GetProbedClusterID() uint64 {
+	clusterID, _ := strconv.ParseUint(s.Transport.GetMetadata(probedClusterMetadataKey), 16, 64)
+	return clusterID
+}
 
 // negotiateVersion returns the newest version that this program and a peer that states peerVersion both support.
 func negotiateVersion(peerVersion uint64) Version {

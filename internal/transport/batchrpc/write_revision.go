@@ -22,9 +22,6 @@ type writeRevision struct {
 // had no header, no replica has that revision.
 func (r *writeRevision) GetWriteRevision() int64 { return r.bound.Load() }
 
-// InheritWrites makes GetWriteRevision cover the writes of a proxy that this one replaces. It must precede the first write.
-func (r *writeRevision) InheritWrites() { r.bound.Store(unknownRevision) }
-
 // LowerWriteRevision records the revision of a linearizable read that was sent after GetWriteRevision returned previousBound.
 func (r *writeRevision) LowerWriteRevision(previousBound, readRevision int64) {
 	r.bound.CompareAndSwap(previousBound, min(previousBound, readRevision))

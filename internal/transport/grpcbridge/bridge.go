@@ -225,6 +225,9 @@ func (c *bridgedCall) ConfirmClient(flushQueue *rpc.FlushQueue, task rpc.Flusher
 	return confirmer != nil && confirmer.ConfirmClient(flushQueue, task, skipsPing)
 }
 
+// IgnoresCancellation implements rpc.IgnoresCancellation.
+func (c *bridgedCall) IgnoresCancellation() bool { return c.ctx.Done() == nil }
+
 // IsOriginAbandoned implements rpc.IsOriginAbandoned.
 func (c *bridgedCall) IsOriginAbandoned() bool { return isContextAbandoned(getOrigin(c.ctx)) }
 

@@ -28,11 +28,15 @@ func acceptTLS(ctx context.Context, conn *reactor.Conn, pending *handshake, orig
 		config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = true, true
 		return config, err
 	}
-	queued := &queuedConn{conn.Conn, ctx, pending}
+	err = pending.startTLS(ctx, conn, &tls.Config{GetConfigForClient: selectConfig})
+	return isGRPCOnly, err
+}
+
+func (h *handshake) startTLS(ctx context.Context, conn *reactor.Conn, config *tls.Config) error {
+	queued := &queuedConn{conn.Conn, ctx, h}
 	defer queued.endQueuing()
 	conn.Conn = queued
-	err = conn.StartTLS(ctx, &tls.Config{GetConfigForClient: selectConfig}, tls.Server)
-	return isGRPCOnly, err
+	return conn.StartTLS(ctx, config, tls.Server)
 }
 
 // readPreface reads from a plaintext socket until the bytes equal or contradict the HTTP/2 preface.

@@ -53,9 +53,13 @@ type handshakeQueue struct {
 
 func newHandshakeQueue(options rpc.ServerOptions) *handshakeQueue {
 	maxPendingCount := min(max(options.OutputBudget.GetLimitBytes()/pendingHandshakeBytes, minPendingHandshakes), maxPendingHandshakes)
+	return newBoundedHandshakeQueue(maxPendingCount, (len(options.Pollers.GetPollers())+1)/2)
+}
+
+func newBoundedHandshakeQueue(maxPendingCount, coreCount int) *handshakeQueue {
 	return &handshakeQueue{
 		slots: make(chan struct{}, maxPendingCount), eviction: rate.Sometimes{Interval: evictionInterval},
-		pending: map[*handshake]struct{}{}, freeCoreCount: (len(options.Pollers.GetPollers()) + 1) / 2,
+		pending: map[*handshake]struct{}{}, freeCoreCount: coreCount,
 	}
 }
 

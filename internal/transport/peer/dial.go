@@ -5,12 +5,13 @@ import (
 	"net"
 	"time"
 
+	"quorate/internal/raft"
 	"quorate/internal/transport/reactor"
 )
 
 // dialTCP starts another attempt every half Options.Timeout, which sends a SYN sooner than the kernel would
 // repeat a lost one. The earlier attempts stay open, because a round trip may take longer than that.
-func (t *Transport) dialTCP(address string) (net.Conn, error) {
+func (t *Transport) dialTCP(address string, target raft.MemberID) (net.Conn, error) {
 	type outcome struct {
 		conn net.Conn
 		err  error
@@ -20,6 +21,9 @@ func (t *Transport) dialTCP(address string) (net.Conn, error) {
 	outcomes, returned := make(chan outcome), make(chan struct{})
 	defer close(returned)
 	dialer := net.Dialer{Timeout: t.options.Timeout * 3 / 2, Control: reactor.SetCongestionControl}
+	if l := (*t.links.Load())[target]; l != nil && l.needsSmallSegments() {
+		dialer.Control = configureSmallSegments
+	}
 	for {
 		go func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)

@@ -143,7 +143,7 @@ func (t *Transport) limitHandshake(c *connection) *time.Timer {
 // the peer must be the member target of this replica's cluster.
 func (t *Transport) dialPeer(address string, purpose purpose, target raft.MemberID) (*connection, error) {
 	address = netaddr.StripScheme(address)
-	conn, err := t.dialTCP(address)
+	conn, err := t.dialTCP(address, target)
 	if err != nil {
 		return nil, err
 	}
@@ -193,12 +193,10 @@ func (t *Transport) checkRemovalNotice(remote hello) error {
 }
 
 // acceptPeer exchanges hellos on an incoming connection.
-func (t *Transport) acceptPeer(c *connection) (err error) {
+func (t *Transport) acceptPeer(c *connection, acceptTLS func() error) (err error) {
 	defer t.limitHandshake(c).Stop()
-	if t.options.ServerTLS != nil {
-		if err := c.stream.StartTLS(c.ctx, t.options.ServerTLS, tls.Server); err != nil {
-			return err
-		}
+	if err := errors.Join(t.checkDialingUser(c.stream.Conn), acceptTLS()); err != nil {
+		return err
 	}
 	if c.remote, err = readHello(c.stream); err != nil {
 		return err

@@ -57,6 +57,7 @@ type link struct {
 	isDownReportPending atomic.Bool
 	// lastAddress is the peer's most recent known address.
 	lastAddress string
+	blackHole   blackHoleDetector
 }
 
 // newLink requires the transport's mutex.
@@ -148,6 +149,9 @@ func (l *link) connectPeer(address string) error {
 		c.cancel(err)
 		return err
 	}
+	if l.needsSmallSegments() {
+		l.logger.Warn("connected with small TCP segments, because only short messages reached the peer; check the path's MTU", "peer", c.remote.Name)
+	}
 	l.attachConnection(c, directionOutgoing)
 	l.transport.goroutines.Go(func() { l.readUntilClosed(c, directionOutgoing) })
 	return nil
@@ -205,6 +209,9 @@ func (l *link) readUntilClosed(c *connection, direction direction) {
 	l.updateConnections(func() {
 		if l.connections[direction] == c {
 			l.connections[direction] = nil
+			if l.control != nil && l.active.Load() == c {
+				l.blackHole.recordFailure(l.control.active.Load(), clock.ReadMonotonic(), l.transport.options.Timeout)
+			}
 		}
 	}, c)
 }

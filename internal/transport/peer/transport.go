@@ -21,10 +21,14 @@ import (
 	"quorate/internal/platform/eventloop"
 	"quorate/internal/raft"
 	"quorate/internal/storage/snapshot"
+	"quorate/internal/transport/listener"
 )
 
 // ticksPerTimeout is the number of liveness checks per Options.Timeout.
 const ticksPerTimeout = 10
+
+// handshakeCoreCount bounds the incoming TLS handshakes that compute at once. A dialer needs no certificate to start one.
+const handshakeCoreCount = 2
 
 // Handler is the replica as the transport sees it. Its methods are called concurrently.
 type Handler interface {
@@ -245,6 +249,7 @@ func (t *Transport) retireLink(id raft.MemberID) {
 }
 
 func (t *Transport) acceptConnections() {
+	limiter := listener.NewHandshakeLimiter(handshakeCoreCount)
 	for {
 		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -256,21 +261,20 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(maxRedialDelay)
 			continue
 		}
-		t.goroutines.Go(func() { t.serveIncoming(conn) })
+		c, acceptTLS := newConnection(t.ctx, conn), func() error { return nil }
+		if t.options.ServerTLS != nil {
+			acceptTLS = limiter.AdmitConn(c.ctx, &c.stream, t.options.ServerTLS)
+		}
+		t.goroutines.Go(func() { t.serveIncoming(c, acceptTLS) })
 	}
 }
 
-func (t *Transport) serveIncoming(conn net.Conn) {
-	c := newConnection(t.ctx, conn)
+func (t *Transport) serveIncoming(c *connection, acceptTLS func() error) {
 	defer c.cancel(nil)
-	err := t.checkDialingUser(conn)
-	if err == nil {
-		err = t.acceptPeer(c)
-	}
-	if err != nil {
+	if err := t.acceptPeer(c, acceptTLS); err != nil {
 		if !errors.Is(err, errNotStarted) && t.ctx.Err() == nil {
 			t.refusalLog.Do(func() {
-				t.options.Logger.Warn("refused a peer connection", "remoteAddress", conn.RemoteAddr().String(), "error", err)
+				t.options.Logger.Warn("refused a peer connection", "remoteAddress", c.stream.RemoteAddr().String(), "error", err)
 			})
 		}
 		return

@@ -33,3 +33,6 @@ func (s *Socket) getUnreadBytes() int32 {
 	unreadBytes, _ := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
 	return int32(unreadBytes)
 }
+
+// HasUnreadInput reports whether the kernel holds input that the poller has not read.
+func (s *Socket) HasUnreadInput() bool { return s.getUnreadBytes() > 0 }

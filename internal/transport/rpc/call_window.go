@@ -40,6 +40,8 @@ type callWindow struct {
 	// slowTime is the end of the last slow round trip.
 	slowTime time.Duration
 	isFilled bool
+	// isTentative means that the limit follows the probes of other connections, and ends unless this one meets a queue too.
+	isTentative bool
 	// unacknowledgedCount is the number of SETTINGS frames in flight, without the preface.
 	unacknowledgedCount int
 	// dueTime is when the probe is overdue, or when the next one is sent. It is 0 while the window is closed or nothing is due.
@@ -78,6 +80,9 @@ func (c *connection) sendWindowProbeLocked(flushQueue *FlushQueue) {
 		w.isFilled = 2*(w.callCount+c.streams.Count-otherCount) >= w.size
 		if carriesRenewals && (w.isFilled || c.socket.GetPollTime()-w.slowTime < minLimitDuration) {
 			streamLimit, timeout = min(w.size+otherCount, streamLimit), 3*maxRoundTripTime
+			if c.byteWindow.size != 0 {
+				timeout = maxRoundTripTime
+			}
 			// grpc-go passes a free stream to its oldest waiting call, which is about to expire. An increase of the limit makes all of them compete.
 			c.sendStreamLimitLocked(flushQueue, streamLimit-1)
 		} else {
@@ -88,6 +93,15 @@ func (c *connection) sendWindowProbeLocked(flushQueue *FlushQueue) {
 	w.callCount, w.probeTime = 0, c.socket.GetPollTime()
 	w.dueTime = w.probeTime + w.baseRoundTripTime + timeout
 	c.socket.ScheduleTimer(w.dueTime)
+}
+
+// startTentativeCallLimitLocked limits a connection that has recently made calls.
+func (c *connection) startTentativeCallLimitLocked(flushQueue *FlushQueue) {
+	w, now := &c.callWindow, c.socket.GetPollTime()
+	if isClosed := w.unacknowledgedCount > 0 && w.dueTime == 0; w.size == 0 && !isClosed && w.countTime != 0 && now-w.countTime < minLimitDuration {
+		w.size, w.slowTime, w.isTentative = minCallWindow, now, true
+		c.sendWindowProbeLocked(flushQueue)
+	}
 }
 
 // countOtherStreamsLocked counts the streams that are no KV calls.
@@ -108,6 +122,10 @@ func (c *connection) handleWindowTimerLocked(flushQueue *FlushQueue) {
 		w.dueTime = 0
 		c.server.slowProbeTime.Store(int64(c.socket.GetPollTime()))
 		c.sendStreamLimitLocked(flushQueue, 0)
+		if w.size == 0 && !c.socket.HasUnreadInput() {
+			c.startByteLimitLocked(flushQueue)
+			c.server.reportOverdueProbe(c.socket.GetPollTime())
+		}
 	}
 }
 
@@ -115,6 +133,10 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	w := &c.callWindow
 	if w.prefaceTime != 0 {
 		w.prefaceTime, w.baseRoundTripTime = 0, min(clock.ReadMonotonic()-w.prefaceTime, maxBaseRoundTripTime)
+		return
+	}
+	if c.byteWindow.unacknowledgedCount > 0 {
+		c.byteWindow.unacknowledgedCount--
 		return
 	}
 	if w.unacknowledgedCount == 0 {
@@ -128,20 +150,31 @@ func (c *connection) handleSettingsAckLocked(flushQueue *FlushQueue) {
 	target := w.baseRoundTripTime + targetRoundTripTime + min(flushQueue.GetInputDelay(), 2*targetRoundTripTime)
 	roundTripTime := now - w.probeTime
 	w.baseRoundTripTime = min(w.baseRoundTripTime, roundTripTime)
+	hasLinkQueue := c.byteWindow.size != 0 && roundTripTime-w.baseRoundTripTime-flushQueue.GetInputDelay() >= minQueueingDelay
 	switch {
 	case roundTripTime > target:
 		usedSize := cmp.Or(min(w.size, max(w.callCount, w.size/2)), w.callCount)
 		w.size, w.slowTime = max(int(time.Duration(usedSize)*target/roundTripTime), minCallWindow), now
+	case w.isTentative && !hasLinkQueue:
+		w.size = 0
+	case hasLinkQueue && w.size != 0 && now-time.Duration(c.server.slowProbeTime.Load()) < minLimitDuration:
+		// A link with a short queue drops packets before its delay reaches the target.
+		w.slowTime = now
 	case !w.isFilled:
 	case roundTripTime < targetRoundTripTime/4:
 		w.size *= 2
 	default:
 		w.size += (w.size + 3) / 4
 	}
-	switch {
-	case w.size == 0 && !wasClosed:
+	switch w.isTentative = false; {
+	case w.size == 0 && !wasClosed && !wasLimited:
 		w.dueTime = 0
-	case wasClosed || !wasLimited:
+	case wasClosed && hasLinkQueue && roundTripTime > target:
+		// Many connections fill a link even at minCallWindow, so the window stays closed for a time.
+		w.dueTime = now + 2*min(roundTripTime, maxPauseDuration)
+		w.slowTime = w.dueTime
+		c.socket.ScheduleTimer(w.dueTime)
+	case wasClosed || !wasLimited || w.size == 0:
 		c.sendWindowProbeLocked(flushQueue)
 	default:
 		w.dueTime = now + probeInterval*2/3

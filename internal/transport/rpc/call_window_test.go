@@ -13,10 +13,14 @@ import (
 	. "quorate/internal/transport/rpc"
 )
 
+// readStreamLimit acknowledges only the SETTINGS frames without a stream limit.
 func (p *rawPeer) readStreamLimit() uint32 {
 	for {
-		if limit, hasLimit := readFrameOfType[*h2.SettingsFrame](p).Value(h2.SettingMaxConcurrentStreams); hasLimit {
+		settings := readFrameOfType[*h2.SettingsFrame](p)
+		if limit, hasLimit := settings.Value(h2.SettingMaxConcurrentStreams); hasLimit {
 			return limit
+		} else if !settings.IsAck() {
+			_ = p.framer.WriteSettingsAck()
 		}
 	}
 }

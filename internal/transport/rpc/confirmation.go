@@ -39,6 +39,12 @@ func IsOriginAbandoned(info CallInfo) bool {
 	return hasOrigin && call.IsOriginAbandoned()
 }
 
+// IgnoresCancellation reports whether info is a call of this process whose caller always waits for the outcome.
+func IgnoresCancellation(info CallInfo) bool {
+	call, isLocal := info.(interface{ IgnoresCancellation() bool })
+	return isLocal && call.IgnoresCancellation()
+}
+
 type confirmerKey struct{}
 
 // GetConfirmer returns the call whose abandonment ends ctx before any later input is handled, or nil.

@@ -77,6 +77,9 @@ type connection struct {
 	// endedStreams await their last callback.
 	endedStreams  []*stream
 	confirmations confirmations
+	byteWindow    byteWindow
+	// isLimitRequested makes the poller start the limit of byteWindow.
+	isLimitRequested bool
 
 	// These fields need no mutex. They are last because calls use only the start of Peer.
 	Peer
@@ -121,7 +124,11 @@ func (c *connection) HandleNotification(flushQueue *FlushQueue) {
 	} else if c.server != nil && c.server.isRefusingCalls.Load() {
 		c.startDrainingLocked(flushQueue)
 	}
-	c.isNotified = false
+	if c.isLimitRequested {
+		c.startByteLimitLocked(flushQueue)
+		c.startTentativeCallLimitLocked(flushQueue)
+	}
+	c.isNotified, c.isLimitRequested = false, false
 	c.socket.ScheduleTimer(c.getWakeTimeLocked())
 	closeError, endedStreams := c.closeError, c.endedStreams
 	unreadConfirmations := c.confirmations.unread

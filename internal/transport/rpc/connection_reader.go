@@ -80,6 +80,11 @@ func (c *connection) handleDataFrame(flushQueue *FlushQueue, f http2.Frame) erro
 	if isAccepted {
 		s.receiveData(flushQueue, data, endsStream)
 	}
+	if len(c.byteWindow.waitingStreamIDs) > 0 {
+		c.mutex.Lock()
+		c.grantInputCreditLocked(flushQueue)
+		c.mutex.Unlock()
+	}
 	if len(data) == 0 && (!endsStream || !isAccepted) {
 		return c.countControlFrame()
 	}

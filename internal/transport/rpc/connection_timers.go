@@ -73,7 +73,7 @@ func (c *connection) getWakeTimeLocked() time.Duration {
 	if c.lingerDeadline != 0 {
 		wakeTime = min(wakeTime, c.lingerDeadline)
 	}
-	return wakeTime
+	return c.byteWindow.getWakeTime(wakeTime)
 }
 
 func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
@@ -96,6 +96,7 @@ func (c *connection) HandleTimer(flushQueue *FlushQueue, now time.Duration) {
 	if c.callWindow.dueTime != 0 && now >= c.callWindow.dueTime {
 		c.handleWindowTimerLocked(flushQueue)
 	}
+	c.handleByteWindowTimerLocked(flushQueue, now)
 	if now >= c.earliestDeadline {
 		c.earliestDeadline = reactor.NoDeadline
 		for s := range c.streams.IterateStreams() {

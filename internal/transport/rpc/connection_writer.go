@@ -82,12 +82,13 @@ func (c *connection) appendHeadersLocked(streamID uint32, block []byte, flags h2
 
 // appendDataLocked queues as much of data as flow control allows, and returns that byte count.
 func (c *connection) appendDataLocked(s *stream, data []byte) int {
-	byteCount := max(0, min(len(data), s.sendWindowBytes, c.sendWindowBytes))
+	byteCount := max(0, min(len(data), s.getSendableBytesLocked()))
 	s.sendWindowBytes -= byteCount
 	c.sendWindowBytes -= byteCount
 	c.bytesSinceProbeAck += byteCount
 	c.progressBytes += byteCount
 	c.output.AppendData(s.id, data[:byteCount])
+	s.countBytesLocked(byteCount)
 	return byteCount
 }
 
@@ -98,21 +99,28 @@ func (c *connection) enqueueBlockedStreamLocked(s *stream) {
 	if len(c.blockedStreamIDs) > 2*c.streams.Count {
 		c.blockedStreamIDs = slices.DeleteFunc(c.blockedStreamIDs, func(id uint32) bool { return c.streams.GetStream(id) == nil })
 	}
-	s.isBlocked = true
-	c.blockedStreamIDs = append(c.blockedStreamIDs, s.id)
+	if s.isBlocked = true; s.carriesRenewals {
+		c.blockedStreamIDs = slices.Insert(c.blockedStreamIDs, 0, s.id)
+	} else {
+		c.blockedStreamIDs = append(c.blockedStreamIDs, s.id)
+	}
 }
 
 // drainBlockedStreamsLocked moves pending bytes to output, round-robin, so that a large message does not delay small ones.
 func (c *connection) drainBlockedStreamsLocked() {
 	for len(c.blockedStreamIDs) > 0 && c.sendWindowBytes > 0 && c.output.GetLength() < writableOutputBytes {
 		s := c.streams.GetStream(c.blockedStreamIDs[0])
+		if s != nil && s.sendWindowBytes > 0 && s.getSendableBytesLocked() <= 0 {
+			// The next round of the byteWindow continues with s.
+			return
+		}
 		c.blockedStreamIDs = c.blockedStreamIDs[1:]
 		if s == nil {
 			continue
 		}
 		s.isBlocked = false
 		pending := s.pending.GetBytes()
-		if min(len(pending), s.sendWindowBytes, c.sendWindowBytes) > blockedStreamQuantumBytes {
+		if min(len(pending), s.getSendableBytesLocked()) > blockedStreamQuantumBytes {
 			// Growing by one quantum at a time would copy most bytes again.
 			c.output.ReserveBytes(writableOutputBytes + 2*blockedStreamQuantumBytes - c.output.GetLength())
 		}

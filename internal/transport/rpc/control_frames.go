@@ -56,6 +56,8 @@ func (c *connection) handleControlFrame(flushQueue *FlushQueue, f http2.Frame) e
 		c.handleSettingsAckLocked(flushQueue)
 	case f.Kind == h2.FramePing && !f.Flags.Has(h2.FlagPingAck):
 		c.handlePingLocked(flushQueue, f.Payload)
+	case f.Kind == h2.FramePing && string(f.Payload) == byteWindowPayload:
+		c.handleByteProbeAckLocked(flushQueue)
 	case f.Kind == h2.FrameWindowUpdate:
 		return c.applyWindowUpdateLocked(flushQueue, f.StreamID, int(f.GetUint31()))
 	case f.Kind == h2.FrameRSTStream:

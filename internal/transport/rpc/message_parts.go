@@ -31,7 +31,7 @@ func (s *stream) GetWritableBytes() int {
 		return 0
 	}
 	if s.hasPendingRoomLocked() && s.hasOutputRoomLocked() {
-		return max(min(s.sendWindowBytes, c.sendWindowBytes, c.getMaxPartBytes()), 1)
+		return max(min(s.getSendableBytesLocked(), c.getMaxPartBytes()), 1)
 	}
 	s.needsWritable = true
 	s.enqueueWritableWaiterLocked()

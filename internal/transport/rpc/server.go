@@ -82,6 +82,8 @@ type Server struct {
 	// streamBytes is the sum of the connections' charged streams.
 	streamBytes atomic.Int64
 
+	overdueProbes overdueProbes
+
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}
 	isShuttingDown bool

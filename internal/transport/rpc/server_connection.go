@@ -53,6 +53,9 @@ func (c *serverConnection) handleHeaders(flushQueue *FlushQueue, streamID uint32
 		return c.countControlFrame()
 	}
 	c.lastAcceptedStreamID = streamID
+	if s.carriesRenewals {
+		c.byteWindow.isEnabled = true
+	}
 	if c.addStreamLocked(s); err == nil {
 		if err = c.reserveStreamLocked(s); err != nil && s.isPlainHTTP {
 			httpStatus = "429"

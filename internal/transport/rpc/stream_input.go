@@ -40,9 +40,13 @@ func (c *connection) acceptDataLocked(flushQueue *FlushQueue, s *stream, frameBy
 
 // replenishWindowLocked restores the receive window if it is half used or below requiredBytes.
 func (s *stream) replenishWindowLocked(flushQueue *FlushQueue, requiredBytes int) {
-	windowBytes := s.connection.limits.streamWindowBytes
-	if !s.isReceivePaused && !s.isReceiveClosed && s.receiveWindowBytes < max(windowBytes/2, requiredBytes) {
-		targetBytes := min(windowBytes+requiredBytes, http2.MaxWindowBytes)
+	windowBytes, reductionBytes := s.connection.limits.streamWindowBytes, s.connection.getWindowReduction()
+	switch {
+	case s.isReceivePaused || s.isReceiveClosed:
+	case reductionBytes != 0 && s.isUnary:
+		s.requestInputCreditLocked()
+	case s.receiveWindowBytes-reductionBytes < max(windowBytes/2, requiredBytes):
+		targetBytes := min(windowBytes+reductionBytes+requiredBytes, http2.MaxWindowBytes)
 		s.connection.sendWindowUpdateLocked(flushQueue, s.id, targetBytes-s.receiveWindowBytes)
 		s.receiveWindowBytes = targetBytes
 	}
@@ -123,6 +127,7 @@ func (s *stream) readMessage(flushQueue *FlushQueue, data []byte) (message, rest
 			return nil, nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", bodyBytes, limit)
 		}
 		totalBytes := messageHeaderBytes + bodyBytes
+		s.countRequestBytes(flushQueue, totalBytes)
 		if !isPrefixSplit && totalBytes <= len(data) {
 			return data[:totalBytes:totalBytes], data[totalBytes:], nil
 		}

@@ -70,6 +70,8 @@ type stream struct {
 	isBlocked        bool
 	isWritableWaiter bool
 	needsWritable    bool
+	// awaitsInputCredit means that byteWindow.waitingStreamIDs has the stream.
+	awaitsInputCredit bool
 	// sendsParts selects the limits of GetWritableBytes. isInsideMessage means that SendPart has left a message incomplete.
 	sendsParts, isInsideMessage bool
 	// isRemoved means that the stream is closed and absent from the connection's map.

@@ -36,7 +36,7 @@ var vectoredWritePool = sync.Pool{New: func() any { return new(vectoredWrite) }}
 func (s *stream) canWriteVectoredLocked(bodyBytes int) bool {
 	c := s.connection
 	return bodyBytes >= minVectoredBytes && bodyBytes <= maxDirectOutputBytes &&
-		messageHeaderBytes+bodyBytes <= min(s.sendWindowBytes, c.sendWindowBytes) &&
+		messageHeaderBytes+bodyBytes <= s.getSendableBytesLocked() &&
 		!c.isWriting && !c.isWriteBlocked && (c.unsentBytes == 0 || c.socket.IsEncrypted()) && c.lingerDeadline == 0 &&
 		len(c.blockedStreamIDs) == 0 && c.output.GetLength() < writableOutputBytes
 }
@@ -51,6 +51,7 @@ func (s *stream) writeVectoredResponseLocked(flushQueue *FlushQueue, parts [][]b
 	messageBytes := write.addMessage(s.id, parts, c.output.MaxFrameBytes)
 	c.sendWindowBytes -= messageBytes
 	c.bytesSinceProbeAck += messageBytes
+	s.countBytesLocked(messageBytes)
 	flushQueue.RecordBulkWrite(messageBytes)
 	c.finishStreamLocked(flushQueue, s, nil)
 	c.piggybackProbeAckLocked()

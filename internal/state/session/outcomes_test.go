@@ -3,13 +3,11 @@ package session
 import (
 	"testing"
 
-	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
 
 // A proxy repeats its unanswered writes after a failover. Without the stored outcome, such a write fails with an unknown outcome.
-func TestKnownIssueAnsweredOutcomesOfIdleProxiesFillLimit(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestAnsweredOutcomesOfIdleProxiesDoNotFillLimit(t *testing.T) {
 	t.Parallel()
 	const idleProxyCount, burstWriteCount, burstOutcomeBytes, outcomeBytes = 40, 128, 7000, 1000
 	table := NewTable()

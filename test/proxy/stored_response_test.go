@@ -1,4 +1,4 @@
-package knownissues
+package proxy
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +17,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueStoredResponseIsRepeatedWithoutCredentials(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestStoredResponseIsNotRepeatedWithoutCredentials(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
 	client, ctx := c.NewClient(), testutil.NewContext(t)
@@ -43,5 +43,16 @@ func TestKnownIssueStoredResponseIsRepeatedWithoutCredentials(t *testing.T) {
 	}
 	if response := exchangeMessage("", header, put); bytes.Contains(response, []byte("confidential")) {
 		t.Error("a repetition of the write's number without a token returned the stored value")
+	}
+	rootCtx := metadata.AppendToOutgoingContext(ctx, "token", token)
+	testutil.RequireResult(client.UserAdd(rootCtx, "other", "password"))(t)
+	otherToken := testutil.RequireResult(client.Authenticate(ctx, "other", "password"))(t).Token
+	for _, kind := range []batchrpc.Kind{batchrpc.KindPut, batchrpc.KindNoOp} {
+		header[0] = byte(kind)
+		for token, expected := range map[string]string{"": "the request was applied", otherToken: "the request was applied", token: "confidential"} {
+			if response := exchangeMessage(token, header, put); !bytes.Contains(response, []byte(expected)) {
+				t.Errorf("a repetition of kind %d with token %q returned %q, expected %q", kind, token, response, expected)
+			}
+		}
 	}
 }

@@ -34,9 +34,8 @@ func offerCalls(ctx context.Context, callsPerSecond float64, duration time.Durat
 	return float64(successCount.Load()) / (duration / 2).Seconds()
 }
 
-// After several large responses a client's reads become separate calls, which the window of a proxy's lane does not limit.
-func TestKnownIssueLargeReadsBypassProxyFlowControl(t *testing.T) {
-	testutil.ExpectFailure(t)
+// After several large responses a client's reads become separate calls, which need a window too.
+func TestLargeReadsThroughProxiesKeepGoodputOnNarrowLink(t *testing.T) {
 	t.Parallel()
 	const hostCount, clientsPerHost, keyCount, valueBytes = 4, 4, 200, 200
 	// The link carries about linkCapacity responses a second.

@@ -14,8 +14,7 @@ import (
 	"quorate/test/cluster"
 )
 
-func TestKnownIssueLargePutsOnNarrowLinkCostDirectClientsTheirLeases(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestLargePutsOnNarrowLinkLoseNoLease(t *testing.T) {
 	t.Parallel()
 	const clientCount, valueBytes, linkBytesPerSecond, overloadFactor = 80, 100_000, 1_000_000, 3
 	const ttlSeconds, burstDuration, callTimeout = 10, 20 * time.Second, 2 * time.Second

@@ -1,0 +1,61 @@
+package fsm
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/kv/outcome"
+	"quorate/internal/wire"
+)
+
+// ownedOutcomeMarker is no gRPC code.
+const ownedOutcomeMarker = 0xfe
+
+// appendOutcomeOwner starts the stored outcome of c. From cluster version 4, one with the result of a user's read has the prefix
+//
+//	ownedOutcomeMarker | length, user name
+func (m *Machine) appendOutcomeOwner(buffer []byte, c *command, result *Result) []byte {
+	if len(c.name) == 0 || m.GetVersion() < Version4 || (result.Deferred == nil && !hasReadResult(c.kind, result.Response)) {
+		return buffer
+	}
+	return protowire.AppendBytes(append(buffer, ownedOutcomeMarker), c.name)
+}
+
+// repeatOutcome answers c, which is a further copy of the write that stored encoded.
+func (m *Machine) repeatOutcome(c *command, encoded []byte) Result {
+	if len(encoded) == 0 || encoded[0] != ownedOutcomeMarker {
+		return m.decodeOutcome(encoded)
+	}
+	scanner := wire.Scanner{Remaining: encoded[1:]}
+	owner, state := scanner.ReadBytes(), m.GetAuthState()
+	if _, err := state.ResolveUser(c.getIdentity()); state.IsEnabled && (err != nil || string(owner) != string(c.name)) {
+		return Result{Err: outcome.ErrResponseWithheld}
+	}
+	return m.decodeOutcome(scanner.Remaining)
+}
+
+// hasReadResult reports whether the response of a command of kind has a previous value or a range.
+func hasReadResult(kind Kind, response []byte) bool {
+	const previousOfPutTag, listTag = 2<<3 | wire.BytesType, 3<<3 | wire.BytesType
+	for reader := wire.NewReader(response); reader.Next(); {
+		if (kind == KindPut && reader.Tag == previousOfPutTag) ||
+			(reader.Tag == listTag && (kind == KindDelete || (kind == KindTxn && hasOperationReadResult(reader.Bytes)))) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasOperationReadResult is hasReadResult for an etcdserverpb.ResponseOp.
+func hasOperationReadResult(operation []byte) bool {
+	const putField, deleteField, txnField = 2, 3, 4
+	reader := wire.NewReader(operation)
+	switch reader.Next(); reader.Tag >> 3 {
+	case putField:
+		return hasReadResult(KindPut, reader.Bytes)
+	case deleteField:
+		return hasReadResult(KindDelete, reader.Bytes)
+	case txnField:
+		return hasReadResult(KindTxn, reader.Bytes)
+	}
+	return true
+}

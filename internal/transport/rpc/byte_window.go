@@ -1,0 +1,250 @@
+package rpc
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	h2 "golang.org/x/net/http2"
+
+	"quorate/internal/platform/clock"
+)
+
+// On a full link, a renewal or its response waits behind the messages in its sender's socket buffer, where nothing can overtake them.
+// So a slow connection transfers them in rounds, each of which ends with the ACK of a PING (journal/direct-clients-on-full-link.md).
+const (
+	byteWindowPayload = "quorate\x02"
+	// A connection without a limit is probed after unprobedBytes, at most once per probeInterval.
+	unprobedBytes = 16 << 10
+	// A request of up to smallMessageBytes needs no credit. The callWindow bounds their number.
+	smallMessageBytes = 1 << 10
+	// A limit starts at initialByteWindow. It ends above maxByteWindow, or byteLimitDuration after the last round that met a queue.
+	minByteWindow, initialByteWindow, maxByteWindow = 1 << 10, 2 << 10, 1 << 20
+	byteLimitDuration                               = 10 * time.Second
+	// A slow round is followed by a pause of its delay, up to maxPauseDuration, because many connections fill a link even at minByteWindow.
+	maxPauseDuration = time.Second
+	// A round trip that exceeds the base by less than minQueueingDelay has met no queue.
+	minQueueingDelay = 40 * time.Millisecond
+	// minOverdueCount overdue probes within minLimitDuration indicate a shared bottleneck.
+	minOverdueCount = 3
+)
+
+// byteWindow bounds the message bytes in flight on a connection that has had a LeaseKeepAlive stream. The connection's mutex guards it.
+type byteWindow struct {
+	isEnabled bool
+	// size is the credit of a round in each direction, or 0 without a limit. Only the poller writes it and isEnabled.
+	size int
+	// sentBytes and grantedBytes are the used credit. Without a limit, sentBytes counts both directions toward unprobedBytes.
+	sentBytes, grantedBytes int
+	probeTime               time.Duration
+	isProbing               bool
+	// The probe is overdue at overdueTime, the next round starts at resumeTime, and the limit ends at endTime. Each may be 0 for never.
+	overdueTime, resumeTime, endTime time.Duration
+	// waitingStreamIDs lists the unary calls whose request may need credit. It may name ended streams. Only the poller uses it.
+	waitingStreamIDs []uint32
+	// unacknowledgedCount is the number of its SETTINGS frames in flight.
+	unacknowledgedCount int
+}
+
+func (w *byteWindow) getWakeTime(latestTime time.Duration) time.Duration {
+	for _, dueTime := range [...]time.Duration{w.overdueTime, w.resumeTime, w.endTime} {
+		if dueTime != 0 {
+			latestTime = min(latestTime, dueTime)
+		}
+	}
+	return latestTime
+}
+
+// getSendableBytesLocked returns how many bytes of s flow control and the byteWindow allow. It may be negative.
+func (s *stream) getSendableBytesLocked() int {
+	c := s.connection
+	byteCount := min(s.sendWindowBytes, c.sendWindowBytes)
+	if w := &c.byteWindow; w.size != 0 && !s.carriesRenewals {
+		return min(byteCount, w.size-w.sentBytes)
+	}
+	return byteCount
+}
+
+// countBytesLocked follows the DATA frames of byteCount bytes. The caller flushes the output.
+func (s *stream) countBytesLocked(byteCount int) {
+	c, w := s.connection, &s.connection.byteWindow
+	if !w.isEnabled || s.carriesRenewals {
+		return
+	}
+	if w.sentBytes += byteCount; w.size != 0 && w.sentBytes >= w.size {
+		c.sendByteProbeLocked()
+	} else if w.size == 0 && w.sentBytes >= unprobedBytes {
+		if w.sentBytes = 0; w.probeTime == 0 || clock.ReadMonotonic()-w.probeTime >= probeInterval {
+			c.sendByteProbeLocked()
+		}
+	}
+}
+
+// countRequestBytes follows the prefix of a message of totalBytes.
+func (s *stream) countRequestBytes(flushQueue *FlushQueue, totalBytes int) {
+	if c := s.connection; c.byteWindow.isEnabled && c.byteWindow.size == 0 && totalBytes > smallMessageBytes {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		s.countBytesLocked(totalBytes)
+		c.scheduleFlushLocked(flushQueue)
+	}
+}
+
+func (c *connection) sendByteProbeLocked() {
+	w := &c.byteWindow
+	if w.isProbing || w.resumeTime != 0 {
+		return
+	}
+	c.output.AppendPing(0, byteWindowPayload)
+	if w.isProbing, w.probeTime = true, clock.ReadMonotonic(); w.size == 0 {
+		w.overdueTime = w.probeTime + c.callWindow.baseRoundTripTime + targetRoundTripTime
+		c.notifyPollerLocked()
+	}
+}
+
+// getWindowReduction returns by how much the receive window that the client knows is below each stream's receiveWindowBytes.
+// The server does not enforce the reduction, because the client may have sent more before it learned of it.
+func (c *connection) getWindowReduction() int {
+	if c.byteWindow.size == 0 {
+		return 0
+	}
+	return c.limits.streamWindowBytes - smallMessageBytes
+}
+
+func (c *connection) startByteLimitLocked(flushQueue *FlushQueue) {
+	if c.byteWindow.size == 0 {
+		c.setByteLimitLocked(flushQueue, initialByteWindow)
+	}
+}
+
+// setByteLimitLocked starts a limit, or ends it if size is 0.
+func (c *connection) setByteLimitLocked(flushQueue *FlushQueue, size int) {
+	w := &c.byteWindow
+	if w.size, w.overdueTime, w.endTime = size, 0, 0; size != 0 {
+		w.endTime = c.socket.GetPollTime() + byteLimitDuration
+	}
+	w.unacknowledgedCount++
+	c.output.AppendSettings(0, h2.Setting{ID: h2.SettingInitialWindowSize, Val: uint32(c.limits.streamWindowBytes - c.getWindowReduction())})
+	for s := range c.streams.IterateStreams() {
+		s.replenishWindowLocked(flushQueue, 0)
+	}
+	c.startRoundLocked(flushQueue)
+}
+
+// startRoundLocked renews the credit, unless the previous round is still in flight.
+func (c *connection) startRoundLocked(flushQueue *FlushQueue) {
+	w := &c.byteWindow
+	if w.sentBytes, w.grantedBytes, w.resumeTime = 0, 0, 0; w.isProbing {
+		w.sentBytes, w.grantedBytes = w.size, w.size
+	}
+	c.grantInputCreditLocked(flushQueue)
+	c.scheduleFlushLocked(flushQueue)
+}
+
+// requestInputCreditLocked must be followed by grantInputCreditLocked.
+func (s *stream) requestInputCreditLocked() {
+	c, w := s.connection, &s.connection.byteWindow
+	if s.awaitsInputCredit {
+		return
+	}
+	if len(w.waitingStreamIDs) > 2*c.streams.Count {
+		w.waitingStreamIDs = slices.DeleteFunc(w.waitingStreamIDs, func(id uint32) bool { return c.streams.GetStream(id) == nil })
+	}
+	s.awaitsInputCredit, w.waitingStreamIDs = true, append(w.waitingStreamIDs, s.id)
+}
+
+// grantInputCreditLocked opens the windows of incomplete requests, the oldest first.
+func (c *connection) grantInputCreditLocked(flushQueue *FlushQueue) {
+	w := &c.byteWindow
+	for ; len(w.waitingStreamIDs) > 0; w.waitingStreamIDs = w.waitingStreamIDs[1:] {
+		s := c.streams.GetStream(w.waitingStreamIDs[0])
+		if s == nil {
+			continue
+		}
+		// Some clients send even an empty last frame only with a positive window.
+		requiredBytes, windowBytes := max(s.inputBytes-s.input.GetLength(), 0)+1, s.receiveWindowBytes-c.getWindowReduction()
+		if w.size != 0 && !s.isReceiveClosed && windowBytes < requiredBytes {
+			usableBytes := max(windowBytes, 0)
+			creditBytes := min(requiredBytes-usableBytes, w.size-w.grantedBytes)
+			if creditBytes > 0 {
+				increment := usableBytes + creditBytes - windowBytes
+				c.sendWindowUpdateLocked(flushQueue, s.id, increment)
+				s.receiveWindowBytes, w.grantedBytes = s.receiveWindowBytes+increment, w.grantedBytes+creditBytes
+			}
+			if usableBytes+creditBytes < requiredBytes {
+				c.sendByteProbeLocked()
+				c.scheduleFlushLocked(flushQueue)
+				return
+			}
+		}
+		s.awaitsInputCredit = false
+	}
+}
+
+func (c *connection) handleByteProbeAckLocked(flushQueue *FlushQueue) {
+	w, now := &c.byteWindow, c.socket.GetPollTime()
+	wasProbing := w.isProbing
+	if w.isProbing, w.overdueTime = false, 0; !wasProbing || w.size == 0 {
+		return
+	}
+	switch delay := now - w.probeTime - c.callWindow.baseRoundTripTime - flushQueue.GetInputDelay(); {
+	case delay > targetRoundTripTime:
+		w.size = max(w.size/2, minByteWindow)
+		w.sentBytes, w.grantedBytes, w.resumeTime, w.endTime = w.size, w.size, now+min(delay, maxPauseDuration), now+byteLimitDuration
+		c.socket.ScheduleTimer(w.resumeTime)
+		return
+	case delay < minQueueingDelay:
+		w.size *= 2
+	default:
+		w.size, w.endTime = w.size+w.size/8, now+byteLimitDuration
+	}
+	if w.size > maxByteWindow {
+		c.setByteLimitLocked(flushQueue, 0)
+	} else {
+		c.startRoundLocked(flushQueue)
+	}
+}
+
+func (c *connection) handleByteWindowTimerLocked(flushQueue *FlushQueue, now time.Duration) {
+	switch w := &c.byteWindow; {
+	case w.getWakeTime(now+1) > now:
+	case w.size == 0 && c.socket.HasUnreadInput():
+		// The ACK may be waiting for this process, and not for the link.
+		w.overdueTime = now + targetRoundTripTime/4
+	case w.size == 0:
+		c.startByteLimitLocked(flushQueue)
+		c.server.reportOverdueProbe(now)
+	case w.resumeTime != 0:
+		c.startRoundLocked(flushQueue)
+	case w.isProbing:
+		w.endTime = now + maxPauseDuration
+	default:
+		c.setByteLimitLocked(flushQueue, 0)
+	}
+}
+
+// overdueProbes counts a server's overdue probes since startTime.
+type overdueProbes struct {
+	mutex     sync.Mutex
+	startTime time.Duration
+	count     int
+}
+
+// reportOverdueProbe limits all connections that renew leases once several are slow. What the others would send
+// before their own probes are overdue can occupy a shared link for seconds. On a fast link, the limit ends within ten round trips.
+func (server *Server) reportOverdueProbe(now time.Duration) {
+	probes := &server.overdueProbes
+	probes.mutex.Lock()
+	defer probes.mutex.Unlock()
+	if now-probes.startTime > minLimitDuration {
+		probes.startTime, probes.count = now, 0
+	}
+	if probes.count++; probes.count == minOverdueCount {
+		go server.updateConnections(func(c *connection) {
+			if c.byteWindow.isEnabled {
+				c.isLimitRequested = true
+				c.notifyPollerLocked()
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# A link that dropped large packets stopped the commits
+
+**Found** once, as a leader that stayed for over 7 s without a commit. Network namespaces repeat it, with jumbo frames of which those above 4,000 bytes are silently dropped.
+
+**Symptom.** If the leader's outgoing packets were dropped, a follower's put of 1 MiB took 4 to 5 s, and over 7 s in one of eight runs. If its incoming ones were, or both, the put did not commit in 20 s.
+
+**Cause.** The connection for entries stalled, and was replaced after a second. The hello and the first short messages passed, which reset every estimate, and the next large message stalled it again.
+Probes and heartbeats use the control connection, and never failed.
+
+**Fix.** If the connection for entries fails twice within five timeouts while one control connection lasts, both ends dial with a maximum segment size of 1,024 bytes. That includes snapshots.
+Replacing the leader was rejected: one follower whose proposals stall cannot tell whose link is at fault, and no majority would agree with it.
+
+**Cost.** Two resets under overload also select small segments, which add about 2% of headers to an MTU of 1,500. They stay in use until the control connection ends and the link is dialed again.
+Cluster versions 1 and 2 have no control connection, and a path that drops the hello itself counts as a partition.
+
+**Test.** `TestWritesCommitWhenLinkOfLeaderDropsLargePackets`, in which the put took 2.4 to 3.9 s in 12 runs.

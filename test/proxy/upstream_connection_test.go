@@ -1,0 +1,119 @@
+package proxy
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+// startObservedRelay forwards connections to target. It drops the responses for which isForwarded returns false.
+func startObservedRelay(t *testing.T, target string, isForwarded func(connectionIndex, byteCount int) bool) (address string) {
+	listener := testutil.RequireResult(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	forward := func(index int, client net.Conn) {
+		defer client.Close()
+		server, err := new(net.Dialer).DialContext(t.Context(), "tcp", target)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		go func() { _, _ = io.Copy(server, client) }()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if !isForwarded(index, len(data)) {
+				return len(data), nil
+			}
+			return client.Write(data)
+		}), server)
+	}
+	go func() {
+		for index := 0; ; index++ {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go forward(index, client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestIdleWatchOutlastsCompactionDuringFailover(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	rack, direct := c.StartProxy(), c.NewClient()
+	idle := c.StartProxyTo([]string{rack.ClientAddress}).NewClient().Watch(ctx, "idle", clientv3.WithCreatedNotify())
+	<-idle
+	var revision int64
+	for range 10 {
+		revision = testutil.RequireResult(direct.Put(ctx, "other", ""))(t).Header.Revision
+	}
+	time.Sleep(3 * time.Second)
+	rack.Kill()
+	testutil.RequireResult(direct.Compact(ctx, revision))(t)
+	rack.Start()
+	testutil.RequireResult(direct.Put(ctx, "idle", ""))(t)
+	response := <-idle
+	testutil.RequireNoError(t, response.Err())
+}
+
+func TestSmallProxyFetchesLargeEventOnce(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	var receivedBytes atomic.Int64
+	address := startObservedRelay(t, c.StartProxy().ClientAddress, func(_, byteCount int) bool { return receivedBytes.Add(int64(byteCount)) > 0 })
+	host := c.StartProxyTo([]string{address}, "--compression", "none")
+	host.Kill()
+	host.Environment = append(host.Environment, "GOMEMLIMIT=200MiB")
+	host.Start()
+	host.WaitUntilReady()
+	events := host.NewClient().Watch(ctx, "key", clientv3.WithCreatedNotify())
+	<-events
+	testutil.RequireResult(c.NewClient().Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)
+	if <-events; receivedBytes.Load() >= 2*valueBytes {
+		t.Errorf("the proxy has received %d bytes, expected one copy of %d", receivedBytes.Load(), valueBytes)
+	}
+}
+
+func TestProxyLeavesSilentDataConnection(t *testing.T) { checkPutOnSilentConnection(t, 0) }
+
+// The proxy cannot tell silence from a relay that is still forwarding the value.
+func TestKnownIssueSilentConnectionStallsLargeWrite(t *testing.T) {
+	testutil.ExpectFailure(t)
+	checkPutOnSilentConnection(t, 1<<20)
+}
+
+func checkPutOnSilentConnection(t *testing.T, valueBytes int) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	var addresses []string
+	var areSilent [2]atomic.Bool
+	for index := range areSilent {
+		// The first connection carries the probes.
+		addresses = append(addresses, startObservedRelay(t, c.StartProxy().ClientAddress, func(connectionIndex, _ int) bool { return connectionIndex != 1 || !areSilent[index].Load() }))
+	}
+	host := c.StartProxyTo(addresses, "--rebalance-interval", "1h")
+	client := host.NewClient()
+	testutil.RequireResult(client.Put(ctx, "key", ""))(t)
+	time.Sleep(time.Second)
+	for index, address := range addresses {
+		areSilent[index].Store(getUpstreamAddress(host) == address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	testutil.RequireResult(client.Put(ctx, "key", strings.Repeat("x", valueBytes)))(t)
+}

@@ -1,0 +1,87 @@
+package upgrade
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/test/cluster"
+)
+
+func putWithTimeout(t *testing.T, replica *cluster.Replica, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := replica.NewClient().Put(ctx, "key", "value")
+	return err
+}
+
+func upgradeReplicas(replicas ...*cluster.Replica) {
+	for _, replica := range replicas {
+		replica.Stop()
+		replica.CommandPrefix = nil
+		replica.Start()
+		replica.WaitUntilReady()
+	}
+}
+
+func TestFollowerThatRebootedUnderNewerLeaderKeepsWitnessAtUpgrade(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, previous release) {
+		c := previous.startCluster(t, cluster.Options{})
+		follower := c.Replicas[2]
+		upgradeReplicas(c.Replicas[:2]...)
+		follower.Stop()
+		follower.RemoveWitness()
+		c.StartAll()
+		c.Replicas[1].Stop()
+		cluster.WaitUntil(t, "the follower has saved a write", func() error { return putWithTimeout(t, follower, 5*time.Second) })
+		upgradeReplicas(follower)
+	})
+}
+
+// replacePausedReplica upgrades two replicas of previous, and replaces the third while it is paused. Only c.Replicas[0] and former then run.
+func replacePausedReplica(t *testing.T, previous release, replacementPrefix []string) (c *cluster.Cluster, former *cluster.Replica) {
+	c = previous.startCluster(t, cluster.Options{})
+	former = c.Replicas[2]
+	upgradeReplicas(c.Replicas[:2]...)
+	former.WaitUntilReady()
+	former.Pause()
+	replacement := c.AddReplica(former.Name)
+	cluster.WaitUntil(t, "the member has its new address", func() error {
+		_, err := cluster.RunQuorate(slices.Concat([]string{"member", "update", former.Name, replacement.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()[0]))...)
+		return err
+	})
+	replacement.CommandPrefix = replacementPrefix
+	c.StartAll()
+	// A peer learns of a completed catch-up with the next shared verifications, which each new connection carries.
+	upgradeReplicas(c.Replicas[0])
+	replacement.Kill()
+	c.Replicas[1].Kill()
+	former.Resume()
+	return c, former
+}
+
+func requireNoCommit(t *testing.T, peer *cluster.Replica) {
+	t.Helper()
+	if putWithTimeout(t, peer, 5*time.Second) == nil {
+		t.Fatalf("%s committed a write with the former machine of a replaced member alone", peer.Name)
+	}
+}
+
+func TestReplacedProcessOfEarlierReleaseCountsTowardNoMajority(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, previous release) {
+		for name, prefix := range map[string][]string{"replaced by this release": nil, "replaced by the same release": previous.getCommandPrefix(t)} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				c, former := replacePausedReplica(t, previous, prefix)
+				requireNoCommit(t, c.Replicas[0])
+				former.Kill()
+				former.Start()
+				requireNoCommit(t, c.Replicas[0])
+				former.Kill()
+				c.Replicas[2].Start()
+				c.WaitUntilReady()
+			})
+		}
+	})
+}
