@@ -134,8 +134,7 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 		revision := header.GetRevision()
 		isFirst := err == nil && blocker == nil
 		if isFirst {
-			blocker, revision, err = l.writeKeys(ctx, l.compareKeys(0),
-				l.newDeletion(l.Key+layout.WaitMarkerSuffix, clientv3.Compare(clientv3.LeaseValue(l.Name), "=", clientv3.NoLease)))
+			blocker, revision, err = l.writeKeys(ctx, l.compareKeys(0))
 		}
 		switch {
 		case err != nil:
@@ -148,7 +147,11 @@ func (l *Lock) waitInQueue(ctx context.Context, cancel context.CancelCauseFunc, 
 				case <-ctx.Done():
 				}
 			}
-			return blocker, revision, context.Cause(ctx)
+			if ctx.Err() == nil {
+				// Others report a contender without a wait marker as the holder, so its deletion follows the check.
+				_, _, err = l.writeKeys(ctx, l.compareKeys(0), l.newDeletion(l.Key+layout.WaitMarkerSuffix))
+			}
+			return blocker, revision, cmp.Or(context.Cause(ctx), err)
 		case !shouldWait:
 			return nil, 0, ErrLocked
 		}
@@ -173,10 +176,20 @@ func (l *Lock) watchTryLocks(ctx context.Context, checkedRevisions chan int64) e
 		checkedRevisions <- w.revision
 		return false
 	}
-	if err := l.session.client.connection.runWatcher(ctx, w); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-		return err
+	for {
+		if err := l.session.client.connection.runWatcher(ctx, w); !errors.Is(err, rpctypes.ErrCompacted) {
+			return cmp.Or(err, errTokenOvertaken)
+		}
+		response, err := l.session.client.Get(ctx, l.Name)
+		if err != nil {
+			return err
+		}
+		// Only a key Name that has existed throughout the compacted revisions rules out a try-lock in them.
+		if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision > w.revision {
+			return errTokenOvertaken
+		}
+		w.revision = response.Header.Revision
 	}
-	return errTokenOvertaken
 }
 
 // watchOwnKey detects a key that was deleted, or has left its lease, while that lease lives.

@@ -109,15 +109,16 @@ func (c *Cache) followChanges(ctx context.Context) {
 	for err := error(nil); ; err = c.listKeys(ctx) {
 		if err == nil {
 			w := &watcher{key: []byte(c.key), rangeEnd: []byte(c.rangeEnd), revision: c.revision, needsProgress: true, overlapsRevision: true}
+			w.observedRevision = c.revision
 			w.handleEvents = func(events []*mvccpb.Event) bool {
 				c.applyEvents(events, w.revision)
 				return false
 			}
-			watchCtx, stopSampling := context.WithCancel(c.cluster.bindContext(ctx))
+			watchCtx, stopSampling := context.WithCancelCause(c.cluster.bindContext(ctx))
 			var sampler sync.WaitGroup
-			sampler.Go(func() { c.sampleRevisions(watchCtx) })
+			sampler.Go(func() { stopSampling(c.sampleRevisions(watchCtx)) })
 			err = c.client.connection.runWatcher(watchCtx, w)
-			stopSampling()
+			stopSampling(nil)
 			sampler.Wait()
 		}
 		c.mutex.Lock()
@@ -129,18 +130,24 @@ func (c *Cache) followChanges(ctx context.Context) {
 	}
 }
 
-func (c *Cache) sampleRevisions(ctx context.Context) {
+// sampleRevisions returns nil at the end of ctx, or the error of checkRevision.
+func (c *Cache) sampleRevisions(ctx context.Context) error {
 	for sendTime := c.currentUntil - maxCacheLag; sleepUnlessDone(ctx, sendTime+progressInterval-readClock()); {
 		sendTime = readClock()
+		cachedRevision := c.GetStatus().Revision
 		readCtx, cancel := context.WithTimeout(ctx, maxCacheLag)
 		response, err := c.client.Get(readCtx, c.key, clientv3.WithCountOnly())
 		if cancel(); err == nil {
+			if err := checkRevision(response.Header.Revision, cachedRevision); err != nil {
+				return err
+			}
 			c.mutex.Lock()
 			c.samples = append(c.samples, revisionSample{sendTime: sendTime, revision: response.Header.Revision})
 			c.consumeSamplesLocked()
 			c.mutex.Unlock()
 		}
 	}
+	return nil
 }
 
 func (c *Cache) consumeSamplesLocked() {

@@ -75,10 +75,11 @@ func (l *Lock) confirmGuard() (int64, error) {
 	return response.Header.Revision, nil
 }
 
-// acceptGuard also writes Key again, whose mod revision tells the fenced writes of other processes up to which revision Name was checked.
+// acceptGuard also writes the check marker, whose mod revision tells the fenced writes of other processes up to which revision Name was checked.
 func (l *Lock) acceptGuard(createRevision int64) error {
+	l.forbidLeaseReuse()
 	l.guardRevision.Store(createRevision)
-	put := clientv3.OpPut(l.Key, "", clientv3.WithIgnoreValue(), clientv3.WithIgnoreLease())
+	put := clientv3.OpPut(l.Key+layout.CheckMarkerSuffix, "", clientv3.WithLease(l.session.GetLease()))
 	_, _, err := l.session.client.repeatTransaction(l.ctx, clientv3.OpTxn(l.compareKeys(createRevision), []clientv3.Op{put}, nil))
 	return err
 }

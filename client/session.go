@@ -4,16 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 )
 
 // A session's schedule, as fractions of the TTL since it sent the last acknowledged grant or renewal.
@@ -43,8 +40,10 @@ type Session struct {
 	// releaseCtx ends when the owner has declared its work stopped. The end of ctx only tells the work to stop.
 	releaseCtx context.Context
 	release    context.CancelFunc
-	// renewalStream is nil or open, and belongs to the goroutine of maintainLease.
-	renewalStream etcdserverpb.Lease_LeaseKeepAliveClient
+	// renewals is nil or open. It and needsOwnStream belong to the goroutine of maintainLease.
+	renewals *subscription
+	// needsOwnStream is set after a rejection, which ends a stream for all its leases.
+	needsOwnStream bool
 	// lock is nil, or the lock whose key was created with the lease.
 	lock atomic.Pointer[Lock]
 	// finished is closed after revokeErr is set.
@@ -173,25 +172,22 @@ func (s *Session) releaseKeys(ctx context.Context) (err error) {
 }
 
 // sendRenewal keeps its stream open. At a server's limit of streams per connection, a new one would wait behind all other calls.
-func (s *Session) sendRenewal(ctx context.Context, l *link) (err error) {
-	if s.renewalStream == nil {
-		callMetadata, _ := metadata.FromOutgoingContext(ctx)
-		streamCtx, cancel := joinContexts(metadata.NewOutgoingContext(s.ctx, callMetadata), l.ctx)
-		if s.renewalStream, err = etcdserverpb.NewLeaseClient(l).LeaseKeepAlive(streamCtx); err != nil {
-			cancel(nil)
-			return err
-		}
-		context.AfterFunc(s.renewalStream.Context(), func() { cancel(nil) })
+func (s *Session) sendRenewal(ctx context.Context, l *link) error {
+	key := streamKey{method: etcdserverpb.Lease_LeaseKeepAlive_FullMethodName}
+	if s.needsOwnStream {
+		key.isolatedLeaseID = s.leaseID
+	}
+	callMetadata, _ := metadata.FromOutgoingContext(ctx)
+	previous := s.renewals
+	if s.renewals = l.openSubscription(metadata.NewOutgoingContext(s.ctx, callMetadata), key); previous != nil {
+		previous.cancel()
 	}
 	sendTime := readClock()
-	// Recv reports the cause of a failed Send.
-	_ = s.renewalStream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
-	response, err := s.renewalStream.Recv()
+	s.renewals.sendRequest(&etcdserverpb.LeaseKeepAliveRequest{ID: s.leaseID})
+	response, err := receiveResponse[etcdserverpb.LeaseKeepAliveResponse](s.renewals)
+	s.needsOwnStream = err != nil && !isTransient(err)
 	switch s.checkDeadline(); {
 	case err != nil:
-		if s.renewalStream = nil; errors.Is(err, io.EOF) || status.Code(err) == codes.Canceled {
-			return status.Error(codes.Unavailable, "the renewal stream has ended")
-		}
 	case response.TTL <= 0:
 		s.cancel(ErrLeaseEnded)
 	default:

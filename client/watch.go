@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -29,7 +31,10 @@ type watcher struct {
 	key, rangeEnd []byte
 	// revision is the one up to which all changes were handled.
 	revision int64
+	// observedRevision is the highest that a server has reported. The initial value of revision may be in the future.
+	observedRevision int64
 	// needsProgress requests a progress notice at every progressInterval, and looks for another link if it is late.
+	// Without it, the watch shares its stream, so handleEvents must not block.
 	needsProgress bool
 	// overlapsRevision requests revision again, because etcd sends no progress notice to a watch that starts in the future.
 	overlapsRevision bool
@@ -89,23 +94,59 @@ func (c *connection) runWatcher(ctx context.Context, w *watcher) error {
 	})
 }
 
-func (w *watcher) followStream(ctx context.Context, l *link, links *selector, recordResponse func()) error {
-	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
-	if err != nil {
-		return err
-	}
+// openWatch requests the watch, and returns the function that receives its responses.
+func (w *watcher) openWatch(ctx context.Context, l *link, links *selector, responseSignal <-chan struct{}) (func() (*etcdserverpb.WatchResponse, error), error) {
 	create := &etcdserverpb.WatchCreateRequest{Key: w.key, RangeEnd: w.rangeEnd, StartRevision: w.revision + 1, ProgressNotify: true}
 	if w.overlapsRevision {
 		create.StartRevision--
 	}
+	request := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}}
+	if !w.needsProgress {
+		shared := l.openSubscription(ctx, streamKey{method: etcdserverpb.Watch_Watch_FullMethodName})
+		shared.sendRequest(request)
+		return func() (*etcdserverpb.WatchResponse, error) {
+			return receiveResponse[etcdserverpb.WatchResponse](shared)
+		}, nil
+	}
+	stream, err := etcdserverpb.NewWatchClient(l).Watch(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// Recv reports the cause of a failed Send.
-	_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: create}})
+	_ = stream.Send(request)
+	go requestProgress(ctx, stream, responseSignal, links)
+	return stream.Recv, nil
+}
+
+// detectRollback takes the revision at which a watch was created. Only a linearizable read tells a restored server from one that lags.
+func (w *watcher) detectRollback(ctx context.Context, l *link, creationRevision int64) error {
+	if !w.needsProgress || creationRevision >= w.observedRevision {
+		return nil
+	}
+	response, err := etcdserverpb.NewKVClient(l).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(cmp.Or(string(w.key), "\x00")), CountOnly: true})
+	if err != nil {
+		return err
+	}
+	return checkRevision(response.Header.Revision, w.observedRevision)
+}
+
+// checkRevision takes the revision of a linearizable read, and one that was observed before it. A restore of etcd can keep the cluster ID.
+func checkRevision(readRevision, observedRevision int64) error {
+	if readRevision < observedRevision {
+		return fmt.Errorf("%w: the revision has decreased from %d to %d", ErrClusterChanged, observedRevision, readRevision)
+	}
+	return nil
+}
+
+func (w *watcher) followStream(ctx context.Context, l *link, links *selector, recordResponse func()) error {
 	responseSignal := make(chan struct{}, 1)
-	if w.needsProgress {
-		go requestProgress(ctx, stream, responseSignal, links)
+	receiveNext, err := w.openWatch(ctx, l, links, responseSignal)
+	if err != nil {
+		return err
 	}
 	for isCreated := false; ; {
-		response, err := stream.Recv()
+		response, err := receiveNext()
+		w.observedRevision = max(w.observedRevision, response.GetHeader().GetRevision())
 		switch {
 		case errors.Is(err, io.EOF):
 			return status.Error(codes.Unavailable, "the endpoint ended the watch stream")
@@ -116,6 +157,9 @@ func (w *watcher) followStream(ctx context.Context, l *link, links *selector, re
 		case response.Canceled:
 			return convertCancelReason(response.CancelReason)
 		case !isCreated:
+			if err := w.detectRollback(ctx, l, response.GetHeader().GetRevision()); err != nil {
+				return err
+			}
 			isCreated = response.Created
 			continue
 		}

@@ -116,9 +116,11 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [dual-alpn-memory](dual-alpn-memory.md) | Connections that offered both `h2` and `http/1.1` had no memory limits |
 | [early-revocation](early-revocation.md) | Two holders worked at once after a fault of 7 to 9 s |
 | [erased-under-live-leader](erased-under-live-leader.md) | A test that raced with the surviving leader |
+| [etcd-restore](etcd-restore.md) | A cache kept lost values after a restore of etcd |
 | [expected-cluster](expected-cluster.md) | Another cluster executed a client's write |
 | [finalize-promise](finalize-promise.md) | A failed `upgrade finalize` had already ended the rollback |
 | [finalize-through-earlier-release](finalize-through-earlier-release.md) | A refused `upgrade finalize` raised the cluster version |
+| [go-many-locks](go-many-locks.md) | A Go client lost locks at the limit of open calls |
 | [handshake-burst](handshake-burst.md) | TLS handshakes starved consensus |
 | [history-guard-stall](history-guard-stall.md) | One transaction stopped apply for 10 s and more |
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
@@ -204,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [unnoticed-lock-loss](unnoticed-lock-loss.md) | A lost lock went unnoticed |
 | [unusable-restore-sources](unusable-restore-sources.md) | A restore or an import accepted state that was known to be wrong |
 | [verification-under-first-release](verification-under-first-release.md) | An upgraded replica stayed unverified under the first release |
+| [waiter-position](waiter-position.md) | A waiter lost its position after a compaction |
 | [wal-value-batches](wal-value-batches.md) | Bytes of a client's value were read as WAL batches |
 | [watch-header-revision](watch-header-revision.md) | A watch's header passed undelivered events |
 | [write-order](write-order.md) | A timed-out write overwrote a later one |

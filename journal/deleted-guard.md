@@ -9,7 +9,8 @@
 **Fix.** A holder watches `NAME`, and creates the guard after a deletion. That leaves a window in which a try-lock can be granted, and even released. So `Commit` also compares the create revision of `NAME`, and accepts
 another one only once the history has shown no try-lock in between. Otherwise the lock is lost. A waiter that finds data at `NAME` now checks the history up to its creation too.
 
-A fenced `put` is another process. It gets the revision up to which the holder has checked `NAME` from `QUORATE_HELD_LOCKS`, and later ones from the mod revision of the holder's key, which the holder writes again after each check.
+A fenced `put` is another process. It gets the revision up to which the holder has checked `NAME` from `QUORATE_HELD_LOCKS`, and later ones from the mod revision of the key `NAME/<lease>/checked`, which the holder writes after each check.
+At first the holder's own key served for that. Another tester showed that a `Proclaim` then let a `put` overwrite a try-lock holder's data (`TestFencedPutIgnoresRewrittenLockKey`).
 
 **Rejected.** Ending the lock at any deletion of `NAME` would fail `quorate lock jobs/a -- quorate del jobs/a`. A check of the history by `put` itself would fail once that is compacted.
 

@@ -15,3 +15,5 @@ With `lock --ttl 100ms`, 23 of 30 commands overlapped the next holder after a pa
 
 **Tests.** `TestWorkOfLibraryHoldersDoesNotOverlap`, `TestWorkOfLockCommandsDoesNotOverlap`, `TestSessionKeepsItsKeysWhileItsWorkStops`, `TestLockCommandUsesGrantedTTL`, `TestElectCommandLeavesUnconfirmedLeaseToExpire` and `test_work_of_holders_does_not_overlap`.
 In every fault scenario, three holders with a TTL of 2 s now work until their lease can expire, and `lock-exclusion` compares those intervals. With the early revocation restored, two of six scenario runs reported an overlap.
+
+**A second path,** found by reading: `elect` released at once after a loss that left its key in existence. It now leaves the key to expire, and attaches its lease to a key that has none (`TestElectLeavesRewrittenKeyToExpire`).

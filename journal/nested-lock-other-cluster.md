@@ -12,3 +12,5 @@ If none does, as after a restore, the write is still refused.
 **Cost.** One more transaction in that case.
 
 **Test.** clients: `WriteToClusterOfOuterLockIsFencedByThatLock`.
+
+**A related bug,** found by reading: a `--lock-key` of another lock replaced the fences of the enclosing `lock` commands. It now adds to them (`TestExplicitFenceKeepsEnclosingFence`).

@@ -11,3 +11,5 @@
 **Cost.** A second read in `get_leader`.
 
 **Tests.** `TestObserverPrintsNoWaiter`, `test_waiter_is_no_leader`.
+
+**A second path,** found by reading: a waiter deleted its marker before it had checked the history for try-locks. The deletion now follows the check, which costs each lock that waited one more write (`TestWaiterDoesNotLeadBeforeHistoryCheck`).

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -94,12 +95,13 @@ func listFences(lockKey string, token int64) ([]fence, error) {
 	if index := slices.IndexFunc(fences, func(held fence) bool { return string(held.Key) == lockKey && held.Token == token }); index >= 0 {
 		return fences[:index+1], nil
 	}
-	return []fence{{Key: []byte(lockKey), Token: token}}, err
+	return append(fences, fence{Key: []byte(lockKey), Token: token}), err
 }
 
 // selectFences returns the fences of one cluster, because a transaction cannot compare the keys of another.
+// A fence that only flags name has no ClusterID, and applies in every cluster.
 func selectFences(fences []fence, clusterID uint64) []fence {
-	return slices.DeleteFunc(slices.Clone(fences), func(held fence) bool { return held.ClusterID != clusterID })
+	return slices.DeleteFunc(slices.Clone(fences), func(held fence) bool { return held.ClusterID != clusterID && held.ClusterID != 0 })
 }
 
 // commitFenced applies operation if comparisons hold, and those of allFences that belong to the cluster of store.
@@ -107,16 +109,18 @@ func selectFences(fences []fence, clusterID uint64) []fence {
 func commitFenced(
 	ctx context.Context, store *client.Client, allFences []fence, comparisons []clientv3.Cmp, operation clientv3.Op, reads []clientv3.Op,
 ) (*clientv3.TxnResponse, error) {
-	var fences []fence
-	if len(allFences) > 0 {
-		// Until a response names the cluster, it is taken to be that of the innermost lock.
-		fences = selectFences(allFences, allFences[len(allFences)-1].ClusterID)
+	// Until a response names the cluster, it is taken to be that of the innermost `lock` command.
+	var clusterID uint64
+	for _, held := range allFences {
+		clusterID = cmp.Or(held.ClusterID, clusterID)
 	}
+	fences := selectFences(allFences, clusterID)
 	for {
 		allComparisons, allReads := slices.Clone(comparisons), slices.Clone(reads)
 		for _, held := range fences {
 			allComparisons = append(allComparisons, held.listComparisons()...)
-			allReads = append(allReads, clientv3.OpGet(string(held.Key)), clientv3.OpTxn(held.listComparisons(), nil, nil))
+			readMarker := clientv3.OpGet(string(held.Key) + layout.CheckMarkerSuffix)
+			allReads = append(allReads, clientv3.OpGet(string(held.Key)), clientv3.OpTxn(held.listComparisons(), nil, []clientv3.Op{readMarker}))
 		}
 		response, err := store.Txn(ctx).If(allComparisons...).Then(operation).Else(allReads...).Commit()
 		if err != nil || response.Succeeded {
@@ -139,15 +143,18 @@ func commitFenced(
 }
 
 // updateFences takes two results for each fence: its key, and whether it held. It returns a fence whose key NAME was deleted, or nil.
-// The holder then restores that key, and writes its own key again unless a try-lock was first.
+// The holder then restores that key, and writes its check marker unless a try-lock was first.
 func updateFences(fences []fence, results []*etcdserverpb.ResponseOp) (unguarded *fence, err error) {
 	for index := range fences {
 		held, keyValues := &fences[index], results[2*index].GetResponseRange().GetKvs()
 		if len(keyValues) == 0 || keyValues[0].CreateRevision != held.Token {
 			return nil, fmt.Errorf("lock key %q %w %d", held.Key, errFenceLost, held.Token)
 		}
-		if !results[2*index+1].GetResponseTxn().GetSucceeded() {
-			unguarded, held.CheckedRevision = held, max(held.CheckedRevision, keyValues[0].ModRevision)
+		if result := results[2*index+1].GetResponseTxn(); !result.GetSucceeded() {
+			unguarded = held
+			for _, marker := range result.Responses[0].GetResponseRange().GetKvs() {
+				held.CheckedRevision = max(held.CheckedRevision, marker.ModRevision)
+			}
 		}
 	}
 	return unguarded, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"quorate/client"
 )
@@ -45,7 +46,7 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	var lock *client.Lock
 	defer func() {
 		isUnconfirmed := lock != nil && errors.Is(context.Cause(lock.Context()), client.ErrLeaseUnconfirmed)
-		if isUnconfirmed && o.hasExternalWork {
+		if o.hasExternalWork && (isUnconfirmed || o.retainLostKey(locks, lock)) {
 			// The rest of the TTL is for that work to stop.
 			return
 		}
@@ -73,6 +74,20 @@ func (o *holderOptions) runAsHolder(command *cobra.Command, name string, acquire
 	default:
 		return fmt.Errorf("acquire %q: %w", name, err)
 	}
+}
+
+// retainLostKey reports whether lock, which may be nil, was lost although its key exists. It ensures that the key has a lease to expire with.
+func (o *holderOptions) retainLostKey(locks *client.Client, lock *client.Lock) bool {
+	if lock == nil || !errors.Is(context.Cause(lock.Context()), client.ErrLockLost) {
+		return false
+	}
+	ctx, cancel := o.newRequestContext(context.Background())
+	defer cancel()
+	hasNoLease := clientv3.Compare(clientv3.LeaseValue(lock.Key), "=", clientv3.NoLease)
+	attachLease := clientv3.OpPut(lock.Key, "", clientv3.WithIgnoreValue(), clientv3.WithLease(lock.GetLease()))
+	response, err := locks.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(lock.Key), "=", lock.Token)).
+		Then(clientv3.OpTxn([]clientv3.Cmp{hasNoLease}, []clientv3.Op{attachLease}, nil)).Commit()
+	return err == nil && response.Succeeded
 }
 
 // confirmTenure returns nil if holder has held its lock until now. The watch of its key can lag, so that takes a read.

@@ -18,6 +18,8 @@ from .errors import ClosedError, QuorateError, RequestError
 
 # It saves a lock that is held briefly the watches of its keys.
 _WATCH_DELAY = 0.1
+# etcd's default limit of operations per transaction.
+_KEYS_PER_READ = 128
 
 
 @dataclasses.dataclass(eq=False)
@@ -94,18 +96,37 @@ class KeyWatcher:
                 if not self._is_running:
                     return
             with contextlib.suppress(QuorateError):
-                self._connection.retry_attempts(self._cluster_context, self._follow_stream)
+                self._advance_watches(self._connection.retry_attempts(self._cluster_context, self._follow_stream))
 
-    def _follow_stream(self, link: Link, metadata: Metadata) -> None:
+    def _advance_watches(self, compact_revision: int) -> None:
+        """Read the keys of the watches that are behind compact_revision. Advance those that are unchanged, and end the others."""
+        with self._mutex:
+            watches = [watch for watch in self._watches if watch.revision < compact_revision]
+        for offset in range(0, len(watches), _KEYS_PER_READ):
+            batch = watches[offset : offset + _KEYS_PER_READ]
+            reads = [pb.Operation(range=pb.RangeRequest(key=watch.key)) for watch in batch]
+            response = None
+            with contextlib.suppress(RequestError):
+                response = self._connection.send_transaction(self._cluster_context, [], reads)
+            for index, watch in enumerate(batch):
+                if response is None or watch.is_relevant(next(iter(response.results[index].range.key_values), pb.KeyValue())):
+                    self._end_watch(watch, has_changed=False)
+                else:
+                    watch.revision = response.header.revision
+
+    def _follow_stream(self, link: Link, metadata: Metadata) -> int:
+        """Return the compact revision as soon as a watch is behind it, or 0 if no watch is due."""
         with Context(self._cluster_context, link.use_context) as context:
             with self._mutex:
                 if not any(watch.start_time <= read_clock() for watch in self._watches):
-                    return
+                    return 0
                 stream = self._stream = _Stream(context)
                 for watch in self._watches:
                     stream.requests.put(watch)
             try:
                 for response in open_watch_stream(link, context, self._generate_requests(stream), metadata, needs_low_latency=True):
+                    if response.compact_revision > 0:
+                        return response.compact_revision
                     self._handle_response(stream, response)
             finally:
                 with self._mutex:
@@ -134,11 +155,10 @@ class KeyWatcher:
                     stream.requests.put(response.watch_id)
         if not watch:
             return
-        if response.canceled or response.compact_revision:
+        if response.canceled:
             self._end_watch(watch, has_changed=False)
-            if not response.compact_revision:
-                # A new stream may have a new auth token.
-                raise_if_canceled(response)
+            # A new stream may have a new auth token.
+            raise_if_canceled(response)
         elif change := next((event.key_value for event in response.events if watch.is_relevant(event.key_value)), None):
             watch.revision = change.mod_revision - 1
             self._end_watch(watch, has_changed=True)

@@ -11,7 +11,7 @@ from ._connection import Connection
 from ._context import Context
 from ._link import Link, Metadata
 from ._outcome import is_overload
-from .errors import CompactedError, RequestError
+from .errors import ClusterChangedError, CompactedError, RequestError
 
 PROGRESS_INTERVAL = 1.0
 
@@ -25,6 +25,8 @@ class Watcher:
     range_end: bytes = b""
     #: Request a progress notice at every PROGRESS_INTERVAL, and look for another link if it is late.
     needs_progress: bool = False
+    #: Set once read_revision, in any thread, has detected a restore.
+    _rollback_message: str = ""
 
     def follow_changes(self, context: Context, handle_changes: Callable[[list[pb.KeyValue]], bool]) -> None:
         """Pass whole revisions, or no changes for a progress notice, to handle_changes until it returns True."""
@@ -49,8 +51,11 @@ class Watcher:
                     requests = self._generate_requests(stream_context, answered)
                     for response in open_watch_stream(link, stream_context, requests, metadata, not self.needs_progress):
                         raise_if_canceled(response)
+                        self._raise_if_rolled_back()
                         # A progress notice that precedes the creation says nothing about this watch.
                         if not is_created:
+                            if self.needs_progress and response.header.revision < self.revision:
+                                self.read_revision(context)
                             is_created = response.created
                             continue
                         if marker in link.restarted_calls:
@@ -68,6 +73,19 @@ class Watcher:
             raise RequestError("UNAVAILABLE", "the endpoint ended the watch stream")
 
         self.connection.retry_attempts(context, follow_stream)
+
+    def read_revision(self, context: Context) -> int:
+        """Return the store's revision. Raise ClusterChangedError if it has decreased: a restore of etcd can keep the cluster ID."""
+        observed_revision = self.revision
+        revision = self.connection.read_range(context, pb.RangeRequest(key=self.key, count_only=True)).header.revision
+        if revision < observed_revision:
+            self._rollback_message = f"the revision has decreased from {observed_revision} to {revision}"
+        self._raise_if_rolled_back()
+        return revision
+
+    def _raise_if_rolled_back(self) -> None:
+        if self._rollback_message:
+            raise ClusterChangedError(self._rollback_message)
 
     def _generate_requests(self, context: Context, answered: threading.Event) -> Iterator[pb.WatchRequest]:
         # etcd sends no progress notice to a watch that starts in the future, so the last revision is requested again.

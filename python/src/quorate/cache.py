@@ -111,7 +111,7 @@ class Cache:
         while self._context.sleep_unless_ended(send_time + PROGRESS_INTERVAL - read_clock()):
             watcher, send_time = self._watcher, read_clock()
             with contextlib.suppress(QuorateError), Context(self._context, timeout=_MAX_LAG) as context:
-                revision = watcher.connection.read_range(context, pb.RangeRequest(key=self._key, count_only=True)).header.revision
+                revision = watcher.read_revision(context)
                 with self._changed:
                     # A later listing may be of another cluster.
                     if watcher is self._watcher:

@@ -204,19 +204,20 @@ class Lock(Session):
 
         start_thread(watch_try_locks)
         marker = self.key + _WAIT_MARKER_SUFFIX
-        has_no_lease = pb.Compare(target=pb.Compare.LEASE, key=encode_key(self.name), lease_id=0)
-        delete_marker = _build_conditional_write([_compare_create_revision(marker, self.token), has_no_lease], Delete(marker))
+        delete_marker = _build_conditional_write([_compare_create_revision(marker, self.token)], Delete(marker))
         while True:
             blocker, revision = find_contender(self._connection, context, self.name, self.token)
             is_first = blocker is None
             if blocker is None:
-                blocker, revision = self._write_keys(context, self._compare_keys(0), delete_marker)
+                blocker, revision = self._write_keys(context, self._compare_keys(0))
             # The key NAME is the guard, or holds data, which excludes try-locks as a guard would.
             if is_first and blocker.lease_id in (self.lease_id, 0):
                 while checked_revision < blocker.create_revision:
                     context.raise_if_ended()
                     progressed.wait(MIN_RETRY_DELAY)
                     progressed.clear()
+                # Others report a contender without a wait marker as the holder, so its deletion follows the check.
+                self._write_keys(context, self._compare_keys(0), delete_marker)
                 return blocker, revision
             if not should_wait:
                 raise LockHeldError(f"the lock {self.name!r} is held")
@@ -234,7 +235,15 @@ class Lock(Session):
                     raise TokenOvertakenError
             return is_done(watcher.revision)
 
-        watcher.follow_changes(context, check_changes)
+        while True:
+            try:
+                return watcher.follow_changes(context, check_changes)
+            except CompactedError:
+                response = self._connection.read_range(context, pb.RangeRequest(key=watcher.key))
+                # Only a key NAME that has existed throughout the compacted revisions rules out a try-lock in them.
+                if not response.key_values or response.key_values[0].create_revision > watcher.revision:
+                    raise
+                watcher.revision = response.header.revision
 
     def _delete_permanent_key(self) -> None:
         """After the end of the lease, delete the key if a put without a lease has made it permanent."""

@@ -68,6 +68,10 @@ func IsGuard(keyValue *mvccpb.KeyValue) bool {
 // Nothing else distinguishes it from a contender of etcd's API, which holds the lock as soon as it is the oldest.
 const WaitMarkerSuffix = "/waiting"
 
+// CheckMarkerSuffix follows a holder's key in its check marker, which has the holder's lease and exists only after a deletion of the
+// key NAME. No try-lock was granted between the holder's token and the marker's mod revision.
+const CheckMarkerSuffix = "/checked"
+
 // IsWaitMarker reports whether keyValue is the wait marker of the contender keyValue.Value.
 func IsWaitMarker(keyValue *mvccpb.KeyValue) bool {
 	key, hasSuffix := bytes.CutSuffix(keyValue.Key, []byte(WaitMarkerSuffix))

@@ -1,0 +1,64 @@
+"""Recovery of watches after a compaction or a restore."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from conftest import LONG_TTL, TIMEOUT, Deployment, find_free_address, wait_until
+
+import quorate
+
+
+def test_broken_lock_among_many_ends_promptly_after_compaction(deployment: Deployment) -> None:
+    lock_count, max_delay = 1000, 1.0
+    replica = deployment.start_replica()
+    with quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        locks = [client.acquire_lock(f"jobs/{index}") for index in range(lock_count)]
+        for _ in range(3):
+            revision = client.put_key("other", "")
+        deployment.run_program(f"etcdctl --endpoints {deployment.address} compact {revision}")
+        replica.kill()
+        replica.wait()
+        assert isinstance(replica.args, list)
+        deployment.start_program(" ".join(["quorate", *replica.args[1:]]))
+        deployment.run_program(
+            f"etcdctl --endpoints {deployment.address} --dial-timeout {TIMEOUT}s --command-timeout {TIMEOUT}s del {locks[-1].key}"
+        )
+        start_time = time.monotonic()
+        assert locks[-1].wait_until_ended(TIMEOUT)
+        assert time.monotonic() - start_time < max_delay
+
+
+def test_waiter_keeps_position_after_compaction(deployment: Deployment) -> None:
+    replica = deployment.start_replica()
+    with ThreadPoolExecutor() as executor, quorate.Client(deployment.address, ttl=LONG_TTL, request_timeout=TIMEOUT) as client:
+        holder = client.acquire_lock("job")
+        waiter = executor.submit(client.acquire_lock, "job")
+        with client.open_cache("job/") as cache:
+            wait_until(lambda: len(cache.get_snapshot().values) > 1)
+        for _ in range(3):
+            revision = client.put_key("other", "")
+        deployment.run_program(f"etcdctl --endpoints {deployment.address} --command-timeout {TIMEOUT}s compact {revision}")
+        replica.kill()
+        replica.wait()
+        assert isinstance(replica.args, list)
+        deployment.start_program(" ".join(["quorate", *replica.args[1:]]))
+        client.get_key("other")
+        # The watches resume within MAX_RETRY_DELAY, which no API reports.
+        time.sleep(4)
+        holder.close()
+        assert waiter.result(TIMEOUT).token == holder.token + 1
+
+
+def test_cache_reloads_after_etcd_revision_decreases(deployment: Deployment) -> None:
+    endpoint, peer_url = f"http://{deployment.address}", f"http://{find_free_address()}"
+    peer_flags = f"--listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url} --initial-cluster default={peer_url}"
+    command_line = f"etcd --unsafe-no-fsync --listen-client-urls {endpoint} --advertise-client-urls {endpoint} {peer_flags}"
+    etcd = deployment.start_program(f"{command_line} --data-dir first")
+    with quorate.Client(endpoint, request_timeout=TIMEOUT) as client:
+        client.put_key("config/mode", "lost")
+        cache = client.open_cache("config/")
+        etcd.kill()
+        etcd.wait()
+        # Equal flags give an equal cluster ID.
+        deployment.start_program(f"{command_line} --data-dir second")
+        wait_until(lambda: cache.get_value("config/mode") is None and cache.get_status().is_current)
