@@ -14,4 +14,4 @@ when its predecessor was withdrawn, so holders cannot be exempt, and without the
 
 **Cost.** A comparison of 32 bytes per token check.
 
-**Tests.** auth: `NoTokenOutlivesItsSigningKey`; fsm: `FormerSigningKeyDeletesOnlyEarlierContenders`.
+**Tests.** auth: `NoTokenOutlivesItsSigningKey`; fsm: `FormerSigningKeyDeletesOnlyEarlierContenders`. `TestKnownIssueFormerSigningKeyDeletesLockHolder` shows what remains.

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"quorate/internal/state/auth"
+	"quorate/internal/testutil"
 )
 
 var authEnablingChanges = []auth.Change{
@@ -33,6 +34,21 @@ func TestFormerSigningKeyDeletesOnlyEarlierContenders(t *testing.T) {
 		if isValid := m.VerifyReceipt(leaked.SignReceipt([]byte(key), revision), []byte(key), revision); isValid != (key == "waiter/1a") {
 			t.Errorf("validity of the former key's receipt for %q is %v", key, isValid)
 		}
+	}
+}
+
+func TestKnownIssueFormerSigningKeyDeletesLockHolder(t *testing.T) {
+	testutil.ExpectFailure(t)
+	m, key := newTestMachine(t), []byte("holder/1a")
+	m.caller = auth.Identity{Name: auth.RootName}
+	m.changeAuth(authEnablingChanges...)
+	leaked := m.GetAuthState()
+	m.applyRequest(&pb.LeaseGrantRequest{ID: 0x1a, TTL: 60})
+	m.applyRequest(buildPut(string(key), 0x1a))
+	revision := m.store.GetRevision()
+	m.changeAuth(auth.Change{Operation: auth.RotateSigningKey, SigningKey: []byte("second key")})
+	if m.VerifyReceipt(leaked.SignReceipt(key, revision), key, revision) {
+		t.Error("the former signing key authorizes the deletion of the holder's key")
 	}
 }
 
