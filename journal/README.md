@@ -99,6 +99,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [applied-write-rejected](applied-write-rejected.md) | An applied write was reported as rejected |
 | [audit-log-level](audit-log-level.md) | `--log-level warn` hid the audit lines of successful actions |
 | [audit-of-large-deletes](audit-of-large-deletes.md) | Large deletes were missing from the audit log |
+| [backup-interrupted-transfer](backup-interrupted-transfer.md) | A backup failed when its replica ended during the transfer |
 | [burst-test-quota](burst-test-quota.md) | The test of direct clients under a burst failed on slow machines |
 | [cache-lag](cache-lag.md) | A cache was "current" while 20 s behind |
 | [campaign-reverts-proclaim](campaign-reverts-proclaim.md) | An abandoned Campaign overwrote an acknowledged Proclaim |
@@ -106,6 +107,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [chunked-lock-holds-budget](chunked-lock-holds-budget.md) | A waiting JSON `Lock` held the memory of the largest body |
 | [client-small-fixes](client-small-fixes.md) | Small bugs of the clients |
 | [direct-clients-on-full-link](direct-clients-on-full-link.md) | Direct clients lost their leases on a full link |
+| [nameless-learner](nameless-learner.md) | Repeated member commands did not recognize their own learner |
 | [separate-read-window](separate-read-window.md) | Large reads bypassed a proxy's flow control |
 | [closed-call-window](closed-call-window.md) | A stream limit of 0 blocked clients after an overload |
 | [compressed-requests](compressed-requests.md) | Compressed requests escaped every limit on input |

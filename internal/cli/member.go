@@ -100,7 +100,11 @@ func replaceMember(ctx context.Context, admin *memberAdmin, arguments []string) 
 			describeMember(old), address)
 		return nil
 	}
-	added, err := admin.addLearner(ctx, describeMember(old), address, old.ID)
+	name := describeMember(old)
+	if isAddedForName(old, reference) {
+		name = reference
+	}
+	added, err := admin.addLearner(ctx, name, address, old.ID)
 	if err == nil && !old.IsLearner {
 		err = admin.promoteWhenReady(ctx, added)
 	}

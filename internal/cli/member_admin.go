@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/raft"
 	"quorate/internal/transport/netaddr"
 	"quorate/internal/transport/peer"
 	"quorate/internal/wire"
@@ -70,7 +72,12 @@ func (a *memberAdmin) listMembers(ctx context.Context, options ...clientv3.OpOpt
 	return response.Members, nil
 }
 
-// findMember looks a member up by ID, name or peer address.
+// isAddedForName reports whether member was added under name, and has published no name yet.
+func isAddedForName(member *pb.Member, name string) bool {
+	return member.Name == "" && peer.IsIDForName(raft.MemberID(member.ID), name)
+}
+
+// findMember looks a member up by ID, name or peer address, or else by the name under which it was added.
 func (a *memberAdmin) findMember(ctx context.Context, reference string) (*pb.Member, error) {
 	members, err := a.listMembers(ctx)
 	if err != nil {
@@ -83,6 +90,9 @@ func (a *memberAdmin) findMember(ctx context.Context, reference string) (*pb.Mem
 		}
 		descriptions = append(descriptions, describeMember(member))
 	}
+	if index := slices.IndexFunc(members, func(member *pb.Member) bool { return isAddedForName(member, reference) }); index >= 0 {
+		return members[index], nil
+	}
 	return nil, fmt.Errorf("no member has the name, ID or peer address %q; the members are %s", reference, strings.Join(descriptions, ", "))
 }
 
@@ -92,18 +102,19 @@ func buildPeerURLs(address string) ([]string, error) {
 	return []string{"http://" + address}, netaddr.ValidateAddress(address)
 }
 
-// addLearner adds a learner at address and prints how to start it. It accepts one that an interrupted command added.
+// addLearner adds a learner at address and prints how to start it. It accepts one that an interrupted command added,
+// and removes those that such a command added under name at another address.
 func (a *memberAdmin) addLearner(ctx context.Context, name, address string, replacedID uint64) (*pb.Member, error) {
-	urls, err := buildPeerURLs(address)
-	if err := errors.Join(err, peer.ValidateName(name)); err != nil {
+	address = netaddr.StripScheme(address)
+	if err := errors.Join(netaddr.ValidateAddress(address), peer.ValidateName(name)); err != nil {
 		return nil, err
 	}
-	address = netaddr.StripScheme(address)
 	members, err := a.listMembers(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var added *pb.Member
+	var obsoleteLearners []*pb.Member
 	seeds := []string{name + "=" + address}
 	for _, member := range members {
 		switch memberAddress := getFirstAddress(member.PeerURLs); {
@@ -115,11 +126,24 @@ func (a *memberAdmin) addLearner(ctx context.Context, name, address string, repl
 		case member.ID == replacedID:
 		case member.Name == name:
 			return nil, fmt.Errorf("a member is already named %q; to give it a new machine, run `quorate member replace`", name)
+		case isAddedForName(member, name) && member.IsLearner:
+			obsoleteLearners = append(obsoleteLearners, member)
+		case isAddedForName(member, name):
+			return nil, fmt.Errorf("voter %s at %s was already added as %q: repeat the command with that address, or remove that member",
+				describeMember(member), memberAddress, name)
 		default:
 			seeds = append(seeds, describeMember(member)+"="+memberAddress)
 		}
 	}
+	for _, learner := range obsoleteLearners {
+		fmt.Fprintf(a.progress, "learner %s was added as %q at %s\n", describeMember(learner), name, getFirstAddress(learner.PeerURLs))
+		if err := a.removeMember(ctx, learner); err != nil {
+			return nil, err
+		}
+	}
 	if added == nil {
+		// The replica derives the ID from the URL's user. Earlier releases ignore it.
+		urls := []string{"http://" + url.User(name).String() + "@" + address}
 		response, err := callWithTimeout(ctx, a.options, a.client.MemberAddAsLearner, urls)
 		if err != nil {
 			return nil, err

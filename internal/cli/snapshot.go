@@ -49,7 +49,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 				_, err := backup.DownloadBackup(command.Context(), maintenance, command.OutOrStdout(), reportProgress)
 				return err
 			}
-			size, err := backup.SaveFile(command.Context(), maintenance, arguments[0], reportProgress)
+			size, err := maintenance.saveFile(command.Context(), arguments[0], command.ErrOrStderr(), reportProgress)
 			if err != nil {
 				return err
 			}

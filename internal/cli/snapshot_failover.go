@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"quorate/internal/platform/clock"
+	"quorate/internal/service/backup"
 )
 
 // failoverMaintenance repeats a Snapshot call that an endpoint refuses, for timeout and until each endpoint has been tried. The connection sends each attempt to the next endpoint.
@@ -30,6 +33,23 @@ func (m failoverMaintenance) Snapshot(ctx context.Context, request *pb.SnapshotR
 		if !isUnavailable(err) || (attemptCount >= minAttemptCount && clock.ReadMonotonic() > deadline) || !clock.SleepUnlessDone(ctx, retryInterval) {
 			return started, err
 		}
+	}
+}
+
+// saveFile starts the download again if it is interrupted. It cannot resume, because each Snapshot call captures another state.
+func (m failoverMaintenance) saveFile(ctx context.Context, path string, warnings io.Writer, reportProgress backup.ProgressFunc) (size int64, err error) {
+	// A rolling restart can interrupt one transfer per replica, also behind a single endpoint.
+	maxRestartCount := max(m.endpointCount, 5)
+	for restartCount := 0; ; restartCount++ {
+		hasStarted := false
+		size, err = backup.SaveFile(ctx, m, path, func(done, total int64) {
+			hasStarted = true
+			reportProgress(done, total)
+		})
+		if !hasStarted || !isUnavailable(err) || restartCount == maxRestartCount {
+			return size, err
+		}
+		fmt.Fprintf(warnings, "the transfer was interrupted, and starts again: %v\n", err)
 	}
 }
 

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"quorate/internal/testutil"
@@ -63,4 +68,114 @@ func TestCompletedReplaceCanBeRepeatedAndItsAddressReused(t *testing.T) {
 	erased.Start()
 	erased.WaitUntilReady()
 	requireValue(t, erased.NewClient(), "key", "value")
+}
+
+// startInterruptingRelay returns an address that forwards to replica. After byteCount bytes of responses on one connection, it calls interrupt.
+func startInterruptingRelay(t *testing.T, replica *cluster.Replica, byteCount int64, interrupt func()) string {
+	listener := testutil.RequireResult(net.Listen("tcp", net.JoinHostPort(replica.Host, "0")))(t)
+	t.Cleanup(func() { listener.Close() })
+	relayConnection := func(clientSocket net.Conn) {
+		defer clientSocket.Close()
+		serverSocket, err := net.Dial("tcp", replica.ClientAddress)
+		if err != nil {
+			return
+		}
+		defer serverSocket.Close()
+		go func() { _, _ = io.Copy(serverSocket, clientSocket) }()
+		if _, err := io.CopyN(clientSocket, serverSocket, byteCount); err == nil {
+			interrupt()
+			_, _ = io.Copy(clientSocket, serverSocket)
+		}
+	}
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go relayConnection(socket)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestBackupRestartsIfItsReplicaEndsDuringTransfer(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes = 48, 1 << 20
+	c := cluster.Start(t, cluster.Options{})
+	client := c.NewClient()
+	for index := range keyCount {
+		putValue(t, client, strconv.Itoa(index), strings.Repeat("v", valueBytes))
+	}
+	var endpoints []string
+	var hasKilled atomic.Bool
+	for _, replica := range c.Replicas {
+		endpoints = append(endpoints, startInterruptingRelay(t, replica, valueBytes, func() {
+			if !hasKilled.Swap(true) {
+				replica.Kill()
+			}
+		}))
+	}
+	path := filepath.Join(t.TempDir(), "backup")
+	requireOutput(t, "saved", cluster.RunQuorate, "snapshot", "save", path, "--endpoints", strings.Join(endpoints, ","), "--timeout", "30s")
+	requireOutput(t, fmt.Sprintf(`"key_count":%d,`, keyCount), cluster.RunQuorate, "snapshot", "inspect", path, "--json")
+	if files := testutil.RequireResult(os.ReadDir(filepath.Dir(path)))(t); len(files) != 1 || !hasKilled.Load() {
+		t.Fatalf("directory holds %v and hasKilled is %t, expected only the backup and true", files, hasKilled.Load())
+	}
+}
+
+// requireLearners compares the peer addresses of the learners.
+func requireLearners(t *testing.T, c *cluster.Cluster, expectedAddresses ...string) {
+	t.Helper()
+	var addresses []string
+	for _, member := range testutil.RequireResult(c.NewClient().MemberList(newTestContext(t)))(t).Members {
+		if member.IsLearner {
+			addresses = append(addresses, strings.TrimPrefix(member.PeerURLs[0], "http://"))
+		}
+	}
+	if !slices.Equal(addresses, expectedAddresses) {
+		t.Fatalf("learners have the addresses %q, expected %q", addresses, expectedAddresses)
+	}
+}
+
+func TestReplaceOfLearnerCanBeRepeatedBeforeReplacementStarts(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	old := c.AddReplica("reader")
+	requireOutput(t, old.PeerAddress, c.RunQuorate, "member", "add", "--learner", old.Name, old.PeerAddress)
+	old.Start()
+	cluster.WaitUntil(t, "the learner has its name", func() error {
+		_, err := c.RunQuorate("member", "update", old.Name, old.PeerAddress)
+		return err
+	})
+	old.Kill()
+	for range 2 {
+		replacement := c.AddReplica(old.Name)
+		for range 2 {
+			requireOutput(t, replacement.PeerAddress, c.RunQuorate, "member", "replace", old.Name, replacement.PeerAddress)
+			requireLearners(t, c, replacement.PeerAddress)
+		}
+	}
+	requireFailure(t, "no member has", c.RunQuorate, "member", "remove", "misspelled")
+	c.StartAll()
+}
+
+func TestAddWithAnotherAddressRemovesOnlyLearnerOfSameName(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	other, mistyped, corrected := c.AddReplica("other"), c.AddReplica("reader"), c.AddReplica("reader")
+	for _, learner := range []*cluster.Replica{other, mistyped, corrected} {
+		requireOutput(t, learner.PeerAddress, c.RunQuorate, "member", "add", "--learner", learner.Name, learner.PeerAddress)
+	}
+	requireLearners(t, c, other.PeerAddress, corrected.PeerAddress)
+}
+
+func TestInterruptedReplaceWithAnotherAddressRemovesFirstLearner(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	old := c.Replicas[2]
+	mistyped, corrected := c.AddReplica(old.Name), c.AddReplica(old.Name)
+	first := cluster.NewProcess(t, "replace", slices.Concat([]string{"member", "replace", old.Name, mistyped.PeerAddress}, c.BuildClientFlags(c.GetEndpoints()...))...)
+	first.Start()
+	first.WaitForLog("has caught up")
+	first.Kill()
+	corrected.Start()
+	requireOutput(t, corrected.PeerAddress, c.RunQuorate, "member", "replace", old.Name, corrected.PeerAddress)
+	requireLearners(t, c)
 }

@@ -119,9 +119,19 @@ func (s *clusterService) convertMembers(membership raft.Membership) []*pb.Member
 	return members
 }
 
+// chooseMemberID takes the user of the peer URL, if it has one, for the name under which the member will start.
+func chooseMemberID(peerURLs []string) raft.MemberID {
+	if len(peerURLs) == 1 {
+		if parsed, err := url.Parse(peerURLs[0]); err == nil && parsed.User != nil {
+			return peer.NewNamedMemberID(parsed.User.Username())
+		}
+	}
+	return peer.NewMemberID()
+}
+
 // MemberAdd adds a member without a name. The member publishes its name when it has started.
 func (s *clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
-	member := raft.Member{ID: peer.NewMemberID(), IsLearner: request.IsLearner}
+	member := raft.Member{ID: chooseMemberID(request.PeerURLs), IsLearner: request.IsLearner}
 	members, err := s.changeMembership(ctx, raft.ChangeAdd, member, request.PeerURLs)
 	if err != nil {
 		return nil, err

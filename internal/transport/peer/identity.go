@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -63,3 +65,20 @@ func NewIdentity(seeds raft.Membership, name string, version uint32) raft.Identi
 
 // NewMemberID returns a random ID that is not zero.
 func NewMemberID() raft.MemberID { return raft.MemberID(max(rand.Uint64(), 1)) }
+
+// nameHashMask selects the bits of a member ID that NewNamedMemberID derives from the name. The other 40 are random.
+const nameHashMask = 0xffffff << 40
+
+func hashName(name string) raft.MemberID {
+	sum := sha256.Sum256([]byte(name))
+	return raft.MemberID(binary.BigEndian.Uint64(sum[:])) & nameHashMask
+}
+
+// NewNamedMemberID returns an ID that is not zero, for a member that will publish name when it has started.
+// The membership cannot hold name earlier: it may belong to the member to replace, and etcd's clients take a named member for started.
+func NewNamedMemberID(name string) raft.MemberID {
+	return hashName(name) | max(NewMemberID()&^nameHashMask, 1)
+}
+
+// IsIDForName reports whether id may be a result of NewNamedMemberID(name). One in 16 million other IDs matches too.
+func IsIDForName(id raft.MemberID, name string) bool { return id&nameHashMask == hashName(name) }
