@@ -128,7 +128,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [host-name-addresses](host-name-addresses.md) | A name with three addresses gave no failover |
 | [ignored-sighup-test](ignored-sighup-test.md) | A test of `lock` failed when SIGHUP was ignored |
 | [import-duplicate-permissions](import-duplicate-permissions.md) | A revocation left an imported permission in place |
-| [import-moved-contender](import-moved-contender.md) | `import` drops a contender whose lease changed in etcd (open) |
+| [import-moved-contender](import-moved-contender.md) | `import` dropped a contender whose lease changed in etcd |
 | [import-revision](import-revision.md) | An import at etcd's own revision hid that revision's change |
 | [json-watchers-hold-budget](json-watchers-hold-budget.md) | Stalled JSON watchers held the output budget |
 | [leader-names-waiter](leader-names-waiter.md) | Leader, Observe and lock --break took a waiter for the holder |

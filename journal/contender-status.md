@@ -11,8 +11,6 @@ A put without a lease did the same. In the other direction, old data that was at
 Snapshots, backups, reads of earlier revisions and the state hash therefore need nothing new. The reads of locks select by the status, and report it in an extra field of the key-value.
 Whoever follows a queue by events adds a contender only at a creation and removes it only at a deletion. That also protects the calls that already wait on a cluster of version 3.
 
-**Limit.** A key that was moved before version 4 has no status, and nothing tells it from leased data.
-
 **Rejected.**
 
 - Counting every leased `NAME/<hex digits>`: the guard of the lock `jobs/a` would block `jobs`.
@@ -23,3 +21,30 @@ Whoever follows a queue by events adds a contender only at a creation and remove
 **Cost.** Cluster version 4. A marked record takes up to 9 more bytes, and a decoded key-value 8. A repeated `Lock` makes one more read. A contender without a lease is missing from `quorate locks`, which lists leased keys.
 
 **Tests.** `TestExistingLockKey` (`ResumedLeaderStays`, `HolderWithoutLeaseStays`, `AttachedDataIsNoContender`) and `TestContenderIsDecidedAtCreationFromVersion4`.
+
+## Keys that moved before version 4
+
+Such a key had no status, so the lock was granted again.
+
+**Fix.** The entry that raises the version, and the restore of an earlier backup, inspect each rewritten key that has a lease and a numeric name.
+It is marked only if its oldest retained version was a contender. Until then, the reads of locks on an upgraded replica apply the same rule.
+A record is immutable and may be an event too, so the status is written by a put of the same value.
+
+**Failed attempt.** Commit `1d4cc9d`, which `27d8b59` undid, guessed from the name when the creation was compacted, and always before `upgrade finalize`: a hexadecimal number of 2^40 or more counted as a lease ID.
+A tester (a model) that wrote none of the code stored ordinary leased data under such names. It blocked a lock, `upgrade finalize` rewrote 6,000 such keys,
+and `member remove` took a holder behind one for a waiter and [deleted it](lock-withdrawal.md#the-creator-of-a-key).
+
+**Rejected.**
+
+- Refusing the move before version 4 breaks `ResumeElection` among etcd's own clients, which worked, and misses earlier moves.
+- Counting a key because the lease of its name exists: data such as `owners/<lease ID>` may refer to any lease, and a resumed leader's former lease normally ends long before the move is compacted.
+
+**Cost.** The entry reads all leased keys, and watchers see one more put of a moved key.
+
+**Still open.** No rule can find a move that is compacted. Take two histories that create the leases 1 and 2. One puts `n/1` with lease 1 and then with lease 2, and the other puts it with lease 2 twice.
+After a compaction both have the same keys, revisions, versions and leases, yet only the first has a contender. Any rule therefore ignores a holder or blocks a lock by data.
+
+A key without a lease is not marked either: it would block its lock for ever, although the lock has worked without it, and earlier releases have left such keys behind.
+`TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored` shows both cases.
+
+**Test.** `TestContenderThatMovedBeforeVersion4IsRetained`, which also checks that data is not rewritten.

@@ -11,10 +11,25 @@
 
 **Cost.** A process with a shared key shuts down up to 800 ms later. A repeated call with a predecessor saves a read.
 
-## Still open
+## The creator of a key
 
-- A key without a predecessor stays after a lost outcome. Another call of the lease may have created it and reported success, and the store does not record which call wrote a key.
-  Deleting it could release a lock that is in use. `TestKnownIssueFreeLockWithLostOutcomeStaysHeld` shows it.
-- A replica that is removed from the cluster can commit nothing, so its waiting calls leave their keys. `TestKnownIssueRemovedReplicaLeavesKeysOfWaitingCalls` shows it.
+Two more cases left a key: a lost outcome on a free lock, and the removal of the replica, which can then commit nothing.
 
-In both cases the documented step after any error, a repeated call or a revocation, frees the queue.
+**Cause.** The store did not record which call had written a key, and another call of the lease might have been granted the lock.
+
+**Fix.** From cluster version 4, the record of a new contender holds a random ID of the call, with 30 bits of its member's ID, in place of the version 1. Any later write clears it.
+A call that finds its own ID withdraws the key. The entry that removes a member deletes the keys with that member's bits that have a predecessor.
+That predecessor must have been a contender since its creation: it was never rewritten, or was created from version 4 on. A call that follows the queue by events ignores a key that becomes one later.
+
+**Failed attempt.** A tester (a model) that wrote none of the code found two faults in commit `1d4cc9d`, and `27d8b59` undid it.
+
+- The restore of a data directory replayed the log with a loop of its own, which omitted these deletions. Later revisions and compares then differed, and acknowledged writes were lost.
+  Both now call `applyToMachine`. `TestOfflineReplayAppliesMemberRemoval` shows it.
+- Any older contender counted as a predecessor, also one that `upgrade finalize` had [marked](contender-status.md#keys-that-moved-before-version-4), so a holder's key was deleted. `TestMemberRemovalKeepsKeyBehindLateContender` shows it.
+
+**Cost.** 9 bytes in each such record, and up to 12 in its log entry. A member's removal reads all leased keys in apply.
+
+**Tests.** `TestFreeLockWithLostOutcomeIsReleased`, `TestMemberRemovalDeletesKeysOfWaitingCalls` and `TestMemberRemovalDeletesOnlyItsUnsharedWaiters`.
+
+**Still open.** The removal leaves a key that a repeated call has written again, because the earlier call may still wait on another replica. `TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall` shows it.
+It also leaves a key that has just become the first, whose grant may have been sent. A repeated call or a revocation frees the queue.

@@ -132,3 +132,9 @@ func (h *undoHistory) hadLease(key []byte) bool {
 	defer h.mutex.Unlock()
 	return h.leasedKeys[string(key)]
 }
+
+func (h *undoHistory) getWatchedRevision() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.watchedRevision
+}

@@ -16,6 +16,7 @@ import (
 	"quorate/client"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/backup"
+	"quorate/internal/wire"
 )
 
 // A transaction of this size stays well below the limits on a write, and delays no other client noticeably.
@@ -79,7 +80,7 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 			w.uncheckedCount++
 			return
 		}
-		stepBytes := 2*len(step.Key) + len(step.Value)
+		stepBytes := 3*len(step.Key) + len(step.Value)
 		if len(batch) == maxUndoBatchKeyCount || batchBytes+stepBytes > maxUndoBatchBytes {
 			sendBatch()
 			reportProgress(visitedCount, w.stepCount)
@@ -93,20 +94,23 @@ func (w *undoWriter) applySteps(ctx context.Context, reportProgress backup.Progr
 // writeBatch outlasts a failover or an outage. It repeats only the steps whose keys have still not changed.
 func (w *undoWriter) writeBatch(ctx context.Context, steps []*mvccpb.KeyValue) error {
 	for {
+		watchedRevision := w.history.getWatchedRevision()
 		steps = slices.DeleteFunc(steps, func(step *mvccpb.KeyValue) bool { return w.history.getChangeRevision(step.Key) != 0 })
 		if err := context.Cause(ctx); err != nil || len(steps) == 0 {
 			return err
 		}
-		response, err := w.commitSteps(steps)
+		response, err := w.commitSteps(steps, watchedRevision)
 		switch {
 		case err == nil:
 			return w.checkWrites(steps, response)
 		case errors.Is(err, rpctypes.ErrRequestTooLarge) && len(steps) == 1:
 			return w.writeOversizedStep(steps[0])
+		case errors.Is(err, rpctypes.ErrCompacted):
 		case !shouldRepeatWrite(ctx, err):
 			return err
+		default:
+			w.hasUnknownOutcome.Store(true)
 		}
-		w.hasUnknownOutcome.Store(true)
 		if err := w.updateHistory(ctx); err != nil {
 			return err
 		}
@@ -117,21 +121,27 @@ func shouldRepeatWrite(ctx context.Context, err error) bool {
 	return errors.Is(err, client.ErrOutcomeUnknown) && isUnavailable(err) && clock.SleepUnlessDone(ctx, retryInterval)
 }
 
-func (w *undoWriter) commitSteps(steps []*mvccpb.KeyValue) (*clientv3.TxnResponse, error) {
+// commitSteps writes steps, whose keys have no later change through watchedRevision.
+func (w *undoWriter) commitSteps(steps []*mvccpb.KeyValue, watchedRevision int64) (*clientv3.TxnResponse, error) {
 	operations := make([]clientv3.Op, len(steps))
 	for index, step := range steps {
 		write := clientv3.OpPut(string(step.Key), string(step.Value))
 		if step.Version == 0 {
 			write = clientv3.OpDelete(string(step.Key))
 		}
-		isUnchanged := clientv3.Compare(clientv3.ModRevision(string(step.Key)), "=", step.ModRevision)
-		operations[index] = clientv3.OpTxn([]clientv3.Cmp{isUnchanged}, []clientv3.Op{write}, nil)
+		compares := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(string(step.Key)), "=", step.ModRevision)}
+		if step.ModRevision == 0 {
+			isUnchanged := clientv3.Compare(clientv3.ModRevision(string(step.Key)), "=", watchedRevision)
+			isUnchanged.GetCompare().Result = wire.CompareUnchangedSince
+			compares = append(compares, isUnchanged)
+		}
+		operations[index] = clientv3.OpTxn(compares, []clientv3.Op{write}, nil)
 	}
 	return w.store.Txn(w.finishCtx).Then(operations...).Commit()
 }
 
 // checkWrites deletes each restored key again that another client had written and deleted just before.
-// No compare can detect that, since both states are absent.
+// Before cluster version 4 no compare can detect that, since both states are absent.
 func (w *undoWriter) checkWrites(steps []*mvccpb.KeyValue, response *clientv3.TxnResponse) error {
 	revision := response.Header.Revision
 	var deletions []*mvccpb.KeyValue
@@ -149,7 +159,7 @@ func (w *undoWriter) checkWrites(steps []*mvccpb.KeyValue, response *clientv3.Tx
 		}
 	}
 	for len(deletions) > 0 {
-		if _, err := w.commitSteps(deletions); !shouldRepeatWrite(w.finishCtx, err) {
+		if _, err := w.commitSteps(deletions, revision); !shouldRepeatWrite(w.finishCtx, err) {
 			return err
 		}
 	}

@@ -33,17 +33,18 @@ func (k *KeyValue) IsContender(prefix []byte) bool {
 	if k.ContenderStatus == ContenderByLease {
 		return IsContenderKey(prefix, k.Key, k.Lease)
 	}
-	return k.ContenderStatus == ContenderRetained && bytes.Equal(prefix, getQueuePrefix(k.Key))
+	return k.ContenderStatus == ContenderRetained && bytes.Equal(prefix, GetQueuePrefix(k.Key))
 }
 
-func getQueuePrefix(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
+// GetQueuePrefix returns the prefix of the only lock for which key can be a contender.
+func GetQueuePrefix(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
 
 // GetContenderStatusAfterPut returns the status with which k stays a contender, or stays other data, when its lease becomes leaseID.
 func (k *KeyValue) GetContenderStatusAfterPut(leaseID int64) ContenderStatus {
 	if leaseID == k.Lease {
 		return k.ContenderStatus
 	}
-	prefix := getQueuePrefix(k.Key)
+	prefix := GetQueuePrefix(k.Key)
 	switch isContender := k.IsContender(prefix); {
 	case len(prefix) == 0 || isContender == IsContenderKey(prefix, k.Key, leaseID):
 		return ContenderByLease
@@ -51,4 +52,11 @@ func (k *KeyValue) GetContenderStatusAfterPut(leaseID int64) ContenderStatus {
 		return ContenderRetained
 	}
 	return ContenderExcluded
+}
+
+// MayBeMovedContender reports whether k is no contender now, but its name and version allow that it was one with an earlier lease.
+// Other data can look the same, so only an earlier version of the key can decide.
+func (k *KeyValue) MayBeMovedContender() bool {
+	prefix := GetQueuePrefix(k.Key)
+	return k.Version > 1 && len(prefix) > 0 && len(bytes.TrimLeft(k.Key[len(prefix):], "-0123456789abcdef")) == 0 && !k.IsContender(prefix)
 }

@@ -15,6 +15,8 @@ type KeyValue struct {
 	Lease   int64
 	// ContenderStatus is set by the store. Only the reads of locks send it to clients.
 	ContenderStatus ContenderStatus
+	// CreatorID is 0 unless Version is 1. Only wire.SelectContenderKeys sends it to clients.
+	CreatorID CreatorID
 }
 
 // Event is one change of one key. A delete sets only Key and ModRevision of KeyValue.

@@ -36,6 +36,9 @@ type applyStage struct {
 	subscribers     atomic.Pointer[[]func()]
 
 	position raft.Position
+	// isCheckpoint describes the entry at position, and entryStartRevision is the revision before its commands.
+	isCheckpoint       bool
+	entryStartRevision int64
 	// captureWaiters wait for the pending deletions, which a capture would otherwise complete in one step.
 	captureWaiters []func(*capturedState)
 	// unpublishedBytes is measured like logVolume.appliedBytes.
@@ -142,25 +145,27 @@ func (a *applyStage) restoreMachine(s *snapshot.Snapshot) error {
 }
 
 func (a *applyStage) applyEntry(entry *raft.Entry) error {
-	previous := a.position
-	if entry.Index != previous.Index+1 {
-		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, previous.Index+1))
+	if entry.Index != a.position.Index+1 {
+		panic(fmt.Sprintf("apply entry: index is %d, expected %d", entry.Index, a.position.Index+1))
 	}
+	a.isCheckpoint = entry.LogTime/checkpointInterval != a.position.LogTime/checkpointInterval
 	a.position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
 	a.machine.IsReplaying = entry.Index <= a.minSnapshotIndex
-	a.machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
-	if entry.LogTime/checkpointInterval != previous.LogTime/checkpointInterval {
-		a.recordCheckpoint()
-	}
+	outcome, err := applyToMachine(a.machine, entry, *a.appliedMembership.Load(), a)
 	switch entry.Type {
 	case raft.EntryCommands:
-		defer a.collectLoggedValues(entry, a.machine.GetStore().GetRevision())
-		return a.applyCommands()
+		a.collectLoggedValues(entry, a.entryStartRevision)
 	case raft.EntryTermStart, raft.EntryMembership:
-		return a.applyMembership(entry)
+		return a.publishMembership(entry, outcome)
 	case raft.EntryTick:
 	}
-	return nil
+	return err
+}
+
+func (a *applyStage) observeEntryStart() {
+	if a.entryStartRevision = a.machine.GetStore().GetRevision(); a.isCheckpoint {
+		a.recordCheckpoint()
+	}
 }
 
 // collectOwnGroups must follow applyTasks.takeAll, so that it finds the groups of all taken entries.
@@ -185,7 +190,6 @@ func (a *applyStage) failOwnGroups() {
 	a.ownGroups = nil
 }
 
-// applyCommands applies the next entry of type raft.EntryCommands.
 func (a *applyStage) applyCommands() error {
 	content := a.reader.takeContent()
 	for _, report := range content.hashReports {

@@ -52,20 +52,12 @@ func (r *Replica) ChangeMembership(ctx context.Context, change raft.MembershipCh
 	}
 }
 
-// applyInitialVersion starts a new cluster at its version, because a log's first entry holds the founding members.
-func applyInitialVersion(machine *fsm.Machine, membership raft.Membership) {
-	for _, member := range membership {
-		machine.RaiseVersion(fsm.Version(member.InitialVersion))
-	}
-}
-
-func (a *applyStage) applyMembership(entry *raft.Entry) error {
-	outcome := raft.DecodeChangeOutcome(entry)
+// publishMembership completes an entry of type raft.EntryTermStart or raft.EntryMembership, after applyToMachine.
+func (a *applyStage) publishMembership(entry *raft.Entry, outcome raft.ChangeOutcome) error {
 	_, wasMember := a.appliedMembership.Load().FindMember(a.config.MemberID)
 	var result fsm.Result
 	if outcome.Membership != nil {
 		a.appliedMembership.Store(&outcome.Membership)
-		applyInitialVersion(a.machine, outcome.Membership)
 	} else {
 		result.Err = outcome.Error
 	}

@@ -194,21 +194,19 @@ func ReadDataDirectory(fileSystem vfs.FS, dataDirectory string, witness wal.Witn
 		return nil, err
 	}
 	machine, result := fsm.New(), &snapshot.Snapshot{Membership: disk.findMembership()}
+	var savedMembership raft.Membership
 	if disk.saved != nil {
 		if err := machine.Restore(disk.saved.Image); err != nil {
 			return nil, fmt.Errorf("restore snapshot: %w", err)
 		}
-		result.Position = disk.saved.Position
+		result.Position, savedMembership = disk.saved.Position, disk.saved.Membership
 	}
-	reader := entryReader{unreadEntries: disk.recovered.Entries}
-	for _, entry := range disk.recovered.Entries {
-		result.Position = raft.Position{Index: entry.Index, Term: entry.Term, LogTime: entry.LogTime}
-		machine.BeginEntry(entry.Index, entry.Term, entry.LogTime)
-		if entry.Type != raft.EntryCommands {
-			applyInitialVersion(machine, raft.DecodeChangeOutcome(&entry).Membership)
-			continue
+	if entries := disk.recovered.Entries; len(entries) > 0 {
+		if err := replayEntries(machine, savedMembership, entries); err != nil {
+			return nil, err
 		}
-		reader.applyCommands(machine, reader.takeContent().commandCount, nil)
+		last := &entries[len(entries)-1]
+		result.Position = raft.Position{Index: last.Index, Term: last.Term, LogTime: last.LogTime}
 	}
 	result.Image = machine.Capture().BuildImage()
 	return result, nil

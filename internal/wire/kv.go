@@ -4,6 +4,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/kv"
 )
 
 // Field numbers of the KV responses.
@@ -118,6 +120,8 @@ type PutRequest struct {
 	ReturnsPrevious, IgnoresValue, IgnoresLease bool
 	// ReturnsReceipt is the value of ReceiptField.
 	ReturnsReceipt bool
+	// CreatorID is the value of CreatorIDField.
+	CreatorID kv.CreatorID
 }
 
 // Decode replaces r with the content of message. It returns etcd's error for a request that is invalid in every state.
@@ -147,6 +151,8 @@ func (r *PutRequest) mergeFields(message []byte) error {
 			r.IgnoresLease = reader.Varint != 0
 		case ReceiptField<<3 | VarintType:
 			r.ReturnsReceipt = reader.Varint != 0
+		case CreatorIDField<<3 | VarintType:
+			r.CreatorID = kv.CreatorID(reader.Varint) & kv.MaxCreatorID
 		}
 	}
 	return reader.GetError()
@@ -154,7 +160,7 @@ func (r *PutRequest) mergeFields(message []byte) error {
 
 // HasOptions reports whether any field is set besides Key, Value and Lease.
 func (r *PutRequest) HasOptions() bool {
-	return r.ReturnsPrevious || r.IgnoresValue || r.IgnoresLease || r.ReturnsReceipt
+	return r.ReturnsPrevious || r.IgnoresValue || r.IgnoresLease || r.ReturnsReceipt || r.CreatorID != 0
 }
 
 func (r *PutRequest) validateFields() error {

@@ -1,6 +1,10 @@
 package wire
 
-import "quorate/internal/kv"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quorate/internal/kv"
+)
 
 // Unary methods of a replica that etcd lacks. A proxy forwards them with the caller's credentials.
 const (
@@ -66,10 +70,30 @@ const ContenderStatusField = 20819
 
 // DecodeContenderStatus returns the ContenderStatusField among the fields of a KeyValue.
 func DecodeContenderStatus(fields []byte) kv.ContenderStatus {
+	return kv.ContenderStatus(findVarint(fields, ContenderStatusField))
+}
+
+// CreatorIDField extends the PutRequest that creates a contender, and a KeyValue that SelectContenderKeys returns, with a kv.CreatorID.
+const CreatorIDField = 20840
+
+// DecodeCreatorID returns the CreatorIDField among the fields of a KeyValue.
+func DecodeCreatorID(fields []byte) kv.CreatorID {
+	return kv.CreatorID(findVarint(fields, CreatorIDField))
+}
+
+func findVarint(fields []byte, fieldNumber uint64) uint64 {
 	for reader := NewReader(fields); reader.Next(); {
-		if reader.Tag == ContenderStatusField<<3|VarintType {
-			return kv.ContenderStatus(reader.Varint)
+		if reader.Tag == fieldNumber<<3|VarintType {
+			return reader.Varint
 		}
 	}
-	return kv.ContenderByLease
+	return 0
+}
+
+// AppendExtension appends a varint field with a number of any size, unless value is 0.
+func AppendExtension(buffer []byte, fieldNumber protowire.Number, value uint64) []byte {
+	if value == 0 {
+		return buffer
+	}
+	return protowire.AppendVarint(protowire.AppendTag(buffer, fieldNumber, protowire.VarintType), value)
 }

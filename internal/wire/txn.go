@@ -52,6 +52,11 @@ func (c *Compare) decodeFields(message []byte) error {
 	return reader.GetError()
 }
 
+// CompareUnchangedSince is a result of a compare of one key's mod_revision. In a write, it holds if the key was neither written nor deleted
+// after that revision, and fails the transaction as compacted if the history cannot tell. Elsewhere it always holds, as does
+// every unknown result: in a read, before cluster version 4, and in etcd.
+const CompareUnchangedSince pb.Compare_CompareResult = 20841
+
 // OperationKind is the field number of an operation in both RequestOp and ResponseOp.
 type OperationKind byte
 

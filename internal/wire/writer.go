@@ -102,9 +102,9 @@ func AppendKeyValue(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
 	return AppendInt(buffer, 6, keyValue.Lease)
 }
 
-// AppendKeyValueWithStatus is AppendKeyValue with ContenderStatusField. Events must not have it, because proxies encode them anew.
+// AppendKeyValueWithStatus is AppendKeyValue with ContenderStatusField and CreatorIDField. Events must have neither, because proxies encode them anew.
 func AppendKeyValueWithStatus(buffer []byte, number byte, keyValue *kv.KeyValue) []byte {
-	status := protowire.AppendVarint(protowire.AppendTag(nil, ContenderStatusField, protowire.VarintType), uint64(keyValue.ContenderStatus))
+	status := AppendExtension(AppendExtension(nil, ContenderStatusField, uint64(keyValue.ContenderStatus)), CreatorIDField, uint64(keyValue.CreatorID))
 	buffer = append(appendKeyValueHead(buffer, number, keyValue, len(status)), keyValue.Value...)
 	return append(AppendInt(buffer, 6, keyValue.Lease), status...)
 }

@@ -97,23 +97,37 @@ func TestShutdownKeepsKeyOfAnotherCallWithSameLease(t *testing.T) {
 	requireGrant(t, remaining)
 }
 
-// A key without a predecessor may have been granted to another call of its lease, so the failed call leaves it.
-func TestKnownIssueFreeLockWithLostOutcomeStaysHeld(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestFreeLockWithLostOutcomeIsReleased(t *testing.T) {
 	t.Parallel()
-	client := cluster.Start(t, cluster.Options{ReplicaCount: 1}).NewClient()
-	requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
+	c := cluster.Start(t, cluster.Options{ReplicaCount: 1})
+	for _, client := range []*clientv3.Client{c.NewClient(), c.StartProxy().NewClient()} {
+		requireFailedLockIsWithdrawn(t, client, "job", grantLease(t, client), loseFirstOutcome())
+	}
+}
+
+func TestMemberRemovalDeletesKeysOfWaitingCalls(t *testing.T) { requireRemovalDeletesWaiter(t, false) }
+
+// Another call of the lease may still wait on a key that was written twice, so the removal leaves it.
+func TestKnownIssueRemovedReplicaLeavesKeyOfRepeatedCall(t *testing.T) {
+	testutil.ExpectFailure(t)
+	requireRemovalDeletesWaiter(t, true)
 }
 
 // A removed replica cannot commit the withdrawals of its waiting calls.
-func TestKnownIssueRemovedReplicaLeavesKeysOfWaitingCalls(t *testing.T) {
-	testutil.ExpectFailure(t)
+func requireRemovalDeletesWaiter(t *testing.T, isRepeatedCall bool) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{})
 	leader := c.WaitForLeader()
 	client, removed := leader.NewClient(), c.ListReplicasExcept(leader)[0]
 	testutil.RequireResult(callLock(t.Context(), client, "job", grantLease(t, client)))(t)
-	waiter := startWaiter(t, t.Context(), removed.NewClient(), "job", grantLease(t, client))
+	leaseID := grantLease(t, client)
+	key, keyVersion := fmt.Sprintf("job/%x", leaseID), int64(1)
+	if isRepeatedCall {
+		testutil.RequireResult(client.Put(t.Context(), key, "", clientv3.WithLease(clientv3.LeaseID(leaseID))))(t)
+		keyVersion++
+	}
+	waiter := startWaiter(t, t.Context(), removed.NewClient(), "job", leaseID)
+	waitForKeyVersion(t, client, key, keyVersion)
 	cluster.WaitUntil(t, "the member is removed", func() error {
 		_, err := cluster.RunQuorate(append([]string{"member", "remove", removed.Name}, c.BuildClientFlags(leader.ClientAddress)...)...)
 		return err

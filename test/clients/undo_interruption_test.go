@@ -101,8 +101,7 @@ func TestUndoKeepsDeleteThatOvertakesItsWrite(t *testing.T) {
 	requireValues(t, f.client, map[string]string{"jobs/a": "former value"})
 }
 
-func TestKnownIssueUndoBrieflyRestoresConcurrentlyDeletedKey(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestUndoNeverWritesConcurrentlyDeletedKey(t *testing.T) {
 	f := newUndoFixture(t)
 	revision := f.undoBesideDelete()
 	commitOperations(t, f.client, clientv3.OpPut("jobs/b", "end"))
@@ -212,4 +211,19 @@ func TestUndoReportsKeyThatWriteWithUnknownOutcomeMayHaveRestored(t *testing.T) 
 			requireValues(t, f.client, map[string]string{"jobs/a": "former value", "jobs/b": "former value", "jobs/c": "latest"})
 		})
 	}
+}
+
+func TestUndoRepeatsWriteThatCompactionOvertakes(t *testing.T) {
+	f := newUndoFixture(t)
+	commitOperations(t, f.client, clientv3.OpPut("jobs/a", "former value"))
+	undo, release := f.startHeldUndo("former value", fmt.Sprint(commitOperations(t, f.client, clientv3.OpDelete("jobs/a"))))
+	commitOperations(t, f.client, clientv3.OpPut("jobs/b", "later"))
+	testutil.WaitUntil(t, "the watch of undo has passed that put", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(f.temporaryDirectory, "*", "changes"))
+		return bytes.Contains(testutil.RequireResult(os.ReadFile(paths[0]))(t), []byte("jobs/b"))
+	})
+	f.compactHistory()
+	release(true)
+	expectExit(t, undo, 0, ".*wrote 1 keys.*")
+	requireValues(t, f.client, map[string]string{"jobs/a": "former value", "jobs/b": "later", "other": ""})
 }

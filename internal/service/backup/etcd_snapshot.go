@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"google.golang.org/protobuf/proto"
 
+	"quorate/internal/kv"
 	"quorate/internal/state/auth"
 	"quorate/internal/state/fsm"
 	"quorate/internal/state/mvcc"
@@ -90,12 +91,22 @@ func importKeys(transaction *bbolt.Tx, store *mvcc.Store) error {
 				Key: stored.Key, Value: stored.Value, Lease: stored.Lease,
 				CreateRevision: stored.CreateRevision, ModRevision: stored.ModRevision, Version: stored.Version,
 			})
+		} else if prefix := kv.GetQueuePrefix(stored.Key); len(prefix) > 0 && kv.IsContenderKey(prefix, stored.Key, stored.Lease) {
+			retainContender(store, stored)
 		}
 		isVisited[string(stored.Key)] = true
 		return nil
 	})
 	store.AdvanceRevision(revision)
 	return err
+}
+
+// retainContender keeps an imported key in its lock's queue, as etcd does, if earlier is a version of it that was a contender.
+func retainContender(store *mvcc.Store, earlier *mvccpb.KeyValue) {
+	if latest, _ := store.Begin().Get(earlier.Key); latest.CreateRevision == earlier.CreateRevision && latest.MayBeMovedContender() {
+		latest.ContenderStatus = kv.ContenderRetained
+		store.Import(latest)
+	}
 }
 
 // importLeases grants each lease its full TTL, so that none ends early.

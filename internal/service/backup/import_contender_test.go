@@ -13,8 +13,8 @@ import (
 	"quorate/internal/testutil"
 )
 
-// requireImportedContender imports the key lock/a, which has had leaseIDs in turn.
-func requireImportedContender(t *testing.T, leaseIDs ...int64) {
+// isImportedAsContender imports the key lock/a, which has had leaseIDs in turn since its creation at createRevision. The history starts at revision 10.
+func isImportedAsContender(t *testing.T, createRevision int64, leaseIDs ...int64) bool {
 	t.Helper()
 	key, path := []byte("lock/a"), filepath.Join(t.TempDir(), "etcd.db")
 	database := testutil.RequireResult(bbolt.Open(path, 0o600, nil))(t)
@@ -24,9 +24,15 @@ func requireImportedContender(t *testing.T, leaseIDs ...int64) {
 			testutil.RequireResult(transaction.CreateBucket([]byte(name)))(t)
 		}
 		for index, leaseID := range leaseIDs {
-			revision := int64(index + 2)
-			writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(leaseID)), &leasepb.Lease{ID: leaseID, TTL: 60})
-			writer.putMessage("key", encodeRevisionKey(revision, 0), &mvccpb.KeyValue{Key: key, CreateRevision: 2, ModRevision: revision, Version: revision - 1, Lease: leaseID})
+			revision := int64(index + 10)
+			writer.putMessage("lease", binary.BigEndian.AppendUint64(nil, uint64(max(leaseID, 1))), &leasepb.Lease{ID: max(leaseID, 1), TTL: 60})
+			keyValue := &mvccpb.KeyValue{Key: key, Value: []byte{byte(index)}, CreateRevision: createRevision, ModRevision: revision, Lease: leaseID}
+			if revision < createRevision {
+				// This version belongs to an earlier key of the same name.
+				keyValue.CreateRevision = 10
+			}
+			keyValue.Version = revision - keyValue.CreateRevision + 1
+			writer.putMessage("key", encodeRevisionKey(revision, 0), keyValue)
 		}
 		return writer.err
 	}))
@@ -35,19 +41,37 @@ func requireImportedContender(t *testing.T, leaseIDs ...int64) {
 	machine.PrepareNewCluster(100, make([]byte, 32))
 	transaction := machine.GetStore().Begin()
 	defer transaction.Commit()
-	if imported, isFound := transaction.Get(key); !isFound || !imported.IsContender([]byte("lock/")) {
-		t.Errorf("%s had the leases %x in etcd, and was imported as %+v, expected a contender", key, leaseIDs, imported)
+	imported, _ := transaction.Get(key)
+	if lastIndex := len(leaseIDs) - 1; imported.Lease != leaseIDs[lastIndex] || imported.ModRevision != int64(lastIndex+10) || imported.Value[0] != byte(lastIndex) {
+		t.Errorf("%s had the leases %x in etcd, and was imported as %+v, expected its last version", key, leaseIDs, imported)
 	}
+	return imported.IsContender([]byte("lock/"))
 }
 
 func TestImportKeepsContender(t *testing.T) {
 	t.Parallel()
-	requireImportedContender(t, 0xa, 0xa)
+	if !isImportedAsContender(t, 10, 0xa, 0xa) {
+		t.Error("a key with the lease of its name is no contender")
+	}
 }
 
 // Proclaim after concurrency.ResumeElection moves the leader's key to another lease.
-func TestKnownIssueImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
-	testutil.ExpectFailure(t)
+func TestImportKeepsContenderWhoseLeaseChanged(t *testing.T) {
 	t.Parallel()
-	requireImportedContender(t, 0xa, 0xb)
+	for _, test := range []struct {
+		createRevision int64
+		leaseIDs       []int64
+		isContender    bool
+	}{
+		{10, []int64{0xa, 0xb}, true},
+		{10, []int64{0xa, 0xa, 0}, true},
+		{5, []int64{0xa, 0xb, 0xc}, true},
+		{10, []int64{0xb, 0xb}, false},
+		{5, []int64{0xb, 0xc}, false},
+		{11, []int64{0xa, 0xb, 0xb}, false},
+	} {
+		if isImportedAsContender(t, test.createRevision, test.leaseIDs...) != test.isContender {
+			t.Errorf("%+v: the imported key has the opposite status", test)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quorate/internal/kv"
 	"quorate/internal/kv/outcome"
 	"quorate/internal/platform/clock"
 	"quorate/internal/service/lock/layout"
@@ -50,6 +52,8 @@ type contender struct {
 	key, value []byte
 	leaseID    int64
 	failCall   context.CancelCauseFunc
+	// creatorID tells this call's creation of key from that of another call with the lease.
+	creatorID kv.CreatorID
 	// createRevision is the position in the queue and the fencing token.
 	createRevision int64
 	// header is that of this call's last write to key, or nil before the first.
@@ -86,6 +90,7 @@ func (s *Service) acquireLock(ctx context.Context, name []byte, leaseID int64, v
 	defer s.keepTokenAlive(ctx, cancel).Stop()
 
 	c := &contender{name: layout.Name(name), key: layout.Name(name).FormatKey(leaseID), value: value, leaseID: leaseID, failCall: cancel}
+	c.creatorID = kv.NewCreatorID(s.memberID, max(rand.Uint32(), 1))
 	result := make(chan error, 1)
 	go func() {
 		defer s.calls.Done()
@@ -179,6 +184,7 @@ func (s *Service) createKey(ctx context.Context, c *contender) (isHolder bool, e
 }
 
 // shareKey takes the position of the key that existed at revision, if that was a contender.
+// It sets c.header if the key's only write was this call's, whose outcome was lost.
 func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, revision int64) error {
 	request := c.name.NewContenderRequest(wire.SelectContenderKeys)
 	request.Revision, request.MinCreateRevision, request.MaxCreateRevision = revision, createRevision, createRevision
@@ -188,10 +194,14 @@ func (s *Service) shareKey(ctx context.Context, c *contender, createRevision, re
 		return errKeyDeleted
 	case err != nil:
 		return err
-	case !slices.ContainsFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return bytes.Equal(other.Key, c.key) && c.name.IsContender(other) }):
+	}
+	index := slices.IndexFunc(response.Kvs, func(other *mvccpb.KeyValue) bool { return bytes.Equal(other.Key, c.key) && c.name.IsContender(other) })
+	if index < 0 {
 		return newForeignKeyError(c.key)
 	}
-	c.createRevision = createRevision
+	if c.createRevision = createRevision; wire.DecodeCreatorID(response.Kvs[index].ProtoReflect().GetUnknown()) == c.creatorID {
+		c.header = copyHeader(response.Header, createRevision)
+	}
 	return nil
 }
 

@@ -49,6 +49,8 @@ type Service struct {
 	watch             etcdserverpb.WatchClient
 	outputBudget      *budget.Budget
 	issueCleanupToken func() string
+	// memberID is 0 in a proxy.
+	memberID uint64
 
 	// shutdownCtx ends when Shutdown is called, and stoppedCtx when it returns.
 	shutdownCtx, stoppedCtx       context.Context
@@ -78,6 +80,9 @@ func Register(registrar grpc.ServiceRegistrar, conn grpc.ClientConnInterface, ou
 	v3electionpb.RegisterElectionServer(registrar, s)
 	return s
 }
+
+// SetMemberID lets the cluster delete the keys of waiting calls when it removes this replica. It must precede the first call.
+func (s *Service) SetMemberID(memberID uint64) { s.memberID = memberID }
 
 // RefuseUnderOverload lets router refuse the calls that add work before they cost a goroutine.
 func (s *Service) RefuseUnderOverload(router *rpc.Router) {

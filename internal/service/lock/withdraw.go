@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -53,13 +52,14 @@ func isOutcomeLost(err error) bool {
 		errors.Is(err, rpctypes.ErrGRPCTimeoutDueToLeaderFail) || errors.Is(err, rpctypes.ErrGRPCTimeoutDueToConnectionLost))
 }
 
-// recoverKey adopts the key that a write without an outcome may have created. Another call of the lease may have created it instead.
+// recoverKey adopts the key that a write without an outcome may have created, unless its kv.CreatorID shows that this call owns it.
 func (s *Service) recoverKey(ctx context.Context, c *contender) error {
 	response, err := s.kv.Range(ctx, &etcdserverpb.RangeRequest{Key: c.key, KeysOnly: true})
 	if err != nil || len(response.Kvs) == 0 {
 		return err
 	}
-	if err = s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision); err == nil {
+	hadHeader := c.header != nil
+	if err = s.shareKey(ctx, c, response.Kvs[0].CreateRevision, response.Header.Revision); err == nil && (hadHeader || c.header == nil) {
 		_, err = s.adoptKey(ctx, c)
 	}
 	return err
@@ -96,9 +96,11 @@ func (s *Service) RegisterWithdraw(router *rpc.Router, verifyReceipt func(ctx co
 // newContenderPut asks for a receipt if this process cannot issue a cleanup token.
 func (s *Service) newContenderPut(c *contender) *etcdserverpb.RequestOp {
 	put := newPutOperation(c.key, c.value, c.leaseID)
+	extensions := wire.AppendExtension(nil, wire.CreatorIDField, uint64(c.creatorID))
 	if s.issueCleanupToken == nil {
-		put.GetRequestPut().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, wire.ReceiptField, protowire.VarintType), 1))
+		extensions = wire.AppendExtension(extensions, wire.ReceiptField, 1)
 	}
+	put.GetRequestPut().ProtoReflect().SetUnknown(extensions)
 	return put
 }
 

@@ -19,6 +19,13 @@ func (e *executor) evaluateCompare(source keySource, compare *wire.Compare) bool
 		return false
 	}
 	if len(compare.End) == 0 {
+		if compare.Result == wire.CompareUnchangedSince && e.transaction != nil && e.machine.GetVersion() >= Version4 {
+			isUnchanged, err := e.transaction.IsUnchangedSince(compare.Key, compare.Number)
+			if err != nil {
+				e.stopEvaluation(convertStoreError(err))
+			}
+			return isUnchanged
+		}
 		if keyValue, isFound := source.Get(compare.Key); e.checkSource(source) && isFound {
 			return matchesCompare(compare, &keyValue)
 		}

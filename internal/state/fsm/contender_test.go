@@ -1,12 +1,14 @@
 package fsm
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"quorate/internal/kv"
 	"quorate/internal/testutil"
 	"quorate/internal/wire"
 )
@@ -27,7 +29,7 @@ func (m *testMachine) requireContenders(expected ...string) {
 }
 
 func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
-	for version, expected := range map[Version][]string{Version3: {"n/3", "n/4"}, Version4: {"n/1", "n/2", "n/4"}} {
+	for version, expected := range map[Version][]string{Version3: {"n/1", "n/3", "n/4"}, Version4: {"n/1", "n/2", "n/4"}} {
 		m := newTestMachine(t)
 		m.RaiseVersion(version)
 		for id := range int64(5) {
@@ -45,14 +47,115 @@ func TestContenderIsDecidedAtCreationFromVersion4(t *testing.T) {
 	}
 }
 
-func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
-	testutil.ExpectFailure(t)
+// newVersion3Machine has the leases 1 to 5.
+func newVersion3Machine(t *testing.T) *testMachine {
 	m := newTestMachine(t)
 	m.RaiseVersion(Version3)
-	for _, leaseID := range []int64{1, 2} {
-		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
-		m.applyRequest(buildPut("n/1", leaseID))
+	for id := range int64(5) {
+		m.applyRequest(&pb.LeaseGrantRequest{ID: id + 1, TTL: 10})
 	}
-	m.RaiseVersion(Version4)
+	return m
+}
+
+func (m *testMachine) putWithLeases(key string, leaseIDs ...int64) {
+	for _, leaseID := range leaseIDs {
+		m.applyRequest(buildPut(key, leaseID))
+	}
+}
+
+func (m *testMachine) createContender(leaseID int64, memberID uint64) {
+	put := buildPut(fmt.Sprint("n/", leaseID), leaseID)
+	put.ProtoReflect().SetUnknown(wire.AppendExtension(nil, wire.CreatorIDField, uint64(kv.NewCreatorID(memberID, 1))))
+	m.applyRequest(put)
+}
+
+func TestContenderThatMovedBeforeVersion4IsRetained(t *testing.T) {
+	for _, raiseVersion := range []func(*testMachine){
+		func(m *testMachine) { m.Apply(BuildVersionCommand(Version4), nil) },
+		func(m *testMachine) { m.PrepareNewCluster(100, make([]byte, 32)) },
+	} {
+		m := newVersion3Machine(t)
+		dataKeys := []string{"n/4", "n/5", "n/694d77aa9e38260f", "n/1111111111111111"}
+		m.putWithLeases("n/3", 3, 3)
+		m.putWithLeases("n/4", 2, 2)
+		m.putWithLeases("n/694d77aa9e38260f", 1, 2)
+		m.putWithLeases("n/5", 5)
+		testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
+		m.applyRequest(&pb.DeleteRangeRequest{Key: []byte("n/5")})
+		m.putWithLeases("n/5", 2, 2)
+		m.putWithLeases("n/1111111111111111", 2, 2)
+		m.putWithLeases("n/1", 1, 2)
+		m.putWithLeases("n/3", 2)
+		m.applyRequest(&pb.LeaseRevokeRequest{ID: 1})
+		m.requireContenders("n/1", "n/3")
+
+		revision := m.store.GetRevision()
+		for _, replica := range []*testMachine{m.restoreCopy(), m} {
+			raiseVersion(replica)
+			testutil.RequireNoError(t, replica.store.Compact(replica.store.GetRevision()))
+			replica.requireContenders("n/1", "n/3")
+			replica.restoreCopy().requireContenders("n/1", "n/3")
+			for _, key := range dataKeys {
+				if keyValue, _, _ := replica.store.GetLatest([]byte(key)); keyValue.ModRevision > revision {
+					t.Errorf("the data key %s was written again", key)
+				}
+			}
+			replica.applyRequest(&pb.LeaseRevokeRequest{ID: 2})
+			replica.requireContenders()
+		}
+	}
+}
+
+// A call that followed the queue by its events has ignored the older key, and may have been granted the lock.
+func TestMemberRemovalKeepsKeyBehindLateContender(t *testing.T) {
+	const removedID = 0xa1
+	for _, leaseIDs := range [][]int64{{1, 2}, {0, 1}} {
+		m := newVersion3Machine(t)
+		m.putWithLeases("n/1", leaseIDs...)
+		m.Apply(BuildVersionCommand(Version4), nil)
+		m.createContender(3, removedID)
+		m.createContender(4, removedID)
+		for _, replica := range []*testMachine{m.restoreCopy(), m} {
+			replica.WithdrawWaiters(removedID)
+			replica.requireContenders("n/1", "n/3")
+		}
+	}
+}
+
+func TestMemberRemovalDeletesWaiterBehindRewrittenHolder(t *testing.T) {
+	m := newVersion3Machine(t)
+	m.Apply(BuildVersionCommand(Version4), nil)
+	m.putWithLeases("n/1", 1, 1, 2)
+	m.createContender(3, 0xa1)
+	m.WithdrawWaiters(0xa1)
 	m.requireContenders("n/1")
+}
+
+func TestMemberRemovalDeletesOnlyItsUnsharedWaiters(t *testing.T) {
+	const removedID, otherID = 0xa1, 0xa2
+	m := newNewestMachine(t)
+	for index, memberID := range []uint64{removedID, removedID, otherID, 0, removedID} {
+		leaseID := int64(index + 1)
+		m.applyRequest(&pb.LeaseGrantRequest{ID: leaseID, TTL: 10})
+		m.createContender(leaseID, memberID)
+	}
+	m.applyRequest(buildPut("n/5", 5))
+	for _, replica := range []*testMachine{m.restoreCopy(), m} {
+		replica.WithdrawWaiters(removedID)
+		replica.requireContenders("n/1", "n/3", "n/4", "n/5")
+		if keyCount := replica.leases.Find(2).GetKeyCount(); keyCount != 0 {
+			t.Errorf("the lease of the deleted key has %d keys, expected 0", keyCount)
+		}
+	}
+}
+
+// Without its earlier versions, such a key equals leased data. A key without a lease would block its lock for ever.
+func TestKnownIssueContenderThatMovedBeforeFinalizeIsIgnored(t *testing.T) {
+	testutil.ExpectFailure(t)
+	m := newVersion3Machine(t)
+	m.putWithLeases("n/1", 1, 2)
+	testutil.RequireNoError(t, m.store.Compact(m.store.GetRevision()))
+	m.putWithLeases("n/3", 3, 0)
+	m.Apply(BuildVersionCommand(Version4), nil)
+	m.requireContenders("n/1", "n/3")
 }

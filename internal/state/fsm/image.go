@@ -14,6 +14,7 @@ import (
 	"quorate/internal/state/lease"
 	"quorate/internal/state/mvcc"
 	"quorate/internal/state/quota"
+	"quorate/internal/wire"
 )
 
 // An image has the store's chunks. Its metadata is
@@ -32,6 +33,7 @@ const (
 	costBucketSection
 	sessionRunSection
 	quotaSection
+	version4RevisionSection
 	sectionCount
 )
 
@@ -41,6 +43,9 @@ func countSections(version Version) int {
 	}
 	if version == Version2 {
 		return costBucketSection + 1
+	}
+	if version == Version3 {
+		return quotaSection + 1
 	}
 	return sectionCount
 }
@@ -57,6 +62,7 @@ type Capture struct {
 	sessions    []byte
 
 	tokenExtensions, sessionRuns, quotas []byte
+	version4Revision                     int64
 }
 
 // Capture records the current content. It copies no lease and no key.
@@ -65,7 +71,8 @@ func (m *Machine) Capture() *Capture {
 	m.leaseMutex.Lock()
 	defer m.leaseMutex.Unlock()
 	return &Capture{store: m.store.Capture(), leases: m.leases.TakeSnapshot(), costBuckets: m.costBuckets, authState: m.GetAuthState(), logTime: m.GetLogTime(), version: m.GetVersion(), sessions: m.sessions.Encode(),
-		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode()}
+		leaseCount: m.leases.GetCount(), tokenExtensions: m.tokenExtensions.Encode(m.GetLogTime()), sessionRuns: m.sessions.EncodeRuns(), quotas: m.quotas.Encode(),
+		version4Revision: m.version4Revision}
 }
 
 // BuildImage encodes the capture. Call it at most once, on any goroutine.
@@ -81,6 +88,7 @@ func (c *Capture) extendImage(image kv.Image) kv.Image {
 	sections[costBucketSection] = c.costBuckets.encodeLevels()
 	sections[authSection] = c.authState.Encode()
 	sections[quotaSection] = c.quotas
+	sections[version4RevisionSection] = wire.AppendInt(nil, 1, c.version4Revision)
 	sections[sessionSection] = c.sessions
 	sections[sessionRunSection] = c.sessionRuns
 	sections[tokenExtensionSection] = c.tokenExtensions
@@ -116,8 +124,9 @@ func (m *Machine) Restore(image kv.Image) error {
 	costBuckets, bucketErr := decodeLeakyBuckets(sections[costBucketSection])
 	authState, authErr := auth.DecodeState(sections[1])
 	quotas, quotaErr := quota.DecodeTable(sections[quotaSection])
+	version4Revision, revisionErr := wire.DecodeInt(sections[version4RevisionSection], 1)
 	sessionErr := errors.Join(m.sessions.Restore(sections[sessionSection]), m.sessions.RestoreRuns(sections[sessionRunSection]))
-	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
+	if err := errors.Join(leaseErr, bucketErr, authErr, sessionErr, quotaErr, revisionErr, m.tokenExtensions.Restore(sections[tokenExtensionSection])); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
 	// Readers must not see the new keys under the old permissions.
@@ -125,7 +134,7 @@ func (m *Machine) Restore(image kv.Image) error {
 	if err := m.restoreStore(kv.Image{Metadata: remaining, Chunks: image.Chunks}, leases, quotas); err != nil {
 		return fmt.Errorf("restore state machine: %w", err)
 	}
-	m.costBuckets = costBuckets
+	m.costBuckets, m.version4Revision = costBuckets, version4Revision
 	m.version.Store(uint32(version))
 	m.logTime.Store(int64(binary.LittleEndian.Uint64(metadata[1:])))
 	return nil

@@ -159,7 +159,7 @@ func (q *Query) ReadLeasedKeys(options *QueryOptions, request *wire.RangeRequest
 	}
 	e.appendHeader(view.GetRevision())
 	for index := 0; index < len(q.leases.keyValues) && e.chargeCost(0); index++ {
-		e.appendLockKey(&q.leases.keyValues[index])
+		e.appendLockKey(&q.leases.keyValues[index], false)
 	}
 	for _, record := range q.leases.records {
 		if e.chargeCost(0) && e.reserveResponse(0) {

@@ -86,6 +86,8 @@ type Machine struct {
 
 	sessions        *session.Table
 	tokenExtensions auth.Extensions
+	// version4Revision is the revision at which the cluster version became Version4.
+	version4Revision int64
 
 	// IsReplaying marks the entries that an earlier run of the process has applied. It affects only the audit log and the metrics.
 	IsReplaying         bool

@@ -11,8 +11,10 @@ func (m *Machine) ReplaceAuthState(state *auth.State) { m.authState.Store(state)
 // PrepareNewCluster turns restored or imported state into the initial state of a new cluster.
 // The former cluster issued tokens for auth versions that the new one will reuse, so signingKey must be new.
 func (m *Machine) PrepareNewCluster(revision int64, signingKey []byte) {
+	movedContenders := m.findMovedContenders()
 	m.RaiseVersion(NewestVersion)
 	m.store.AdvanceRevision(revision)
+	m.retainContenders(movedContenders)
 	m.GetSessions().RemoveAll()
 	m.ReplaceAuthState(m.GetAuthState().ReplaceSigningKey(signingKey))
 }

@@ -90,6 +90,10 @@ func (e *executor) scanRange(source keySource, request *wire.RangeRequest) {
 func (e *executor) visitRangeKey(keyValue *kv.KeyValue) bool {
 	scan := &e.scan
 	scan.visitedCount++
+	// The response of a write must stay that of the releases, because sessions store it.
+	if scan.request.Selection != wire.SelectAllKeys && e.transaction == nil && e.machine.GetVersion() < Version4 && e.machine.isMovedContender(keyValue) {
+		keyValue.ContenderStatus = kv.ContenderRetained
+	}
 	if !matchesFilters(&scan.request, keyValue) {
 		return true
 	}
@@ -115,7 +119,7 @@ func (e *executor) appendRangeKey(request *wire.RangeRequest, keyValue *kv.KeyVa
 	if request.Selection == wire.SelectAllKeys {
 		e.appendKeyValue(wire.RangeKeyValuesField, keyValue)
 	} else {
-		e.appendLockKey(keyValue)
+		e.appendLockKey(keyValue, request.Selection == wire.SelectContenderKeys)
 	}
 }
 

@@ -36,6 +36,9 @@ func (m *Machine) RaiseVersion(version Version) {
 	if version > NewestVersion {
 		panic(fmt.Sprintf("cluster version is %d, but this release supports at most %d: run a newer release", version, NewestVersion))
 	}
+	if m.GetVersion() < Version4 && version >= Version4 {
+		m.version4Revision = m.store.GetRevision()
+	}
 	m.version.Store(uint32(max(version, m.GetVersion())))
 }
 
@@ -51,6 +54,10 @@ func (m *Machine) applyRaiseVersion(request []byte) error {
 		return wire.ErrMalformed
 	}
 	previous := m.GetVersion()
+	if previous < Version4 && Version(version) >= Version4 {
+		// Readers rely on the status as soon as they see the version.
+		m.retainContenders(m.findMovedContenders())
+	}
 	if m.RaiseVersion(Version(version)); previous < Version4 && m.GetVersion() >= Version4 {
 		m.authState.Store(m.GetAuthState().MarkTokensUntraceable())
 	}

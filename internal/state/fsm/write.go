@@ -85,7 +85,12 @@ func (e *executor) executePut(request *wire.PutRequest) {
 	if request.ReturnsPrevious && e.isResponding {
 		e.scanOrDefer(wire.OperationPut, &wire.RangeRequest{Key: request.Key})
 	}
-	previous := e.transaction.PutWithStatus(request.Key, request.Value, request.Lease, e.machine.GetVersion() >= Version4)
+	var previous kv.KeyValue
+	if e.machine.GetVersion() >= Version4 {
+		previous = e.transaction.PutWithStatus(request.Key, request.Value, request.Lease, request.CreatorID)
+	} else {
+		previous = e.transaction.Put(request.Key, request.Value, request.Lease)
+	}
 	if quotas := &e.machine.quotas; !quotas.IsEmpty() {
 		quotas.RecordGrowth(request.Key, getGrowthBytes(request, &previous))
 	}

@@ -15,7 +15,8 @@ import (
 //	keyLength     uvarint
 //	key
 //	modRevision   uvarint
-//	version       uvarint; 0 marks a tombstone, which ends here. Bits 62 and 63 hold the ContenderStatus
+//	version       uvarint; 0 marks a tombstone, which ends here. Bits 62 and 63 hold the ContenderStatus,
+//	              or are both set: then the version is 1, and the other bits hold the CreatorID
 //	age           uvarint: modRevision - createRevision
 //	lease         uvarint
 //	valueLength   uvarint
@@ -29,6 +30,7 @@ const (
 	minRecordBytes = sequenceBytes + 3
 
 	contenderStatusShift = 62
+	creatorIDFlags       = uint64(3) << contenderStatusShift
 )
 
 // recordRef locates a record; 0 is no record. From the most significant bit:
@@ -67,6 +69,9 @@ func (r recordRef) isValue() bool { return int64(r) > 0 }
 func getUvarintSize(value int64) int { return (bits.Len64(uint64(value)|1) + 6) / 7 }
 
 func encodeVersion(kv *KeyValue) int64 {
+	if kv.CreatorID != 0 {
+		return int64(creatorIDFlags | uint64(kv.CreatorID))
+	}
 	return kv.Version | int64(kv.ContenderStatus)<<contenderStatusShift
 }
 
@@ -104,6 +109,9 @@ func decodeRecord(data []byte, kv *KeyValue) int {
 	kv.Key, offset = decodeBytes(data, offset, keyLength)
 	modRevision, offset := decodeUvarint(data, offset)
 	version, offset := decodeUvarint(data, offset)
+	if kv.CreatorID = 0; version >= creatorIDFlags {
+		kv.CreatorID, version = CreatorID(version-creatorIDFlags), 1
+	}
 	kv.ContenderStatus = ContenderStatus(version >> contenderStatusShift)
 	if kv.ModRevision, kv.Version = int64(modRevision), int64(version&(1<<contenderStatusShift-1)); version == 0 {
 		kv.CreateRevision, kv.Lease, kv.Value = 0, 0, nil

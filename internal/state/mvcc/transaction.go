@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"math"
+
+	"quorate/internal/kv"
 )
 
 // Transaction is the writer's access to the store. It reads its own writes, which share one
@@ -43,14 +45,30 @@ func (t *Transaction) Commit() int64 {
 // Put copies key and value into the store and returns the version that it replaced,
 // whose Version is 0 if the key did not exist.
 func (t *Transaction) Put(key, value []byte, lease int64) (previous KeyValue) {
-	return t.PutWithStatus(key, value, lease, false)
+	return t.putKey(key, value, lease, putOptions{})
 }
 
-// PutWithStatus is Put. With recordsStatus, a change of the lease does not change whether the key is a contender.
-func (t *Transaction) PutWithStatus(key, value []byte, lease int64, recordsStatus bool) (previous KeyValue) {
+// PutWithStatus is Put, but a change of the lease does not change whether the key is a contender, and a new key gets creatorID.
+func (t *Transaction) PutWithStatus(key, value []byte, lease int64, creatorID CreatorID) (previous KeyValue) {
+	return t.putKey(key, value, lease, putOptions{recordsStatus: true, creatorID: creatorID})
+}
+
+// PutRetainedContender writes an existing key again, with kv.ContenderRetained.
+func (t *Transaction) PutRetainedContender(contender KeyValue) {
+	t.putKey(contender.Key, contender.Value, contender.Lease, putOptions{status: kv.ContenderRetained})
+}
+
+type putOptions struct {
+	// recordsStatus derives the status from the replaced version, instead of using status.
+	recordsStatus bool
+	status        ContenderStatus
+	creatorID     CreatorID
+}
+
+func (t *Transaction) putKey(key, value []byte, lease int64, options putOptions) (previous KeyValue) {
 	s := t.state
 	revision, sequence := s.revision.Load()+1, s.history.nextSequence
-	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease}
+	kv := KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1, Lease: lease, CreatorID: options.creatorID}
 	deletions := s.getPendingDeletions()
 	if deletions != nil {
 		s.saveKeyCounts(deletions, key)
@@ -71,13 +89,32 @@ func (t *Transaction) PutWithStatus(key, value []byte, lease int64, recordsStatu
 		s.updateTreeCounts(id, key, 1, sequence)
 	} else {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
-		if recordsStatus {
+		if kv.CreatorID, kv.ContenderStatus = 0, options.status; options.recordsStatus {
 			kv.ContenderStatus = previous.GetContenderStatusAfterPut(lease)
 		}
 		s.totals.addValue(previousRecord, &previous, -1)
 	}
 	s.totals.addValue(s.appendEvent(entry, &kv, len(previousRecord)), &kv, 1)
 	return previous
+}
+
+// IsUnchangedSince reports whether key has no event after revision, which a deleted key may have too.
+// It returns ErrCompacted if such an event may have left the history.
+func (t *Transaction) IsUnchangedSince(key []byte, revision int64) (bool, error) {
+	s := t.state
+	if revision < s.epoch.Load().compactRevision-1 {
+		return false, ErrCompacted
+	}
+	_, entry := s.findWriterKey(key)
+	if entry == nil {
+		return true, nil
+	}
+	if deletion := s.findHidingDeletion(s.getPendingDeletions(), entry.getHead(), t.endSequence); deletion != nil {
+		return deletion.revision <= revision, nil
+	}
+	var latest KeyValue
+	s.readRecord(entry.getHead(), &latest)
+	return latest.ModRevision <= revision, nil
 }
 
 // DeleteRange deletes the keys of the range and returns their number. visit, which may be

@@ -20,6 +20,8 @@ type (
 	KeyValue = kv.KeyValue
 	// ContenderStatus is kv.ContenderStatus.
 	ContenderStatus = kv.ContenderStatus
+	// CreatorID is kv.CreatorID.
+	CreatorID = kv.CreatorID
 	// Event is kv.Event.
 	Event = kv.Event
 )

@@ -1,0 +1,22 @@
+package kv
+
+// CreatorID identifies the Lock or Campaign call that created a contender, until the key is written again. 0 is none.
+// It needs cluster version 4, and is part of the store's records and of the protocol:
+//
+//	the low bits of the ID of the member that serves the call, or 0 in a proxy (30 bits) | a random number (32 bits)
+type CreatorID uint64
+
+// MaxCreatorID has all bits of a CreatorID set.
+const MaxCreatorID CreatorID = 1<<62 - 1
+
+const callNumberBits = 32
+
+// NewCreatorID returns the ID of a call on memberID. callNumber must not be 0.
+func NewCreatorID(memberID uint64, callNumber uint32) CreatorID {
+	return CreatorID(memberID<<callNumberBits|uint64(callNumber)) & MaxCreatorID
+}
+
+// IsServedBy reports whether the call runs on memberID.
+func (id CreatorID) IsServedBy(memberID uint64) bool {
+	return id>>callNumberBits != 0 && id == NewCreatorID(memberID, uint32(id))
+}

@@ -1,0 +1,98 @@
+package fsm
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"quorate/internal/kv"
+)
+
+// collectLeasedKeys returns the current keys with a lease that isSelected accepts, in key order. The caller holds leaseMutex.
+func (m *Machine) collectLeasedKeys(isSelected func(*kv.KeyValue) bool) (selected []kv.KeyValue) {
+	// The current revision is always readable.
+	view, _ := m.store.OpenView(0)
+	defer view.Close()
+	var keyValue kv.KeyValue
+	for target := range m.leases.VisitLeases {
+		m.keyIDs = m.leases.AppendKeys(m.keyIDs[:0], target)
+		for _, id := range m.keyIDs {
+			if keyValue, _ = view.GetByID(id); keyValue.Lease == target.ID && isSelected(&keyValue) {
+				selected = append(selected, keyValue)
+			}
+		}
+	}
+	slices.SortFunc(selected, func(left, right kv.KeyValue) int { return bytes.Compare(left.Key, right.Key) })
+	return selected
+}
+
+// findMovedContenders returns the contenders that a put has moved to another lease before Version4, and none from then on.
+func (m *Machine) findMovedContenders() []kv.KeyValue {
+	if m.GetVersion() >= Version4 {
+		return nil
+	}
+	return m.collectLeasedKeys(m.isMovedContender)
+}
+
+// isMovedContender reports whether keyValue, from before Version4, has a lease and was a contender in its oldest retained version.
+// Any goroutine may call it. The result determines how the entry that raises the cluster version to 4 applies.
+func (m *Machine) isMovedContender(keyValue *kv.KeyValue) bool {
+	if keyValue.Lease == 0 || !keyValue.MayBeMovedContender() {
+		return false
+	}
+	// Only a reader can be overtaken by a compaction.
+	view, err := m.store.OpenView(max(keyValue.CreateRevision, m.store.GetCompactRevision()))
+	if err != nil {
+		return false
+	}
+	defer view.Close()
+	oldest, _ := view.Get(keyValue.Key)
+	return oldest.CreateRevision == keyValue.CreateRevision && oldest.IsContender(kv.GetQueuePrefix(keyValue.Key))
+}
+
+// isContenderSinceCreation excludes a key that became a contender by a later put, which a waiting call may have ignored.
+func (m *Machine) isContenderSinceCreation(keyValue *kv.KeyValue) bool {
+	return (keyValue.Version == 1 || keyValue.CreateRevision > m.version4Revision) && keyValue.IsContender(kv.GetQueuePrefix(keyValue.Key))
+}
+
+// retainContenders writes each key again with its value and lease, because the status is part of an immutable record.
+func (m *Machine) retainContenders(contenders []kv.KeyValue) {
+	transaction := m.store.Begin()
+	for _, contender := range contenders {
+		transaction.PutRetainedContender(contender)
+	}
+	transaction.Commit()
+}
+
+// WithdrawWaiters deletes the keys that calls on memberID have created and still wait on, because a removed member can commit nothing.
+// Such a key has had a predecessor since its creation, so it was never granted, and any other call of its lease would have cleared its kv.CreatorID.
+// Every replica must call it for the entry that removes the member.
+func (m *Machine) WithdrawWaiters(memberID uint64) {
+	if m.GetVersion() < Version4 {
+		return
+	}
+	m.leaseMutex.Lock()
+	defer m.leaseMutex.Unlock()
+	created := m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool { return keyValue.CreatorID.IsServedBy(memberID) })
+	if len(created) == 0 {
+		return
+	}
+	oldestRevisions := map[string]int64{}
+	for _, keyValue := range created {
+		oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))] = math.MaxInt64
+	}
+	m.collectLeasedKeys(func(keyValue *kv.KeyValue) bool {
+		if prefix := kv.GetQueuePrefix(keyValue.Key); keyValue.CreateRevision < oldestRevisions[string(prefix)] && m.isContenderSinceCreation(keyValue) {
+			oldestRevisions[string(prefix)] = keyValue.CreateRevision
+		}
+		return false
+	})
+	transaction := m.store.Begin()
+	for _, keyValue := range created {
+		if keyValue.CreateRevision > oldestRevisions[string(kv.GetQueuePrefix(keyValue.Key))] {
+			m.releaseQuota(transaction, keyValue.Key, nil)
+			transaction.DeleteRange(keyValue.Key, nil, m.detachKey)
+		}
+	}
+	transaction.Commit()
+}
