@@ -21,6 +21,9 @@ const (
 	minBlockingTicks, maxBlockingTicks = 3, 100
 	// After creditTicks it returns its credit, which other clients need. After maxUnconfirmedTicks it is refused, because it holds memory.
 	creditTicks, maxUnconfirmedTicks = 10, 300
+	// Over TCP, late answers are usual, and a proxy can have thousands of clients. So a change
+	// gets only tcpBlockingTicks at its next positions, and waits for no PING after maxTCPLostCount.
+	tcpBlockingTicks, maxTCPLostCount = 6, 3
 )
 
 var errUnconfirmed = status.Error(codes.Unavailable, outcome.NotProposedText)
@@ -56,8 +59,8 @@ type position struct {
 	// The call expires by its age since firstTick.
 	firstTick, startTick, blockingTicks int
 	// lostCount is the number of the call's earlier positions.
-	lostCount              int
-	isConfirmed, skipsPing bool
+	lostCount                         int
+	isConfirmed, skipsPing, isOverTCP bool
 }
 
 // hasCalls reports whether any call has a position.
@@ -86,7 +89,7 @@ func (o *callOrder) addCall(flushQueue *rpc.FlushQueue, c *forwardedCall) {
 		return
 	}
 	o.mutex.Lock()
-	o.takePositionLocked(flushQueue, &position{call: c, firstTick: o.tickCount, blockingTicks: minBlockingTicks})
+	o.takePositionLocked(flushQueue, &position{call: c, firstTick: o.tickCount, blockingTicks: minBlockingTicks, isOverTCP: c.caller.Host != ""})
 	o.startCallsAndUnlock(flushQueue)
 }
 
@@ -123,9 +126,11 @@ func (p *position) RunFlush(flushQueue *rpc.FlushQueue) {
 // newSuccessor returns the next position of a change whose connection has answered after answerTicks. It gets twice that time. If that
 // is too long, the client may have been paused, and gets a short time. One that is as slow again could never write with PINGs.
 func (p *position) newSuccessor(answerTicks int) *position {
-	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, skipsPing: p.skipsPing}
+	next := &position{call: p.call, firstTick: p.firstTick, lostCount: p.lostCount + 1, skipsPing: p.skipsPing, isOverTCP: p.isOverTCP}
 	next.blockingTicks = min(2*max(answerTicks, p.blockingTicks), maxBlockingTicks)
-	if isSlow := 2*answerTicks > maxBlockingTicks; isSlow && p.lostCount == 0 {
+	if isSlow := 2*answerTicks > maxBlockingTicks; p.isOverTCP && next.lostCount <= maxTCPLostCount {
+		next.blockingTicks, next.firstTick, next.skipsPing = tcpBlockingTicks, p.order.tickCount, next.lostCount == maxTCPLostCount
+	} else if isSlow && p.lostCount == 0 {
 		next.blockingTicks, next.firstTick = creditTicks, p.order.tickCount
 	} else if isSlow && !p.skipsPing {
 		next.skipsPing, next.firstTick = true, p.order.tickCount
@@ -206,22 +211,27 @@ func (o *callOrder) suspendLocked(p *position) {
 }
 
 // hasExpiredLocked leaves time for the answer of a client that has just continued.
+// Over TCP, a healthy client can answer arbitrarily late, so its change expires only if other calls may be waiting for it.
 func (o *callOrder) hasExpiredLocked(p *position) bool {
-	return o.tickCount-p.firstTick > maxUnconfirmedTicks && o.tickCount-p.startTick > minBlockingTicks
+	c := p.call
+	return o.tickCount-p.firstTick > maxUnconfirmedTicks && o.tickCount-p.startTick > minBlockingTicks &&
+		(!p.isOverTCP || c.lane != nil || c.proxy.successorCount.Load() > 0 || c.client.IsAbandoned())
 }
 
 // takeExpiredLocked also returns the credit of the changes that stay. It sorts the clients, because a simulation must not depend on the order of a map.
 func (o *callOrder) takeExpiredLocked(flushQueue *rpc.FlushQueue) (expired []*position) {
 	for _, clientID := range slices.Sorted(maps.Keys(o.suspended)) {
 		client := o.suspended[clientID]
-		for len(client.changes) > 0 && o.hasExpiredLocked(client.changes[0]) {
-			expired, client.changes = append(expired, client.changes[0]), client.changes[1:]
-		}
-		for _, p := range client.changes {
+		client.changes = slices.DeleteFunc(client.changes, func(p *position) bool {
 			if p.call.lane != nil && o.tickCount-client.startTick > creditTicks && p.call.tryReserveDedicatedCall() {
 				p.call.returnCredit(flushQueue)
 			}
-		}
+			hasExpired := o.hasExpiredLocked(p)
+			if hasExpired {
+				expired = append(expired, p)
+			}
+			return hasExpired
+		})
 	}
 	return expired
 }

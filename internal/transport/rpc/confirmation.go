@@ -2,8 +2,8 @@ package rpc
 
 import (
 	"context"
-	"net"
 	"slices"
+	"time"
 
 	h2 "golang.org/x/net/http2"
 
@@ -22,8 +22,7 @@ const (
 type Confirmer interface {
 	// ConfirmClient returns false if it cannot. Otherwise it defers task once the connection has ended, or has delivered all that
 	// the client had queued by now. If the call is not abandoned then, its client was still waiting when ConfirmClient was called.
-	// Over TCP it covers only the input that has arrived, because a caller cannot wait for a congested link, to which even loopback can lead.
-	// So it does if skipsPing.
+	// It covers only the input that has arrived if skipsPing, or on a TCP connection that is slow according to ackLatency.
 	ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing bool) (isStarted bool)
 }
 
@@ -62,11 +61,15 @@ type confirmations struct {
 	unread []Flusher
 	// ackCount counts the answered PINGs. One is outstanding unless pending is empty.
 	ackCount uint64
+	// latency gets no ACK of a Unix socket, which is therefore never slow.
+	latency ackLatency
 }
 
 type confirmation struct {
 	task             Flusher
 	requiredAckCount uint64
+	// maySkipPing moves task to unread if the connection becomes slow, so that no later confirmation precedes it.
+	maySkipPing bool
 }
 
 // ConfirmClient implements Confirmer.
@@ -77,29 +80,41 @@ func (s *stream) ConfirmClient(flushQueue *FlushQueue, task Flusher, skipsPing b
 	if s.isRemoved {
 		return false
 	}
-	if _, isTCP := c.remoteAddress.(*net.TCPAddr); isTCP || skipsPing {
-		c.confirmations.unread = append(c.confirmations.unread, task)
-		c.notifyPollerLocked()
+	isSlow := c.confirmations.latency.isSlow(flushQueue.GetPollTime())
+	if isSlow || skipsPing {
+		c.awaitInputLocked(task)
 	} else {
-		c.addConfirmationLocked(flushQueue, task)
+		c.addConfirmationLocked(flushQueue, confirmation{task: task, maySkipPing: true})
+	}
+	if isSlow && len(c.confirmations.pending) == 0 {
+		// These PINGs only measure the latency.
+		c.addConfirmationLocked(flushQueue, confirmation{task: FlusherFunc(func(*FlushQueue) {})})
 	}
 	return true
 }
 
-func (c *connection) addConfirmationLocked(flushQueue *FlushQueue, task Flusher) {
+func (c *connection) awaitInputLocked(task Flusher) {
+	c.confirmations.unread = append(c.confirmations.unread, task)
+	c.notifyPollerLocked()
+}
+
+// addConfirmationLocked sets added.requiredAckCount.
+func (c *connection) addConfirmationLocked(flushQueue *FlushQueue, added confirmation) {
 	if len(c.confirmations.pending) >= maxPendingConfirmations {
 		c.requestCloseLocked(errKeepaliveTimeout)
 	}
-	requiredAckCount := c.confirmations.ackCount + confirmationPingCount
+	added.requiredAckCount = c.confirmations.ackCount + confirmationPingCount
 	if len(c.confirmations.pending) > 0 {
-		requiredAckCount++
+		added.requiredAckCount++
 	} else {
+		c.confirmations.latency.startSeries()
 		c.sendConfirmationPingLocked(flushQueue)
 	}
-	c.confirmations.pending = append(c.confirmations.pending, confirmation{task, requiredAckCount})
+	c.confirmations.pending = append(c.confirmations.pending, added)
 }
 
 func (c *connection) sendConfirmationPingLocked(flushQueue *FlushQueue) {
+	c.confirmations.latency.pingTime = flushQueue.ReadClock()
 	c.output.AppendPing(0, confirmationPayload)
 	c.scheduleFlushLocked(flushQueue)
 }
@@ -116,10 +131,26 @@ func (c *connection) handleConfirmation(flushQueue *FlushQueue, f http2.Frame) b
 	}
 	c.confirmations.ackCount++
 	// Without a stream, every call has ended, and the socket may be shut down.
-	if c.confirmations.releaseTasks(flushQueue, c.streams.Count == 0); len(c.confirmations.pending) > 0 {
+	c.confirmations.releaseTasks(flushQueue, c.streams.Count == 0)
+	if isTCP := c.remoteHost != ""; isTCP {
+		c.recordAckLatencyLocked(flushQueue.GetPollTime())
+	}
+	if len(c.confirmations.pending) > 0 {
 		c.sendConfirmationPingLocked(flushQueue)
 	}
 	return true
+}
+
+func (c *connection) recordAckLatencyLocked(now time.Duration) {
+	if c.confirmations.latency.recordAck(now); !c.confirmations.latency.isSlow(now) {
+		return
+	}
+	c.confirmations.pending = slices.DeleteFunc(c.confirmations.pending, func(pending confirmation) bool {
+		if pending.maySkipPing {
+			c.awaitInputLocked(pending.task)
+		}
+		return pending.maySkipPing
+	})
 }
 
 // releaseTasks defers those that are due, or all of them if haveCallsEnded.

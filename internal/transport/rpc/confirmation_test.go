@@ -27,7 +27,7 @@ func TestConfirmationOverTCPFollowsInputThatHasArrived(t *testing.T) {
 				results <- call.IsAbandoned()
 				call.Reply(flushQueue, nil)
 			})
-			if !ConfirmClient(flushQueue, call, finishCall, false) {
+			if !ConfirmClient(flushQueue, call, finishCall, true) {
 				finishCall(flushQueue)
 			}
 		})

@@ -1,0 +1,35 @@
+package rpc
+
+import "time"
+
+const (
+	// maxAckLatency lets the up to three PINGs of a confirmation end within the 30 ms for which a proxy holds other calls.
+	maxAckLatency = 10 * time.Millisecond
+	// ackVerdictCount consecutive ACKs change the verdict. A pause or an outage delays only one.
+	ackVerdictCount = 2
+	// slowVerdictLifetime keeps an idle connection from staying slow because of a past congestion.
+	slowVerdictLifetime = 10 * time.Second
+)
+
+// ackLatency decides whether a connection is slow, from the latencies of its PINGs.
+type ackLatency struct {
+	pingTime, slowEndTime time.Duration
+	// One of the counts of consecutive ACKs is 0.
+	lateCount, promptCount int
+}
+
+func (a *ackLatency) isSlow(now time.Duration) bool { return now < a.slowEndTime }
+
+// startSeries precedes a PING that does not directly follow an ACK.
+func (a *ackLatency) startSeries() { a.lateCount, a.promptCount = 0, 0 }
+
+func (a *ackLatency) recordAck(now time.Duration) {
+	if latency := now - a.pingTime; latency > maxAckLatency {
+		if a.lateCount, a.promptCount = a.lateCount+1, 0; a.lateCount >= ackVerdictCount || a.isSlow(a.pingTime) {
+			// The verdict must outlast the next PING.
+			a.slowEndTime = now + slowVerdictLifetime + 2*latency
+		}
+	} else if a.lateCount, a.promptCount = 0, a.promptCount+1; a.promptCount >= ackVerdictCount {
+		a.slowEndTime = 0
+	}
+}

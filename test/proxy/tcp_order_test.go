@@ -1,0 +1,101 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+
+	"quorate/internal/testutil"
+	"quorate/test/cluster"
+)
+
+// delayedReadConnection delays the result of each Read.
+type delayedReadConnection struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c delayedReadConnection) Read(buffer []byte) (int, error) {
+	defer time.Sleep(c.delay)
+	return c.Conn.Read(buffer)
+}
+
+func TestWriteWhoseCancellationIsDelayedOverTCPDoesNotFollowLaterWrite(t *testing.T) {
+	t.Parallel()
+	checkOrderOverTCP(t, false)
+}
+
+func TestKnownIssueCanceledWriteOfSlowTCPConnectionFollowsLaterWrite(t *testing.T) {
+	testutil.ExpectFailure(t)
+	t.Parallel()
+	checkOrderOverTCP(t, true)
+}
+
+func checkOrderOverTCP(t *testing.T, isSlow bool) {
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	socket, other := dialHeldConn(t, "tcp", proxy.ClientAddress), proxy.NewClient()
+	kv := pb.NewKVClient(newGRPCConn(t, socket, nil))
+	if isSlow {
+		kv = pb.NewKVClient(newGRPCConn(t, slowReadConnection{socket}, nil))
+		testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")}))(t)
+	}
+	testutil.RequireResult(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
+	waitForTransmission()
+	socket.sendOutput(0, true)
+	const valueBytes = 1000
+	putCtx, cancelPut := context.WithCancel(ctx)
+	go func() { _, _ = kv.Put(putCtx, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, valueBytes)}) }()
+	testutil.WaitUntil(t, "the request is written", func() bool { return socket.getHeldBytes() > valueBytes })
+	requestBytes := socket.getHeldBytes()
+	cancelPut()
+	testutil.WaitUntil(t, "the cancellation is written", func() bool { return socket.getHeldBytes() > requestBytes })
+	testutil.RequireResult(other.Put(ctx, "key", "later"))(t)
+	socket.sendOutput(requestBytes, true)
+	time.Sleep(time.Second)
+	socket.sendOutput(socket.getHeldBytes(), false)
+	testutil.RequireResult(kv.Put(ctx, &pb.PutRequest{Key: []byte("last")}))(t)
+	if value := testutil.RequireResult(other.Get(ctx, "key"))(t).Kvs[0].Value; string(value) != "later" {
+		t.Errorf("the value has %d bytes, expected that of the later put", len(value))
+	}
+}
+
+// PINGs for each write of a distant client would delay all other clients.
+func TestWriteOfSlowTCPConnectionWaitsForNoPing(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}), newContext(t)
+	socket := dialHeldConn(t, "tcp", c.StartProxy().ClientAddress)
+	conn := newGRPCConn(t, delayedReadConnection{socket, 40 * time.Millisecond}, nil)
+	testutil.RequireResult(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("first")}))(t)
+	socket.sendOutput(0, true)
+	const valueBytes = 1000
+	startCall(t, conn, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("second"), Value: make([]byte, valueBytes)}, new(pb.PutResponse))
+	testutil.WaitUntil(t, "the request is written", func() bool { return socket.getHeldBytes() > valueBytes })
+	socket.sendOutput(socket.getHeldBytes(), true)
+	cluster.WaitForKeyCount(t, c.NewClient(), "second", 1)
+}
+
+// A congestion that starts suddenly delays the first ACK beyond the 3 s after which a write on a Unix socket is refused.
+func TestChangesOverTCPOutlastCongestion(t *testing.T) {
+	t.Parallel()
+	proxy, ctx := cluster.Start(t, cluster.Options{ReplicaCount: 1}).StartProxy(), newContext(t)
+	socket, other := dialHeldConn(t, "tcp", proxy.ClientAddress), proxy.NewClient()
+	conn := newGRPCConn(t, socket, nil)
+	testutil.RequireResult(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
+	socket.sendOutput(0, true)
+	const keyBytes = 1000
+	key := slices.Repeat([]byte("k"), keyBytes)
+	waitForPut := startCall(t, conn, pb.KV_Put_FullMethodName, &pb.PutRequest{Key: key}, new(pb.PutResponse))
+	waitForUnlock := startCall(t, conn, "/v3lockpb.Lock/Unlock", &v3lockpb.UnlockRequest{Key: key}, new(v3lockpb.UnlockResponse))
+	testutil.WaitUntil(t, "the requests are written", func() bool { return socket.getHeldBytes() > 2*keyBytes })
+	socket.sendOutput(socket.getHeldBytes(), true)
+	time.Sleep(5 * time.Second)
+	testutil.RequireResult(other.Put(ctx, "other", ""))(t)
+	socket.sendOutput(socket.getHeldBytes(), false)
+	waitForPut()
+	waitForUnlock()
+}
