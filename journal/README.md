@@ -202,6 +202,7 @@ Each entry says who found the bug, how it showed, its cause, the fix with its co
 | [tokens-from-before-upgrade](tokens-from-before-upgrade.md) | A token from before an upgrade survived its certificate's revocation |
 | [transaction-limits](transaction-limits.md) | Limits that were checked for each put of a transaction |
 | [truncated-watch](truncated-watch.md) | A restart ended `Watch` with "unexpected EOF" |
+| [trusted-disk-taken-for-replaced](trusted-disk-taken-for-replaced.md) | A trusted disk took its own catch-up for a replacement |
 | [two-processes-of-one-member](two-processes-of-one-member.md) | Two processes of one member |
 | [undetectable-old-disks](undetectable-old-disks.md) | Old disks that no replica can detect |
 | [undo-later-changes](undo-later-changes.md) | `undo` restored deleted keys, or lost the values that it was to restore |

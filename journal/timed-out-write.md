@@ -14,6 +14,9 @@ the first one overwrote it. At cluster version 1 the same reordered a proxy's wr
 A second tester broke that fix with a partition that ended briefly just before the timeout: the first copy waited in a connection that was still open. The simulator's schedule had dropped it, which TCP does not.
 The timeout of a proposal that was sent and not accepted now also resets the connection to the leader.
 
+A tester then read that the follower forgot that connection when it entered another term, although the former leader can still commit. A schedule confirmed it; it was not run on real processes.
+The follower now remembers the leader of each term that ended with such a proposal, and resets that connection once.
+
 Withdrawal always covers the whole queue. Withdrawing one proposal would execute the later ones twice, because an empty entry makes the proposer repeat all that follow it.
 
 A write that reached the leader's machine may still commit, as after any timeout.
@@ -25,4 +28,4 @@ One timestamp per unaccepted proposal, and a new connection to the leader after 
 ## Tests
 
 `TestWriteThatTimedOutBehindAcceptedWriteNeverCommits`, `TestIsolatedFollowerWithdrawsWriteAfterElectionTimeout` and `TestWriteThatTimedOutJustAfterItsProposalNeverCommits` in `test/sim`,
-`TestWriteThatTimedOutInOpenConnectionNeverCommits` and `TestClosedConnectionDiscardsUnsentFrames`. Each cause has a mutation.
+`TestWriteThatTimedOutInOpenConnectionNeverCommits`, `TestWriteThatTimedOutInConnectionOfEarlierTermNeverCommits` and `TestClosedConnectionDiscardsUnsentFrames`. Each cause in the table has a mutation.

@@ -30,6 +30,8 @@ type followerState struct {
 	// verificationIndex is zero until the leader has named this incarnation.
 	verificationIndex uint64
 	isUnanimous       bool
+	// completedVerificationIndex is verificationIndex once that catch-up, and not the operator, has verified this process.
+	completedVerificationIndex uint64
 	// verificationDeadline, if not zero, ends the wait for a leader that takes this unverified incarnation for verified.
 	verificationDeadline time.Duration
 	hasLeaderResigned    bool
@@ -159,6 +161,9 @@ func (n *Node) flushFollower() {
 	f := &n.follower
 	savedMatchIndex := min(f.matchIndex, n.storage.savedIndex)
 	if f.verificationIndex != 0 && savedMatchIndex >= f.verificationIndex && (f.isUnanimous || n.commitIndex >= f.verificationIndex) && n.clearDataLoss() {
+		if !n.isVerified {
+			f.completedVerificationIndex = f.verificationIndex
+		}
 		n.markVerified(generation{term: n.term, index: f.verificationIndex})
 	}
 	summary := responseSummary{
@@ -176,7 +181,7 @@ func (n *Node) flushFollower() {
 	response.Type, response.To = MessageAppendResponse, n.leaderID
 	response.MatchIndex, response.IsBacklogged = summary.matchIndex, summary.isBacklogged
 	response.Commit, response.IsApplyStalled, response.IsDiskStalled = n.commitIndex, summary.isApplyStalled, summary.isDiskStalled
-	response.VerificationIndex = f.verificationIndex
+	response.VerificationIndex = f.completedVerificationIndex
 	response.Round, response.SendTime, response.Promise = f.round, f.sendTime, f.promise
 	response.ReadSequence, response.NeedsThrottling = summary.readSequence, summary.hasApplyLag
 	if response.MayOvertake = n.hasProposalQueue(); response.MayOvertake {

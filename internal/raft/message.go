@@ -89,8 +89,8 @@ type Message struct {
 	Proposals        []Entry
 	AcceptedSequence uint64
 
-	// VerificationIndex is an entry that was created after the Target incarnation started. A response echoes it,
-	// except that of an earlier release, whose own count of verifications would be below getLeaderCount.
+	// VerificationIndex is an entry that was created after the Target incarnation started. A response echoes it after that catch-up.
+	// One of an earlier release or of a trusted disk does not, because its own count of verifications would be below getLeaderCount.
 	VerificationIndex uint64
 	// IsUnanimous means that Target voted in a unanimous election, so VerificationIndex need not commit.
 	IsUnanimous bool

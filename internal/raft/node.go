@@ -101,6 +101,9 @@ type Node struct {
 	probes    probeState
 	backoff   backoffState
 
+	// queuedProposalLeaders holds, for earlier terms, the leader whose connection may still hold a payload.
+	queuedProposalLeaders map[uint64]MemberID
+
 	// flushTime is when the earliest deferred message may be sent.
 	flushTime time.Duration
 	messages  []Message
@@ -213,6 +216,7 @@ func (n *Node) adoptTerm(term uint64) {
 		panic(fmt.Sprintf("adopt term %d: current term is %d", term, n.term))
 	}
 	n.recordReplacement()
+	n.recordQueuedProposals()
 	n.term, n.vote = term, 0
 	n.storage.markDirty()
 	n.follower = followerState{}

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 )
@@ -90,7 +91,12 @@ func (p *proposalState) withdrawProposals() {
 // If the result is not zero, the driver must discard what its connection to that member has not delivered.
 func (n *Node) WithdrawProposal(id ProposalID) (leaderID MemberID) {
 	p := &n.proposals
-	if id.Term != n.term || len(p.unaccepted) == 0 || id.Sequence < p.unaccepted[0].Index {
+	if id.Term != n.term {
+		leaderID = n.queuedProposalLeaders[id.Term]
+		delete(n.queuedProposalLeaders, id.Term)
+		return leaderID
+	}
+	if len(p.unaccepted) == 0 || id.Sequence < p.unaccepted[0].Index {
 		return 0
 	}
 	if p.withdrawProposals(); id.Sequence > p.queuedSequence {
@@ -98,6 +104,18 @@ func (n *Node) WithdrawProposal(id ProposalID) (leaderID MemberID) {
 	}
 	p.queuedSequence = 0
 	return n.follower.leaderID
+}
+
+// recordQueuedProposals must precede the end of a term, whose leader can go on committing with a majority that has not heard of the next.
+func (n *Node) recordQueuedProposals() {
+	committedTerm := n.log.getTerm(n.commitIndex)
+	maps.DeleteFunc(n.queuedProposalLeaders, func(term uint64, _ MemberID) bool { return term < committedTerm })
+	if p := &n.proposals; len(p.unaccepted) > 0 && p.unaccepted[0].Index <= p.queuedSequence {
+		if n.queuedProposalLeaders == nil {
+			n.queuedProposalLeaders = map[uint64]MemberID{}
+		}
+		n.queuedProposalLeaders[n.term] = n.follower.leaderID
+	}
 }
 
 // withdrawOldProposals must precede every use of the payloads.

@@ -22,6 +22,8 @@ func (n *Node) findLatestGeneration() generation {
 // handleOwnVerification follows each change of this member's Verification.
 func (n *Node) handleOwnVerification(previous, current Verification) {
 	latest, hasCountIncreased := n.findLatestGeneration(), current.VerificationCount > previous.VerificationCount
+	// A member announces no count that it has not saved, but a leader may have counted this disk's own catch-up just before a power loss.
+	mayBeOwnCatchUp := current.VerificationCount == getLeaderCount(previous.Index)
 	if n.isVerified && (n.reliesOnWitness || latest.isAfter(n.verifiedGeneration)) {
 		n.revokeVerification()
 	}
@@ -30,23 +32,22 @@ func (n *Node) handleOwnVerification(previous, current Verification) {
 		n.adoptTerm(latest.term)
 	}
 	// A confirmed read shows that this process once was the member. A newer generation alone may be that of an attempt that failed.
-	if hasCountIncreased && !n.isVerified && n.reads.confirmedSequence > 0 {
+	if hasCountIncreased && !n.isVerified && n.reads.confirmedSequence > 0 && (latest.isAfter(n.verifiedGeneration) || !mayBeOwnCatchUp) {
 		n.isReplaced = true
 	}
 	// The operator's verification has no generation, so it may be later or earlier than that of this process.
 	if hasCountIncreased && n.isVerified {
 		n.revokeVerification()
 	}
-	// A member announces no count that it has not saved, but a leader may have counted this disk's own catch-up just before a power loss.
 	// recordVerification has requested the write.
-	if hasCountIncreased && current.VerificationCount != getLeaderCount(previous.Index) && n.dataLoss.Reason == "" {
+	if hasCountIncreased && !mayBeOwnCatchUp && n.dataLoss.Reason == "" {
 		n.dataLoss.Reason = "the peers know that this member was verified on another disk since"
 	}
 }
 
 func (n *Node) revokeVerification() {
 	n.isVerified, n.reliesOnWitness, n.storage.isWitnessStale = false, false, true
-	n.follower.reads, n.follower.verificationIndex = overlappedReads{}, 0
+	n.follower.reads, n.follower.verificationIndex, n.follower.completedVerificationIndex = overlappedReads{}, 0, 0
 	n.becomeFollower()
 }
 

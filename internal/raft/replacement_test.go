@@ -85,3 +85,41 @@ func TestLeaderRecordsNoCountForEarlierRelease(t *testing.T) {
 		t.Fatalf("leader recorded %+v for a member with isVerified %t, expected a verified one with the count %d", current, member.isVerified, previous.VerificationCount)
 	}
 }
+
+// The leader has started to verify the follower when it is cut off, and the operator trusts its disk.
+func TestDiskThatIsTrustedDuringCatchUpStaysVerified(t *testing.T) {
+	c := newTestCluster(t, 3, false)
+	member := c.listFollowers()[0]
+	member.revokeVerification()
+	c.isDropped = func(m *Message) bool { return m.To == member.config.ID && member.follower.verificationIndex != 0 }
+	c.getLeader().Propose(EntryCommands, []byte("write"))
+	c.advanceTime(2 * testElectionTimeout)
+	if err := member.TrustDisk(); err != nil || member.follower.verificationIndex <= member.commitIndex {
+		t.Fatalf("TrustDisk returned %v with the status %+v, expected nil during a catch-up", err, member.GetStatus())
+	}
+	c.isDropped = func(m *Message) bool {
+		if m.From == member.config.ID && !m.IsVerified {
+			t.Fatalf("status is %+v, expected the member to stay verified", member.GetStatus())
+		}
+		return false
+	}
+	c.advanceTime(2 * testElectionTimeout)
+}
+
+// A power loss has discarded the member's own count, and the operator has trusted its disk. The leader of that catch-up returns later.
+func TestLeaderCountOfOwnCatchUpIsNoReplacement(t *testing.T) {
+	follower := newTestCluster(t, 3, false).listFollowers()[0]
+	saved := Verification{ID: follower.config.ID, Term: 1, Index: 5, VerificationCount: 1}
+	for heard, expectsReplacement := range map[Verification]bool{
+		{ID: saved.ID, Term: 1, Index: 5, VerificationCount: getLeaderCount(5)}:     false,
+		{ID: saved.ID, Term: 1, Index: 5, VerificationCount: getLeaderCount(5) + 1}: true,
+		{ID: saved.ID, Term: 1, Index: 6, VerificationCount: getLeaderCount(6)}:     true,
+	} {
+		n := NewNode(follower.config, RecoveredState{Membership: follower.log.getMembership(), Verifications: []Verification{saved}, IsVerified: true}, Time{})
+		n.confirmRead(1, 1)
+		n.recordVerification(Verification{ID: heard.ID, Term: heard.Term, Index: heard.Index})
+		if n.recordVerification(heard); n.isVerified || n.IsReplaced() != expectsReplacement {
+			t.Errorf("after %+v, isVerified is %t and IsReplaced is %t, expected false and %t", heard, n.isVerified, n.IsReplaced(), expectsReplacement)
+		}
+	}
+}

@@ -131,7 +131,7 @@ func (s *searchState) copyFrom(source *searchState) {
 		copy(blocks[index][:], n.log.blocks[0][:n.log.lastIndex+1])
 		n.log.blocks, n.log.memberships = []*[logBlockLength]logSlot{&blocks[index]}, slices.Clone(n.log.memberships)
 		n.storage.nextMessages, n.proposals.unaccepted = slices.Clone(n.storage.nextMessages), slices.Clone(n.proposals.unaccepted)
-		n.proposals.proposeTimes = slices.Clone(n.proposals.proposeTimes)
+		n.proposals.proposeTimes, n.queuedProposalLeaders = slices.Clone(n.proposals.proposeTimes), maps.Clone(n.queuedProposalLeaders)
 		n.election.ballots, n.leader.acceptedSequences = maps.Clone(n.election.ballots), maps.Clone(n.leader.acceptedSequences)
 		n.messages, n.entryBuffer, n.probes.links = nil, nil, slices.Clone(n.probes.links)
 		reads := &n.follower.reads

@@ -102,3 +102,30 @@ func checkWriteProposedLate(t *testing.T, action linkAction) {
 		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
 	})
 }
+
+// The follower campaigns and its requests are lost, so that only it enters the next term. Its former leader still commits.
+func TestWriteThatTimedOutInConnectionOfEarlierTermNeverCommits(t *testing.T) {
+	runScenario(t, threeReplicas, func(s *scenario, nodes []*node) {
+		leader, follower, late := nodes[0], nodes[1], &write{key: "late"}
+		term := leader.replica.GetTerm()
+		s.filter = func(m *raft.Message) linkAction {
+			switch {
+			case len(m.Proposals) > 0:
+				return actionHold
+			case m.Term > term:
+				return actionDrop
+			}
+			return actionDeliver
+		}
+		submitted := follower.submitWrite(late)
+		s.runFor(10 * time.Millisecond)
+		follower.replica.ReceiveFrame(leader.id, (&raft.Message{Type: raft.MessageTimeoutNow, Term: term}).AppendEncoded(nil))
+		s.waitUntil("the next term", func() bool { return follower.replica.GetTerm() > term })
+		s.waitUntil("the timeout", func() bool { return submitted.isDone })
+		s.commitWrites(leader, 1)
+		s.setFilter(actionDrop, func(m *raft.Message) bool { return m.Term > term })
+		s.network.releaseHeld()
+		s.requireNever("the write took effect", func() bool { return late.revision != 0 })
+		s.candidates = nodes
+	})
+}
